@@ -113,6 +113,7 @@ type commit struct {
 	// riding is set if the last judgement leaves some subjects to a convoy. setDown counts the rides that have been of no use.
 	riding  bool
 	setDown int
+	misfit  bool // a write has not fitted, or a part has changed, while it rode
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the claim of the right that it was made with.

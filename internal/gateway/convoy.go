@@ -87,7 +87,9 @@ type convoy struct {
 	claimed []readgate.ID
 
 	riders []*rider // oldest first
-	// completed is how many of those have their attempts, which rest on one another.
+	// doubted did not fit behind others, which may never be placed. They go first the next time.
+	doubted []*rider
+	// completed is how many riders have their attempts, which rest on one another.
 	completed int
 	spoilt    bool // a rider that did not fit has changed the drafts since
 	lanes     []*lane
@@ -115,6 +117,9 @@ func (v *convoy) run() {
 			}
 			v.riders, v.atLeast = nil, max(v.atLeast, v.g.Directory.Stamp().Position)
 			v.forget()
+		}
+		if v.completed == 0 {
+			v.riders, v.doubted = append(v.doubted, v.riders...), nil
 		}
 	}
 }
@@ -227,8 +232,14 @@ func (v *convoy) complete(ctx context.Context, next int) {
 			}
 			continue
 		}
-		r.misfit = true
-		close(r.done)
+		if r.misfit = v.completed == 0; r.misfit {
+			for i := range r.legs {
+				r.legs[i].asOf = v.byShard[r.legs[i].id].asOf
+			}
+			close(r.done)
+		} else {
+			v.doubted = append(v.doubted, r)
+		}
 		v.riders, next = slices.Delete(v.riders, v.completed, v.completed+1), next-1
 		if v.changes(r) != before { // the attempts so far are good, but no other can follow them
 			v.dropDrafts(r)

@@ -125,7 +125,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if c.isObserved() {
 		return c.judgeObserved(ctx)
 	}
-	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }) && c.rideable() == nil {
+	if c.queues() {
 		if err := c.queueIfOvertaken(ctx); err != nil {
 			return nil, err
 		}
@@ -205,7 +205,7 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 		return &judgement{refusal: refusal}, err
 	}
 	if j := c.rejectForFact(); j != nil && c.riding { // what has been left to a convoy may outrank it
-		c.setDown = maxSetDown
+		c.misfit = true
 		return c.judge(ctx)
 	} else if j != nil {
 		return j, nil

@@ -32,7 +32,7 @@ const (
 
 // rideable returns the subjects that the commit should leave to a convoy, or nil.
 func (c *commit) rideable() (ridden []*subject) {
-	if c.Take != nil || c.setDown >= maxSetDown || c.insists || c.leaveQueue != nil {
+	if c.Take != nil || c.misfit || c.setDown >= maxSetDown || c.insists || c.leaveQueue != nil {
 		return nil
 	}
 	wanted := false
@@ -119,7 +119,7 @@ func (c *commit) ride(ctx context.Context) {
 	}
 	c.bill.resent, c.insists, c.attempt = c.bill.resent || r.resent, r.ticketed, nil
 	if r.misfit {
-		c.setDown = maxSetDown
+		c.misfit, c.err = true, c.catchUpWith(ctx, r.legs)
 	} else if r.answer == nil || r.answer.Status == sequencer.Moved {
 		c.setDown++
 	}
@@ -127,6 +127,18 @@ func (c *commit) ride(ctx context.Context) {
 		c.attempt = r.attempt
 		c.take(*r.answer, nil)
 	}
+}
+
+// catchUpWith finds the versions that the commit did not fit.
+func (c *commit) catchUpWith(ctx context.Context, legs []leg) error {
+	return forEach(ctx, legs, func(l leg) error { return c.refresh(ctx, []*subject{&c.subjects[l.check]}, l.asOf) })
+}
+
+// queues reports whether the commit should wait for others that have lost races on its shards. One that
+// has not fitted will mostly write nothing, so it is in nobody's way.
+func (c *commit) queues() bool {
+	isLight := func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }
+	return slices.ContainsFunc(c.targets, isLight) && !c.misfit && c.rideable() == nil
 }
 
 // A leg is what a rider needs of one shard.
@@ -194,8 +206,10 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, membe
 	}
 	j := *c.attempt.judgement
 	j.rides, j.events, r.writes = false, slices.Clone(j.events), nil
-	total := 0
-	for _, t := range c.targets {
+	// An add is the likeliest not to fit, and should show that before any draft has been changed.
+	isAdd, total := func(t *target) bool { return t.Add != nil }, 0
+	adds := slices.DeleteFunc(slices.Clone(c.targets), func(t *target) bool { return !isAdd(t) })
+	for _, t := range append(adds, slices.DeleteFunc(slices.Clone(c.targets), isAdd)...) {
 		if s := t.subject; s.rides {
 			if !lanes[s.id].write(ctx, t, author{session: c.CommitRequest.Session, born: c.born}, member) {
 				return false

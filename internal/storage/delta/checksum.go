@@ -13,19 +13,23 @@ func ChecksumOf(content []byte) Checksum { return Checksum(crc32.Checksum(conten
 // minDerivedBytes is the size from which deriving a checksum after an overwrite is quicker than reading the content.
 const minDerivedBytes = 32 << 10
 
-// after returns the checksum of content with a splice, given that of content, without reading what
-// the splice keeps. It returns 0 unless the splice appends or keeps the length.
+// after returns the checksum of content with a splice, given that of content, or 0. It reads nothing that
+// follows the splice, and what comes before it only if the length changes.
 func (sum Checksum) after(content []byte, s Splice) Checksum {
 	switch {
 	case sum == 0:
 		return 0
 	case s.From == len(content):
 		return Checksum(crc32.Update(uint32(sum), castagnoli, s.Text))
-	case s.To-s.From != len(s.Text) || len(content) < minDerivedBytes:
+	case len(content) < minDerivedBytes:
 		return 0
 	}
 	// A CRC is linear: it changes by the CRC of the change, moved past the bytes that follow.
-	change := uint32(ChecksumOf(content[s.From:s.To]) ^ ChecksumOf(s.Text))
+	var before uint32
+	if s.To-s.From != len(s.Text) {
+		before = uint32(ChecksumOf(content[:s.From]))
+	}
+	change := crc32.Update(before, castagnoli, content[s.From:s.To]) ^ crc32.Update(before, castagnoli, s.Text)
 	const xToThe8 = 1 << (31 - 8)
 	for rest, power := len(content)-s.To, uint32(xToThe8); rest > 0; rest, power = rest>>1, multiply(power, power) {
 		if rest&1 != 0 {
