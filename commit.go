@@ -119,7 +119,7 @@ type Outcome struct {
 // Copied is what a fork or a join has done.
 type Copied struct {
 	Reads int `json:"copied"`
-	// Pruned is set if the session that they came from was, so that the other now is too.
+	// Pruned is set if the session is pruned now, because the one that they came from was, or because they are too many.
 	Pruned bool `json:"pruned,omitzero"`
 }
 

@@ -35,6 +35,7 @@ export class Session {
       const answer = await fetch(`${this.base}/v1/session/${route}`, request).catch(error => ({status: 503, text: () => error.message}));
       const text = await answer.text();
       if (answer.ok) return;
+      if (body.from && answer.status === 422 && JSON.parse(text).code === 'not_read') return; // that agent has read nothing, and its name cannot be misspelt here
       if (n === tries || ![429, 503].includes(answer.status)) throw new Error(`Readgate refused a ${route}: ${text}`);
       await sleep(1000);
     }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"readgate"
@@ -94,7 +95,7 @@ func (c *commit) judgeOrder(ctx context.Context) (*judgement, error) {
 		}
 		o.source = view
 	}
-	j := o.judgeCopy()
+	j := o.judgeCopy(&c.view.View, c.Directory.Map().Settings.MaxReads)
 	if j.refusal != nil {
 		return j, nil
 	}
@@ -115,17 +116,38 @@ func hasReadBy(v *session.View, subject readgate.Subject, version readgate.Posit
 	return found && v.Reads[i].Version <= version
 }
 
-func (o *order) judgeCopy() *judgement {
+var errUnknownSource = &readgate.Refusal{
+	Code:   readgate.NotRead,
+	Detail: `Nothing was copied, because nothing is known of the session in "from": check its name, or carry on if its agent has read nothing yet.`,
+}
+
+// subjectsWith counts the distinct reads that a session would have with some copies, which are in order.
+func subjectsWith(v *session.View, copies []event.Copy) (n int) {
+	for range bySubject(v.Reads) {
+		n++
+	}
+	for i, r := range copies {
+		if (i == 0 || copies[i-1].Subject != r.Subject) && !hasReadBy(v, r.Subject, math.MaxInt64) {
+			n++
+		}
+	}
+	return n
+}
+
+func (o *order) judgeCopy(into *session.View, maxReads int) *judgement {
+	if o.source.Changed == 0 && !o.source.Pruned {
+		return &judgement{refusal: errUnknownSource}
+	}
 	if refusal := o.refuseUnread(&o.source.View); refusal != nil && !o.source.Pruned {
 		return &judgement{refusal: refusal}
 	}
 	copies := o.source.Copies(func(s readgate.Subject) bool { return o.named == nil || session.Names(o.named, s) })
-	o.handoff = &event.Handoff{Copies: copies, Pruned: o.source.Pruned}
+	o.handoff = &event.Handoff{Copies: copies, Pruned: o.source.Pruned || subjectsWith(into, copies) > maxReads}
 	if len(wire.Marshal(o.handoff)) > maxCopiedBytes {
 		return &judgement{refusal: &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
 			`Nothing was copied, because those %d reads come to over %d bytes: send several requests, each with some of their names in "only".`, len(copies), maxCopiedBytes)}}
 	}
-	return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted, Copied: readgate.Copied{Reads: len(copies), Pruned: o.source.Pruned}}}
+	return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted, Copied: readgate.Copied{Reads: len(copies), Pruned: o.handoff.Pruned}}}
 }
 
 // refuseUnread refuses a name of which a session has no read. If it was misspelt, the read that was meant would go unchecked.

@@ -39,7 +39,7 @@ func (c *commit) overQuota(ctx context.Context) (*readgate.Refusal, error) {
 	for _, t := range c.targets {
 		change := quota.Change{Shard: t.Shard}
 		switch change.Bytes = int64(len(t.content) - t.base.Size()); {
-		case t == c.riding: // its convoy has yet to compose it
+		case t.subject.rides: // its convoy has yet to compose it
 			change.Bytes = int64(t.mostAdded())
 		case t.Kind == readgate.Delete && t.base.Exists:
 			change.Bytes, change.Shards = -int64(t.base.Size()), -1

@@ -1,6 +1,6 @@
 # retired-fetch-replaces-nothing
 
-Status: open.
+Status: fixed.
 
 **Found by** the simulation: seed 313 at `b05f550`.
 
@@ -9,6 +9,7 @@ Status: open.
 **Cause**, from the session's records in that run. The fetch's proof of delivery had not been logged when the parallel accept retired its record. A receipt that finds no record replaces nothing, so the older read went on counting for the commit in flight.
 By reasoning, an edit that rule 12 would let through is then rejected needlessly. No stale commit can be accepted that way.
 
-**Not tried.** Let a receipt find its fetch among the ended records, and have the commit wait for that proof.
+**Fix.** A receipt finds its fetch among the ended records too, and a commit in flight waits for that proof as for any other. A gateway that asks what its fetch would replace
+only after the retirement was told "nothing", and sent no receipt. It now sends one.
 
-**Test.** None that fails for it. The strict check allows an older read to be named only if the commit replaces the whole shard, and that is stale anyway, by a parallel accept in scope `commit`.
+**Tests.** `TestAFetchThatIsRetiredBeforeItsProofStillReplaces` in `internal/core/session`. The strict check no longer excuses the case.

@@ -182,16 +182,13 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		}
 		//sim:plant broken-fetch-replaces skip
 		read.doubt(kind != event.KindDelivered)
-		if receipt.Overtaken {
-			read.began = min(read.began, receipt.Began)
-		}
-		x := s.extra(&read)
-		x.reach, x.answer = cmp.Or(receipt.Reach, x.reach), receipt.Answer
-		s.setExtra(&read, x)
+		s.takeReceipt(&read, receipt)
 		s.keepReplacedParts(&read) // which searches the page, so that must have no gap yet
 		return s.resumePages(s.replace(slices.DeleteFunc(records, isIt), read), read.first)
 	})
-	if s.parts && kind == event.KindDelivered {
+	if read.requestID == 0 && kind == event.KindDelivered {
+		s.deliverEnded(receipt)
+	} else if s.parts && kind == event.KindDelivered {
 		s.endParts(receipt.Subject, read.answered(), read.replaces)
 	}
 }

@@ -42,6 +42,7 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 			}
 		}
 	}
+	stake.Alone = stake.Alone && !stake.Replaces
 	return stake
 }
 

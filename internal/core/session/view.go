@@ -116,6 +116,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
+	v.Unsettled = v.Unsettled || len(since) > 1 && s.awaitsEnded(from)
 	v.Reads = room(s.pages.count() + len(since))[:0]
 	for p := range s.pages.all() {
 		for i := range p.records {

@@ -18,6 +18,9 @@ paths:
     get:
       operationId: readShard
       summary: Read a shard. Every later commit of the session is checked against this read.
+      parameters:
+        - {name: Prefer, in: header, description: 'With outline, a shard under --parts gives a line of advice and its outline, with Preference-Applied and no ETag.', schema: {type: string}}
+        - {name: whole, in: query, description: Gives the content in spite of that preference., allowEmptyValue: true, schema: {type: string}}
       responses: &read
         "200":
           description: The content, byte for byte, with the type that it was written with.

@@ -127,3 +127,20 @@ func TestARejectionUnderPartsSaysWhichReadHelps(t *testing.T) {
 	stale := s.call(4, "edit", edit, api.StaleRead)
 	equal(t, stale+" asks for the whole", strings.Contains(stale, "whole"), true)
 }
+
+func TestALauncherCanSteerWholeReadsToTheOutline(t *testing.T) {
+	const url, prefer = "/s/bob/v1/shards/team/board", "Prefer: diffs, Outline"
+	s := serveBoard(t)
+	hint, outline, _ := strings.Cut(s.do("GET", url, "", prefer).ok().body, "\n")
+	equal(t, "the outline", outline, "# Open\n# Q&A é\n")
+	equal(t, hint, strings.Contains(hint, "?whole"), true)
+	s.do("PUT", url, outline).want(409, api.UnreadTarget)
+	s.do("PUT", annsShards+"team/board", board+"more\n").ok()
+	s.do("PUT", "/s/bob/v1/shards/plan", "x").ok()
+
+	equal(t, "a shard without parts", s.do("GET", "/s/bob/v1/shards/plan", "", prefer).ok().body, "x")
+	equal(t, "the whole", s.do("GET", url+"?whole", "", prefer).ok().body, board+"more\n")
+	equal(t, "with no preference", s.do("GET", url, "", "Prefer: outlines").ok().body, board+"more\n")
+	s.do("GET", "/s/bob/v1/shards/team/new", "", prefer).want(404, api.NotFound)
+	s.do("PUT", "/s/bob/v1/shards/team/new", "x").ok()
+}

@@ -24,6 +24,7 @@ type fetch struct {
 	wanted   readgate.Condition
 	question readgate.Question
 	glance   bool // see isGlance
+	steered  bool // see prefersOutline
 	reading  gateway.Reading
 }
 
@@ -54,7 +55,9 @@ func (x *exchange) read() *api.Problem {
 	if _, p := x.shardAfter(shardsPath); p != nil {
 		return p
 	}
-	if wanted := x.condition(); wanted != nil {
+	if x.fetch.steered = x.prefersOutline(); x.fetch.steered {
+		x.fetch.question = readgate.Outline.Of("")
+	} else if wanted := x.condition(); wanted != nil {
 		x.fetch.wanted = *wanted
 	}
 	x.fetch.glance = isGlance(x.req.Header)

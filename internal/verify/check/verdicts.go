@@ -173,10 +173,6 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			needed = true
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
 			m.checkFirstRecord(sub, cm, e)
-		case cm.replacesWhole(e.subject.name()) && m.mayCount(sub, cm, isStale) &&
-			m.retiring.has(cm.span, func(d *commit) bool { return d != cm && d.verdict == accepted && d.position == e.current }):
-			// The shard is stale anyway, by a parallel commit. That may have retired the fetch which
-			// would have replaced the named read, before its proof came: see retired-fetch-replaces-nothing.
 		case m.Strict:
 			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
 		}

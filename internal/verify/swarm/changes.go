@@ -118,6 +118,8 @@ func topicRequest(session string, t topic, mcp, insist bool) request {
 		r.callTool("read", arguments)
 	} else if query != "" {
 		r.path, r.shard = "/v1/parts/", t.shard+"?"+query
+	} else if insist {
+		r.shard += "?whole"
 	}
 	return r
 }

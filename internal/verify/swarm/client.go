@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -262,6 +263,9 @@ func (c *client) write(r *request) error {
 			h = appendAll(h, "\r\nRejection-Receipt: ", r.op.Echo)
 		}
 	}
+	if c.habits.PreferOutline {
+		h = append(h, "\r\nPrefer: outline"...)
+	}
 	if c.habits.NewConnections {
 		h = append(h, "\r\nConnection: close"...)
 	}
@@ -305,6 +309,10 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 	status, version, text := answer.StatusCode(), readgate.Position(number("Shard-Version")), answer.Body()
 	if r.mcp && status == http.StatusOK {
 		status, version, text = unwrapResult(op, text)
+	} else if c.habits.PreferOutline && len(answer.Header.Peek("Preference-Applied")) > 0 {
+		if op.Part = (history.Question{Kind: history.Outline}); status == http.StatusOK {
+			text = text[bytes.IndexByte(text, '\n')+1:] // which follows the hint
+		}
 	}
 	op.Status = status
 	if op.Kind == history.Get {

@@ -77,6 +77,8 @@ type Group struct {
 	Diffs      bool    `toml:"diffs"`       // a stale shard that is only read is fetched again as a diff
 	MCP        bool    `toml:"mcp"`         // reads and commits are calls of tools
 	Echo       bool    `toml:"echo"`        // a rejection's changes and receipt stand in for reading again
+	// PreferOutline has every request say so. Only a team's agents know what to do with an outline.
+	PreferOutline bool `toml:"prefer_outline"`
 	// An edit replaces a passage whose length is uniform between these two.
 	MinEditBytes int `toml:"min_edit_bytes"`
 	MaxEditBytes int `toml:"max_edit_bytes"`
