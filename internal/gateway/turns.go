@@ -54,7 +54,7 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *Read
 //
 // Waiting wastes less than rejecting at once. If the other session commits, the
 // sequencer finds this one stale; if it walks away, this one is still good. A light write
-// goes ahead when it can wait no longer, since to read the shard again would not help its session.
+// goes ahead when it can wait no longer, since to read the shard again would not help its session. Only a firm turn sends it away.
 func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	if !c.takesTurns() || !slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
 		return c.accept(ctx)
@@ -70,8 +70,15 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 		return &judgement{deferred: true}, nil
 	case slices.ContainsFunc(answer.Reserved, c.RestsOn):
 		return &judgement{outcome: event.Outcome{Verdict: readgate.NotYourTurn, Shards: answer.Reserved}}, nil
+	case answer.Firm:
+		return &judgement{refusal: errFirmTurn}, nil
 	}
 	return c.accept(ctx)
+}
+
+var errFirmTurn = &readgate.Refusal{
+	Code:   readgate.Overloaded,
+	Detail: "Nothing was written, because another writer has the whole shard for a few seconds: send the same request again, with no new read.",
 }
 
 // report tells the queues how the commit ended, and holds a rejection for as long as they say.

@@ -47,8 +47,7 @@ func (m *model) retire(until readgate.Position, match func(*modelRead) bool) {
 func (m *model) settle(read *modelRead, kind event.Kind) {
 	read.delivered = kind == event.KindDelivered
 	switch read.fetch = read.fetch && read.delivered; { // rule 6
-	case read.until != 0:
-	case kind == event.KindWithdrawn:
+	case kind == event.KindWithdrawn && read.until == 0:
 		read.until = read.at
 	case read.fetch: // rule 4
 		m.retire(max(read.at, read.late), func(r *modelRead) bool { return r.subject == read.subject && r.decided != 0 && r.decided <= read.began })
@@ -131,7 +130,7 @@ func (m *machine) settle(t *rapid.T) {
 	r, receipt := m.open[i], receiptOf(m.open[i])
 	m.open = slices.Delete(m.open, i, i+1)
 	kind := rapid.SampledFrom([]event.Kind{event.KindDelivered, event.KindDelivered, event.KindBroken, event.KindWithdrawn}).Draw(t, "kind")
-	if kind != event.KindDelivered || !m.state.Alone(&receipt) {
+	if kind != event.KindDelivered || !m.state.StakeOf(&receipt, r.at).Alone {
 		for range rapid.IntRange(1, 2).Draw(t, "copies") {
 			m.state.Settle(&m.header, m.next(), kind, &receipt)
 		}

@@ -77,6 +77,7 @@ func (q *Queues) obstacles(commit *hold) (a Answer) {
 		if s := q.shards[name]; s != nil {
 			if a.Guarded = a.Guarded || s.guards > 0; s.reserved() {
 				a.Reserved, s.disturbed = append(a.Reserved, name), s.disturbed || commit.Light
+				a.Firm = a.Firm || s.writers[0].firm
 			}
 		}
 	}

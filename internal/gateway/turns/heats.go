@@ -69,7 +69,7 @@ func (w *waiter) overdue() bool {
 
 // recovering reports whether one of the waiter's shards has no turns alone for now.
 func (w *waiter) recovering(now time.Time) bool {
-	return slices.ContainsFunc(w.writes, func(s *shard) bool { return now.Before(s.recoversTil) })
+	return slices.ContainsFunc(w.writes, func(s *shard) bool { return now.Before(s.recoversTil) || w.needsFirmTurn() && now.Before(s.yieldsTil) })
 }
 
 // noteLate takes note of a read that had to be served during another's turn.

@@ -186,6 +186,7 @@ func (q *Queues) won(now time.Time, w *waiter, writes []string) {
 	// Whoever else has a turn on those shards, or waits to write one, is stale now.
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
+			s.noteCrossing()
 			for s.accepts++; len(s.writers) > 0; {
 				s.writers[0].end(now)
 			}
@@ -284,7 +285,7 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 		if s.hot = s.hot || s.queued() || s.taken(); s.hot {
 			hot = append(hot, name)
-		} else if s.claims == 0 && !now.Before(s.restsTil) && !now.Before(s.recoversTil) {
+		} else if s.claims == 0 && !now.Before(s.restsTil) && !now.Before(s.recoversTil) && !now.Before(s.yieldsTil) {
 			delete(q.shards, name)
 		}
 	}

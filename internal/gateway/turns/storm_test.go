@@ -1,6 +1,9 @@
 package turns_test
 
 import (
+	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,7 +67,46 @@ func TestByDefaultTurnsSaveTheTeamCalls(t *testing.T) {
 	}
 }
 
-func TestALightWriteWaitsForATurnAndIsNeverTurnedAway(t *testing.T) {
+func TestASlowWriterOfTheWholeGetsThroughAmongLightWrites(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const think, mostAttempts = 8 * time.Second, 24
+		var appending sync.WaitGroup
+		var stop atomic.Bool
+		var refused atomic.Int64
+		appending.Go(func() {
+			for ; !stop.Load(); time.Sleep(time.Second) {
+				sent := time.Now()
+				outcome, err := w.gateway("appender").Commit(w.Context(), gateway.CommitRequest{
+					Session: "appender", Writes: []readgate.Write{{Shard: "plan", Kind: readgate.Append, Content: []byte("a line")}},
+				})
+				if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.Overloaded {
+					refused.Add(int64(time.Since(sent)))
+				} else if err != nil || outcome.Verdict != readgate.Accepted {
+					w.Errorf("an append got verdict %d and %v", outcome.Verdict, err)
+				}
+			}
+		})
+		task := func() {
+			for range mostAttempts {
+				w.read("slow", "plan")
+				time.Sleep(think)
+				if verdict, _ := w.commit("slow", "plan"); verdict == readgate.Accepted {
+					return
+				}
+			}
+			w.Error("the slow writer starved")
+		}
+		task()
+		first, cost := time.Now(), time.Duration(refused.Load())
+		if task(); cost > time.Since(first)/20 {
+			w.Errorf("appends were refused for %v, and again within %v", cost, time.Since(first))
+		}
+		stop.Store(true)
+		appending.Wait()
+	})
+}
+
+func TestALightWriteWaitsForATurnAndThenGoesAhead(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.starve("loser", 8*time.Second, "plan", "plan")
 		began := time.Now()

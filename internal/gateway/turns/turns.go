@@ -98,6 +98,8 @@ func (r *Request) Fields(c *wire.Codec) {
 type Answer struct {
 	// Reserved lists the shards on which another writer has its turn.
 	Reserved []string
+	// Firm is set if a light write has to respect one of those turns too.
+	Firm bool
 	// Guarded is set if a turn guards a read of one. That is no ground for a rejection.
 	Guarded bool
 	// Pending is the first answer to a request with Extra that has to wait. Its gateway asks again, with Resumed.
@@ -113,6 +115,7 @@ func (a Answer) Clear() bool { return len(a.Reserved) == 0 && !a.Guarded }
 // Fields implements wire.Message.
 func (a *Answer) Fields(c *wire.Codec) {
 	c.Strings(&a.Reserved)
+	c.Bool(&a.Firm)
 	c.Bool(&a.Guarded)
 	c.Bool(&a.Pending)
 	c.Bool(&a.Abandoned)

@@ -68,6 +68,7 @@ type waiter struct {
 	away           bool             // its rejection has been answered, and it has not read since
 	timed          bool             // its latest attempt has been
 	overran        bool             // a turn alone, and committed afterwards
+	crossed        int              // its turns alone that a light write has ended
 	returned       bool             // it has tried again, so it is no passer-by
 	think          time.Duration    // the longest seen, as far as it is believed
 	longest        [2]time.Duration // of its attempts, in that order
@@ -78,6 +79,7 @@ type waiter struct {
 	began, until time.Time
 	shared       bool
 	lapsed       bool // it had the turn alone, and that ran out
+	firm         bool // see firm.go
 	guards       []*shard
 }
 
@@ -102,6 +104,7 @@ type shard struct {
 	disturbed   bool // it has held up a light write
 	outlasted   bool // another's hold
 	recoversTil time.Time
+	yieldsTil   time.Time // it has no firm turn until then
 
 	// It has writers, or guards, or neither. Several writers are a heat.
 	writers           []*waiter
@@ -254,6 +257,7 @@ func (w *waiter) begin(now time.Time, guards []*shard, shared bool) {
 		lease = min(lease, maxUnprovenLease)
 	}
 	w.phase, w.began, w.until, w.guards, w.shared, w.lapsed = holding, now, now.Add(lease), guards, shared, false
+	w.firm = !shared && w.needsFirmTurn()
 	for _, s := range w.writes {
 		s.writers = append(s.writers, w)
 		s.turns++
@@ -275,7 +279,9 @@ func (w *waiter) end(now time.Time) {
 	satOn := w.lapsed && w.outlastsHolds(now)
 	for _, s := range w.writes {
 		s.writers = slices.DeleteFunc(s.writers, func(other *waiter) bool { return other == w })
-		s.charge(now, now.Sub(w.began), satOn)
+		if s.charge(now, now.Sub(w.began), satOn); w.firm {
+			s.yieldsTil = now.Add(restFactor * now.Sub(w.began))
+		}
 	}
 	for _, s := range w.guards {
 		if s.guards--; s.guards == 0 {

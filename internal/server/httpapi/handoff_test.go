@@ -69,7 +69,7 @@ func TestHandoffsNeedTheLaunchersRightAndStayWithinAHolder(t *testing.T) {
 	s.do("POST", fork, from, s.bearer(`{"holder": "a", "reset": true, "scope": "commit"}`)).want(400, api.BadRequest)
 	stranger := s.bearer(`{"holder": "b", "reset": true}`)
 	for _, body := range []string{from, `{"from": "a/bob"}`} {
-		equal(t, "another holder's", s.do("POST", fork, body, stranger).ok().body, `{"copied":0}`+"\n")
+		s.do("POST", fork, body, stranger).want(422, readgate.NotRead) // as if there were no such session
 	}
 	s.do("POST", fork, from, launcher).ok()
 	equal(t, "reads", s.readsOf("kid", agent), 1)
@@ -102,6 +102,7 @@ func TestAMountHidesNeitherHandoffsNorParts(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := serveNode(t, httpapi.Config{ShardMounts: []httpapi.ShardMount{mount}})
-	equal(t, "answer", s.do("POST", "/s/kid/v1/session/fork", `{"from": "bob"}`).ok().body, `{"copied":0}`+"\n")
+	s.do("GET", bobsBudget, "").want(404, api.NotFound)
+	equal(t, "answer", s.do("POST", "/s/kid/v1/session/fork", `{"from": "bob"}`).ok().body, `{"copied":1}`+"\n")
 	s.do("GET", "/s/kid/v1/parts/plan?outline", "").want(400, api.BadRequest) // the cluster has no --parts
 }

@@ -131,6 +131,7 @@ func TestARejectionUnderPartsSaysWhichReadHelps(t *testing.T) {
 func TestALauncherCanSteerWholeReadsToTheOutline(t *testing.T) {
 	const url, prefer = "/s/bob/v1/shards/team/board", "Prefer: diffs, Outline"
 	s := serveBoard(t)
+	s.check = nil // OpenAPI cannot say that only this answer lacks an ETag
 	hint, outline, _ := strings.Cut(s.do("GET", url, "", prefer).ok().body, "\n")
 	equal(t, "the outline", outline, "# Open\n# Q&A é\n")
 	equal(t, hint, strings.Contains(hint, "?whole"), true)
