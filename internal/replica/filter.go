@@ -44,7 +44,9 @@ func (b bitmap) has(id readgate.ID) bool {
 	return *word&mask == mask
 }
 
-func newFilter(bytes int64) filter { return filter{bitmap: make(bitmap, max(1, bytes/8))} }
+func newBitmap(bytes int64) bitmap { return make(bitmap, max(1, bytes/8)) }
+
+func newFilter(bytes int64) filter { return filter{bitmap: newBitmap(bytes)} }
 
 func (f *filter) add(id readgate.ID) {
 	if !f.has(id) {

@@ -37,7 +37,8 @@ type replica struct {
 	batch        *pebble.Batch // nil once the replica has been dropped
 	err          error         // the first failure of the disk; the node is stopping
 	heads        index[head]
-	linkBytes    int // in heads
+	linkBytes    int    // in heads
+	storedHeads  bitmap // of those in the database, so that a create need not look there. None is ever deleted
 	dirtyHeads   []readgate.ID
 	fresh        writes // those after the batch's
 	sessions     index[*cachedSession]
@@ -119,6 +120,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
 	r.stored, r.hadTombstones = newFilter(filterBytes), r.loadTombstones()
+	r.storedHeads = newBitmap(s.MemoryBytes / headFilterShare / cluster.MaxPartitions)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
 	room := int(s.headBudget() / cluster.MaxPartitions / 2)
 	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
@@ -126,6 +128,8 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		if !r.decode(value, &h) {
 			return false
 		}
+		//sim:plant loaded-head-unfiltered skip
+		r.storedHeads.set(readgate.ID(key[2:]))
 		if r.need(&h.chain, 0); r.headBytes() < room {
 			*r.heads.put(readgate.ID(key[2:])), r.linkBytes = h, r.linkBytes+h.linkBytes()
 		}
@@ -249,8 +253,9 @@ func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, 
 func (r *replica) head(shard readgate.ID) *head {
 	h := r.heads.get(shard)
 	if h == nil {
-		h = r.heads.put(shard)
-		r.get(r.key(heads, shard[:]...), h)
+		if h = r.heads.put(shard); r.storedHeads.has(shard) {
+			r.get(r.key(heads, shard[:]...), h)
+		}
 		r.linkBytes += h.linkBytes()
 	}
 	return h
@@ -336,9 +341,11 @@ func (r *replica) saveHeads() {
 	// Lookups that nothing waits for overlap, so this is quicker than one loop.
 	for i, id := range r.dirtyHeads {
 		dirty[i] = r.heads.get(id)
+		r.storedHeads.expect(id)
 	}
 	for i, h := range dirty {
 		h.dirty = false
+		r.storedHeads.set(r.dirtyHeads[i])
 		r.put(heads, r.dirtyHeads[i], h)
 	}
 	r.dirtyHeads = nil
@@ -348,9 +355,12 @@ func (r *replica) saveHeads() {
 // each delta that is not with its head costs a read as much as a whole blob from the disk.
 const headShare, sessionShare, loadedShare, filterShare, backlogShare, batchShare, pageFilterShare = 2, 8, 3, 24, 16, 4, 12
 
+// headFilterShare gives each of ten million shards about two bytes, with the default memory. It is part of headShare.
+const headFilterShare = 96
+
 // headBudget is the memory for all heads. They give way to the table of blobs, which cannot be evicted, down to a quarter of their share.
 func (s *Store) headBudget() int64 {
-	return max(s.MemoryBytes/headShare-s.blobs.MemoryBytes(), s.MemoryBytes/headShare/4)
+	return max(s.MemoryBytes/headShare-s.MemoryBytes/headFilterShare-s.blobs.MemoryBytes(), s.MemoryBytes/headShare/4)
 }
 
 // evict drops idle sessions from memory, and then whatever else is over the

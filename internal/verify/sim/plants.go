@@ -172,6 +172,7 @@ var plants = map[string]int{
 	"unlisted-blob-forgotten": 1, // a missing blob is never fetched if the list of them is full
 	"copy-keeps-old-records":  1, // a copy leaves in place the records that its source has deleted
 	// Pages of records.
+	"loaded-head-unfiltered":     1, // after a start, a shard whose head is not in memory passes for absent
 	"revision-dropped-with-page": 1, // a version that is kept goes with its page
 	"session-dropped-with-page":  1, // a session that no cutoff covers goes with its page
 	"repeat-unnoticed":           1, // a record passes for the latest though one index has a later one
