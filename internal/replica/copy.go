@@ -120,8 +120,13 @@ func (s *Store) erase(partition int) {
 		found = true
 		return false
 	})
-	if found {
-		err = s.db.DeleteRange(lower, upper, pebble.NoSync)
+	if found { // it has no revisions without a checkpoint
+		batch := s.db.NewBatch()
+		for _, boundsOf := range allBounds {
+			lower, upper = boundsOf(partition)
+			err = errors.Join(err, batch.DeleteRange(lower, upper, nil))
+		}
+		err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close())
 	}
 	if err != nil {
 		s.Env.Fatal(err)
@@ -243,7 +248,7 @@ func (s *Store) tableOptions() sstable.WriterOptions {
 	return options.MakeWriterOptions(0, s.db.TableFormat())
 }
 
-// pinForCopy pins a replica's files. For its records it first checkpoints it, and adds an iterator that sees it as it is then.
+// pinForCopy pins a replica's files. For its records it first checkpoints it, and adds iterators that see it as it is then.
 func (s *Store) pinForCopy(ctx context.Context, partition int, records bool) (pin recovery.Pin, err error) {
 	r, err := s.replica(ctx, partition, 0)
 	if err != nil {
@@ -253,14 +258,17 @@ func (s *Store) pinForCopy(ctx context.Context, partition int, records bool) (pi
 		return pin, route.ErrNotHere
 	}
 	// While the replica is open, nothing but whole checkpoints reach its keys.
-	lower, upper := bounds(partition)
 	lockErr := r.with(func() {
-		if records {
-			pin.Records, err = s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		}
-		if err == nil {
-			pin.Index = r.at.index
-			pin.Files, pin.Release = r.tombstones.Pin()
+		pin.Index = r.at.index
+		pin.Files, pin.Release = r.tombstones.Pin()
+		for i := 0; records && i < len(allBounds) && err == nil; i++ {
+			var keys *pebble.Iterator
+			lower, upper := allBounds[i](partition)
+			if keys, err = s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err == nil {
+				pin.Records = append(pin.Records, keys)
+			} else {
+				pin.Close()
+			}
 		}
 	})
 	return pin, cmp.Or(lockErr, pebbledb.Classify(err))

@@ -13,8 +13,8 @@ import (
 	"readgate/internal/storage/blob"
 )
 
-// A table is the second byte of a key. The first is the partition's number, so
-// a partition is one range of keys, to copy or to drop.
+// A table is the second byte of a key. The first is the partition's number, so a partition is one range of
+// keys, to copy or to drop. Its pages of revisions are a second; see revisionBounds.
 type table byte
 
 const (
@@ -35,9 +35,8 @@ const (
 	names        table = 'n' // shard name → nothing
 
 	// These are laid out by package paged; see pages.go.
-	sessionPages  table = 'S' // of cachedSession
-	outcomePages  table = 'O' // of heldOutcome
-	revisionPages table = 'R' // of Revision
+	sessionPages table = 'S' // of cachedSession
+	outcomePages table = 'O' // of heldOutcome
 
 	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go
 	allKeysListed table = 'l' // → nothing
@@ -76,10 +75,25 @@ func versionOf(key []byte) readgate.Position {
 func endOf(key []byte) readgate.Position { return readgate.Position(binary.BigEndian.Uint64(key[2:])) }
 func shardOf(key []byte) readgate.ID     { return readgate.ID(key[2+8:]) }
 
-// bounds returns the range of keys that holds a whole partition.
+// bounds returns the range of keys that holds a partition's tables.
 func bounds(partition int) (lower, upper []byte) {
 	return []byte{byte(partition)}, []byte{byte(partition), 0xff}
 }
+
+// afterTables is a key after those of all partitions' tables.
+const afterTables = "\xff\xff"
+
+// revisionBounds returns the range of a partition's pages of revisions. Its lower end is their prefix.
+//
+// A file of pages stays for as long as any of them. Revisions last until their shards are rewritten, and sessions and
+// outcomes until their budgets are spent. So revisions are apart from all other keys, where they get files of their own.
+func revisionBounds(partition int) (lower, upper []byte) {
+	lower, upper = bounds(partition)
+	return slices.Concat([]byte(afterTables), lower), slices.Concat([]byte(afterTables), upper)
+}
+
+// allBounds give the ranges that make up a partition, in their order.
+var allBounds = []func(partition int) (lower, upper []byte){bounds, revisionBounds}
 
 // A checkpoint says how much of the log the rest of a partition's keys reflect.
 type checkpoint struct {

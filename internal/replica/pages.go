@@ -48,8 +48,9 @@ func (r *replica) openPages() {
 	}
 	open(&r.pages.sessions, sessionPages)
 	open(&r.pages.outcomes, outcomePages)
-	r.pages.revisions = paged.Sequence{Store: pageStore{r}, Prefix: r.key(revisionPages), PageBytes: r.store.pageBytes()}
-	r.check(pebbledb.ScanKeys(r.store.db, r.key(revisionPages), r.key(revisionPages+1), func(key []byte, bytes int) bool {
+	lower, upper := revisionBounds(r.number)
+	r.pages.revisions = paged.Sequence{Store: pageStore{r}, Prefix: lower, PageBytes: r.store.pageBytes()}
+	r.check(pebbledb.ScanKeys(r.store.db, lower, upper, func(key []byte, bytes int) bool {
 		r.pages.revisions.Found(key, bytes)
 		return true
 	}))

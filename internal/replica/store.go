@@ -23,6 +23,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -173,16 +174,20 @@ func databaseOptions(memoryBytes int64) *pebble.Options {
 }
 
 // partitionsPerSpan is how many partitions may share one of Pebble's tables.
-const partitionsPerSpan = 32
+const partitionsPerSpan = 64
 
 // endOfSpan makes all tables end at the same few keys, so that a compaction takes one span of partitions.
 // Every flush has keys of every partition. If their tables overlapped at random, one compaction would
 // take nearly the whole database, and hold it on disk twice. See journal/soak.md.
 func endOfSpan(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	if next := (int(start[0])/partitionsPerSpan + 1) * partitionsPerSpan; next < cluster.MaxPartitions {
-		end, _ = bounds(next)
+	for _, boundsOf := range allBounds {
+		for first := 0; first < cluster.MaxPartitions; first += partitionsPerSpan {
+			if lower, _ := boundsOf(first); bytes.Compare(lower, start) > 0 {
+				return pebble.SpanPolicy{}, lower, nil
+			}
+		}
 	}
-	return pebble.SpanPolicy{}, end, nil
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // Open loads the replicas on disk and registers the store's handlers. Call Start

@@ -35,7 +35,8 @@ func (s *Store) warm(r *replica) {
 		})
 		return more
 	}
-	err := pebbledb.Scan(s.db, r.key(revisionPages), r.key(revisionPages+1), func(_, page []byte) bool {
+	lower, upper := revisionBounds(r.number)
+	err := pebbledb.Scan(s.db, lower, upper, func(_, page []byte) bool {
 		for record := range paged.Page(page).Records() {
 			if version, encoded := record.Split(); !adopt(record.ID, version, encoded) {
 				break

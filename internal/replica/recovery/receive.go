@@ -89,18 +89,29 @@ func (c *copying) copyFiles() error {
 	return nil
 }
 
-func (c *copying) copyRecords() error {
-	fs, path := c.Scratch.FS, c.Scratch.In(fmt.Sprint(c.Partition, ".sst")).Dir
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+// copyRecords makes a table of each range. One that spanned them would overlap all other partitions'.
+func (c *copying) copyRecords() (err error) {
+	var paths []string
+	for pages := c.pages(""); !pages.ended && err == nil; {
+		paths = append(paths, c.Scratch.In(fmt.Sprintf("%d-%d.sst", c.Partition, len(paths))).Dir)
+		err = c.copyRange(pages, paths[len(paths)-1])
+	}
+	if err == nil {
+		return c.onDisk(c.DB.Ingest(context.Background(), paths)) // which takes the files away
+	}
+	for _, path := range paths {
+		err = errors.Join(err, c.Scratch.FS.Remove(path))
+	}
+	return err
+}
+
+func (c *copying) copyRange(pages *pager, path string) error {
+	file, err := c.Scratch.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return c.onDisk(err)
 	}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncEveryBytes})), c.Tables)
-	err = c.fill(table)
-	if err = errors.Join(err, c.onDisk(table.Close())); err != nil {
-		return errors.Join(err, fs.Remove(path))
-	}
-	return c.onDisk(c.DB.Ingest(context.Background(), []string{path})) // which takes the file away
+	return errors.Join(fill(table, pages), c.onDisk(table.Close()))
 }
 
 // onDisk stops the node if its own disk has failed.
@@ -111,13 +122,14 @@ func (c *copying) onDisk(err error) error {
 	return err
 }
 
-func (c *copying) fill(table *sstable.Writer) error {
+func fill(table *sstable.Writer, pages *pager) error {
 	var begun []byte // the start of the record in which the page before ended
-	for pages := c.pages(""); !pages.ended; {
+	for ended := false; !ended; {
 		page, err := pages.next()
 		if err != nil {
 			return err
 		}
+		ended = page.endsRange || page.final
 		in := wire.Reader(page.data)
 		for len(in.Buffer()) > 0 {
 			var key, value []byte

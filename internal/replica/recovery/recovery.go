@@ -1,11 +1,11 @@
 // Package recovery copies one partition from a node to another. It knows nothing of what the data means.
 //
-// A partition is some files that never change, which may be large, and a range of keys in a database. The files go first,
+// A partition is some files that never change, which may be large, and ranges of keys in a database. The files go first,
 // and a copy that starts again keeps those that it has. Only then does the source take a checkpoint, so the time for
 // which the log has to be kept does not grow with them. The copy takes the files that have come since, and then the records.
 //
-// All pages of records come from one iterator, and so from one checkpoint. They are written to one
-// table, which the database takes whole. A page may end inside a record, since a session's can be larger than any frame.
+// All pages of records come from one checkpoint. Each range of keys is written to a table, and the database
+// takes those together. A page may end inside a record, since a session's can be larger than any frame.
 package recovery
 
 import (
@@ -75,11 +75,13 @@ type copyPage struct {
 	data []byte
 	// unfinished is set if the last record's value goes on in the next page's first record.
 	unfinished bool
+	endsRange  bool
 	final      bool
 }
 
 func (p *copyPage) Fields(c *wire.Codec) {
 	c.Bytes(&p.data)
 	c.Bool(&p.unfinished)
+	c.Bool(&p.endsRange)
 	c.Bool(&p.final)
 }

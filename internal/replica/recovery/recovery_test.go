@@ -106,7 +106,8 @@ func newPair(t *testing.T) *pair {
 			if err := p.beforeCheckpoint(); err != nil {
 				return pin, err
 			}
-			pin.Records, err = p.records.NewIter(nil)
+			pin.Records = make([]*pebble.Iterator, 1)
+			pin.Records[0], err = p.records.NewIter(nil)
 		}
 		p.pinned++
 		pin.Files, pin.Release = slices.Clone(p.files), func() { p.pinned-- }

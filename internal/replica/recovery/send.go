@@ -19,9 +19,18 @@ import (
 type Pin struct {
 	Files   []File
 	Release func() // lets the files go
-	// Records, if they were asked for, are those of the checkpoint that goes with the files. It reaches Index in the log.
-	Records *pebble.Iterator
+	// Records, if they were asked for, are those of the checkpoint that goes with the files, in one or more
+	// ranges of keys. It reaches Index in the log.
+	Records []*pebble.Iterator
 	Index   uint64
+}
+
+// Close ends the pin.
+func (p *Pin) Close() {
+	p.Release()
+	for _, keys := range p.Records {
+		_ = keys.Close() // a page has reported any failure that matters
+	}
 }
 
 // A Sender holds the copies that peers are taking, between their pages.
@@ -37,7 +46,8 @@ type openCopy struct {
 	Pin
 	partition int
 	from      int64 // bytes of pages of records that have been sent
-	sent      int   // bytes of the iterator's value
+	ranges    int   // that have been sent whole
+	sent      int   // bytes of the next one's present value
 	used      time.Time
 }
 
@@ -76,8 +86,8 @@ func (s *Sender) servePin(ctx context.Context, request *pinRequest) (*pinned, er
 	if err != nil {
 		return nil, err
 	}
-	if pin.Records != nil {
-		pin.Records.First()
+	for _, keys := range pin.Records {
+		keys.First()
 	}
 	answer := &pinned{rand.Uint64(), pin.Files, pin.Index}
 	s.keep(answer.id, &openCopy{Pin: pin, partition: request.partition})
@@ -97,7 +107,7 @@ func (s *Sender) readFile(c *openCopy, request *copyRequest) (*copyPage, error) 
 
 func (c *openCopy) readRecords(pageBytes int) (*copyPage, error) {
 	const usualOvershootBytes = 1 << 10
-	page, out, it := new(copyPage), wire.Writer(make([]byte, 0, pageBytes+usualOvershootBytes)), c.Records
+	page, out, it := new(copyPage), wire.Writer(make([]byte, 0, pageBytes+usualOvershootBytes)), c.Records[c.ranges]
 	for ; it.Valid() && len(out.Buffer()) < pageBytes; it.Next() {
 		value, err := it.ValueAndErr()
 		if err != nil {
@@ -113,18 +123,18 @@ func (c *openCopy) readRecords(pageBytes int) (*copyPage, error) {
 		}
 		c.sent = 0
 	}
-	page.data, page.final = out.Buffer(), !it.Valid()
+	if page.endsRange = !it.Valid(); page.endsRange {
+		c.ranges++
+	}
+	page.data, page.final = out.Buffer(), c.ranges == len(c.Records) || it.Error() != nil
 	c.from += int64(len(page.data))
 	return page, it.Error()
 }
 
 // close does nothing to a nil copy.
 func (c *openCopy) close() {
-	if c == nil {
-		return
-	}
-	if c.Release(); c.Records != nil {
-		_ = c.Records.Close() // a page has reported any failure that matters
+	if c != nil {
+		c.Close()
 	}
 }
 
