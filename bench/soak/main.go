@@ -47,6 +47,7 @@ type soak struct {
 	out         io.Writer
 	memoryBytes uint64
 	samples     []sample
+	probe       diskProbe
 	wipe        *wipe
 	report      *swarm.Report
 	findings    findings
@@ -142,6 +143,11 @@ func (s *soak) load(ctx context.Context) (err error) {
 	start := time.Now().Add(rig.SwarmSetUp)
 	running, stopSwarm := context.WithCancelCause(ctx)
 	defer stopSwarm(nil)
+	go func() {
+		if err := s.probe.run(running, filepath.Join(cluster.Dir, "probe")); err != nil {
+			stopSwarm(err)
+		}
+	}()
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)

@@ -65,14 +65,15 @@ func (s *soak) agents() *swarm.GroupReport { return s.report.Groups["agents"] }
 func (s *soak) writeTable() error {
 	table := tabwriter.NewWriter(s.out, 0, 0, 3, ' ', 0)
 	fmt.Fprintln(table, "\nSizes are in MiB: of each node, or else of the one with most.")
-	fmt.Fprintln(table, "time\tmemory\tdisk\tblobs\tlog\tdatabase\tsessions\tsleepers pruned\tterm\tattempts/s\tp99 read / commit, ms")
+	fmt.Fprintln(table, "time\tmemory\tdisk\tblobs\tlog\tdatabase\tsessions\tsleepers pruned\tterm\tattempts/s\tp99 read / commit, ms\tslowest sync, ms\tCPU stolen, s")
 	from := 0
-	for _, now := range s.samples {
+	for i, now := range s.samples {
 		to := min(int((s.warmup+now.at)/time.Second), len(s.agents().Tallies))
 		load := s.agents().Between(from, to)
-		fmt.Fprintf(table, "%v\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%s\t%.0f\t%.1f / %.1f\n",
+		fmt.Fprintf(table, "%v\t%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%s\t%.0f\t%.1f / %.1f\t%d\t%.0f\n",
 			now.at, now.each(resident), now.each(disk), now.most(blobs), now.most(raftLog), now.most(database), now.most(sessions),
-			now.pruned, now.each(term), load.AttemptsPerSecond, load.Read.P99Millis, load.Commit.P99Millis)
+			now.pruned, now.each(term), load.AttemptsPerSecond, load.Read.P99Millis, load.Commit.P99Millis,
+			now.slowestSync.Milliseconds(), now.stolenSeconds-s.samples[max(0, i-1)].stolenSeconds)
 		from = to
 	}
 	fmt.Fprintln(table)

@@ -35,6 +35,9 @@ type sample struct {
 	at     time.Duration // since the warm-up ended
 	nodes  []node
 	pruned int // of the sleepers
+	// slowestSync is the probe's, since the sample before.
+	slowestSync   time.Duration
+	stolenSeconds float64
 }
 
 // A node is one node's part of a sample.
@@ -49,7 +52,7 @@ type node struct {
 func (s *soak) watch(ctx context.Context, cluster *rig.Cluster, w *witnesses, start time.Time) error {
 	for at := time.Duration(0); at <= s.duration && wait.For(ctx, time.Until(start.Add(at))); at += s.every {
 		now, err := takeSample(ctx, cluster, w)
-		if now.at = at; err != nil {
+		if now.at, now.slowestSync = at, s.probe.takeSlowest(); err != nil {
 			log.Printf("no sample at %v: %v", at, err)
 			s.findings.add(false, "no sample at %v: %v", at, err)
 			continue
@@ -82,7 +85,8 @@ func takeSample(ctx context.Context, cluster *rig.Cluster, w *witnesses) (s samp
 		looking.Go(func() { s.nodes[i], errs[i] = settled(func() (node, error) { return scrape(ctx, member) }) })
 	}
 	looking.Wait()
-	if err := errors.Join(errs...); err != nil {
+	s.stolenSeconds, err = stolenSeconds()
+	if err := errors.Join(append(errs, err)...); err != nil {
 		return s, err
 	}
 	s.pruned, err = w.countPruned(ctx)
