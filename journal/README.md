@@ -51,6 +51,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [rebuilds](rebuilds.md), [many-shards](many-shards.md) | What makes a rebuild end, and how do ten million shards fit the memory? |
 | | [write-once](write-once.md) | How are sessions, outcomes and deltas written only once? |
 | | [placement](placement.md) | Which nodes hold a partition? |
+| | [groups](groups.md) | How does a submission get through a relay, and when does a gateway leave one? |
 | | [groups-in-the-map](groups-in-the-map.md) | Which nodes form groups, and which relay does a gateway use? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |

@@ -79,7 +79,7 @@ A new leader had no window of sessions. So every gateway's copy of every session
 
 Followers now note each committed event under its session. They lack the claims, so a decision or a setback counts as the worst that it may have been, which is an event that every view must have.
 **That makes a window of keys needless for them**: a commit whose view is from before its session's last decision is sent back whatever its key. So a follower parses no body, and keeps no keys.
-It also keeps the prunes, and the recent writes, so that the new leader can reject at once. A stored bundle raises its horizon, until followers are given claims.
+It also keeps the prunes, and the recent writes, so that the new leader can reject at once. A stored bundle raises its horizon, unless its [relay](groups.md) has sent the follower its claims.
 
 In `TestAnElectionCostsNoLookups` eight agents commit after an election, and none asks a replica. With a cold leader up to seven do. The test first passed either way, since the copies were of the very last position. What this gains under load at size has not been measured.
 The simulation finds a planted follower that overlooks decisions at seed 6. It did not find one that overlooks reads, in 240 seeds and in 150 with a cruder form, so that plant was dropped.

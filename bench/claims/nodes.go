@@ -52,20 +52,16 @@ func (o *options) hostOf(id int) int {
 	return members + (id-members)%(len(o.hosts)-members)
 }
 
-// genesis returns a map in which each relay holds a group, with the next two nodes.
+// genesis returns a map with a group for each relay.
 func (o *options) genesis() *cluster.Map {
 	var nodes []cluster.Node
 	for id := range cluster.NodeID(o.nodes) {
 		address := net.JoinHostPort(o.hosts[o.hostOf(int(id))], strconv.Itoa(o.port+int(id)))
 		nodes = append(nodes, cluster.Node{ID: id, Address: address, Incarnation: incarnation(id), MemberID: cluster.NewMemberID(id, 0), PreferMember: id < members})
 	}
-	m := placement.Genesis(nodes, cluster.MaxPartitions, cluster.Settings{Replicas: members, Floor: floor})
-	for relay := range cluster.NodeID(o.relays) {
-		first := members + relay
-		holders := cluster.Partition{Replicas: []cluster.NodeID{first, first + 1, first + 2}, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}
-		m.Groups = append(m.Groups, cluster.Group{ID: cluster.GroupID(relay), Partition: holders})
-	}
-	return m
+	settings := cluster.Settings{Replicas: members, Floor: floor}
+	settings.Rules.Layout.Groups = strconv.Itoa(o.relays)
+	return placement.Genesis(nodes, cluster.MaxPartitions, settings)
 }
 
 // startNodes starts this host's nodes.

@@ -108,8 +108,10 @@ func (r *relay) gather(term uint64, turn, ops int, due time.Time) (*protocol.Par
 	r.bundles++
 	self, stamp := cluster.NodeID(members+r.number), r.directory.Stamp()
 	p := &protocol.Parcel{
-		Bundle:       bundle.Name{Group: cluster.GroupID(r.number), Relay: incarnation(self), Number: r.bundles, Born: stamp.Time, Bytes: 100 * ops, Checksum: rand.Uint64()},
-		Incarnations: []uint64{incarnation(self), incarnation(self + 1)},
+		Bundle: bundle.Name{Group: cluster.GroupID(1 + r.number), Relay: incarnation(self), Number: r.bundles, Born: stamp.Time, Bytes: 100 * ops, Checksum: rand.Uint64()},
+	}
+	for _, holder := range r.directory.Map().Group(p.Bundle.Group).Holders() {
+		p.Incarnations = append(p.Incarnations, incarnation(holder))
 	}
 	sent := sentParcel{due: due}
 	for i := turn % 2; i < len(r.clients); i += 2 {

@@ -96,6 +96,17 @@ func TestALostRelayCostsOneSilence(t *testing.T) {
 	}
 }
 
+// The first record counts too, so the answer must not show a later version than that.
+func TestAReadThatWasPlacedThroughALostRelayIsAnsweredByThatRecord(t *testing.T) {
+	relayed(t, func(s *stage, home, relay int) {
+		s.on(relay, "ann put plan a => accepted v1")
+		s.lose(rpc.Verdicts, relay, home)
+		answer := s.begin(home, "bob get plan")
+		s.on(relay, "ann put plan b key=k => accepted v2")
+		s.expect(answer, "v1 a")
+	})
+}
+
 func TestASlowLeaderMakesNoGatewayLeaveItsRelay(t *testing.T) {
 	relayed(t, func(s *stage, home, _ int) {
 		leader, a, b := s.roles()
@@ -118,21 +129,23 @@ func TestACommitWithoutAKeyThatARelayPassesOnLateIsNotApplied(t *testing.T) {
 		},
 		"it gets the commit late": func(s *stage, home, relay string) { s.Net.SetPath(home, relay, slow(time.Second)) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			relayed(t, func(s *stage, home, relay int) {
-				s.on(home, "ann get plan => v0 absent", think)
-				answer := s.Go(fmt.Sprint("ann put plan a node=", home))
-				time.Sleep(6 * hop) // its barrier has been stored, and is on its way back
-				stall(s, nodetest.Address(home), nodetest.Address(relay))
-				if sent := s.measure(func() { time.Sleep(20 * hop) }); sent[rpc.Relay].bytes < 100 {
-					t.Fatalf("the commit has not gone to the relay: %v", sent)
-				}
-				s.HangUp("ann")
-				answer()
-				time.Sleep(2 * time.Second)
-				s.on(home, "bob get plan => v0 absent")
+		for _, within := range []time.Duration{timing.RequestTimeout} { // after which nothing else awaits the relay
+			t.Run(fmt.Sprint(name, " within ", within), func(t *testing.T) {
+				relayed(t, func(s *stage, home, relay int) {
+					s.on(home, "ann get plan => v0 absent", think)
+					answer := s.Go(fmt.Sprintf("ann put plan a node=%d within=%v", home, within))
+					time.Sleep(6 * hop) // its barrier has been stored, and is on its way back
+					stall(s, nodetest.Address(home), nodetest.Address(relay))
+					if sent := s.measure(func() { time.Sleep(20 * hop) }); sent[rpc.Relay].bytes < 100 {
+						t.Fatalf("the commit has not gone to the relay: %v", sent)
+					}
+					s.HangUp("ann")
+					answer()
+					time.Sleep(2 * time.Second)
+					s.on(home, "bob get plan => v0 absent")
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -164,8 +177,12 @@ func TestAnElectionCostsNoLookupsWithGroups(t *testing.T) {
 			commits = append(commits, fmt.Sprintf("agent%d put plan%[1]d a key=k => accepted v%d", i, i+1))
 		}
 		s.on(home, append(reads, think, "other get spec => v0 absent")...) // the order goes past their copies
-		s.Crash(s.Leader())
-		s.on(home, "other get spec => v0 absent")
+		leader := s.Leader()
+		s.Net.PowerOff(nodetest.Address(leader))
+		s.Crash(leader)
+		if sent := s.measure(func() { s.on(home, "other get spec => v0 absent") }); sent[rpc.Submission].frames > 0 {
+			t.Error("the election has made gateways leave their relay")
+		}
 		s.withoutLookup(home, commits...)
 	})
 }

@@ -138,7 +138,6 @@ func (l *line) gatewayOf(client uint64, address string, now time.Time) *gateway 
 // stored takes a holder's acknowledgement.
 func (l *line) stored(m *protocol.Stored) {
 	for _, d := range l.storing {
-		//sim:plant any-acknowledgement-counts true
 		if d.name.Relay == m.Relay && d.name.Number == m.Number {
 			d.incarnations = append(d.incarnations, m.Incarnation)
 		}
@@ -160,6 +159,7 @@ func (l *line) returned(m *protocol.Returned, now time.Time) {
 func (l *line) advance(m moment) time.Duration {
 	now := m.now
 	l.expire(now)
+	//sim:plant claims-before-the-bundle insert for len(l.storing) > 0 && len(l.storing[0].incarnations) > 0 { l.forward(m) }
 	for len(l.storing) > 0 && m.GroupQuorum(l.group, l.storing[0].incarnations) {
 		l.forward(m)
 	}
@@ -229,6 +229,7 @@ func (l *line) seal(m moment) {
 	}
 	payloads := make([]byte, 0, bytes-d.claimBytes)
 	for _, s := range d.submissions {
+		//sim:plant payloads-out-of-order insert payloads, s.Ops.Payload = slices.Clone(s.Ops.Payload), payloads
 		payloads, s.Ops.Payload = append(payloads, s.Ops.Payload...), nil
 	}
 	l.bundles++

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,7 @@ import (
 // BenchmarkAttempts times all that the ordering goroutine does with an attempt, from its decoded claims to its results and
 // its entry. An attempt is 7.5 reads, 1.2 deliveries and a commit that checks as many reads, made long before.
 // There are ten million shards and a million sessions, and the windows are full and of the default size.
-// Making the operations takes ten times as long, so give it a number: -benchtime 1000000x.
+// Making the operations takes several times as long, so give it a number: -benchtime 1000000x.
 func BenchmarkAttempts(b *testing.B) {
 	const windowSize, submissions, attemptsEach = 3_500_000, 64, 10
 	memory.Enforce(8 << 30) // for the huge pages that a node has
@@ -91,9 +92,8 @@ func benchSentSet(gateway int) event.SentSet {
 
 func (w *benchSwarm) id(among uint64) (id readgate.ID) {
 	hash := rand.NewPCG(w.Uint64N(among), among)
-	for i := range id {
-		id[i] = byte(hash.Uint64())
-	}
+	binary.BigEndian.PutUint64(id[:], hash.Uint64())
+	binary.BigEndian.PutUint64(id[8:], hash.Uint64())
 	return id
 }
 

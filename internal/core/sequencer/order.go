@@ -40,6 +40,7 @@ func (s *Sequencer) Order(ops *Decoded, shed bool) (results []byte) {
 // It reports false, and nothing may follow, unless a majority of the group's holders have acknowledged it in their present
 // incarnations. It must also be young, since a holder deletes an old bundle that the log has not named.
 func (s *Sequencer) Name(name *bundle.Name, incarnations []uint64) bool {
+	//sim:plant claims-before-the-bundle insert if g := s.cluster.Group(name.Group); g != nil { for _, id := range g.Holders() { incarnations = append(incarnations, s.cluster.Node(id).Incarnation) } }
 	if s.header.Time-name.Born > timing.BundleLifetime || !s.cluster.GroupQuorum(name.Group, incarnations) {
 		return false
 	}
@@ -55,6 +56,7 @@ func (s *Sequencer) OrderStored(ops *Decoded, shed bool) (results []byte) {
 // Skip rules that some operations of the bundle that was last named are not placed.
 func (s *Sequencer) Skip(count int) {
 	for range count {
+		//sim:plant skipped-payload-placed insert s.position++; s.entry.Rule(&bundle.Ruling{Placed: true}); continue
 		s.entry.Rule(new(bundle.Ruling))
 	}
 }
@@ -82,6 +84,7 @@ func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 		} else {
 			s.decide(o, &r, &ruling)
 		}
+		//sim:plant decision-overtakes-relayed-fetch insert if !carried { r.Decided = 0 }
 		r.Position = s.position
 		if out.result(&r); carried {
 			s.entry.Carry(&ruling, p)

@@ -70,7 +70,7 @@ func (h *host) start() {
 	h.noteKey()
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
 	cfg.Note = func() []byte { return h.note[:] }
-	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process, drought: &h.drought}
+	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process, host: h}
 	for _, peer := range h.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.name)
 	}

@@ -57,8 +57,8 @@ func (w *world) stallAtLocks(probability float64, longest time.Duration) {
 type socket struct {
 	net      transport.Network
 	process  *process
+	host     *host
 	receiver transport.Receiver
-	drought  *drought
 }
 
 func (s *socket) Listen(r transport.Receiver) {
@@ -68,7 +68,7 @@ func (s *socket) Listen(r transport.Receiver) {
 
 func (s *socket) Send(to string, lane transport.Lane, frame []byte) bool {
 	defer enter(enter(nil))
-	return s.drought.loses(to, frame) || s.net.Send(to, lane, frame)
+	return s.host.drought.loses(to, frame) || s.host.waylays(s.host.name, to, frame, func() { s.net.Send(to, lane, frame) }) || s.net.Send(to, lane, frame)
 }
 
 func (s *socket) Flush(to string, lane transport.Lane) <-chan struct{} { return s.net.Flush(to, lane) }

@@ -50,6 +50,9 @@ type world struct {
 	drought   drought
 	tormented bool // no more faults will begin
 
+	mischief       mischief
+	answersParcels string // the host that last did
+
 	stopping   bool // the agents are to finish
 	background sync.WaitGroup
 	keyed      []plan // to send again, much later
@@ -93,6 +96,9 @@ func run(seed uint64, trace bool) {
 	if w.faults != nil {
 		w.stallAtLocks(w.stallChance, 50*time.Millisecond)
 		w.background.Go(w.runChancer)
+		if chance(0.5) {
+			go w.makeMischief()
+		}
 	}
 	w.background.Go(w.runUnseeing)
 	w.background.Go(w.runCrossing)
