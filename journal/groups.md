@@ -37,6 +37,7 @@ In `TestALostRelayCostsOneSilence`, with hops of 1 ms, one read takes under 20 m
 
 Such a commit waits for a barrier, which shows that the way is open. The plan asked that both go through the same relay. The trial gives that for nothing, since a new relay has just passed one.
 A relay drops what is not stored in 200 ms. A gateway that leaves a relay always sends another submission, after which the leader drops whatever the old relay still has.
+That [missed one case](bugs/abandoned-commit-waits-at-a-relay.md) at first.
 
 ## Dating
 

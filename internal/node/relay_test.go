@@ -107,6 +107,19 @@ func TestAReadThatWasPlacedThroughALostRelayIsAnsweredByThatRecord(t *testing.T)
 	})
 }
 
+// The fetch has the later position, but it began first (rule 4).
+func TestAFetchThatADecisionOvertakesAtARelayReplacesNothing(t *testing.T) {
+	relayed(t, func(s *stage, home, relay int) {
+		s.on(relay, "ann put plan a => accepted v1", "bob get plan => v1 a", "ann put plan b => accepted v2")
+		s.Net.SetPath(nodetest.Address(home), nodetest.Address(relay), slow(45*hop))
+		fetch := s.begin(home, "bob get plan")
+		s.Net.SetPath(nodetest.Address(home), nodetest.Address(relay), slow(hop))
+		s.expect(s.begin(relay, "bob put notes seen key=first"), "stale_read plan:v1>v2")
+		s.expect(fetch, "v2 b")
+		s.on(relay, "bob put notes seen key=second => stale_read plan:v1>v2")
+	})
+}
+
 func TestASlowLeaderMakesNoGatewayLeaveItsRelay(t *testing.T) {
 	relayed(t, func(s *stage, home, _ int) {
 		leader, a, b := s.roles()
@@ -129,7 +142,7 @@ func TestACommitWithoutAKeyThatARelayPassesOnLateIsNotApplied(t *testing.T) {
 		},
 		"it gets the commit late": func(s *stage, home, relay string) { s.Net.SetPath(home, relay, slow(time.Second)) },
 	} {
-		for _, within := range []time.Duration{timing.RequestTimeout} { // after which nothing else awaits the relay
+		for _, within := range []time.Duration{timing.RequestTimeout, timing.RelaySilence / 2} { // after which nothing else awaits the relay
 			t.Run(fmt.Sprint(name, " within ", within), func(t *testing.T) {
 				relayed(t, func(s *stage, home, relay int) {
 					s.on(home, "ann get plan => v0 absent", think)

@@ -429,7 +429,7 @@ func (c *Client) onVerdicts(from string, v *protocol.Verdicts) {
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
 	all, err := sequencer.DecodeResults(v.Results)
 	c.mu.Lock()
-	c.route.taken.hear(from, true)
+	c.hearVerdicts(from, v)
 	lost := 0
 	for lost < len(c.sent) && c.sent[lost].Term == v.Term && v.Client == c.id && c.sent[lost].Number < v.Number {
 		lost++

@@ -17,6 +17,9 @@ type relays struct {
 	route  route
 	taken  atomic.Value // the route's way, which may be read without the lock
 	silent func() []cluster.NodeID
+	// lastAnswered is the number of the latest submission whose verdicts have come. A later one
+	// is owed even if nobody waits for it any more, since a relay that has stalled may yet pass it on.
+	lastAnswered uint64
 	// The route's ways were listed from these.
 	listedMap    *cluster.Map
 	listedSilent []cluster.NodeID
@@ -82,7 +85,8 @@ func (c *Client) reviewRoute() {
 	var try way
 	var number uint64
 	c.steer(func(r *route) {
-		if c.learnRelays(r); alive && r.review(len(c.sent) > 0) {
+		r.follow(leader.Term)
+		if c.learnRelays(r); alive && r.review(c.lastAnswered < c.number) {
 			try, number = r.trial.way, r.trials
 		}
 	})
@@ -108,6 +112,14 @@ func (c *Client) sendToRelay(w way, s *protocol.Submission) bool {
 func (c *Client) relaySentSets(sentSets []event.SentSet) bool {
 	w := c.way()
 	return w.relayed() && c.rpc.Urge(w.address, rpc.Relay, &protocol.Relay{Group: w.group, SentSets: sentSets})
+}
+
+// hearVerdicts requires c.mu.
+func (c *Client) hearVerdicts(from string, v *protocol.Verdicts) {
+	if v.Client == c.id {
+		c.lastAnswered = max(c.lastAnswered, v.Number)
+		c.route.taken.hear(from, true)
+	}
 }
 
 func (c *Client) onRelayed(from string, m *protocol.Relayed) {

@@ -57,12 +57,20 @@ type route struct {
 	trials       uint64 // the number of the last
 	shunned      map[way]time.Duration
 	clock        time.Duration
+	term         uint64
 }
 
 // offer says which relays there are.
 func (r *route) offer(ways []way) {
 	r.ways = ways
 	r.leave(func(w way) bool { return !slices.Contains(ways, w) })
+}
+
+// follow notes the leader's term. An election is no relay's fault, and a new leader should not get every gateway's payloads.
+func (r *route) follow(term uint64) {
+	if term != r.term {
+		r.term, r.taken.fruitless = term, 0
+	}
 }
 
 // review is called once in timing.SubmitReview, and told whether verdicts are owed. It reports whether a new trial is to be sent.
