@@ -123,12 +123,13 @@ type heading struct {
 	// These are set for content that is not text.
 	Encoding    string `json:"encoding,omitzero"`
 	ContentType string `json:"content_type,omitzero"`
+
+	room [128]byte // for appendPlain
 }
 
 // appendPlain adds a heading that has only a shard and a version, as text within a JSON string.
 func (h *heading) appendPlain(out []byte) []byte {
-	var room [2 * readgate.MaxNameBytes]byte
-	line, _ := jsontext.AppendQuote(append(room[:0], `{"shard":`...), h.Shard) // a name that has been read is valid
+	line, _ := jsontext.AppendQuote(append(h.room[:0], `{"shard":`...), h.Shard) // a name that has been read is valid
 	return api.AppendEscaped(out, append(strconv.AppendUint(append(line, `,"version":`...), uint64(h.Version), 10), '}'))
 }
 
