@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
+	"readgate/internal/net/transport"
 	"readgate/internal/storage/arena"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/delta"
@@ -83,11 +84,12 @@ const (
 	unnamedAge   = time.Second
 )
 
-// takeInBlob copies a blob that is being staged.
-func (s *Store) takeInBlob(id blob.ID, data []byte) {
+// takeInBlob copies a blob that is being staged. The blob store writes it from that same copy.
+func (s *Store) takeInBlob(id blob.ID, data []byte) arena.Body {
 	var o unnamedBlob
 	if !s.Bodies.Allot(&o.Body, len(data), s.urgency(id.Shard)) {
-		return
+		o.Content = transport.Keep(data)
+		return o.Body
 	}
 	copy(o.Content, data)
 	o.checksum = xxh3.Hash(data)
@@ -100,10 +102,10 @@ func (s *Store) takeInBlob(id blob.ID, data []byte) {
 		f.age()
 	}
 	if _, twice := f.newer[id]; twice {
-		o.Release()
-		return
+		return o.Body
 	}
 	f.newer[id], f.newerBytes = o, f.newerBytes+int64(len(data))
+	return o.Share()
 }
 
 // age gives up the older blobs. It requires f.mu.

@@ -299,7 +299,10 @@ func (e *Endpoint) Receive(from string, frame []byte) {
 		e.finish(h.id, Reply{From: from, payload: payload})
 	case h.kind == failure:
 		e.finish(h.id, Reply{From: from, err: Error(payload)})
-	case e.handlers[h.kind] != nil:
+	case e.handlers[h.kind] == nil:
+	case h.kind == Stage, h.kind == Raft: // whose handlers make their own copies
+		e.handlers[h.kind](from, h.id, payload)
+	default:
 		e.handlers[h.kind](from, h.id, transport.Keep(payload))
 	}
 }

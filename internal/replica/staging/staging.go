@@ -37,6 +37,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/arena"
 	"readgate/internal/storage/blob"
 )
 
@@ -57,8 +58,9 @@ type Config struct {
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Blobs     *blob.Store
-	// Arrived is called with each blob that a gateway sends, before it is stored.
-	Arrived func(blob.ID, []byte)
+	// Arrived is called with each blob that a gateway sends, before it is stored. The bytes are only lent.
+	// It returns a copy, which is released once that has been written.
+	Arrived func(blob.ID, []byte) arena.Body
 	// Stored is called whenever a blob has reached this node's disk.
 	Stored func()
 }
@@ -91,8 +93,12 @@ func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.incarnation) }
 func New(cfg Config) *Stager {
 	s := &Stager{Config: cfg}
 	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *Blob, answer func(wire.Message, error)) {
-		s.Arrived(b.id, b.data)
-		s.put(b, func(err error) { answer(&ack{s.Self.Incarnation}, err) })
+		body := s.Arrived(b.id, b.data)
+		b.data = body.Content
+		s.put(b, func(err error) {
+			body.Release()
+			answer(&ack{s.Self.Incarnation}, err)
+		})
 	})
 	rpc.OnCallAsync(s.RPC, rpc.Staged, func(id *blob.ID, answer func(wire.Message, error)) {
 		if !s.Blobs.Await(*id, func(err error) { answer(&ack{s.Self.Incarnation}, err) }) {
