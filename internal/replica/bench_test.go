@@ -16,6 +16,8 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/arena"
+	"readgate/internal/storage/delta"
 )
 
 // A traffic is the log of agents that each read eight shards, think, and commit one delta.
@@ -28,11 +30,17 @@ type traffic struct {
 	now       time.Duration
 	shards    []string
 	agents    []benchAgent
+	latest    map[string]benchVersion
 	// effect is that of an accepted commit, and tasks is set if each task has a new name.
 	effect event.Effect
 	tasks  bool
 	// workingSet, unless it is 0, is how many shards each agent keeps to.
 	workingSet int
+}
+
+type benchVersion struct {
+	version readgate.Position
+	bytes   int
 }
 
 type benchAgent struct {
@@ -56,6 +64,10 @@ func newTraffic(b *testing.B, agents int) *traffic {
 		random:    rand.New(rand.NewPCG(1, 2)), sequencer: sequencer.New(0, sequencer.NewWindows(8, 0), event.SentSets{}),
 		index: consensus.GenesisIndex, agents: make([]benchAgent, agents),
 	}
+	bodies, err := arena.New(1<<30, false)
+	t.must(err)
+	t.Bodies, t.latest = bodies, map[string]benchVersion{}
+	b.Cleanup(bodies.Close)
 	b.Cleanup(func() { t.must(t.Close()) })
 	for i := range 200_000 {
 		t.shards = append(t.shards, fmt.Sprintf("swarm/docs/%03d/%06d.md", i%997, i))
@@ -73,8 +85,12 @@ func (t *traffic) order(events ...event.Event) {
 }
 
 func (t *traffic) revision(shard string, form event.Form) event.Event {
+	old, data := t.latest[shard], make([]byte, 20+t.random.IntN(600))
+	if t.latest[shard] = (benchVersion{t.sequencer.Position() + 1, len(data)}); form == event.Delta {
+		_, _, data = delta.Splice{To: old.bytes, Text: data}.Apply(make([]byte, old.bytes), 0)
+	}
 	return event.New(event.KindRevision, readgate.ShardID(shard), &event.Revision{
-		Shard: shard, Session: "agent-0001", ContentType: "text/markdown", Form: form, Data: make([]byte, 20+t.random.IntN(600)),
+		Shard: shard, Session: "agent-0001", ContentType: "text/markdown", Form: form, Data: data, Base: old.version,
 	})
 }
 
