@@ -65,8 +65,24 @@ Segments are opened without read-ahead, and a read that finds its blob outside t
 With 100,000 shards of 15 KB, `--memory 600MiB` and `--cold-bodies`, on 7 cores, `02e449b` made 3,457 of 4,800 attempts a second and fell 4 s behind. This build made 4,795, with a p99 of 123 ms for reads and 367 for commits.
 Those are single runs, and the second also has the new cache of bodies, so the share of each change is not known.
 
+## A filter of heads
+
+A create looked its absent head up in Pebble, at the gateway and on each replica. That was 35% of a follower's CPU during a load, and nearly all of the time of its one goroutine that applies the log.
+A replica scans its heads at each start anyway, and never deletes one, so a Bloom filter needs no upkeep and no place on disk.
+
+These are `f759045` without it and with it, in turn on a quiet machine: 600,000 shards, `--memory 500MiB`, and 12 cores for three nodes. The rebuild ran beside half the peak.
+
+| | shards loaded a second | rebuild, s | p99 of reads and commits in its first 6 s, ms |
+|---|---|---|---|
+| without | 47,100, 49,200, 63,800 | 8.0, 7.7, 5.8 | 59 and 103, 47 and 80, 43 and 69 |
+| with | 85,000, 78,100, 61,300 | 7.9, 6.9, 10.0 | 53 and 86, 51 and 80, **1,824 and 2,313** |
+
+In the last run the machine waited 90 s for its host's CPUs, against under 2 s in the others. Ten million shards have not been run again, and never at the peak.
+
 ## What is left
 
-A create looks its absent head up in Pebble, at the gateway and on each replica. At 7.5 million shards that was 37% of a follower's CPU, and nearly all of the time of its one goroutine that applies the log.
-A Bloom filter of heads, at 1.25 bytes a shard, would spare it. So would loading a stretch's heads in parallel before applying it, which would also help a restart.
-A read whose head is not in memory costs two lookups in Pebble, about 130 µs in all. So ten million shards that are read evenly take several more cores at the peak than 200,000 do.
+With 800,000 shards in 450 MiB, lookups in Pebble were 35% of a node's CPU while it served: 13% for heads, and 22% for revisions.
+A read that finds nothing in memory needs one for the head, and one for each version of its chain, one after the other. So ten million shards that are read evenly take several more cores at the peak than 200,000 do.
+
+Storing a chain's first revision in its head would spare nearly all of that 22%, but only because this benchmark's shards have hardly been edited. At the peak each of ten million is edited about every half hour, and its chain then has about ten versions. So it was not built.
+What would help there is to read a chain's pages together, since the head lists them all, and to end the chains of cold shards sooner.

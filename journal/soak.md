@@ -217,3 +217,35 @@ The row on memory passed for a poor reason: the backlog held one node near its b
 Those two soaks passed every row, and one was 114 s behind its timetable. A whole run's rate hides a backlog that is made up later, and no row looked at the waits.
 So each minute must now make 97% of its attempts and keep the promised times, with any delay behind the timetable counted as waiting. The limits were set before the first such run.
 A follower is also wiped half way. It must be ready before the load ends, since a rebuild that never ends under load finishes within seconds on an idle cluster.
+
+## An hour on an aged state
+**No run has passed yet.** These three were at `ecdbb47`, with a session for each task, 8 virtual cores for the nodes and 3 for the swarm. Builds and tests filled the machine's other 21 cores, and shared its disk.
+The limits were those above. The ages are small because a wiped node must copy every tombstone, and there were 35 GB of disk.
+
+| run | outcome |
+|---|---|
+| 8 minutes at the peak, 6 hours old | **Failed**: 19 s behind. The backlog began a minute before the wipe. The node was ready again in 78 s, and 34 million requests had no violation |
+| the peak with bodies of 2 to 16 KB, 10 hours old and cold | **Failed**: 17 s behind within 3 minutes. Stopped after 7, unchecked |
+| half the peak on 100,000 shards, 10 hours old and cold | **Failed** on its waits. Stopped after 45 minutes, with the wipe at 30 |
+
+**Eleven of these cores do not carry the peak.** The same load took 4.2 of them in the first half minute, and 8.7 in the fourth minute. The swarm's share rose nearly as much as the nodes', so most of that was the host.
+In the second run the swarm's three cores were 97% busy, and the nodes' 85%. We had guessed that smaller bodies would make room, but the cost is in each request. We would give the next try 12 cores and 6.
+
+The third run kept the promised waits in 31 of its 44 whole minutes. A probe beside it timed small syncs, and read the time that the host stole. The soak's table now has both.
+
+| minutes | p99 of reads | at the same time |
+|---|---|---|
+| 9, 20 | 1.3 and 0.6 s | The disk took 1.2 GB/s for some seconds, where the cluster writes 40 MB/s. Syncs took up to 255 ms |
+| 28 to 34 | up to 39 s | The host stole up to 4.2 of the 11 cores. The wipe came when the agents were already 28 s behind |
+| 41 to 44 | up to 62 s | Our own mistake: we ran another benchmark on the nodes' cores |
+
+So it says nothing of the waits during a rebuild. That took about four minutes, at 30 MB/s, since [sources with full cores yield](rebuilds.md#speed). Yielding counts wall time, so waits for the disk and for a core slow it more than is meant.
+
+The other rows were worked out from its samples, since a run that is stopped judges none. Its commits on reads from the start were never sent.
+
+| | |
+|---|---|
+| elections, and requests given up | none |
+| the database and the tombstones, minutes 33 to 44 against 21 to 32 | 3 and 14 bytes an attempt on the two nodes that were not wiped, of 32. Single samples swing by 190 MiB, which would be 69 |
+| bodies | 4,623 MiB from minute 11 on |
+| memory of the fullest node, mean | 3,947 MiB in minutes 20 to 27, and 4,107 in 35 to 40. The backlogs raised it to 4,643 at most, of 5,632 |

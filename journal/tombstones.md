@@ -64,7 +64,7 @@ The month had 41 billion tombstones on each node. They were 9.9 GB of distinct f
 The medians are level. The third pair gives 81%, and in its old run the machine waited ten times as long for its host's CPUs. Single pairs on a busy machine gave 85% before the reads were overlapped, and 88% after.
 A profile there puts lookups at about 5% of the CPU. An attempt read 1.6 pages, since a rejected session's name is not looked up again.
 
-The waits are not level: a batch stands still while its slowest page comes, and its reads with it. Handing the batch on when a page is late is the next thing to try.
+The waits are not level: a batch stands still while its slowest page comes, and its reads with it. That has [since changed](#with-each-commit-in-a-batch-of-its-own).
 Runs this short prune nothing and meet no merge of a whole shelf, so the bytes written above are still arithmetic.
 
 ## Resets
@@ -93,3 +93,15 @@ Mending hid a planted bug that deleted files too early, since peers made up for 
 A directory of format 6 with 52 million tombstones, in 904 MB, was killed twice while it migrated. The third start took 19 s and 28 s of CPU on a busy machine, with 690 MB of memory, and the next 0.4 s. That left 313 MB.
 That trial found two things. Pebble kept all 904 MB after the records were deleted, so the migration now compacts it.
 And 1,000 keys that the trial had put in with no list of their sessions were accepted again. Format 6 cannot make such a state, but its small clusters never relied on that, so an upgraded partition looks up every key of epoch 0.
+
+## With each commit in a batch of its own
+Since `f759045` a commit that waits for a page holds up nothing else. These are six pairs at that build, three of them with the filter of heads, on a quiet machine.
+They ran for 9 s on 40,000 shards, with 3.3 GB of distinct files. More attempts are rejected there, so an accept costs more than above.
+
+| | µs an accept | p99 of commits, ms |
+|---|---|---|
+| new | 1,114, 1,100, 1,046, 1,071, 1,082, 860 | 81, 19, 20, 18, 20, 15 |
+| a month, cold | 1,188, 1,051, 1,127, 1,084, 985, 1,052 | 50, 20, 23, 19, 15, 17 |
+
+The waits are now level. A month makes 97% of a new cluster's accepts for each core over all six, but **82% in the last pair**, in whose run the machine waited a hundred times as long for its host's CPUs.
+The older build was not run beside these, so the smaller files may explain some of the gain.

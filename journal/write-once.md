@@ -60,7 +60,7 @@ So it would still need the pages, as a second path.
 But it took 9 µs an accept, between an entry's arrival and its sync, and a sync writes whole blocks anyway. CPU is scarcer than 2 MB/s of disk, so it was taken out.
 
 **Files of our own** were designed, and not built. They need their own order of syncs, collector, checks for damage and way of being copied.
-With pages as Pebble's values, a partition is still one range of keys, and one batch still saves it.
+With pages as Pebble's values, one batch still saves a partition.
 
 ## How pages work
 
@@ -104,6 +104,24 @@ that it is dirtied. This is 1,000 writes of 15,000 bytes on ext4, each synced:
 | reused, after it was dropped from the cache | 19,091 | 29,773 |
 
 So the excess never reaches the disk, apart from about one block for each sync. Dropping the cache first would mend only the count, and doubled the CPU of a write.
+
+## Revisions in files of their own
+
+In [a soak at half the peak](soak.md#an-hour-on-an-aged-state) the database levelled off at 1,950 MiB. That is about 13 minutes of flushes, though its sessions and outcomes lasted only three.
+A page of revisions lasts until its shards have been rewritten, and each file had all three kinds. So the longest-lived kind kept the others on disk.
+
+Pebble ends a file only at a key, so pages of revisions now have their keys after all others (`b757034`). The price is that a partition is two ranges, which a copy takes as two tables in one step.
+Spans went from 32 partitions to 64, so that a flush makes as many files as before. Ending a file at each partition's revisions would have kept one range, with 512 files a flush.
+
+One node of each build ran side by side, once, with an eighth of the peak on offer, on cores so busy that they made 500 to 1,000 attempts a second:
+
+| minutes 12, 14 and 16 | the database, MiB | its compactions, bytes an attempt |
+|---|---|---|
+| before | 226, 205, 217 | 148, 609, 246 |
+| apart | 140, 149, 124 | 130, 452, 201 |
+
+That soak, from before the change, wrote 3,545 and 3,586 bytes an attempt on two nodes in minutes 21 to 27, and 3,446 and 3,458 in 36 to 41. Filing tombstones, every 14 minutes, adds about 50.
+So **3.5 KB is still missed by about 2%** there. Its log took 970 to 1,130 bytes, where the full peak's takes 900.
 
 ## What to try next
 
