@@ -161,10 +161,6 @@ func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
 	return w.err
 }
 
-// Post submits an operation whose result nobody waits for. It is placed after
-// any that this client was given earlier, unless the node stops or is overrun.
-func (c *Client) Post(op *sequencer.Op) { c.enqueue(new(Ops).Add(op), false) }
-
 // Retract posts an operation which says that a fetch has failed, and accounts
 // for the fetch only when that is in the log.
 func (c *Client) Retract(op *sequencer.Op, fetch event.RequestID) {

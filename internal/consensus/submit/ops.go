@@ -18,6 +18,7 @@ type Ops struct {
 	unwanted func() bool
 	done     chan struct{}
 	then     func() // is called in place of a signal on done
+	posted   bool   // see Client.Post
 	// failed, unless it is 0, is a fetch to account for once the operation is placed.
 	failed event.RequestID
 

@@ -202,14 +202,14 @@ func (c *Conn) rest() bool {
 func (c *Conn) end() {
 	c.report(Unknown)
 	c.owner.Idle()
-	finish := func() {
-		_ = c.stream.Close()
+	finish := func(closed net.Conn) {
+		_ = closed.Close()
 		c.server.forget(c)
 	}
-	if c.records == nil {
-		finish()
+	if c.records == nil || c.watch.asked && c.HungUp() { // a client that has closed as it was asked to reads no farewell
+		finish(c.socket)
 	} else {
-		go finish() // TLS's farewell may have to wait
+		go finish(c.stream) // TLS's farewell may have to wait
 	}
 }
 

@@ -16,7 +16,7 @@
 //	Answer.Start, Answer.EndHead, Answer.Send, Conn.Watch, Answer.Finish, Conn.Next
 //
 // Each step is plain blocking code, and calls Owner.GoAlone before it blocks. So one
-// goroutine can serve many connections in turn, with one [Parser].
+// goroutine can serve many connections in turn, with one [Inbox] and one [Parser].
 //
 // fasthttp parses the headers, but the loop around it is ours. Its server
 // neither tells a handler how the write went nor asks before it buffers a body.
@@ -35,6 +35,7 @@ import (
 
 	"readgate/internal/base/networks"
 	"readgate/internal/net/socket"
+	"readgate/internal/server/schedule"
 )
 
 // maxSurplusConnections bounds those that are kept past the limit, just long enough to be told so.
@@ -64,8 +65,9 @@ type Config struct {
 
 // A Server accepts connections, and ends them when it is shut down.
 type Server struct {
-	cfg    Config
-	checks checks
+	cfg     Config
+	checks  checks
+	openers schedule.Workers
 
 	draining atomic.Bool    // each answer ends its connection
 	closing  atomic.Bool    // idle connections end too
@@ -187,6 +189,7 @@ func (s *Server) Go(f func()) { s.serving.Go(f) }
 // Shutdown stops accepting, ends each connection with its next answer, and closes
 // those that stay idle. If ctx ends first, it cuts the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.openers.Close()
 	s.mu.Lock()
 	s.draining.Store(true)
 	s.stop()
