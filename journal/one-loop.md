@@ -1,8 +1,9 @@
-# One goroutine for a round
+# The request path: steps, states and loops
 
-This is a design. It has not been built, and its gains are estimates.
+Chosen: **a batch takes all its requests through one step before the next, a request waits in a named state, and each commit gets a batch of its own.**
+The first design was a loop that owns its connections and serves on the poller's goroutine. Its scheduling was built, and [gained nothing](#loops).
 
-## Where the CPU goes now
+## Where the CPU went
 
 These are µs for each accept, from `perf` on three nodes that were nearly saturated by the `closed` workload. The machine was busy, so both columns are scaled to make the kernel's sending of answers equal.
 Each sample is counted once, so a purpose's allocations are under "allocation". "Least" is our estimate, guided by a prototype that has no elections, recovery, tokens or admission.
@@ -35,45 +36,75 @@ A request passes through an exchange of 2,320 bytes, three objects for its conne
 
 The [waits](ticks.md#a-short-tick-on-an-idle-host) say the same. Of a read's 3.2 ms, the disk takes 0.35. A round passes through the poller, a worker, a link's reader, the peer, the log's writer and the segment's writer, and back.
 
-## The design
+## Steps
 
-**A loop owns connections.** It is one goroutine with its own epoll instance. A node starts with one, and deals new connections to another when those that it has are over 70% busy.
-A loop never blocks, so it needs no `GoAlone`, no lock on a descriptor, and no atomic state for a direction. Each turn does this:
+We had blamed the size of a request's record. A closer profile showed about 45 misses for each request, and many were elsewhere: in the admission's tables, the arena's, and a string that held the connection's last `Host`.
+Each step also ran once between two system calls, or two commits, which probably pushed its code out of the cache. `432b793` changed the order of the work, and left the records as they are.
 
-1. Poll, and date what has come. A turn that is late is the stall that the pulse now looks for.
-2. Take verdicts, and the results of side work. Write those answers, send the sent set, and settle.
-3. Read and parse new requests, and add their operations to the next submission.
-4. Send that if the tick has come. Run the checks that are due, from one wheel of slots.
+| change | where it shows | before | after |
+|---|---|---|---|
+| A batch receives all its requests into one inbox, and then parses them. Each step prefetches for the three requests that follow, and not once for the whole batch. | `httpapi`, `http1` and `socket` | 76.1 | 56.6 |
+| A round looks up its reads together, after it has prefetched their lines and chunks in the arena. `Remote` no longer loads a replica's position. | `gateway`, `replica`, `arena` and `sequencer` | 39.0 | 22.1 |
+| A connection remembers where its session's counts are, and prefetches them. | `admission` | 9.8 | 4.0 |
+| The node remembers one checked `Host`, and not one for each connection. | `identity` | 7.6 | 4.4 |
+| | the whole profile | 777 | 718 |
 
-**A connection is one record, and holds its request.** HTTP/1.1 serves one at a time, so no pool is needed. The records lie in an array that is indexed by descriptor, at about four cache lines each.
-One has the state, the arrival, the two IDs, the request ID, the pin in the arena, the admission's slot, and a `delivery.Answer`. Names are offsets into the turn's buffer of operations, and are copied only by whoever keeps one.
-What is rare hangs off one pointer: TLS, pending input, a body, a tunnel, further watched reads.
+These are µs for each accept in one pair of profiles on a busy machine, at `--scale 0.3 --loads 3` on four cores, scaled like the first table. The changes were made together, so the rows only say where the time went from.
 
-**Waiting is a state.** These are all that the present code has: for more input, for room to write, for admission, for a turn, for a token or the settings, for the round, for content from another node, for a second record, and for a fate.
-Each names the event that ends it, and has a deadline in the wheel. `core/arrival` and `core/delivery` already take facts and return steps, so they stay as they are.
+Two more were profiled later, on a machine that was busier still. Posts that follow each other now share their memory, which took settling from 5.3 to 3.4 µs.
+Prefetching 512 bytes of each page of the next body did not change the kernel's copy (2.2 and 2.1% of the profile), and was not committed.
 
-**Side work leaves the loop as a call, and comes back as an event.** That is for whatever may block or take over about 100 µs: a handshake, a large body's hash or delta, a listing, a view from another node or a disk, an operator's route.
-It runs today's blocking code on a worker, and returns an answer's parts and receipts. It never touches the socket. So there is still one path, since only the loop parses, writes and settles.
+A request's record stays in a pool. In its connection it would be as cold as that is, since an agent thinks for half a second, and 100,000 idle connections would take 240 MB more. That is reasoning, and was not measured.
 
-**The first loop also owns the peers' sockets and Raft.** It steps messages as it reads them, and orders its own submission without encoding it. Syncs run on one goroutine beside it, which writes the segment itself and wakes the loop through an eventfd.
-A follower's read then has two hand-overs, both for syncs, where it has about twelve.
+## Loops
 
-## What can go wrong
+`31800ae` has five variants, and all three nodes change between them four times a second. In each, a batch has no goroutine while its round is in Raft.
+Each load is one run of 28 s on a quiet machine, with 12 cores for three nodes and a checked history. A cell has all the nodes' CPU for each read in µs, and a read's mean time in the node in ms.
 
-- **Load must not cause an election.** With Raft on a loop that serves agents, a turn must be bounded: 64 requests, and then peers again. A member of a large cluster should give agents to other loops.
-- **One loop is one core.** `GOMAXPROCS=1` saved a quarter of the CPU at a third of the peak, and collapsed at saturation. A second loop must come before that, and connections must be able to move, since agents keep theirs for hours.
-- **A turn that is long is a blind spell.** Sending 64 answers takes 0.8 ms, so the poll for hang-ups has to stay inside step 2.
-- **Commits are still blocking code**, with a dozen places that may wait. The usual one takes none of them. It should try on the loop and fail with "would wait", to start again as side work. It must then have no effect before its operation is submitted.
-- **`crypto/tls` cannot resume a write.** The loop must seal into memory, and keep what the socket does not take.
-- **The simulation runs this code against a model kernel.** That needs an eventfd, and peers' sockets are not in that model yet.
+| variant | load 0.5 | load 2 | load 5 |
+|---|---|---|---|
+| The poller hands each batch to a worker, as before. | 108.7 ± 2.0; 3.6 | 71.2 ± 2.5; 14.8 | 77.3 ± 2.3; 24.4 |
+| The poller serves the first batch itself. | 108.4 ± 2.7; 3.7 | 72.8 ± 1.7; 16.9 | 74.0 ± 1.6; 25.4 |
+| That, and it is the only loop. | 101.1 ± 1.2; 4.9 | 112.9 ± 7.3; 41.5 | 110.8 ± 5.1; 59.4 |
+| That, with two loops at most. | 105.5 ± 1.5; 3.7 | 75.8 ± 2.7; 25.8 | 81.1 ± 2.7; 37.8 |
+| **As the first, and each commit gets a batch of its own.** | 102.4 ± 1.5; 3.6 | 69.6 ± 1.8; 13.3 | 77.6 ± 2.1; 23.8 |
 
-## The order
+A variant that cannot keep up leaves a backlog to the next, so the times at loads 2 and 5 are all too long. One loop served 50,000 reads a second where the first variant served 133,000.
 
-| step | expected µs for each accept |
+We had expected 50 µs and 0.4 ms from the poller's serving. But a goroutine that wakes a worker and then sleeps already leaves that worker its thread, and the hand-over took only 1.8 µs of an accept.
+Nor would a loop keep its requests in its cache: a batch's answers put 2 MB through a cache of 1 MB. So loops with their own epoll instances were not built, and the descriptors keep their locks.
+
+## Waiting
+
+Any code that was about to block used to call `wait.Before`, which found the request in its context and moved the rest of the batch away. There were about 45 such calls, down to RPCs and replicas. Most were there for commits.
+
+| way to delete it | |
 |---|---|
-| 1. Replace `wait.Before` by explicit states, and side work by calls, with today's batches. Every test and planted bug must still hold. | 0 |
-| 2. Fold the exchange and the three objects of a connection into one record, and pass receipts by index. | −60 |
-| 3. Let the poller's goroutine serve, and take verdicts as events. Delete the workers' batches, the lobbies and the descriptors' locks. | −50, and 0.4 ms |
-| 4. Move the peers' sockets and Raft onto the first loop, and give the log one writer. | −60, and 0.8 ms |
+| A commit tries in its batch, fails with "would wait", and starts again. | About 100 calls in a commit take a context. Each would need a form that cannot wait. On paper only. |
+| The same calls, with the request as a parameter. | Only the spelling would change. On paper only. |
+| **Each commit gets a batch of its own, and may block anywhere.** | `f759045` |
 
-That would leave about 600 on this table's scale, and 575 once warm. The rest of the way to the last column is in sessions, replicas and storage.
+We had guessed that the last would cost 10 to 25 µs for each accept, for two more wake-ups. The table shows no cost, within an error of about that size.
+A commit is now judged while its tick's reads are in Raft, so they no longer wait for it. It mostly goes to the leader with the next tick's reads, and so takes about a tick longer. An attempt has one commit and about eight reads.
+
+Only a read's own steps still know that they share a goroutine, through `gateway.Sharer`. So do the socket and the look-up of a token, through their own interfaces.
+Those waits hand the rest of the batch on, and keep their goroutine. To make states of them would mean a second, resumable form of each step, for requests that are rare.
+
+Before the calls were deleted, a scratch build logged each one that was reached by a request which had not left its batch. The tests of `httpapi` and 24 seeds logged only a test's own stub.
+
+## The slow paths
+
+These are the extra µs for each accept in one profile of each workload at `432b793`, on the same scale.
+
+| TLS with tokens | | a new connection for each request | |
+|---|---|---|---|
+| 0.27 handshakes, of which the key exchange is 45 and the signature 13 | 105 | `close` and `shutdown` | 115 |
+| sealing answers, and the copy that `crypto/tls` makes first | 73 | two `epoll_ctl` | 55 |
+| opening requests, and growing each new connection's buffer | 33 | `accept4` | 45 |
+| the farewell | 8 | asking how the connection ended | 20 |
+| growing stacks | 7 | timers and allocation | 25 |
+
+Handshakes now run on workers, whose stacks have grown already. A client that has closed as it was asked to gets no farewell. Those aim at the last two rows on the left, and were not timed.
+
+The aim of 80 µs for TLS is out of reach with `crypto/tls`, since the cipher and its copies alone take more. Resumption is on, but in TLS 1.3 it saves only the signature, and the swarm does not use it.
+Leaving out the post-quantum half of the key exchange would save about 20 µs, and we would not weaken a default for that. The kernel's TLS would spare the copy, and has not been tried.

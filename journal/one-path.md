@@ -19,7 +19,7 @@ The aim was one path, one timer, and 24,000 accepts/s at 450 µs each. The first
 The usual way out of a batch is for the slow request to leave. It must then start again or be written as a state machine, and that is how the second path arose.
 We turned it round. A request that is about to block calls `wait.Before`, and *the rest of the batch* moves to another goroutine. The slow request keeps
 the stack that it is on, and carries on as a batch of one. `batch.serve` can be entered at any point, since all of its state is in its queues.
-A forgotten `wait.Before` makes a batch slow, but not wrong.
+A forgotten `wait.Before` makes a batch slow, but not wrong. It has [since been deleted](one-loop.md#waiting).
 
 TLS and commits then needed nothing of their own: a commit joins the same round as the reads beside it.
 

@@ -52,7 +52,7 @@ The next look for a pipelined request then asked the kernel, and parking the con
 | A connection whose deadline has passed waits for the next beat, and its proof goes with the next batch's sent set. | −10 | A proof takes 10 ms, and now up to two ticks more. An idle node has no tick, and announces at once. |
 | Under TLS a body is sealed where it lies, and its last record is written from there. | about −15 | It was copied twice more. The head is now a record of its own, unless the whole answer is under 4 KiB. |
 
-The rows overlap, since a step that is quicker may be so for either reason. [The whole profile](one-loop.md#where-the-cpu-goes-now) has their sum.
+The rows overlap, since a step that is quicker may be so for either reason. [The whole profile](one-loop.md#where-the-cpu-went) has their sum.
 
 Fewer fetches cannot ask for proof. Only those that would replace a read of another version do, which is one for each stale shard of a rejection, and the rule demands each of them.
 There were 0.27 for each accept. One took about 120 µs of the nodes' CPU, and now takes about 80.

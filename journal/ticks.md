@@ -140,4 +140,4 @@ A scratch build then timed the stages, on a busy machine at 3,100 attempts a sec
 | 50 µs of slack on timers, in place of 2 ms | 3,270 against 3,470 | It took 27% more CPU. Go sleeps for 3 µs before it steals a goroutine, and the slack stretches that. |
 | that, on all threads but the monitor | 3,010 against 3,470 | 20% more CPU, and it needs a privilege. |
 
-None was kept. Two thirds of the time in Raft is hand-overs between goroutines, each of which may have to wake a core. That is [the next design's](one-loop.md) to remove.
+None was kept. Two thirds of the time in Raft is hand-overs between goroutines, each of which may have to wake a core. Those at the edge [turned out to cost little](one-loop.md#loops).
