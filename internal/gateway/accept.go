@@ -100,7 +100,7 @@ func (t *target) unstaged() bool { return t.revision.Form == event.Staged && t.i
 
 // stage stores some writes' blobs on their replicas.
 func (g *Gateway) stage(ctx context.Context, unstaged []*target) error {
-	return forEach(ctx, unstaged, func(t *target) (err error) {
+	return forEach(unstaged, func(t *target) (err error) {
 		t.incarnations, err = g.Partitions.Stage(ctx, t.revision.Blob, t.content)
 		return err
 	})

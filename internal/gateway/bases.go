@@ -50,7 +50,7 @@ func (c *commit) describeBases(ctx context.Context) error {
 		return nil
 	}
 	c.beforeAsking()
-	return forEach(ctx, missing, func(t *target) error { return c.loadBase(ctx, t, c.unchargedBytes(t)) })
+	return forEach(missing, func(t *target) error { return c.loadBase(ctx, t, c.unchargedBytes(t)) })
 }
 
 // unchargedBytes returns the most content that the first step may bring for a write.
@@ -100,7 +100,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, err
 	}
 	c.beforeWaiting()
-	return nil, forEach(ctx, withheld, func(t *target) error { return c.loadBase(ctx, t, content.AnySize) })
+	return nil, forEach(withheld, func(t *target) error { return c.loadBase(ctx, t, content.AnySize) })
 }
 
 // loadBase finds a write's base, and forgets what was worked out from any other.

@@ -97,7 +97,7 @@ func (c *commit) composeSlowest(ctx context.Context) {
 		}
 	}
 	if len(slow) > 1 {
-		_ = forEach(ctx, slow, func(t *target) error { // each keeps its own failure
+		_ = forEach(slow, func(t *target) error { // each keeps its own failure
 			t.compose(ctx)
 			return nil
 		})

@@ -181,7 +181,7 @@ func (v *convoy) refresh(ctx context.Context) error {
 	lanesWhere := func(test func(*lane) bool) []*lane {
 		return slices.DeleteFunc(slices.Clone(v.lanes), func(l *lane) bool { return !test(l) })
 	}
-	err := forEach(ctx, lanesWhere(func(l *lane) bool { return l.asOf < max(1, v.atLeast, l.wants.newest) }), func(l *lane) error {
+	err := forEach(lanesWhere(func(l *lane) bool { return l.asOf < max(1, v.atLeast, l.wants.newest) }), func(l *lane) error {
 		newer, err := l.lookUp(ctx, v.g, v.atLeast)
 		moved.CompareAndSwap(false, newer)
 		return err
@@ -200,7 +200,7 @@ func (v *convoy) refresh(ctx context.Context) error {
 				held.Add(int64(len(l.draft.content)))
 			}
 		}
-		err = forEach(ctx, lacking, func(l *lane) error {
+		err = forEach(lacking, func(l *lane) error {
 			if held.Load() > maxConvoyBytes {
 				return errConvoyTooLarge
 			}

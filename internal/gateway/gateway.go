@@ -130,12 +130,12 @@ func pause(ctx context.Context) error {
 const maxParallel = 64
 
 // forEach calls f on all items side by side, and returns the first error.
-func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
-	return forEachOn(ctx, maxParallel, items, f)
+func forEach[T any](items []T, f func(T) error) error {
+	return forEachOn(maxParallel, items, f)
 }
 
 // forEachOn is forEach on a given number of goroutines at most.
-func forEachOn[T any](_ context.Context, goroutines int, items []T, f func(T) error) error {
+func forEachOn[T any](goroutines int, items []T, f func(T) error) error {
 	if len(items) == 1 {
 		return f(items[0])
 	}

@@ -27,7 +27,7 @@ func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, at
 		changed[i] = &listing{Read: read}
 	}
 	c.beforeWaiting()
-	err := forEach(ctx, changed, func(l *listing) (err error) {
+	err := forEach(changed, func(l *listing) (err error) {
 		l.head, err = c.Partitions.Head(ctx, l.Subject, stranger, atLeast)
 		return err
 	})

@@ -83,7 +83,7 @@ func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readg
 	if len(subjects) > maxParallel && c.Partitions.HoldsAll() {
 		goroutines = 1 // no answer waits for a peer, so more would only take the cores from other requests
 	}
-	return forEachOn(ctx, goroutines, subjects, func(s *subject) error {
+	return forEachOn(goroutines, subjects, func(s *subject) error {
 		if err := ctx.Err(); err != nil { // a local replica would answer all the same
 			return err
 		}

@@ -131,7 +131,7 @@ func (c *commit) ride(ctx context.Context) {
 
 // catchUpWith finds the versions that the commit did not fit.
 func (c *commit) catchUpWith(ctx context.Context, legs []leg) error {
-	return forEach(ctx, legs, func(l leg) error { return c.refresh(ctx, []*subject{&c.subjects[l.check]}, l.asOf) })
+	return forEach(legs, func(l leg) error { return c.refresh(ctx, []*subject{&c.subjects[l.check]}, l.asOf) })
 }
 
 // queues reports whether the commit should wait for others that have lost races on its shards. One that

@@ -82,7 +82,7 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at
 			doubts = append(doubts, &doubt{Read: r.Read})
 		}
 	}
-	err := forEach(ctx, doubts, func(d *doubt) (err error) {
+	err := forEach(doubts, func(d *doubt) (err error) {
 		if ctx.Err() != nil { // which a local replica would not notice
 			return ctx.Err()
 		}
