@@ -30,26 +30,20 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *Conn {
 
 // start sees to a new connection, and does not wait.
 func (c *Conn) start() {
-	if c.records == nil && !c.isFromBalancer() {
+	balanced := c.isFromBalancer()
+	if c.records == nil && !balanced {
 		c.park()
 		return
 	}
-	c.server.openers.Run((*opening)(c))
-}
-
-// An opening is a connection that has something ahead of HTTP. A handshake needs a deep stack, which a worker has already.
-type opening Conn
-
-// Serve implements schedule.Task.
-func (o *opening) Serve() {
-	c := (*Conn)(o)
-	if !c.open(c.isFromBalancer()) {
-		c.end()
-		return
-	}
-	c.lookForRequest()
-	c.countPackets()
-	c.park()
+	c.server.cfg.Run(func() {
+		if !c.open(balanced) {
+			c.end()
+			return
+		}
+		c.lookForRequest()
+		c.countPackets()
+		c.park()
+	})
 }
 
 // open reads what the client sends ahead of HTTP, and reports whether requests can follow.

@@ -16,7 +16,7 @@
 //	Answer.Start, Answer.EndHead, Answer.Send, Conn.Watch, Answer.Finish, Conn.Next
 //
 // Each step is plain blocking code, and calls Owner.GoAlone before it blocks. So one
-// goroutine can serve many connections in turn, with one [Inbox] and one [Parser].
+// goroutine can serve many connections in turn, with one [Parser].
 //
 // fasthttp parses the headers, but the loop around it is ours. Its server
 // neither tells a handler how the write went nor asks before it buffers a body.
@@ -35,7 +35,6 @@ import (
 
 	"readgate/internal/base/networks"
 	"readgate/internal/net/socket"
-	"readgate/internal/server/schedule"
 )
 
 // maxSurplusConnections bounds those that are kept past the limit, just long enough to be told so.
@@ -47,6 +46,8 @@ type Config struct {
 	Own func(*Conn) Owner
 	// Pacing's Ready is given the owners of the connections that have input.
 	Pacing socket.Pacing
+	// Run, if set, stands in for the go statement that starts a handshake. That needs a deep stack, which a worker has already.
+	Run func(func())
 	// Listening, if set, is called when Serve has taken over a listener.
 	Listening func(onLoopback bool)
 
@@ -65,9 +66,8 @@ type Config struct {
 
 // A Server accepts connections, and ends them when it is shut down.
 type Server struct {
-	cfg     Config
-	checks  checks
-	openers schedule.Workers
+	cfg    Config
+	checks checks
 
 	draining atomic.Bool    // each answer ends its connection
 	closing  atomic.Bool    // idle connections end too
@@ -87,6 +87,9 @@ func New(cfg Config) *Server {
 		cfg.TLS = cfg.TLS.Clone()
 		cfg.TLS.NextProtos = []string{"http/1.1"}
 		cfg.TLS.DynamicRecordSizingDisabled = true // a client has no use for part of an answer
+	}
+	if cfg.Run == nil {
+		cfg.Run = func(f func()) { go f() }
 	}
 	s := &Server{cfg: cfg, checks: checks{began: time.Now(), slots: map[slot][]*Conn{}}}
 	s.running, s.stop = context.WithCancel(context.Background())
@@ -189,7 +192,6 @@ func (s *Server) Go(f func()) { s.serving.Go(f) }
 // Shutdown stops accepting, ends each connection with its next answer, and closes
 // those that stay idle. If ctx ends first, it cuts the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
-	defer s.openers.Close()
 	s.mu.Lock()
 	s.draining.Store(true)
 	s.stop()

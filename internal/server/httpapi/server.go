@@ -144,6 +144,7 @@ func New(cfg Config) *Server {
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,
 		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled},
+		Run:            func(f func()) { s.workers.Run(schedule.Func(f)) },
 		Listening:      s.followTokens,
 		TLS:            cfg.TLS,
 		Balancers:      cfg.Balancers,

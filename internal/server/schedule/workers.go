@@ -16,6 +16,12 @@ type Workers struct {
 // A Task is some work for a goroutine.
 type Task interface{ Serve() }
 
+// A Func is a function as a Task.
+type Func func()
+
+// Serve implements Task.
+func (f Func) Serve() { f() }
+
 // Run starts a task, and does not wait.
 func (w *Workers) Run(t Task) {
 	w.mu.Lock()
