@@ -73,11 +73,16 @@ so gateways were with the leader just when messages were late. Seeds now also lo
 | The payload of a dropped submission makes events | `skipped-payload-placed` | seed 12 |
 | Claims and payloads disagree | `payloads-out-of-order` | seed 3 |
 | A follower takes too little from the claims | `follower-misses-claimed-writes` | seed 1 |
-| It lacks them, and still vouches for sessions | `missed-claims-leave-horizon` | not in 60 seeds |
-| A relay dies after its bundle was placed | `left-relay-placed-nothing` | not in 60 seeds |
-| A decision is placed while a fetch lies at the relay | `decision-overtakes-relayed-fetch` | not yet |
 
-Dating and commits without a key have scripts and no plants. The checker allows 20 ms for the one, and cannot bound the other on a network that delays.
+**Three more plants were not found**, in about 60 seeds or fewer for each, and were taken out. Each makes a test fail.
+
+| attack | test |
+|---|---|
+| A follower lacks a bundle's claims, and still vouches for sessions | `TestANewLeaderKnowsEnoughOfSessions` |
+| A relay is lost after its bundle was placed, and the gateway takes its second copy for the first | `TestAReadThatWasPlacedThroughALostRelayIsAnsweredByThatRecord` |
+| A decision is placed while a fetch is on its way, and the gateway is not told | `TestAFetchThatADecisionOvertakesAtARelayReplacesNothing` |
+
+Dating and commits without a key have only scripts too. The checker allows 20 ms for the one, and cannot bound the other on a network that delays.
 
 ## The ordering goroutine
 

@@ -126,14 +126,11 @@ var plants = map[string]int{
 	"follower-misses-a-key":        1, // a new leader does not know that sessions have used keys
 
 	// Relays.
-	"left-relay-placed-nothing":        1, // a gateway takes what it sends again, after leaving its relay, for a first copy
-	"claims-before-the-bundle":         2, // a bundle is named as soon as one holder has it
-	"skipped-payload-placed":           1, // the payloads of a submission that the leader dropped make events
-	"payloads-out-of-order":            1, // a bundle's payloads are not in the order of its claims
-	"decision-overtakes-relayed-fetch": 1, // a gateway is not told of a decision that was placed while its fetch lay at the relay
-	"overtaken-submission-placed":      1, // the leader takes what a gateway's old relay passes on late
-	"missed-claims-leave-horizon":      1, // a follower that lacks a bundle's claims still vouches for its sessions
-	"follower-misses-claimed-writes":   1, // it takes only the last event of each operation from the claims
+	"claims-before-the-bundle":       2, // a bundle is named as soon as one holder has it
+	"skipped-payload-placed":         1, // the payloads of a submission that the leader dropped make events
+	"payloads-out-of-order":          1, // a bundle's payloads are not in the order of its claims
+	"overtaken-submission-placed":    1, // the leader takes what a gateway's old relay passes on late
+	"follower-misses-claimed-writes": 1, // it takes only the last event of each operation from the claims
 
 	// Consensus.
 	"early-verdict":        1, // a commit is answered before its batch has committed
