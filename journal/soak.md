@@ -246,6 +246,7 @@ The other rows were worked out from its samples, since a run that is stopped jud
 | | |
 |---|---|
 | elections, and requests given up | none |
+| the history | 89.5 million requests, with no violation and 261 needless rejections |
 | the database and the tombstones, minutes 33 to 44 against 21 to 32 | 3 and 14 bytes an attempt on the two nodes that were not wiped, of 32. Single samples swing by 190 MiB, which would be 69 |
 | bodies | 4,623 MiB from minute 11 on |
 | memory of the fullest node, mean | 3,947 MiB in minutes 20 to 27, and 4,107 in 35 to 40. The backlogs raised it to 4,643 at most, of 5,632 |
