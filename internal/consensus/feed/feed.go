@@ -20,8 +20,10 @@ import (
 	"sync"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 )
 
@@ -78,7 +80,7 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 	}
 }
 
-// Rulings tries once for entries after an index, with no events, and with the rulings on some groups' bundles.
+// Rulings tries once for entries after an index, with only their headers and the rulings on some groups' bundles.
 func (f *Feed) Rulings(ctx context.Context, after uint64, groups ...cluster.GroupID) (*Stretch, error) {
 	if err := f.log.fill(ctx, Request{After: after, rulings: filterOf(groups...)}); err != nil {
 		if f.tick == nil { // there may be no next try
@@ -113,7 +115,7 @@ func (f *Feed) fillGroups(ctx context.Context, r Request, e *Entry) error {
 	for i := range e.Parts {
 		if name := e.Parts[i].Bundle.Name; name != nil {
 			if s := f.streamOf(name.Group); !s.ready(r) && !slices.Contains(behind, s) {
-				behind = append(behind, s)
+				behind, s.current = append(behind, s), f.local.Directory.Stamp().Time-event.Open(e.Batch).Header.Time < timing.LagAllowed
 			}
 		}
 	}

@@ -67,7 +67,7 @@ func (s *stream) pull(ctx context.Context) error {
 	calls.ask(p.RPC, sources[0], &s.request)
 	review := time.NewTicker(timing.FeedHedgeAfter)
 	defer review.Stop()
-	unasked, asked, owed := sources[1:], time.Now(), s.group != 0
+	unasked, asked, owed := sources[1:], time.Now(), s.current
 	for err := error(nil); ; {
 		select {
 		case reply := <-calls.replies:

@@ -70,7 +70,7 @@ func (s *stream) awaitPush(ctx context.Context) *Stretch {
 	}
 	review := time.NewTicker(timing.FeedHedgeAfter)
 	defer review.Stop()
-	for began, owed := time.Now(), s.group != 0; ; {
+	for began, owed := time.Now(), s.current; ; {
 		ended := p.ended
 		if len(p.pushes) > 0 {
 			ended = nil // those were sent before the end

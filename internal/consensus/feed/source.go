@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 	"readgate/internal/storage/raftlog"
 )
 
@@ -80,14 +81,23 @@ func (p *Source) read(ctx context.Context, r *Request, unfiltered bool) (*Stretc
 	} else if err != nil {
 		return nil, err
 	}
+	m := p.Directory.Map()
 	stretch := &Stretch{Entries: make([]Entry, len(entries)), More: first+uint64(len(entries)) <= committed}
 	for i, e := range entries {
 		stretch.Entries[i].Index = e.GetIndex()
 		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
 			continue
 		}
-		if err := p.fillIn(&stretch.Entries[i], e.GetData(), r, unfiltered); err != nil {
+		if r.Partitions == (cluster.PartitionSet{}) {
+			err = fillInRulings(&stretch.Entries[i], e.GetData(), r.rulings)
+		} else {
+			err = p.fillIn(&stretch.Entries[i], e.GetData(), r, unfiltered)
+		}
+		if err != nil {
 			return nil, err
+		}
+		if out := &stretch.Entries[i]; m.LostBefore() != 0 && m.Lost(event.Open(out.Batch).Header.Position) {
+			*out = Entry{Index: out.Index} // it has been given up
 		}
 	}
 	return stretch, nil
@@ -127,24 +137,32 @@ func (p *Source) fillIn(e *Entry, data []byte, r *Request, unfiltered bool) (err
 	} else if o, err = p.sorted.Get(e.Index, func() (outline, error) { return p.outlineOf(data, true) }); err == nil {
 		o.batch = o.sorted.Select(&r.Partitions)
 	}
-	if m := p.Directory.Map(); err != nil || m.LostBefore() != 0 && m.Lost(event.Open(o.batch).Header.Position) {
-		return err // an entry that has been given up is empty
-	}
-	if e.Batch = o.batch; len(o.rest) == 0 {
-		return nil
+	if e.Batch = o.batch; err != nil || len(o.rest) == 0 {
+		return err
 	}
 	e.Parts = make([]Part, len(o.rest))
 	for i, j := range o.rest {
 		switch {
 		case j.Name == nil:
 			e.Parts[i] = j.Part(&r.Partitions)
-		case r.rulings&filterOf(j.Name.Group) != 0:
-			e.Parts[i].Bundle = *j.Ruled
-		case r.Partitions != cluster.PartitionSet{} && p.Directory.Map().Group(j.Name.Group) == nil:
+		case p.Directory.Map().Group(j.Name.Group) == nil:
 			return ErrCut // a group goes once the cut has passed its bundles, and a member keeps a little of the log before the cut
 		default:
 			e.Parts[i] = PartOf(j.Ruled, nil)
 		}
 	}
 	return nil
+}
+
+// fillInRulings gives an entry its header, and the rulings on some groups' bundles. It joins nothing.
+func fillInRulings(e *Entry, data []byte, groups groupFilter) error {
+	opened, err := bundle.Open(data)
+	opened.Header.Map = nil
+	e.Batch = wire.Marshal(&opened.Header)
+	for _, b := range opened.Bundles {
+		if b.Name != nil && b.Through > b.After && groups&filterOf(b.Name.Group) != 0 {
+			e.Parts = append(e.Parts, Part{Bundle: b})
+		}
+	}
+	return err
 }

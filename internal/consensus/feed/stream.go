@@ -21,7 +21,9 @@ type stream struct {
 	ahead   Stretch
 
 	// reached is the log time that its last stretch brought it to, or 0 if more had committed.
-	reached  time.Duration
+	reached time.Duration
+	// current is set if a group is being asked for a new entry. An old one comes with many more, which take a holder long to join.
+	current  bool
 	failed   string // the last source to fail
 	failedAt time.Time
 	// patience is the least that a source has before the next is asked too. It is 0 unless stretches
@@ -59,7 +61,7 @@ func (s *stream) fill(ctx context.Context, r Request) error {
 	var ownErr error
 	if p := s.local; s.group == 0 && (p.Voting() || p.Committed.Get() > r.After) {
 		var stretch *Stretch
-		if stretch, ownErr = p.read(ctx, &s.request, r.Partitions != cluster.PartitionSet{}); ownErr == nil {
+		if stretch, ownErr = p.read(ctx, &s.request, true); ownErr == nil {
 			s.ahead = *stretch
 			return nil
 		}
@@ -108,9 +110,9 @@ func (s *stream) complete(r Request, want *Part) bool {
 	return false
 }
 
-// owed reports whether more is known to have committed than the stream has had. A group is asked for nothing else.
+// owed reports whether more is known to have committed than the stream has had, while it was keeping up.
 func (s *stream) owed() bool {
-	return s.group != 0 || s.reached != 0 && s.local.Directory.Stamp().Time > s.reached
+	return s.current || s.reached != 0 && s.local.Directory.Stamp().Time > s.reached
 }
 
 // reaches returns the log time of the stretch's end, or 0 if its source had more.

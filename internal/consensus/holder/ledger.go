@@ -35,6 +35,7 @@ type ledger struct {
 	// recent has its latest entries, as many as fit in roomBytes.
 	recent    []feed.Entry
 	roomBytes int
+	older     [][]feed.Entry // see recall
 	// marks begin with the last that the cut has passed, if there is one.
 	marks      []mark
 	namedBytes int64
@@ -131,6 +132,7 @@ func (l *ledger) pass(index uint64, h *event.Header) {
 	}
 	cut := max(l.cut.Load(), h.Cut)
 	l.cut.Store(cut)
+	l.older = slices.DeleteFunc(l.older, func(run []feed.Entry) bool { return run[len(run)-1].Index <= cut })
 	//sim:plant bundle-deleted-before-the-cut insert cut = index
 	for len(l.marks) > 1 && l.marks[1].index <= cut {
 		l.marks = l.marks[1:]
@@ -153,16 +155,29 @@ func (l *ledger) neededBytes() int64 {
 	return l.namedBytes - l.marks[0].namedBytes
 }
 
-// after returns some entries that follow an index which is before the ledger's end, or none if they are not recent.
+// after returns some entries that follow an index, in a list that is the caller's, or nil if it has dropped them.
 func (l *ledger) after(index uint64) *feed.Stretch {
 	const maxEntries = 1024
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.recent) == 0 || index+1 < l.recent[0].Index {
+	has := func(run []feed.Entry) bool { return len(run) > 0 && index+1-run[0].Index < uint64(len(run)) }
+	run := l.recent
+	if i := slices.IndexFunc(l.older, has); !has(run) && i < 0 {
 		return nil
+	} else if !has(run) {
+		run = l.older[i]
 	}
-	rest := l.recent[index+1-l.recent[0].Index:]
-	return &feed.Stretch{Entries: slices.Clone(rest[:min(len(rest), maxEntries)]), More: len(rest) > maxEntries}
+	run = run[index+1-run[0].Index:]
+	run = run[:min(len(run), maxEntries)]
+	return &feed.Stretch{Entries: slices.Clone(run), More: index+uint64(len(run)) < l.reached.Get()}
+}
+
+// recall keeps entries that it had dropped. Their bundles fill many stretches, so a feed that is behind will ask for more of them.
+func (l *ledger) recall(entries []feed.Entry) {
+	const maxRuns = 4
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.older = slices.Insert(l.older[:min(len(l.older), maxRuns-1)], 0, slices.Clone(entries))
 }
 
 // doubt notes a bundle that has turned out to be missing.

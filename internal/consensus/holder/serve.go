@@ -58,7 +58,11 @@ func (h *Holder) rulings(ctx context.Context, l *ledger, r *feed.Request) (*feed
 		}
 	}
 	//sim:probe old rulings asked for
-	return h.Feeds.Feed().Rulings(ctx, r.After, r.Group)
+	stretch, err := h.Feeds.Feed().Rulings(ctx, r.After, r.Group)
+	if err == nil {
+		l.recall(stretch.Entries)
+	}
+	return stretch, err
 }
 
 // join returns the events of a group's bundles in an entry.

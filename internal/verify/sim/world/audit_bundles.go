@@ -47,7 +47,11 @@ func (h *host) readLog() namedBundles {
 		if _, err := store.Sequencer.Barrier(ctx); err != nil { // its log now has any cut that a holder has heard of
 			return
 		}
-		log, err := store.Peer.Feeds().Feed().Rulings(ctx, 0)
+		var groups []cluster.GroupID
+		for _, g := range m.Groups {
+			groups = append(groups, g.ID)
+		}
+		log, err := store.Peer.Feeds().Feed().Rulings(ctx, 0, groups...)
 		if still, _ := store.Directory.Leader(); err != nil || log.More || still != leader || n.Map() != m {
 			return
 		}
