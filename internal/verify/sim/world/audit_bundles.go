@@ -23,6 +23,9 @@ type namedBundles struct {
 	names   []bundle.Name
 }
 
+// restPerBundle keeps a log that is not being cut from making a run's cost quadratic.
+const restPerBundle = 2 * time.Millisecond
+
 // auditBundles keeps checking that each bundle which the log needs is synced on a majority of its holders.
 // A bundle with too few copies is seldom the one that the next lost disk takes, so no history would show it.
 func (w *world) auditBundles() {
@@ -30,6 +33,7 @@ func (w *world) auditBundles() {
 		for _, h := range w.hosts {
 			if before := h.readLog(); len(before.names) > 0 {
 				w.countCopies(h, before)
+				time.Sleep(time.Duration(len(before.names)) * restPerBundle)
 			}
 		}
 	}
