@@ -228,3 +228,16 @@ func TestAHolderFarOverItsBudgetAcknowledgesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAHolderOfTwoGroupsFeedsTheOldEntriesOfBoth(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for range 100 {
+			r.commit(via(1, 1, 3), via(2, 3, 4))
+		}
+		r.idle(time.Second)
+		for _, id := range []cluster.NodeID{1, 2, 4, 5} {
+			r.powerOff(id)
+		}
+		check(r, r.replicaAt(reader, 0, 1, 2, 3).catchUp(time.Minute))
+	})
+}

@@ -61,7 +61,7 @@ func (h *Holder) rulings(ctx context.Context, l *ledger, r *feed.Request) (*feed
 		}
 	}
 	//sim:probe old rulings asked for
-	stretch, err := h.Feeds.Feed().Rulings(ctx, r.After, r.Group)
+	stretch, err := h.Feeds.Feed().Rulings(ctx, r.After, l.groups...)
 	if err == nil {
 		l.recall(stretch.Entries)
 	}
