@@ -17,7 +17,7 @@ const (
 	// maxRepairPause is the longest between two tries for bundles that nobody has given.
 	maxRepairPause = 320 * time.Millisecond
 	// One call fetches about fetchBytes, and at most fetchBundles.
-	fetchBytes, fetchBundles = 2 << 20, 256
+	fetchBytes, fetchBundles = 2 << 20, 1024
 )
 
 // lend needs no ledger, so a node that has just started, or is cut off from the members, is of use at once.

@@ -12,9 +12,6 @@ import (
 
 const errNoHolder rpc.Error = "the node does not hold that group"
 
-// bytesPerBundle is what the least bundle counts for in a stretch. Thousands of small ones in a row would hold up the node's agents.
-const bytesPerBundle = 8 << 10
-
 // serve answers a feed with a group's parts of the next entries. It stops before the first of which it lacks a bundle.
 func (h *Holder) serve(ctx context.Context, r *feed.Request) (*feed.Stretch, error) {
 	l := h.ledger.Load()
@@ -40,7 +37,7 @@ func (h *Holder) serve(ctx context.Context, r *feed.Request) (*feed.Stretch, err
 		}
 		e.Batch, e.Parts = nil, make([]feed.Part, len(joined))
 		for k, j := range joined {
-			e.Parts[k], bytes = j.Part(&r.Partitions), bytes+bytesPerBundle+j.Name.Bytes
+			e.Parts[k], bytes = j.Part(&r.Partitions), bytes+j.Name.Bytes
 		}
 	}
 	return stretch, nil
