@@ -72,6 +72,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
 | | [waste](waste.md) | Where are wasted attempts counted, and what is the advice drawn from? |
 | Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |
+| | [flat](flat.md) | How does a commit allocate nothing, and what do sessions without pointers gain? |
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
