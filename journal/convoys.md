@@ -42,4 +42,34 @@ ran out of time. Such commits now ride too: 7,611 adds or 3,263 appends a second
 
 A shard of 3 MB missed the aim here, since each write copied, hashed and compared all of it. [Drafts](large-shards.md) have ended that.
 
-Commits with two blind writes, or whose session has read a part, still go one in a round. A team's commits are of that kind, at about 13 a second.
+## Convoys of several shards
+
+Commits with two blind writes, or whose session had read a part, still went one in a round. A team's commits are of that kind, and so is every take of a line after a session's first.
+With slow rounds a board of 13 writes a second ran into 503s.
+
+| change | why |
+|---|---|
+| A member is placed only at the very next position | Its gateway then knows every write since the convoy began, so it claims nothing of a shard that an earlier member wrote. The leader no longer needs to know a convoy's shard, and a ruling gives the convoy's start in place of one base. |
+| Riders that share a shard share a convoy | One convoy for a whole gateway would make unrelated shards wait for each other. |
+| The convoy works on the waiting commit itself, under a lock | A take's outcome and a part's new answer depend on the content. The commit's own code now makes them, so none is written twice. |
+| Shards that a rider has only read in parts ride too | Otherwise each spec that moved would break the chain for all behind it. |
+| A node shares the parsed text of a version | It keeps the JSON members that a second walk passes, and indexes the lines after six searches. A convoy asks that text about any line that it has not touched. |
+| A CRC is derived also if the length changes | It was half of a take's time at 3 MB. Now only the text before the change is read. Its gain was not timed alone. |
+
+`bench/oneshard` with 300 writers on 2 cores and three nodes on 4, of a machine whose other cores were overloaded. Two alternating runs of 3 s, each with its content checked. Before is `83f9bc3`.
+
+| a second | before | after |
+|---|---|---|
+| takes, from 300 KB | 160, 173 | 2,616, 2,280 |
+| takes, from 3 MB | 44, 49, and some refused | 694, 554 |
+| pointers, in 3 MB, which only the shared text helps | 86, 79, and many refused | 11,726, 11,582 |
+| appends, from 20 KB | 8,710, 6,957 | 7,769, 6,456 |
+| adds, in 3 MB | 1,231, 977 | 1,025, 973 |
+
+Appends lost 7 to 11%. Each write then allocated a whole commit's memory, which it no longer does; that has not been timed.
+
+**A wrong guess** was that a rider which does not fit can simply go by itself. With 20 ms between nodes, ten adds that broke a bound went through their shard's queue at 360 ms each, and four got 503.
+Such a rider now goes first in the next convoy. If it does not fit there either, it is judged on that version, and in no queue.
+
+**What is left.** A take from 3 MB moves the rest of the shard, in the gateway and on each replica, and a convoy that loses its race is composed again. A draft with a gap, and replicas that apply a run of deltas in one pass, have not been tried.
+Gateways still take turns by ticket, at about two rounds each, so the wait grows with their number.

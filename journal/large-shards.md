@@ -57,7 +57,5 @@ as one parse of the whole. Keeping them by shard and version would save the hash
 
 ## What is left
 
-- **Takes of lines** go one in a round: 295 a second at 60 KB, and about 40 at 3 MB, with some refused. A take's outcome names its line, and its session has then read a part, so it cannot ride.
-  At 3 MB most of the time is in fresh memory for whole copies. Stopping at the first matching line gained nothing that we could measure.
-- **A pointer** parses its shard for every read: about 200 a second at 3 MB, on 7 cores.
+- **Takes of lines** made about 40 a second at 3 MB, and reads of **pointers** 200. [Convoys of several shards](convoys.md#convoys-of-several-shards) have ended both.
 - **An edit** still searches all of the shard, since its passage must be unique, and compares and checksums it.

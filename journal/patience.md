@@ -66,6 +66,17 @@ On real processes in real time, one run each on shared cores, with every finishe
 The swarm counts an attempt when it is answered, and in the 10 s after the kill it counted 160: a third of the writers had been held on that node.
 With 30 s the real run is worse than the simulated one. It was short, and writers who start together come back in waves, between which a heat has one runner.
 
+Later runs of 8 minutes on overloaded cores count the leader's kills in:
+
+| | kills | attempts per accept |
+|---|---|---|
+| `hot-board` with 30 s. 201 of its 300 writers had no accept, of about 140 in all | 3 | 19.9 |
+| and a tenth hang up after 5 s | 3 | 26.4: 21.6 for the patient, 43 for the others |
+| with 2 h, from the timeline, with no check of its history | 1 | 2.85 |
+| `hot-logs` with 30 s | 3 | 1.90 |
+
+In one pair of 13 minutes with no kill, `team` finished 2.7 tasks a minute at 202 calls each by default, and 2.3 at 324 in a race. That is only 35 and 30 tasks.
+
 Other agents kept their rate. In one pair of 50 s, side by side on crowded cores, 300 agents of `closed` made 285.8 accepts a second alone, and 287.2 beside `hot-board` with 30 s.
 That board made 26 attempts an accept, since every writer's first attempt fell into so short a run.
 
@@ -76,6 +87,15 @@ That board made 26 attempts an accept, since every writer's first attempt fell i
 - The socket's poller reports a hang-up, so no held request polls. The read is then not recorded: it would count, and make the session's turn stale.
 - A cancellation is remembered for two minutes. A read that was held for longer could pass for delivered, so an MCP read is held for 90 s at most.
 - A node's timeline forgets detail with age, so a held fetch notes after a second where the order stood when it came.
+
+## Firm turns
+A light write can be held for 2.7 s by default, so a whole writer who thinks for longer never won among frequent ones. Somebody has to be turned away.
+
+| option | verdict |
+|---|---|
+| Turn light writes away in every turn alone | Not built. Turns alone may take a third of the time, and one slip would cost the whole team that. |
+| Answer them with `not_your_turn` | Not built. That is a decision under rule 4, and its advice, to read the shard, would trap the light writer too. |
+| **429, only after two crossed turns, and for 5% of the time** | In simulated time, a writer who thinks for 8 s got through an append a second after 106 s. The appends were refused for 5.75 s. |
 
 ## Wrong guesses
 - *A ticket restores the order.* The first version gave 3.03 attempts with a crash. Restored waiters came to a shard that had no turns until the next review, and all were let go.

@@ -58,8 +58,20 @@ Parts do not help with the board: an agent that reads the open lines goes stale 
 keeps its rule and the session is left with a whole read of the board or the log. That run had holds in compressed time, so take the 16 as rough.
 The script always obeys a hint. How often a real model would is not known.
 
-## What was left open
+## Slips over HTTP
 
-One board takes one write for each round of Raft. At 300 agents and ten times the speed that is 130 writes a second, and the commits' p99 was 57 to 350 ms in three runs.
-In a fourth, the only one over HTTP, it was 2 s, which cost 5% of the tasks. Reads were slow then too (p99 170 ms), and other work was using the disk. The real-time run of 300 agents, on cores with
-a load of about 80, had 531 answers of 503 and a commits' p99 of 3.9 s, though it lost no tasks by that. Neither cause was isolated.
+A session that has fetched the whole board can commit only if the board stands still while it thinks. The contract lets no part replace that read, and has a plain GET give the content.
+
+| option | tasks a minute |
+|---|---|
+| Nothing but [firm turns](patience.md#firm-turns), which free about one trapped session in five minutes | 32.5 over 11 minutes, in which most agents become trapped |
+| Longer turns for the trapped | Not built. The model gave 28 for unlimited ones |
+| Steer every GET under `--parts` | Not built. It breaks the contract, and a program would take the outline for the document |
+| **Steer if the launcher adds `Prefer: outline`** | 146.1, with the leader killed six times |
+
+So the aim of 120 is met only with that header. We see no way to meet it without.
+
+## Slow rounds
+
+A real-time run of 300 agents, on cores with a load of about 80, once had 531 answers of 503 and a commits' p99 of 3.9 s. The board then took one write for each round of Raft.
+With [convoys for parts](convoys.md#convoys-of-several-shards) the same run, at a load of 100 to 150 and with six kills of the leader, had no 503 and a p99 of 0.36 s.

@@ -104,7 +104,7 @@ func (l *lane) hasPartsOf(s *subject) bool {
 }
 
 // write composes a member's write on the draft, and gives it its revision. It reports false if the shard does not exist, or the write would be refused.
-func (l *lane) write(ctx context.Context, t *target, by author, member int) bool {
+func (l *lane) write(ctx context.Context, t *target, room *room, by author, member int) bool {
 	*t = target{Write: t.Write, subject: t.subject, blind: t.blind, within: t.within, base: l.tip, draft: l.draft}
 	if t.subject.parts != nil {
 		t.subject.parts.text = l.shared
@@ -115,7 +115,7 @@ func (l *lane) write(ctx context.Context, t *target, by author, member int) bool
 	if t.compose(ctx); t.failure != nil || len(t.content) > readgate.MaxShardBytes || t.spoilsJSON() != nil || t.labelOverflows(false) {
 		return false
 	}
-	rev := t.revise(new(room), by, maxDeltaBytes)
+	rev := t.revise(room, by, maxDeltaBytes)
 	if rev.Form != event.Delta {
 		if t.content = bytes.Clone(t.content); rev.Form == event.Inline { // the next write changes the draft
 			rev.Data = t.content

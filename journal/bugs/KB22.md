@@ -15,7 +15,10 @@ A plain limit of 50 s had been tried, and starved an honest writer that thinks f
 **Fixed in part.** With [`--patience`](../patience.md), holds last as long as clients wait. At 30 s the test's writers make 5.3 attempts an accept.
 A writer's first turn alone lasts 50 s at most, and only one that overran it and then committed gets longer. After a turn that ran out, the shard is not reserved for twice as long.
 
-**What remains** is a limit in [the manual](../../docs/hot-shards.md#limits): with no patience declared, the same 30 writers make 10.1 attempts an accept.
-And a slow writer of the whole shard can starve among frequent writes that need no read, since those are held for a bounded time and then go ahead.
+A slow writer of the whole shard also starved among frequent writes that need no read, since those were held for a bounded time and then went ahead. It now gets a [firm turn](../patience.md#firm-turns).
 
-**Tests.** `TestSlowThinkersWasteNoMoreAttemptsThanQuickOnes` is an expected failure. The fixed part has `TestPatientSlowThinkersWasteNoMoreAttemptsThanQuickOnes` and those in `sitter_test.go`, in `internal/gateway/turns`.
+**What remains** is a limit of the idea: with no patience declared, the same 30 writers make 10.1 attempts an accept.
+The contract has every request answered within 4 s, and never lets a held read be refused. So a writer who thinks for 5 s on average makes an attempt every 13 s at least, and 300 of them make 23 a second.
+No two accepts can be closer than the shortest think time, 2.5 s. That is 58 attempts an accept for any server, where we have 79.
+
+**Tests.** `TestSlowThinkersWasteNoMoreAttemptsThanQuickOnes` is an expected failure. The fixed part has `TestPatientSlowThinkersWasteNoMoreAttemptsThanQuickOnes`, `TestASlowWriterOfTheWholeGetsThroughAmongLightWrites` and those in `sitter_test.go`, in `internal/gateway/turns`.
