@@ -92,6 +92,12 @@ Those waits hand the rest of the batch on, and keep their goroutine. To make sta
 
 Before the calls were deleted, a scratch build logged each one that was reached by a request which had not left its batch. The tests of `httpapi` and 24 seeds logged only a test's own stub.
 
+## Whole runs
+
+`ac03823` was run alternately with a build that added only this file's changes, on four cores of an overloaded machine. It took 1,138, 1,226 and 1,255 µs for each accept, and the new build 1,250 and 1,172. Its third run was cut short.
+That shows neither a gain nor a loss. A profile after `f759045` had 74 µs in the first row of the table of steps, against 57 before it, but on a much busier machine.
+So giving commits their own batches may have taken back part of that gain. Only runs on a quiet machine can settle it.
+
 ## The slow paths
 
 These are the extra µs for each accept in one profile of each workload at `432b793`, on the same scale.
