@@ -5,6 +5,9 @@
 // and takes them all in one round. That costs little time where their clocks agree, since they
 // then tick together. A gateway that is not ticking is never held up by one that is, and nobody
 // waits for it.
+//
+// A gateway that has just missed a round does not wait for the others' next tick. If it did, it would miss
+// that tick's round too, and so on for ever; see journal/round.md.
 package gather
 
 import (
@@ -16,10 +19,11 @@ import (
 
 // A Wait is for the submissions of one round. The zero value is ready.
 type Wait struct {
-	ticked  map[uint64]time.Time // when each ticking client last submitted
-	began   time.Time            // when the first of the waiting submissions came, or zero
-	present int                  // the clients that have submitted since then
-	hurried bool                 // one of them is not ticking
+	ticked    map[uint64]time.Time // when each ticking client last submitted
+	began     time.Time            // when the first of the waiting submissions came, or zero
+	dueBefore time.Time            // a client is awaited if it last submitted before then
+	awaited   int
+	hurried   bool // a waiting submission is from a client that is not ticking
 }
 
 // Add notes that a client's submission now waits.
@@ -30,20 +34,29 @@ func (g *Wait) Add(client uint64, ticking bool, now time.Time) {
 	if g.began.IsZero() {
 		g.began = now
 		maps.DeleteFunc(g.ticked, func(_ uint64, at time.Time) bool { return now.Sub(at) > timing.TickingFor })
+		g.dueBefore = now
+		if last, ok := g.ticked[client]; ok {
+			g.dueBefore = now.Add(-now.Sub(last) / 2)
+		}
+		for _, at := range g.ticked {
+			if at.Before(g.dueBefore) {
+				g.awaited++
+			}
+		}
 	}
 	if !ticking {
 		g.hurried = true
 		return
 	}
-	if g.ticked[client].Before(g.began) {
-		g.present++
+	if last, ok := g.ticked[client]; ok && last.Before(g.dueBefore) {
+		g.awaited--
 	}
 	g.ticked[client] = now
 }
 
 // Left returns how much longer the waiting submissions should wait for others.
 func (g *Wait) Left(now time.Time) time.Duration {
-	if g.hurried || g.present >= len(g.ticked) {
+	if g.hurried || g.awaited == 0 {
 		return 0
 	}
 	return timing.MaxGathering - now.Sub(g.began)
