@@ -1,0 +1,73 @@
+# A round, below the gateway
+
+Chosen: **the goroutine that brings the peer some work does that work** (`internal/consensus/baton.go`), and the log's writer syncs its own segments.
+This takes the place of step 4 in [one-loop](one-loop.md). It gained far less than that design expected. Two findings beside it gained more: a flaw in the leader's gathering, and too many threads on a crowded host.
+
+## What limits the rate
+
+Three nodes made 11,800 accepts/s on 8 of their 12 cores, so we suspected a serial goroutine, a lock or the disk. These are single runs of `ecdbb47` on a quiet machine, of 6 s each, with no check of the history.
+
+| load of `closed` | accepts/s | cores | read p50 / p99, ms | on tmpfs: accepts/s | cores | read p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| 3 | 12,503 | 10.5 | 17.7 / 45.8 | 14,318 | 10.0 | 12.9 / 30.2 |
+| 5 | 13,364 | 11.1 | 22.0 / 58.1 | 15,456 | 10.8 | 18.1 / 48.7 |
+| 10 | 14,650 | 11.1 | 25.8 / 64.2 | 16,368 | 11.2 | 22.5 / 61.7 |
+
+The guess was wrong: the limit is CPU. The idle cores were the workload's. At load L its 5,000 agents think for 0.5 / L seconds and then wait for 8.5 answers, so load 2 cannot pass 16,000 accepts/s even with no wait.
+24,000 needs load 5 and a mean wait of 8.4 ms. The leader takes a tenth more CPU than a follower.
+
+## The options
+
+| design | |
+|---|---|
+| one goroutine with its own epoll instance, which owns the peers' sockets and Raft | Not built. `crypto/tls` would have to read without blocking, the simulation has no model of those sockets, and a large cluster's leader would decode every submission on one core. |
+| **a baton**: a connection's reader, a gateway on the leader, or the log's writer runs the peer if nobody else is | `9687397`. It removes the same hand-overs, and changes no socket. A borrower makes one step, and the peer's own goroutine waits in line for its ticks, so load puts off no heartbeat. |
+| **one writer for the log** | `39c1092`. It removes two hand-overs from each sync. |
+
+A follower's round now changes goroutine three times within a process: to each of two logs' writers, and back to its batch.
+A leader's own submission is still copied into a message. Its operations are in the log's form already, so that is two copies of a few kilobytes in a round, and we kept the one path.
+
+## How it was measured
+
+Whole runs differ by 15% with the host's mood, which hides changes of this size. So a scratch build changed variants every 200 ms by the wall clock, on all nodes at once, and added up each variant's CPU, operations and waits.
+It was not committed. The machine was quiet, with 12 cores for the servers and a real disk. Each row has 2.4 to 3.6 s, and rows that should be equal differ by about 3%. Waits are medians in ms.
+"Gathering" is the wait of a round's first submission for the others.
+
+### Three nodes at half the peak
+
+| variant | µs an accept | gathering | in Raft | whole round |
+|---|---|---|---|---|
+| as before | 1,133 | 0.73 | 0.99 | 2.51 |
+| only the baton | 1,106 | 0.72 | 0.91 | 2.27 |
+| only one writer | 1,140 | 0.75 | 0.95 | 2.34 |
+| **both** | 1,115 | 0.74 | 0.89 | 2.24 |
+| both, and six cores for each node | 1,205 | 0.81 | 0.98 | 2.44 |
+| one batch in Raft at a time | 1,070 | 0.88 | 0.85 | 2.43 |
+| four batches | 1,103 | 0.81 | 0.86 | 2.30 |
+| the leader syncs only every 10 ms, since two followers are a majority | 1,096 | 0.84 | 1.25 | 2.73 |
+| a sync gives its core away at once (`entersyscallblock`) | 1,134 | 0.82 | 1.15 | 2.75 |
+| sent sets wait for the next submission, which weakens them | 1,069 | 0.72 | 0.90 | 2.26 |
+
+We had expected 60 µs and 0.8 ms, and got about 20 µs, which is within the noise, and 0.27 ms. At load 3 it was 808 µs against 806.
+Go mostly runs a woken goroutine on its waker's thread, so those hand-overs were cheap already. At that load an accept has only one switch between threads.
+
+### Twelve nodes at the peak
+
+| variant | µs an accept | switches for each | gathering | whole round |
+|---|---|---|---|---|
+| `209a8f8` | 1,206 | 6.1 | 2.63 | 5.3 |
+| without the baton and the one writer | 1,203 | 6.6 | 2.72 | 5.0 |
+| calls for content and blobs wait for their link's goroutine, as before | 1,237 | 6.0 | 2.73 | 5.3 |
+| a new goroutine for each call, and bodies copied out of their frames, as before | 1,209 | 5.5 | 2.70 | 5.6 |
+| **one core for each node** | 1,065 | 3.5 | 2.64 | 6.0 |
+| that, and a sync gives it away at once | 1,161 | 4.2 | 2.69 | 6.4 |
+| a tick of 5 ms | 1,148 | 5.2 | 2.84 | 6.4 |
+| of 7 ms | 1,205 | 5.9 | 2.92 | 6.1 |
+| blobs synced every 15 ms | 1,232 | 6.0 | 2.61 | 5.1 |
+| or never, which is unsafe | 1,221 | 5.2 | 2.69 | 5.5 |
+| the feed pushed every 20 ms | 1,198 | 5.9 | 2.65 | 5.3 |
+| no messages to witnesses | 1,217 | 6.4 | 2.71 | 5.2 |
+
+No kind of message is worth removing by itself. `209a8f8` lends frames to their receivers, builds a fetched body straight into the arena, and sends calls for content at once. That makes less garbage, and its gain in CPU is within the noise.
+
+What is left of the gap to three nodes is mostly content. Each attempt fetches 18 KB from other nodes, since nine caches need minutes to fill, and 8% of a profile is the first touch of memory.
