@@ -78,7 +78,8 @@ func (l *link) dial(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		adopting sync.Mutex // a second connection would end the first
+		// A second connection would end the first. A greeting waits on the network, and under a mutex that would stop the tests' clock.
+		adopting = make(chan struct{}, 1)
 		adopted  bool
 		byPlace  sync.WaitGroup
 	)
@@ -87,8 +88,8 @@ func (l *link) dial(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		adopting.Lock()
-		defer adopting.Unlock()
+		adopting <- struct{}{}
+		defer func() { <-adopting }()
 		if adopted {
 			return raw.Close()
 		}
