@@ -60,6 +60,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [connections](connections.md) | What does a new connection cost, and what makes it cheaper? |
 | | [system-calls](system-calls.md) | Which of a request's system calls can go, and why does no proof need them? |
 | | [one-loop](one-loop.md) | In which order does a batch do its work, and how does a request wait? Why is there no single loop? |
+| | [one-loop](one-loop.md) | Where does the CPU go now, and how would one goroutine own a round? It is not built. |
+| | [round](round.md) | What limits the rate, which goroutine runs Raft, and what makes twelve nodes cheaper? |
 | | [watchers](watchers.md) | How is a launcher that waits told of a write, and what do a million idle sessions cost? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
 | | [mcp-cost](mcp-cost.md) | Which JSON library reads and writes agents' text, and what does MCP add to an accept? |

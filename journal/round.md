@@ -69,5 +69,6 @@ Go mostly runs a woken goroutine on its waker's thread, so those hand-overs were
 | no messages to witnesses | 1,217 | 6.4 | 2.71 | 5.2 |
 
 No kind of message is worth removing by itself. `209a8f8` lends frames to their receivers, builds a fetched body straight into the arena, and sends calls for content at once. That makes less garbage, and its gain in CPU is within the noise.
+It also kept goroutines for the next calls, to spare the growth of their stacks. That took half a percent off a profile and nothing off a run, and was taken out again.
 
 What is left of the gap to three nodes is mostly content. Each attempt fetches 18 KB from other nodes, since nine caches need minutes to fill, and 8% of a profile is the first touch of memory.

@@ -45,7 +45,6 @@ type Endpoint struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	serving sync.WaitGroup
-	servers servers
 
 	mu       sync.Mutex
 	nServing int
@@ -106,7 +105,6 @@ func (t text) Fields(c *wire.Codec) { c.Array(t) }
 func New(self string, net transport.Network) *Endpoint {
 	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}, working: map[uint64]time.Time{}}
 	e.handlers[probing], e.handlers[alive] = e.onProbe, e.onAlive
-	e.servers.next = make(chan func())
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }
@@ -271,7 +269,7 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 			answer(nil, ErrBusy)
 			return
 		}
-		e.servers.run(e.ctx, func() {
+		go func() {
 			defer e.release(id)
 			ctx, cancel := context.WithTimeout(e.ctx, timing.ServeTimeout)
 			defer cancel()
@@ -280,7 +278,7 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 			if lent, ok := any(a).(Lent); ok && a != nil {
 				lent.Release()
 			}
-		})
+		}()
 	})
 }
 
