@@ -20,9 +20,7 @@ const (
 	calmSamples = 10
 	// busySamples in a row show a shortage even if there were collections in all of them.
 	busySamples = 10
-	// looseSamples is how long a burst lifts the ceiling, and fullShare the use of a core that shows one.
-	looseSamples, fullShare = 3, 0.95
-	// With one core, every request waits behind a checkpoint or a compaction. Only a crowded host is worth that.
+	// With one core, every request would wait behind a checkpoint or a compaction.
 	minCores = 2
 	// The garbage collector takes a quarter of the cores. With fewer than four that is
 	// no whole one, so it takes turns on each, and holds up whatever is queued there.
@@ -52,7 +50,6 @@ func Govern(ctx context.Context) {
 		}
 		now := measure()
 		s := now.since(last)
-		s.share = int(share.Load())
 		cores := g.observe(s)
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
 			collectOn(sprint, now)
@@ -78,16 +75,12 @@ type sample struct {
 	collected, collecting bool
 	// due is set if it is time for one, and the heap fills slowly enough to tell.
 	due bool
-	// share is the process's part of a host that is crowded, in cores, or else 0; see shareOf.
-	share int
 }
 
 type governor struct {
 	cores, limit int
 	calm, busy   int     // samples in a row
 	peak         float64 // the most cores used in the calm ones
-	// ceiling keeps it to its share, and has been higher than needed for some samples.
-	ceiling, loose int
 }
 
 // observe takes one sample, and returns the cores to use.
@@ -111,23 +104,7 @@ func (g *governor) observe(s sample) int {
 	if s.collecting {
 		return max(g.cores, min(g.limit, collectorCores))
 	}
-	return min(g.cores, g.ceilingFor(s))
-}
-
-// ceilingFor returns the most cores that are worth having. On a crowded host, threads beyond the
-// process's share only take turns with others. A burst lifts that at once, for a while.
-func (g *governor) ceilingFor(s sample) int {
-	needed := max(s.share, int(s.used/fullShare)+1)
-	switch {
-	case s.share == 0:
-		needed = g.limit
-	case s.delayed > delayedShare:
-		needed = max(needed, minCores)
-	}
-	if g.loose++; needed >= g.ceiling || g.loose > looseSamples {
-		g.ceiling, g.loose = needed, 0
-	}
-	return g.ceiling
+	return g.cores
 }
 
 func (g *governor) grow() { g.set(min(g.limit, g.cores+(g.cores+1)/2)) }

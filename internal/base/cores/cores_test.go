@@ -95,25 +95,3 @@ func TestGarbageIsNotCollectedTwice(t *testing.T) {
 		t.Errorf("%d collections", n)
 	}
 }
-
-func TestOnACrowdedHostAProcessKeepsToItsShare(t *testing.T) {
-	g := &governor{cores: 12, limit: 12}
-	for _, step := range []struct {
-		why                 string
-		used, idle, delayed float64
-		samples, want       int
-	}{
-		{"one of three on twelve cores", 3.3, 0.18, 0.5, 20, 4},
-		{"one of twelve", 0.7, 0.3, 0, 20, 1},
-		{"a burst is met in one sample", 0.99, 0.3, 0, 1, 2},
-		{"and not forgotten at once", 0.7, 0.3, 0, 1, 2},
-		{"but soon", 0.7, 0.3, 0, looseSamples, 1},
-		{"waiting goroutines get a second core", 0.3, 0.3, 0.5, 1, 2},
-		{"on a full host its use says nothing of its need", 0.7, 0, 0.5, 20, 12},
-		{"a host with room spares two", 0.1, 0.9, 0, 20, 2},
-	} {
-		if got := steady(g, sample{used: step.used, delayed: step.delayed, share: shareOf(step.used, step.idle)}, step.samples); got != step.want {
-			t.Fatalf("%s: %d cores, want %d", step.why, got, step.want)
-		}
-	}
-}

@@ -2,7 +2,6 @@ package cores
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // idleWindow is long enough for the kernel's counts, which are in hundredths of a second.
 const idleWindow = 500 * time.Millisecond
 
-var idlePercent, share atomic.Int64
+var idlePercent atomic.Int64
 
 // Idle returns the share of the process's cores that neither it nor another process has used lately.
 // It is 0 unless Govern is running.
@@ -27,19 +26,8 @@ func watchIdleness(ctx context.Context, limit int) {
 		idle := min(host.idleSince(lastHost), 1-now.since(last).used/float64(limit))
 		idlePercent.Store(int64(100 * max(0, idle)))
 		scarce.Store(idle < scarceBelow && host.all > lastHost.all) // not where the system does not tell
-		share.Store(int64(shareOf(now.since(last).used, host.idleSince(lastHost))))
 		last, lastHost = now, host
 	}
-}
-
-// shareOf divides a crowded host's cores among its processes by what they use, and returns this one's part. It returns 0
-// if the host has room. So it does if the host is full, since a process may then need much more than it gets.
-func shareOf(used, idle float64) int {
-	const fullBelow, crowdedBelow = 0.04, 0.5
-	if idle < fullBelow || idle > crowdedBelow {
-		return 0
-	}
-	return max(1, int(math.Round(used/(1-idle))))
 }
 
 // hostTimes are totals, in seconds, of the cores on which the process may run.
