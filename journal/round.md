@@ -1,7 +1,7 @@
 # A round, below the gateway
 
 Chosen: **the goroutine that brings the peer some work does that work** (`internal/consensus/baton.go`), and the log's writer syncs its own segments.
-This takes the place of step 4 in [one-loop](one-loop.md). It gained far less than that design expected. Two findings beside it gained more: a flaw in the leader's gathering, and too many threads on a crowded host.
+This takes the place of step 4 in [one-loop](one-loop.md). It gained far less than that design expected. Twelve nodes still take over 1,000 µs for each accept, against a target of 700.
 
 ## What limits the rate
 
@@ -59,7 +59,7 @@ Go mostly runs a woken goroutine on its waker's thread, so those hand-overs were
 | without the baton and the one writer | 1,203 | 6.6 | 2.72 | 5.0 |
 | calls for content and blobs wait for their link's goroutine, as before | 1,237 | 6.0 | 2.73 | 5.3 |
 | a new goroutine for each call, and bodies copied out of their frames, as before | 1,209 | 5.5 | 2.70 | 5.6 |
-| **one core for each node** | 1,065 | 3.5 | 2.64 | 6.0 |
+| one core for each node | 1,065 | 3.5 | 2.64 | 6.0 |
 | that, and a sync gives it away at once | 1,161 | 4.2 | 2.69 | 6.4 |
 | a tick of 5 ms | 1,148 | 5.2 | 2.84 | 6.4 |
 | of 7 ms | 1,205 | 5.9 | 2.92 | 6.1 |
@@ -72,3 +72,33 @@ No kind of message is worth removing by itself. `209a8f8` lends frames to their 
 It also kept goroutines for the next calls, to spare the growth of their stacks. That took half a percent off a profile and nothing off a run, and was taken out again.
 
 What is left of the gap to three nodes is mostly content. Each attempt fetches 18 KB from other nodes, since nine caches need minutes to fill, and 8% of a profile is the first touch of memory.
+
+## A gateway that stays a round behind
+
+Gathering took three quarters of a tick, though all nodes tick together. A gateway that missed one round began the next, which then waited for the others' next tick and left just before that gateway came again.
+Now a round awaits only the gateways that are at least half a tick past their last submission. With variants of 4 s each, at half the peak:
+
+| | gathering, ms | rounds/s | submission to verdicts, p50 / p99, ms | µs an accept |
+|---|---|---|---|---|
+| before | 0.58 | 757 | 1.59 / 11.9 | 1,110 |
+| **after** | 0.48 | 862 | 1.54 / 6.3 | 1,053 |
+
+The median read of that whole run took 3.2 ms. On twelve nodes this change was not timed by itself.
+
+## A share of a crowded host: lost
+
+One core for each node was the only variant above that clearly saved CPU. So in `SHAREHASH`, while under half of a host was idle, the governor kept each node to its share of the cores in use, and lifted that for a burst.
+These are whole runs in turn, with checked histories and no violation. The edge and the commits had changed since the tables above.
+
+| | governor | accepts/s | µs an accept | read p50 / p99, ms | commit p99, ms |
+|---|---|---|---|---|---|
+| twelve nodes, load 1, 8 s | with the share | 6,414; 6,855 | 1,235; 999 | 8.7 / 29.7; 7.7 / 20.0 | 79.8; 31.5 |
+| | **without** | 7,160; 7,145 | 1,059; 1,017 | 6.7 / 12.4; 6.5 / 11.0 | 18.8; 17.4 |
+| three nodes, load 4, 7 s | with the share | 15,923 | 634 | 14.5 / 36.1 | 50.6 |
+| | **without** | 15,810 | 596 | 15.7 / 38.4 | 45.8 |
+
+It doubled the p99 on twelve nodes and saved nothing, so it was taken out. Our guess is that a gateway which needs 0.8 of a core keeps changing between one and two, and that stretches of 200 ms had left its background work to the other variants.
+
+## What to try next
+
+A node writes each frame into three buffers before the kernel's, about 1% of twelve nodes' CPU. A cache that kept a remote shard only from its second read would touch far less new memory. Neither would bring twelve nodes near 700 µs.
