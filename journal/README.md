@@ -70,6 +70,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [no-http-proxy](no-http-proxy.md) | What may stand between an agent and a node? |
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
+| | [zones](zones.md) | What crosses between three zones, and what does the loss of one cost? |
 | | [maintenance](maintenance.md) | How long is a stopped node waited for, and what is a drain? |
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
 | | [waste](waste.md) | Where are wasted attempts counted, and what is the advice drawn from? |

@@ -11,7 +11,7 @@ import (
 // likely to come back with them, and they are all the cluster's data. Its vote and its groups have gone to others
 // by now: those cost little to move, and every request depends on them.
 //
-// The wait ends early if one of its partitions is at risk: it has no live majority, or has lost a replica that is not expected back.
+// The wait ends early if one of its partitions is at risk: it has no live majority with room, or has lost a replica that is not expected back.
 func (p *plan) waitForStopped() {
 	waited := filter(p.members, func(m *member) bool { return m.gone && m.expected })
 	if len(waited) == 0 {
@@ -20,7 +20,8 @@ func (p *plan) waitForStopped() {
 	needed := map[*member]bool{}
 	for i := range p.Partitions {
 		replicas := p.membersOf(p.Partitions[i].Replicas)
-		if 2*count(replicas, isLive) <= len(replicas) || count(replicas, func(m *member) bool { return m.gone && !m.expected }) > 0 {
+		storing := count(replicas, func(m *member) bool { return m.live && !m.full })
+		if 2*storing <= len(replicas) || count(replicas, func(m *member) bool { return m.gone && !m.expected }) > 0 {
 			for _, m := range replicas {
 				needed[m] = true
 			}

@@ -48,6 +48,7 @@ func TestTheWaitForAStoppedNodeEnds(t *testing.T) {
 		"another of its zone is lost":    {func(w *world) { w.hosts[3].down = true }, true},
 		"a second replica stops":         {func(w *world) { w.stopCleanly(w.partnerOf(6)) }, false},
 		"a second replica is lost":       {func(w *world) { w.hosts[w.partnerOf(6)].down = true }, false},
+		"a second replica is full":       {func(w *world) { w.hosts[w.partnerOf(6)].report.Full = true }, false},
 		"it is removed":                  {func(w *world) { w.m.Node(6).Leaving = true }, false},
 		"it is drained":                  {func(w *world) { w.m.Node(6).Drains++ }, false},
 		"it comes back and then crashes": {func(w *world) { w.restart(6); w.tick(); w.hosts[6].down = true }, false},
@@ -73,5 +74,26 @@ func TestTheLeadersZoneGetsAMember(t *testing.T) {
 	w.choose(cluster.LeaderZone, "d")
 	if w.settle(); !slices.Contains(w.members(), 3) || len(w.members()) != 3 || w.crowding(w.members()) > 1 {
 		t.Errorf("the members are %v", w.members())
+	}
+}
+
+func TestALostZoneIsRebuiltMoreSlowlyThanALostNode(t *testing.T) {
+	for _, c := range []struct {
+		lost   []cluster.NodeID
+		atOnce int
+	}{{[]cluster.NodeID{3}, 4}, {[]cluster.NodeID{0, 3}, 1}} {
+		w := newWorld(t, 6, 3, 32, "a", "b", "c")
+		for _, id := range c.lost {
+			w.hosts[id].down = true
+		}
+		atOnce := 0
+		for range 60 {
+			w.moves = 0
+			w.tick()
+			atOnce = max(atOnce, w.moves)
+		}
+		if atOnce != c.atOnce || len(w.loads()) != 6-len(c.lost) {
+			t.Errorf("without nodes %v, %d partitions moved at once, and the loads are %v", c.lost, atOnce, w.loads())
+		}
 	}
 }

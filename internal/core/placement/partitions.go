@@ -199,7 +199,7 @@ func (p *plan) betterHolder(a, b *member, rest []*member) bool {
 // first move that must wait, as a second best now would mean another move later.
 // It does not wait for a node that is stuck. It does for one that is away, whose return may change everyone's share.
 func (p *plan) balance() {
-	if slices.ContainsFunc(p.members, func(m *member) bool { return (m.away || m.LentVote) && m.staying() }) {
+	if p.sparing || slices.ContainsFunc(p.members, func(m *member) bool { return (m.away || m.LentVote) && m.staying() }) {
 		return
 	}
 	takers := filter(p.members, (*member).takes)
@@ -254,6 +254,10 @@ func (p *plan) move(i int, from, to *member) bool {
 	if p.Formed && !p.founding && (to.copying >= p.movesPerNode || slices.ContainsFunc(p.holders[i], busy)) {
 		return false
 	}
+	if p.sparesTheRest(i, from, to) {
+		p.sparing = true
+		return false
+	}
 	part := &p.Partitions[i]
 	part.Incoming, part.Since, p.changed = to.ID, p.Epoch, true
 	if from != nil {
@@ -267,6 +271,23 @@ func (p *plan) move(i int, from, to *member) bool {
 	p.tallyHolders(i, +1)
 	p.tallyMove(i)
 	return true
+}
+
+// sparesTheRest reports whether a move must wait because it is out of a lost zone, and into one that has the partition already.
+// The nodes that are left then have that zone's agents, and all the data to copy. At the usual pace that took their p99 to 600 ms,
+// and it makes no partition survive another zone's loss. So there is one such move at a time for each few nodes; see journal/zones.md.
+func (p *plan) sparesTheRest(i int, from, to *member) bool {
+	const nodesPerMove = 4
+	if from == nil || !from.gone || from.Zone == "" || neighbours(to, p.holders[i]) == 0 {
+		return false
+	}
+	live, moves := filter(p.members, isLive), 0
+	for _, m := range live {
+		if !m.stuck {
+			moves += m.copying
+		}
+	}
+	return neighbours(from, live) == 0 && moves*nodesPerMove >= len(live)
 }
 
 func isLive(m *member) bool { return m.live }

@@ -135,6 +135,7 @@ type plan struct {
 	// founding is set for the first map. There is no data yet, so moves take no time.
 	founding     bool
 	large        bool // what Large returns
+	sparing      bool // a move has had to wait for sparesTheRest, so none is made for balance
 	movesPerNode int
 	voters       []cluster.MemberID
 	members      []*member // one for each of Nodes

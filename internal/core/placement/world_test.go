@@ -274,7 +274,9 @@ func (w *world) meanPartners() float64 {
 func (w *world) spread() (spread int) {
 	loads, kinds := w.loads(), map[bool][]int{}
 	for _, n := range w.m.Nodes {
-		if !w.hosts[n.ID].down && !n.Leaving {
+		if w.m.HoldsApart(n.ID) {
+			spread = max(spread, 2*loads[n.ID]) // it should have none at all
+		} else if !w.hosts[n.ID].down && !n.Leaving {
 			kinds[n.MemberID != 0] = append(kinds[n.MemberID != 0], loads[n.ID])
 		}
 	}
