@@ -87,7 +87,7 @@ The median read of that whole run took 3.2 ms. On twelve nodes this change was n
 
 ## A share of a crowded host: lost
 
-One core for each node was the only variant above that clearly saved CPU. So in `SHAREHASH`, while under half of a host was idle, the governor kept each node to its share of the cores in use, and lifted that for a burst.
+One core for each node was the only variant above that clearly saved CPU. So in `3991079`, while under half of a host was idle, the governor kept each node to its share of the cores in use, and lifted that for a burst.
 These are whole runs in turn, with checked histories and no violation. The edge and the commits had changed since the tables above.
 
 | | governor | accepts/s | µs an accept | read p50 / p99, ms | commit p99, ms |
