@@ -82,6 +82,7 @@ func (o *leaderState) onGiveUp(floor readgate.Position) error {
 	}
 	after, err := lastCommonStop(o.current, o.health())
 	if err == nil {
+		//sim:probe bundles given up
 		o.Logger.Warn("an operator has given up the log from a bundle that no holder has", "after", after)
 		o.amend().Losses = append(o.amend().Losses, cluster.Loss{ID: cluster.LossID(rand.Uint64() | 1), After: after})
 	}

@@ -139,6 +139,7 @@ func (l *ledger) pass(index uint64, h *event.Header) {
 	}
 	if l.marks[0].index <= cut {
 		l.expired.Store(int64(l.marks[0].time - timing.BundleLifetime))
+		//sim:plant bundle-deleted-before-its-time insert l.expired.Add(int64(timing.BundleLifetime))
 	}
 }
 

@@ -162,11 +162,13 @@ var plants = map[string]int{
 	"early-sweep":        2, // blobs that a commit may still name are deleted
 
 	// Holders, and the merged feed.
-	"empty-part":                    1, // a holder that lacks a bundle sends a part with no events
-	"entry-applied-in-part":         1, // a feed goes on before the slowest group's part has come
-	"bundle-acknowledged-unsynced":  1, // a holder acknowledges what it has not synced
-	"bundle-deleted-before-the-cut": 1, // it deletes a bundle that can no longer be named, though the log has named it
-	"holder-whole-at-once":          1, // a new or restarted holder counts as whole before it has fetched anything
+	"empty-part":                     1, // a holder that lacks a bundle sends a part with no events
+	"entry-applied-in-part":          1, // a feed goes on before the slowest group's part has come
+	"bundle-acknowledged-unsynced":   1, // a holder acknowledges what it has not synced
+	"bundle-deleted-before-the-cut":  1, // it deletes a bundle that can no longer be named, though the log has named it
+	"bundle-deleted-before-its-time": 1, // it deletes one that the log may yet name
+	"move-ignores-newcomer":          1, // a majority of the old holders is enough during a move
+	"holder-whole-at-once":           1, // a new or restarted holder counts as whole before it has fetched anything
 
 	// Rebuilds.
 	"spool-drops-events":      1, // a copy misses the events that came while it was on its way

@@ -72,6 +72,7 @@ var probes = []string{
 	"bundle out of reach",
 	"bundle fetched",
 	"bundle expired",
+	"bundles given up",
 	"old rulings asked for",
 	"holder behind the cut",
 	"relay left",
