@@ -12,6 +12,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [views](views.md) | How does a commit take one round, without asking a replica? |
 | | [leader](leader.md) | How little can the leader do? |
 | | [claims](claims.md) | How does it order operations without reading their events, and pass on what it knows? |
+| | [holders](holders.md) | What does a node that stores bundles keep, and when is it whole? |
+| | [merged-feed](merged-feed.md) | How does a replica see one log, when its bundles are on several groups? |
 | | [members](members.md) | How many attempts can three members order, if they get only claims? |
 | The read rules | [fetches](fetches.md) | When does a fetch let its session write? |
 | | [delivery](delivery.md) | How does a node know that an agent took its answer? |
