@@ -51,3 +51,5 @@ So we added two things.
 
 The last was first missed in 60 seeds. A deletion is not durable, so the copy of the disk still had the bundle. The count now asks the running node too.
 It also first took about a third of a long run's CPU, since a log that is not cut only grows. It now rests for 2 ms after each bundle.
+
+The count also finds `group-dropped-early`, at seed 3 with groups in every seed. It did not find a leader that is content with a majority of the old holders during a move, in a search of under five minutes. That plant was dropped.

@@ -53,3 +53,9 @@ These are the read p99s of the worst second, in `bench/zones` with six nodes on 
 | no groups | 95, 176 |
 
 So a return still costs more with groups. A holder reads each old bundle with a call of its own, and sorts it for all 256 partitions to serve one node. Filtering as it joins is the next thing to try.
+
+## Three nodes
+
+With no groups a member reads its own log as before, with a few more comparisons for each stretch. We expected no change, and **did not show that**.
+In turn, in runs of 7 s on four cores of a busy machine, an accept took 1,762, 1,670 and 1,607 µs of CPU at `83f9bc3`, and 1,814, 1,755 and 1,704 at `a74cb26`.
+That is 3 to 6% more, where the old build's own runs differ by 10%. We found no cause in the code, and have not repeated it on a quiet machine.

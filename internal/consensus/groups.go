@@ -17,6 +17,7 @@ func (o *leaderState) dropSpentGroup() bool {
 		if _, known := o.closedBy[g.ID]; !known {
 			o.closedBy[g.ID] = o.applied.index
 		}
+		//sim:plant group-dropped-early true
 		if o.applied.cut >= o.closedBy[g.ID] {
 			next := o.amend()
 			next.Groups = slices.DeleteFunc(next.Groups, func(other cluster.Group) bool { return other.ID == g.ID })

@@ -167,7 +167,7 @@ var plants = map[string]int{
 	"bundle-acknowledged-unsynced":   1, // a holder acknowledges what it has not synced
 	"bundle-deleted-before-the-cut":  1, // it deletes a bundle that can no longer be named, though the log has named it
 	"bundle-deleted-before-its-time": 1, // it deletes one that the log may yet name
-	"move-ignores-newcomer":          1, // a majority of the old holders is enough during a move
+	"group-dropped-early":            1, // a closed group leaves the map before the cut has passed its bundles
 	"holder-whole-at-once":           1, // a new or restarted holder counts as whole before it has fetched anything
 
 	// Rebuilds.
