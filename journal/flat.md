@@ -39,17 +39,36 @@ Each process draws a seed, and the 16 bytes of a digest are that seed and a High
 
 ## What each gained
 
-`BenchmarkAccept` in `internal/replica` gives µs of one replica for each accept. It had crashed since the arena came. The three builds ran side by side on a busy machine, once.
+`BenchmarkAccept` in `internal/replica` gives µs of one replica for each accept. It had crashed since the arena came. The three builds ran side by side on a busy machine, in each round.
 
 | | apply | view | checkpoint | apply | view | checkpoint |
 |---|---|---|---|---|---|---|
 | | *scope commit* | | | *a name for each task* | | |
-| before | 21.8 | 11.0 | 4.6 | 22.3 | 12.5 | 16.1 |
-| the log in steps | 17.4 | 11.1 | 4.4 | 18.1 | 13.3 | 16.9 |
-| and flat sessions | 17.4 | 10.4 | 4.4 | 16.4 | 12.0 | 14.0 |
+| before | 21.8, 21.1 | 11.0, 10.9 | 4.6, 4.6 | 22.3, 21.9 | 12.5, 12.4 | 16.1, 15.9 |
+| the log in steps | 17.4, 17.4 | 11.1, 10.9 | 4.4, 4.5 | 18.1, 16.1 | 13.3, 11.8 | 16.9, 13.9 |
+| and flat sessions | 17.4, 16.2 | 10.4, 9.6 | 4.4, 4.2 | 16.4, 16.4 | 12.0, 11.8 | 14.0, 13.9 |
 
 With 7,000 reads in a session, all three were within 5% of each other. `BenchmarkDigest` takes 2.3 µs for 15 KB, against 10.9 with SHA-256.
 The commit's room, the MCP changes and the blob's copy were not timed alone.
+
+All but the last change were then put on one base, and run alternately with it: three nodes on 12 quiet cores, a real disk, load 2, and checked histories.
+
+| µs for each accept | before | after |
+|---|---|---|
+| `closed` | 783, 703, 761 | 713, 672, 717 |
+| MCP | 1,105, 1,095, 1,046 | 960, 994, 1,015 |
+| every write a rewrite | 1,068, 919, 934 | 917, 894, 871 |
+
+So `closed` gained 31 to 70 µs, where 190 were hoped for. MCP still adds 247 to 322, and rewrites 154 to 222. Both miss their aims, of 80 and 120.
+
+## The tail of rewrites
+
+Those runs also logged each slow step. The commits' p99 with rewrites was 136, 150 and 78 ms before, and 66, 52 and 59 after. It follows the stagings that took over 60 ms: 12,390, 6,088 and 586, and then 610, none and 487.
+No commit waited long for admission or for a turn. Two things held the stagings up:
+
+- In the two worst runs the blob store's one writer took 30 to 76 ms for 42 and 15 of its groups, and only one of those had a slow sync. It copies 160 MB a second into the page cache, and a queue builds behind it.
+  They were the earliest runs of their build, so first touches of memory may be the cause, and the better tail may not be these changes' doing.
+- In three runs a sync stood still once, for 40 to 75 ms, and so did those of all three logs. The nodes share one disk.
 
 ## The arena, alone
 
