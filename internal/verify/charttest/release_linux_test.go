@@ -140,8 +140,9 @@ func (r *release) start(ordinals ...int) {
 		r.publishNames()
 		log, err := os.OpenFile(r.path(nameOf(i)+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		must(r.t, err)
-		cmd, exited := exec.Command("unshare", append([]string{"--net", "--mount", "sh", "-ec", enter, program}, r.Args...)...), make(chan struct{})
+		cmd, exited := exec.Command("unshare", append([]string{"--mount", "sh", "-ec", enter, program}, r.Args...)...), make(chan struct{})
 		cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = r.path(nameOf(i)), r.environment(i), log, log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET} // so that it exists when Start returns
 		input, err := cmd.StdinPipe()
 		must(r.t, err)
 		must(r.t, cmd.Start())
