@@ -149,3 +149,26 @@ func TestFetchNeedsProofIfACancellationWouldLeaveItAStaleReadToReplace(t *testin
 		}
 	}
 }
+
+func TestACancellationBringsBackTheSameMarksAfterAReload(t *testing.T) {
+	var states [2][]byte
+	for i := range states {
+		a := newAgent()
+		broken := a.call(1, 0)
+		a.now++
+		a.Settle(&a.header, a.now, event.KindBroken, broken)
+		a.deliver(a.call(2, 0))
+		a.decide(event.Rejected, a.now)
+		if a.deliver(a.call(3, 2)); i == 1 {
+			stored := wire.Marshal(&a.State)
+			if a.State = (State{}); wire.Unmarshal(stored, &a.State) != nil {
+				t.Fatal("the state does not decode")
+			}
+		}
+		a.cancel(3)
+		states[i] = wire.Marshal(&a.State)
+	}
+	if !slices.Equal(states[0], states[1]) {
+		t.Errorf("the session is %x, and after a reload %x", states[0], states[1])
+	}
+}

@@ -26,6 +26,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.pruningFields(c)
 	s.doubtedFields(c)
 	s.offerFields(c)
+	s.replacedMarksFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

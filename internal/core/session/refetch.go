@@ -94,3 +94,29 @@ func (s *State) doubtedFields(c *wire.Codec) {
 		}
 	}
 }
+
+// replacedMarksFields codes both marks of the records that a cancellation would bring back. They are left out if there are none.
+func (s *State) replacedMarksFields(c *wire.Codec) {
+	present := false
+	for p := range s.pages.all() {
+		s.eachReplaced(p.records, func(r *record) { present = present || r.refetched || r.doubted })
+	}
+	if c.Added(17, present) {
+		for p := range s.pages.all() {
+			s.eachReplaced(p.records, func(r *record) { // which nothing shares while they are read
+				c.Bool(&r.refetched)
+				c.Bool(&r.doubted)
+			})
+		}
+	}
+}
+
+func (a *annex) eachReplaced(records []record, visit func(*record)) {
+	for i := range records {
+		replaced := a.replaced(&records[i])
+		for j := range replaced {
+			visit(&replaced[j])
+		}
+		a.eachReplaced(replaced, visit)
+	}
+}
