@@ -73,6 +73,8 @@ func TestASlowWriterOfTheWholeGetsThroughAmongLightWrites(t *testing.T) {
 		var appending sync.WaitGroup
 		var stop atomic.Bool
 		var refused atomic.Int64
+		var lastRefusal time.Time
+		var crossings, firmTurns int
 		appending.Go(func() {
 			for ; !stop.Load(); time.Sleep(time.Second) {
 				sent := time.Now()
@@ -81,8 +83,16 @@ func TestASlowWriterOfTheWholeGetsThroughAmongLightWrites(t *testing.T) {
 				})
 				if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.Overloaded {
 					refused.Add(int64(time.Since(sent)))
+					if rest := sent.Sub(lastRefusal); rest > think {
+						if firmTurns++; crossings < 2 || rest < 19*think {
+							w.Errorf("firm turn %d came after %d crossed ones, and a rest of %v", firmTurns, crossings, rest)
+						}
+					}
+					lastRefusal, crossings = time.Now(), 0
 				} else if err != nil || outcome.Verdict != readgate.Accepted {
 					w.Errorf("an append got verdict %d and %v", outcome.Verdict, err)
+				} else if time.Since(sent) > time.Second && sent.Sub(lastRefusal) > think {
+					crossings++
 				}
 			}
 		})
@@ -102,7 +112,9 @@ func TestASlowWriterOfTheWholeGetsThroughAmongLightWrites(t *testing.T) {
 			w.Errorf("appends were refused for %v, and again within %v", cost, time.Since(first))
 		}
 		stop.Store(true)
-		appending.Wait()
+		if appending.Wait(); firmTurns != 2 {
+			w.Errorf("two tasks took %d firm turns", firmTurns)
+		}
 	})
 }
 

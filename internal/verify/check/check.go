@@ -36,6 +36,8 @@ type Options struct {
 	Evicts bool
 	// Prunes says that their limits were so small that sessions may have been pruned, which a history need not show.
 	Prunes bool
+	// Forgets says that their budget for sessions was so small that idle ones may have been forgotten.
+	Forgets bool
 }
 
 // LongestStall is the Doubt for a run whose faults are not known.

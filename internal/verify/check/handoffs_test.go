@@ -77,3 +77,21 @@ func TestReceiptsAndHandoffs(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAForgottenSessionIsRejectedForItsOwnCreate(t *testing.T) {
+	created, copied, refused := put("kid", 1, "d/x"), copyOf("kid", "ann"), put("kid", 2, "y").stale("d/", 0, 1)
+	for name, c := range map[string]struct {
+		forgets, fine bool
+		script        []op
+	}{
+		"before the copy":         {true, true, []op{list("ann", "d/"), created, copied, refused}},
+		"where none is forgotten": {false, false, []op{list("ann", "d/"), created, copied, refused}},
+		"before the listing":      {true, false, []op{created, list("ann", "d/", "d/x"), copied, refused}},
+		"after the copy":          {true, false, []op{list("ann", "d/"), copied, created, refused}},
+	} {
+		report := check.Ops(history.Header{Scope: readgate.ScopeSession}, schedule(c.script), check.Options{Strict: true, Prunes: true, Forgets: c.forgets})
+		if report.OK() != c.fine || !c.fine && report.Found[check.UnjustifiedRejection] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}

@@ -22,8 +22,9 @@ import (
 // checkOptions is strict if there are no faults.
 func (w *world) checkOptions() check.Options {
 	if w.faults == nil {
-		prunes := w.settings.MaxReads < 10_000 || w.config.SessionBytes < 1<<30
-		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown, Prunes: prunes}
+		forgets := w.config.SessionBytes < 1<<30
+		prunes := w.settings.MaxReads < 10_000 || forgets
+		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown, Prunes: prunes, Forgets: forgets}
 	}
 	return check.Options{Evicts: true}
 }
