@@ -14,6 +14,7 @@ import (
 	"readgate/internal/base/logqueue"
 	"readgate/internal/base/networks"
 	"readgate/internal/node"
+	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
 )
 
@@ -81,12 +82,19 @@ func newTuning() *tuning {
 // logger returns a logger that never blocks, and a function that flushes it.
 func (t *tuning) logger(out io.Writer) (logger *slog.Logger, flush func()) {
 	levels := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
-	options := &slog.HandlerOptions{Level: levels[t.logLevel.String()]}
+	options := &slog.HandlerOptions{Level: levels[t.logLevel.String()], ReplaceAttr: hideTokens}
 	queue := logqueue.New(out, func(lines int) { logger.Warn("the log's output fell behind", "dropped_lines", lines) })
 	if logger = slog.New(slog.NewTextHandler(queue, options)); t.logFormat.String() == "json" {
 		logger = slog.New(slog.NewJSONHandler(queue, options))
 	}
 	return logger, queue.Close
+}
+
+func hideTokens(_ []string, a slog.Attr) slog.Attr {
+	if a.Value.Kind() == slog.KindString {
+		a.Value = slog.StringValue(access.Redact(a.Value.String()))
+	}
+	return a
 }
 
 // httpConfig returns the server's settings, still without the node behind it.

@@ -57,3 +57,42 @@ func TestASlowRequestCanBeExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName(t *testing.T) {
+	exported := make(chan string, 16)
+	collector := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		exported <- string(body)
+	}))
+	defer collector.Close()
+	dir, port := t.TempDir(), ports.Reserve(t)
+	stop := startProgram(t, "up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB", "--slow-request", "1ns", "--trace-url", collector.URL)
+	url := awaitClusterFile(t, dir, 1)[0].URL
+	token := regexp.MustCompile(`rg_\w+`).FindString(runProgram(t, "token", "issue", "ann", "--read", "a/", "--url", url))
+	endless := strings.Repeat("y", 10_000)
+	for _, r := range [][3]string{
+		{"GET", "/t/" + token + "/s/" + token + "/v1/shards/t/" + token},
+		{"DELETE", "/v1/admin/tokens/" + token + "?access_token=" + token},
+		{"POST", "/s/one/v1/commits", `{"writes": [{"shard": "` + endless + `", "content": ""}]}`},
+	} {
+		request, err := http.NewRequest(r[0], url+r[1], strings.NewReader(r[2]))
+		must(t, err)
+		request.Header["Traceparent"], request.Close = []string{"00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"}, true
+		answer, err := http.DefaultClient.Do(request)
+		must(t, err)
+		must(t, answer.Body.Close())
+	}
+	must(t, stop(syscall.SIGINT))
+
+	log, err := os.ReadFile(filepath.Join(dir, "node0.log"))
+	must(t, err)
+	spans := ""
+	for len(exported) > 0 {
+		spans += <-exported
+	}
+	for what, text := range map[string]string{"log": string(log), "spans": spans} {
+		if strings.Contains(text, token) || strings.Contains(text, endless) || !strings.Contains(text, "ann/rg_") {
+			t.Errorf("the %s: %.3000q", what, text)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,14 @@ import (
 // SecretPrefix starts every issued secret. It lets secret scanners find a
 // leaked one, and a tokenless node tell one from an unrelated API key.
 const SecretPrefix = "rg_"
+
+// secretForm matches what newEntry makes, and a first admin token that a command has made.
+var secretForm = regexp.MustCompile(SecretPrefix + "[A-Z2-7]{26,}")
+
+// Redact hides the secrets in a text for a log. People put them where a name or an ID belongs.
+func Redact(text string) string {
+	return secretForm.ReplaceAllLiteralString(text, SecretPrefix+"[hidden]")
+}
 
 // A Token is the public record of an issued secret.
 type Token struct {

@@ -23,7 +23,7 @@ const (
 	KindAdmin   Kind = "admin"
 )
 
-// An Event describes a request that has been answered. It holds no secret.
+// An Event describes a request that has been answered. Its names are the client's text: see access.Redact.
 type Event struct {
 	ID       uint64 // in the answer's Request-Id
 	Kind     Kind
@@ -52,6 +52,9 @@ type Event struct {
 func (s *Server) Observe(f func(*Event)) { s.observers = append(s.observers, f) }
 
 func (x *exchange) observe() {
+	if len(x.event.Shard) > readgate.MaxNameBytes { // in a body it can have megabytes
+		x.event.Shard = ""
+	}
 	if x.logDenial(); len(x.server.observers) == 0 {
 		return
 	}

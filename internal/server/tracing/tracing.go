@@ -20,6 +20,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/time/rate"
 
+	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
 )
 
@@ -75,7 +76,7 @@ func (x *Exporter) Observe(e *httpapi.Event) {
 		return
 	}
 	span.SetAttributes(attribute.Int("http.response.status_code", e.Status), attribute.String("readgate.request", idOf(e)),
-		attribute.String("readgate.code", string(e.Code)), attribute.String("readgate.session", e.Session), attribute.String("readgate.shard", e.Shard))
+		attribute.String("readgate.code", string(e.Code)), attribute.String("readgate.session", access.Redact(e.Session)), attribute.String("readgate.shard", access.Redact(e.Shard)))
 	if e.Status >= http.StatusInternalServerError {
 		span.SetStatus(codes.Error, string(e.Code))
 	}
