@@ -18,7 +18,7 @@ A notice that got 503 before its sender was known was [lost without any death](t
 
 Rejecting both while a node is silent would lock MCP agents out for as long as it is down. Keeping the notice on that node's disk helps only if the node is back before the commit, which comes within seconds, and would put a sync on the path of a request. It was not built.
 
-A node that lives loses a notice past its bounds on memory: one after the 1,024 that it keeps for senders that it cannot identify ([unknown tokens have 1,024 of their own](write-overtakes-kept-notice.md)), and one in a post of over 2 KiB that meets a full node, or waits for `100 Continue` in an outage.
+A node that lives loses a notice past its bounds on memory: one after the 1,024 that it keeps for senders that it cannot identify ([unknown tokens have 1,024 of their own](write-overtakes-kept-notice.md)), and one in a post of over 2 KiB that meets a full node and does not fit its parser's buffer, or waits for `100 Continue` in an outage. A holder's rate [loses none](429-loses-cancellation.md).
 
 A kept notice [holds only its sender's commits at its own node](write-overtakes-kept-notice.md). Until it is logged, a commit at another node or with another token can overtake it. So can one that is sent before the notice has any answer.
 

@@ -32,7 +32,7 @@ func (x *exchange) admit() *api.Problem {
 	}
 	if within, holder := x.server.cfg.WithinRate, x.caller.Grant.Holder; within != nil && holder != "" && x.needsSession() && !within(holder) {
 		x.overRate = true
-		return overloaded
+		return overRate
 	}
 	return nil
 }

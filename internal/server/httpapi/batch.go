@@ -214,7 +214,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if x.filing.complete(x); x.next.state != leaving { // the gateway has yet to enter such a commit
 		x.filing.release()
 	}
-	if p == overloaded {
+	if p == overloaded || p == overRate {
 		b.turnAway(x)
 		return
 	}

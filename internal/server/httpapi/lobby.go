@@ -30,7 +30,7 @@ var (
 	overloadedJSON = lineOf(overloaded)
 )
 
-// overRate is sent in its place if the cause is a holder's quota.
+// overRate takes its place if the cause is a holder's quota.
 var (
 	overRate     = api.Problemf(readgate.Overloaded, "Your token's holder is over its quota of requests a second: wait, and send the same request again, with the same Idempotency-Key if it had one.")
 	overRateJSON = lineOf(overRate)

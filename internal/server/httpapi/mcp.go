@@ -51,17 +51,27 @@ func (x *exchange) serveMCP() *api.Problem {
 
 // mayBeNotice reports whether the request is a post that has yet to be read, and could be a cancellation.
 func (x *exchange) mayBeNotice() bool {
-	return x.event.Kind == KindMCP && x.req.Header.IsPost() && x.req.Untouched() && x.req.Length <= maxNoticeBytes
+	return x.event.Kind == KindMCP && x.req.Header.IsPost() && x.req.Untouched() && x.req.Length <= x.noticeBytes()
 }
 
-// takeNotice serves a post that the node has no room for, if it only cancels calls. No client
+// noticeBytes returns the longest post that is read before its 429. A node that only enforces a holder's rate has room for any.
+func (x *exchange) noticeBytes() int {
+	if x.overRate {
+		return readgate.MaxCommitBytes
+	}
+	return maxNoticeBytes
+}
+
+// takeNotice serves a post that would get 429, if it only cancels calls. No client
 // sends a notice twice, and without it an answer that was ignored would count as read.
 func (x *exchange) takeNotice(refusal *api.Problem) *api.Problem {
-	x.pass.Leave() // so that nothing is charged
+	if !x.overRate {
+		x.pass.Leave() // so that nothing is charged
+	}
 	if x.caller.HasSession() != nil {
 		return refusal
 	}
-	if body, p := x.readBody(maxNoticeBytes); p == nil && mcpapi.OnlyCancels(body) {
+	if body, p := x.readBody(x.noticeBytes()); p == nil && mcpapi.OnlyCancels(body) {
 		return x.servePost(body)
 	}
 	return refusal

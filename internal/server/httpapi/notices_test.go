@@ -1,8 +1,10 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,4 +72,49 @@ func TestANoticeUndoesOneEarlierReadOnly(t *testing.T) {
 	knownbug.Open(t, "one-notice-cancels-many", code == "", "the write got %s", code)
 	s.call(3, "read", readBudget, "")
 	s.call(4, "write", writeBudget, "")
+}
+
+func TestA429LosesNoCancellation(t *testing.T) {
+	batch := fmt.Sprintf("[%s, %s]", toolCall(2, "read", readBudget), cancelFirst)
+	long := batch + strings.Repeat(" ", 100_000)
+	overRate := httpapi.Config{WithinRate: func(string) bool { return false }}
+	for name, c := range map[string]struct {
+		cfg        httpapi.Config
+		post, says string
+		status     int
+	}{
+		"over the rate, a long notice": {overRate, longNotice, "", 202},
+		"over the rate, a batch":       {overRate, batch, "quota", 429},
+		"over the rate, a long batch":  {overRate, long, "quota", 429},
+		"at a full node, a batch":      {httpapi.Config{MaxConnections: 1}, batch, "overloaded", 429},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()
+			c.cfg.Gateway, c.cfg.Timeout = g, time.Minute
+			s, refusing := serve(t, httpapi.Config{Gateway: g, Timeout: time.Minute, AdminToken: "root"}), serve(t, c.cfg)
+			refusing.dial(head("GET /healthz")).answer().ok()
+			bearer := s.bearer(`{"holder": "team", "admin": true}`)
+			read := func(id int) { s.do("POST", mcpPath, toolCall(id, "read", readBudget), bearer).ok() }
+			s.do("PUT", annsShards+"budget", "900").ok()
+			read(0)
+			s.do("PUT", annsShards+"budget", "300").ok()
+			equal(t, "code", decode[toolResponse](s.do("POST", mcpPath, toolCall(9, "write", writePlan), bearer).ok()).code(), api.StaleRead)
+			read(1)
+
+			if got := refusing.do("POST", mcpPath, c.post, bearer); got.status != c.status || !strings.Contains(got.body, c.says) {
+				t.Fatal(got.status, got.body)
+			}
+			if got := s.do("GET", strings.TrimSuffix(mcpPath, "mcp")+"v1/session?wait=20", "", bearer).ok(); !strings.Contains(got.body, `"stale":true`) {
+				t.Error("the cancelled read has replaced the stale one:", got.body)
+			}
+		})
+	}
+}
+
+func TestACallOverTheRateIsToldOfTheQuota(t *testing.T) {
+	s := serveNode(t, httpapi.Config{AdminToken: "root", WithinRate: func(string) bool { return false }})
+	bearer := s.bearer(`{"holder": "team", "admin": true}`)
+	if got := s.do("POST", mcpPath, toolCall(1, "read", readBudget), bearer).ok(); !strings.Contains(got.body, "quota") {
+		t.Error(got.body)
+	}
 }

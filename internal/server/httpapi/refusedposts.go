@@ -36,9 +36,6 @@ func (x *exchange) readUnidentified() {
 // refusePost takes the 429 or 503 of a post that has come whole.
 func (x *exchange) refusePost(post []byte, p *api.Problem) {
 	x.post.toolErrors = mcpapi.Refuse(post, p)
-	if p.Status != http.StatusServiceUnavailable {
-		return
-	}
 	if notices := mcpapi.Notices(post, maxNoticeBytes); notices != nil {
 		x.keepNotice(notices)
 	}

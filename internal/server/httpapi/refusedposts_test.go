@@ -166,8 +166,11 @@ func TestWhichNoticesAFullNodeTakes(t *testing.T) {
 				full.do("GET /healthz", "", bearer).ok()
 				if !outage {
 					full.do("POST /s/a/mcp", longNotice, bearer).want(429, readgate.Overloaded)
+					sound.do("POST /s/b/mcp", toolCall(1, "read", readBudget), bearer).ok()
+					full.do("POST /s/b/mcp", cancelFirst+strings.Repeat(" ", 100_000), bearer).want(429, readgate.Overloaded)
 					time.Sleep(10 * time.Second)
-					write := sound.do("PUT /s/a/v1/shards/budget", "850", bearer)
+					sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
+					write := sound.do("PUT /s/b/v1/shards/budget", "850", bearer)
 					knownbug.Open(t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
 					return
 				}
