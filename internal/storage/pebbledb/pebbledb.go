@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -81,8 +82,12 @@ func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	opened := new(atomic.Bool)
 	defer opened.Store(true)
 	files := fatalWhileOpening{fatalDirs{env.Gentle(), logger{env}}, logger{env}, opened}
+	rewritten := new(sync.Map)
+	originalOf := func(info pebble.BlobFileRewriteInfo) string {
+		return env.FS.PathJoin(env.Dir, info.Input.DiskFileNum.String()+valuesSuffix)
+	}
 	// Pebble compares file systems, so this is a pointer.
-	options.FS, options.Logger = &checkedValues{markersLast{files}, env.Fatal, new(atomic.Pointer[error])}, logger{env}
+	options.FS, options.Logger = &checkedValues{markersLast{files}, env.Fatal, new(atomic.Pointer[error]), rewritten}, logger{env}
 	options.FormatMajorVersion = pebble.FormatValueSeparation
 	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
 	failed := func(err error) {
@@ -98,8 +103,10 @@ func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 		}
 	}
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: failed,
+		BackgroundError:      failed,
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { rewritten.Store(originalOf(info), nil) },
 		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			rewritten.Delete(originalOf(info))
 			if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 				failed(info.Err)
 			}

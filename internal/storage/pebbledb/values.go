@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,6 +41,8 @@ type checkedValues struct {
 	vfs.FS
 	fatal   func(error)
 	failure *atomic.Pointer[error]
+	// rewritten has the paths of the files that are being rewritten.
+	rewritten *sync.Map
 }
 
 func (c checkedValues) Unwrap() vfs.FS { return c.FS }
@@ -91,6 +94,11 @@ func (f valueFile) ReadAt(data []byte, offset int64) (int, error) {
 // Create stops the node if a write to a file of values fails, and tells Pebble nothing. All later
 // writes to the database's other files fail in its place, so its manifest never names that file.
 func (c checkedValues) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == rewriteCategory {
+		if err := c.checkRewritten(); err != nil {
+			return nil, err
+		}
+	}
 	file, err := c.FS.Create(path, category)
 	if err != nil {
 		return nil, err
