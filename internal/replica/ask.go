@@ -19,8 +19,11 @@ import (
 // ErrGone means that the version, or the view, is too old to be given.
 const ErrGone = route.ErrGone
 
-// retryAfter is the pause before all replicas are asked afresh.
-const retryAfter = 5 * time.Millisecond
+// retryAfter returns the pause before all replicas are asked afresh. It grows with the
+// pauses so far, since requests pile up for a partition that stays out of reach.
+func retryAfter(paused time.Duration) time.Duration {
+	return min(max(paused/16, 5*time.Millisecond), timing.MinHedge)
+}
 
 // replica returns the live replica of a partition, once it has applied a position.
 func (s *Store) replica(ctx context.Context, partition int, atLeast readgate.Position) (*replica, error) {
@@ -88,7 +91,7 @@ func serve[Q, A any, PQ interface {
 // ask puts a query to this node's replica, or failing that to the others, until
 // one answers or ctx ends.
 func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q query[A]) (*A, error) {
-	for {
+	for paused := time.Duration(0); ; paused += retryAfter(paused) {
 		answer, err := answerHere(ctx, s, q)
 		if err == nil {
 			return answer, nil
@@ -103,7 +106,7 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 			return answer, nil
 		case errors.Is(err, ErrGone) || errors.Is(remote, ErrGone):
 			return nil, ErrGone
-		case !wait.For(ctx, retryAfter):
+		case !wait.For(ctx, retryAfter(paused)):
 			return nil, ctx.Err()
 		}
 	}

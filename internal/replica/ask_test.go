@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -23,6 +24,31 @@ func TestReplicaThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
 			head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, Asker{}, 0)
 			if err != nil || head.Version != 7 || time.Since(began) > routetest.Recovery+2*timing.MinHedge {
 				t.Errorf("%v: %+v, %v, after %v", failure, head, err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAPartitionThatStaysOutOfReachIsAskedForLessOften(t *testing.T) {
+	for _, away := range []time.Duration{50 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const replicas = 3
+			began, looks := time.Now(), 0
+			router := routetest.AmongReplicas[headQuery](t, replicas, rpc.Heads, nil, func(uint64) wire.Message { return &Head{Version: 7} })
+			router.Silent = func() []cluster.NodeID {
+				if looks++; time.Since(began) < away {
+					return []cluster.NodeID{1, 2, 3}
+				}
+				return []cluster.NodeID{1, 2}
+			}
+			s := &Store{Config: Config{Directory: router.Directory}, router: router}
+			s.live.Store(new(replicaSet))
+			head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, Asker{}, 0)
+			if late := time.Since(began) - away; err != nil || head.Version != 7 || late > min(away/10, timing.MinHedge) {
+				t.Errorf("after %v away: %+v, %v, late by %v", away, head, err, late)
+			}
+			if rounds := looks / replicas; rounds > 150 {
+				t.Errorf("it tried %d times in %v", rounds, away)
 			}
 		})
 	}
