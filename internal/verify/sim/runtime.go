@@ -37,4 +37,7 @@ var runtimeEdits = []edit{
 	after("runtime", "func Gosched() {\n", "if getg().bubble != nil { goyield(); return }\n"),
 	after("runtime", "func retake(now int64) uint32 {\n", "if now != 0 { return 0 }\n"),
 	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
+
+	// A run that spins is ended, with the stack of the goroutine that does.
+	{"runtime", `{_SigNotify, "SIGXCPU:`, `{_SigThrow, "FAILED: simulated time stands still:`},
 }

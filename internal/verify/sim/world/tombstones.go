@@ -35,16 +35,27 @@ func (w *world) runElder() {
 			a.fetch(shardName(0))
 		}
 		time.Sleep(timing.CommitLifetime + spread(2*time.Second, 5*time.Second))
-		if _, op := create(); op.Code != string(readgate.SessionPruned) || a.reset("").Status != http.StatusNoContent {
+		refused, op := create()
+		if op.Code != string(readgate.SessionPruned) || a.reset("").Status != http.StatusNoContent {
 			continue
 		}
 		time.Sleep(spread(time.Millisecond, 4*time.Second))
-		if _, op := create(); op.Code == string(readgate.SessionPruned) && !w.vouched && !w.endsInDisaster {
+		// A 410 is no outcome, so a copy of the refused commit may be accepted after the reset. Its write is then a read.
+		if _, op := create(); op.Code == string(readgate.SessionPruned) && !w.vouched && !w.endsInDisaster && !w.exists(refused.writes[0].Shard) {
 			w.failf("a session is pruned that has read nothing since its reset: %v", op)
 		}
 	}
 	time.Sleep(time.Until(w.began.Add(w.duration)))
 	a.commit(first)
+}
+
+// exists reads a shard in a new session.
+func (w *world) exists(shard string) bool {
+	c := &client{world: w, session: w.unique("auditor")}
+	return w.insist(func() history.Op {
+		op, _ := c.read(history.Get, shard)
+		return op
+	}).Status == http.StatusOK
 }
 
 // corruptTombstones damages one of their files, which are too few for corruptFile to hit often.

@@ -2,7 +2,6 @@ package world
 
 import (
 	"flag"
-	"syscall"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -18,11 +17,9 @@ func TestSeed(t *testing.T) {
 	if enter == nil {
 		t.Skip("command sim builds and runs this")
 	}
-	// Simulated time stands still while a goroutine spins. Most runs take a second or two.
-	const limitSeconds = 90
-	if err := syscall.Setrlimit(syscall.RLIMIT_CPU, &syscall.Rlimit{Cur: limitSeconds, Max: limitSeconds}); err != nil {
-		t.Fatal(err)
-	}
 	cryptotest.SetGlobalRandom(t, *seed)
-	synctest.Test(t, func(*testing.T) { run(*seed, *trace) })
+	synctest.Test(t, func(*testing.T) {
+		go watchProgress()
+		run(*seed, *trace)
+	})
 }

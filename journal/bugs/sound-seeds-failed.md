@@ -1,0 +1,15 @@
+# The simulation fails two sound seeds
+
+Status: fixed.
+
+**Found by** seed 9 of `3d506bd` and seed 317 of `28df03d`. Both mistakes were the simulation's own.
+
+**How it showed.** The first was killed with no message, as if it hung. The second said that a session was pruned which had read nothing since its reset.
+
+**Cause.** A run could use 90 s of CPU in all. That limit was meant for a goroutine that spins, and was set when most runs took a second or two. On a busy machine they now take 11 s on average, and a long one with many hosts can pass 90.
+
+In the other, a commit got 410, its session was reset, and a second copy of that commit was then accepted. A 410 is no outcome of a key, so that is allowed. By rule 5 the session then had a read to prune.
+
+**Fix.** A run fails once one simulated second has cost 30 s of CPU, or after 15 simulated minutes, and prints its stacks. The elder's check now reads the refused commit's shard, and is waived only if that exists.
+
+**Test.** Seed 317 plays as before up to that check, and then passes. A loop that was put into a run by hand was reported with its line.
