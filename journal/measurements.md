@@ -595,7 +595,7 @@ A request waits for its node's tick, for the leader to gather a round, and for a
 
 ## `1e2c7e9` against `42a5c23`
 
-[The performance page](../docs/performance.md#method) has the commands. Each cell gives the three runs in order, and the release ran first in each pair. No run had an error or a violation.
+[The performance page](../docs/performance.md#method) has the commands, which ran here with the loads below. Each cell gives the three runs in order, and the release ran first in each pair. No run had an error or a violation.
 
 Five loads in turn on one cluster, for 7 s each. The release's first run waited 315 s in all for the host's CPUs, and every other run under 1 s.
 
@@ -642,3 +642,31 @@ At load 2, with all but TLS in this order on one cluster:
 - Two of three runs of rewrites had a commit p99 of over 200 ms. That was not looked into.
 - With a new connection for each request the swarm took 13 to 15 of its 20 cores, and the servers under 9 of 12, so that rate may not be the servers' limit.
 - The figures at load 2 cannot be compared with the older ones of these shapes, which were at load 1. Load 2 was chosen because the short tick adds CPU to `closed` at load 1, which would hide part of a slow path's cost.
+
+## `5586eb9` against `42a5c23`
+
+[The performance page](../docs/performance.md#method) has the commands. Each cell gives the three runs in order, and the release ran first in each pair.
+
+Five loads in turn on one cluster, for 7 s each, and then twelve nodes for 6 s. No run had an error or a violation.
+The release's rounds waited 4.5, 1.0 and 1.4 s in all for the host's CPUs, and the new build's 2.1, 2.5 and 1.6 s.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 0.5 | `5586eb9` | 4,000 / 4,065 / 4,032 | 4,858 / 4,878 / 4,875 | 1,019 / 1,004 / 988 | 3.3 / 2.9 / 2.9 | 8.0 / 6.3 / 6.1 | 4.5 / 4.0 / 4.0 | 17.4 / 15.1 / 25.3 |
+| | `42a5c23` | 3,871 / 3,899 / 3,931 | 4,723 / 4,735 / 4,727 | 951 / 852 / 878 | 6.8 / 6.7 / 6.8 | 12.9 / 13.2 / 13.7 | 7.0 / 6.7 / 6.8 | 24.3 / 24.3 / 18.8 |
+| 2 | `5586eb9` | 11,780 / 11,906 / 12,212 | 14,522 / 14,834 / 15,089 | 713 / 705 / 659 | 9.8 / 9.4 / 8.9 | 27.9 / 20.8 / 18.8 | 11.7 / 11.2 / 10.8 | 32.1 / 24.3 / 21.6 |
+| | `42a5c23` | 10,966 / 11,230 / 11,549 | 13,424 / 14,196 / 14,211 | 820 / 747 / 716 | 12.7 / 11.5 / 11.5 | 39.1 / 24.3 / 23.9 | 12.7 / 11.0 / 11.0 | 45.8 / 24.3 / 25.3 |
+| 2.6 | `5586eb9` | 13,844 / 13,911 / 13,457 | 16,558 / 17,255 / 17,108 | 671 / 668 / 692 | 11.5 / 10.8 / 11.0 | 32.1 / 22.0 / 23.4 | 12.9 / 11.9 / 12.2 | 35.4 / 24.3 / 25.3 |
+| | `42a5c23` | 11,601 / 12,750 / 12,784 | 14,658 / 15,933 / 15,650 | 856 / 738 / 744 | 16.1 / 13.7 / 14.0 | 42.4 / 33.4 / 34.7 | 15.1 / 12.7 / 13.2 | 44.9 / 34.7 / 36.9 |
+| 3.2 | `5586eb9` | 14,202 / 14,164 / 14,459 | 17,317 / 17,609 / 18,376 | 727 / 732 / 695 | 14.0 / 14.3 / 12.7 | 41.5 / 32.1 / 32.1 | 14.8 / 14.8 / 13.4 | 54.8 / 33.4 / 39.9 |
+| | `42a5c23` | 12,443 / 13,305 / 13,539 | 15,332 / 16,927 / 16,755 | 834 / 771 / 752 | 18.4 / 15.4 / 15.7 | 48.7 / 34.7 / 36.9 | 17.4 / 14.5 / 14.8 | 55.9 / 35.4 / 36.1 |
+| 5 | `5586eb9` | 15,203 / 15,133 / 15,872 | 18,827 / 18,887 / 19,241 | 706 / 715 / 689 | 17.7 / 18.1 / 17.4 | 47.7 / 42.4 / 41.5 | 18.4 / 18.4 / 17.7 | 65.5 / 46.8 / 49.6 |
+| | `42a5c23` | 13,956 / 15,824 / 15,109 | 16,682 / 18,597 / 18,317 | 778 / 681 / 710 | 21.6 / 18.4 / 18.8 | 54.8 / 44.1 / 45.8 | 20.4 / 16.7 / 17.0 | 93.5 / 39.9 / 64.2 |
+| 1, on twelve nodes | `5586eb9` | 7,002 / 7,239 / 7,138 | 8,870 / 8,891 / 8,898 | 1,148 / 1,109 / 1,128 | 7.0 / 6.8 / 6.8 | 15.1 / 12.4 / 12.4 | 10.4 / 10.2 / 10.4 | 20.4 / 18.1 / 18.4 |
+| | `42a5c23` | 6,956 / 6,684 / 6,445 | 8,713 / 8,732 / 8,762 | 1,249 / 1,279 / 1,279 | 8.5 / 8.3 / 7.9 | 18.4 / 16.7 / 16.1 | 8.3 / 8.0 / 7.7 | 21.6 / 19.2 / 18.8 |
+
+- The rate within 25 / 50 ms was 13,911 and 13,457 against 11,230 and 11,549, in the second and third rounds. The steps of load are coarse, so the release's true limit lies somewhere below 12,750, and the gain is between 5 and 24%.
+- In the first round both builds missed the limit for reads from load 2 on. The cause is unknown.
+- The highest rate did not move: 15,203 against 15,109 by the medians, at 706 against 710 µs. Both builds then keep 10.7 to 10.9 cores busy.
+- The clear losses are CPU at load 0.5, and the median commit on twelve nodes. There the ranges do not overlap.
+- The new swarm takes more cores than the release's: 8.7 to 8.9 against 7.2 to 7.7 at load 5.
