@@ -39,10 +39,10 @@ func (s *State) Fields(c *wire.Codec) {
 // A state that has been read back assumes that this is its last change. Most events end no
 // read, so it is often much earlier. Whoever stores it too can pass it to SetFloor.
 func (s *State) StoredFloor() readgate.Position {
-	if s.calls { // a cancellation can bring back a record that was answered late
-		return s.active.Position
-	}
 	floor := s.floor
+	if s.calls { // a cancellation can bring back a record that was answered late, which was a change
+		floor = max(floor, s.changed)
+	}
 	for i := range s.ended {
 		floor = max(floor, s.ended[i].until)
 	}
