@@ -6,10 +6,13 @@ Status: fixed.
 
 **How it showed.** The first was killed with no message, as if it hung. The second said that a session was pruned which had read nothing since its reset.
 
-**Cause.** A run could use 90 s of CPU in all. That limit was meant for a goroutine that spins, and was set when most runs took a second or two. On a busy machine they now take 11 s on average, and a long one with many hosts can pass 90.
+**Cause.** A run could use 90 s of CPU in all. The same run passes in 53 s, but took over 90 on a machine that was many times overloaded. The mean is 11 s. This one was long, had many hosts, and reached the limit on memory, much of it by the copies of whole disks that `auditBundles` makes.
 
 In the other, a commit got 410, its session was reset, and a second copy of that commit was then accepted. A 410 is no outcome of a key, so that is allowed. By rule 5 the session then had a read to prune.
 
-**Fix.** A run fails once one simulated second has cost 30 s of CPU, or after 15 simulated minutes, and prints its stacks. The elder's check now reads the refused commit's shard, and is waived only if that exists.
+**Fix.** A run that passes the limit now says so, with its stacks. It also fails once one simulated second has cost 30 s of CPU, or after 15 simulated minutes.
+Those two first replaced the 90 s. But a loop of retries that lets time pass would have gone unseen, so that limit stays, and a costly seed can still reach it on an overloaded machine.
+
+The elder's check now reads the refused commit's shard, and is waived only if that exists.
 
 **Test.** Seed 317 plays as before up to that check, and then passes. A loop that was put into a run by hand was reported with its line.

@@ -39,5 +39,5 @@ var runtimeEdits = []edit{
 	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
 
 	// A run that spins is ended, with the stack of the goroutine that does.
-	{"runtime", `{_SigNotify, "SIGXCPU:`, `{_SigThrow, "FAILED: simulated time stands still:`},
+	{"runtime", `{_SigNotify, "SIGXCPU:`, `{_SigThrow, "FAILED: the run, or one simulated second of it, costs too much:`},
 }
