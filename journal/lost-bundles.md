@@ -23,7 +23,7 @@ The blocked replica copies that one, like any that is behind the cut. Before thi
 
 - **The loss goes through the map, and not the roster** as a vouch's does. A leader that stored it alone and then died could bring it back days later, after the lost directory had been put back, and take back all that time.
 - **The quarantine begins a new term.** A gateway looks for a loss before it follows a leader. Within one term it could get an answer from beyond the loss first, and keep its cache.
-- **The leader refuses unless every partition has a blocked replica at one and the same position.** A replica cannot go back, so one that is further on would be useless afterwards. Then only a restore helps.
+- **The leader refuses unless every partition has a blocked replica at one and the same position.** A replica cannot go back, so one that is further on would be useless afterwards, [and so would its node](bugs/give-up-strands-every-node.md). Then only a restore helps.
 - **It refuses while any holder has not answered.** The operator starts that node on an empty directory, as for a vouch.
 
 It is never automatic, since it loses acknowledged commits and a directory may still be found.

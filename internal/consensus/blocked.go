@@ -46,22 +46,25 @@ func (o *leaderState) raiseBlocked(replicas []cluster.NodeID, saved []uint64) {
 }
 
 // lastCommonStop returns the latest position at which every partition has a blocked replica.
+// A node counts only if all its replicas are there: one that is past a loss keeps the whole node from running.
 func lastCommonStop(m *cluster.Map, health map[cluster.NodeID]cluster.Health) (readgate.Position, error) {
 	var common []readgate.Position
 	needed := false
 	for number, p := range m.Partitions {
 		var stops []readgate.Position
-		goesOn := false
+		blocked, goesOn := false, false
 		for _, id := range p.Replicas {
 			switch r := health[id].Report; {
 			case r == nil, health[id].Silent > timing.LiveWithin, !r.Stored.Has(number):
 			case r.Blocked:
-				stops = append(stops, r.BlockedAt)
+				if blocked = true; r.Furthest == r.BlockedAt {
+					stops = append(stops, r.BlockedAt)
+				}
 			default:
 				goesOn = true
 			}
 		}
-		if needed = needed || len(stops) > 0 && !goesOn; number > 0 {
+		if needed = needed || blocked && !goesOn; number > 0 {
 			stops = slices.DeleteFunc(stops, func(at readgate.Position) bool { return !slices.Contains(common, at) })
 		}
 		common = stops

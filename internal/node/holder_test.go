@@ -101,3 +101,32 @@ func TestAnOperatorCanGiveUpTheLogFromABundleThatALostSiteHad(t *testing.T) {
 		s.on(a, "ann reset => done", "ann get budget => v3 900", "ann put budget 300 => accepted v4")
 	})
 }
+
+func TestNothingIsGivenUpThatEveryNodeHasPartlySaved(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const bundles, aside = "/data/" + node.BundlesDir, "/aside"
+		s.setGroups(1)
+		s.relayOf(0)
+		for i := 1; i <= 50; i++ { // each node saves its partitions one after another meanwhile
+			s.on(0, fmt.Sprintf("ann put note%d x => accepted v%d", i, i), "sleep 300ms")
+		}
+		for i := range s.Nodes {
+			s.Kill(i)
+			s.must(s.Disks[i].Rename(bundles, aside))
+		}
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		time.Sleep(40 * time.Second) // in which all copy the node that has saved most
+		s.eventually("that node named the command", func() bool {
+			return slices.ContainsFunc(s.Nodes, func(n *node.Node) bool { return strings.Contains(n.Reasons().String(), "give-up-bundles") })
+		})
+		if err := s.Nodes[0].GiveUpBundles(s.t.Context()); !errors.Is(err, consensus.ErrUneven) {
+			s.t.Fatalf("giving up gave %v", err)
+		}
+		s.Kill(0)
+		s.must(errors.Join(s.Disks[0].RemoveAll(bundles), s.Disks[0].Rename(aside, bundles)))
+		s.restart(0)
+		s.on(1, "bob get note50 => v50 x")
+	})
+}

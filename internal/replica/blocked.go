@@ -6,17 +6,18 @@ import (
 	"readgate"
 )
 
-// blockedAt reports whether the replicas have reached a bundle that every holder denies having, and the position before its entry.
-func (s *Store) blockedAt() (readgate.Position, bool) {
+// blockedAt reports whether the replicas have reached a bundle that every holder denies having. The first of them
+// stand just before its entry. After a restart others may be further on, since each begins at its own checkpoint.
+func (s *Store) blockedAt() (first, last readgate.Position, blocked bool) {
 	if u := s.Peer.Feeds().Unreached(); u == nil || !u.Lost {
-		return 0, false
+		return 0, 0, false
 	}
 	var positions []readgate.Position
 	for _, r := range s.replicas() {
 		positions = append(positions, r.position())
 	}
 	if len(positions) == 0 {
-		return 0, false
+		return 0, 0, false
 	}
-	return slices.Min(positions), true
+	return slices.Min(positions), slices.Max(positions), true
 }

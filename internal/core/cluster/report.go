@@ -42,8 +42,9 @@ type Report struct {
 	// BundleBytes is the size of its bundles that the log names after the cut.
 	BundleBytes int64
 	// Blocked is set if its replicas have stopped at BlockedAt, before a bundle that every holder denies having.
-	Blocked   bool
-	BlockedAt readgate.Position
+	// Furthest is then the position of the one that has come furthest.
+	Blocked             bool
+	BlockedAt, Furthest readgate.Position
 	// Full is set if its disk has no room for more partitions.
 	Full bool
 	// Stuck is set if the moves to it have stood still, and none has ended since.
@@ -80,6 +81,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.BundleBytes)
 	c.Bool(&r.Blocked)
 	wire.Int(c, &r.BlockedAt)
+	wire.Int(c, &r.Furthest)
 	c.Bool(&r.WouldLead)
 	c.Bool(&r.Node.Stopping)
 }
