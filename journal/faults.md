@@ -176,3 +176,23 @@ It ran unchanged on six 8-core machines that did nothing else: 18 scenarios on 3
 
 **All passed**, with 3.2 million requests and 5 needless rejections. The slowest answer took 3,897 ms (limit 4,000), and the longest gap in accepts was 324 ms (700). The worst p99 with a node down was 53 ms for reads and 74 for commits (100 and 250).
 On three separate machines, with the power cut on one, on another and then on all, and a partition between, 631,940 requests had no violation. Times were not judged there.
+
+## The independent check with groups
+
+A black-box client recorded every request while nodes failed, and the record was checked against the promises. Faults were aimed at relays in use, at other holders, and at two holders of one group, and `--groups` was changed under load.
+One fault kept bundles from a third holder, and then froze the second and gave the first an old or empty disk. These are single runs, on builds from `f23ce3e` on.
+
+| nodes, groups | faults | requests | outcome |
+|---|---|---|---|
+| 3 to 6, none | kills, pauses, cuts, old and empty disks, power cuts, a restore | 684,000 | no wrong answer |
+| 3 to 9, one or two | the same, with lossy links, replaced hosts and changes of `--groups` | 1,362,000 | no wrong answer |
+| 42, one | kills, pauses, cuts, old disks, changes of `--groups` | 122,000 | no wrong answer |
+| 42, two | kills, pauses, cuts, old and empty disks, a kill of all | 138,000 | [an outage](bugs/restart-of-all-swamps-the-members.md), and no wrong answer once that was fixed |
+
+Times were judged on three nodes and on six with a group, on quiet cores with disks in memory. Accepts stopped for at most 0.34 s for a lost leader, and 0.19 s for a lost relay. The worst p99s were 39 ms for reads and 46 for commits.
+The 42 nodes filled their six cores. Their longest gap with one node down was 0.53 s, and their p99s reached 316 and 370 ms, so the promised p99s have not been shown at that size.
+
+The first runs shared cores with a load of over 200. There five clusters were not ready a minute after a fault, and their records could not be checked whole. Three of those scenarios then passed unchanged on quiet cores.
+One, of 42 nodes, was replaced by the two above, with a smaller load. The fifth, a long one for expiring keys, has not been run to its end.
+
+Not checked: `cluster give-up-bundles`, zones, drains, quotas, parts, takes and TLS.

@@ -36,6 +36,7 @@ const (
 
 const (
 	errNoSource rpc.Error = "no other source is up"
+	errBusy     rpc.Error = "the member is busy with other nodes that are far behind"
 	errPartial  rpc.Error = "the next entry lacks a part"
 )
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,10 @@ import (
 
 // StretchBytes is about the most that a source reads for one stretch.
 const StretchBytes = 2 << 20
+
+// A request that is over farBehind entries back may take a whole stretch from the disk, and a member serves only maxCatchingUp of those at a time.
+// After a restart of all, every node asks at once, also through each group. Together they would take the memory and the cores that Raft needs.
+const farBehind, maxCatchingUp = 64, 2
 
 // Config is what a Source needs.
 type Config struct {
@@ -44,11 +49,12 @@ type Source struct {
 	subscribed sync.Map // the node's own subscriptions: *pushed by ID
 	sorted     Cache[outline]
 	unreached  atomic.Pointer[Unreached]
+	catchingUp chan struct{} // has an element for each request from far behind that is being served
 }
 
 // NewSource registers the source's handlers.
 func NewSource(cfg Config) *Source {
-	p := &Source{Config: cfg}
+	p := &Source{Config: cfg, catchingUp: make(chan struct{}, maxCatchingUp)}
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
 	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
 	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
@@ -61,6 +67,13 @@ func (p *Source) serveFeed(ctx context.Context, r *Request) (*Stretch, error) {
 		return p.ServeGroup(ctx, r)
 	case !p.Voting():
 		return nil, ErrNothingNew
+	case r.After+farBehind < p.Committed.Get():
+		select {
+		case p.catchingUp <- struct{}{}:
+			defer func() { <-p.catchingUp }()
+		case <-time.After(timing.FeedTimeout): // the caller is about to ask another member
+			return nil, errBusy
+		}
 	}
 	return p.read(ctx, r, false)
 }
