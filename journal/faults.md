@@ -189,7 +189,7 @@ One fault kept bundles from a third holder, and then froze the second and gave t
 | 42, one | kills, pauses, cuts, old disks, changes of `--groups` | 122,000 | no wrong answer |
 | 42, two | kills, pauses, cuts, old and empty disks, a kill of all | 138,000 | [an outage](bugs/restart-of-all-swamps-the-members.md), and no wrong answer once that was fixed |
 
-Times were judged on three nodes and on six with a group, on quiet cores with disks in memory. Accepts stopped for at most 0.34 s for a lost leader, and 0.19 s for a lost relay. The worst p99s were 39 ms for reads and 46 for commits.
+Times were judged on three nodes and on six with a group, on quiet cores with disks in memory. Accepts stopped for at most 0.37 s for a lost leader, and 0.19 s for a lost relay. The worst p99s were 39 ms for reads and 46 for commits.
 The 42 nodes filled their six cores. Their longest gap with one node down was 0.53 s, and their p99s reached 316 and 370 ms, so the promised p99s have not been shown at that size.
 
 The first runs shared cores with a load of over 200. There five clusters were not ready a minute after a fault, and their records could not be checked whole. Three of those scenarios then passed unchanged on quiet cores.
