@@ -81,5 +81,8 @@ func (w *world) giveUpLostBundles() (losses int) {
 			break
 		}
 	}
+	if losses > 0 { // no partition may have needed a node that had to start afresh
+		w.await("every node to be ready after bundles were given up", w.allReady)
+	}
 	return losses
 }

@@ -82,6 +82,10 @@ func (h *host) start() {
 			l.node = n
 			err = <-n.Failed()
 			l.excused = l.excused || h.barred(err) || h.gaveUp && errors.Is(err, consensus.ErrServedLost)
+			if h.gaveUp && errors.Is(err, consensus.ErrDiverged) {
+				h.wipe() // as it asks, since it had saved some of what was given up
+				l.excused = true
+			}
 		} else if h.tainted && !l.excused {
 			h.wipe() // as an operator would, for a node that cannot start
 			l.excused = true
