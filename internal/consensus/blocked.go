@@ -56,7 +56,7 @@ func lastCommonStop(m *cluster.Map, health map[cluster.NodeID]cluster.Health) (r
 		for _, id := range p.Replicas {
 			switch r := health[id].Report; {
 			case r == nil, health[id].Silent > timing.LiveWithin, !r.Stored.Has(number):
-			case r.Blocked:
+			case r.Blocked && !m.Lost(r.BlockedAt+1): // or its feed has yet to see that the entry was given up
 				if blocked = true; r.Furthest == r.BlockedAt {
 					stops = append(stops, r.BlockedAt)
 				}
