@@ -697,3 +697,23 @@ Then `closed`:
 - The first run of TLS made under half the accepts of the other two. The servers got only 6.9 cores and the swarm 5.3, against 10 to 11 and 9 to 10, which fits the host taking them. The waits are known only for whole rounds, so that is not proven.
 - Rewrites still have a long tail of commits.
 - On 4 cores both builds keep 3.7 to 3.9 busy. The new one makes 23% more attempts by the medians, but its commits' p99 is worse. For 8,000 attempts a second an accept would have to take about 580 µs.
+
+## `f1de01b`: the rebuild of a lost zone
+
+    go run ./bench/zones --nodes 6 --server-cores 18 --memory 5632MiB --away 35s --lose-leader=false
+
+Three runs at the peak, on 32 cores. They waited 55, 6 and 8 s for the host's CPUs. Each kept the benchmark's limits, and its 5.1 million operations had no violation and no needless rejection.
+These are the times of the other zones' agents, in ms, who made their 5,330 attempts a second throughout.
+
+| | read p50 | read p99 | commit p50 | commit p99 | no accept for |
+|---|---|---|---|---|---|
+| three zones | 17 / 14 / 14 | 31 / 22 / 22 | 19 / 15 / 15 | 39 / 27 / 28 | 20 / 10 / 10 |
+| the second of the loss | 14 / 14 / 13 | 25 / 22 / 22 | 16 / 15 / 15 | 30 / 27 / 28 | 10 / 10 / 10 |
+| two zones, for 34 s | 15 / 14 / 13 | 42 / 45 / 41 | 17 / 16 / 15 | 119 / 114 / 83 | 30 / 40 / 30 |
+| of those, the rebuild's first second | | 283 / 228 / 215 | | | |
+| its next | | 215 / 180 / 119 | | | |
+| the worst of its other 13 | | 42 / 31 / 42 | | | |
+| after the return | 25 / 16 / 15 | 67 / 36 / 29 | 29 / 17 / 17 | 195 / 69 / 35 | 30 / 20 / 20 |
+
+- Before [the rebuild was slowed](zones.md#a-lost-zone), one run had 247 / 447 ms with two zones. That build was not run again beside these.
+- The p99 over the absence is within the promised 100 / 250 ms, but the reads' is not in the rebuild's first two seconds. Nor was it in the second of the return in two runs: 136 and 110 ms.

@@ -47,7 +47,7 @@ and the whole absence to 247 / 447 ms. Four nodes that had half as many agents a
 | slow all rebuilds | One lost node is a small share of the work, and its rebuild restores all the slack. Not built. |
 | **one move at a time for each four nodes**, for moves out of a lost zone into one that has the partition | See below. |
 
-That was tried only on four cores of a busy machine, with the data in memory, once each. It has not been run at the peak.
+That was first tried on four cores of a busy machine, with the data in memory, once each.
 
 | | 5% of the peak, on 40,000 shards | 15%, on 60,000 | there, the reads' p99 in each second from 20 s | moved in 11 s, of 256 |
 |---|---|---|---|---|
@@ -56,6 +56,8 @@ That was tried only on four cores of a busy machine, with the data in memory, on
 
 So the rebuild takes about five times as long. The check of the last run was cut short by a time limit.
 The first second is as slow as before. The lost zone's vote moves then, and its new member is sent the whole log, which is the next thing to look at.
+
+[Three runs at the peak](measurements.md#f1de01b-the-rebuild-of-a-lost-zone) then gave 42 / 119, 45 / 114 and 41 / 83 ms for the whole absence, against the 247 / 447. Two seconds are still slow, where six were.
 
 ## The leader's zone
 
