@@ -193,6 +193,12 @@ Times were judged on three nodes and on six with a group, on quiet cores with di
 The 42 nodes filled their six cores. Their longest gap with one node down was 0.53 s, and their p99s reached 316 and 370 ms, so the promised p99s have not been shown at that size.
 
 The first runs shared cores with a load of over 200. There five clusters were not ready a minute after a fault, and their records could not be checked whole. Three of those scenarios then passed unchanged on quiet cores.
-One, of 42 nodes, was replaced by the two above, with a smaller load. The fifth, a long one for expiring keys, has not been run to its end.
+One, of 42 nodes, was replaced by the two above, with a smaller load. The fifth is a long one, for expiring keys.
+
+The check was then repeated once, at `f1de01b`, on 32 idle cores: ten scenarios, the long one included, with 1.9 million requests and 83 faults. It found no wrong accept and no loss.
+With one node down, accepts stopped for at most 0.32 s, and the worst p99s were 21 and 32 ms. That includes the 42 nodes with two groups, under their small load. **The checker flagged two things, and so the run counts as failed:**
+
+- A restore that was killed after 250 ms had opened the cluster already, so its repeat was refused. The check had assumed that it would not get so far. All that was restored was right.
+- A read outlived a reset that was sent 50 µs after the read's answer, to a node that was cut off. That cost one needless rejection. We take it for a node's doubt about when a request arrived, but have not traced it in the node.
 
 Not checked: `cluster give-up-bundles`, zones, drains, quotas, parts, takes and TLS.
