@@ -643,7 +643,7 @@ At load 2, with all but TLS in this order on one cluster:
 - With a new connection for each request the swarm took 13 to 15 of its 20 cores, and the servers under 9 of 12, so that rate may not be the servers' limit.
 - The figures at load 2 cannot be compared with the older ones of these shapes, which were at load 1. Load 2 was chosen because the short tick adds CPU to `closed` at load 1, which would hide part of a slow path's cost.
 
-## `5586eb9` against `42a5c23`
+## `5586eb96` against `42a5c23`
 
 [The performance page](../docs/performance.md#method) has the commands. Each cell gives the three runs in order, and the release ran first in each pair.
 
@@ -652,17 +652,17 @@ The release's rounds waited 4.5, 1.0 and 1.4 s in all for the host's CPUs, and t
 
 | load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms |
 |---|---|---|---|---|---|---|---|---|
-| 0.5 | `5586eb9` | 4,000 / 4,065 / 4,032 | 4,858 / 4,878 / 4,875 | 1,019 / 1,004 / 988 | 3.3 / 2.9 / 2.9 | 8.0 / 6.3 / 6.1 | 4.5 / 4.0 / 4.0 | 17.4 / 15.1 / 25.3 |
+| 0.5 | `5586eb96` | 4,000 / 4,065 / 4,032 | 4,858 / 4,878 / 4,875 | 1,019 / 1,004 / 988 | 3.3 / 2.9 / 2.9 | 8.0 / 6.3 / 6.1 | 4.5 / 4.0 / 4.0 | 17.4 / 15.1 / 25.3 |
 | | `42a5c23` | 3,871 / 3,899 / 3,931 | 4,723 / 4,735 / 4,727 | 951 / 852 / 878 | 6.8 / 6.7 / 6.8 | 12.9 / 13.2 / 13.7 | 7.0 / 6.7 / 6.8 | 24.3 / 24.3 / 18.8 |
-| 2 | `5586eb9` | 11,780 / 11,906 / 12,212 | 14,522 / 14,834 / 15,089 | 713 / 705 / 659 | 9.8 / 9.4 / 8.9 | 27.9 / 20.8 / 18.8 | 11.7 / 11.2 / 10.8 | 32.1 / 24.3 / 21.6 |
+| 2 | `5586eb96` | 11,780 / 11,906 / 12,212 | 14,522 / 14,834 / 15,089 | 713 / 705 / 659 | 9.8 / 9.4 / 8.9 | 27.9 / 20.8 / 18.8 | 11.7 / 11.2 / 10.8 | 32.1 / 24.3 / 21.6 |
 | | `42a5c23` | 10,966 / 11,230 / 11,549 | 13,424 / 14,196 / 14,211 | 820 / 747 / 716 | 12.7 / 11.5 / 11.5 | 39.1 / 24.3 / 23.9 | 12.7 / 11.0 / 11.0 | 45.8 / 24.3 / 25.3 |
-| 2.6 | `5586eb9` | 13,844 / 13,911 / 13,457 | 16,558 / 17,255 / 17,108 | 671 / 668 / 692 | 11.5 / 10.8 / 11.0 | 32.1 / 22.0 / 23.4 | 12.9 / 11.9 / 12.2 | 35.4 / 24.3 / 25.3 |
+| 2.6 | `5586eb96` | 13,844 / 13,911 / 13,457 | 16,558 / 17,255 / 17,108 | 671 / 668 / 692 | 11.5 / 10.8 / 11.0 | 32.1 / 22.0 / 23.4 | 12.9 / 11.9 / 12.2 | 35.4 / 24.3 / 25.3 |
 | | `42a5c23` | 11,601 / 12,750 / 12,784 | 14,658 / 15,933 / 15,650 | 856 / 738 / 744 | 16.1 / 13.7 / 14.0 | 42.4 / 33.4 / 34.7 | 15.1 / 12.7 / 13.2 | 44.9 / 34.7 / 36.9 |
-| 3.2 | `5586eb9` | 14,202 / 14,164 / 14,459 | 17,317 / 17,609 / 18,376 | 727 / 732 / 695 | 14.0 / 14.3 / 12.7 | 41.5 / 32.1 / 32.1 | 14.8 / 14.8 / 13.4 | 54.8 / 33.4 / 39.9 |
+| 3.2 | `5586eb96` | 14,202 / 14,164 / 14,459 | 17,317 / 17,609 / 18,376 | 727 / 732 / 695 | 14.0 / 14.3 / 12.7 | 41.5 / 32.1 / 32.1 | 14.8 / 14.8 / 13.4 | 54.8 / 33.4 / 39.9 |
 | | `42a5c23` | 12,443 / 13,305 / 13,539 | 15,332 / 16,927 / 16,755 | 834 / 771 / 752 | 18.4 / 15.4 / 15.7 | 48.7 / 34.7 / 36.9 | 17.4 / 14.5 / 14.8 | 55.9 / 35.4 / 36.1 |
-| 5 | `5586eb9` | 15,203 / 15,133 / 15,872 | 18,827 / 18,887 / 19,241 | 706 / 715 / 689 | 17.7 / 18.1 / 17.4 | 47.7 / 42.4 / 41.5 | 18.4 / 18.4 / 17.7 | 65.5 / 46.8 / 49.6 |
+| 5 | `5586eb96` | 15,203 / 15,133 / 15,872 | 18,827 / 18,887 / 19,241 | 706 / 715 / 689 | 17.7 / 18.1 / 17.4 | 47.7 / 42.4 / 41.5 | 18.4 / 18.4 / 17.7 | 65.5 / 46.8 / 49.6 |
 | | `42a5c23` | 13,956 / 15,824 / 15,109 | 16,682 / 18,597 / 18,317 | 778 / 681 / 710 | 21.6 / 18.4 / 18.8 | 54.8 / 44.1 / 45.8 | 20.4 / 16.7 / 17.0 | 93.5 / 39.9 / 64.2 |
-| 1, on twelve nodes | `5586eb9` | 7,002 / 7,239 / 7,138 | 8,870 / 8,891 / 8,898 | 1,148 / 1,109 / 1,128 | 7.0 / 6.8 / 6.8 | 15.1 / 12.4 / 12.4 | 10.4 / 10.2 / 10.4 | 20.4 / 18.1 / 18.4 |
+| 1, on twelve nodes | `5586eb96` | 7,002 / 7,239 / 7,138 | 8,870 / 8,891 / 8,898 | 1,148 / 1,109 / 1,128 | 7.0 / 6.8 / 6.8 | 15.1 / 12.4 / 12.4 | 10.4 / 10.2 / 10.4 | 20.4 / 18.1 / 18.4 |
 | | `42a5c23` | 6,956 / 6,684 / 6,445 | 8,713 / 8,732 / 8,762 | 1,249 / 1,279 / 1,279 | 8.5 / 8.3 / 7.9 | 18.4 / 16.7 / 16.1 | 8.3 / 8.0 / 7.7 | 21.6 / 19.2 / 18.8 |
 
 - The rate within 25 / 50 ms was 13,911 and 13,457 against 11,230 and 11,549, in the second and third rounds. The steps of load are coarse, so the release's true limit lies somewhere below 12,750, and the gain is between 5 and 24%.
@@ -676,21 +676,21 @@ No run had an error or a violation. At load 2, with all but TLS in this order on
 
 | workload | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms |
 |---|---|---|---|---|---|---|---|---|
-| `closed` | `5586eb9` | 10,064 / 11,573 / 11,014 | 12,512 / 13,971 / 13,789 | 875 / 767 / 822 | 15.7 / 11.7 / 12.4 | 39.9 / 25.3 / 25.8 | 17.4 / 13.2 / 13.7 | 73.7 / 44.1 / 44.1 |
+| `closed` | `5586eb96` | 10,064 / 11,573 / 11,014 | 12,512 / 13,971 / 13,789 | 875 / 767 / 822 | 15.7 / 11.7 / 12.4 | 39.9 / 25.3 / 25.8 | 17.4 / 13.2 / 13.7 | 73.7 / 44.1 / 44.1 |
 | | `42a5c23` | 8,684 / 9,829 / 10,484 | 10,655 / 12,582 / 13,141 | 991 / 900 / 895 | 23.9 / 15.1 / 14.5 | 69.5 / 48.7 / 34.7 | 24.3 / 14.3 / 13.7 | 81.4 / 58.1 / 45.8 |
-| `closed-mcp` | `5586eb9` | 7,239 / 8,799 / 9,324 | 9,175 / 10,352 / 11,258 | 1,223 / 1,043 / 1,048 | 29.1 / 22.9 / 19.2 | 109.6 / 83.0 / 69.5 | 30.9 / 23.9 / 19.6 | 111.8 / 83.0 / 72.3 |
+| `closed-mcp` | `5586eb96` | 7,239 / 8,799 / 9,324 | 9,175 / 10,352 / 11,258 | 1,223 / 1,043 / 1,048 | 29.1 / 22.9 / 19.2 | 109.6 / 83.0 / 69.5 | 30.9 / 23.9 / 19.6 | 111.8 / 83.0 / 72.3 |
 | | `42a5c23` | 6,804 / 7,282 / 7,770 | 7,829 / 8,780 / 9,405 | 1,373 / 1,339 / 1,296 | 39.1 / 30.9 / 29.1 | 172.8 / 190.8 / 107.4 | 37.6 / 27.9 / 26.9 | 141.7 / 219.1 / 91.7 |
-| `closed-new-connections` | `5586eb9` | 4,781 / 5,097 / 4,519 | 5,574 / 6,828 / 7,041 | 1,492 / 1,666 / 1,964 | 70.9 / 51.6 / 48.7 | 147.5 / 84.7 / 84.7 | 91.7 / 89.9 / 84.7 | 183.4 / 139.0 / 139.0 |
+| `closed-new-connections` | `5586eb96` | 4,781 / 5,097 / 4,519 | 5,574 / 6,828 / 7,041 | 1,492 / 1,666 / 1,964 | 70.9 / 51.6 / 48.7 | 147.5 / 84.7 / 84.7 | 91.7 / 89.9 / 84.7 | 183.4 / 139.0 / 139.0 |
 | | `42a5c23` | 4,050 / 3,356 / 3,372 | 4,675 / 6,726 / 6,280 | 1,562 / 2,547 / 2,480 | 89.9 / 54.8 / 61.7 | 232.5 / 83.0 / 93.5 | 89.9 / 64.2 / 69.5 | 241.9 / 389.1 / 172.8 |
-| `closed-rewrites` | `5586eb9` | 7,974 / 10,396 / 9,936 | 9,720 / 12,678 / 12,314 | 1,261 / 974 / 1,044 | 19.2 / 13.2 / 15.4 | 43.2 / 34.1 / 42.4 | 121.0 / 25.3 / 25.8 | 206.5 / 116.3 / 65.5 |
-| `closed-tls` | `5586eb9` | 4,205 / 9,216 / 9,020 | 4,905 / 10,917 / 10,938 | 1,640 / 1,106 / 1,214 | 69.5 / 22.9 / 21.6 | 319.2 / 54.8 / 57.0 | 84.7 / 22.5 / 21.6 | 332.1 / 69.5 / 93.5 |
+| `closed-rewrites` | `5586eb96` | 7,974 / 10,396 / 9,936 | 9,720 / 12,678 / 12,314 | 1,261 / 974 / 1,044 | 19.2 / 13.2 / 15.4 | 43.2 / 34.1 / 42.4 | 121.0 / 25.3 / 25.8 | 206.5 / 116.3 / 65.5 |
+| `closed-tls` | `5586eb96` | 4,205 / 9,216 / 9,020 | 4,905 / 10,917 / 10,938 | 1,640 / 1,106 / 1,214 | 69.5 / 22.9 / 21.6 | 319.2 / 54.8 / 57.0 | 84.7 / 22.5 / 21.6 | 332.1 / 69.5 / 93.5 |
 | | `42a5c23` | 8,999 / 8,544 / 8,699 | 11,200 / 10,265 / 10,673 | 1,085 / 1,165 / 1,186 | 22.0 / 24.8 / 24.8 | 52.7 / 72.3 / 66.8 | 20.0 / 21.6 / 21.6 | 59.3 / 78.3 / 66.8 |
 
 Then `closed`:
 
 | load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms |
 |---|---|---|---|---|---|---|---|---|
-| 1, on 4 cores | `5586eb9` | 4,906 / 5,186 / 5,014 | 5,758 / 6,165 / 6,279 | 766 / 724 / 768 | 36.1 / 30.2 / 30.2 | 223.5 / 169.4 / 183.4 | 33.4 / 33.4 / 34.1 | 97.3 / 123.4 / 105.3 |
+| 1, on 4 cores | `5586eb96` | 4,906 / 5,186 / 5,014 | 5,758 / 6,165 / 6,279 | 766 / 724 / 768 | 36.1 / 30.2 / 30.2 | 223.5 / 169.4 / 183.4 | 33.4 / 33.4 / 34.1 | 97.3 / 123.4 / 105.3 |
 | | `42a5c23` | 4,110 / 4,770 / 4,168 | 5,002 / 5,483 / 4,860 | 908 / 784 / 906 | 44.9 / 38.4 / 46.8 | 389.1 / 332.1 / 413.0 | 32.7 / 31.5 / 34.7 | 91.7 / 86.4 / 91.7 |
 
 - MCP is the clear gain: the ranges of its rate and its CPU do not overlap with the release's. It adds 226 to 348 µs to `closed`, against 382 to 439. At `1e2c7e9` it added 237 to 275, so these runs show no gain since then.

@@ -11,14 +11,18 @@ import (
 // Reserve returns a P at which nine nodes fit, below the ports that the system hands out by itself.
 // A listener on P+9 keeps other tests away until this one ends, also while its nodes are down.
 func Reserve(t testing.TB) int {
-	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)) }
+	address := func(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+	// This dials. A trial listener could outlive its Close, in a child that another test has forked and that has yet to exec.
 	taken := func(port int) bool {
-		listener, err := listen(port)
-		return err != nil || listener.Close() != nil
+		conn, err := net.Dial("tcp", address(port))
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err == nil
 	}
 	for {
 		port := 11400 + 200*rand.IntN(7) + 10*rand.IntN(10)
-		claim, err := listen(port + 9)
+		claim, err := net.Listen("tcp", address(port+9))
 		if err != nil {
 			continue
 		}
