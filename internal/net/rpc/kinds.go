@@ -90,7 +90,7 @@ const (
 
 // reply is the bit that marks the answer to a call. The other bits repeat the
 // call's kind, so that answers are counted by their purpose too.
-const reply Kind = 64
+const reply Kind = 128
 
 const _ = reply - kinds // fails to compile once a kind would need that bit
 

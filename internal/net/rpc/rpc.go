@@ -390,6 +390,8 @@ type header struct {
 }
 
 func (h *header) Fields(c *wire.Codec) {
-	wire.Int(c, &h.kind)
+	kind := [1]byte{byte(h.kind)} // as an integer, a reply's would take two bytes
+	c.Array(kind[:])
+	h.kind = Kind(kind[0])
 	wire.Int(c, &h.id)
 }
