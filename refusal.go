@@ -19,6 +19,7 @@ const (
 	TooLarge           Code = "too_large"
 	OverQuota          Code = "over_quota"
 	VersionGone        Code = "version_gone" // no longer in the shard's history
+	ChangesGone        Code = "changes_gone" // no longer in the record of commits
 	Cancelled          Code = "cancelled"    // by its client, with a notice
 	Overloaded         Code = "overloaded"
 	// Unavailable is the one refusal after which a commit may still be applied.
