@@ -80,6 +80,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [flat](flat.md) | How does a commit allocate nothing, and what do sessions without pointers gain? |
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
+| | [few-servers](few-servers.md), [many-servers](many-servers.md) | How few separate servers carry the peak, and does the rate grow with their number? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
 | Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |
 | | [team](team.md) | How much work does a planning team get done, and what does each operation gain it? |
