@@ -85,6 +85,9 @@ const (
 	Demand    // a node's requests from holders that have a rate, to the leader
 	Ping      // an empty call, to time
 
+	Record     // part of a partition's record of commits
+	NodeRecord // the same, of several of a node's partitions
+
 	kinds
 )
 

@@ -57,6 +57,8 @@ var kindNames = map[Kind]string{
 	Rotation:       "rotation",
 	Usage:          "usage",
 	NodeUsage:      "node_usage",
+	Record:         "record",
+	NodeRecord:     "node_record",
 	Demand:         "demand",
 	Ping:           "ping",
 	Survey:         "survey",
