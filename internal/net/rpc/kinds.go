@@ -79,6 +79,8 @@ const (
 	Bundles  // those that a holder lacks
 
 	Rotation // a step in replacing the cluster's secret
+	Ability  // the latest version that a process can speak
+	Finalize // an operator's command to speak a later version, to the leader
 
 	Usage     // what a folder holds in a partition
 	NodeUsage // the same, in several of a node's partitions

@@ -54,6 +54,8 @@ var kindNames = map[Kind]string{
 	Marks:          "marks",
 	Advance:        "advance",
 	Witness:        "witness",
+	Ability:        "ability",
+	Finalize:       "finalize",
 	Rotation:       "rotation",
 	Usage:          "usage",
 	NodeUsage:      "node_usage",
