@@ -2,33 +2,32 @@ package main
 
 import (
 	"bytes"
-	"runtime"
+	"fmt"
 	"testing"
 )
 
-func newCampaign(t *testing.T, seeds int) *campaign {
+// A few seeds show that the simulation works. The command runs many, and .ci/run calls it.
+func TestSeedsPassAndRepeatExactly(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds the simulation")
 	}
-	return &campaign{from: 1, seeds: seeds, parallel: runtime.GOMAXPROCS(0), keepDir: "sim-failures", out: t.Output()}
-}
-
-func TestAFewSeedsPass(t *testing.T) {
-	if err := newCampaign(t, 2*runtime.GOMAXPROCS(0)).verify(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestASeedRepeatsExactly(t *testing.T) {
-	c := newCampaign(t, 1)
-	c.trace = true
+	c := &campaign{keepDir: "sim-failures", trace: true, out: t.Output()}
 	binary, err := build(t.Context(), t.TempDir(), probes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for seed := range uint64(4) {
-		if first, second := c.runSeed(t.Context(), binary, seed+1), c.runSeed(t.Context(), binary, seed+1); !bytes.Equal(first.log, second.log) {
-			t.Errorf("two runs of seed %d have different logs", seed+1)
-		}
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first := c.runSeed(t.Context(), binary, seed)
+			if first.failure != "" {
+				t.Error(first.failure)
+				if err := c.keep(first); err != nil {
+					t.Error(err)
+				}
+			} else if second := c.runSeed(t.Context(), binary, seed); !bytes.Equal(first.log, second.log) {
+				t.Error("two runs have different logs")
+			}
+		})
 	}
 }

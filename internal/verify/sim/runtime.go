@@ -8,7 +8,7 @@ var runtimeEdits = []edit{
 	after("runtime", "\tbubble  *synctestBubble\n", "process *SimProcess\n"),
 	after("runtime", "newg.bubble = callergp.bubble\n", "newg.process = callergp.process\n"),
 	after("runtime", "\tgp.bubble = nil\n\tgp.fipsOnlyBypass = false\n", "gp.process = nil\n"),
-	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() { simHold(gp) }\n"),
+	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() { SimWakeups++; simHold(gp) }\n"),
 	{"runtime", "\t\treturn sec, nsec, 0\n", `
 		if p := getg().process; p != nil { sec += p.WallOffsetNanos / 1e9 }
 		return sec, nsec, bubble.now` + "\n"},
@@ -39,5 +39,5 @@ var runtimeEdits = []edit{
 	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
 
 	// A run that spins is ended, with the stack of the goroutine that does.
-	{"runtime", `{_SigNotify, "SIGXCPU:`, `{_SigThrow, "FAILED: the run, or one simulated second of it, costs too much:`},
+	{"runtime", `{_SigNotify, "SIGXCPU:`, `{_SigThrow, "FAILED: one simulated second costs too much:`},
 }

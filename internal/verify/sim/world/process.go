@@ -25,6 +25,8 @@ var (
 	soonLarge, alwaysTicks, shortTags, fewKeepers *bool
 	// seedRuntime restarts all randomness, that of math/rand/v2 included.
 	seedRuntime func(uint64)
+	// wakeups points to the number of times that a goroutine has gone on after a wait.
+	wakeups *int
 	// beforeLock points to a function that runs before any mutex is taken.
 	beforeLock *func()
 	// showsFloor points to whether gateways show the floor in place of older versions; see faults_vouch.go.
