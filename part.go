@@ -18,6 +18,8 @@ const (
 	Line    QuestionKind = "line"    // the lines that equal a text
 	// Bounds asks whether an Addition breaks its bounds. Only the verdict OutOfBounds answers it.
 	Bounds QuestionKind = "add"
+	// Search is asked of a folder, and not of a shard. Its text is the query of a URL.
+	Search QuestionKind = "search"
 )
 
 // Of returns the question of this kind about a text.

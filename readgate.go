@@ -55,12 +55,15 @@ type Change struct {
 	Only bool
 }
 
-// A Subject is what a read is of: a shard, a part of one, or the listing of a prefix.
+// A Subject is what a read is of: a shard, a part of one, the listing of a prefix, or a search beneath one.
 type Subject struct {
 	Name     string
 	Listing  bool
-	Question Question // set for a part
+	Question Question // set for a part, and with Listing for a search
 }
+
+// IsSearch reports whether the subject is a search.
+func (s Subject) IsSearch() bool { return s.Listing && s.Question != "" }
 
 // Whole reports whether the subject is all of a shard.
 func (s Subject) Whole() bool { return !s.Listing && s.Question == "" }
@@ -72,10 +75,10 @@ func (s Subject) Clone() Subject {
 
 // Covers reports whether other is the same subject, or a part of it.
 func (s Subject) Covers(other Subject) bool {
-	return s.Name == other.Name && s.Listing == other.Listing && (s.Question == "" || s.Question == other.Question)
+	return s.Name == other.Name && s.Listing == other.Listing && (s.Whole() || s.Question == other.Question)
 }
 
-// Compare orders subjects by name: a shard, then its parts, then a listing.
+// Compare orders subjects by name: a shard, then its parts, then a listing, then searches.
 func (s Subject) Compare(other Subject) int {
 	switch c := strings.Compare(s.Name, other.Name); {
 	case c != 0:

@@ -154,7 +154,7 @@ func (o *order) judgeCopy(into *session.View, maxReads int) *judgement {
 func (o *order) refuseUnread(of *session.View) *readgate.Refusal {
 	for _, name := range o.named {
 		i, _ := slices.BinarySearchFunc(of.Reads, name, func(r session.Counted, s readgate.Subject) int { return r.Compare(s) })
-		if i == len(of.Reads) || !name.Covers(of.Reads[i].Subject) {
+		if i == len(of.Reads) || of.Reads[i].Name != name.Name {
 			return &readgate.Refusal{Code: readgate.NotRead, Detail: fmt.Sprintf(
 				"Nothing was done, because the session has no read of %q that counts: name only the shards and prefixes that its GET /v1/session shows.", name.Name)}
 		}

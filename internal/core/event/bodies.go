@@ -24,7 +24,7 @@ type Receipt struct {
 	// arrival and its record. The order had reached Began by that arrival.
 	Overtaken bool
 	Began     readgate.Position
-	// Answer is that of a part. A Read lacks it, since a read is recorded before its content is known.
+	// Answer is that of a part or a search. A part's Read lacks it, since that is recorded before its content is known.
 	Answer readgate.Digest
 }
 
@@ -104,6 +104,8 @@ type Read struct {
 	Outcome readgate.Position
 	// Inherited is as in a Handoff, for a fact that is a listing.
 	Inherited readgate.Position
+	// FoundAt is set for what a search found at that position, before it could be recorded. Version is the one that it found.
+	FoundAt, Version readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -118,6 +120,13 @@ func (r *Read) Fields(c *wire.Codec) {
 		wire.Int(c, &r.Inherited)
 	} else if c.Reading() {
 		r.Fact = nil
+	}
+	if c.Added(4, r.FoundAt != 0) {
+		wire.Int(c, &r.FoundAt)
+		wire.Int(c, &r.Version)
+		Answer(c, r.Subject, &r.Answer)
+	} else if c.Reading() {
+		r.FoundAt, r.Version = 0, 0
 	}
 }
 

@@ -21,7 +21,7 @@ func (a *Advance) Fields(c *wire.Codec) {
 	c.Bool(&a.Permits)
 }
 
-// Answer codes the digest of a part's answer. For any other subject it codes nothing.
+// Answer codes the digest of a part's or a search's answer. For any other subject it codes nothing.
 func Answer(c *wire.Codec, of readgate.Subject, answer *readgate.Digest) {
 	if of.Question != "" {
 		c.String((*string)(answer))
@@ -32,20 +32,21 @@ func Answer(c *wire.Codec, of readgate.Subject, answer *readgate.Digest) {
 
 // subjectKind codes all of a subject but its name. Format 6 had only the first two kinds.
 func subjectKind(c *wire.Codec, s *readgate.Subject) {
-	const shard, listing, part uint8 = 0, 1, 2
-	kind := shard
+	const listing, asked uint8 = 1, 2 // a search is both, and a whole shard neither
+	var kind uint8
 	if s.Listing {
-		kind = listing
-	} else if s.Question != "" {
-		kind = part
+		kind |= listing
+	}
+	if s.Question != "" {
+		kind |= asked
 	}
 	if wire.Int(c, &kind); c.Reading() {
-		s.Listing, s.Question = kind == listing, ""
+		s.Listing, s.Question = kind&listing != 0, ""
 	}
-	if kind == part {
+	if kind&asked != 0 {
 		c.String((*string)(&s.Question))
 	}
-	if kind > part || kind == part && s.Question == "" {
+	if kind > listing|asked || kind&asked != 0 && s.Question == "" {
 		c.Fail()
 	}
 }

@@ -32,6 +32,7 @@ type evidence struct {
 	checks       []check
 	seen         []Seen
 	readSet      *ReadSet
+	folders      *Folders
 	fetches      []Fetch
 	staged       []Staged
 
@@ -119,10 +120,10 @@ func (c *claimCodec) claims(o *claims) {
 func (c *claimCodec) evidence(e *evidence) {
 	w := &c.Codec
 	rare := e.readSet != nil || len(e.staged) > 0 || e.seat != 0 || len(e.revokes) > 0
-	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4)
+	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4) | bit(e.folders != nil, 5)
 	if wire.Int(w, &flags); c.Reading() {
 		e.fenced, e.retires, e.divides, e.insists, rare = has(flags, 0), has(flags, 1), has(flags, 2), has(flags, 3), has(flags, 4)
-		e.readSet, e.staged, e.seat, e.follows, e.revokes = nil, nil, 0, 0, nil
+		e.readSet, e.folders, e.staged, e.seat, e.follows, e.revokes = nil, nil, nil, 0, 0, nil
 	}
 	wire.Int(w, &e.began)
 	wire.Int(w, &e.rules)
@@ -153,6 +154,9 @@ func (c *claimCodec) evidence(e *evidence) {
 		wire.Int(w, &e.seat)
 		wire.Int(w, &e.follows)
 		wire.Slice(w, &e.revokes)
+	}
+	if has(flags, 5) {
+		wire.Optional(w, &e.folders)
 	}
 }
 

@@ -51,6 +51,8 @@ type Commit struct {
 	Seen []Seen
 	// ReadSet, if not nil, stands for many more checks.
 	ReadSet *ReadSet
+	// Folders, if not nil, are those that its session has searched.
+	Folders *Folders
 	// Fetches are what lets it write, where no receipt has settled that.
 	Fetches []Fetch
 	Staged  []Staged

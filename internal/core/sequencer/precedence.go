@@ -4,6 +4,7 @@ package sequencer
 // and submitted again. If the shard is written in every round, a commit from a distant gateway would lose each
 // such race until its deadline. So a commit that has been sent back before may insist. If it loses again, it takes
 // a ticket, and the shards that it lost on are written by no commit with a later ticket, or with none, until it is placed.
+// A commit that rests on a search reserves its folders in the same way; see folders.go.
 //
 // Tickets are in one order, so no two commits wait for each other. This only ever sends a commit back,
 // so no promise rests on it, and a new leader starts without tickets.
@@ -31,6 +32,8 @@ type ticket struct {
 	number         uint64
 	renewed, until time.Duration // in log time
 	shards         []bundle.Tag
+	folders        []string
+	widened        time.Duration // when it got the first of those
 }
 
 // precedence has the tickets. The zero value has none.
@@ -38,6 +41,8 @@ type precedence struct {
 	issued  uint64
 	byKey   map[bundle.Tag]*ticket
 	byShard map[bundle.Tag][]*ticket
+	// wide are those that have folders.
+	wide []*ticket
 }
 
 // giveWay sends a commit back that would write ahead of an earlier ticket, and then issues, renews or ends its own.
@@ -47,8 +52,9 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 		return
 	}
 	own := p.byKey[c.key.tag]
+	var reserved []int
 	if r.Status == Placed {
-		if reserved := p.reserved(o, own); reserved != nil {
+		if reserved = p.reserved(o, own); reserved != nil {
 			//sim:probe commit gave way to a ticket
 			*r = Result{Status: Moved, Moved: reserved}
 		}
@@ -56,13 +62,17 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 	switch {
 	case r.Status == Placed && own != nil:
 		p.release(own)
+		p.releaseFolders(own)
 		delete(p.byKey, c.key.tag)
 	case r.Status == Moved && c.insists:
 		for _, i := range r.Moved {
 			check := c.checks[i]
-			if s.writes.last(check.tag) > check.asOf || p.byShard[check.tag] != nil {
+			if s.writes.last(check.tag) > check.asOf || p.byShard[check.tag] != nil || reserved != nil {
 				p.reserve(c.key.tag, check.tag, s.header.Time)
 			}
+		}
+		if r.Written != nil && c.folders.Quick {
+			p.reserveFolders(c.key.tag, r.Written.folders, s.header.Time)
 		}
 	}
 }
@@ -71,7 +81,7 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 func (p *precedence) reserved(o *claims, own *ticket) (checks []int) {
 	ahead := func(t *ticket) bool { return own == nil || t.number < own.number }
 	for i := range o.marks {
-		if m := &o.marks[i]; m.kind == event.KindRevision && slices.ContainsFunc(p.byShard[m.owner], ahead) {
+		if m := &o.marks[i]; m.kind == event.KindRevision && (slices.ContainsFunc(p.byShard[m.owner], ahead) || p.inReservedFolder(m, ahead)) {
 			j := slices.IndexFunc(o.commit.checks, func(c check) bool { return c.tag == m.owner })
 			if j >= 0 && (o.commit.follows == 0 || o.commit.checks[j].asOf != Claimed) { // or its convoy has had to give way already
 				checks = append(checks, j)
@@ -81,12 +91,12 @@ func (p *precedence) reserved(o *claims, own *ticket) (checks []int) {
 	return checks
 }
 
-// reserve adds a shard to a commit's ticket, as far as there is room.
-func (p *precedence) reserve(key, shard bundle.Tag, now time.Duration) {
+// renew returns a commit's ticket with a new lease, or nil if there is no room for one.
+func (p *precedence) renew(key bundle.Tag, now time.Duration) *ticket {
 	t := p.byKey[key]
 	if t == nil {
 		if len(p.byKey) >= maxTickets {
-			return
+			return nil
 		}
 		if p.byKey == nil {
 			p.byKey, p.byShard = map[bundle.Tag]*ticket{}, map[bundle.Tag][]*ticket{}
@@ -96,7 +106,12 @@ func (p *precedence) reserve(key, shard bundle.Tag, now time.Duration) {
 		p.byKey[key] = t
 	}
 	t.renewed, t.until = now, max(t.until, now+min(max(ticketLease, 2*(now-t.renewed)), maxTicketLease))
-	if len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
+	return t
+}
+
+// reserve adds a shard to a commit's ticket, as far as there is room.
+func (p *precedence) reserve(key, shard bundle.Tag, now time.Duration) {
+	if t := p.renew(key, now); t != nil && len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
 		t.shards, p.byShard[shard] = append(t.shards, shard), append(p.byShard[shard], t)
 	}
 }
@@ -115,6 +130,9 @@ func (p *precedence) expire(now time.Duration) {
 	for key, t := range p.byKey {
 		if t.until < now {
 			p.release(t)
+		}
+		if t.widened+ticketLease < now { // a folder has too many writers to wait for a slow commit
+			p.releaseFolders(t)
 		}
 		if t.renewed+maxTicketLease < now {
 			delete(p.byKey, key)

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"cmp"
+
 	"readgate"
 	"readgate/internal/net/wire"
 )
@@ -35,6 +37,8 @@ type Result struct {
 	Decided     readgate.Position
 	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet is not borne out.
 	ReadSetMoved bool
+	// Written is set, with the status Moved, if Commit.Folders is not borne out.
+	Written *Written
 	// Rejection, unless it is empty, is the body of the decision that was placed instead of the Op's events.
 	Rejection []byte
 	// Link is set if the Op placed an event of a session.
@@ -63,7 +67,7 @@ func (c *resultCodec) begin() {
 func (c *resultCodec) result(r *Result) {
 	w := &c.Codec
 	flags := bit(r.Position > c.position, 0) | bit(r.Replaceable, 1) | bit(r.Link.Recent, 2) |
-		bit(r.Version != 0, 3) | bit(r.Decided != 0, 4) | bit(r.Link.Previous != 0, 5) | bit(r.Status != Placed || len(r.stale) > 0, 6)
+		bit(r.Version != 0, 3) | bit(r.Decided != 0, 4) | bit(r.Link.Previous != 0, 5) | bit(r.Status != Placed || len(r.stale) > 0, 6) | bit(r.Written != nil, 7)
 	wire.Int(w, &flags)
 	c.position += readgate.Position(flags & 1)
 	r.Position, r.Renamings, r.Replaceable, r.Link.Recent = c.position, c.renamings, has(flags, 1), has(flags, 2)
@@ -80,6 +84,10 @@ func (c *resultCodec) result(r *Result) {
 		wire.Int(w, &r.Status)
 		wire.Ints(w, &r.Moved)
 		c.Bool(&r.ReadSetMoved)
+		if has(flags, 7) {
+			r.Written = cmp.Or(r.Written, new(Written))
+			r.Written.Fields(w) // wire.Optional would move every codec to the heap
+		}
 		c.Bytes(&r.stale)
 	}
 }

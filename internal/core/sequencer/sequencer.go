@@ -110,7 +110,7 @@ func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
 		r.Status = Moved
 	case c != nil:
 		*r = s.check(c)
-		if len(r.Moved) > 0 && r.Status == Moved {
+		if len(r.Moved) > 0 && r.Status == Moved && r.Written == nil {
 			if stale := s.reject(o, r.Moved); stale != nil {
 				*r = Result{stale: stale}
 			}
@@ -153,8 +153,8 @@ func (s *Sequencer) check(c *evidence) Result {
 		}
 	}
 	readSetMoved := c.readSet != nil && !s.recent.proves(c.readSet)
-	if len(s.moved) > 0 || readSetMoved {
-		return Result{Status: Moved, Moved: s.moved, ReadSetMoved: readSetMoved}
+	if written := s.writtenIn(c.folders); len(s.moved) > 0 || readSetMoved || written != nil {
+		return Result{Status: Moved, Moved: s.moved, ReadSetMoved: readSetMoved, Written: written}
 	}
 	for i, fetch := range c.fetches {
 		//sim:plant unannounced-fetch skip if len(fetch.RequestIDs) > 0

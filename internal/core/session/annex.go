@@ -17,6 +17,8 @@ type annex struct {
 	// labels has each subject: the lengths of its name and of its question, those two, and then perhaps its ID.
 	labels []byte
 	extras []extra
+	// answerBytes counts those of the searches' answers, which may be long.
+	answerBytes int
 	// limitBytes is the size at which the annex is next compacted.
 	limitBytes int
 	// lent is set once a view refers to the labels. Their memory is then never used again.
@@ -97,7 +99,9 @@ func (a *annex) extra(r *record) extra {
 func (a *annex) setExtra(r *record, x extra) {
 	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" {
 		a.extras = append(a.extras, x)
-		r.extra = uint32(len(a.extras))
+		if r.extra = uint32(len(a.extras)); r.isSearch() {
+			a.answerBytes += len(x.answer)
+		}
 	}
 }
 
@@ -128,7 +132,7 @@ func (a *annex) setReach(r *record, reach, page *event.Reach) {
 // extraBytes is about the memory of an extra, with what it points to.
 const extraBytes = int(unsafe.Sizeof(extra{}) + unsafe.Sizeof(record{}))
 
-func (a *annex) annexBytes() int { return len(a.labels) + len(a.extras)*extraBytes }
+func (a *annex) annexBytes() int { return len(a.labels) + len(a.extras)*extraBytes + a.answerBytes }
 
 // emptyAnnex is for a session that has no record left.
 func (a *annex) emptyAnnex() {

@@ -191,11 +191,11 @@ func (s *State) summary(replaced []record) []record {
 func (s *State) summarize(sum *record, records []record) {
 	for i := range records {
 		r := &records[i]
-		if s.mergeAnswer(sum, r); r.first < sum.first {
-			sum.version, sum.first = r.version, r.first
+		if s.mergeAnswer(sum, r); r.first < sum.first && !r.isSearch() {
+			sum.version = r.version
 		}
 		s.widen(sum, r)
-		sum.last, sum.decided = max(sum.last, r.last), max(sum.decided, r.decided)
+		sum.first, sum.last, sum.decided = min(sum.first, r.first), max(sum.last, r.last), max(sum.decided, r.decided)
 		s.summarize(sum, s.replaced(r))
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"readgate/internal/core/event"
 )
 
-// Names reports whether a sorted list of shards and listings has a subject, or the shard that it is a part of.
+// Names reports whether a sorted list of shards and listings has a subject, the shard that it is a part of, or the prefix that it searched.
 func Names(list []readgate.Subject, subject readgate.Subject) bool {
 	subject.Question = ""
 	_, found := slices.BinarySearchFunc(list, subject, readgate.Subject.Compare)

@@ -21,7 +21,7 @@ const Mixed readgate.Digest = "mixed"
 
 // agree reports whether two records of one subject are known to have shown the same.
 func (a *annex) agree(r, other *record) bool {
-	return r.version == other.version || a.answer(r) != "" && a.answer(r) == a.answer(other)
+	return r.version == other.version && !r.isSearch() || a.answer(r) != "" && a.answer(r) == a.answer(other)
 }
 
 // mergeAnswer is for a record that comes to stand for another as well.
@@ -30,6 +30,8 @@ func (a *annex) mergeAnswer(r, other *record) {
 	case !r.part:
 	case !a.agree(r, other) || others == Mixed:
 		a.setAnswer(r, Mixed)
+	case r.isSearch():
+		r.version = max(r.version, other.version)
 	case own == readgate.NoLineToTake, own == "" && others != readgate.NoLineToTake: // a take replaces only its own answer
 		a.setAnswer(r, others)
 	}

@@ -149,7 +149,9 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		return
 	}
 	r := s.about(read.Subject, record{version: version, first: at, last: at, fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier})
-	s.setReach(&r, read.Reach, nil)
+	if s.setReach(&r, read.Reach, nil); read.FoundAt != 0 {
+		s.backdate(&r, read)
+	}
 	s.insert(s.cancellable(r, read.Call))
 	s.enforceLimit(h.MaxReads)
 }

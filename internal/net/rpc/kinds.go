@@ -89,6 +89,7 @@ const (
 
 	Record     // part of a partition's record of commits
 	NodeRecord // the same, of several of a node's partitions
+	Search     // what a search finds in some shards
 
 	kinds
 )

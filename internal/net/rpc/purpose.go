@@ -38,6 +38,7 @@ var kindNames = map[Kind]string{
 	News:           "news",
 	Names:          "names",
 	NodeNames:      "node_names",
+	Search:         "search",
 	Stage:          "stage",
 	Staged:         "staged",
 	Blob:           "blob",

@@ -1,0 +1,22 @@
+package session
+
+// A search is a listing with a question, so it is a subject of its own, and only the same search replaces it.
+// Like a listing's, its version is the position at which it was answered. This file has what differs:
+//
+//   - It is recorded after it has been made, since only then are the shards known that it shows. Each of those
+//     has a record like that of a HEAD.
+//   - Of two records with the same answer the later stands for both. It excuses fewer of the session's own writes.
+
+import "readgate/internal/core/event"
+
+func (r *record) isSearch() bool { return r.listing && r.part }
+
+// backdate gives a new record what a search has found at an earlier position.
+func (s *State) backdate(r *record, read *event.Read) {
+	if r.version = read.Version; !r.isSearch() {
+		r.first = read.FoundAt
+		return
+	}
+	s.setAnswer(r, read.Answer)
+	s.inherit(r, s.reset)
+}
