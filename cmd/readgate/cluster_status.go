@@ -18,6 +18,7 @@ import (
 	"readgate/internal/cli/admin"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/replica"
 	"readgate/internal/server/monitor"
 )
 
@@ -46,13 +47,15 @@ func clusterStatusCommand() *cobra.Command {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
 		}
 		printObserving(cmd.Context(), cmd.OutOrStdout(), client, &s)
-		return printStatus(cmd.OutOrStdout(), &s, reasonsOfOthers(cmd.Context(), client, &s))
+		reasons := askOthers(cmd.Context(), client, &s)
+		return printStatus(cmd.OutOrStdout(), &s, reasons)
 	}
 	return cmd
 }
 
-// reasonsOfOthers returns what the other nodes say is wrong with them, as far as they can be asked.
-func reasonsOfOthers(ctx context.Context, client *admin.Client, s *node.Status) (reasons node.Reasons) {
+// askOthers returns what the other nodes say is wrong with them, as far as they can be asked.
+// It also lowers the reach of the status's history to the shortest of theirs.
+func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reasons node.Reasons) {
 	if s.Leader == cluster.NoNode { // which is then the one thing to say
 		return nil
 	}
@@ -63,6 +66,9 @@ func reasonsOfOthers(ctx context.Context, client *admin.Client, s *node.Status) 
 	for _, n := range overview.Nodes {
 		if n.ID != s.Node {
 			reasons = append(reasons, n.Reasons...)
+		}
+		if own := &s.Usage.History; n.Usage != nil && !n.Usage.History.Whole && (own.Whole || n.Usage.History.Seconds < own.Seconds) {
+			*own = n.Usage.History
 		}
 	}
 	return reasons
@@ -122,8 +128,22 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	printGroups(table, s)
 	err := table.Flush()
 	printReasons(out, reasons)
+	printReach(out, s.Usage.History)
 	printSettings(out, s.Settings)
 	return err
+}
+
+// printReach says how far back changes can be undone.
+func printReach(out io.Writer, reach replica.Reach) {
+	if reach.Whole {
+		fmt.Fprintln(out, "\nEvery old version is kept.")
+		return
+	}
+	fmt.Fprintf(out, "\nOld versions reach back %v.%s\n", time.Duration(reach.Seconds)*time.Second, map[replica.HistoryLimit]string{
+		replica.LimitedByBudget: " To reach --history-retention, raise --history-budget.",
+		replica.LimitedByDisk:   " To reach --history-retention, add disk.",
+		replica.LimitedByMemory: " To reach --history-retention, raise --memory.",
+	}[reach.LimitedBy])
 }
 
 // printGroups adds a table of the groups, if there are any.

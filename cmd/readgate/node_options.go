@@ -23,12 +23,13 @@ import (
 type tuning struct {
 	flags *pflag.FlagSet
 
-	tokens         choiceValue
-	allowedHosts   []string
-	balancers      []string
-	adminTokenFile pathValue
-	timeout, drain time.Duration
-	maxConnections int
+	tokens           choiceValue
+	allowedHosts     []string
+	balancers        []string
+	adminTokenFile   pathValue
+	timeout, drain   time.Duration
+	historyRetention time.Duration
+	maxConnections   int
 
 	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
 	procs                                             int
@@ -52,7 +53,6 @@ func newTuning() *tuning {
 		logFormat: choiceOf("text", "json"),
 
 		sessionBytes: node.DefaultSessionBytes,
-		historyBytes: node.DefaultHistoryBytes,
 		logBytes:     node.DefaultLogBytes,
 	}
 	f.Var(&t.mounts, "mount", "serve shards at a path of your own, such as /docs=plans/ or wiki.internal/pages=wiki/; repeatable")
@@ -65,17 +65,18 @@ func newTuning() *tuning {
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
 	f.DurationVar(&t.slowRequest, "slow-request", 250*time.Millisecond, "how long an agent's request may take before it is logged with its steps")
 	f.Var(&t.traceURL, "trace-url", "where to send the spans of requests that have a sampled traceparent, by OTLP, such as http://collector:4318/v1/traces")
-	for _, name := range []string{"slow-request", "timeout", "drain", "max-connections"} {
-		cobra.CheckErr(f.SetAnnotation(name, aboveZero, []string{}))
-	}
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
-	f.Var(&t.historyBytes, "history-budget", "a node's disk for old versions of shards")
+	f.DurationVar(&t.historyRetention, "history-retention", 0, "how long old versions of shards are kept, where disk and memory allow (default 24h)")
+	f.Var(&t.historyBytes, "history-budget", "the most of a node's disk for old versions (default: as much as they leave free)")
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")
 	f.IntVar(&t.procs, "procs", 0, "a fixed number of cores for a node to use (default: as many as its load needs)")
 	f.Var(&t.noteDir, "note-dir", "`directory`, outside the data and never put back with it, where a node's process leaves proof of its disk for the next (default "+defaultNoteDir+")")
 	f.Var(&t.logLevel, "log-level", "the least that is logged")
 	f.Var(&t.logFormat, "log-format", "the form of log lines")
+	for _, name := range []string{"slow-request", "timeout", "drain", "max-connections", "history-retention"} {
+		cobra.CheckErr(f.SetAnnotation(name, aboveZero, []string{}))
+	}
 	return t
 }
 

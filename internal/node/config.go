@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,10 +16,10 @@ import (
 
 // The default budgets.
 const (
-	DefaultMemoryBytes  = 1 << 30
-	DefaultSessionBytes = 16 << 30
-	DefaultHistoryBytes = 512 << 20
-	DefaultLogBytes     = 1 << 30
+	DefaultMemoryBytes      = 1 << 30
+	DefaultSessionBytes     = 16 << 30
+	DefaultHistoryRetention = 24 * time.Hour
+	DefaultLogBytes         = 1 << 30
 )
 
 // Config describes one node. A zero budget or setting means its default.
@@ -48,9 +49,12 @@ type Config struct {
 
 	MemoryBytes  int64 // for the whole process
 	SessionBytes int64 // of disk for read logs
-	HistoryBytes int64 // of disk for old versions
 	LogBytes     int64 // of log kept for absent nodes
 	Placement    placement.Policy
+	// Old versions are kept for HistoryRetention where there is room, and in HistoryBytes of disk at most.
+	// If only HistoryBytes is set, their age does not matter.
+	HistoryBytes     int64
+	HistoryRetention time.Duration
 
 	// Rules are choices that the cluster must have too, or the node fails. It stores
 	// those for which it has no value yet, and all of them if ReplaceRules is set.
@@ -63,12 +67,13 @@ type Config struct {
 	ExitsOnFailure bool
 
 	// Tests shrink these to reach the rare paths.
-	WindowSize         int
-	MaxCheckedReads    int
-	MaxLoggedNameBytes int
-	CheckpointEvery    time.Duration
-	SegmentBytes       int64
-	BodyBytes          int64
+	WindowSize          int
+	MaxCheckedReads     int
+	MaxLoggedNameBytes  int
+	CheckpointEvery     time.Duration
+	SegmentBytes        int64
+	BodyBytes           int64
+	AgelessHistoryBytes int64 // what old versions get however old they are
 	// PoisonsBodies has the arena overwrite what it frees.
 	PoisonsBodies bool
 }
@@ -76,7 +81,11 @@ type Config struct {
 func (c *Config) setDefaults() {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.SessionBytes = cmp.Or(c.SessionBytes, DefaultSessionBytes)
-	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
+	if c.HistoryBytes != 0 && c.HistoryRetention == 0 {
+		c.AgelessHistoryBytes = c.HistoryBytes
+	}
+	c.HistoryBytes, c.HistoryRetention = cmp.Or(c.HistoryBytes, math.MaxInt64), cmp.Or(c.HistoryRetention, DefaultHistoryRetention)
+	c.AgelessHistoryBytes = min(cmp.Or(c.AgelessHistoryBytes, 512<<20), c.HistoryBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	c.BodyBytes = cmp.Or(c.BodyBytes, c.percent(bodyPercent))

@@ -170,7 +170,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer, Bodies: n.bodies,
 		Budgets: replica.Budgets{
 			MemoryBytes: cfg.percent(sessionPercent), DatabaseBytes: cfg.percent(databasePercent),
-			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.HistoryBytes,
+			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.AgelessHistoryBytes, MaxHistoryBytes: cfg.HistoryBytes, HistoryRetention: cfg.HistoryRetention,
 			CheckpointEvery: cfg.CheckpointEvery, SegmentBytes: cfg.SegmentBytes,
 		},
 	})

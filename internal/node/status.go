@@ -83,6 +83,8 @@ type Usage struct {
 	// BundleBytes is the size of the files of its groups' bundles. It has yet to find or fetch MissingBundles.
 	BundleBytes    int64 `json:"bundle_bytes"`
 	MissingBundles int   `json:"missing_bundles"`
+	// History says how far back its old versions go.
+	History replica.Reach `json:"history"`
 }
 
 // Status returns what the node knows now, without asking any other.
@@ -90,7 +92,7 @@ func (n *Node) Status() Status {
 	u, bundles := n.store.Usage(), n.holder.Usage()
 	s := Status{
 		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
-		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes(), bundles.DiskBytes, bundles.Missing},
+		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes(), bundles.DiskBytes, bundles.Missing, u.History},
 	}
 	if unreached := n.peer.Feeds().Unreached(); unreached != nil {
 		s.AwaitedHolders = unreached.Awaited

@@ -46,6 +46,7 @@ type replica struct {
 	stored       filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
 	cutoff       cluster.Stamp // see prune.go
 	gaps         gaps
+	horizon      trimmed
 	pages        pages
 	at           checkpoint // its index and stamp are those of the last one
 	checkpointed int        // times, in this incarnation
@@ -113,6 +114,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.news.since = r.at.stamp.Position
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.get(r.key(lossCutoffs), &r.gaps)
+	r.loadHorizon()
 	r.loadAllKeysListed()
 	if r.openPages(); r.at.unpaged {
 		r.adoptRevisions()

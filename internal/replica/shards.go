@@ -127,9 +127,7 @@ func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
 	h.Own = h.Own || r.lineage.lookBehind(q.subject, q.asking, h)
 	slices.Reverse(h.OwnWrites)
 	if !h.Own { // the asker created the shard, unless an earlier version has been trimmed
-		var t trimmed
-		r.get(r.key(horizon), &t)
-		h.Own = t.to <= q.asking.Arrival
+		h.Own = r.horizon.to <= q.asking.Arrival
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 // replica knows how far it has trimmed, and refuses any position before that.
 
 const (
-	// heldBudgets is how many times its budget history may exceed it by for a hold.
+	// heldBudgets is how many times its budget history may exceed its room by for a hold.
 	heldBudgets = 15
 	// snapshotPageShards bounds the time for which a page has the replica's lock.
 	snapshotPageShards = 128
@@ -105,9 +105,16 @@ func (h *holds) oldest() readgate.Position {
 
 // trimmed is the position at which the last chain to be dropped was superseded.
 // The replica has every version that was current there or later.
-type trimmed struct{ to readgate.Position }
+type trimmed struct {
+	to    readgate.Position
+	ended time.Duration // the log time of that position
+}
 
-func (t *trimmed) Fields(c *wire.Codec) { wire.Int(c, &t.to) }
+func (t *trimmed) Fields(c *wire.Codec) {
+	if wire.Int(c, &t.to); c.Added(1, true) {
+		wire.Int(c, &t.ended)
+	}
+}
 
 // An Entry is a shard that existed at a snapshot's position, or had been Deleted by then.
 type Entry struct {
@@ -146,9 +153,7 @@ type snapshotQuery struct{ pageQuery }
 func (q *snapshotQuery) answer(r *replica) (*SnapshotPage, error) {
 	page, kept := new(SnapshotPage), false
 	err := r.with(func() {
-		var t trimmed
-		r.get(r.key(horizon), &t)
-		if kept = t.to <= q.atLeast; kept {
+		if kept = r.horizon.to <= q.atLeast; kept {
 			q.fill(r, page)
 		}
 	})

@@ -16,7 +16,7 @@
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
-//	collecting    collect.go, prune.go, cutoff.go, trim.go, sweep.go
+//	collecting    collect.go, prune.go, cutoff.go, trim.go, reach.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
 // staging moves blobs, and package recovery copies a checkpoint.
@@ -70,8 +70,10 @@ type Budgets struct {
 	MemoryBytes, DatabaseBytes int64
 	// SessionBytes is the disk for read logs. Past it the longest idle are pruned.
 	SessionBytes int64
-	// HistoryBytes is the disk for versions that are no longer current.
-	HistoryBytes int64
+	// HistoryBytes is the disk for versions that are no longer current. Those that were replaced
+	// within HistoryRetention may take more, up to MaxHistoryBytes; see reach.go.
+	HistoryBytes, MaxHistoryBytes int64
+	HistoryRetention              time.Duration
 	// CheckpointEvery is the longest that a replica goes without a checkpoint.
 	CheckpointEvery time.Duration
 	// SegmentBytes is the size of the blob store's files; 0 is its default.
@@ -100,6 +102,8 @@ type Store struct {
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
 	loadedBytes  atomic.Int64 // the sum of the replicas'
+	freeBytes    atomic.Int64 // of the disk
+	historyLimit atomic.Value // the HistoryLimit that was last met
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
 	backlogs sync.Mutex
 	// round is where the present round of checkpoints began, and wakeKeepAt the Store.roundUsed at which the next one is due.
@@ -391,6 +395,7 @@ type Usage struct {
 	DatabaseBytes, BlobBytes   int64
 	MissingBlobs               int
 	Applied                    readgate.Position
+	History                    Reach
 }
 
 // Usage returns the store's present size.
@@ -399,8 +404,10 @@ func (s *Store) Usage() Usage {
 		DatabaseBytes: int64(s.db.Metrics().DiskSpaceUsage()), BlobBytes: s.blobs.DiskBytes(),
 		Applied: readgate.Position(s.applied.Get()),
 	}
+	var latest trimmed
 	for _, r := range s.replicas() {
 		_ = r.with(func() { // a replica that has just gone counts for nothing
+			latest = trimmed{max(latest.to, r.horizon.to), max(latest.ended, r.horizon.ended)}
 			u.Partitions++
 			u.SessionBytes += r.at.sessionBytes
 			u.HistoryBytes += r.at.historyBytes
@@ -408,5 +415,6 @@ func (s *Store) Usage() Usage {
 			u.MissingBlobs += int(blobs)
 		})
 	}
+	u.History = s.reach(latest)
 	return u
 }

@@ -63,6 +63,7 @@ func (s *Store) newClaim(partition int) blob.Claim {
 func (s *Store) noteDisk() {
 	if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
 		s.stager.NoteDisk(disk)
+		s.freeBytes.Store(int64(disk.AvailBytes))
 		s.blobs.NoteFreeBytes(int64(disk.AvailBytes))
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// The budget for history is the node's. Past it, the longest superseded chains go, whole, whichever partitions they are in.
+// The room for history is the node's; see reach.go. Past it, the longest superseded chains go, whole, whichever partitions they are in.
 // Replicas need not agree on this: only operators, snapshots and diffs read history.
 
 // maxTrimmed bounds the chains that are dropped in one step.
@@ -36,16 +36,17 @@ type trimmedChain struct {
 // trimHistory brings the node's history back within its budget, as far as checkpoints have saved it.
 func (s *Store) trimHistory(ctx context.Context) error {
 	for more := true; more && ctx.Err() == nil; {
-		replicas, excess := s.replicas(), -s.HistoryBytes
-		for _, r := range replicas {
-			_ = r.with(func() { excess += r.at.historyBytes }) // a replica that has gone counts for nothing
-		}
-		if excess <= 0 {
+		use := s.historyUse()
+		room, limit := s.historyRoom(use)
+		if use.bytes <= s.HistoryBytes {
 			return nil
+		}
+		if use.bytes > room {
+			s.historyLimit.Store(limit)
 		}
 		var trimmings []*trimming
 		var err error
-		for _, r := range replicas {
+		for _, r := range s.replicas() {
 			// The database has the chains that were dropped before, until the next checkpoint.
 			from := r.key(superseded)
 			if r.lastTrimmed != nil {
@@ -58,7 +59,7 @@ func (s *Store) trimHistory(ctx context.Context) error {
 			}
 		}
 		if err == nil {
-			more, err = s.chooseOldest(trimmings, excess)
+			more, err = s.chooseOldest(trimmings, use.bytes, room)
 		}
 		for _, t := range trimmings {
 			err = errors.Join(err, pebbledb.Classify(t.next.Close()))
@@ -73,12 +74,12 @@ func (s *Store) trimHistory(ctx context.Context) error {
 	return nil
 }
 
-// chooseOldest chooses chains of excess bytes, and reports whether it had to stop short at maxTrimmed.
-func (s *Store) chooseOldest(trimmings []*trimming, excess int64) (more bool, err error) {
+// chooseOldest chooses the chains that are too old or have no room, and reports whether it had to stop short at maxTrimmed.
+func (s *Store) chooseOldest(trimmings []*trimming, keptBytes, room int64) (more bool, err error) {
 	held := s.holds.oldest()
 	left := slices.DeleteFunc(slices.Clone(trimmings), func(t *trimming) bool { return !t.next.Valid() })
 	slices.SortFunc(left, byOldest)
-	for chosen := 0; excess > 0 && len(left) > 0; chosen++ {
+	for chosen := 0; keptBytes > s.HistoryBytes && len(left) > 0; chosen++ {
 		if chosen == maxTrimmed {
 			return true, nil
 		}
@@ -92,11 +93,17 @@ func (s *Store) chooseOldest(trimmings []*trimming, excess int64) (more bool, er
 		if err := wire.Unmarshal(value, &chain); err != nil {
 			return false, pebbledb.Damaged(err)
 		}
-		if t.logTime()-chain.ended < timing.MinHistoryAge || endOf(key) > held && excess <= heldBudgets*s.HistoryBytes {
+		age := t.logTime() - chain.ended
+		if age < timing.MinHistoryAge || endOf(key) > held && keptBytes-room <= heldBudgets*s.HistoryBytes {
+			break
+		}
+		//sim:plant expired-history-kept true 2
+		if keptBytes <= room && age < s.HistoryRetention {
+			//sim:probe history kept for its age
 			break
 		}
 		//sim:probe history trimmed
-		t.chosen, excess = append(t.chosen, trimmedChain{bytes.Clone(key), chain}), excess-chain.bytes
+		t.chosen, keptBytes = append(t.chosen, trimmedChain{bytes.Clone(key), chain}), keptBytes-chain.bytes
 		if left = slices.Delete(left, 0, 1); t.next.Next() {
 			i, _ := slices.BinarySearchFunc(left, t, byOldest)
 			left = slices.Insert(left, i, t)
@@ -115,7 +122,8 @@ func (t *trimming) drop() {
 			for i := range chains {
 				t.dropChain(&chains[i])
 			}
-			t.set(t.key(horizon), wire.Marshal(&trimmed{endOf(t.lastTrimmed)}))
+			t.horizon = trimmed{endOf(t.lastTrimmed), chains[len(chains)-1].ended}
+			t.set(t.key(horizon), wire.Marshal(&t.horizon))
 		})
 	}
 }

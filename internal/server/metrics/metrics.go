@@ -179,6 +179,10 @@ func (s scrape) holdings(status *node.Status) {
 	}
 	s.gauge("session_bytes", "What counts against --session-budget.", u.SessionBytes)
 	s.gauge("history_bytes", "What counts against --history-budget.", u.HistoryBytes)
+	s.gauge("history_seconds", "How far back every change to this node's partitions can be undone.", u.History.Seconds)
+	if limit := u.History.LimitedBy; limit != "" {
+		s.gauge("history_limited", "Set while old versions are kept for less than --history-retention.", 1, "by", string(limit))
+	}
 }
 
 // peers leaves out the purposes for which nothing has been sent.

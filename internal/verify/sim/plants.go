@@ -177,6 +177,7 @@ var plants = map[string]int{
 	// Pages of records.
 	"loaded-head-unfiltered":     1, // after a start, a shard whose head is not in memory passes for absent
 	"revision-dropped-with-page": 1, // a version that is kept goes with its page
+	"expired-history-kept":       1, // old versions stay past their retention
 	"session-dropped-with-page":  1, // a session that no cutoff covers goes with its page
 	"repeat-unnoticed":           1, // a record passes for the latest though one index has a later one
 	"outcome-dropped-early":      1, // a page of outcomes goes within the retention

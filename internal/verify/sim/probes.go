@@ -48,6 +48,7 @@ var probes = []string{
 	"attachment replayed",
 	"attachment expired",
 	"history trimmed",
+	"history kept for its age",
 	"fingerprint of a session made",
 	"fingerprint reset",
 	"tombstone file read",

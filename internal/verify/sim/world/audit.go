@@ -85,11 +85,15 @@ func (w *world) auditDisks() {
 	for _, size := range latest {
 		liveBytes += int64(size) + 2<<10
 	}
+	historyBytes := w.config.HistoryBytes
+	if w.config.HistoryRetention > 0 { // which has passed
+		historyBytes = min(historyBytes, w.config.AgelessHistoryBytes)
+	}
 	for _, h := range w.hosts {
 		const idleLogBytes = 8 << 10
 		u := h.status().Usage
 		blobBytes := 2*(liveBytes+u.HistoryBytes) + 6*w.config.SegmentBytes
-		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > w.config.HistoryBytes || u.BlobBytes > blobBytes {
+		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > historyBytes || u.BlobBytes > blobBytes {
 			w.failf("%v has not come back within its budgets, or %d bytes of blobs: %+v", h, blobBytes, u)
 		}
 		h.call(time.Second, func(_ context.Context, n *node.Node) {

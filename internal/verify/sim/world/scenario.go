@@ -74,6 +74,7 @@ func newScenario() scenario {
 		faultEvery: spread(300*time.Millisecond, 3*time.Second), stallChance: pick(0, 0.001, 0.01),
 		pounceChance: pick(0, 0.5, 1), duration: 25 * time.Second,
 	}
+	s.config.AgelessHistoryBytes, s.config.HistoryRetention = pick[int64](1, 16<<10), pick(0, 4*time.Second, 10*time.Second)
 	s.drawLayout()
 	if s.scope == readgate.ScopeCommit {
 		s.config.Rules[cluster.ReadScope] = "commit"
@@ -98,8 +99,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, bodies %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t",
+		"memory %d, bodies %d, sessions %d, history %d for %v, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t",
 		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
-		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
+		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.HistoryRetention, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers)
 }
