@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -14,12 +15,12 @@ const maxLevelPages = 8
 // page returns the names that a listing shows, as of a position.
 func (g *Gateway) page(ctx context.Context, l *ListRequest, at readgate.Position) (page Page, err error) {
 	if !l.Shallow {
-		page.Shards, page.More, err = g.Partitions.Names(ctx, l.Prefix, l.After, l.Limit, at)
+		page.Shards, page.More, err = g.Partitions.Names(ctx, cmp.Or(l.Stem, l.Prefix), l.After, l.Limit, at)
 		return page, err
 	}
 	after := l.After
 	for pages := 0; pages == 0 || page.More && pages < maxLevelPages && len(page.Shards) < l.Limit; pages++ {
-		names, more, err := g.Partitions.Names(ctx, l.Prefix, after, l.Limit, at)
+		names, more, err := g.Partitions.Names(ctx, cmp.Or(l.Stem, l.Prefix), after, l.Limit, at)
 		if err != nil && pages == 0 {
 			return Page{}, err
 		} else if err != nil {
@@ -36,12 +37,19 @@ func (g *Gateway) page(ctx context.Context, l *ListRequest, at readgate.Position
 		}
 		page.More = more
 	}
+	if len(page.Shards) > l.Limit {
+		page = Page{page.Shards[:l.Limit], true}
+	}
 	return page, nil
 }
 
 // reach returns the names that a page covers, or nil if that is all of them.
 func (l *ListRequest) reach(page Page) *event.Reach {
 	reach := event.Reach{After: l.After, Shallow: l.Shallow}
+	if last := len(l.Stem) - 1; last >= 0 {
+		justBefore := l.Stem[:last] + string([]byte{l.Stem[last] - 1, 0xff})
+		reach.After, reach.Through = max(l.After, justBefore), l.Stem+"\xff"
+	}
 	if page.More && len(page.Shards) > 0 {
 		reach.Through = Beyond(page.Shards[len(page.Shards)-1])
 	}

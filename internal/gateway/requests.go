@@ -41,6 +41,8 @@ type ListRequest struct {
 	Prefix  string
 	After   string // the last name of the page before; empty for the first page
 	Limit   int
+	// Stem, if set, is Prefix and the start of a name in that folder. Only names that start so are shown.
+	Stem string
 	// Shallow is set if the session will be shown each subfolder as one name, and go on after all that is in it.
 	Shallow bool
 	// Call, if set, is the ID by which the client can cancel the request.

@@ -51,7 +51,7 @@ func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (
 	return shards, bytes, err
 }
 
-// EachShard calls visit on the shards that match, system shards included, from
+// EachShard calls visit on the shards that match, system shards included but for readgate.SignersShard, from
 // many goroutines. Those that had been deleted come too, and do not exist.
 func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool, visit func(string, readgate.Document) error) error {
 	return s.eachEntry(ctx, match, func(ctx context.Context, e replica.Entry) error {
@@ -77,7 +77,7 @@ func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit
 			return false, err
 		}
 		for _, e := range page.Entries {
-			if err == nil && match(e.Shard) {
+			if err == nil && e.Shard != readgate.SignersShard && match(e.Shard) {
 				err = visit(ctx, e)
 			}
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"slices"
@@ -119,23 +120,50 @@ func (c *Caller) List(ctx context.Context, prefix, cursor string, limit int) (Li
 	return c.list(ctx, prefix, cursor, limit, false)
 }
 
-func (c *Caller) list(ctx context.Context, prefix, cursor string, limit int, shallow bool) (Listing, *Problem) {
-	if p := c.HasSession(); p != nil {
-		return Listing{}, p
+// Page is List for a protocol that has cursors of its own. It supplies the request's session and call.
+func (c *Caller) Page(ctx context.Context, request gateway.ListRequest) (gateway.Page, *Problem) {
+	if p := c.mayList(request.Prefix); p != nil {
+		return gateway.Page{}, p
 	}
-	after, ok := resumeAfter(prefix, cursor)
-	switch {
+	request.Session, request.Named, request.Call, request.Arrived = c.Session, c.Named, c.Call, c.Arrived
+	page, receipt, err := c.Gateway.List(ctx, request)
+	return page, c.took(ctx, receipt, err)
+}
+
+func (c *Caller) mayList(prefix string) *Problem {
+	switch p := c.HasSession(); {
+	case p != nil:
+		return p
 	case !readgate.ValidPrefix(prefix):
-		return Listing{}, Problemf(BadName, "%.80q is not a folder: use an empty prefix, or a shard name's folders ending in a slash, such as \"plans/\".", prefix)
+		return Problemf(BadName, "%.80q is not a folder: use an empty prefix, or a shard name's folders ending in a slash, such as \"plans/\".", prefix)
 	case !c.Grant.MayRead(prefix):
-		return Listing{}, c.unreadable(prefix)
-	case !ok:
-		return Listing{}, Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix)
+		return c.unreadable(prefix)
 	}
-	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{
-		Session: c.Session, Named: c.Named, Prefix: prefix, After: after, Limit: limit, Shallow: shallow, Call: c.Call, Arrived: c.Arrived,
-	})
-	if p := c.took(ctx, receipt, err); p != nil {
+	return nil
+}
+
+// Glance describes the current versions of shards that Page has just returned. Each then counts as read, like a HEAD.
+func (c *Caller) Glance(ctx context.Context, shards []string) ([]readgate.Change, *Problem) {
+	changes, receipts, err := c.Gateway.Glance(ctx, gateway.GlanceRequest{Session: c.Session, Named: c.Named, Shards: shards, Arrived: c.Arrived})
+	if err != nil {
+		return nil, ProblemOf(err)
+	}
+	for _, receipt := range receipts {
+		c.Delivery.Add(receipt)
+	}
+	if err := c.Grant.Check(ctx); err != nil {
+		return nil, ProblemOf(err)
+	}
+	return changes, nil
+}
+
+func (c *Caller) list(ctx context.Context, prefix, cursor string, limit int, shallow bool) (Listing, *Problem) {
+	after, ok := resumeAfter(prefix, cursor)
+	if !ok {
+		return Listing{}, cmp.Or(c.mayList(prefix), Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix))
+	}
+	page, p := c.Page(ctx, gateway.ListRequest{Prefix: prefix, After: after, Limit: limit, Shallow: shallow})
+	if p != nil {
 		return Listing{}, p
 	}
 	listing := Listing{Shards: page.Shards}

@@ -1,0 +1,15 @@
+package httpapi_test
+
+import (
+	"context"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+)
+
+func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error) {
+	return nil, nil, s.err
+}
+
+func (*stub) Written(context.Context, *gateway.Reading) time.Time { return time.Now() }
