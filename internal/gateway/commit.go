@@ -100,6 +100,7 @@ type commit struct {
 	view     *replica.View
 	subjects []subject
 	targets  []*target
+	sources  []*source
 	// repeated are the facts that it asks for again, which its view lacks.
 	repeated []readgate.Subject
 	taking   *taking     // set for a take from a folder

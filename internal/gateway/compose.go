@@ -39,7 +39,7 @@ type target struct {
 // compose works out each shard's new content, or why there is none.
 func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	if c.Take != nil && len(c.targets) > 0 {
-		if err := c.carry(ctx); err != nil {
+		if err := c.confirmChoice(); err != nil {
 			return nil, err
 		}
 	}
@@ -50,6 +50,9 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 				Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, shown),
 			}, nil
 		}
+	}
+	if refusal, err := c.carry(ctx); refusal != nil || err != nil {
+		return refusal, err
 	}
 	if refusal, err := c.completeBases(ctx); refusal != nil || err != nil {
 		return refusal, err
@@ -121,6 +124,8 @@ func (t *target) compose(ctx context.Context) {
 		t.takeLine()
 	case t.Kind == readgate.Append:
 		t.append()
+	case t.Kind == readgate.Insert:
+		t.insert()
 	default:
 		t.edit(ctx)
 	}

@@ -75,6 +75,9 @@ func describeWrites(c *wire.Codec, writes []readgate.Write, take *readgate.Take,
 	for i := range writes {
 		w := &writes[i]
 		sum := h.hash(w.Content)
+		if w.From != "" {
+			c.String(new("/" + w.From)) // no write's name starts so
+		}
 		c.String(&w.Shard)
 		wire.Int(c, &w.Kind)
 		c.String(&w.ContentType)
@@ -85,6 +88,9 @@ func describeWrites(c *wire.Codec, writes []readgate.Write, take *readgate.Take,
 		}
 		if w.Kind == readgate.Add {
 			c.String(new(string(part.BoundsOf(w.Add))))
+		}
+		if w.Kind == readgate.Insert {
+			wire.Int(c, &w.Line)
 		}
 		var condition readgate.Condition
 		if w.Condition != nil {

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"unicode/utf8"
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/gateway/edit"
 	"readgate/internal/gateway/part"
 	"readgate/internal/storage/delta"
 )
@@ -82,6 +84,23 @@ func (t *target) append() {
 	default:
 		t.draft.numbers = part.Numbers{}
 		t.splice(delta.Splice{From: len(text), To: len(text), Text: t.Content})
+	}
+}
+
+// insert composes an insert. A shard that does not exist has no lines.
+func (t *target) insert() {
+	text, converted, refusal := t.baseText()
+	var s delta.Splice
+	if refusal == nil {
+		s.From, s.Text, refusal = edit.Insert(t.Shard, text, t.Line, t.Content)
+	}
+	switch s.To = s.From; {
+	case refusal != nil:
+		t.failure = refusal
+	case converted:
+		t.content = slices.Insert(text, s.From, s.Text...)
+	default:
+		t.splice(s)
 	}
 }
 

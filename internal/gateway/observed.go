@@ -96,6 +96,11 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 			j.unseen = append(j.unseen, t)
 		}
 	}
+	for _, s := range c.sources {
+		if s.subject.stale() || slices.Contains(unread, s.Shard) {
+			j.unseen = append(j.unseen, s.copy)
+		}
+	}
 	if stale != nil || c.view.Pruned {
 		unread = nil // those outrank it
 	}
@@ -195,7 +200,7 @@ func uncarried(reads []session.Counted) []session.Counted {
 	return reads
 }
 
-// waiveChecks drops an observed commit's claims on all that it does not write, if a read is stale.
+// waiveChecks drops an observed commit's claims on all that it does not write or copy, if a read is stale.
 // That one stays stale, and busy shards among the rest would send the commit back round after round.
 func (c *commit) waiveChecks(evidence *sequencer.Commit) {
 	if !slices.ContainsFunc(c.subjects, func(s subject) bool { return s.stale() }) {
@@ -203,7 +208,7 @@ func (c *commit) waiveChecks(evidence *sequencer.Commit) {
 	}
 	evidence.ReadSet = nil
 	for i := range evidence.Checks {
-		if !slices.ContainsFunc(c.targets, func(t *target) bool { return t.subject == &c.subjects[i] }) {
+		if s := &c.subjects[i]; c.targetOf(s) == nil && !slices.ContainsFunc(c.sources, func(from *source) bool { return from.subject == s }) {
 			evidence.Checks[i].AsOf = math.MaxInt64
 		}
 	}

@@ -25,17 +25,19 @@ func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
 			c.targets[i] = c.room.targets.New()
 			c.targets[i].Write = &c.Writes[i]
 		}
+		c.sources = sourcesOf(c.targets)
 	}
 	c.checked, c.readSet = false, nil
 	if len(c.view.Reads) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
 		c.subjects = c.sift(ctx, atLeast)
 	} else {
-		c.subjects = c.room.subjects.Make(len(c.view.Reads) + len(c.Writes))[:0]
+		c.subjects = c.room.subjects.Make(len(c.view.Reads) + len(c.Writes) + len(c.sources))[:0]
 		for reads := range byShard(c.view.Reads) {
 			c.subjects = append(c.subjects, subjectOf(reads, reads[0].ID()))
 		}
 	}
 	c.gatherTargets()
+	c.gatherSources()
 
 	// This node's own replicas are cheap to ask, and spare some commits the staging of their bodies.
 	horizon := c.Sequencer.Horizon()
@@ -99,12 +101,12 @@ func (c *commit) gatherTargets() {
 		}
 		t.subject = &c.subjects[i]
 		//sim:plant parallel-overwrites false
-		t.subject.replaced = t.Kind == readgate.Put || t.Kind == readgate.Delete
+		t.subject.replaced = t.ReplacesWhole()
 	}
 }
 
 // sift checks a large read set against replicas. It puts the shards that have not moved in
-// c.readSet, unless they are written, and returns the other subjects.
+// c.readSet, unless they are written or copied, and returns the other subjects.
 func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects []subject) {
 	//sim:probe large read set sifted
 	c.beforeWaiting()
@@ -114,7 +116,7 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 	}
 	written := make(map[string]bool, len(c.Writes))
 	for i := range c.Writes {
-		written[c.Writes[i].Shard] = true
+		written[c.Writes[i].Shard], written[c.Writes[i].From] = true, true
 	}
 	since := max(atLeast, c.Directory.Stamp().Position)
 	versions := c.Partitions.Versions(ctx, ids, since)
@@ -137,7 +139,7 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 		}
 		subjects = append(subjects, s)
 	}
-	return slices.Grow(subjects, len(c.Writes))
+	return slices.Grow(subjects, len(c.Writes)+len(c.sources))
 }
 
 // siftAgain brings all that is known of a large read set up to a position.

@@ -39,8 +39,6 @@ type taking struct {
 	blocked string
 	// answered is the position of the sequencer's last answer.
 	answered readgate.Position
-	// carried is the version whose content the creation has.
-	carried readgate.Position
 }
 
 var errTakeInScopeCommit = &readgate.Refusal{
@@ -65,8 +63,8 @@ func (c *commit) choose(ctx context.Context) (*readgate.Refusal, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Writes, c.targets, k.carried = nil, nil, 0; name != "" {
-		c.Writes = []readgate.Write{{Shard: name, Kind: readgate.Delete}, {Shard: c.newName(name)}}
+	if c.Writes, c.targets = nil, nil; name != "" {
+		c.Writes = []readgate.Write{{Shard: name, Kind: readgate.Delete}, {Shard: c.newName(name), From: name}}
 	}
 	if err := c.gatherAsOf(ctx, k.listed); name != "" || err != nil {
 		return nil, err
@@ -140,7 +138,7 @@ func (c *commit) isFree(ctx context.Context, name string) (bool, error) {
 	}
 	doc, err := c.cache.Version(ctx, readgate.ShardID(name), head.Version, content.NoContent)
 	if doc.Release(); errors.Is(err, replica.ErrGone) {
-		return true, nil // carry looks again
+		return true, nil // confirmChoice looks again
 	}
 	return err == nil && !doc.Exists, err
 }
@@ -159,24 +157,6 @@ func (c *commit) confirmChoice() error {
 		c.Writes, c.targets = nil, nil
 		return errOvertaken
 	}
-	return nil
-}
-
-// carry gives the take's creation the content of the shard that it deletes, if confirmChoice passes.
-func (c *commit) carry(ctx context.Context) error {
-	k, from, to := c.taking, c.targets[0], c.targets[1]
-	if err := c.confirmChoice(); err != nil || k.carried == from.base.Version {
-		return err
-	}
-	c.bill.search = listingWork + 2*from.base.Bytes()
-	if err := c.pay(ctx); err != nil {
-		return err
-	}
-	if err := c.loadBase(ctx, from, content.AnySize); err != nil {
-		return err
-	}
-	to.Content, to.ContentType, k.carried = slices.Clone(from.base.Content), from.base.ContentType, from.base.Version
-	to.revision, to.incarnations = nil, nil
 	return nil
 }
 

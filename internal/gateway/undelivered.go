@@ -30,7 +30,7 @@ func (c *commit) lacksDelivery(verdict readgate.Verdict) bool {
 				slices.ContainsFunc(s.checkedParts(), func(p checkedPart) bool { return p.stale != nil && undelivered(p.reads) })
 		})
 	case readgate.UnreadTarget:
-		return slices.ContainsFunc(c.targets, func(t *target) bool {
+		return slices.ContainsFunc(c.sources, func(s *source) bool { return undelivered(s.subject.reads) }) || slices.ContainsFunc(c.targets, func(t *target) bool {
 			return undelivered(t.subject.reads) || t.Kind == readgate.Edit &&
 				slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool { return p.editable && undelivered(p.reads) })
 		})

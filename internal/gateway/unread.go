@@ -12,7 +12,7 @@ import (
 	"readgate/internal/replica"
 )
 
-// unread returns the shards that exist, and that the session would write unseen.
+// unread returns the shards that exist, and that the session would write unseen. It adds those that it would copy unseen.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
 		if t.blind = false; c.needsNoRead(t) {
@@ -23,7 +23,7 @@ func (c *commit) unread() (shards []string) {
 			shards = append(shards, t.Shard)
 		}
 	}
-	return shards
+	return c.appendUnreadSources(shards)
 }
 
 // claimFetch reports whether any of some reads has sent its content.

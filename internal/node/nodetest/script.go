@@ -30,7 +30,7 @@ import (
 // A part is named as in plan?outline or plan?section:Risks.
 //
 // The requests are get, head, list, reads, reset, and a commit of writes joined
-// by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT and delete.
+// by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT, insert SHARD LINE TEXT, duplicate FROM TO and delete.
 // "keep NAME..." is a reset that keeps reads, and "copy SESSION [NAME...]" a fork or a join.
 // "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
 // "sleep DURATION" and comments. The options are:
@@ -397,6 +397,10 @@ func (r *request) write(words []string) readgate.Write {
 		w.Kind, w.Edits = readgate.TakeLine, []readgate.Replacement{{Old: words[2], New: words[3]}}
 	case "add":
 		w.Kind, w.Add = readgate.Add, &readgate.Addition{Pointer: words[2], Amount: *number(words[3]), Min: number(r.options["min"]), Max: number(r.options["max"])}
+	case "insert":
+		w.Kind, w.Line, w.Content = readgate.Insert, int(*number(words[2])), []byte(spelledOut.Replace(words[3]))
+	case "duplicate":
+		w.From, w.Shard = words[1], words[2]
 	case "delete":
 		w.Kind = readgate.Delete
 	default:

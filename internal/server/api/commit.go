@@ -92,6 +92,11 @@ func (c *Caller) checkWrite(w *readgate.Write) *Problem {
 	if p := checkShard(w.Shard); p != nil {
 		return p
 	}
+	if w.From != "" {
+		if p := c.mayRead(w.From); p != nil {
+			return p
+		}
+	}
 	switch {
 	case !c.Grant.MayWrite(w.Shard):
 		return Problemf(Forbidden, "Your token may not write %q: keep to the folders %q.", w.Shard, c.Grant.Write)

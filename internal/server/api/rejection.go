@@ -52,7 +52,7 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	default:
 		p = Problemf(NotYourTurn, "Nothing was written, because another writer has its turn: read %s again, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
 	}
-	p.Shards = o.Shards // all are this commit's own targets
+	p.Shards = o.Shards // all are this commit's own targets or sources
 	return p
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/base64"
+	"math"
 	"strings"
 
 	"github.com/goccy/go-json/jsontext"
@@ -113,14 +114,20 @@ type JSONWrite struct {
 	Edits       *editList `json:"edits"`
 	Delete      Flag      `json:"delete"`
 	Add         *JSONAdd  `json:"add"`
+	Insert      *text     `json:"insert"`
+	Line        integer   `json:"line"`
+	Copy        *string   `json:"copy"`
 }
 
 // Kind returns the write's kind, and reports whether it has exactly one.
 func (j JSONWrite) Kind() (kind readgate.WriteKind, ok bool) {
 	kinds := 0
+	if j.Copy != nil { // which is a Put
+		kinds++
+	}
 	for k, given := range [...]bool{
 		readgate.Put: j.Content != nil, readgate.Append: j.Append != nil, readgate.Edit: j.Edits != nil, readgate.Delete: bool(j.Delete),
-		readgate.Add: j.Add != nil,
+		readgate.Add: j.Add != nil, readgate.Insert: j.Insert != nil,
 	} {
 		if given {
 			kind = readgate.WriteKind(k)
@@ -146,9 +153,18 @@ func (j JSONWrite) WithoutPlaceholders() JSONWrite {
 	if j.Add != nil && j.Add.Pointer == "" {
 		bare.Add = nil
 	}
+	if j.Insert != nil && len(*j.Insert) == 0 {
+		bare.Insert = nil
+	}
+	if j.Copy != nil && *j.Copy == "" {
+		bare.Copy = nil
+	}
 	kind, ok := bare.Kind()
 	if !ok {
 		return j
+	}
+	if kind != readgate.Insert && j.Line.value != nil && *j.Line.value == 0 {
+		bare.Line = integer{}
 	}
 	if kind != readgate.Put && kind != readgate.Delete && j.Version.Position == 0 {
 		bare.Version = Version{}
@@ -162,7 +178,15 @@ func (j JSONWrite) Write() (readgate.Write, *Problem) {
 	w := readgate.Write{Shard: j.Shard, Kind: kind, ContentType: j.ContentType}
 	switch {
 	case !ok:
-		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "edits", "add" and "delete": true.`, j.Shard)
+		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "insert", "edits", "add", "copy" and "delete": true.`, j.Shard)
+	case (kind == readgate.Insert) != (j.Line.value != nil), kind == readgate.Insert && *j.Line.value < 0:
+		return w, Problemf(BadRequest, `Give the write of %.80q both "insert" and "line" or neither: "line" is the number of the line that the text is to follow, or 0 for the start.`, j.Shard)
+	case kind == readgate.Insert:
+		w.Content, w.Line = j.Insert.bytes(), int(min(*j.Line.value, math.MaxInt32))
+	case j.Copy != nil:
+		if w.From = *j.Copy; w.From == "" {
+			return w, checkShard(w.From)
+		}
 	case kind == readgate.Put:
 		w.Content, w.Text = j.Content.bytes(), true
 	case kind == readgate.Append:

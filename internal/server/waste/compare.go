@@ -43,7 +43,7 @@ func newSample(s *readgate.Stale, w *readgate.Write, counts [2]*Counts) *sample 
 	kept := &sample{Stale: *s, counts: counts}
 	kept.Name, kept.Question, kept.By = strings.Clone(s.Name), readgate.Question(strings.Clone(string(s.Question))), ""
 	if w != nil {
-		kept.write = &readgate.Write{Kind: w.Kind, Content: bytes.Clone(w.Content), Edits: slices.Clone(w.Edits)}
+		kept.write = &readgate.Write{Kind: w.Kind, Line: w.Line, Content: bytes.Clone(w.Content), Edits: slices.Clone(w.Edits)}
 	}
 	return kept
 }
@@ -76,6 +76,9 @@ func (s *sample) compare(ctx context.Context, versions Versions) (_ Counts, size
 func (s *sample) wanted(ctx context.Context, read []byte) (_ []byte, ok bool) {
 	switch w := s.write; {
 	case w == nil:
+	case w.Kind == readgate.Insert:
+		at, text, refusal := edit.Insert(s.Name, read, w.Line, w.Content)
+		return slices.Concat(read[:at], text, read[at:]), refusal == nil
 	case w.Kind == readgate.Put:
 		return w.Content, true
 	case w.Kind == readgate.Edit:
