@@ -15,7 +15,7 @@ import (
 func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
 		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
-		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(),
+		generation: p.Log.Standing().Generation, committed: p.landmark(), poll: p.rejoin.Poll(),
 		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(),
 	}
 	m.report.Node.Stopping = !p.stops.began.IsZero()
@@ -128,15 +128,15 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 
 // replyTo returns a reply with no map.
 func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
-	var round uint64 // which counts toward no proof
+	var poll uint64 // which counts toward no proof
 	//sim:plant unfenced-twin true 2
 	//sim:plant swap-beside-a-twin true 2
 	if asked != nil && p.Log.Roster().Granted(to.ID) == asked.tenure {
-		round = asked.round
+		poll = asked.poll
 	}
 	own := p.Log.Standing()
 	e := &heartbeatReply{asker: to.Incarnation, host: p.Self.Host, tenure: p.rejoin.Tenure(), roster: *p.roster.Load(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
-		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
+		From: p.Self.ID, Incarnation: p.Self.Incarnation, Poll: poll,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
 	if e.unproven = p.rejoin.Unproven(); asked != nil {

@@ -52,7 +52,7 @@ type heartbeat struct {
 	wants      bool // that tenure granted
 	generation raftlog.Generation
 	committed  raftlog.Landmark
-	round      uint64 // for the reply to repeat
+	poll       uint64 // for the reply to repeat
 }
 
 func (p *heartbeat) Fields(c *wire.Codec) {
@@ -61,7 +61,7 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	c.Bool(&p.wants)
 	p.generation.Fields(c)
 	p.committed.Fields(c)
-	wire.Int(c, &p.round)
+	wire.Int(c, &p.poll)
 }
 
 // A heartbeatReply answers a heartbeat.
@@ -91,7 +91,7 @@ type heartbeatReply struct {
 func (e *heartbeatReply) Fields(c *wire.Codec) {
 	wire.Int(c, &e.From)
 	wire.Int(c, &e.Incarnation)
-	wire.Int(c, &e.Round)
+	wire.Int(c, &e.Poll)
 	e.Progress.Fields(c)
 	wire.Ints(c, &e.Kept)
 	e.Voters.Fields(c)

@@ -15,11 +15,11 @@ import (
 // meanwhile. Each is begun, the round is submitted, and each is then finished.
 // The zero value is empty and ready, and a round may be moved by assignment.
 type Round struct {
-	g       *Gateway // nil while it is empty
-	ops     submit.Ops
-	members []member
-	scratch readOp
-	local   []*Reading // have yet to be looked up, and to become members
+	g            *Gateway // nil while it is empty
+	ops          submit.Ops
+	participants []participant
+	scratch      readOp
+	local        []*Reading // have yet to be looked up, and to become participants
 
 	submitted time.Time
 
@@ -28,13 +28,13 @@ type Round struct {
 	fetched chan struct{}       // gets a token when a call for that ends
 }
 
-// A member is a read or a commit that awaits the answer to its operation.
-type member interface {
+// A participant is a read or a commit that awaits the answer to its operation.
+type participant interface {
 	hear(answer submit.Answer, err error, submitted time.Time)
 }
 
 func (r *Round) addRead(reading *Reading, guess *replica.Head) {
-	r.g, r.members = reading.g, append(r.members, reading)
+	r.g, r.participants = reading.g, append(r.participants, reading)
 	r.ops.Add(r.scratch.of(reading, guess))
 }
 
@@ -54,9 +54,9 @@ func (r *Round) lookUp() {
 }
 
 // add puts an operation after all that have been begun.
-func (r *Round) add(g *Gateway, m member, op *sequencer.Op) {
+func (r *Round) add(g *Gateway, m participant, op *sequencer.Op) {
 	r.lookUp()
-	r.g, r.members = g, append(r.members, m)
+	r.g, r.participants = g, append(r.participants, m)
 	r.ops.Add(op)
 }
 
@@ -85,25 +85,25 @@ func (r *Round) Start(ctx context.Context, urgent bool, then func()) bool {
 
 // seal readies the round to be sent, and reports whether it has any operation.
 func (r *Round) seal() bool {
-	if r.lookUp(); len(r.members) == 0 {
+	if r.lookUp(); len(r.participants) == 0 {
 		return false
 	}
 	r.asked, r.submitted = r.prefetch(), time.Now()
 	return true
 }
 
-// Hear gives the round's members their answers, and empties it.
+// Hear gives the round's participants their answers, and empties it.
 func (r *Round) Hear() {
 	now := time.Now()
 	if !r.asked.IsZero() {
 		r.g.cache.NoteRound(now.Sub(r.asked))
 	}
-	for _, m := range r.members { // the goroutine has woken on any core
+	for _, m := range r.participants { // the goroutine has woken on any core
 		if reading, ok := m.(*Reading); ok {
 			prefetch.Object(reading)
 		}
 	}
-	for i, m := range r.members {
+	for i, m := range r.participants {
 		m.hear(r.ops.Answer(i), r.ops.Err(), r.submitted)
 		reading, ok := m.(*Reading)
 		switch {
@@ -117,8 +117,8 @@ func (r *Round) Hear() {
 		}
 	}
 	r.prefetch()
-	clear(r.members)
-	r.members = r.members[:0]
+	clear(r.participants)
+	r.participants = r.participants[:0]
 	r.ops.Reset()
 }
 

@@ -12,7 +12,7 @@ var deeper = flag.Int("deeper", 0, "how many more restarts to explore; each take
 
 var seed = maphash.MakeSeed()
 
-// hash leaves out what cannot affect a world's future: how many rounds and incarnations
+// hash leaves out what cannot affect a world's future: how many polls and incarnations
 // there have been, and the replies of a node that needs none.
 func (w *world) hash() uint64 {
 	b := make([]byte, 0, 256)
@@ -32,8 +32,8 @@ func (w *world) hash() uint64 {
 		}
 		b = append(b, byte(len(s.replies)))
 		for _, r := range s.replies {
-			b = append(b, byte(r.From), bits(r.Round == s.round, r.Incarnation == 1+uint64(w.node[r.From].incarnation), w.twins && r.Incarnation == 1+uint64(w.node[twin].incarnation), len(r.Kept) > 0))
-			if r.Round == s.round {
+			b = append(b, byte(r.From), bits(r.Poll == s.poll, r.Incarnation == 1+uint64(w.node[r.From].incarnation), w.twins && r.Incarnation == 1+uint64(w.node[twin].incarnation), len(r.Kept) > 0))
+			if r.Poll == s.poll {
 				b = appendProgress(appendProgress(b, r.Progress), r.Absentee.Progress)
 			}
 			b = append(b, bits(s.stop.Tenure != 0 && r.Follows == s.stop.Tenure, r.Absentee.Voter != 0, r.Rested && w.twinTakesAddress))
@@ -180,7 +180,7 @@ func TestTheExplorationRefutesEverySimplerRule(t *testing.T) {
 	}{
 		"trust a disk unless a peer objects":        {threeNodes, rule{trustDisks: true}},
 		"resume with a bound, and ignore its entry": {threeNodes, rule{ignoreLast: true}},
-		"take replies from any round":               {threeNodes, rule{anyRound: true}},
+		"take replies from any poll":                {threeNodes, rule{anyRound: true}},
 		"drop a third voter in one entry":           {shrinks, rule{neverJoint: true}},
 		"add a third voter in one entry":            {grows, rule{neverJoint: true}},
 	} {

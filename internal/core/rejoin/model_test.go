@@ -375,13 +375,13 @@ func (w *world) ask(i, j int) bool {
 		s.Outdate()
 	}
 	s.Hear(Reply{
-		From: cluster.NodeID(numberOf(j)), Incarnation: 1 + uint64(peer.incarnation), Round: w.roundOf(i, j),
+		From: cluster.NodeID(numberOf(j)), Incarnation: 1 + uint64(peer.incarnation), Poll: w.roundOf(i, j),
 		Progress: peer.progress(), Kept: peer.state.Kept(), Voters: peer.state.Voters(),
 		Stranger: w.oldPeer && j == twin && !w.hearsStrangers, AtSeat: w.twinTakesAddress, Testimony: w.testimony(i, j),
 	})
 	if w.anyRound {
 		for k := range s.replies {
-			s.replies[k].Round = s.round
+			s.replies[k].Poll = s.poll
 		}
 		s.prove()
 	}
@@ -583,13 +583,13 @@ func (w world) healsWithout(off int) bool {
 	}
 	w.elections = 1
 	const unaided = 6
-	for round, rounds := 0, unaided; round <= rounds; round++ {
+	for poll, polls := 0, unaided; poll <= polls; poll++ {
 		for _, i := range left {
-			if s := w.node[i].state; round == unaided && !w.oneHost && s.Forgetful() && s.voters.hasPair() && w.edit(i).Vouch() {
-				rounds = unaided + 2
+			if s := w.node[i].state; poll == unaided && !w.oneHost && s.Forgetful() && s.voters.hasPair() && w.edit(i).Vouch() {
+				polls = unaided + 2
 			}
 		}
-		if round == rounds {
+		if poll == polls {
 			break
 		}
 		pairs(func(i, j int) bool { w.supersede(i, j); w.ask(i, j); w.resume(i); return false })

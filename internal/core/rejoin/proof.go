@@ -11,7 +11,7 @@ import (
 type Reply struct {
 	From        cluster.NodeID
 	Incarnation uint64 // of the peer
-	Round       uint64 // that the heartbeat named
+	Poll        uint64 // that the heartbeat named
 	// Progress includes what the peer has in memory only.
 	Progress
 	Kept   []cluster.MemberID
@@ -23,8 +23,8 @@ type Reply struct {
 	AtSeat bool
 }
 
-// Round returns the number that the node's heartbeats must name.
-func (s *State) Round() uint64 { return s.round }
+// Poll returns the number that the node's heartbeats must name.
+func (s *State) Poll() uint64 { return s.poll }
 
 // Hear takes in a reply, and reports whether it counts.
 //
@@ -46,7 +46,7 @@ func (s *State) Hear(r Reply) bool {
 		s.replies = slices.Insert(s.replies, i, Reply{})
 	}
 	if s.replies[i].Incarnation != r.Incarnation && s.voters.Of(r.From) != 0 {
-		s.round++
+		s.poll++
 	}
 	s.replies[i] = r
 	s.prove()
@@ -73,15 +73,15 @@ func (s *State) unsettled() bool {
 // Unproven reports whether the node is a voter that has no bound.
 func (s *State) Unproven() bool { return s.voters.Of(s.self) != 0 && s.Resumable() == 0 }
 
-// prove takes a bound from the stop note, or from the replies if every other voter is answered for in this round.
+// prove takes a bound from the stop note, or from the replies if every other voter is answered for in this poll.
 //
-// Each such round gives a true bound, so a later one may lower the entry. It has to: the
+// Each such poll gives a true bound, so a later one may lower the entry. It has to: the
 // entry may have been on one node only, which has since lost it.
 func (s *State) prove() {
-	if s.Resumable() == 0 && s.stopConfirmed(s.round) {
+	if s.Resumable() == 0 && s.stopConfirmed(s.poll) {
 		s.useStopNote()
 	}
-	if !s.unsettled() || len(s.unanswered(s.round)) > 0 || !s.soundEnough() {
+	if !s.unsettled() || len(s.unanswered(s.poll)) > 0 || !s.soundEnough() {
 		return
 	}
 	bound := s.boundOfReplies().raisedTo(s.boundOfAbsentees())
@@ -134,10 +134,10 @@ func (s *State) boundOfReplies() (bound Bound) {
 	return bound
 }
 
-// unheard returns the other voters that have not replied in a round, or a later one.
-func (s *State) unheard(round uint64) []cluster.NodeID {
+// unheard returns the other voters that have not replied in a poll, or a later one.
+func (s *State) unheard(poll uint64) []cluster.NodeID {
 	return slices.DeleteFunc(s.voters.nodes(), func(id cluster.NodeID) bool {
-		return id == s.self || slices.ContainsFunc(s.replies, func(r Reply) bool { return r.From == id && r.Round >= round })
+		return id == s.self || slices.ContainsFunc(s.replies, func(r Reply) bool { return r.From == id && r.Poll >= poll })
 	})
 }
 

@@ -35,7 +35,7 @@
 //
 // A node could take each voter's reply whenever it comes. But a leader may commit an entry
 // that is not yet on its own disk. If C answers before it gets that entry, and the leader
-// answers after it has lost power, neither reply shows it. So replies count only in a round
+// answers after it has lost power, neither reply shows it. So replies count only in a poll
 // that began after the node had heard from the present incarnation of every voter.
 //
 // # Changes of the voter set
@@ -88,7 +88,7 @@ type State struct {
 	covered []cluster.MemberID
 	bound   Bound
 
-	round   uint64
+	poll    uint64
 	replies []Reply // the latest of each peer that is not silent, by node
 
 	// These are for clean stops; see stop.go.
@@ -101,7 +101,7 @@ type State struct {
 
 // Start returns the state of a node that has just started. The note is nil if its last process left none.
 func Start(self cluster.NodeID, disk Disk, note *Note) *State {
-	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, round: 1, stop: disk.Stop}
+	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, poll: 1, stop: disk.Stop}
 	// If this node's note has outlived the stop, its peers' may have too, and they may have run on those without it.
 	if disk.Stop.Tenure != 0 && disk.Stop.Deputy == 0 && (note == nil || len(note.Covered) == 0) {
 		s.restsAt = disk.Last
@@ -133,7 +133,7 @@ func (s *State) Hold(tenure cluster.Tenure) { s.tenure = tenure }
 func (s *State) Supersede(tenure cluster.Tenure) {
 	s.tenure, s.resumed, s.replies, s.covered = tenure, false, nil, nil
 	s.stop.Covered = nil
-	s.round++
+	s.poll++
 	s.prove()
 }
 
@@ -146,7 +146,7 @@ func (s *State) Learn(voters VoterSet) {
 		return
 	}
 	if !slices.Equal(voters.nodes(), s.voters.nodes()) {
-		s.round++
+		s.poll++
 	}
 	s.voters = voters
 }

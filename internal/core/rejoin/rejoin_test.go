@@ -63,12 +63,12 @@ func play(t *testing.T, script string) {
 			if has("restarted") {
 				incarnations[node]++
 			}
-			r := Reply{From: node, Incarnation: 1 + incarnations[node], Round: s.Round(), Progress: p, Kept: []cluster.MemberID{member(number)}}
+			r := Reply{From: node, Incarnation: 1 + incarnations[node], Poll: s.Poll(), Progress: p, Kept: []cluster.MemberID{member(number)}}
 			if has("forgetful") {
 				r.Kept = nil
 			}
 			if has("late") {
-				r.Round--
+				r.Poll--
 			}
 			if has("voters=4") {
 				r.Voters = votersOf(4, 2)
@@ -130,7 +130,7 @@ func TestScripts(t *testing.T) {
 			resume
 			store 0 t5 2.8          => may resume after t4, votes from 2.9
 			store 0 t5 5.10         => may resume after t4`,
-		"a voter that restarts begins the round again, and may lower the bound": `
+		"a voter that restarts begins the poll again, and may lower the bound": `
 			start 2 t2 2.5
 			hear 1 t2 2.9
 			hear 1 t2 2.9           => may resume after t3, votes from 2.9
@@ -255,7 +255,7 @@ func TestASecondLossDuringASwap(t *testing.T) {
 		s.Learn(set)
 		for range 2 {
 			for _, peer := range set.Members[1:] {
-				s.Hear(Reply{From: peer.Node(), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: []cluster.MemberID{peer}})
+				s.Hear(Reply{From: peer.Node(), Incarnation: 1, Poll: s.Poll(), Progress: Progress{2, Entry{2, 9}}, Kept: []cluster.MemberID{peer}})
 			}
 		}
 		if got := describe(s); got != want {
@@ -282,7 +282,7 @@ func TestALossDuringTheSwapOfADiskThatKeepsBothIDs(t *testing.T) {
 		for range 2 {
 			for i := 1; i < voters; i++ {
 				kept := []cluster.MemberID{set.Outgoing[i], set.Members[i]}
-				s.Hear(Reply{From: cluster.NodeID(i), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: kept})
+				s.Hear(Reply{From: cluster.NodeID(i), Incarnation: 1, Poll: s.Poll(), Progress: Progress{2, Entry{2, 9}}, Kept: kept})
 			}
 		}
 		if got := describe(s); got != want {

@@ -148,13 +148,13 @@ func (s *State) DeputyOf() cluster.NodeID {
 	return s.absentee.Voter.Node()
 }
 
-// testifies reports whether a reply's testimony counts in a round.
-func (s *State) testifies(r Reply, round uint64) bool {
-	return r.Round >= round && MemberOf(r.From, s.voters.Members) != 0 && !s.lacksPromises(r.From, r.Kept) && len(s.voters.nodes()) <= maxStopVoters
+// testifies reports whether a reply's testimony counts in a poll.
+func (s *State) testifies(r Reply, poll uint64) bool {
+	return r.Poll >= poll && MemberOf(r.From, s.voters.Members) != 0 && !s.lacksPromises(r.From, r.Kept) && len(s.voters.nodes()) <= maxStopVoters
 }
 
-// stopConfirmed reports whether a peer has said, in a round or a later one, that the node has not run since its stop note.
-func (s *State) stopConfirmed(round uint64) bool {
+// stopConfirmed reports whether a peer has said, in a poll or a later one, that the node has not run since its stop note.
+func (s *State) stopConfirmed(poll uint64) bool {
 	if !slices.Contains(s.stop.Covered, s.voters.Of(s.self)) || s.Forgetful() {
 		return false
 	}
@@ -162,7 +162,7 @@ func (s *State) stopConfirmed(round uint64) bool {
 		besideEmptyHost := s.stop.Deputy == 0 && r.Rested && s.voters.has(s.emptied)
 		//sim:plant any-peer-is-deputy true
 		entitled := s.stop.names(r.From) || besideEmptyHost
-		return entitled && r.Follows == s.stop.Tenure && s.testifies(r, round)
+		return entitled && r.Follows == s.stop.Tenure && s.testifies(r, poll)
 	})
 }
 
@@ -174,17 +174,17 @@ func (s *State) useStopNote() {
 	s.stop = StopNote{}
 }
 
-// unanswered returns the other voters for which neither they nor a deputy has replied in a round, or a later one.
-func (s *State) unanswered(round uint64) []cluster.NodeID {
-	return slices.DeleteFunc(s.unheard(round), func(id cluster.NodeID) bool {
-		return slices.ContainsFunc(s.replies, func(r Reply) bool { return r.Absentee.is(id) && s.testifies(r, round) })
+// unanswered returns the other voters for which neither they nor a deputy has replied in a poll, or a later one.
+func (s *State) unanswered(poll uint64) []cluster.NodeID {
+	return slices.DeleteFunc(s.unheard(poll), func(id cluster.NodeID) bool {
+		return slices.ContainsFunc(s.replies, func(r Reply) bool { return r.Absentee.is(id) && s.testifies(r, poll) })
 	})
 }
 
-// boundOfAbsentees covers the voters for which only a deputy has replied in this round.
+// boundOfAbsentees covers the voters for which only a deputy has replied in this poll.
 func (s *State) boundOfAbsentees() (bound Bound) {
 	for _, r := range s.replies {
-		if slices.ContainsFunc(s.unheard(s.round), r.Absentee.is) {
+		if slices.ContainsFunc(s.unheard(s.poll), r.Absentee.is) {
 			//sim:probe deputy answered for a voter
 			bound = bound.raisedTo(boundAfter(r.Absentee.Progress))
 		}

@@ -126,10 +126,10 @@ func (w *world) admits(receiver, sender int) bool {
 	return true
 }
 
-// roundOf returns the round that a reply names: none, unless its sender has granted the asker's tenure.
+// roundOf returns the poll that a reply names: none, unless its sender has granted the asker's tenure.
 func (w *world) roundOf(asker, peer int) uint64 {
 	if s := w.node[asker].state; !w.hasTenures(asker) || w.unfenced || w.node[peer].granted[numberOf(asker)] == uint8(s.Tenure()) {
-		return s.Round()
+		return s.Poll()
 	}
 	return 0
 }

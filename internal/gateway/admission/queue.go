@@ -29,7 +29,7 @@ type queue struct {
 	// is known. If that is zero, a burst of any size is queued.
 	assumedTurn time.Duration
 
-	backlog // the part of the demand that waits here
+	flow    // the part of the demand that waits here
 	lines   map[string]*line
 	due     byDue
 	virtual int64
@@ -46,7 +46,7 @@ type lineKey struct {
 type line struct {
 	holder               string
 	starting, continuing fifo
-	backlog
+	flow
 	passedOver int // turns since that of a request in starting
 
 	due   int64
@@ -57,7 +57,7 @@ type line struct {
 type fifo struct {
 	waiters list.List // of *waiter
 	joined  int64     // the cost of all that have, ever
-	backlog
+	flow
 }
 
 type waiter struct {
@@ -158,14 +158,14 @@ func (q *queue) join(key lineKey, cost int64) *waiter {
 	w.after = w.fifo.joined
 	w.fifo.joined += cost
 	w.place = w.fifo.waiters.PushBack(w)
-	for _, b := range q.backlogsOf(w) {
+	for _, b := range q.flowsOf(w) {
 		b.add(cost, w.joined)
 	}
 	return w
 }
 
-func (q *queue) backlogsOf(w *waiter) [3]*backlog {
-	return [...]*backlog{&q.backlog, &w.line.backlog, &w.fifo.backlog}
+func (q *queue) flowsOf(w *waiter) [3]*flow {
+	return [...]*flow{&q.flow, &w.line.flow, &w.fifo.flow}
 }
 
 func (q *queue) schedule(l *line, cost int64) {
@@ -175,7 +175,7 @@ func (q *queue) schedule(l *line, cost int64) {
 
 // leave takes a waiter out of its line. Its cost stays in the demand.
 func (q *queue) leave(w *waiter) {
-	for _, b := range q.backlogsOf(w) {
+	for _, b := range q.flowsOf(w) {
 		b.queued -= w.cost
 	}
 	w.fifo.waiters.Remove(w.place)
@@ -200,7 +200,7 @@ func (q *queue) dispatch() {
 		if w.fifo == &l.starting {
 			l.passedOver = 0
 		}
-		for _, b := range q.backlogsOf(w) {
+		for _, b := range q.flowsOf(w) {
 			b.serve(w.cost, now)
 		}
 		q.leave(w)

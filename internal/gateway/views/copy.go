@@ -18,10 +18,10 @@ const (
 	eventsToSettle = 3
 	// eventsToRetry is how many more it must have after a fetch has failed.
 	eventsToRetry = 8
-	// Past maxBacklogBytes the events that are waiting are applied, or dropped if they cannot be.
-	maxBacklogBytes = 16 << 10
-	// A backlog starts with room for a usual task.
-	usualBacklogBytes = 768
+	// Past maxUnappliedBytes the events that are waiting are applied, or dropped if they cannot be.
+	maxUnappliedBytes = 16 << 10
+	// The unapplied events start with room for a usual task.
+	usualUnappliedBytes = 768
 	// copyBytes is roughly what an empty copy takes, with its place in the table.
 	copyBytes = 256
 )
@@ -31,11 +31,11 @@ type sessionCopy struct {
 	mu sync.Mutex
 	// The gateway has seen all the session's events from since to through.
 	since, through readgate.Position
-	// If hasPast, state and then backlog make up the session as of through.
-	// Otherwise backlog has the events from since on.
-	hasPast bool
-	state   session.State
-	backlog []byte
+	// If hasPast, state and then unapplied make up the session as of through.
+	// Otherwise unapplied has the events from since on.
+	hasPast   bool
+	state     session.State
+	unapplied []byte
 
 	// keys is sorted, and has all that the session used up to keysThrough, unless keysUnknown.
 	// It outlasts a fresh start, so that only later keys have to be fetched.
@@ -60,18 +60,18 @@ func (c *sessionCopy) add(h *event.Header, e *event.Event, link sequencer.Link) 
 	}
 	//sim:plant kept-view-ignores-gaps false
 	missed := link.Previous > c.through
-	if missed || c.through == 0 || !c.hasPast && len(c.backlog) > maxBacklogBytes {
+	if missed || c.through == 0 || !c.hasPast && len(c.unapplied) > maxUnappliedBytes {
 		c.startAgain(e.Position, link.Recent)
 	}
-	if c.backlog == nil {
-		c.backlog = make([]byte, 0, usualBacklogBytes)
+	if c.unapplied == nil {
+		c.unapplied = make([]byte, 0, usualUnappliedBytes)
 	}
-	backlog := wire.Writer(c.backlog)
-	h.Fields(&backlog)
-	e.Fields(&backlog)
-	c.backlog, c.through = backlog.Buffer(), e.Position
+	unapplied := wire.Writer(c.unapplied)
+	h.Fields(&unapplied)
+	e.Fields(&unapplied)
+	c.unapplied, c.through = unapplied.Buffer(), e.Position
 	c.untilFetch--
-	if c.hasPast && len(c.backlog) > maxBacklogBytes {
+	if c.hasPast && len(c.unapplied) > maxUnappliedBytes {
 		c.catchUp()
 	}
 }
@@ -82,7 +82,7 @@ func (c *sessionCopy) startAgain(since readgate.Position, servedElsewhere bool) 
 		//sim:probe kept view missed an event
 		c.catchUp() // for the keys
 	}
-	c.hasPast, c.state, c.stateBytes, c.backlog = false, session.State{}, 0, c.backlog[:0]
+	c.hasPast, c.state, c.stateBytes, c.unapplied = false, session.State{}, 0, c.unapplied[:0]
 	c.since, c.untilFetch = since, 1
 	if servedElsewhere {
 		c.untilFetch = eventsToSettle
@@ -129,15 +129,15 @@ func (c *sessionCopy) reaches(atLeast readgate.Position) bool {
 	return true
 }
 
-// catchUp empties the backlog of a copy that has its past. Events wait there so that the
+// catchUp applies the waiting events of a copy that has its past. Events wait there so that the
 // connection that brings their results does little for each, and a task's are applied together.
 func (c *sessionCopy) catchUp() {
-	if len(c.backlog) > 0 {
+	if len(c.unapplied) > 0 {
 		c.applyAfter(0)
 	}
 }
 
-// scratch is room to decode a backlog in.
+// scratch is room to decode unapplied events in.
 type scratch struct {
 	header  event.Header
 	encoded event.Event
@@ -149,9 +149,9 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (c *sessionCopy) applyAfter(applied readgate.Position) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	for backlog := wire.Reader(c.backlog); len(backlog.Buffer()) > 0; {
-		s.header.Fields(&backlog)
-		s.encoded.Fields(&backlog)
+	for unapplied := wire.Reader(c.unapplied); len(unapplied.Buffer()) > 0; {
+		s.header.Fields(&unapplied)
+		s.encoded.Fields(&unapplied)
 		if s.encoded.Position <= applied {
 			continue
 		}
@@ -163,7 +163,7 @@ func (c *sessionCopy) applyAfter(applied readgate.Position) {
 			c.useKey(d.Key)
 		}
 	}
-	c.backlog, c.keysThrough, c.stateBytes = c.backlog[:0], c.through, c.state.MemoryBytes()
+	c.unapplied, c.keysThrough, c.stateBytes = c.unapplied[:0], c.through, c.state.MemoryBytes()
 }
 
 func (c *sessionCopy) useKey(key readgate.ID) {
@@ -173,7 +173,7 @@ func (c *sessionCopy) useKey(key readgate.ID) {
 	}
 }
 
-// isNew reports whether a key is sure not to have been used. The backlog must be empty.
+// isNew reports whether a key is sure not to have been used. No event may be unapplied.
 func (c *sessionCopy) isNew(key readgate.ID) bool {
 	_, found := slices.BinarySearch(c.keys, event.HashOfKey(key))
 	return !found && !c.keysUnknown
@@ -182,7 +182,7 @@ func (c *sessionCopy) isNew(key readgate.ID) bool {
 // growth returns the memory that the copy takes beyond what it has been charged for.
 func (c *sessionCopy) growth() int {
 	const hashBytes = 4
-	grown := max(0, copyBytes+c.stateBytes+cap(c.backlog)+hashBytes*cap(c.keys)-c.countedBytes)
+	grown := max(0, copyBytes+c.stateBytes+cap(c.unapplied)+hashBytes*cap(c.keys)-c.countedBytes)
 	c.countedBytes += grown
 	return grown
 }

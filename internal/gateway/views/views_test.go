@@ -81,7 +81,7 @@ func TestSessionsShareAFetchAndKeepToTheBudget(t *testing.T) {
 			placeRead(table, readgate.SessionID(fmt.Sprint(i)), i+1, 0)
 		}
 		awaitFetch()
-		if kept := len(table.young) + len(table.old); r.calls != 1 || kept*usualBacklogBytes > budgetBytes {
+		if kept := len(table.young) + len(table.old); r.calls != 1 || kept*usualUnappliedBytes > budgetBytes {
 			t.Errorf("it fetched %d times, and keeps %d sessions", r.calls, kept)
 		}
 		if table.View(nil, readgate.SessionID(fmt.Sprint(sessions-1)), readgate.ID{}, false, 0) == nil {

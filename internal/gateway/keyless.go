@@ -19,7 +19,7 @@ import (
 // having no key with which to learn its outcome.
 func (c *commit) retractable() bool { return c.Key == "" && c.HungUp != nil }
 
-// A roundBarrier is a commit's barrier as a member of a round.
+// A roundBarrier is a commit's barrier as a participant in a round.
 type roundBarrier commit
 
 func (c *commit) addBarrier(round *Round) { round.add(c.Gateway, (*roundBarrier)(c), &sequencer.Op{}) }

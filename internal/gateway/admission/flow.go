@@ -16,22 +16,22 @@ const (
 // slowTime returns how long work of a given cost takes on a busy node: 0.4 s for the largest shard.
 func slowTime(cost int64) time.Duration { return time.Duration(cost) * 100 * time.Nanosecond }
 
-// A backlog is the cost of some waiting requests, and how fast they have moved since there were none.
-type backlog struct {
+// A flow is the cost of some waiting requests, and how fast they have moved since there were none.
+type flow struct {
 	queued int64
 	moved  time.Time // when it last did, or else when it formed
 	sample time.Duration
 	served int64 // during the sample
 }
 
-func (b *backlog) add(cost int64, now time.Time) {
+func (b *flow) add(cost int64, now time.Time) {
 	if b.queued == 0 {
-		*b = backlog{moved: now}
+		*b = flow{moved: now}
 	}
 	b.queued += cost
 }
 
-func (b *backlog) serve(cost int64, now time.Time) {
+func (b *flow) serve(cost int64, now time.Time) {
 	b.sample += min(now.Sub(b.moved), maxGap+slowTime(cost))
 	b.served += cost
 	b.moved = now
@@ -40,10 +40,10 @@ func (b *backlog) serve(cost int64, now time.Time) {
 	}
 }
 
-func (b *backlog) measured() bool { return b.sample >= minSample }
+func (b *flow) measured() bool { return b.sample >= minSample }
 
 // timeFor returns how long it will take to serve a cost, or 0 if that is not known.
-func (b *backlog) timeFor(cost int64) time.Duration {
+func (b *flow) timeFor(cost int64) time.Duration {
 	if !b.measured() {
 		return 0
 	}
