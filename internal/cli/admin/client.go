@@ -78,6 +78,17 @@ func (c *Client) WithToken(token string) *Client {
 	return &other
 }
 
+// URL returns the node's. It may have a token in it.
+func (c *Client) URL() string { return c.base }
+
+// Beside returns a client like c for another node. It fails for a bad URL, and for one that would give up TLS.
+func (c *Client) Beside(baseURL string) (other *Client, ok bool) {
+	u, err := url.Parse(baseURL)
+	other = new(*c)
+	other.base = strings.TrimRight(baseURL, "/")
+	return other, err == nil && u.Host != "" && (u.Scheme == "https" || strings.HasPrefix(strings.ToLower(c.base), u.Scheme+":"))
+}
+
 // Close ends the client's idle connections, for which a node that stops would wait.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
