@@ -133,7 +133,4 @@ func equal[T comparable](t *testing.T, what string, got, want T) {
 	}
 }
 
-type quiet struct{}
-
-func (quiet) Begin(string, int, int64) {}
-func (quiet) Add(int, int64)           {}
+type quiet = transfer.Unseen

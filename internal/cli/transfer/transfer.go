@@ -30,6 +30,15 @@ type Progress interface {
 	Add(shards int, bytes int64)
 }
 
+// Unseen is a Progress that shows nothing.
+type Unseen struct{}
+
+// Begin implements Progress.
+func (Unseen) Begin(string, int, int64) {}
+
+// Add implements Progress.
+func (Unseen) Add(int, int64) {}
+
 const (
 	// A batch is closed once it has this much. It is one commit.
 	batchBytes  = 4 << 20
@@ -64,7 +73,7 @@ func (b *batch) send(ctx context.Context, over *link, path string, header archiv
 	return loaded, err
 }
 
-// sendTo is send, with a path for each attempt, and a place for the answer.
+// sendTo is send, with a path for each attempt, and a place for the answer, or a function that reads it as an archive.
 func (b *batch) sendTo(ctx context.Context, over *link, path func() string, header archive.Header, result any) error {
 	var body bytes.Buffer
 	body.Grow(int(b.bytes) + 64<<10)
@@ -103,6 +112,13 @@ func post(ctx context.Context, client *admin.Client, path string, body []byte, r
 	defer answer.Body.Close()
 	if answer.StatusCode == http.StatusNoContent {
 		return nil
+	}
+	if read, ok := result.(func(*archive.Reader) error); ok {
+		in, err := archive.NewReader(answer.Body)
+		if err != nil {
+			return err
+		}
+		return read(in)
 	}
 	return json.NewDecoder(answer.Body).Decode(result)
 }

@@ -13,23 +13,36 @@ import (
 
 type notesKey struct{}
 
+// An auditLine is what a handler has said of its request.
+type auditLine struct {
+	notes   []any
+	routine bool
+}
+
 // Note adds some attributes, as package slog takes them, to the log's line for an operator's request.
 // A request that changes nothing is logged only if it has a note.
 func Note(r *http.Request, attributes ...any) {
-	if notes, ok := r.Context().Value(notesKey{}).(*[]any); ok {
-		*notes = append(*notes, attributes...)
+	if said, ok := r.Context().Value(notesKey{}).(*auditLine); ok {
+		said.notes = append(said.notes, attributes...)
+	}
+}
+
+// Routine has a request that a program makes every few seconds logged like one that changes nothing.
+func Routine(r *http.Request) {
+	if said, ok := r.Context().Value(notesKey{}).(*auditLine); ok {
+		said.routine = true
 	}
 }
 
 // serveAudited serves an operator's request, and logs it.
 func (x *exchange) serveAudited(r *http.Request, onBroken func()) {
-	var notes []any
-	x.serveStandard(x.server.admin, r.WithContext(context.WithValue(r.Context(), notesKey{}, &notes)), onBroken)
-	if notes == nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+	said := auditLine{routine: r.Method == http.MethodGet || r.Method == http.MethodHead}
+	x.serveStandard(x.server.admin, r.WithContext(context.WithValue(r.Context(), notesKey{}, &said)), onBroken)
+	if said.notes == nil && said.routine {
 		return
 	}
 	line := []any{"holder", x.caller.Grant.Holder, "from", r.RemoteAddr, "method", r.Method, "path", r.URL.Path, "query", r.URL.RawQuery, "status", x.event.Status}
-	x.server.cfg.Logger.Info("an operator's request", append(line, notes...)...)
+	x.server.cfg.Logger.Info("an operator's request", append(line, said.notes...)...)
 }
 
 // denialGap is the least time between two lines about 401s and 403s, which anybody can cause.

@@ -60,6 +60,7 @@ func Handler(cfg Config) http.Handler {
 			s.disk(cfg.FS, cfg.Dir)
 			s.tombstones(&cfg)
 			cfg.Node.Written().Each(s.written)
+			s.backups(cfg.Node.Gateway())
 			s.certificate(cfg.CertificateExpiry)
 		}),
 	)

@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/server/backups"
 	"readgate/internal/storage/archive"
 )
 
@@ -21,6 +22,9 @@ func (o *routes) export(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (o *routes) backup(w http.ResponseWriter, r *http.Request) error {
+	if err := o.checkLineage(r); err != nil {
+		return err
+	}
 	return o.dump(r.Context(), w, "", true)
 }
 
@@ -45,7 +49,7 @@ func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string,
 		if err != nil {
 			return err
 		}
-		header.ID, header.Settings, wanted = rand.Uint64()|1, settings.Stored(), func(string) bool { return true }
+		header.ID, header.Settings, wanted = rand.Uint64()|1, settings.Stored(), func(shard string) bool { return !backups.Owns(shard) }
 	}
 	w.Header().Set("Content-Type", archive.ContentType)
 	out := archive.NewWriter(w, header)

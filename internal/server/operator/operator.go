@@ -31,6 +31,7 @@ const (
 	BackupPath     = "/v1/admin/backup"        // GET
 	RestorePath    = "/v1/admin/restore"       // POST an archive
 	BeginPath      = "/v1/admin/restore/begin" // POST an archive's header, ?now=&trust-clock=true
+	SumsPath       = "/v1/admin/restore/sums"  // POST the same
 	OpenPath       = "/v1/admin/restore/open"  // POST the same, ?floor=
 	QuarantinePath = "/v1/admin/quarantine"    // DELETE
 	SettingsPath   = "/v1/admin/settings"      // PATCH
@@ -51,6 +52,7 @@ type routes struct {
 func Mount(server *httpapi.Server, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
 	server.ShareTokens(n)
+	o.mountBackups()
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })
 	server.MountJSON("POST "+FoundPath, o.found)
@@ -79,6 +81,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"GET " + ShardPath:  o.get,
 		"GET " + ExportPath: o.export,
 		"GET " + BackupPath: o.backup,
+		"POST " + SumsPath:  o.sums,
 	} {
 		server.Mount(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			httpapi.Note(r, "shows", "content")

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net/http"
 
@@ -86,6 +87,24 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	return Loaded{Written: len(b.writes)}, err
 }
 
+// sums reads back what a restore has loaded. It answers with an archive of the agents' shards, in which each has its fingerprint for content.
+func (o *routes) sums(w http.ResponseWriter, r *http.Request) error {
+	if _, err := o.awaitedBatch(r); err != nil {
+		return err
+	}
+	snapshot, err := o.Snapshot(r.Context())
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", archive.ContentType)
+	out := archive.NewWriter(w, archive.Header{})
+	_ = out.End(snapshot.EachShard(r.Context(), agentShardsUnder(""), func(name string, doc readgate.Document) error {
+		stored := archive.Shard{ContentType: doc.ContentType, Content: doc.Content, Deleted: !doc.Exists}
+		return out.Write(&archive.Shard{Name: name, Content: binary.BigEndian.AppendUint64(nil, stored.Fingerprint()), Deleted: !doc.Exists})
+	}))
+	return nil
+}
+
 // open ends a run of a restore, if no other has begun since, and the cluster has as much as the backup's header says.
 func (o *routes) open(r *http.Request) (any, error) {
 	b, err := o.awaitedBatch(r)
@@ -108,6 +127,11 @@ func (o *routes) open(r *http.Request) (any, error) {
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
+	if r.URL.Query().Get("settings") == "true" && len(b.Settings) > 0 {
+		if _, err := o.node.Choose(ctx, b.Settings); err != nil {
+			return nil, err
+		}
+	}
 	err = o.node.Advance(ctx, consensus.Open(floor))
 	if errors.Is(err, consensus.ErrBegunAgain) {
 		err = api.Problemf(readgate.PreconditionFailed, "Another restore of this cluster has begun since this one did: let that finish, or run the restore again.")

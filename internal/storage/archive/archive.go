@@ -1,8 +1,8 @@
 // Package archive is the format in which shards travel in bulk: in a backup, an
-// export, or one batch of an import.
+// export, one batch of an import, or a segment of a continuous backup.
 //
 // An archive is a line that names the format and its version, and then records:
-// a Header, any number of Shards and Keys, and an end. A record is its kind (1
+// a Header, any number of Records, and an end. A record is its kind (1
 // byte), the length of its body (4), the body, and the CRC-32C of the archive so
 // far (4). So a Reader yields nothing that is damaged or out of place, and
 // succeeds only on an archive that is whole.
@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -29,6 +31,8 @@ const (
 	// Version 2 added the header's settings, 3 deleted shards, and 4 short tombstones. Only a backup has
 	// any of those, and it always has settings. Any other archive is still written as version 1.
 	firstVersion, secondVersion, thirdVersion, version = "1\n", "2\n", "3\n", "4\n"
+	// Only a segment has version 5.
+	segmentVersion = "5\n"
 
 	maxBodyBytes = readgate.MaxShardBytes + 4<<10
 	frameBytes   = 1 + 4
@@ -38,10 +42,12 @@ const (
 type kind byte
 
 const (
-	kindHeader kind = 'H'
-	kindShard  kind = 'S'
-	kindKeys   kind = 'K'
-	kindEnd    kind = 'E' // its body is empty, or says why the writer gave up
+	kindHeader  kind = 'H'
+	kindShard   kind = 'S'
+	kindKeys    kind = 'K'
+	kindCommit  kind = 'C'
+	kindVersion kind = 'V'
+	kindEnd     kind = 'E' // its body is empty, or says why the writer gave up
 )
 
 // ContentType is that of an archive sent over HTTP.
@@ -49,7 +55,7 @@ const ContentType = "application/vnd.readgate.archive"
 
 // A Header says where an archive came from. It is zero in an import.
 type Header struct {
-	// ID is random, and set only in a backup.
+	// ID is random, and set only in a backup. In a segment it is the cluster's lineage.
 	ID         uint64
 	Position   readgate.Position
 	WallMillis int64
@@ -59,6 +65,8 @@ type Header struct {
 	Bytes  int64
 	// Settings are those that the cluster behind a backup had stored.
 	Settings cluster.Choices
+	// Span is set only in a segment.
+	Span *Span `json:"-"`
 }
 
 // Fields implements wire.Message.
@@ -72,9 +80,12 @@ func (h *Header) Fields(c *wire.Codec) {
 	if c.Added(1, h.Settings != nil) {
 		h.Settings.Fields(c)
 	}
+	if c.Added(2, h.Span != nil) {
+		wire.Optional(c, &h.Span)
+	}
 }
 
-// A Record is a *Shard or a *Keys.
+// A Record is a *Shard or a *Keys, or in a segment a *Commit or a *Version.
 type Record interface {
 	wire.Message
 	kind() kind
@@ -91,6 +102,14 @@ type Shard struct {
 }
 
 func (*Shard) kind() kind { return kindShard }
+
+// Fingerprint returns a hash of the shard's content and type. It is never 0.
+func (s *Shard) Fingerprint() uint64 {
+	if s.Deleted {
+		return 2
+	}
+	return xxh3.HashStringSeed(s.ContentType, xxh3.Hash(s.Content)) | 1
+}
 
 // Fields implements wire.Message.
 func (s *Shard) Fields(c *wire.Codec) {
@@ -148,7 +167,9 @@ type Writer struct {
 func NewWriter(out io.Writer, header Header) *Writer {
 	w := &Writer{out: out}
 	line := magic + version
-	if header.Settings == nil {
+	if header.Span != nil {
+		line = magic + segmentVersion
+	} else if header.Settings == nil {
 		line = magic + firstVersion
 	}
 	w.sum = firstSum(line)
@@ -208,8 +229,8 @@ func NewReader(in io.Reader) (*Reader, error) {
 		return nil, err
 	case !ok:
 		return nil, ErrFormat
-	case got != firstVersion && got != secondVersion && got != thirdVersion && got != version:
-		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(version))
+	case got != firstVersion && got != secondVersion && got != thirdVersion && got != version && got != segmentVersion:
+		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(segmentVersion))
 	}
 	r.sum = firstSum(string(line))
 	k, body, err := r.read()
@@ -230,6 +251,11 @@ func (r *Reader) Each(visit func(Record) error) error {
 			return err
 		case k == kindEnd:
 			return r.end(body)
+		case r.Header.Span != nil && k == kindCommit:
+			record = new(Commit)
+		case r.Header.Span != nil && k == kindVersion:
+			record = new(Version)
+		case r.Header.Span != nil:
 		case k == kindShard:
 			record = new(Shard)
 		case k == kindKeys:

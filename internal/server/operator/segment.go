@@ -1,0 +1,143 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/core/record"
+	"readgate/internal/server/api"
+	"readgate/internal/server/backups"
+	"readgate/internal/storage/archive"
+)
+
+// segmentBytes is the amount of content at which a segment is cut.
+const segmentBytes = 32 << 20
+
+// A SegmentQuery asks for what has happened since a continuous backup's end.
+type SegmentQuery struct {
+	After readgate.Position
+	// Last is that of the segment before, or zero.
+	Last archive.Anchor
+}
+
+const cursorForm = "%d-%d-%x"
+
+// Path returns the path to GET.
+func (q SegmentQuery) Path() string {
+	return SegmentPath + "?cursor=" + fmt.Sprintf(cursorForm, q.After, q.Last.Position, q.Last.Sum)
+}
+
+var errForked = api.Problemf(readgate.PreconditionFailed,
+	"The backup has commits that this cluster never made, so one of the two clusters is a copy of the other's disks: give each a place of its own.")
+
+// segment answers at once with the next segment of a continuous backup, which may have no commit.
+func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
+	var q SegmentQuery
+	if _, err := fmt.Sscanf(r.URL.Query().Get("cursor"), cursorForm, &q.After, &q.Last.Position, &q.Last.Sum); err != nil || q.Last.Position > q.After {
+		return api.Problemf(api.BadRequest, "Give a cursor, as readgate backup --follow does.")
+	}
+	now, err := o.lineage(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+	defer cancel()
+	header, page, err := o.pageAfter(ctx, q, now)
+	if err != nil {
+		return err
+	}
+	versions, err := o.VersionsOf(ctx, page.Commits, segmentBytes)
+	if err != nil {
+		return err
+	}
+	commits := page.Commits[:len(versions)]
+	if len(commits) < len(page.Commits) {
+		header.Position, header.Span.More = page.Commits[len(commits)].Position-1, true
+	}
+	if header.Span.More {
+		header.WallMillis = 0
+	}
+	if n := len(commits); n > 0 {
+		header.WallMillis, header.Span.Last = max(header.WallMillis, commits[n-1].Time.UnixMilli()), anchorOf(commits[n-1])
+	}
+	w.Header().Set("Content-Type", archive.ContentType)
+	writeSegment(archive.NewWriter(w, header), header.Position, commits, versions, page.Keys)
+	return nil
+}
+
+// pageAfter returns the record's next page less the shards that no backup has, and the header of a segment that has all of it.
+func (o *routes) pageAfter(ctx context.Context, q SegmentQuery, now Lineage) (header archive.Header, page *record.Page, err error) {
+	settings, err := o.Settings(ctx)
+	if err != nil {
+		return header, nil, err
+	}
+	if err := o.checkPast(ctx, q, now.Position, settings.Floor); err != nil {
+		return header, nil, err
+	}
+	if page, err = o.Commits(ctx, record.Query{After: q.After, Filter: record.Filter{System: true}, Keys: true}); err != nil {
+		return header, nil, err
+	}
+	for i, c := range page.Commits {
+		page.Commits[i].Writes = slices.DeleteFunc(c.Writes, func(w record.Write) bool { return backups.Owns(w.Shard) || w.Shard == readgate.SignersShard })
+	}
+	return archive.Header{
+		ID: now.ID, Position: page.Through, WallMillis: now.Time.UnixMilli(), Partitions: len(o.Directory.Map().Partitions),
+		Settings: settings.Stored(), Span: &archive.Span{After: q.After, Last: q.Last, More: page.More},
+	}, page, nil
+}
+
+// checkPast refuses to go on from a backup's end unless that is in this cluster's past.
+func (o *routes) checkPast(ctx context.Context, q SegmentQuery, now, floor readgate.Position) error {
+	switch {
+	case q.After < floor:
+		return api.Problemf(readgate.ChangesGone, "A vouch may have lost commits since position %d: take a new base.", q.After)
+	case q.After > now:
+		return errForked
+	case q.Last.Position == 0:
+		return nil
+	}
+	page, err := o.Commits(ctx, record.Query{After: q.Last.Position - 1, Through: q.Last.Position, Filter: record.Filter{System: true}})
+	switch {
+	case codeOf(err) == readgate.ChangesGone:
+		return nil
+	case err == nil && !page.More && (len(page.Commits) == 0 || anchorOf(page.Commits[0]) != q.Last):
+		return errForked
+	}
+	return err
+}
+
+func anchorOf(c record.Commit) archive.Anchor {
+	return archive.Anchor{Position: c.Position, Sum: xxh3.HashStringSeed(c.Session, uint64(c.Time.UnixMilli()))}
+}
+
+// writeSegment merges commits and keys, up to a position. If a write fails, the reader finds the archive cut short.
+func writeSegment(out *archive.Writer, through readgate.Position, commits []record.Commit, versions [][]archive.Version, keys []record.Key) {
+	slices.SortFunc(keys, func(a, b record.Key) int { return cmp.Compare(a.Position, b.Position) })
+	keysBefore := func(position readgate.Position) {
+		for ; len(keys) > 0 && keys[0].Position < position; keys = keys[1:] {
+			_ = out.Write(&archive.Commit{Position: keys[0].Position, Key: keys[0].ID, Partition: keys[0].Partition})
+		}
+	}
+	for i, c := range commits {
+		keysBefore(c.Position)
+		if len(versions[i]) == 0 {
+			continue
+		}
+		commit := archive.Commit{Position: c.Position, WallMillis: c.Time.UnixMilli()}
+		if len(keys) > 0 && keys[0].Position == c.Position {
+			commit.Key, commit.Partition, keys = keys[0].ID, keys[0].Partition, keys[1:]
+		}
+		_ = out.Write(&commit)
+		for j := range versions[i] {
+			_ = out.Write(&versions[i][j])
+		}
+	}
+	keysBefore(through + 1)
+	_ = out.End(nil)
+}
