@@ -1,0 +1,177 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"readgate"
+)
+
+// A chain is a base, and segments that follow it with no position left out. Each ends after the one before.
+type chain struct {
+	base     piece
+	segments []piece
+}
+
+// chainFrom returns the longest one, given segments in the order of their ends.
+func chainFrom(base piece, segments []piece) chain {
+	c := chain{base: base}
+	for _, s := range segments {
+		if end := c.end().Position; s.after <= end && end < s.Position {
+			c.segments = append(c.segments, s)
+		}
+	}
+	return c
+}
+
+func (c chain) end() Point { return c.before(len(c.segments)) }
+
+// before returns the point from which one of the segments is needed.
+func (c chain) before(segment int) Point {
+	if segment == 0 {
+		return c.base.Point
+	}
+	return c.segments[segment-1].Point
+}
+
+// upTo returns the part that is needed for a position which the chain reaches.
+func (c chain) upTo(position readgate.Position) chain {
+	needed := 0
+	for c.before(needed).Position < position {
+		needed++
+	}
+	return chain{c.base, c.segments[:needed]}
+}
+
+// A catalog is all that a place holds.
+type catalog struct{ bases, segments []piece }
+
+var errTwoClusters = errors.New("it has the backup of another cluster: give each cluster a place of its own")
+
+func (p *Place) catalog(ctx context.Context) (c catalog, err error) {
+	switch c.bases, err = p.bases(ctx); {
+	case err != nil:
+		return c, err
+	case len(c.bases) == 0:
+		return c, fmt.Errorf("%s has no continuous backup, or its first base is not finished", p.Name)
+	}
+	for _, base := range c.bases {
+		if first := c.bases[0].lineage; base.lineage != first {
+			return c, fmt.Errorf("%s has the backups of two clusters: move the objects whose names end in %016x or in %016x to another place", p.Name, first, base.lineage)
+		}
+	}
+	c.segments, err = p.segmentsAfter(ctx, c.bases[0])
+	return c, err
+}
+
+// end returns the latest point that any object reaches.
+func (c catalog) end() Point {
+	end := c.bases[len(c.bases)-1].Point
+	if n := len(c.segments); n > 0 && c.segments[n-1].Position > end.Position {
+		end = c.segments[n-1].Point
+	}
+	return end
+}
+
+// A Stretch is a range of moments that can all be restored, if no object is damaged.
+type Stretch struct{ From, To Point }
+
+// stretches returns them all, oldest first. There is a gap between any two, and after the last unless it reaches the catalog's end.
+func (c catalog) stretches() (all []Stretch) {
+	for _, base := range c.bases {
+		if len(all) == 0 || all[len(all)-1].To.Position < base.Position {
+			all = append(all, Stretch{base.Point, chainFrom(base, c.segments).end()})
+		}
+	}
+	return all
+}
+
+// ErrGap means that a backup lacks some commits.
+var ErrGap = errors.New("the backup has a gap")
+
+// gapAfter describes the gap that follows the end of a chain.
+func (c catalog) gapAfter(end Point) error {
+	if i := slices.IndexFunc(c.bases, func(base piece) bool { return base.Position > end.Position }); i >= 0 {
+		return fmt.Errorf("%w: nothing between %v and %v can be restored", ErrGap, end, c.bases[i].Point)
+	}
+	return fmt.Errorf("%w: it goes on to %v, but nothing after %v can be restored", ErrGap, c.end(), end)
+}
+
+// A Moment is what to restore: the cluster after all commits up to a position, or up to a time. If both are zero, it is the latest.
+type Moment struct {
+	Position readgate.Position
+	Time     time.Time
+}
+
+// follows reports whether the moment has all commits up to a point.
+func (m Moment) follows(p Point) bool {
+	if m.Position != 0 {
+		return p.Position <= m.Position
+	}
+	return !p.Time.After(m.Time)
+}
+
+// exceeds reports whether the moment may have commits after a point.
+func (m Moment) exceeds(p Point) bool { return m.Position > p.Position || m.Time.After(p.Time) }
+
+// resolve returns a moment's point, and the chains that reach it, the shortest first.
+func (p *Place) resolve(ctx context.Context, c catalog, m Moment) (at Point, chains []chain, err error) {
+	if m == (Moment{}) {
+		m.Position = c.end().Position
+	}
+	bases := slices.DeleteFunc(slices.Clone(c.bases), func(base piece) bool { return !m.follows(base.Point) })
+	if len(bases) == 0 {
+		return at, nil, fmt.Errorf("%s goes back only to %v", p.Name, c.bases[0].Point)
+	}
+	shortest := chainFrom(bases[len(bases)-1], c.segments)
+	switch {
+	case m.exceeds(c.end()):
+		return at, nil, fmt.Errorf("%s reaches only to %v", p.Name, c.end())
+	case m.exceeds(shortest.end()):
+		return at, nil, fmt.Errorf("%w; --position %d restores the last moment before it", c.gapAfter(shortest.end()), shortest.end().Position)
+	}
+	if at, err = p.pointOf(ctx, shortest, m); err != nil {
+		return at, nil, err
+	}
+	const spareChains = 2 // for when a base is damaged
+	for _, base := range slices.Backward(bases[max(0, len(bases)-1-spareChains):]) {
+		if other := chainFrom(base, c.segments); other.end().Position >= at.Position {
+			chains = append(chains, other.upTo(at.Position))
+		}
+	}
+	return at, chains, nil
+}
+
+// pointOf finds a moment in a chain that reaches it, by reading the one segment in which it lies.
+func (p *Place) pointOf(ctx context.Context, c chain, m Moment) (Point, error) {
+	i := slices.IndexFunc(c.segments, func(s piece) bool { return !m.follows(s.Point) })
+	if i < 0 {
+		return c.end(), nil
+	}
+	at := c.before(i)
+	if at.Position == m.Position {
+		return at, nil
+	}
+	commits, err := p.commits(ctx, c.segments[i], at.Position, c.segments[i].Position)
+	at.Position = c.segments[i].Position
+	for _, commit := range commits {
+		if len(commit.versions) == 0 {
+			continue // it has no time
+		}
+		made := Point{commit.Position, time.UnixMilli(commit.WallMillis)}
+		if !m.follows(made) {
+			at.Position = made.Position - 1
+			break
+		}
+		at.Time = made.Time
+	}
+	if m.Position != 0 {
+		at.Position = m.Position
+	} else {
+		at.Time = m.Time
+	}
+	return at, err
+}

@@ -1,0 +1,223 @@
+package continuous
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/cli/transfer"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/storage/archive"
+	"readgate/internal/storage/delta"
+)
+
+// A past is a cluster's, made up. It has a commit at each even position, made that many seconds after 1970.
+type past struct {
+	*Place
+	t       *testing.T
+	packer  *zstd.Encoder
+	commits []commit
+	states  []map[string]archive.Shard // by half the position
+}
+
+const pastLineage, pastEnd = 7, 80
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newPast(t *testing.T, seed uint64) *past {
+	place, err := At(t.TempDir())
+	must(t, err)
+	packer, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	must(t, err)
+	p, rng := &past{place, t, packer, nil, []map[string]archive.Shard{{}}}, rand.New(rand.NewPCG(seed, 0))
+	versions := map[string]readgate.Position{}
+	for position := readgate.Position(2); position <= pastEnd; position += 2 {
+		c := commit{Commit: archive.Commit{Position: position, WallMillis: int64(position) * 1000, Key: readgate.ID{byte(position)}}}
+		state := maps.Clone(p.states[len(p.states)-1])
+		for _, i := range rng.Perm(4)[:1+rng.IntN(2)] {
+			name := fmt.Sprint("shard", i)
+			v, old := &archive.Version{Name: name, ContentType: fmt.Sprint("text/v", position)}, state[name].Content
+			content := fmt.Appendf(slices.Clone(old), "line %d of a text\n", position)
+			switch choice := rng.IntN(8); {
+			case choice == 0:
+				v.Deleted, v.ContentType, content = true, "", nil
+			case choice == 1 || old == nil:
+				v.Data, v.Checksum = content, xxh3.Hash(content)
+			default:
+				v.Data, _ = delta.Append(nil, old, content, 1<<20)
+				v.Base = versions[name]
+			}
+			state[name], versions[name] = archive.Shard{Name: name, ContentType: v.ContentType, Content: content, Deleted: v.Deleted}, position
+			c.versions = append(c.versions, v)
+		}
+		p.commits, p.states = append(p.commits, c), append(p.states, state)
+	}
+	return p
+}
+
+// store writes an object, and returns its file.
+func (p *past) store(dir string, span *archive.Span, position readgate.Position, records []archive.Record) string {
+	which := piece{dir: dir, Point: Point{position, time.Unix(int64(position), 0)}, lineage: pastLineage}
+	if span != nil {
+		which.after = span.After
+	}
+	var plain bytes.Buffer
+	out := archive.NewWriter(&plain, archive.Header{ID: pastLineage, Position: position, Partitions: 1, Settings: cluster.Choices{}, Span: span})
+	for _, r := range records {
+		must(p.t, out.Write(r))
+	}
+	must(p.t, out.End(nil))
+	file := filepath.Join(p.Name, which.name())
+	must(p.t, os.MkdirAll(filepath.Dir(file), 0o700))
+	must(p.t, os.WriteFile(file, p.packer.EncodeAll(plain.Bytes(), nil), 0o600))
+	return file
+}
+
+func (p *past) base(at readgate.Position) string {
+	var records []archive.Record
+	for _, shard := range p.states[at/2] {
+		records = append(records, &shard)
+	}
+	for _, c := range p.commits[:at/2] {
+		records = append(records, &archive.Keys{Spent: event.Spent{Keys: []readgate.ID{c.Key}}})
+	}
+	return p.store(basesDir, nil, at, records)
+}
+
+func (p *past) segment(after, through readgate.Position) string {
+	var records []archive.Record
+	for _, c := range p.commits[after/2 : through/2] {
+		records = append(records, &c.Commit)
+		for _, v := range c.versions {
+			records = append(records, v)
+		}
+	}
+	return p.store(segmentsDir, &archive.Span{After: after}, through, records)
+}
+
+// gives wants a moment to have the shards and the keys of a position.
+func (p *past) gives(m Moment, position readgate.Position) {
+	p.t.Helper()
+	got, err := p.Verify(p.t.Context(), m, transfer.Unseen{})
+	want := map[readgate.ID]uint64{}
+	for name, shard := range p.states[position/2] {
+		want[readgate.ShardID(name)] = shard.Fingerprint()
+	}
+	if err != nil || !maps.Equal(got.Fingerprints, want) || got.Keys != int(position/2) {
+		p.t.Fatalf("%+v gave position %d with %d keys, %v; want the state at %d", m, got.Position, got.Keys, err, position)
+	}
+}
+
+func (p *past) refuses(m Moment, want string) {
+	p.t.Helper()
+	if _, err := p.Verify(p.t.Context(), m, transfer.Unseen{}); err == nil || !strings.Contains(err.Error(), want) {
+		p.t.Fatalf("%+v gave %v, want %q", m, err, want)
+	}
+}
+
+func (p *past) faults() error {
+	_, err := p.VerifyAll(p.t.Context(), transfer.Unseen{})
+	return err
+}
+
+func TestEveryMomentIsRestoredFromTwoFollowersSegments(t *testing.T) {
+	for seed := range uint64(3) {
+		p, rng := newPast(t, seed), rand.New(rand.NewPCG(seed, 1))
+		for range 2 {
+			for after := readgate.Position(rng.IntN(9)); after < pastEnd; {
+				through := min(pastEnd, after+1+readgate.Position(rng.IntN(24)))
+				p.segment(after, through)
+				after = through
+			}
+		}
+		p.base(9)
+		p.base(50)
+		must(t, os.WriteFile(filepath.Join(p.Name, segmentsDir, "notes-of-an-operator"), nil, 0o600))
+		for position := readgate.Position(9); position < pastEnd; position++ {
+			p.gives(Moment{Position: position}, position)
+			p.gives(Moment{Time: time.UnixMilli(int64(position)*1000 + 999*int64(seed%2))}, position)
+		}
+		p.gives(Moment{}, pastEnd)
+		p.refuses(Moment{Position: 8}, "goes back only to position 9")
+		p.refuses(Moment{Position: pastEnd + 1}, "reaches only to position 80")
+		p.refuses(Moment{Time: time.Unix(pastEnd, 1e6)}, "reaches only to position 80")
+		if survey, err := p.VerifyAll(t.Context(), transfer.Unseen{}); err != nil || survey.Matched != 1 || len(survey.Stretches) != 1 {
+			t.Fatalf("found %+v, %v", survey, err)
+		}
+	}
+}
+
+func TestAGapIsAnErrorForEveryMomentThatNeedsWhatIsMissing(t *testing.T) {
+	for name, spoil := range map[string]func(file, other string) error{
+		"deleted":   func(file, _ string) error { return os.Remove(file) },
+		"cut short": func(file, _ string) error { return os.Truncate(file, 100) },
+		"emptied":   func(file, _ string) error { return os.Truncate(file, 0) },
+		"replaced":  func(file, other string) error { return errors.Join(os.Remove(file), os.Link(other, file)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPast(t, 1)
+			p.base(10)
+			p.segment(10, 20)
+			must(t, spoil(p.segment(20, 40), p.segment(40, 80)))
+			p.gives(Moment{Position: 20}, 20)
+			for _, m := range []Moment{{}, {Position: 21}, {Position: 60}, {Time: time.Unix(21, 0)}, {Time: time.Unix(60, 0)}} {
+				p.refuses(m, "--position 20 restores")
+			}
+			p.base(50)
+			p.gives(Moment{Position: 60}, 60)
+			p.refuses(Moment{Position: 49}, "--position 20 restores")
+			if p.faults() == nil {
+				t.Error("the whole backup passed its check")
+			}
+		})
+	}
+}
+
+func TestTheBaseBeforeStandsInForADamagedOne(t *testing.T) {
+	p := newPast(t, 1)
+	p.base(10)
+	p.segment(10, 80)
+	must(t, os.Truncate(p.base(50), 100))
+	p.gives(Moment{}, 80)
+	if p.faults() == nil {
+		t.Error("the whole backup passed its check")
+	}
+}
+
+// These archives are whole, and only the checksums and versions that the cluster gave show the fault.
+func TestAVersionThatWasNotCommittedIsNeverRestored(t *testing.T) {
+	for name, spoil := range map[string]func(*commit){
+		"left out": func(c *commit) { c.versions = nil },
+		"changed":  func(c *commit) { c.versions[0].Data[len(c.versions[0].Data)-2]++ },
+	} {
+		p := newPast(t, 1)
+		p.base(2)
+		i := slices.IndexFunc(p.commits, func(c commit) bool { return c.versions[0].Base > 2 })
+		wanted := p.commits[i]
+		base := &p.commits[wanted.versions[0].Base/2-1]
+		base.versions = slices.DeleteFunc(base.versions, func(v *archive.Version) bool { return v.Name != wanted.versions[0].Name })
+		spoil(base)
+		p.segment(2, 80)
+		if _, err := p.Verify(t.Context(), Moment{Position: wanted.Position}, transfer.Unseen{}); err == nil {
+			t.Errorf("a version was %s, and the next one was restored", name)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/cli/transfer"
+	"readgate/internal/storage/archive"
+)
+
+// Header returns what a cluster is founded with, so that it can take any moment of the backup.
+func (p *Place) Header(ctx context.Context) (archive.Header, error) {
+	c, err := p.catalog(ctx)
+	if err != nil {
+		return archive.Header{}, err
+	}
+	var h archive.Header
+	for _, base := range c.bases { // any will do
+		if h, err = p.header(ctx, base); err == nil {
+			break
+		}
+	}
+	return archive.Header{ID: c.bases[0].lineage, Position: c.end().Position, WallMillis: c.end().Time.UnixMilli(), Partitions: h.Partitions}, err
+}
+
+// Restore is transfer.Restore for a moment of the backup.
+func (p *Place) Restore(ctx context.Context, m Moment, client *admin.Client, trustClock bool, progress transfer.Progress) (transfer.Contents, error) {
+	return p.use(ctx, m, func(s transfer.Source) (transfer.Contents, error) { return s.Load(ctx, client, trustClock, progress) })
+}
+
+// Verify makes every check that a restore of a moment does.
+func (p *Place) Verify(ctx context.Context, m Moment, progress transfer.Progress) (transfer.Contents, error) {
+	return p.use(ctx, m, func(s transfer.Source) (transfer.Contents, error) { return s.Check(ctx, "Verifying", progress) })
+}
+
+// use calls read with a moment's source. If its base turns out to be damaged, it starts again from an older one.
+func (p *Place) use(ctx context.Context, m Moment, read func(transfer.Source) (transfer.Contents, error)) (contents transfer.Contents, err error) {
+	all, err := p.catalog(ctx)
+	if err != nil {
+		return contents, err
+	}
+	at, chains, err := p.resolve(ctx, all, m)
+	for _, c := range chains {
+		var source transfer.Source
+		if source, err = p.source(ctx, c, at, all.end()); err == nil {
+			contents, err = read(source)
+		}
+		if d, ok := errors.AsType[*damage](err); !ok || d.dir != basesDir {
+			break
+		}
+	}
+	if d, ok := errors.AsType[*damage](err); ok && d.dir == segmentsDir {
+		last := d.after
+		for _, base := range all.bases {
+			if base.Position < d.Position {
+				last = max(last, base.Position)
+			}
+		}
+		err = fmt.Errorf("%w; --position %d restores the last moment before it", err, last)
+	}
+	return contents, err
+}
+
+// source returns the backup at a point in the chain's last piece. The place as a whole reaches to end.
+func (p *Place) source(ctx context.Context, c chain, at, end Point) (transfer.Source, error) {
+	header, err := p.header(ctx, c.base)
+	// A segment has the settings of its end.
+	for i := len(c.segments) - 1; i >= 0 && err == nil; i-- {
+		if c.segments[i].Position <= at.Position {
+			var last archive.Header
+			last, err = p.header(ctx, c.segments[i])
+			header.Settings = last.Settings
+			break
+		}
+	}
+	header.ID, header.Position, header.WallMillis = c.base.lineage, at.Position, at.Time.UnixMilli()
+	latest := header
+	latest.Position, latest.WallMillis = end.Position, end.Time.UnixMilli()
+	return transfer.Source{Name: p.Name, Header: header, Latest: &latest, Each: func(visit func(archive.Record) error) error {
+		return p.replay(ctx, c, at.Position, header.Partitions, visit)
+	}}, err
+}
+
+// A Survey is what VerifyAll has found.
+type Survey struct {
+	Bases, Segments int
+	Bytes           int64
+	Stretches       []Stretch
+	// Matched counts the bases that were found equal to what the base before and the segments between make.
+	Matched int
+}
+
+// VerifyAll reads all of the backup. It replays from each base to the next, which the cluster has given whole,
+// and compares the two. It fails with every gap and damage that it finds.
+func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Survey, error) {
+	all, err := p.catalog(ctx)
+	if err != nil {
+		return Survey{}, err
+	}
+	survey := Survey{Bases: len(all.bases), Segments: len(all.segments), Stretches: all.stretches()}
+	for _, segment := range all.segments {
+		survey.Bytes += segment.bytes
+	}
+	var faults []error
+	check := func(c chain, at Point) (contents transfer.Contents, ok bool) {
+		source, err := p.source(ctx, c.upTo(at.Position), at, at)
+		if err == nil {
+			contents, err = source.Check(ctx, fmt.Sprint("Verifying position ", at.Position), progress)
+		}
+		faults = append(faults, err)
+		return contents, err == nil
+	}
+	var replayed *transfer.Contents // at this base's position, from the base before
+	for i, base := range all.bases {
+		survey.Bytes += base.bytes
+		c, next := chainFrom(base, all.segments), all.end()
+		if i+1 < len(all.bases) {
+			next = all.bases[i+1].Point
+		}
+		stored, whole := check(c, base.Point)
+		switch {
+		case !whole || replayed == nil || replayed.Position != base.Position:
+		case maps.Equal(stored.Fingerprints, replayed.Fingerprints):
+			survey.Matched++
+		default:
+			faults = append(faults, fmt.Errorf("the segments before %s do not lead to what it has", base.name()))
+		}
+		if replayed = nil; c.end().Position < next.Position {
+			faults, next = append(faults, all.gapAfter(c.end())), c.end()
+		}
+		if whole && next.Position > base.Position {
+			if contents, ok := check(c, next); ok {
+				replayed = &contents
+			}
+		}
+	}
+	return survey, errors.Join(faults...)
+}

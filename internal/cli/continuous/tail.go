@@ -1,0 +1,162 @@
+package continuous
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/backups"
+	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
+)
+
+const (
+	// While nothing is committed, only one in idleIntervals has a segment. That shows how far the backup reaches.
+	idleIntervals = 10
+	// putTimeout ends an upload whose connection has died silently.
+	putTimeout = 2 * time.Minute
+	// finishTimeout is for the last commits, once the follower has been told to stop.
+	finishTimeout = 30 * time.Second
+)
+
+// A tail stores one segment after the other.
+type tail struct {
+	*follower
+	// These describe the last that it has stored.
+	end      Point
+	last     archive.Anchor
+	settings cluster.Choices
+	storedAt time.Time
+
+	packer *zstd.Encoder
+	packed bytes.Buffer
+}
+
+// resume finds where the backup ends. A new one starts at the present, before its first base.
+func (t *tail) resume(ctx context.Context) error {
+	now, err := t.cluster.lineage(ctx)
+	if err != nil {
+		return err
+	}
+	t.lineage, t.end = now.ID, Point{now.Position, now.Time}
+	t.cluster.only = fmt.Sprintf("lineage=%x", now.ID)
+	stored, err := t.newest(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot follow into %s: %w", t.Place.Name, err)
+	}
+	if len(stored.bases) > 0 {
+		t.end = stored.end()
+	}
+	if n := len(stored.segments); n > 0 {
+		header, err := t.Place.header(ctx, stored.segments[n-1])
+		if _, damaged := errors.AsType[*damage](err); err == nil {
+			t.last = header.Span.Last
+		} else if !damaged { // which the keeper will find
+			return err
+		}
+	}
+	t.saved = t.end.Position
+	t.Logger.Info("following", "into", t.Place.Name, "from", t.end.Position, "bases", len(stored.bases))
+	t.packer, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	return err
+}
+
+func (t *tail) step(ctx context.Context) (pause time.Duration, err error) {
+	began := time.Now()
+	more, err := t.advance(ctx, time.Since(t.storedAt) >= idleIntervals*t.Interval)
+	switch {
+	case isGone(err):
+		return t.Interval, t.skip(ctx, err)
+	case err != nil:
+		return min(t.Interval, time.Second) / 4, err
+	case more:
+		return 0, nil
+	}
+	return t.Interval - time.Since(began), nil
+}
+
+// finish saves every commit that has been answered.
+func (t *tail) finish(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	for more := true; more && err == nil; {
+		more, err = t.advance(ctx, true)
+	}
+	if err != nil {
+		return fmt.Errorf("stopped at %v, and cannot save any later commits: %w", t.end, err)
+	}
+	stored, err := t.newest(ctx)
+	if err == nil && (len(stored.bases) == 0 || chainFrom(stored.bases[len(stored.bases)-1], stored.segments).end().Position < t.end.Position) {
+		err = errors.New("stopped before the base was finished that the latest commits need, so they cannot be restored")
+	}
+	if err == nil {
+		t.Logger.Info("stopped", "position", t.end.Position)
+	}
+	return err
+}
+
+// advance stores the next segment, and reports whether the cluster has more. It leaves out one with no news, unless told otherwise.
+func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err error) {
+	header, records, err := t.fetch(ctx)
+	if err != nil {
+		return false, err
+	}
+	end := Point{header.Position, time.UnixMilli(max(header.WallMillis, t.end.Time.UnixMilli()))}
+	news := records > 0 || header.Span.More || !maps.Equal(header.Settings, t.settings)
+	if end.Position > t.end.Position && (news || evenIfEmpty) {
+		putting, cancel := context.WithTimeout(ctx, putTimeout)
+		defer cancel()
+		// The store gets a copy, since net/http may read a body after its request has failed.
+		if err := t.Place.Store.Put(putting, piece{segmentsDir, end, t.end.Position, t.lineage, 0}.name(), bytes.Clone(t.packed.Bytes())); err != nil {
+			return false, err
+		}
+		t.end, t.last, t.settings, t.storedAt = end, header.Span.Last, header.Settings, time.Now()
+	}
+	var restorable bool
+	t.locked(func() { t.saved, restorable = t.end.Position, t.base != 0 && t.base >= t.unbroken })
+	if restorable {
+		// If this fails, the backup only seems older than it is, and the next segment will most likely tell why.
+		_ = t.cluster.report(ctx, backups.Report{Kind: backups.Continuous, Time: end.Time})
+	}
+	return header.Span.More, nil
+}
+
+// fetch checks the next segment, and leaves it in t.packed.
+func (t *tail) fetch(ctx context.Context) (header archive.Header, records int, err error) {
+	query := operator.SegmentQuery{After: t.end.Position, Last: t.last}
+	err = t.cluster.get(ctx, query.Path(), func(body io.Reader) error {
+		t.packed.Reset()
+		t.packer.Reset(&t.packed)
+		in, err := archive.NewReader(io.TeeReader(body, t.packer))
+		if err == nil {
+			header, records = in.Header, 0
+			err = eachInSegment(in, func(archive.Record) { records++ })
+		}
+		return cmp.Or(err, t.packer.Close())
+	})
+	return header, records, err
+}
+
+// skip goes on from the present, when the cluster no longer has what comes next. The keeper then finds the gap.
+func (t *tail) skip(ctx context.Context, cause error) error {
+	now, err := t.cluster.lineage(ctx)
+	if err != nil {
+		return err
+	}
+	t.Logger.Error("the cluster no longer has the commits that the backup needs next", "after", t.end.Position, "going_on_from", now.Position, "cause", cause)
+	t.end, t.last, t.storedAt = Point{now.Position, now.Time}, archive.Anchor{}, time.Time{}
+	t.locked(func() { t.unbroken, t.saved = now.Position, now.Position })
+	select {
+	case t.recheck <- struct{}{}:
+	default:
+	}
+	return nil
+}
