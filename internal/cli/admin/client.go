@@ -78,9 +78,6 @@ func (c *Client) WithToken(token string) *Client {
 	return &other
 }
 
-// URL returns the node's. It may have a token in it.
-func (c *Client) URL() string { return c.base }
-
 // Beside returns a client like c for another node. It fails for a bad URL, and for one that would give up TLS.
 func (c *Client) Beside(baseURL string) (other *Client, ok bool) {
 	u, err := url.Parse(baseURL)

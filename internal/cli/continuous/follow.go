@@ -45,7 +45,7 @@ type follower struct {
 // Follow keeps the backup up to date until ctx ends, and then saves the last commits.
 // It rides out the faults of the cluster and the place, and returns an error only where trying again cannot help.
 func Follow(ctx context.Context, cfg Config) error {
-	f := &follower{Config: cfg, cluster: newNodes(cfg.Nodes), recheck: make(chan struct{}, 1)}
+	f := &follower{Config: cfg, cluster: &nodes{Roaming: admin.NewRoaming(patience, cfg.Nodes...)}, recheck: make(chan struct{}, 1)}
 	t := &tail{follower: f}
 	if err := t.resume(ctx); err != nil {
 		return err
@@ -92,7 +92,7 @@ func isFinal(err error) bool {
 // isGone reports whether an error says that the cluster no longer has some commits.
 func isGone(err error) bool {
 	p, refused := errors.AsType[*api.Problem](err)
-	return refused && (p.Code == readgate.ChangesGone || p.Code == readgate.VersionGone)
+	return refused && p.Code == readgate.ChangesGone
 }
 
 // newest returns the cluster's bases, and the segments after the newest. It fails if the place has another cluster's.

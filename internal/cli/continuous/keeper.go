@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"readgate"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/server/backups"
-	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
 
@@ -132,7 +130,7 @@ func (k *keeper) reportGap(ctx context.Context, base piece, gap error, now time.
 
 func (k *keeper) takeBase(ctx context.Context) error {
 	began := time.Now()
-	answer, err := k.cluster.current().Open(ctx, http.MethodGet, operator.BackupPath+"?"+k.cluster.only, nil, nil)
+	answer, err := k.cluster.base(ctx)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err er
 // fetch checks the next segment, and leaves it in t.packed.
 func (t *tail) fetch(ctx context.Context) (header archive.Header, records int, err error) {
 	query := operator.SegmentQuery{After: t.end.Position, Last: t.last}
-	err = t.cluster.get(ctx, query.Path(), func(body io.Reader) error {
+	err = t.cluster.segment(ctx, query, func(body io.Reader) error {
 		t.packed.Reset()
 		t.packer.Reset(&t.packed)
 		in, err := archive.NewReader(io.TeeReader(body, t.packer))

@@ -53,7 +53,9 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	versions, err := o.VersionsOf(ctx, page.Commits, segmentBytes)
-	if err != nil {
+	if codeOf(err) == readgate.VersionGone {
+		return api.Problemf(readgate.ChangesGone, "Some versions after position %d have left the history: take a new base.", q.After)
+	} else if err != nil {
 		return err
 	}
 	commits := page.Commits[:len(versions)]
