@@ -21,7 +21,7 @@ import (
 
 // A backup file is an archive, compressed with Zstandard.
 
-// StandardStream, as a file's name, stands for standard input or output.
+// StandardStream is the file name that stands for standard input or output.
 const StandardStream = "-"
 
 // Backup writes the cluster, as it stood at one position, to a file. If it fails,

@@ -528,7 +528,44 @@ paths:
       operationId: backUp
       tags: *operators
       summary: Get all that a restore needs, as it stood at one position.
+      parameters:
+        - &lineage {name: lineage, in: query, description: "Refuse with 412 unless the cluster has this lineage, in hexadecimal.", schema: {type: string}}
       responses: *archived
+  /v1/admin/backup/lineage:
+    post:
+      operationId: beginLineage
+      tags: *operators
+      summary: Get the number that marks this cluster's continuous backups, which the first call draws.
+      parameters: [*lineage]
+      responses:
+        "200": {description: "The lineage, the position, the time and the nodes' URLs.", content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/backup/segment:
+    get:
+      operationId: getSegment
+      tags: *operators
+      summary: Get the commits and keys that follow the end of a continuous backup, or 410 if they are no longer kept.
+      parameters:
+        - {name: cursor, in: query, required: true, description: "Where the backup ends, as readgate backup --follow sends it.", schema: {type: string}}
+        - *lineage
+      responses: *archived
+  /v1/admin/backup/report:
+    post:
+      operationId: reportBackup
+      tags: *operators
+      summary: Say how far a stored backup reaches, or that it has a gap, for the metrics.
+      parameters: [*lineage]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, time]
+              properties:
+                kind: {type: string, enum: [whole, continuous, gap]}
+                time: {type: string, format: date-time}
+      responses: *done
   /v1/admin/restore:
     post:
       operationId: restoreBatch
@@ -550,6 +587,13 @@ paths:
       responses:
         "200": {description: The floor., content: {application/json: {schema: {type: object}}}}
         default: *refusal
+  /v1/admin/restore/sums:
+    post:
+      operationId: readRestoreBack
+      tags: *operators
+      summary: Get a fingerprint of each shard that a restore has loaded.
+      requestBody: *archive
+      responses: *archived
   /v1/admin/restore/open:
     post:
       operationId: endRestore
@@ -557,6 +601,7 @@ paths:
       summary: Say that the backup is loaded, so that agents are served.
       parameters:
         - {name: floor, in: query, required: true, description: What the run's beginning answered., schema: {type: integer}}
+        - {name: settings, in: query, description: First take the settings in the backup's header., schema: {type: boolean}}
       responses: *done
   /v1/admin/quarantine:
     delete:
