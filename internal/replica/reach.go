@@ -44,7 +44,7 @@ func (s *Store) historyUse() historyUse {
 	for _, r := range s.replicas() {
 		_ = r.with(func() { // a replica that has gone counts for nothing
 			use.bytes += r.at.historyBytes
-			use.indexBytes += r.pages.revisions.Bytes() / int64(s.pageBytes()) * bytesPerPage
+			use.indexBytes += r.pages.revisions.Bytes() / int64(max(1, s.pageBytes())) * bytesPerPage
 		})
 	}
 	return use

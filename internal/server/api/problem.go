@@ -52,7 +52,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusRequestTimeout
 	case StaleRead, UnreadTarget, NotYourTurn, OutOfBounds, NothingToTake:
 		return http.StatusConflict
-	case readgate.SessionPruned, readgate.KeyExpired:
+	case readgate.SessionPruned, readgate.KeyExpired, readgate.ChangesGone:
 		return http.StatusGone
 	case readgate.PreconditionFailed:
 		return http.StatusPreconditionFailed
