@@ -15,6 +15,9 @@ import (
 	"readgate/internal/server/httpapi"
 )
 
+// remoteName is a host that the browser takes for another machine, and finds on loopback.
+const remoteName = "readgate.test"
+
 type browser struct {
 	t   *testing.T
 	ctx context.Context
@@ -28,7 +31,8 @@ func startBrowser(t *testing.T) browser {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute) // only to end a test that has failed
 	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path))...)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path),
+		chromedp.IgnoreCertErrors, chromedp.Flag("host-resolver-rules", "MAP "+remoteName+" 127.0.0.1"), chromedp.Flag("no-proxy-server", true))...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
@@ -66,6 +70,18 @@ func (b browser) await(id string, pieces ...string) {
 	}
 }
 
+func (b browser) open(address string) {
+	b.t.Helper()
+	b.do(chromedp.Navigate(address))
+}
+
+func (b browser) awaitTrue(script string) {
+	b.t.Helper()
+	for b.eval(script) != "true" {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 // click follows the first link with some text in an element.
 func (b browser) click(id, text string) {
 	b.t.Helper()
@@ -77,7 +93,7 @@ func (b browser) click(id, text string) {
 func visit(t *testing.T) (browser, *site) {
 	t.Helper()
 	b, s := startBrowser(t), serve(t, nodetest.Start(t, nodetest.Options{}).Nodes[0])
-	b.do(chromedp.Navigate("http://" + s.host + "/t/" + adminToken + "/dashboard"))
+	b.open("http://" + s.host + "/t/" + adminToken + "/dashboard")
 	b.await("health", "Healthy")
 	return b, s
 }
@@ -167,7 +183,7 @@ func TestPageInABrowser(t *testing.T) {
 		"http://" + watched.host + "/t/" + adminToken + "/dashboard/",
 		"http://operator:" + adminToken + "@" + watched.host + "/dashboard",
 	} {
-		b.do(chromedp.Navigate(address))
+		b.open(address)
 		b.await("health", "Healthy")
 		b.await("nodes", "leader")
 		b.await("partitions", "16 whole")

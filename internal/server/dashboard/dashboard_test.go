@@ -31,13 +31,17 @@ type site struct {
 	rejected chan struct{}
 }
 
-func serve(t *testing.T, n *node.Node) *site {
+func serve(t *testing.T, n *node.Node, changes ...func(*httpapi.Config)) *site {
 	t.Helper()
-	server := httpapi.New(httpapi.Config{
+	cfg := httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
 		Tokens: httpapi.TokensRequired, AdminToken: adminToken,
 		Timeout: time.Minute, // however slow the machine
-	})
+	}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	server := httpapi.New(cfg)
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
 	go m.Run(t.Context())
 	server.Observe(m.Observe)
@@ -68,12 +72,13 @@ func (s *site) stop() {
 }
 
 // do sends a request that must get the given status, and returns its answer.
-func (s *site) do(status int, method, path, body string) (http.Header, string) {
+func (s *site) do(status int, method, path, body string, contentType ...string) (http.Header, string) {
 	s.t.Helper()
 	request, err := http.NewRequestWithContext(s.t.Context(), method, "http://"+s.host+path, strings.NewReader(body))
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	request.Header["Content-Type"] = contentType
 	answer, err := http.DefaultClient.Do(request)
 	if err != nil {
 		s.t.Fatal(err)
@@ -93,6 +98,12 @@ func (s *site) do(status int, method, path, body string) (http.Header, string) {
 func (s *site) as(session string, status int, method, shard, body string) (version string) {
 	s.t.Helper()
 	header, _ := s.do(status, method, "/t/"+adminToken+"/s/"+url.PathEscape(session)+"/v1/shards/"+url.PathEscape(shard), body)
+	return header.Get("Shard-Version")
+}
+
+func (s *site) put(shard, contentType, body string) (version string) {
+	s.t.Helper()
+	header, _ := s.do(200, "PUT", "/t/"+adminToken+"/s/writer/v1/shards/"+shard, body, contentType)
 	return header.Get("Shard-Version")
 }
 

@@ -1,13 +1,18 @@
 package dashboard
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/server/api"
 )
 
@@ -83,19 +88,46 @@ func (d dashboard) describe(ctx context.Context, shard string, history []readgat
 		s.Note = "This version, or the one before it, is no longer kept."
 		return s, nil
 	}
-	diff, ok := api.Unified(shard, from, to)
+	if err != nil {
+		return s, err
+	}
+	oldText, wasText := asText(from)
+	newText, isText := asText(to)
+	diff, compared := api.Unified(shard, oldText, newText)
 	s.Diff = diff
 	switch {
 	case !to.Exists:
 		s.Note = "The shard was deleted."
-	case !ok:
-		s.Note = "These versions are not text, or are too long to compare."
+	case !isText:
+		s.Note = "This version is not text, or its charset is not known."
+	case !wasText:
+		s.Note = "The version before it is not text, or its charset is not known."
+	case !compared:
+		s.Note = fmt.Sprintf("These versions, of %s and %s, are too long to compare here. Save them with readgate get --version.",
+			humanize.IBytes(uint64(len(from.Content))), humanize.IBytes(uint64(len(to.Content))))
 	case len(history) == 1:
-		s.Note = "No earlier version is kept, so this is the whole content."
+		s.Note = "This is the shard's first version, or the oldest that is kept. Its whole content is shown."
 	case !from.Exists:
 		s.Note = "The shard was created again."
-	case diff == "":
+	case from.ContentType != to.ContentType:
+		s.Note = fmt.Sprintf("Its type changed from %q to %q.", from.ContentType, to.ContentType)
+	case bytes.Equal(from.Content, to.Content):
 		s.Note = "The shard was written again with the same content."
+	case diff == "":
+		s.Note = "The text is the same, but its bytes are not."
+	case bytes.Equal(withLF(oldText.Content), withLF(newText.Content)):
+		s.Note = "Only the line ends changed."
 	}
-	return s, err
+	return s, nil
 }
+
+// asText returns a document in UTF-8, or as it is if it is not text.
+func asText(d readgate.Document) (readgate.Document, bool) {
+	text, ok := charset.Decode(d.ContentType, d.Content)
+	if ok {
+		d.ContentType, d.Content = "text/plain; charset=utf-8", text
+	}
+	return d, ok
+}
+
+func withLF(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) }

@@ -3,8 +3,6 @@ package dashboard_test
 import (
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 )
@@ -12,7 +10,7 @@ import (
 func TestABannerShowsObserveMode(t *testing.T) {
 	b, n := startBrowser(t), nodetest.Start(t, nodetest.Options{}).Nodes[0]
 	s := serve(t, n)
-	b.do(chromedp.Navigate("http://" + s.host + "/t/" + adminToken + "/dashboard"))
+	b.open("http://" + s.host + "/t/" + adminToken + "/dashboard")
 	b.await("health", "Healthy")
 	const hidden = `document.getElementById("observing").hidden`
 	if b.eval(hidden) != "true" {

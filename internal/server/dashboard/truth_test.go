@@ -47,7 +47,7 @@ func visitWithScript(t *testing.T) (browser, <-chan poll) {
 	}))
 	t.Cleanup(front.Close)
 	b := startBrowser(t)
-	b.do(chromedp.Navigate(front.URL + "/t/" + adminToken + "/dashboard"))
+	b.open(front.URL + "/t/" + adminToken + "/dashboard")
 	b.eval(`window.said = "", new MutationObserver(() => said += document.querySelector("header").innerText).observe(document.querySelector("header"), {childList: true, subtree: true})`)
 	return b, polls
 }
@@ -106,7 +106,7 @@ func TestALookupSaysThatThereIsNoLeader(t *testing.T) {
 	s := serve(t, c.Nodes[0])
 	s.as("ann", 200, "PUT", "plan", "")
 	c.Crash(1, 2)
-	b.do(chromedp.Navigate("http://" + s.host + "/t/" + adminToken + "/dashboard"))
+	b.open("http://" + s.host + "/t/" + adminToken + "/dashboard")
 	b.await("health", "No leader")
 	for _, lookup := range []string{"session=admin/ann", "shard=plan", "folder=plans/", "diff=plan&from=0&to=1"} {
 		b.eval(fmt.Sprintf(`document.getElementById("lookup-body").replaceChildren(), location.hash = %q`, lookup))
@@ -152,6 +152,6 @@ func TestFailuresInARowAreCountedOverAllNodes(t *testing.T) {
 	for i := range 7 {
 		sites[i%3].as("bob", 409, "PUT", "plan", "")
 	}
-	b.do(chromedp.Navigate("http://" + sites[0].host + "/t/" + adminToken + "/dashboard"))
+	b.open("http://" + sites[0].host + "/t/" + adminToken + "/dashboard")
 	b.await("troubles", "7 failures in a row")
 }

@@ -10,6 +10,9 @@ import (
 // healthSeconds is how long a request that the cluster failed counts against its condition.
 const healthSeconds = 30
 
+// Some agent always gets a request wrong. It counts against the condition once more than one in refusedShare is refused.
+const refusedShare = 10
+
 // A Condition is the cluster's state in a few words.
 type Condition struct {
 	Severity Severity `json:"severity"`
@@ -30,11 +33,11 @@ const (
 // conditionOf names the worst that is true of the cluster. It judges by the answers
 // that agents got as well as by the nodes, which can all be up and still serve nobody.
 func conditionOf(o *Overview, reports []*report) Condition {
-	var failed, answered int64
+	var failed, refused, answered int64
 	var seconds [healthSeconds]Rates
 	for _, r := range reports {
 		for age, rates := range r.Lately[:min(len(r.Lately), healthSeconds)] {
-			failed, answered = failed+rates.Failed, answered+rates.Answered
+			failed, refused, answered = failed+rates.Failed, refused+rates.Refused, answered+rates.Answered
 			seconds[age].Failed += rates.Failed
 			seconds[age].Answered += rates.Answered
 		}
@@ -43,6 +46,9 @@ func conditionOf(o *Overview, reports []*report) Condition {
 	mostFail := latest >= 0 && 2*seconds[latest].Failed > seconds[latest].Answered
 	failures := fmt.Sprintf("%d of %d requests got 429 or 503 in the last %d s", failed, answered, healthSeconds)
 	silence := fmt.Sprintf("No answer from %d of %d nodes", len(o.Silent), len(o.Nodes))
+	if len(o.Silent) == 1 {
+		silence = fmt.Sprintf("No answer from node %d", o.Silent[0])
+	}
 	var reasons node.Reasons
 	serving := 0
 	for _, r := range reports {
@@ -66,6 +72,8 @@ func conditionOf(o *Overview, reports []*report) Condition {
 		return Condition{Impaired, faults[0].Text}
 	case failed > 0:
 		return Condition{Impaired, failures}
+	case refused*refusedShare > answered:
+		return Condition{Impaired, fmt.Sprintf("%d of %d requests were refused in the last %d s", refused, answered, healthSeconds)}
 	case len(reasons) > 0, slices.ContainsFunc(reports, func(r *report) bool { return r.Usage.MissingBlobs > 0 }):
 		return Condition{Recovering, "Catching up"}
 	}

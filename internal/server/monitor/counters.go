@@ -56,7 +56,7 @@ type stripe struct {
 }
 
 type kindCounters struct {
-	waitMicros, receivedBytes, sentBytes atomic.Int64
+	waitMicros, receivedBytes, sentBytes, refused atomic.Int64
 	// Answers that are no problem have no count of their own, which saves each of them
 	// an atomic operation: they are the sum of okWaits.
 	okWaits, problemWaits [waitBuckets]atomic.Int64
@@ -91,6 +91,9 @@ func (s *stripe) count(e *httpapi.Event) {
 		k.okWaits[bucketOf(e.Duration)].Add(1)
 	} else {
 		k.problemWaits[bucketOf(e.Duration)].Add(1)
+		if refused(e) {
+			k.refused.Add(1)
+		}
 	}
 	k.waitMicros.Add(e.Duration.Microseconds())
 	k.sentBytes.Add(int64(e.SentBytes))
@@ -132,6 +135,7 @@ type Requests struct {
 	Codes                    map[readgate.Code]int64
 	Waits                    Waits
 	WaitedMicros             int64
+	Refused                  int64 // for a fault of their own, and with no verdict
 	ReceivedBytes, SentBytes int64
 }
 
@@ -174,6 +178,7 @@ func (k *kindCounters) addTo(r *Requests) {
 		r.Waits[i] += ok + k.problemWaits[i].Load()
 	}
 	r.WaitedMicros += k.waitMicros.Load()
+	r.Refused += k.refused.Load()
 	r.ReceivedBytes += k.receivedBytes.Load()
 	r.SentBytes += k.sentBytes.Load()
 }

@@ -32,9 +32,11 @@ const (
 // A Monitor is one node's.
 type Monitor struct {
 	node       *node.Node
+	started    time.Time
 	counters   counters
 	timeline   timeline
 	rejections rejections
+	refusals   refusals
 	troubles   troubles
 	readers    readers
 	waste      *waste.Ledger
@@ -42,8 +44,8 @@ type Monitor struct {
 
 // New returns a monitor, which answers other nodes' surveys from now on.
 func New(n *node.Node, logger *slog.Logger) *Monitor {
-	m := &Monitor{node: n, waste: waste.New(n.Gateway())}
-	m.rejections.since = time.Now()
+	m := &Monitor{node: n, started: time.Now(), waste: waste.New(n.Gateway())}
+	m.rejections.since, m.refusals.table = m.started, refusalTable{}
 	m.counters.init()
 	m.troubles.init(logger)
 	m.learnLimit()
@@ -54,6 +56,9 @@ func New(n *node.Node, logger *slog.Logger) *Monitor {
 // Observe takes note of an answered request.
 func (m *Monitor) Observe(e *httpapi.Event) {
 	m.counters.count(e)
+	if refused(e) {
+		m.refusals.note(e)
+	}
 	switch {
 	case e.Kind == httpapi.KindRead, e.Kind == httpapi.KindList:
 		if m.readers.picks(e.Duration) {
@@ -112,10 +117,11 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		// On the second, so that the nodes' seconds coincide as far as their clocks do.
 		began := time.Now()
-		if !wait.For(ctx, time.Second-time.Duration(began.Nanosecond())) {
+		due := began.Add(time.Second - time.Duration(began.Nanosecond()))
+		if !wait.For(ctx, time.Until(due)) {
 			return
 		}
-		m.timeline.advance(m.Totals().sample(), int(time.Since(began).Round(time.Second)/time.Second))
+		m.timeline.advance(m.Totals().sample(), due.Add(time.Since(due).Truncate(time.Second)))
 	}
 }
 

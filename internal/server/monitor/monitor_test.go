@@ -220,15 +220,32 @@ func TestALongWaitIsShownAsLong(t *testing.T) {
 
 func TestAPauseLeavesEmptySeconds(t *testing.T) {
 	var line timeline
-	line.advance(sample{Rates: Rates{Reads: 5}}, 1)
-	line.advance(sample{Rates: Rates{Reads: 7}}, 3)
+	line.advance(sample{Rates: Rates{Reads: 5}}, time.Unix(1, 0))
+	line.advance(sample{Rates: Rates{Reads: 7}}, time.Unix(4, 0))
 	var reads []int64
-	for _, s := range line.latest(10) {
+	seconds, _ := line.latest(10)
+	for _, s := range seconds {
 		reads = append(reads, s.Reads)
 	}
-	equal(t, "reads", fmt.Sprint(reads), "[2 0 0 5]")
-	line.advance(sample{}, 1000)
-	equal(t, "seconds kept", len(line.latest(math.MaxInt)), TimelineSeconds)
+	equal(t, "reads", fmt.Sprint(reads), "[0 0 2 5]")
+	line.advance(sample{}, time.Unix(1004, 0))
+	seconds, _ = line.latest(math.MaxInt)
+	equal(t, "seconds kept", len(seconds), TimelineSeconds)
+}
+
+// A report has no time of day, so a node's clock shows only in where its seconds end.
+func TestABurstStaysInItsSecondWhateverTheNodesClocks(t *testing.T) {
+	burst, now := sample{Rates: Rates{Reads: 100}}, time.Unix(1000, 100e6)
+	var got []string
+	for _, s := range mergeSeconds([]*report{
+		{received: now, AgeMillis: 100, Seconds: []sample{{}, {}, burst, {}}},
+		{received: now, AgeMillis: 1100, Seconds: []sample{{}, burst, {}}},                               // is late with a second
+		{received: now, AgeMillis: 700, Seconds: []sample{{}, burst, {}}},                                // has another clock
+		{received: now.Add(950 * time.Millisecond), AgeMillis: 50, Seconds: []sample{{}, {}, {}, burst}}, // is new, and slow to answer
+	}, 4) {
+		got = append(got, fmt.Sprint(s.Unix, s.Reads, s.Partial))
+	}
+	equal(t, "seconds", fmt.Sprintf("%q", got), `["998 0 false" "997 400 false" "996 0 true"]`)
 }
 
 func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {

@@ -33,8 +33,9 @@ var Reasons = [...]Reason{CarriedRead, BlindRetry, Contention, ReplayedKey, Unre
 func (r Reason) Remedy() string {
 	switch r {
 	case CarriedRead:
-		return "A read from before its last accepted commit is stale. Give each task a session name of its own; or, if the agents " +
-			"start from scratch after each accepted commit, declare scope commit (readgate cluster set --read-scope commit)."
+		return "A read from before its last accepted commit is stale. The agent must fetch that shard again, and plan again. " +
+			"If its tasks have nothing to do with each other, give each a session name of its own. Scope commit (readgate cluster set --read-scope commit) " +
+			"also ends this, but lets stale commits in unless the agents forget everything after each accepted commit."
 	case BlindRetry:
 		return "It commits again without fetching what is stale, which can never succeed. Show the model the rejection's text; " +
 			"or stop the agent, and start it again with empty memory and a new session name."

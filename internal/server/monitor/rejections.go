@@ -16,8 +16,8 @@ import (
 const (
 	// maxRows bounds the rows of any list that a node reports.
 	maxRows = 50
-	// maxCauses bounds what is kept of one rejection, which may name thousands.
-	maxCauses = 3
+	// These bound what is kept of one rejection, which may name thousands. The names may pass maxNamesBytes by one cause's.
+	maxCauses, maxNamesBytes = 50, 4 << 10
 
 	// Rejections are kept encoded, in chunks that together take 16 MiB. That is about
 	// 130,000 of them, which the garbage collector need not scan.
@@ -65,12 +65,18 @@ func rejectionOf(e *httpapi.Event, known readgate.Position) Rejection {
 			oldest = i
 		}
 	}
+	namesBytes := 0
+	keep := func(c Cause) {
+		if namesBytes < maxNamesBytes {
+			r.Causes, namesBytes = append(r.Causes, c), namesBytes+len(c.Name)+len(c.By)
+		}
+	}
 	for i := range min(len(o.Stale), maxCauses) {
 		s := &o.Stale[(oldest+i)%len(o.Stale)]
-		r.Causes = append(r.Causes, Cause{s.Name, s.Listing, s.Version, s.Current, readgate.ShowSession(s.By), s.Carried, readgate.IsSystemSession(s.By)})
+		keep(Cause{s.Name, s.Listing, s.Version, s.Current, readgate.ShowSession(s.By), s.Carried, readgate.IsSystemSession(s.By)})
 	}
 	for _, shard := range o.Shards[:min(len(o.Shards), maxCauses)] {
-		r.Causes = append(r.Causes, Cause{Name: shard})
+		keep(Cause{Name: shard})
 	}
 	r.More = len(o.Stale) + len(o.Shards) - len(r.Causes)
 	if o.Verdict == 0 && readgate.ValidShard(e.Shard) {
@@ -126,17 +132,18 @@ type rejections struct {
 }
 
 type chunk struct {
-	encoded []byte
-	began   time.Time
+	encoded  []byte
+	began    time.Time
+	abridged int // its rejections with causes left out
 }
 
 func (h *rejections) add(r *Rejection) {
-	// No rejection takes more than this: it has seven names, and a few numbers.
+	// No rejection takes more than this: it has its names, and a few numbers for each.
 	const maxEncodedBytes = 8 << 10
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.chunks) == 0 || len(h.chunks[len(h.chunks)-1].encoded) > chunkBytes-maxEncodedBytes {
-		h.chunks = append(h.chunks, chunk{make([]byte, 0, chunkBytes), r.Time})
+		h.chunks = append(h.chunks, chunk{encoded: make([]byte, 0, chunkBytes), began: r.Time})
 	}
 	if len(h.chunks) > maxChunks {
 		h.chunks = slices.Delete(h.chunks, 0, 1)
@@ -144,15 +151,16 @@ func (h *rejections) add(r *Rejection) {
 	}
 	last := &h.chunks[len(h.chunks)-1]
 	last.encoded = wire.Append(last.encoded, r)
+	last.abridged += min(r.More, 1)
 }
 
-// find returns the latest rejections that pass a filter, newest first, and the
-// time from which it has looked at them all.
-func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
+// find returns the latest rejections that pass a filter, newest first, the
+// time from which it has looked at them all, and the number that it could not search whole.
+func (h *rejections) find(filter Filter) (found []Rejection, since time.Time, abridged int) {
 	h.mu.Lock()
 	chunks, since := slices.Clone(h.chunks), h.since
 	h.mu.Unlock()
-	needle := []byte(cmp.Or(filter.Shard, filter.Text))
+	needle := []byte(cmp.Or(filter.Shard, strings.ToLower(filter.Text)))
 	if filter.Session != "" {
 		// With its length before it, even a short name is seldom found in the wrong chunk.
 		c := wire.Writer(nil)
@@ -163,7 +171,14 @@ func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
 		if len(found) >= maxRows {
 			break
 		}
-		if !bytes.Contains(chunk.encoded, needle) {
+		haystack := chunk.encoded
+		if filter.Text != "" {
+			haystack = bytes.ToLower(haystack)
+		}
+		if filter.Text != "" || filter.Shard != "" {
+			abridged += chunk.abridged
+		}
+		if !bytes.Contains(haystack, needle) {
 			continue
 		}
 		first := len(found)
@@ -176,14 +191,14 @@ func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
 		}
 		slices.Reverse(found[first:])
 	}
-	return found[:min(len(found), maxRows)], since
+	return found[:min(len(found), maxRows)], since, abridged
 }
 
 // A Filter narrows the lists of a survey. The zero value lets everything pass.
 type Filter struct {
 	Session string `json:"session"` // the whole name of the one session to list
 	Shard   string `json:"shard"`   // the whole name of a shard that must be among the causes
-	Text    string `json:"text"`    // part of the name of a session, a shard or a writer
+	Text    string `json:"text"`    // part of the name of a session, a shard or a writer, in any letter case
 }
 
 func (f Filter) passes(session string, causes ...Cause) bool {
@@ -193,7 +208,6 @@ func (f Filter) passes(session string, causes ...Cause) bool {
 	if f.Shard != "" {
 		return slices.ContainsFunc(causes, func(c Cause) bool { return c.Name == f.Shard })
 	}
-	return strings.Contains(session, f.Text) || slices.ContainsFunc(causes, func(c Cause) bool {
-		return strings.Contains(c.Name, f.Text) || strings.Contains(c.By, f.Text)
-	})
+	has := func(name string) bool { return strings.Contains(strings.ToLower(name), strings.ToLower(f.Text)) }
+	return f.Text == "" || has(session) || slices.ContainsFunc(causes, func(c Cause) bool { return has(c.Name) || has(c.By) })
 }

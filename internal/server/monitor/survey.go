@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,18 +32,24 @@ type report struct {
 	Usage   node.Usage   `json:"usage"`
 	Reasons node.Reasons `json:"reasons"`
 	Lacking []int        `json:"lacking"` // partitions
-	// Seconds is newest first. They are matched with other nodes' by age and
-	// not by the time of day, so a wrong clock shifts them by a second at most.
-	Seconds []sample `json:"seconds"`
+	// Seconds is newest first, and the first ended AgeMillis ago. They are matched with other nodes'
+	// by age and not by the time of day, so a wrong clock shifts them by half a second at most.
+	Seconds   []sample  `json:"seconds"`
+	AgeMillis int64     `json:"age_ms"`
+	Refusals  []Refusal `json:"refusals"`
 	// Lately has the last healthSeconds, newest first.
 	Lately       []Rates     `json:"lately"`
 	Rejections   []Rejection `json:"rejections"`
 	Since        time.Time   `json:"since"` // from which the node has all its rejections
+	Started      time.Time   `json:"started"`
+	Abridged     int         `json:"abridged"`
 	Troubles     []Trouble   `json:"troubles"`
 	TroubleCount int         `json:"trouble_count"`
 	// Unlisted has failures in a row that are too few for the node to list their session.
 	Unlisted []Trouble    `json:"unlisted,omitempty"`
 	Waste    waste.Report `json:"waste"`
+
+	received time.Time // by the clock of the node that asked
 }
 
 func (m *Monitor) answer(encoded []byte) ([]byte, error) {
@@ -58,12 +65,14 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	}
 	troubles := m.troubles.list(q.Filter)
 	status := m.node.Status()
-	r := report{Usage: status.Usage, Reasons: status.Reasons, Lacking: m.node.Lacking(), Seconds: m.timeline.latest(q.Seconds), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
-	r.Rejections, r.Since = m.rejections.find(q.Filter)
+	r := report{Started: m.started, Usage: status.Usage, Reasons: status.Reasons, Lacking: m.node.Lacking(), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
+	r.Rejections, r.Since, r.Abridged = m.rejections.find(q.Filter)
 	if q.Filter == (Filter{}) {
-		r.Waste = m.waste.Recent()
+		r.Waste, r.Refusals = m.waste.Recent(), m.refusals.list()
 	}
-	for _, s := range m.timeline.latest(healthSeconds) {
+	seconds, age := m.timeline.latest(max(q.Seconds, healthSeconds))
+	r.Seconds, r.AgeMillis = seconds[:min(len(seconds), max(q.Seconds, 0))], age.Milliseconds()
+	for _, s := range seconds[:min(len(seconds), healthSeconds)] {
 		r.Lately = append(r.Lately, s.Rates)
 	}
 	return json.Marshal(r)
@@ -77,7 +86,7 @@ func ask(ctx context.Context, n *node.Node, address string, q question) (*report
 	if err != nil {
 		return nil, err
 	}
-	var r report
+	r := report{received: time.Now()}
 	return &r, json.Unmarshal(encoded, &r)
 }
 
@@ -94,19 +103,24 @@ type Overview struct {
 	Partitions []Partition  `json:"partitions"`
 	Seconds    []Second     `json:"seconds"` // newest first
 	Waste      waste.Report `json:"waste"`
+	Refusals   []Refusal    `json:"refusals"`
 	Findings
 }
 
 // Findings are what the nodes have seen of sessions.
 type Findings struct {
 	Rejections []Rejection `json:"rejections"` // newest first
-	Troubles   []Trouble   `json:"troubles"`
+	// Abridged counts the kept rejections that had too many causes to keep, so that a search by name may miss them.
+	Abridged int       `json:"abridged,omitzero"`
+	Troubles []Trouble `json:"troubles"`
 	// TroubleCount is a lower bound, since nodes may see the same sessions.
 	TroubleCount int `json:"trouble_count"`
 	// The lists may lack what happened before Since, when a node started or ran
 	// out of room, and all that the Silent nodes have seen.
 	Since  time.Time        `json:"since"`
 	Silent []cluster.NodeID `json:"silent"`
+	// Started is the latest start of a node. A count that began earlier lacks that node's share.
+	Started time.Time `json:"started"`
 }
 
 // A Node is one node of an Overview. If it did not answer, it is not Up and
@@ -120,9 +134,10 @@ type Node struct {
 
 // A Second is all the nodes' requests in one second.
 type Second struct {
-	Unix int64 `json:"unix"`
+	Unix int64 `json:"unix"` // of its start
 	// Nodes counts those whose share it has. One that is silent, or has restarted since, gives none.
-	Nodes int `json:"nodes"`
+	Nodes   int  `json:"nodes"`
+	Partial bool `json:"partial,omitzero"` // if those are not all
 	Rates
 	ReadP50Millis   float64 `json:"read_p50_ms"`
 	ReadP99Millis   float64 `json:"read_p99_ms"`
@@ -135,7 +150,7 @@ type Second struct {
 func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Overview {
 	status := n.Status()
 	o := &Overview{Time: time.Now(), Node: status.Node, Leader: status.Leader, Term: status.Term, Position: status.Position}
-	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds, Filter: filter})
+	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds + 1, Filter: filter}) // some may have ended a second more than others
 	var answered []node.Member
 
 	lacking := map[cluster.NodeID][]int{}
@@ -147,6 +162,10 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 			continue
 		}
 		answered = append(answered, status.Nodes[i])
+		o.Abridged += r.Abridged
+		if r.Started.After(o.Started) {
+			o.Started = r.Started
+		}
 		if r.Since.After(o.Since) {
 			o.Since = r.Since
 		}
@@ -154,8 +173,9 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	}
 	o.Partitions = Partitions(n.Map(), status.Nodes, lacking)
 	reports = slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
-	o.Seconds, o.Rejections = mergeSeconds(reports, o.Time), mergeRejections(reports)
-	o.Waste = mergeWaste(reports)
+	o.Seconds, o.Rejections = mergeSeconds(reports, len(o.Nodes)), mergeRejections(reports)
+	o.Seconds = o.Seconds[:min(len(o.Seconds), seconds)]
+	o.Waste, o.Refusals = mergeWaste(reports), mergeRefusals(reports)
 	o.Troubles, o.TroubleCount = mergeTroubles(reports)
 	completeStreaks(ctx, n, answered, o.Troubles)
 	o.Condition = conditionOf(o, reports)
@@ -208,22 +228,24 @@ func describe(member node.Member, r *report) Node {
 	return n
 }
 
-func mergeSeconds(reports []*report, now time.Time) (seconds []Second) {
-	var sums []sample
-	var nodes []int
+// mergeSeconds starts from the latest second that has ended on all nodes which answered.
+func mergeSeconds(reports []*report, nodes int) (seconds []Second) {
+	sums, shares, latest := map[int64]*sample{}, map[int64]int{}, int64(math.MaxInt64)
 	for _, r := range reports {
+		newest := r.received.Add(-time.Duration(r.AgeMillis)*time.Millisecond).Round(time.Second).Unix() - 1
 		for age := range r.Seconds {
-			if age == len(sums) {
-				sums, nodes = append(sums, sample{}), append(nodes, 0)
+			unix := newest - int64(age)
+			if shares[unix]++; sums[unix] == nil {
+				sums[unix] = new(sample)
 			}
-			sums[age].add(1, &r.Seconds[age])
-			nodes[age]++
+			sums[unix].add(1, &r.Seconds[age])
+			latest = min(latest, newest)
 		}
 	}
-	for age := range sums {
-		s := &sums[age]
+	for unix := latest; sums[unix] != nil; unix-- {
+		s := sums[unix]
 		seconds = append(seconds, Second{
-			Unix: now.Unix() - int64(age), Nodes: nodes[age], Rates: s.Rates,
+			Unix: unix, Nodes: shares[unix], Partial: shares[unix] < nodes, Rates: s.Rates,
 			ReadP50Millis: s.ReadWaits.quantileMillis(0.5, s.ReadMicros), ReadP99Millis: s.ReadWaits.quantileMillis(0.99, s.ReadMicros),
 			CommitP50Millis: s.CommitWaits.quantileMillis(0.5, s.CommitMicros), CommitP99Millis: s.CommitWaits.quantileMillis(0.99, s.CommitMicros),
 		})

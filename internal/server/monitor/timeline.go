@@ -2,8 +2,10 @@ package monitor
 
 import (
 	"sync"
+	"time"
 
 	"readgate"
+	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
 
@@ -12,9 +14,13 @@ const TimelineSeconds = 300
 
 // Rates counts requests over some time, usually a second.
 type Rates struct {
-	Reads    int64 `json:"reads"`
+	Reads    int64 `json:"reads"` // that were served
 	Accepted int64 `json:"accepted"`
 	Rejected int64 `json:"rejected"`
+	// Unjudged counts the commits that were refused or replayed.
+	Unjudged int64 `json:"unjudged"`
+	// Refused counts agents' requests of any kind that were turned away for a fault of their own.
+	Refused int64 `json:"refused"`
 	// Failed counts agents' requests of any kind that got a 429 or a 503.
 	Failed int64 `json:"failed"`
 	// Answered counts all agents' requests, those that failed included.
@@ -35,7 +41,8 @@ type sample struct {
 func (t Totals) sample() sample {
 	s := sample{ReadWaits: t.Kinds[httpapi.KindRead].Waits, CommitWaits: t.Kinds[httpapi.KindCommit].Waits}
 	s.ReadMicros, s.CommitMicros = t.Kinds[httpapi.KindRead].WaitedMicros, t.Kinds[httpapi.KindCommit].WaitedMicros
-	s.Reads = s.ReadWaits.Count()
+	s.Reads = t.Kinds[httpapi.KindRead].Codes[OK] + t.Kinds[httpapi.KindRead].Codes[api.NotFound]
+	s.Unjudged = t.Kinds[httpapi.KindCommit].Refused + t.Replays
 	for verdict, n := range t.Verdicts {
 		if verdict == readgate.Accepted.Code() {
 			s.Accepted = n
@@ -44,7 +51,8 @@ func (t Totals) sample() sample {
 		}
 	}
 	for kind, r := range t.Kinds {
-		if kind != httpapi.KindPublic && kind != httpapi.KindAdmin {
+		if fromAgents(kind) {
+			s.Refused += r.Refused
 			s.Failed += r.Codes[readgate.Unavailable] + r.Codes[readgate.Overloaded]
 			s.Answered += r.Waits.Count()
 		}
@@ -57,6 +65,8 @@ func (s *sample) add(times int64, o *sample) {
 	s.Reads += times * o.Reads
 	s.Accepted += times * o.Accepted
 	s.Rejected += times * o.Rejected
+	s.Unjudged += times * o.Unjudged
+	s.Refused += times * o.Refused
 	s.Failed += times * o.Failed
 	s.Answered += times * o.Answered
 	s.ReadMicros += times * o.ReadMicros
@@ -70,26 +80,30 @@ func (s *sample) add(times int64, o *sample) {
 // A timeline is a sample for each of the latest seconds.
 type timeline struct {
 	mu      sync.Mutex
-	total   sample // at the last advance
+	total   sample    // at the last advance
+	ended   time.Time // of the latest second
 	seconds ring[sample]
 }
 
-// advance ends some seconds. There are several only if the process stood still,
-// so all but the last are empty.
-func (t *timeline) advance(total sample, seconds int) {
+// advance ends the seconds up to a time. There are several only if the process stood still,
+// so all but the first are empty.
+func (t *timeline) advance(total sample, end time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for range min(seconds-1, TimelineSeconds) {
-		t.seconds.push(sample{}, TimelineSeconds)
-	}
 	second := total
 	second.add(-1, &t.total)
 	t.seconds.push(second, TimelineSeconds)
-	t.total = total
+	if !t.ended.IsZero() {
+		for range min(int(end.Sub(t.ended).Round(time.Second)/time.Second)-1, TimelineSeconds) {
+			t.seconds.push(sample{}, TimelineSeconds)
+		}
+	}
+	t.total, t.ended = total, end
 }
 
-func (t *timeline) latest(n int) []sample {
+// latest returns up to n seconds, newest first, and how long ago the newest ended.
+func (t *timeline) latest(n int) ([]sample, time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.seconds.latest(n)
+	return t.seconds.latest(n), time.Since(t.ended)
 }

@@ -79,7 +79,7 @@ export function show(id, ...content) {
   const selection = getSelection();
   const selected = selection && !selection.isCollapsed && panel.contains(selection.anchorNode);
   const unchanged = content.length === panel.childNodes.length && content.every((node, i) => node.isEqualNode(panel.childNodes[i]));
-  const held = !unchanged && Boolean(selected || panel.querySelector("a:hover, a:focus-visible"));
+  const held = !unchanged && Boolean(selected || panel.querySelector("a:hover, a:focus-visible, details[open]"));
   panel.closest("section")?.querySelector(".held")?.toggleAttribute("hidden", !held);
   if (!unchanged && !held) {
     panel.replaceChildren(...content);

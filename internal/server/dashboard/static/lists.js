@@ -1,14 +1,17 @@
-// The lists of troubles and rejections, which both the page and its lookups show,
+// The lists of troubles, rejections and queues, which both the page and its lookups show,
 // and the links that start a lookup.
 
-import { el, name, parts, table, tag } from "./dom.js";
-import { clock, count, moment } from "./format.js";
+import { el, name, parts, table, tag, titled } from "./dom.js";
+import { clock, count, duration, moment } from "./format.js";
 
 /**
  * @typedef {import("./server.js").Findings} Findings
  * @typedef {import("./server.js").Trouble} Trouble
  * @typedef {import("./server.js").Cause} Cause
  */
+
+const CAUSES_SHOWN = 3;
+const WAITERS_SHOWN = 3;
 
 /**
  * A lookup is named by the URL's fragment, so it can be bookmarked, and Back leaves it.
@@ -51,7 +54,7 @@ export function troubleList(f) {
     [
       { title: "Session", cell: (t) => sessionLink(t.session) },
       { title: "Problem", cell: (t) => tag(...(REASONS[t.reason] ?? ["grey", t.reason])) },
-      { title: "Evidence", cell: evidence },
+      { title: "Evidence", cell: (t) => evidence(f, t) },
       { title: "Remedy", wide: true, cell: (t) => t.remedy },
     ],
     f.troubles,
@@ -61,12 +64,12 @@ export function troubleList(f) {
   return [...gap(f), content, ...rest];
 }
 
-/** @param {Trouble} t */
-function evidence(t) {
+/** @type {(f: Findings, t: Trouble) => HTMLElement} */
+function evidence(f, t) {
   const what = { shared_name: "signs of several agents", near_read_limit: "distinct reads" }[t.reason] ?? `failures in a row, the last ${t.code}`;
   const { cause } = t;
   const subject = cause.name || cause.listing ? [subjectLink(cause), diffOf(cause)] : [];
-  return el("div", "", `${count(t.count)} ${what}`, parts(el("span", "muted", `${clock(t.since)} to ${clock(t.last)}`), ...subject));
+  return el("div", "", `${t.reason === "near_read_limit" ? "" : atLeast(f, Date.parse(t.since))}${count(t.count)} ${what}`, parts(el("span", "muted", `${clock(t.since)} to ${clock(t.last)}`), ...subject));
 }
 
 /** @param {Findings} f */
@@ -76,13 +79,54 @@ export function rejectionList(f) {
       { title: "Time", cell: (r) => clock(r.time) },
       { title: "Session", cell: (r) => sessionLink(r.session) },
       { title: "Answer", cell: (r) => el("span", "", tag(r.code === "stale_read" ? "amber" : "grey", r.code), r.replayed ? " replayed" : "") },
-      { title: "Cause", wide: true, cell: (r) => el("div", "", ...(r.causes ?? []).map(cause), r.more > 0 ? el("span", "muted", `and ${count(r.more)} more`) : "") },
+      { title: "Cause", wide: true, cell: causes },
     ],
     f.rejections,
     `None since ${moment(f.since)}${f.silent?.length ? " on the nodes that answer" : ""}. Earlier ones may not have been kept.`,
   );
-  return [...gap(f), content];
+  const oldest = f.rejections?.at(-1);
+  const notes = [
+    ...(oldest && Date.parse(oldest.time) < Date.parse(f.since) ? [`Some from before ${moment(f.since)} may be missing: a node started then, or had no room for more.`] : []),
+    ...(f.abridged ? [`Rejections that named too many shards to keep, so that this search may miss them: ${count(f.abridged)}.`] : []),
+  ];
+  return [...gap(f), ...notes.map((note) => el("p", "notice", note)), content];
 }
+
+/** @param {import("./server.js").Rejection} r */
+function causes(r) {
+  const kept = (r.causes ?? []).map(cause);
+  const folded = kept.splice(CAUSES_SHOWN);
+  const lost = r.more > 0 ? el("span", "muted", `and ${count(r.more)} that were not kept`) : "";
+  return el("div", "", ...kept, folded.length > 0 ? el("details", "", el("summary", "muted", `and ${count(folded.length + r.more)} more`), ...folded, lost) : lost);
+}
+
+/** @type {Record<string, string>} */
+const WAITING = { turn: "has its turn", held: "its request is held", away: "is thinking" };
+
+/** @param {import("./server.js").HotShard[] | null} shards null if the leader could not be asked */
+export function queueList(shards) {
+  /** @param {import("./server.js").Waiter} w */
+  const waiter = (w) => parts(sessionLink(w.session), tag(w.state === "turn" ? "blue" : "grey", WAITING[w.state] ?? w.state), el("span", "muted", duration(w.waited_ms)));
+  return table(
+    [
+      { title: "Shard", cell: (h) => shardLink(h.shard) },
+      { title: "Waiting", number: true, cell: (h) => count(h.waiting) },
+      { title: "Turns", number: true, cell: (h) => titled(el("span", "", count(h.turns)), `${count(h.lapses)} ran out unused`) },
+      { title: "Think", number: true, cell: (h) => duration(h.think_ms) },
+      { title: "Front of the queue", cell: (h) => el("div", "", ...(h.queue ?? []).slice(0, WAITERS_SHOWN).map(waiter)) },
+    ],
+    shards,
+    shards ? "No shard has a queue of writers." : "The leader keeps the queues, and does not answer.",
+  );
+}
+
+/**
+ * Returns the words before a count that began at some time, if a node's share of it may be missing.
+ * @type {(f: Findings, beganMs: number) => string}
+ */
+export const atLeast = (f, beganMs) => (f.silent?.length || Date.parse(f.started) > beganMs ? "at least " : "");
+
+export const carriedTag = () => titled(tag("grey", "carried"), "It was read before the session's last accepted commit, and still counts.");
 
 /**
  * Each node keeps only what it has seen itself, so a list says whose part it lacks.
@@ -98,7 +142,7 @@ function cause(c) {
     return parts(subjectLink(c)); // no stale read, so there is only a name
   }
   const moved = el("span", "muted", `read ${c.read}, but ${c.current} was current, written by`);
-  return parts(subjectLink(c), moved, sessionLink(c.by), c.carried ? tag("grey", "carried") : "", diffOf(c));
+  return parts(subjectLink(c), moved, sessionLink(c.by), c.carried ? carriedTag() : "", diffOf(c));
 }
 
 /** @param {Cause} c */

@@ -1,10 +1,11 @@
 // The dialog that shows one session, shard, folder, diff or search. The URL's
 // fragment says which.
 
+import { renderDiff } from "./diff.js";
 import { byId, el, name, parts, table, tag } from "./dom.js";
 import { bytes, clock, count, moment } from "./format.js";
-import { diffLink, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
-import { Problem, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchSession } from "./server.js";
+import { carriedTag, diffLink, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
+import { Problem, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchOverview, fetchSession } from "./server.js";
 
 /**
  * @typedef {import("./dom.js").Child} Child
@@ -13,10 +14,7 @@ import { Problem, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchSessi
  */
 
 const MAX_ROWS = 200;
-const MAX_LINES = 5000;
-
-/** @type {Record<string, string>} */
-const TONES = { "+": "green", "-": "red", "@": "blue" };
+const SESSION_HINT = "Letter case matters, and if its agent uses a token, the name is holder/name.";
 
 /** @type {Record<string, [title: string, load: (subject: string, query: URLSearchParams) => Promise<Child[]>]>} */
 const VIEWS = {
@@ -32,13 +30,19 @@ const dialog = /** @type {HTMLDialogElement} */ (byId("lookup"));
 export function startLookups() {
   byId("search").onsubmit = (event) => {
     event.preventDefault();
-    location.hash = String(new URLSearchParams({ find: /** @type {HTMLInputElement} */ (byId("search-text")).value }));
+    location.hash = String(new URLSearchParams({ find: /** @type {HTMLInputElement} */ (byId("search-text")).value.trim() }));
   };
   byId("lookup-refresh").onclick = open;
   byId("lookup-close").onclick = () => dialog.close();
   dialog.onclose = () => {
     if (!dialog.open && location.hash.includes("=")) {
-      location.hash = "none"; // an empty one would scroll to the top
+      location.replace("#none"); // an empty one would scroll to the top
+    }
+  };
+  dialog.onpointerdown = ({ clientX: x, clientY: y }) => {
+    const box = dialog.getBoundingClientRect();
+    if (x < box.left || x > box.right || y < box.top || y > box.bottom) {
+      dialog.close();
     }
   };
   addEventListener("hashchange", open);
@@ -92,16 +96,14 @@ function describeReads(s) {
     [
       { title: "Shard", cell: subjectLink },
       { title: "Read", number: true, cell: (r) => String(r.read) },
-      { title: "State", cell: (r) => el("span", "", isStale(r) ? tag("amber", "stale") : tag("green", "current"), " ", r.carried ? tag("grey", "carried") : "") },
+      { title: "State", cell: (r) => el("span", "", isStale(r) ? tag("amber", "stale") : tag("green", "current"), " ", r.carried ? carriedTag() : "") },
       { title: "Latest changes since", wide: true, cell: changesSince },
     ],
     [...stale, ...s.reads.filter((r) => !isStale(r))].slice(0, MAX_ROWS),
-    s.pruned ? "Its reads are not known." : "No read counts. If its agent uses a token, the name is holder/name.",
+    s.pruned ? "Its reads are not known." : "No read counts.",
   );
-  return [
-    verdict(s, stale.length),
-    block(`Reads that count: ${count(s.distinct_reads.used)} of at most ${count(s.distinct_reads.limit)}`, reads, rest(s.reads.length, "reads, stale ones first")),
-  ];
+  const title = `Reads that count: ${count(s.reads.length)} (${count(s.distinct_reads.used)} distinct, of at most ${count(s.distinct_reads.limit)})`;
+  return [verdict(s, stale.length), block(title, reads, rest(s.reads.length, "reads, stale ones first"))];
 }
 
 /** @type {(s: Session, stale: number) => HTMLElement} */
@@ -118,7 +120,11 @@ function verdict(s, stale) {
     return el("p", "notice", "It is pruned, so every commit gets 410 until its launcher clears the agent's memory and sends DELETE /v1/session.");
   }
   if (stale > 0) {
-    return el("p", "notice", `It has ${count(stale)} stale read${stale > 1 ? "s" : ""}, so every commit is rejected until it has fetched again what is stale.`);
+    const cure = "A new fetch clears a stale read only after a commit has been decided on it, since until then the plan may rest on either version.";
+    return el("p", "notice", `It has ${count(stale)} stale read${stale > 1 ? "s" : ""}, so its next commit would be rejected. ${cure}`);
+  }
+  if (s.reads.length === 0) {
+    return el("p", "notice", `This session is not known, or has no read that counts now. ${SESSION_HINT}`);
   }
   return el("p", "", "None of its reads would stop a commit.");
 }
@@ -176,7 +182,8 @@ const all = async (...sections) => (await Promise.all(sections.map((section) => 
 /** @param {string} subject */
 function shard(subject) {
   const versions = fetchHistory(subject).then((history) => [describeHistory(subject, history.versions)]);
-  return all(versions, mentions("Latest rejections that it caused", { shard: subject }));
+  const queue = fetchOverview(0).then(({ hot_shards: hot }) => (hot ?? []).filter((h) => h.shard === subject).map((h) => block("It is hot, so its writers take turns", queueList([h]))));
+  return all(queue, versions, mentions("Latest rejections that it caused", { shard: subject }));
 }
 
 /** @param {string} prefix */
@@ -190,12 +197,20 @@ async function folder(prefix) {
 function find(text) {
   const asSession = fetchSession(text).then((s) => {
     const known = s.reads.length > 0 || s.pruned;
-    return known ? [el("h3", "", "Session ", sessionLink(text)), ...describeReads(s)] : [el("p", "empty", "No session of exactly this name has a read that counts.")];
+    return known ? [el("h3", "", "Session ", sessionLink(text)), ...describeReads(s)] : [el("p", "empty", `No session of exactly this name has a read that counts. ${SESSION_HINT}`)];
   });
   const asShard = fetchHistory(text)
     .catch(absent)
     .then((history) => (history ? [el("h3", "", "Shard ", shardLink(text)), describeHistory(text, history.versions)] : [el("p", "empty", "No shard has exactly this name.")]));
-  return all(asSession, text.endsWith("/") ? folder(text) : asShard, mentions("Latest rejections with this in a name", { text }));
+  return all(asSession, ...(text.endsWith("/") ? [folder(text)] : [asShard, completions(text)]), mentions("Latest rejections with this in a name", { text }));
+}
+
+/** @param {string} text */
+async function completions(text) {
+  const page = await fetchNames(text.slice(0, text.lastIndexOf("/") + 1), text).catch(absent);
+  const names = (page?.shards ?? []).filter((found) => found.startsWith(text));
+  const content = table([{ title: "Shard", cell: shardLink }], names.slice(0, MAX_ROWS), "");
+  return names.length > 0 ? [block("Shards whose names start so", content, rest(names.length, "shards"))] : [];
 }
 
 /** @type {(subject: string, query: URLSearchParams) => Promise<Child[]>} */
@@ -203,7 +218,7 @@ async function diff(subject, query) {
   const { steps, earlier, incomplete } = await fetchDiff(subject, query.get("from") ?? "", query.get("to") ?? "");
   const each = (steps ?? []).map((step) => {
     const heading = el("h3", "", `Version ${step.version}, at ${clock(step.time)} by `, sessionLink(step.by));
-    return el("div", "step", heading, step.note && el("p", "", step.note), step.diff && render(step.diff));
+    return el("div", "step", heading, step.note && el("p", "", step.note), step.diff && renderDiff(step.diff));
   });
   return [
     el("p", "muted", `Each write after version ${query.get("from")}, up to ${query.get("to")}, of `, shardLink(subject)),
@@ -211,12 +226,4 @@ async function diff(subject, query) {
     earlier > 0 ? el("p", "notice", `${count(earlier)} earlier writes are left out. The shard's history has them.`) : "",
     ...each,
   ];
-}
-
-/** @param {string} unified */
-function render(unified) {
-  const lines = unified.split("\n").slice(2, -1); // less the two labels and the final newline
-  const shown = lines.slice(0, MAX_LINES).map((line) => el("span", TONES[line[0]] ?? "", line));
-  const more = lines.length - shown.length;
-  return el("pre", "", ...shown, more > 0 ? el("span", "blue", `… and ${more} more lines`) : "");
 }

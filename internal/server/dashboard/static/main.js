@@ -15,12 +15,15 @@ const LATE_MS = 1500;
 
 const plots = [
   new Plot("Requests per second", rates, [
-    { label: "reads", tone: "blue", key: "reads" },
-    { label: "429 or 503, any kind", tone: "red", key: "failed" },
+    { label: "reads served", tone: "blue", key: "reads" },
+    { label: "refused", tone: "amber", key: "refused" },
+    { label: "429, 503", tone: "red", key: "failed" },
+    { label: "all", tone: "pale", key: "answered" },
   ]),
   new Plot("Commits per second", rates, [
     { label: "accepted", tone: "green", key: "accepted" },
     { label: "rejected", tone: "amber", key: "rejected" },
+    { label: "refused or replayed", tone: "grey", key: "unjudged" },
   ]),
   new Plot("Read wait", waits, [
     { label: "p99", tone: "blue", key: "read_p99_ms" },
@@ -69,6 +72,7 @@ async function refresh() {
     return;
   }
   plots.forEach((plot) => plot.show(seconds));
+  byId("plots-gap").hidden = !seconds.some((s) => s.partial);
   showOverview(overview);
   showObserving(overview);
 }

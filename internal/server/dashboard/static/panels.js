@@ -1,22 +1,21 @@
 // One function for each part of the page that an overview fills.
 
 import { byId, el, name, parts, show, table, tag, titled } from "./dom.js";
-import { bytes, count, duration } from "./format.js";
-import { gap, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
+import { bytes, clock, count } from "./format.js";
+import { atLeast, gap, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
 
 /**
  * @typedef {import("./server.js").Overview} Overview
- * @typedef {import("./server.js").Member} Member
+ * @typedef {import("./server.js").ClusterNode} ClusterNode
  * @typedef {import("./server.js").Usage} Usage
- * @typedef {import("./server.js").HotShard} HotShard
  */
 
-const WAITERS_SHOWN = 3;
+const WASTE_WINDOW_MS = 300_000;
 const TONES = { fine: "green", recovering: "blue", impaired: "amber", down: "red" };
 
 /** @param {Overview} o */
 export function showOverview(o) {
-  for (const panel of [header, nodes, partitions, hotShards, waste, troubles, rejections]) {
+  for (const panel of [header, nodes, partitions, hotShards, waste, refusals, troubles, rejections]) {
     panel(o);
   }
 }
@@ -31,6 +30,7 @@ export function showFrozen(tone, state, why) {
   byId("health").replaceChildren(tag(tone, state));
   byId("summary").textContent = why;
   document.querySelector("main")?.classList.add("outdated");
+  byId("frozen").hidden = !byId("frozen").textContent;
 }
 
 /** @param {Overview} o */
@@ -41,17 +41,20 @@ function header(o) {
   if (!health.isEqualNode(byId("health").firstChild)) {
     byId("health").replaceChildren(health); // only on a change, since a screen reader announces each
   }
-  byId("plots-gap").hidden = !o.silent?.length;
+  Object.assign(byId("frozen"), { hidden: true, textContent: `All that follows, the nodes' states too, is as of ${clock(o.time)}.` });
   document.querySelector("main")?.classList.remove("outdated");
 }
 
 /** @param {Overview} o */
 function nodes(o) {
-  /** @param {Member} n */
+  /** @param {ClusterNode} n */
   const role = (n) => (n.id === o.leader ? "leader" : n.sequencer ? "sequencer member" : "gateway");
-  /** @param {Member} n */
-  const state = (n) => (!n.up ? tag("red", "no answer") : n.leaving ? tag("amber", "leaving") : tag("green", "up"));
-  /** @type {(title: string, figure: (n: Member, usage: Usage) => string) => import("./dom.js").Column<Member>} */
+  /** @param {ClusterNode} n */
+  const state = (n) => {
+    const amiss = [...(n.leaving ? [tag("amber", "leaving")] : []), ...(n.reasons ?? []).map((r) => titled(tag("amber", r.code.replaceAll("_", " ")), r.text))];
+    return !n.up ? tag("red", "no answer") : amiss.length > 0 ? parts(...amiss) : tag("green", "up");
+  };
+  /** @type {(title: string, figure: (n: ClusterNode, usage: Usage) => string) => import("./dom.js").Column<ClusterNode>} */
   const reported = (title, figure) => ({ title, number: true, cell: (n) => (n.usage ? figure(n, n.usage) : "–") });
   const content = table(
     [
@@ -84,31 +87,30 @@ function partitions(o) {
 
 /** @param {Overview} o */
 function hotShards(o) {
-  const content = table(
-    [
-      { title: "Shard", cell: (h) => shardLink(h.shard) },
-      { title: "Waiting", number: true, cell: (h) => count(h.waiting) },
-      { title: "Turns", number: true, cell: (h) => titled(el("span", "", count(h.turns)), `${count(h.lapses)} ran out unused`) },
-      { title: "Think", number: true, cell: (h) => duration(h.think_ms) },
-      { title: "Front of the queue", cell: queue },
-    ],
-    o.hot_shards,
-    o.hot_shards ? "No shard has a queue of writers." : "The leader keeps the queues, and does not answer.",
-  );
-  show("hot", content);
+  show("hot", queueList(o.hot_shards));
 }
 
-/** @param {HotShard} h */
-function queue(h) {
-  const front = (h.queue ?? []).slice(0, WAITERS_SHOWN);
-  const waiters = front.map((w) => parts(sessionLink(w.session), tag(w.state === "turn" ? "blue" : "grey", w.state), el("span", "muted", duration(w.waited_ms))));
-  return el("div", "", ...waiters);
+/** @param {Overview} o */
+function refusals(o) {
+  byId("refusals-section").hidden = !o.refusals?.length;
+  const content = table(
+    [
+      { title: "Answer", cell: (r) => tag("amber", r.code) },
+      { title: "Request", cell: (r) => r.kind },
+      { title: "Times", number: true, cell: (r) => atLeast(o, Date.parse(r.since)) + count(r.count) },
+      { title: "When", cell: (r) => `${clock(r.since)} to ${clock(r.last)}` },
+      { title: "The last", wide: true, cell: (r) => parts(r.session ? sessionLink(r.session) : el("span", "muted", "no session was identified"), r.shard && shardLink(r.shard)) },
+    ],
+    o.refusals,
+    "",
+  );
+  show("refusals", ...gap(o), content);
 }
 
 /** @param {Overview} o */
 function waste(o) {
   const { wasted, shards } = o.waste;
-  byId("waste-total").textContent = `${count(wasted)} in the last five minutes${o.observing ? ", had the rules been enforced" : ""}`;
+  byId("waste-total").textContent = `${atLeast(o, Date.parse(o.time) - WASTE_WINDOW_MS)}${count(wasted)} in the last five minutes${o.observing ? ", had the rules been enforced" : ""}`;
   /** @type {Set<string>} */
   const explained = new Set();
   /** @param {import("./server.js").Advice} a */

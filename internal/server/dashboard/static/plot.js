@@ -6,7 +6,7 @@ import { briefCount, clock, count, duration } from "./format.js";
 
 /**
  * @typedef {import("./server.js").Second} Second
- * @typedef {{label: string, tone: string, key: keyof Second}} Line
+ * @typedef {{label: string, tone: string, key: keyof import("./server.js").Figures}} Line
  * @typedef {{ticks: number[], share: (value: number) => number}} Axis share is 0 at the bottom and 1 at the top
  * @typedef {object} Scale
  * @property {(values: number[]) => Axis} fit
@@ -115,7 +115,9 @@ export class Plot {
     });
     const pointerX = this.#pointerX;
     const pointed = pointerX === null ? undefined : seconds.find((s) => x(s) >= pointerX);
+    const secondWidth = (width - MARGIN.left) / (60 * minutes);
     this.#canvas.replaceChildren(
+      ...seconds.filter((s) => s.partial).map((s) => svg("rect", { x: x(s) - secondWidth, y: MARGIN.top, width: secondWidth, height: floor - MARGIN.top })),
       ...grid,
       svg("text", { x: MARGIN.left, y: height - 2 }, `${minutes} min ago`),
       svg("text", { x: width, y: height - 2, "text-anchor": "end" }, clock(latest.unix * 1000)),
@@ -123,7 +125,8 @@ export class Plot {
       ...paths.reverse(),
     );
     const shown = pointed ?? measured.at(-1) ?? latest;
-    this.#when.textContent = pointed || shown !== latest ? `at ${clock(shown.unix * 1000)}` : "";
+    const when = pointed || shown !== latest ? [`at ${clock(shown.unix * 1000)}`] : [];
+    this.#when.textContent = [...when, ...(shown.partial ? ["some nodes only"] : [])].join(", ");
     this.#showFigures(shown);
   }
 

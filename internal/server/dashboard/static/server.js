@@ -1,15 +1,17 @@
 // What the node sends, and how to ask for it. The types follow internal/server/monitor.
 
 /**
- * @typedef {{reads: number, accepted: number, rejected: number, failed: number}} Rates
- * @typedef {Rates & {unix: number, nodes: number, read_p50_ms: number, read_p99_ms: number, commit_p50_ms: number, commit_p99_ms: number}} Second
+ * @typedef {{reads: number, accepted: number, rejected: number, unjudged: number, refused: number, failed: number, answered: number}} Rates
+ * @typedef {Rates & {read_p50_ms: number, read_p99_ms: number, commit_p50_ms: number, commit_p99_ms: number}} Figures
+ * @typedef {Figures & {unix: number, nodes: number, partial?: boolean}} Second
  * @typedef {{log_bytes: number, database_bytes: number, blob_bytes: number, missing_blobs: number}} Usage
- * @typedef {{id: number, url: string, zone?: string, up: boolean, sequencer: boolean, leaving?: boolean, partitions: number, usage: Usage | null, rates: Rates}} Member
+ * @typedef {{id: number, url: string, zone?: string, up: boolean, sequencer: boolean, leaving?: boolean, partitions: number, usage: Usage | null, reasons?: {code: string, text: string}[], rates: Rates}} ClusterNode
+ * @typedef {{kind: string, code: string, count: number, since: string, last: string, session: string, shard: string}} Refusal
  * @typedef {{replicas: number[], health: "whole" | "moving" | "degraded" | "no_majority"}} Partition
  * @typedef {{name: string, listing: boolean, read: number, current: number, by: string, carried: boolean}} Cause
  * @typedef {{time: string, session: string, code: string, replayed: boolean, causes: Cause[] | null, more: number}} Rejection
  * @typedef {{session: string, reason: string, remedy: string, code: string, count: number, since: string, last: string, cause: Cause}} Trouble
- * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, since: string, silent: number[] | null}} Findings
+ * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, abridged?: number, since: string, started: string, silent: number[] | null}} Findings
  * @typedef {{version: number, by: string, time?: string, bytes: number, deleted?: boolean}} Change
  * @typedef {{name: string, listing?: boolean, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
  * @typedef {Findings & {reads: Read[], pruned: boolean, quarantine: boolean, observing?: boolean, distinct_reads: {used: number, limit: number}}} Session
@@ -26,7 +28,8 @@
  * @property {number} leader -1 if there is none
  * @property {number} term
  * @property {number} position
- * @property {Member[] | null} nodes
+ * @property {ClusterNode[] | null} nodes
+ * @property {Refusal[] | null} refusals
  * @property {Partition[] | null} partitions
  * @property {Second[] | null} seconds
  * @property {{severity: "fine" | "recovering" | "impaired" | "down", text: string}} condition
@@ -53,14 +56,19 @@ export const fetchSession = (name) => throughLeader("v1/admin/session", { name }
 /** @type {(name: string) => Promise<{versions: Change[]}>} */
 export const fetchHistory = (name) => throughLeader("v1/admin/history", { name });
 
-/** @type {(prefix: string) => Promise<{shards: string[] | null, more: boolean}>} */
-export const fetchNames = (prefix) => throughLeader("v1/admin/names", { prefix });
+/** @type {(prefix: string, after?: string) => Promise<{shards: string[] | null, more: boolean}>} */
+export const fetchNames = (prefix, after = "") => throughLeader("v1/admin/names", { prefix, after });
 
 /** An answer that is a problem. */
 export class Problem extends Error {
   /** @param {{code: string, detail: string}} body */
   constructor({ code, detail }) {
-    super(code === "overloaded" ? "This node is overloaded and answers 429. Any other serves the same page." : detail);
+    /** @type {Record<string, string>} */
+    const advice = {
+      overloaded: "This node is overloaded and answers 429. Any other serves the same page.",
+      unauthorized: `${detail?.replace(/: .*/, "")}. Open the page again with another admin token.`,
+    };
+    super(advice[code] ?? detail);
     this.code = code;
   }
 }
@@ -93,7 +101,8 @@ async function get(path, query) {
   const timer = setTimeout(() => abort.abort(), TIMEOUT_MS);
   let answer, body;
   try {
-    answer = await fetch(url, { signal: abort.signal });
+    // With this header a 401 asks for no password, so the browser hands it over and the page can show its cause.
+    answer = await fetch(url, { signal: abort.signal, headers: { "X-Requested-With": "dashboard" } });
     body = await answer.json();
   } catch {
     throw new Error("This node does not answer. Any other serves the same page.");
