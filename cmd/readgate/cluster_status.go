@@ -54,7 +54,7 @@ func clusterStatusCommand() *cobra.Command {
 }
 
 // askOthers returns what the other nodes say is wrong with them, as far as they can be asked.
-// It also lowers the reach of the status's history to the shortest of theirs.
+// It also lowers the reach of the status's history and record to the shortest of theirs.
 func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reasons node.Reasons) {
 	if s.Leader == cluster.NoNode { // which is then the one thing to say
 		return nil
@@ -69,6 +69,9 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 		}
 		if own := &s.Usage.History; n.Usage != nil && !n.Usage.History.Whole && (own.Whole || n.Usage.History.Seconds < own.Seconds) {
 			*own = n.Usage.History
+		}
+		if n.Usage != nil && n.Usage.Record.Since > s.Usage.Record.Since {
+			s.Usage.Record = n.Usage.Record
 		}
 	}
 	return reasons
@@ -129,6 +132,7 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	err := table.Flush()
 	printReasons(out, reasons)
 	printReach(out, s.Usage.History)
+	printRecord(out, s.Usage.Record)
 	printSettings(out, s.Settings)
 	return err
 }
@@ -144,6 +148,15 @@ func printReach(out io.Writer, reach replica.Reach) {
 		replica.LimitedByDisk:   " To reach --history-retention, add disk.",
 		replica.LimitedByMemory: " To reach --history-retention, raise --memory.",
 	}[reach.LimitedBy])
+}
+
+// printRecord says how far back the record of commits goes.
+func printRecord(out io.Writer, u replica.RecordUsage) {
+	if u.Since == 0 {
+		fmt.Fprintln(out, "The record has every commit.")
+		return
+	}
+	fmt.Fprintf(out, "The record of commits reaches back %v, to position %d.\n", time.Duration(u.Seconds)*time.Second, u.Since)
 }
 
 // printGroups adds a table of the groups, if there are any.

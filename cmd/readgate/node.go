@@ -320,6 +320,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		MemoryBytes:      memory.Usable(int64(o.memoryBytes)),
 		SessionBytes:     int64(o.sessionBytes),
 		HistoryBytes:     int64(o.historyBytes),
+		RecordBytes:      int64(o.recordBytes),
 		HistoryRetention: o.historyRetention,
 		OneHost:          o.identityFile == "" && !o.insecurePeers, // its peers can then reach it only on loopback
 		LogBytes:         int64(o.logBytes),

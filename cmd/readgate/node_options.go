@@ -31,8 +31,8 @@ type tuning struct {
 	historyRetention time.Duration
 	maxConnections   int
 
-	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
-	procs                                             int
+	memoryBytes, sessionBytes, historyBytes, recordBytes, logBytes sizeValue
+	procs                                                          int
 
 	noteDir pathValue
 
@@ -67,8 +67,9 @@ func newTuning() *tuning {
 	f.Var(&t.traceURL, "trace-url", "where to send the spans of requests that have a sampled traceparent, by OTLP, such as http://collector:4318/v1/traces")
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
-	f.DurationVar(&t.historyRetention, "history-retention", 0, "how long old versions of shards are kept, where disk and memory allow (default 24h)")
+	f.DurationVar(&t.historyRetention, "history-retention", 0, "how long old versions of shards and the record of commits are kept, where disk and memory allow (default 24h)")
 	f.Var(&t.historyBytes, "history-budget", "the most of a node's disk for old versions (default: as much as they leave free)")
+	f.Var(&t.recordBytes, "record-budget", "a node's disk for the record of commits (default: a sixteenth of the disk, at most 4GiB)")
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")
 	f.IntVar(&t.procs, "procs", 0, "a fixed number of cores for a node to use (default: as many as its load needs)")
 	f.Var(&t.noteDir, "note-dir", "`directory`, outside the data and never put back with it, where a node's process leaves proof of its disk for the next (default "+defaultNoteDir+")")

@@ -34,7 +34,11 @@ func (c *commit) newAttempt(j *judgement) *attempt {
 	if j.attached.Bytes > 0 {
 		j.events = append(j.events, event.New(event.KindAttachment, c.session, &j.attached))
 	}
-	a.op.Events = append(append(c.room.events.Make(len(j.events) + 1)[:0], j.events...), c.room.event(event.KindDecision, c.session, decision))
+	a.op.Events = append(c.room.events.Make(len(j.events) + 2)[:0], j.events...)
+	if j.outcome.Verdict == readgate.Accepted && c.order == nil {
+		a.op.Events = append(a.op.Events, c.describe(j))
+	}
+	a.op.Events = append(a.op.Events, c.room.event(event.KindDecision, c.session, decision))
 	return a
 }
 

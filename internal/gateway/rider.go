@@ -205,7 +205,7 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, membe
 		return false
 	}
 	j := *c.attempt.judgement
-	j.rides, j.events, r.writes = false, slices.Clone(j.events), nil
+	j.rides, j.member, j.events, r.writes = false, member, slices.Clone(j.events), nil
 	// An add is the likeliest not to fit, and should show that before any draft has been changed.
 	isAdd, total := func(t *target) bool { return t.Add != nil }, 0
 	adds := slices.DeleteFunc(slices.Clone(c.targets), func(t *target) bool { return !isAdd(t) })

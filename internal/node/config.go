@@ -49,6 +49,7 @@ type Config struct {
 
 	MemoryBytes  int64 // for the whole process
 	SessionBytes int64 // of disk for read logs
+	RecordBytes  int64 // of disk for the record of commits
 	LogBytes     int64 // of log kept for absent nodes
 	Placement    placement.Policy
 	// Old versions are kept for HistoryRetention where there is room, and in HistoryBytes of disk at most.
@@ -90,6 +91,15 @@ func (c *Config) setDefaults() {
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	c.BodyBytes = cmp.Or(c.BodyBytes, c.percent(bodyPercent))
 	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/sequencer.BytesPerSize))
+}
+
+// recordBytes returns RecordBytes, or its default. The directory must exist.
+func (c *Config) recordBytes() int64 {
+	const most, diskShare = 4 << 30, 16
+	if disk, err := c.FS.GetDiskUsage(c.Dir); err == nil {
+		return cmp.Or(c.RecordBytes, min(most, int64(disk.TotalBytes/diskShare)))
+	}
+	return cmp.Or(c.RecordBytes, most)
 }
 
 // How the memory budget is shared, in percent. These are the most that each may take:

@@ -171,7 +171,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Budgets: replica.Budgets{
 			MemoryBytes: cfg.percent(sessionPercent), DatabaseBytes: cfg.percent(databasePercent),
 			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.AgelessHistoryBytes, MaxHistoryBytes: cfg.HistoryBytes, HistoryRetention: cfg.HistoryRetention,
-			CheckpointEvery: cfg.CheckpointEvery, SegmentBytes: cfg.SegmentBytes,
+			RecordBytes: cfg.recordBytes(), CheckpointEvery: cfg.CheckpointEvery, SegmentBytes: cfg.SegmentBytes,
 		},
 	})
 	if err != nil {

@@ -85,6 +85,8 @@ type Usage struct {
 	MissingBundles int   `json:"missing_bundles"`
 	// History says how far back its old versions go.
 	History replica.Reach `json:"history"`
+	// Record says the same of its part of the record of commits.
+	Record replica.RecordUsage `json:"record"`
 }
 
 // Status returns what the node knows now, without asking any other.
@@ -92,7 +94,7 @@ func (n *Node) Status() Status {
 	u, bundles := n.store.Usage(), n.holder.Usage()
 	s := Status{
 		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
-		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes(), bundles.DiskBytes, bundles.Missing, u.History},
+		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes(), bundles.DiskBytes, bundles.Missing, u.History, n.store.RecordUsage()},
 	}
 	if unreached := n.peer.Feeds().Unreached(); unreached != nil {
 		s.AwaitedHolders = unreached.Awaited

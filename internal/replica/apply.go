@@ -116,7 +116,7 @@ func (s *Store) applyEvents(at *cursor, h *event.Header) {
 	s.expectRevisions(at.events, (*replica).expectHead)
 	for i := range at.events {
 		r, e := at.events[i].to, &at.events[i].Event
-		if e.Kind.OfSession() {
+		if e.Kind.OfSession() || e.Kind == event.KindCommit {
 			continue
 		}
 		served := e.Kind == event.KindRevision && s.followBody(e) && s.servesFromArena()
@@ -133,19 +133,28 @@ func (s *Store) applyEvents(at *cursor, h *event.Header) {
 // maxBacklogBytes bounds a backlog, and so the time that applying it all takes.
 const maxBacklogBytes = 1 << 20
 
-// postpone puts the sessions' events in their replicas' backlogs, and all events in their news.
+// postpone puts the sessions' events in their replicas' backlogs, and all events in their news and ledgers.
 func (s *Store) postpone(events []routedEvent, h *event.Header) {
 	limit, newsLimit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare))), s.newsLimit()
+	sheetBytes := s.pageBytes()
 	var full []*replica
 	s.backlogs.Lock()
 	for i := range events {
 		e := &events[i]
 		if e.to.news.expect(); e.Kind.OfSession() {
 			e.to.backlog.expect(&e.Event)
+		} else if e.Kind == event.KindCommit {
+			e.to.ledger.expect()
 		}
 	}
 	for i := range events {
 		e := &events[i]
+		if e.Kind != event.KindRead {
+			e.to.ledger.note(h, &e.Event, sheetBytes)
+		}
+		if e.Kind == event.KindCommit {
+			continue // its decision is the news
+		}
 		if e.to.news.add(&e.Event, newsLimit); !e.Kind.OfSession() {
 			continue
 		}

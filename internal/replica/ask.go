@@ -10,6 +10,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/core/observe"
+	"readgate/internal/core/record"
 	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -130,6 +131,8 @@ func (s *Store) serveQueries() {
 	rpc.OnNotice(s.RPC, rpc.Hold, func(_ string, h *hold) { s.holds.renew(*h) })
 	serve[usageQuery, FolderSize](s, rpc.Usage)
 	rpc.OnCall(s.RPC, rpc.NodeUsage, s.serveNodeUsage)
+	serve[recordQuery, record.Found](s, rpc.Record)
+	rpc.OnCall(s.RPC, rpc.NodeRecord, s.serveNodeRecord)
 	serve[namesQuery, namesPage](s, rpc.Names)
 	rpc.OnCall(s.RPC, rpc.NodeNames, s.serveNodeNames)
 }

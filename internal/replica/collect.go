@@ -29,6 +29,7 @@ func (s *Store) collectAll(ctx context.Context) {
 		if err := errors.Join(s.trimHistory(ctx), s.planPruning()); err != nil {
 			s.Env.Fatal(err)
 		}
+		s.trimRecord(ctx)
 		reviewed = time.Now()
 	}
 	for s.bells.collect.await(ctx) {

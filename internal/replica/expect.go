@@ -12,6 +12,9 @@ import (
 // expect prefetches what an event needs and can be found with no load.
 func (s *Store) expect(r *replica, e *event.Event) {
 	prefetch.Object(&r.inbox)
+	if e.Kind == event.KindDecision {
+		prefetch.Object(&r.ledger.tracks)
+	}
 	if e.Kind == event.KindRevision {
 		s.Bodies.Expect(e.Owner)
 		prefetch.Object(s.lastWrites.of(e.Owner))

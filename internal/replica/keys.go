@@ -14,7 +14,7 @@ import (
 )
 
 // A table is the second byte of a key. The first is the partition's number, so a partition is one range of
-// keys, to copy or to drop. Its pages of revisions are a second; see revisionBounds.
+// keys, to copy or to drop. Its pages of revisions and its ledger's sheets are two more; see allBounds.
 type table byte
 
 const (
@@ -93,7 +93,7 @@ func revisionBounds(partition int) (lower, upper []byte) {
 }
 
 // allBounds give the ranges that make up a partition, in their order.
-var allBounds = []func(partition int) (lower, upper []byte){bounds, revisionBounds}
+var allBounds = []func(partition int) (lower, upper []byte){bounds, revisionBounds, sheetBounds}
 
 // A checkpoint says how much of the log the rest of a partition's keys reflect.
 type checkpoint struct {
@@ -108,6 +108,8 @@ type checkpoint struct {
 	pagedAfter    readgate.Position
 	// unpaged is set in one from before format 7.
 	unpaged bool
+	// ledger is nil in one from before format 7, and in a new cluster's.
+	ledger *ledgerState
 }
 
 func (k *checkpoint) Fields(c *wire.Codec) {
@@ -121,6 +123,9 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 	if k.unpaged = !c.Added(7, true); !k.unpaged {
 		wire.Int(c, &k.revisionBytes)
 		wire.Int(c, &k.pagedAfter)
+	}
+	if c.Added(8, k.ledger != nil) {
+		wire.Optional(c, &k.ledger)
 	}
 }
 

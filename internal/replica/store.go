@@ -15,6 +15,7 @@
 //	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, epochs.go, mend.go, migrate.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
+//	the record    ledger.go, ledgersearch.go, ledgertrim.go
 //	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
 //	collecting    collect.go, prune.go, cutoff.go, trim.go, reach.go, sweep.go
 //
@@ -74,6 +75,8 @@ type Budgets struct {
 	// within HistoryRetention may take more, up to MaxHistoryBytes; see reach.go.
 	HistoryBytes, MaxHistoryBytes int64
 	HistoryRetention              time.Duration
+	// RecordBytes is the disk for the record of commits, which is kept for HistoryRetention at most.
+	RecordBytes int64
 	// CheckpointEvery is the longest that a replica goes without a checkpoint.
 	CheckpointEvery time.Duration
 	// SegmentBytes is the size of the blob store's files; 0 is its default.

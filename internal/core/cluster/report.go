@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"math/bits"
 	"time"
 
 	"readgate"
@@ -12,6 +13,14 @@ type PartitionSet [MaxPartitions / 8]byte
 
 // Add puts partition p in the set.
 func (s *PartitionSet) Add(p int) { s[p/8] |= 1 << (p % 8) }
+
+// Len returns the number of partitions.
+func (s *PartitionSet) Len() (n int) {
+	for _, b := range s {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
 
 // Has reports whether partition p is in the set.
 func (s *PartitionSet) Has(p int) bool { return uint(p) < MaxPartitions && s[p/8]&(1<<(p%8)) != 0 }

@@ -62,6 +62,7 @@ const (
 	KindAttachment                 // an Attachment, of the partition of the session whose decision follows
 	KindObserved                   // an observe.Report, of the partition of the session that it counts
 	KindOffer                      // an Offer, of a session
+	KindCommit                     // what package record keeps of an accepted commit, of the partition of the session whose decision follows
 )
 
 // Writes reports whether an event of this kind gives its owner a new version.

@@ -105,6 +105,9 @@ type Page struct {
 	More bool
 }
 
+// Empty reports whether the page has nothing but its Through.
+func (p *Page) Empty() bool { return len(p.Commits)+len(p.Keys)+len(p.Retirements) == 0 }
+
 // A Ref names a commit.
 type Ref struct {
 	Position readgate.Position

@@ -84,6 +84,15 @@ var plants = map[string]int{
 	"silent-cutoff":     1, // pruning wakes nobody
 	"forgotten-news":    1, // a replica does not say that it has dropped old news
 
+	// The record of commits.
+	"sheet-not-saved":            1, // a checkpoint leaves out some of its entries
+	"silent-trim":                1, // old entries go, and the horizon stays
+	"horizon-not-saved":          1, // a replica that restarts takes its record for whole
+	"record-outruns-a-partition": 1, // a page goes beyond what one node has searched
+	"record-spans-a-loss":        2, // a page goes on across lost entries
+	"rider-follows-nothing":      1, // a convoy's member has the wrong version before its write
+	"record-omits-listings":      1, // a read set has only shards
+
 	// Appends, adds and takes.
 	"blind-write-widens":     1, // a blind write leaves a read that permits a PUT
 	"blind-commit-decides":   1, // a fetch after it replaces older reads

@@ -30,6 +30,8 @@ var probes = []string{
 	"read shed",
 	"news asked of other replicas",
 	"watchers missed some news",
+	"record trimmed",
+	"record read from the database",
 	"receipt echoed",
 	"offer waited for a turn",
 	"offer overtaken by a write",

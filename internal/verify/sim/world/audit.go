@@ -93,7 +93,7 @@ func (w *world) auditDisks() {
 		const idleLogBytes = 8 << 10
 		u := h.status().Usage
 		blobBytes := 2*(liveBytes+u.HistoryBytes) + 6*w.config.SegmentBytes
-		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > historyBytes || u.BlobBytes > blobBytes {
+		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > historyBytes || u.Record.Bytes > w.config.RecordBytes || u.BlobBytes > blobBytes {
 			w.failf("%v has not come back within its budgets, or %d bytes of blobs: %+v", h, blobBytes, u)
 		}
 		h.call(time.Second, func(_ context.Context, n *node.Node) {

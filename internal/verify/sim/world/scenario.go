@@ -54,6 +54,7 @@ func newScenario() scenario {
 			BodyBytes:   pick[int64](16<<10, 128<<10, 0), PoisonsBodies: true,
 			SessionBytes:       pick[int64](1<<10, 8<<10, 1<<30),
 			HistoryBytes:       pick[int64](1, 64<<10, 1<<30),
+			RecordBytes:        pick[int64](1<<10, 1<<30, 1<<30),
 			LogBytes:           pick[int64](64<<10, 256<<10, 1<<30),
 			Rules:              cluster.Choices{cluster.KeyRetention: pick("1s", "1h")},
 			WindowSize:         pick(2, 8, 64, 4096),
@@ -99,8 +100,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, bodies %d, sessions %d, history %d for %v, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t",
+		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t",
 		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
-		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.HistoryRetention, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
+		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.HistoryRetention, c.RecordBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers)
 }

@@ -64,6 +64,7 @@ func (w *world) check() *check.Report {
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)
 	}
+	w.checkConsumers(exchanges)
 	// An answer that never left its node helps no commit.
 	w.checkAccepts(w.historyOf(exchanges, func(x *exchange) bool { return x.undelivered }), func(v check.Violation) bool {
 		return v.Kind == check.StaleAccepted || v.Kind == check.UnreadAccepted

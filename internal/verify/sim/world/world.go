@@ -58,6 +58,7 @@ type world struct {
 	keyed      []plan // to send again, much later
 	names      int
 	sharedPool *pool
+	consumers  []*consumer
 
 	clock     history.Clock
 	dialed    []*connection // with every request of the run
@@ -100,6 +101,7 @@ func run(seed uint64, trace bool) {
 			go w.makeMischief()
 		}
 	}
+	w.startConsumers()
 	w.background.Go(w.runUnseeing)
 	w.background.Go(w.runCrossing)
 	w.background.Go(w.runLaunchers)

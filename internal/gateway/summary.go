@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"readgate"
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/event"
+	"readgate/internal/core/record"
+)
+
+// describe returns the event that puts an accepted commit in the record of commits.
+func (c *commit) describe(j *judgement) event.Event {
+	summary := record.AppendAuthor(c.room.spare(), c.CommitRequest.Session, c.Forced, j.outcome.Observed)
+	for _, t := range c.targets {
+		behind := 0
+		//sim:plant rider-follows-nothing false
+		if t.base.Version >= bundle.ByMember(0) { // a convoy's members are placed one right after the other
+			behind = int(bundle.ByMember(j.member) - t.base.Version)
+		}
+		summary = record.AppendWrite(summary, record.Write{Shard: t.Shard, Before: t.base.Version, Existed: t.base.Exists, Deleted: t.Kind == readgate.Delete}, behind)
+	}
+	summary = c.room.keep(summary)
+
+	reads := c.view.Reads
+	if c.Forced {
+		reads = nil
+	}
+	var newest readgate.Position
+	for i := range reads {
+		newest = max(newest, reads[i].Version)
+	}
+	body := record.BeginBody(c.room.spare(), summary, newest)
+	for ofSubject := range bySubject(reads) {
+		//sim:plant record-omits-listings insert if ofSubject[0].Listing { continue }
+		body.Add(&ofSubject[0].Read, ofSubject[0].Answer)
+	}
+	return event.Event{Kind: event.KindCommit, Owner: c.session, Body: c.room.keep(body.End(!c.Forced && (c.view.Pruned || c.view.Partial)))}
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"sort"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/record"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
+	"readgate/internal/storage/pebbledb"
+)
+
+// SearchRecord carries out a search of all partitions' ledgers. If it is
+// gapless, it fails with ErrGone once no replica of some partition that answers goes back far enough.
+func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*record.Found, error) {
+	partitions := len(s.Directory.Map().Partitions)
+	parts, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*record.Found, *cluster.PartitionSet) {
+		q := &nodeRecordQuery{*search, *wanted}
+		q.Bounds = q.Share(wanted.Len(), partitions)
+		answer := askNode(ctx, s, source, rpc.NodeRecord, q, s.serveNodeRecord)
+		if answer.partitions.Len() == 0 {
+			answer.Through = search.Through
+		}
+		return &answer.Found, &answer.partitions
+	}, func(ctx context.Context, partition int) (*record.Found, error) {
+		one := *search
+		one.Bounds = one.Share(1, partitions)
+		return s.SearchLedger(ctx, partition, &one)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return search.Join(parts), nil
+}
+
+// SearchLedger is SearchRecord for one partition.
+func (s *Store) SearchLedger(ctx context.Context, partition int, search *record.Search) (*record.Found, error) {
+	return ask[record.Found](ctx, s, rpc.Record, &recordQuery{target{partition, search.Through}, *search})
+}
+
+// AwaitPosition waits until the log has reached a position, or until some time, and returns how far it has come.
+func (s *Store) AwaitPosition(ctx context.Context, position readgate.Position, until time.Time) readgate.Position {
+	for ctx.Err() == nil && time.Now().Before(until) && s.Directory.Stamp().Position < position {
+		// A node that has no replica applies nothing, and hears of the log only from heartbeats.
+		s.applied.Await(ctx, uint64(position), min(time.Until(until), timing.ReportTicks*timing.RaftTick))
+	}
+	return s.Directory.Stamp().Position
+}
+
+type recordQuery struct {
+	target
+	record.Search
+}
+
+func (q *recordQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	q.Search.Fields(c)
+}
+
+func (q *recordQuery) answer(r *replica) (*record.Found, error) {
+	shelf := openShelf([]*replica{r}, &q.Search)
+	defer shelf.close()
+	if err := shelf.admit(r); err != nil {
+		return nil, err
+	}
+	return shelf.run()
+}
+
+// A nodeRecordQuery puts a search to several of a node's partitions.
+type nodeRecordQuery struct {
+	record.Search
+	partitions cluster.PartitionSet
+}
+
+func (q *nodeRecordQuery) Fields(c *wire.Codec) {
+	q.Search.Fields(c)
+	c.Array(q.partitions[:])
+}
+
+// nodeRecord is what was found in those partitions that could answer.
+type nodeRecord struct {
+	record.Found
+	partitions cluster.PartitionSet
+}
+
+func (n *nodeRecord) Fields(c *wire.Codec) {
+	n.Found.Fields(c)
+	c.Array(n.partitions[:])
+}
+
+func (s *Store) serveNodeRecord(ctx context.Context, q *nodeRecordQuery) (*nodeRecord, error) {
+	ready := make([]*replica, 0, q.partitions.Len())
+	s.askLocally(ctx, &q.partitions, q.Through, func(r *replica) error {
+		ready = append(ready, r)
+		return nil
+	})
+	shelf, answer := openShelf(ready, &q.Search), new(nodeRecord)
+	defer shelf.close()
+	var admitted cluster.PartitionSet
+	for _, r := range ready {
+		if shelf.admit(r) == nil {
+			admitted.Add(r.number)
+		}
+	}
+	if found, err := shelf.run(); err == nil {
+		*answer = nodeRecord{*found, admitted}
+	}
+	return answer, nil
+}
+
+// A shelf is some ledgers as they were at one moment, for one search.
+type shelf struct {
+	search *record.Search
+	// unsaved is nil for a partition that has nothing after the search's start.
+	unsaved [cluster.MaxPartitions]*[record.Tracks]track
+	// saved is nil unless the search needs the database. reader is then a replica that keeps that open.
+	saved  *pebble.Iterator
+	reader *replica
+	key    []byte
+	err    error
+
+	// These are of the replicas that have been admitted.
+	partitions []int
+	horizon    record.Horizon
+}
+
+func openShelf(replicas []*replica, search *record.Search) *shelf {
+	sh := &shelf{search: search}
+	var news []*replica
+	for _, r := range replicas {
+		if search.After < search.Through && readgate.Position(r.ledger.last.Load()) > search.After {
+			news = append(news, r)
+		}
+	}
+	if news == nil {
+		return sh
+	}
+	s, tracks, needsSaved := news[0].store, make([][record.Tracks]track, len(news)), false
+	s.backlogs.Lock()
+	for i, r := range news {
+		tracks[i], sh.unsaved[r.number] = r.ledger.tracks, &tracks[i]
+		needsSaved = needsSaved || tracks[i][record.Decisions].savedThrough > search.After
+	}
+	s.backlogs.Unlock()
+	if r := news[0]; needsSaved {
+		if sh.err = r.with(func() { r.readers.Add(1) }); sh.err == nil {
+			lower, _ := sheetBounds(0)
+			sh.reader = r
+			sh.saved, sh.err = s.db.NewIter(&pebble.IterOptions{LowerBound: lower})
+		}
+	}
+	return sh
+}
+
+// admit has the search cover a replica, if that had all it needs when the shelf was opened.
+func (sh *shelf) admit(r *replica) error {
+	horizon := r.ledger.horizon.Load()
+	switch {
+	case horizon == nil || sh.err != nil:
+		return route.ErrNotHere
+	case sh.search.Gapless && horizon.Position > sh.search.After:
+		return ErrGone
+	case sh.unsaved[r.number] != nil:
+		sh.partitions = append(sh.partitions, r.number)
+	}
+	sh.horizon = sh.horizon.Join(*horizon)
+	return nil
+}
+
+// run searches the replicas that have been admitted. A failure of the disk stops the node.
+func (sh *shelf) run() (*record.Found, error) {
+	found, err := sh.search.Run(sh, sh.partitions)
+	if err != nil {
+		err = pebbledb.Damaged(err)
+	}
+	if sh.saved != nil && sh.err != nil {
+		err = pebbledb.Classify(sh.err)
+	}
+	if err != nil && sh.reader != nil {
+		sh.reader.store.Env.Fatal(err)
+	}
+	found.Horizon = sh.horizon
+	return found, err
+}
+
+func (sh *shelf) close() {
+	if sh.saved != nil {
+		_ = sh.saved.Close() // run has reported any failure
+	}
+	if sh.reader != nil {
+		sh.reader.readers.Done()
+	}
+}
+
+// seek finds the first saved sheet of a track that ends after a position, and reports whether there is one.
+func (sh *shelf) seek(partition int, t record.Track, after readgate.Position) bool {
+	if sh.err != nil || after >= sh.unsaved[partition][t].savedThrough {
+		return false
+	}
+	sh.key = appendSheetKey(sh.key[:0], partition, t, after+1)
+	found := sh.saved.SeekGE(sh.key) && bytes.HasPrefix(sh.saved.Key(), sh.key[:trackKeyBytes])
+	sh.err = sh.saved.Error()
+	return found
+}
+
+// Sheet implements record.Shelf.
+func (sh *shelf) Sheet(partition int, t record.Track, after readgate.Position) (sheet record.Sheet, lasting bool) {
+	if sh.seek(partition, t, after) {
+		//sim:probe record read from the database
+		sheet, sh.err = sh.saved.ValueAndErr()
+		return sheet, false
+	}
+	unsaved := &sh.unsaved[partition][t]
+	if i := sort.Search(len(unsaved.full), func(i int) bool { return unsaved.full[i].Position > after }); i < len(unsaved.full) {
+		return unsaved.full[i].Sheet, true
+	}
+	if unsaved.open.Position > after {
+		return unsaved.open.Sheet, true
+	}
+	return nil, true
+}
+
+// Before implements record.Shelf. It takes leaders' clocks never to have gone back.
+func (sh *shelf) Before(partition int, wallMillis int64) readgate.Position {
+	low, high := sh.search.After, sh.unsaved[partition][record.Decisions].savedThrough
+	for low < high {
+		middle := low + (high-low)/2
+		if sh.seek(partition, record.Decisions, middle) && sheetEndOf(sh.saved.Key()).WallMillis < wallMillis {
+			low = sheetEndOf(sh.saved.Key()).Position
+		} else {
+			high = middle
+		}
+	}
+	return low
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/record"
+	"readgate/internal/storage/pebbledb"
+)
+
+// The record is only as long as its shortest partition's, so a node cuts all of its ledgers at one log time.
+// Decisions may always have half of the budget. So sessions with very many reads push out read sets, and not the feed.
+
+const (
+	// A cut takes this part of a track's span, as a divisor. Each looks into every ledger, so they should be few.
+	cutsPerSpan = 32
+	// sheetsPerLock bounds the time for which a cut has a replica's lock.
+	sheetsPerLock = 1024
+)
+
+// RecordUsage is what a node holds of the record of commits.
+type RecordUsage struct {
+	Bytes int64 `json:"bytes"`
+	// It has every commit of its partitions after Since, which is about Seconds ago.
+	Since   readgate.Position `json:"since"`
+	Seconds int64             `json:"seconds"`
+
+	trackBytes [record.Tracks]int64
+}
+
+// RecordUsage returns that as of the replicas' last checkpoints.
+func (s *Store) RecordUsage() (u RecordUsage) {
+	var horizon record.Horizon
+	for _, r := range s.replicas() {
+		_ = r.with(func() { // a replica that has gone counts for nothing
+			horizon = horizon.Join(*r.ledger.horizon.Load())
+			for t, bytes := range r.at.ledger.bytes {
+				u.Bytes, u.trackBytes[t] = u.Bytes+bytes, u.trackBytes[t]+bytes
+			}
+		})
+	}
+	age := s.Directory.Stamp().Time
+	if horizon = s.AboveFloor(horizon); horizon.Position > 0 {
+		age = max(0, time.Since(time.UnixMilli(horizon.WallMillis)))
+	}
+	u.Since, u.Seconds = horizon.Position, int64(age/time.Second)
+	return u
+}
+
+// AboveFloor moves a horizon past the latest restore or loss. A floor is a reading of the clock, unless some clock was wrong.
+func (s *Store) AboveFloor(h record.Horizon) record.Horizon {
+	if m := s.Directory.Map(); m != nil && m.Settings.Floor > h.Position {
+		return h.Join(record.Horizon{Position: m.Settings.Floor, WallMillis: min(cluster.ClockTime(m.Settings.Floor).UnixMilli(), time.Now().UnixMilli())})
+	}
+	return h
+}
+
+// trimRecord drops the sheets that are past the retention or the budget.
+func (s *Store) trimRecord(ctx context.Context) {
+	now := time.Duration(s.logTime.Load())
+	if s.HistoryRetention > 0 && now-s.oldestSheet(record.Decisions, now) > s.HistoryRetention+s.HistoryRetention/cutsPerSpan {
+		s.cutRecord(ctx, record.Decisions, now-s.HistoryRetention)
+	}
+	for u := s.RecordUsage(); u.Bytes > s.RecordBytes && ctx.Err() == nil; u = s.RecordUsage() {
+		t := record.Decisions
+		if u.trackBytes[t] <= s.RecordBytes/2 {
+			t = record.ReadSets
+		}
+		oldest := s.oldestSheet(t, now)
+		if now-oldest < timing.MinHistoryAge {
+			return
+		}
+		s.cutRecord(ctx, t, min(oldest+(now-oldest)/cutsPerSpan, now-timing.MinHistoryAge))
+	}
+}
+
+// oldestSheet returns a log time that is no later than that of any of a track's saved sheets.
+func (s *Store) oldestSheet(t record.Track, now time.Duration) time.Duration {
+	for _, r := range s.replicas() {
+		now = min(now, r.ledger.oldest[t])
+	}
+	return now
+}
+
+// cutRecord drops a track's sheets that end by a log time. Read sets go with their commits.
+func (s *Store) cutRecord(ctx context.Context, first record.Track, through time.Duration) {
+	for _, r := range s.replicas() {
+		for t := first; t < record.Tracks; t++ {
+			for r.ledger.oldest[t] <= through && ctx.Err() == nil {
+				r.dropSheets(t, through)
+			}
+		}
+	}
+}
+
+// dropSheets deletes some of those, in the batch for the next checkpoint. The caller does not hold mu.
+func (r *replica) dropSheets(t record.Track, through time.Duration) {
+	l := &r.ledger
+	var keys [][]byte
+	var freed int64
+	var last sheetEnd
+	l.oldest[t] = through + 1
+	lower, upper := appendSheetKey(nil, r.number, t, l.dropped[t]+1), appendSheetKey(nil, r.number, t, afterAll)
+	err := pebbledb.ScanKeys(r.store.db, lower, upper, func(key []byte, sheetBytes int) bool {
+		end := sheetEndOf(key)
+		if end.logTime > through || len(keys) == sheetsPerLock {
+			l.oldest[t] = end.logTime
+			return false
+		}
+		keys, freed, last = append(keys, bytes.Clone(key)), freed+recordBytes(sheetBytes), end
+		return true
+	})
+	gone := r.with(func() {
+		if !r.check(err) || keys == nil {
+			return
+		}
+		//sim:probe record trimmed
+		//sim:plant silent-trim false
+		if t == record.Decisions {
+			l.raiseHorizon(last.Horizon)
+		}
+		for _, key := range keys {
+			r.delete(key)
+		}
+		r.at.ledger.bytes[t] -= freed
+		l.dropped[t] = last.Position
+	})
+	if gone != nil {
+		l.oldest[t] = through + 1
+	}
+}
