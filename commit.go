@@ -12,6 +12,8 @@ const (
 	Add      // change an integer in it
 	TakeLine // make its one edit in some line that has the old text; it must be alone in its commit
 	Insert   // add lines after one that is given by its number
+	Merge    // apply a JSON Merge Patch
+	Patch    // apply a JSON Patch
 )
 
 // A Write is one shard's part of a commit.
@@ -20,12 +22,14 @@ type Write struct {
 	Kind  WriteKind
 	// ContentType is the new type. If it is empty, the shard keeps its own.
 	ContentType string
-	Content     []byte        // of a Put, an Append or an Insert
+	Content     []byte        // of a Put, an Append or an Insert; or the text of a Merge or a Patch
 	Edits       []Replacement // of an Edit, applied in order
 	Add         *Addition     // of an Add
 	Line        int           // that an Insert follows; 0 is the start
 	// From, if set, makes a Put a copy of that shard: of its content, and of its type unless ContentType is given.
 	From string
+	// Whole marks a Merge or a Patch that replaces the whole document, or names an item by its index.
+	Whole bool
 	// Text marks a Put whose content is UTF-8 whatever its type says, as an Append's and an Edit's always is.
 	Text bool
 	// Literal is set if the write's author has said that Content is meant exactly as it is.
@@ -38,9 +42,9 @@ type Write struct {
 }
 
 // ReplacesWhole reports whether rule 12 takes the write for one that replaces all of its shard.
-// A line's number is of one version only, so a write that names one cannot be made on a newer text.
+// A line's number or an item's index is of one version only, so a write that names one cannot be made on a newer text.
 func (w *Write) ReplacesWhole() bool {
-	return w.Kind == Put || w.Kind == Delete || w.Kind == Insert
+	return w.Kind == Put || w.Kind == Delete || w.Kind == Insert || w.Whole
 }
 
 // Doubts is a set of things that a write may have been meant as. The state of its shard decides whether it is refused.

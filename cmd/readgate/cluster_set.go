@@ -35,6 +35,7 @@ func newRuleFlags() ruleFlags {
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
 	f.Bool(cluster.BehindHTTPProxy, false, "whether the cluster serves agents through an HTTP proxy or sidecar, behind which a dropped answer can let a stale commit through")
 	f.StringSlice(cluster.Parts, nil, "a `prefix` of the names of shards that agents may read in parts, or * for all; repeatable, and empty for none")
+	f.StringSlice(cluster.Valid, nil, "a `prefix` whose .json, .yaml and .yml shards must stay valid, or with =json or =yaml all its shards; repeatable, and empty for none")
 	f.StringSlice(cluster.QuotaRule, nil, "a `limit` for a folder, as plans/=10GiB or plans/=5000shards, or for a holder, as planners=200/s; repeatable, and empty for none")
 	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
 	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")

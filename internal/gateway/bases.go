@@ -80,6 +80,9 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 			size = 0 // none of it is kept
 		}
 		inEdits, _ := edit.SearchedBytes(size, t.Edits)
+		if t.isPatch() {
+			inEdits = searchesPerPatch * (size + len(t.Content))
+		}
 		for _, e := range t.Edits {
 			size -= len(e.Old)
 		}

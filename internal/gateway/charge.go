@@ -60,7 +60,7 @@ type bill struct {
 	pass                                 *admission.Pass
 	writes, reads, parts, bases, folders int
 	search                               int // of a take
-	sources                              int
+	sources, formats                     int
 	// resent is set if the commit may be in the log without the gateway having heard.
 	resent bool
 }
@@ -101,7 +101,7 @@ func (c *commit) admit(ctx context.Context) error {
 // pay returns when the commit may do all the work on its bill.
 func (c *commit) pay(ctx context.Context) error {
 	b := &c.bill
-	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.folders, c.beforeWaiting))
+	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.formats+b.folders, c.beforeWaiting))
 }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.

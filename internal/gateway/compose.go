@@ -88,7 +88,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 			return commitTooLarge(), nil
 		}
 	}
-	return nil, nil
+	return c.checkFormats(ctx)
 }
 
 // composeSlowest composes the writes that have many edits side by side, since each may take half a second.
@@ -126,6 +126,8 @@ func (t *target) compose(ctx context.Context) {
 		t.append()
 	case t.Kind == readgate.Insert:
 		t.insert()
+	case t.isPatch():
+		t.content, t.failure = t.patch(ctx)
 	default:
 		t.edit(ctx)
 	}

@@ -42,7 +42,7 @@ func (c *commit) rideable() (ridden []*subject) {
 			continue
 		}
 		switch t := c.targetOf(s); {
-		case s.mayRide(t):
+		case s.mayRide(t) && (t == nil || c.checkWork(t) <= maxRiddenCheck):
 			// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
 			ridden, wanted = append(ridden, s), wanted || s.sentBack || c.convoys.running(s.id) || t != nil && t.base.Size() > admission.SmallBytes
 		case s.sentBack: // each of its losses would send back the riders behind it
@@ -211,7 +211,7 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, membe
 	adds := slices.DeleteFunc(slices.Clone(c.targets), func(t *target) bool { return !isAdd(t) })
 	for _, t := range append(adds, slices.DeleteFunc(slices.Clone(c.targets), isAdd)...) {
 		if s := t.subject; s.rides {
-			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, member) {
+			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, member) || c.checkFormat(t) != nil {
 				return false
 			}
 			j.events = append(j.events, event.New(event.KindRevision, s.id, t.revision))

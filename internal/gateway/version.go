@@ -31,7 +31,7 @@ func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 	return stale
 }
 
-// missingVersion refuses a whole write or a delete of a refetched shard, if it has no version and no condition.
+// missingVersion refuses a whole write, a delete or a patch of a refetched shard, if it has no version and no condition.
 // The refusal does not say which is current, since a model would only copy that.
 func (c *commit) missingVersion() *readgate.Refusal {
 	//sim:plant unasked-version true
@@ -39,7 +39,7 @@ func (c *commit) missingVersion() *readgate.Refusal {
 		return nil
 	}
 	for _, t := range c.targets {
-		if t.subject.replaced && t.RestsOn == nil && t.Condition == nil && c.isRefetched(t.subject) {
+		if (t.subject.replaced || t.isPatch()) && t.RestsOn == nil && t.Condition == nil && c.isRefetched(t.subject) {
 			return &readgate.Refusal{Code: readgate.VersionNeeded, Detail: fmt.Sprintf(
 				`Nothing was written, because another agent in this session may have changed %q: make the call again with "version" set to `+
 					`the version that your own last read of it showed (or the position of your own later write, or 0 if it did not exist).`, t.Shard)}

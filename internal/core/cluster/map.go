@@ -272,6 +272,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(30, m.Settings.Rules.Quotas != "") {
 		c.String((*string)(&m.Settings.Rules.Quotas))
 	}
+	if c.Added(35, m.Settings.Rules.Valid != "") {
+		c.String((*string)(&m.Settings.Rules.Valid))
+	}
 }
 
 // Fields implements wire.Message.

@@ -27,20 +27,27 @@ func (p Prefixes) Match(name string) bool {
 }
 
 var partsRule = rule{Parts, func(s *Settings) string { return string(s.Rules.Parts) }, func(s *Settings, text string) error {
+	prefixes, err := listOfPrefixes(text)
+	s.Rules.Parts = Prefixes(strings.Join(prefixes, ","))
+	return err
+}}
+
+// listOfPrefixes returns those between the commas of a text, in order.
+func listOfPrefixes(text string) (prefixes []string, _ error) {
 	if len(text) > maxPrefixesBytes {
-		return errors.New("give fewer or shorter prefixes")
+		return nil, errors.New("give fewer or shorter prefixes")
 	}
-	var prefixes []string
 	for prefix := range strings.SplitSeq(text, ",") {
-		switch prefix = strings.TrimSpace(prefix); {
-		case prefix == "":
-		case !readgate.ValidShard(prefix+"x") && !readgate.ValidShard(prefix), prefix != "*" && strings.HasSuffix(prefix, "*"):
-			return errors.New("give the start of shards' names, such as specs/ or board.md, or * alone for all")
-		default:
+		if prefix = strings.TrimSpace(prefix); isPrefix(prefix) {
 			prefixes = append(prefixes, prefix)
+		} else if prefix != "" {
+			return nil, errors.New("give the start of shards' names, such as specs/ or board.md, or * alone for all")
 		}
 	}
 	slices.Sort(prefixes)
-	s.Rules.Parts = Prefixes(strings.Join(slices.Compact(prefixes), ","))
-	return nil
-}}
+	return slices.Compact(prefixes), nil
+}
+
+func isPrefix(text string) bool {
+	return text == "*" || text != "" && !strings.HasSuffix(text, "*") && (readgate.ValidShard(text+"x") || readgate.ValidShard(text))
+}

@@ -42,6 +42,8 @@ type Rules struct {
 	Layout Layout
 	// Quotas limit folders and holders. The map codes them apart too.
 	Quotas Quotas
+	// Valid are the shards that must stay valid JSON or YAML. The map codes them apart too.
+	Valid Formats
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -153,6 +155,7 @@ var choosable = []rule{
 	patienceRule,
 	groupsRule, leaderZoneRule, stopGraceRule,
 	quotaRule,
+	validRule,
 }
 
 func parseSwitch(text string) (bool, error) {

@@ -108,6 +108,8 @@ func (c *Caller) checkWrite(w *readgate.Write) *Problem {
 		return Problemf(BadRequest, `The edits of %q are empty: give at least one {"old": text, "new": text}.`, w.Shard)
 	case len(w.Edits) > MaxEdits:
 		return Problemf(readgate.TooLarge, "%q has more than %d edits: send its whole content instead.", w.Shard, MaxEdits)
+	case w.Kind == readgate.Merge || w.Kind == readgate.Patch:
+		return checkPatch(w)
 	}
 	return nil
 }

@@ -27,14 +27,14 @@ func TestADiffFitsTheWholeText(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := patch(t, before, diff); got != after {
+		if got := applyDiff(t, before, diff); got != after {
 			t.Fatalf("%q became %q and not %q, by\n%s", before, got, after, diff)
 		}
 	}
 }
 
-// patch applies a diff, and checks each hunk's place and context.
-func patch(t *testing.T, text string, diff udiff.UnifiedDiff) string {
+// applyDiff applies a diff, and checks each hunk's place and context.
+func applyDiff(t *testing.T, text string, diff udiff.UnifiedDiff) string {
 	old := slices.Collect(strings.Lines(text))
 	var made []string
 	at := 0

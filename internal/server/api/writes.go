@@ -105,18 +105,19 @@ func (a *array[T]) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 // A JSONWrite takes a null member, or "delete": false, as left out, because
 // clients generated from a schema send every member.
 type JSONWrite struct {
-	Shard       string    `json:"shard"`
-	Version     Version   `json:"version"`
-	ContentType string    `json:"content_type"`
-	Encoding    string    `json:"encoding"`
-	Content     *text     `json:"content"`
-	Append      *text     `json:"append"`
-	Edits       *editList `json:"edits"`
-	Delete      Flag      `json:"delete"`
-	Add         *JSONAdd  `json:"add"`
-	Insert      *text     `json:"insert"`
-	Line        integer   `json:"line"`
-	Copy        *string   `json:"copy"`
+	Shard       string          `json:"shard"`
+	Version     Version         `json:"version"`
+	ContentType string          `json:"content_type"`
+	Encoding    string          `json:"encoding"`
+	Content     *text           `json:"content"`
+	Append      *text           `json:"append"`
+	Edits       *editList       `json:"edits"`
+	Delete      Flag            `json:"delete"`
+	Add         *JSONAdd        `json:"add"`
+	Insert      *text           `json:"insert"`
+	Line        integer         `json:"line"`
+	Copy        *string         `json:"copy"`
+	Patch       *jsontext.Value `json:"patch"`
 }
 
 // Kind returns the write's kind, and reports whether it has exactly one.
@@ -127,7 +128,7 @@ func (j JSONWrite) Kind() (kind readgate.WriteKind, ok bool) {
 	}
 	for k, given := range [...]bool{
 		readgate.Put: j.Content != nil, readgate.Append: j.Append != nil, readgate.Edit: j.Edits != nil, readgate.Delete: bool(j.Delete),
-		readgate.Add: j.Add != nil, readgate.Insert: j.Insert != nil,
+		readgate.Add: j.Add != nil, readgate.Insert: j.Insert != nil, readgate.Patch: j.Patch != nil,
 	} {
 		if given {
 			kind = readgate.WriteKind(k)
@@ -178,11 +179,17 @@ func (j JSONWrite) Write() (readgate.Write, *Problem) {
 	w := readgate.Write{Shard: j.Shard, Kind: kind, ContentType: j.ContentType}
 	switch {
 	case !ok:
-		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "insert", "edits", "add", "copy" and "delete": true.`, j.Shard)
+		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "insert", "edits", "add", "patch", "copy" and "delete": true.`, j.Shard)
 	case (kind == readgate.Insert) != (j.Line.value != nil), kind == readgate.Insert && *j.Line.value < 0:
 		return w, Problemf(BadRequest, `Give the write of %.80q both "insert" and "line" or neither: "line" is the number of the line that the text is to follow, or 0 for the start.`, j.Shard)
 	case kind == readgate.Insert:
 		w.Content, w.Line = j.Insert.bytes(), int(min(*j.Line.value, math.MaxInt32))
+	case kind == readgate.Patch:
+		var p *Problem
+		w.Content = *j.Patch
+		if w.Kind, p = PatchKindOf(w.Content); p != nil {
+			return w, p
+		}
 	case j.Copy != nil:
 		if w.From = *j.Copy; w.From == "" {
 			return w, checkShard(w.From)

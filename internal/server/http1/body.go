@@ -13,7 +13,7 @@ const (
 	maxSkippedBytes = 256 << 10
 )
 
-// ErrNoLength is the error of a PUT or POST that says neither how long its body is nor
+// ErrNoLength is the error of a PUT, POST or PATCH that says neither how long its body is nor
 // that it is chunked. "Transfer-Encoding: identity" says neither.
 var ErrNoLength = errors.New("the request does not say how long its body is")
 
@@ -38,7 +38,7 @@ func (r *Request) AwaitsContinue() bool { return r.awaitsContinue }
 // CheckLength is for a request that has no body, if the handler wants one. HTTP gives an empty body to a request
 // that states no length, but its sender often has one, which may come in a later packet. So that is ErrNoLength.
 func (r *Request) CheckLength() error {
-	if r.Length >= 0 || !r.Header.IsPut() && !r.Header.IsPost() {
+	if r.Length >= 0 || !r.Header.IsPut() && !r.Header.IsPost() && !r.Header.IsPatch() {
 		return nil
 	}
 	r.unread, r.last = true, true // what follows may be the body, and is no request

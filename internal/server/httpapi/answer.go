@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/meaning"
 )
 
 const (
@@ -121,12 +122,18 @@ func (x *exchange) beginProblem(p *api.Problem) {
 	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	switch {
 	case p.Status == http.StatusUnauthorized:
-		x.answer.Set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
+		if h := x.req.Header; h == nil || len(h.Peek("X-Requested-With")) == 0 { // a browser would keep a script waiting behind a password prompt
+			x.answer.Set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
+		}
 		x.answer.Set("WWW-Authenticate", `Bearer realm="Readgate"`)
 	case p.Status == http.StatusProxyAuthRequired:
 		x.answer.Set("Proxy-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
-	case p.Code == api.UnsupportedEncoding:
+	case p.Code == api.UnsupportedEncoding && x.event.Kind == KindMCP:
 		x.answer.Set("Accept-Encoding", "identity")
+	case p.Code == api.UnsupportedEncoding:
+		x.answer.Set("Accept-Encoding", meaning.Codings)
+	case p.Code == api.UnsupportedType:
+		x.answer.Set("Accept-Patch", meaning.PatchTypes)
 	case retryable(p.Status):
 		x.answer.Set("Retry-After", "1")
 	}

@@ -16,15 +16,18 @@ import (
 // for a little more could fill the memory with none of them able to finish.
 const trustedBodyBytes = admission.SmallBytes
 
-// readChecked returns the body of a request whose head has been checked, if it has the digests that the head gives.
+// readChecked returns the decoded body of a request whose head has been checked, if it has the digests that the head gives.
 func (x *exchange) readChecked(request *meaning.Request, limitBytes int) ([]byte, *api.Problem) {
 	body, p := x.readBody(limitBytes)
-	if p != nil || !request.HasDigests() {
+	if p != nil || !request.HasDigests() && !request.IsCompressed() {
 		return body, p
 	}
 	x.GoAlone()
 	x.filing.noteWait(x)
-	return body, request.CheckDigests(body)
+	if p = request.CheckDigests(body); p == nil && request.IsCompressed() { // a digest is of the bytes as they were sent
+		p = x.decompress(request, limitBytes)
+	}
+	return x.body.bytes(), p
 }
 
 // readBody returns the request's body, which is valid until it is answered. If it fails, x.body has what came.

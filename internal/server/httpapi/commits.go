@@ -21,7 +21,7 @@ type change struct {
 	mayBeRepeat bool // see warnOfRepeat
 }
 
-// commitOne serves a PUT, POST or DELETE of a shard.
+// commitOne serves a PUT, POST, PATCH or DELETE of a shard.
 func (x *exchange) commitOne() *api.Problem {
 	p := x.caller.HasSession()
 	if p != nil {
@@ -36,9 +36,12 @@ func (x *exchange) commitOne() *api.Problem {
 		return p
 	}
 	w.Condition = x.condition()
-	if x.req.Header.IsDelete() {
+	switch {
+	case x.req.Header.IsDelete():
 		w.Kind, p = readgate.Delete, x.readDelete(&request)
-	} else {
+	case request.IsPatch():
+		p = x.readPatch(&request, w)
+	default:
 		p = x.readContent(&request, w)
 	}
 	if p != nil {
@@ -64,6 +67,15 @@ func (x *exchange) readDelete(request *meaning.Request) *api.Problem {
 		return p
 	}
 	return meaning.CheckDelete(body)
+}
+
+func (x *exchange) readPatch(request *meaning.Request, w *readgate.Write) *api.Problem {
+	body, p := x.readChecked(request, readgate.MaxShardBytes)
+	if p == nil {
+		w.Content = api.WithoutBOM(body)
+		w.Kind, p = request.PatchKind(w.Content)
+	}
+	return p
 }
 
 // readContent makes the body the content of a write.

@@ -81,11 +81,11 @@ func TestBadRequestsNeverReachTheGateway(t *testing.T) {
 		head("PUT /s/a/v1/shards/a", "Content-Length: 0", "Idempotency-Key: "+strings.Repeat("k", 513)): api.BadRequest,
 		head("PUT /s/a/v1/shards/a", "Content-Length: 0", "Content-Type: "+strings.Repeat("t", 257)):    api.BadRequest,
 		head("PUT /s/a/v1/shards/a", "Transfer-Encoding: chunked") + "zz\r\n":                           api.BadRequest,
-		head("PUT /s/a/v1/shards/a", "Content-Encoding: gzip"):                                          api.UnsupportedEncoding,
+		head("PUT /s/a/v1/shards/a", "Content-Encoding: br"):                                            api.UnsupportedEncoding,
 		head("PUT /s/a/v1/shards/a", "Content-Length: 4194305"):                                         readgate.TooLarge,
 		head("POST /s/a/v1/commits", "Content-Length: 9999999999"):                                      readgate.TooLarge,
 		head("GET /s/a/v1/shards/a", "X: "+strings.Repeat("x", httpapi.MaxHeaderBytes)):                 api.HeadersTooLarge,
-		head("PATCH /s/a/v1/shards/a"):                                                                  api.MethodNotAllowed,
+		head("MOVE /s/a/v1/shards/a"):                                                                   api.MethodNotAllowed,
 		head("GET /s/a/v2/shards/a"):                                                                    api.NoRoute,
 
 		"GET /s/a/v1/shards/a HTTP/1.1\r\nHost: example.com\r\n\r\n": api.Forbidden,

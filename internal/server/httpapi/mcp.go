@@ -38,7 +38,7 @@ func (x *exchange) serveMCP() *api.Problem {
 		x.event.Code = ""
 		return p
 	}
-	request := meaning.Request{Header: x.req.Header}
+	request := meaning.Request{Header: x.req.Header, Uncompressed: true} // a node that refuses a post for load must see the keys and notices in it
 	if p := request.CheckHead(); p != nil {
 		return p
 	}

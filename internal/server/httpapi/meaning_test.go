@@ -28,8 +28,8 @@ func TestAWriteThatAsksForSomethingElseIsRefusedWithTheCause(t *testing.T) {
 		}
 	}
 	for _, headers := range []string{
-		"X-HTTP-Method-Override: PATCH", "x-http-method: DELETE", "X-METHOD-OVERRIDE: get", "X-Http-Method-Override: POST\r\nX-Http-Method-Override: MERGE",
-		"Content-Encoding: identity\r\nContent-Encoding: gzip", "Content-Encoding: identity, aws-chunked", "Content-Transfer-Encoding: base64",
+		"X-HTTP-Method-Override: MOVE", "x-http-method: DELETE", "X-METHOD-OVERRIDE: get", "X-Http-Method-Override: POST\r\nX-Http-Method-Override: MERGE",
+		"Content-Encoding: identity\r\nContent-Encoding: br", "Content-Encoding: gzip\r\nContent-Encoding: gzip", "Content-Encoding: identity, aws-chunked", "Content-Transfer-Encoding: base64",
 		"X-Amz-Content-Sha256: STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "X-Amz-Decoded-Content-Length: 1",
 		"Content-Range:\r\nContent-Range: bytes 0-1/9", "Range: bytes=2-", "X-Update-Range: append", "Upload-Offset: 9", "Upload-Complete: ?0",
 		"x-amz-copy-source: /docs/b", "X-Ms-Copy-Source: b", "X-Copy-From: b", "Dry-Run: true",
@@ -59,7 +59,7 @@ func TestAWriteThatAsksForSomethingElseIsRefusedWithTheCause(t *testing.T) {
 	refused(s.do("DELETE", "/s/a/v1/shards/a", "", "X-HTTP-Method-Override: GET"), "Override")
 	refused(s.do("DELETE", "/s/a/v1/session", "", `If-Match: "7"`), "If-Match")
 	refused(s.postMCP(toolCall(1, "write", writePlan), `If-Match: "7"`), "If-Match")
-	equal(t, "Accept-Encoding", s.do("PUT", "/s/a/docs/a", "x", "Content-Encoding: br").header.Get("Accept-Encoding"), "identity")
+	equal(t, "Accept-Encoding", s.do("PUT", "/s/a/docs/a", "x", "Content-Encoding: br").header.Get("Accept-Encoding"), "gzip, zstd")
 }
 
 func TestAWriteThatOnlyLooksLikeSomethingElseIsStored(t *testing.T) {

@@ -65,6 +65,16 @@ paths:
       parameters: *committing
       requestBody: {content: *bytes}
       responses: *committed
+    patch:
+      operationId: patchShard
+      summary: Commit a change to a JSON shard that the session has fetched. The rest of its text stays as it is.
+      parameters: *committing
+      requestBody:
+        required: true
+        content:
+          application/merge-patch+json: {schema: {description: RFC 7396. A null removes its member.}}
+          application/json-patch+json: {schema: {description: RFC 6902., type: array, maxItems: 1000, items: {type: object}}}
+      responses: *committed
     delete:
       operationId: deleteShard
       summary: Commit a shard's deletion.
@@ -791,7 +801,7 @@ components:
     Position: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Write:
       type: object
-      description: A shard, and exactly one of content, append, edits, add and delete.
+      description: A shard, and exactly one of content, append, insert, edits, add, patch, copy and delete.
       required: [shard]
       additionalProperties: false
       properties:
@@ -812,6 +822,10 @@ components:
               old: {type: string, minLength: 1, description: A passage that occurs exactly once.}
               new: {type: string}
         add: {$ref: "#/components/schemas/Add"}
+        insert: {type: string, description: Lines to add after the line of that number.}
+        line: {type: integer, minimum: 0, description: 'For an insert: counted from 1, or 0 for the start.'}
+        patch: {description: A JSON Merge Patch if it is an object or a JSON Patch if it is an array.}
+        copy: {type: string, description: A shard that the session has fetched. This one gets its content and type.}
         delete: {type: boolean}
         content_type: {type: string, description: Left out to keep the shard's own.}
     Add:

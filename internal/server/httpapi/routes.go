@@ -66,10 +66,10 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 		switch {
 		case fetch:
 			return KindRead, (*exchange).read
-		case h.IsPut(), h.IsPost(), h.IsDelete():
+		case h.IsPut(), h.IsPost(), h.IsPatch(), h.IsDelete():
 			return KindCommit, (*exchange).commitOne
 		}
-		return KindOther, allow("GET, HEAD, PUT, POST, DELETE")
+		return KindOther, allow("GET, HEAD, PUT, POST, PATCH, DELETE")
 	case path == "/v1/commits":
 		if h.IsPost() {
 			return KindCommit, (*exchange).commitMany

@@ -10,6 +10,7 @@ package meaning
 
 import (
 	"bytes"
+	"cmp"
 	"net/url"
 	"regexp"
 	"slices"
@@ -28,9 +29,12 @@ type Request struct {
 	SessionParameter string
 	// OneShard is set if the URL names the shard to change, and Mounted if it does so beneath a mount.
 	OneShard, Mounted bool
+	// Uncompressed is set if the route takes no Content-Encoding.
+	Uncompressed bool
 
-	digests []digest // that the body must have
-	isPut   bool     // it is a POST that stands for a PUT
+	digests   []digest // that the body must have
+	coding    string   // in which it is compressed
+	standsFor string   // the method that a POST of a shard asks to be taken for
 }
 
 // CheckHead refuses a request for what its headers or its query ask.
@@ -102,8 +106,15 @@ func (r *Request) checkQuery() *api.Problem {
 func (r *Request) apply(rule *rule, name, value string) *api.Problem {
 	switch rule.test {
 	case isOwnMethod:
-		r.isPut = r.OneShard && r.Header.IsPost() && strings.EqualFold(value, "PUT")
-		if r.isPut || value == "" || strings.EqualFold(value, string(r.Header.Method())) {
+		method := strings.ToUpper(value)
+		if r.OneShard && r.Header.IsPost() && (method == "PUT" || method == "PATCH") {
+			r.standsFor = cmp.Or(r.standsFor, method)
+		}
+		if method == "" || method == r.standsFor || method == string(r.Header.Method()) {
+			return nil
+		}
+	case isKnownCoding:
+		if r.noteCodings(value) && (!r.Uncompressed || !r.IsCompressed()) {
 			return nil
 		}
 	case isHarmless:
@@ -166,11 +177,10 @@ func (r *Request) CheckDigests(body []byte) *api.Problem {
 // CheckContent refuses a body that is not meant as a shard's content. It returns
 // the doubts that are left, which only the shard's present state can settle.
 func (r *Request) CheckContent(body []byte) (doubts readgate.Doubts, _ *api.Problem) {
-	if len(body) == 0 && r.Header.ContentLength() == http1.Chunked {
+	if len(body) == 0 && r.Header.ContentLength() == http1.Chunked && !r.IsCompressed() {
 		return 0, SpentStream()
 	}
-	mediaType, _, _ := bytes.Cut(r.Header.ContentType(), []byte(";"))
-	mediaType = bytes.TrimSpace(mediaType)
+	mediaType := r.mediaType()
 	for i := range mediaTypes {
 		switch t := &mediaTypes[i]; {
 		case len(t.name) != len(mediaType) || !bytes.EqualFold([]byte(t.name), mediaType):
@@ -180,10 +190,15 @@ func (r *Request) CheckContent(body []byte) (doubts readgate.Doubts, _ *api.Prob
 			return 0, t.rule.refuse("Content-Type", t.name)
 		}
 	}
-	if r.Mounted && r.Header.IsPost() && !r.isPut && len(r.Header.Peek("If-Match")) == 0 {
+	if r.Mounted && r.Header.IsPost() && r.standsFor == "" && len(r.Header.Peek("If-Match")) == 0 {
 		doubts |= readgate.MayAddItem
 	}
 	return doubts, nil
+}
+
+func (r *Request) mediaType() []byte {
+	name, _, _ := bytes.Cut(r.Header.ContentType(), []byte(";"))
+	return bytes.TrimSpace(name)
 }
 
 // form matches what a form encoder writes. Curl, urllib and axios give a form's type to any body, so the type alone shows nothing.

@@ -27,7 +27,8 @@ type rule struct {
 type test uint8
 
 const (
-	isOwnMethod     test = iota + 1 // it names the request's own method, or PUT for a POST of a shard
+	isOwnMethod     test = iota + 1 // it names the request's own method, or PUT or PATCH for a POST of a shard
+	isKnownCoding                   // the body can be decoded
 	isHarmless                      // each member of the list is among the rule's harmless ones
 	isFalse                         // it is "false" or 0
 	isCondition                     // the request is for one shard, whose handler obeys it
@@ -41,10 +42,10 @@ const putWhole = "PUT the shard's whole new content, with nothing else"
 
 var rules = []rule{{
 	headers: "X-HTTP-Method-Override X-HTTP-Method X-Method-Override", parameters: "_method $httpMethod X-HTTP-Method-Override",
-	test: isOwnMethod, asks: "another method", instead: "send a real GET, PUT or DELETE, or POST edits to /v1/commits",
+	test: isOwnMethod, asks: "another method", instead: "send a real GET, PUT, PATCH or DELETE, or POST edits to /v1/commits",
 }, {
-	headers: "Content-Encoding", test: isHarmless, harmless: []string{"identity"},
-	asks: "the body to be decoded", instead: "send it uncompressed", code: api.UnsupportedEncoding,
+	headers: "Content-Encoding", test: isKnownCoding,
+	asks: "a decoding that is not done here", instead: "send the body uncompressed, or in one coding that this answer's Accept-Encoding names", code: api.UnsupportedEncoding,
 }, {
 	headers: "X-Amz-Decoded-Content-Length X-Amz-Trailer X-Ms-Structured-Body",
 	asks:    "the body to be taken out of a store's own framing", instead: "send the content's own bytes", code: api.UnsupportedEncoding,
@@ -110,6 +111,7 @@ var keyHeaders = []string{"Idempotency-Key", "X-Idempotency-Key", "Repeatability
 var (
 	malformedTags = &rule{asks: "a condition that cannot be read", instead: `send * or a list of versions, such as "7", "8"`}
 	patch         = &rule{asks: "a patch to be applied", instead: putWhole + ", or POST edits to /v1/commits", code: api.UnsupportedType}
+	jsonPatch     = &rule{asks: "a patch to be applied", instead: "send it with the method PATCH", code: api.UnsupportedType}
 	parts         = &rule{asks: "the body to be taken apart", instead: "send the content itself as the body", code: api.UnsupportedType}
 	fields        = &rule{test: isNoForm, asks: "a form to be decoded", instead: "send the content itself as the body, with its own type", code: api.UnsupportedType}
 )
@@ -119,7 +121,7 @@ var mediaTypes = []struct {
 	name string
 	rule *rule
 }{
-	{"application/merge-patch+json", patch}, {"application/json-patch+json", patch}, {"application/strategic-merge-patch+json", patch},
+	{mergeType, jsonPatch}, {patchType, jsonPatch}, {"application/strategic-merge-patch+json", patch},
 	{"application/apply-patch+yaml", patch}, {"application/xml-patch+xml", patch}, {"message/byterange", patch},
 	{"application/offset+octet-stream", patch}, {"application/partial-upload", patch}, {"application/x-sabredav-partialupdate", patch},
 	{"multipart/form-data", parts}, {"multipart/byteranges", parts}, {"application/x-www-form-urlencoded", fields},

@@ -12,6 +12,8 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway/edit"
+	"readgate/internal/gateway/patch"
+	"readgate/internal/gateway/syntax"
 )
 
 const (
@@ -79,6 +81,13 @@ func (s *sample) wanted(ctx context.Context, read []byte) (_ []byte, ok bool) {
 	case w.Kind == readgate.Insert:
 		at, text, refusal := edit.Insert(s.Name, read, w.Line, w.Content)
 		return slices.Concat(read[:at], text, read[at:]), refusal == nil
+	case w.Kind == readgate.Merge, w.Kind == readgate.Patch:
+		p, err := patch.Parse(w.Content, w.Kind == readgate.Merge)
+		if err != nil || syntax.JSON(read) != nil {
+			return nil, false
+		}
+		text, err := p.Apply(ctx, read)
+		return text, err == nil
 	case w.Kind == readgate.Put:
 		return w.Content, true
 	case w.Kind == readgate.Edit:

@@ -1,0 +1,67 @@
+// Package syntax says whether a text is valid JSON or YAML, and if not, where it goes wrong.
+//
+// A repeated key is an error in both, since readers disagree about which of its values counts. Errors are clauses for a sentence.
+package syntax
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"go.yaml.in/yaml/v4"
+)
+
+// JSON checks that a text is one JSON value, after any byte-order mark.
+func JSON(text []byte) error {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	if jsontext.Value(text).IsValid() {
+		return nil
+	}
+	d := jsontext.NewDecoder(bytes.NewBuffer(text))
+	_, err := d.ReadValue()
+	cause, at := "text after the end of the value", len(text)-len(bytes.TrimLeft(text[d.InputOffset():], " \t\r\n"))
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		cause, at = e.Err.Error(), int(e.ByteOffset)
+	} else if err != nil {
+		cause = "no value"
+	}
+	before := text[:at]
+	return fmt.Errorf("line %d, column %d: %.200s", 1+bytes.Count(before, []byte("\n")), at-bytes.LastIndexByte(before, '\n'), cause)
+}
+
+// YAML checks that a text is any number of YAML documents. It expands no alias, and takes any tag.
+func YAML(text []byte) error {
+	for d := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document yaml.Node
+		if err := d.Decode(&document); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%.300s", err.Error())
+		} else if err := uniqueKeys(&document); err != nil {
+			return err
+		}
+	}
+}
+
+// uniqueKeys finds a repeated key. The library does so only while it decodes into Go's values, where it compares every pair of keys.
+func uniqueKeys(n *yaml.Node) error {
+	var lines map[[2]string]int
+	if n.Kind == yaml.MappingNode {
+		lines = map[[2]string]int{}
+	}
+	for i, child := range n.Content {
+		if lines != nil && i%2 == 0 && child.Kind == yaml.ScalarNode && child.Value != "<<" {
+			key := [2]string{child.ShortTag(), child.Value}
+			if first, repeated := lines[key]; repeated {
+				return fmt.Errorf("line %d: the key %.80q is already on line %d", child.Line, child.Value, first)
+			}
+			lines[key] = child.Line
+		}
+		if err := uniqueKeys(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package gateway
+
+// The cluster's rules may say that a shard must stay valid JSON or YAML. That is checked on the content that a write has been composed
+// into, so it holds for every kind of write, and the sequencer's check of the base makes it hold at the commit's position.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"readgate"
+	"readgate/internal/base/charset"
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/syntax"
+)
+
+const (
+	// These bound the YAML that is checked, in a shard and in an agent's commit. The parser takes up to 1 KB of memory and 2 µs for each byte.
+	maxYAMLBytes, maxYAMLBytesInAll = 256 << 10, 1 << 20
+	// These are the costs of a check, in the admission's units of work.
+	workPerYAMLByte, jsonBytesPerWork = 16, 4
+	// maxRiddenCheck is the most work with which a rider may hold up its convoy: about 3 ms.
+	maxRiddenCheck = 256 << 10
+)
+
+// format returns the one that the write's result must have. An add changes only digits, and a restore brings back whatever was there.
+func (c *commit) format(t *target) cluster.Format {
+	if c.judgedBy.Valid == "" || t.Kind == readgate.Delete || t.Kind == readgate.Add || readgate.IsSystemShard(t.Shard) || c.CommitRequest.Session == RestoreSession {
+		return ""
+	}
+	return c.judgedBy.Valid.Of(t.Shard)
+}
+
+// checkWork returns the cost of checking a write's result. One that is yet to be composed goes by its base.
+func (c *commit) checkWork(t *target) int {
+	size := len(t.content)
+	if t.content == nil && t.changesBase() {
+		size = t.base.Size()
+	}
+	switch c.format(t) {
+	case cluster.JSON:
+		return size / jsonBytesPerWork
+	case cluster.YAML:
+		return size * workPerYAMLByte
+	}
+	return 0
+}
+
+// checkFormats refuses a composed commit that would leave a shard invalid. A convoy checks the writes that are left to it.
+func (c *commit) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
+	if c.judgedBy.Valid == "" {
+		return nil, nil
+	}
+	work, yamlBytes := 0, 0
+	for _, t := range c.targets {
+		if work += c.checkWork(t); c.format(t) != cluster.YAML {
+			continue
+		}
+		if yamlBytes += len(t.content); len(t.content) > maxYAMLBytes || yamlBytes > maxYAMLBytesInAll && !c.Forced {
+			return tooLarge("Nothing was written, because %q must be valid YAML, which can be checked for %d bytes in a shard and %d in a commit: split it.", t.Shard, maxYAMLBytes, maxYAMLBytesInAll), nil
+		}
+	}
+	if c.bill.formats = work; work > maxRiddenCheck {
+		c.beforeWaiting()
+	}
+	if err := c.pay(ctx); err != nil {
+		return nil, err
+	}
+	for _, t := range c.targets {
+		if t.subject.rides || t.failure != nil {
+			continue
+		} else if refusal := c.checkFormat(t); refusal != nil || ctx.Err() != nil {
+			return refusal, ctx.Err()
+		}
+	}
+	return nil, nil
+}
+
+func (c *commit) checkFormat(t *target) *readgate.Refusal {
+	format := c.format(t)
+	if format == "" {
+		return nil
+	}
+	var err error
+	switch text, isText := charset.Decode(t.contentType(c.Forced), t.content); {
+	case !isText:
+		err = errors.New("it is not text in the charset of its type")
+	case format == cluster.JSON:
+		err = syntax.JSON(text)
+	default:
+		err = syntax.YAML(text)
+	}
+	if err == nil {
+		return nil
+	}
+	return &readgate.Refusal{Code: readgate.WrongFormat, Detail: fmt.Sprintf(
+		"Nothing was written, because %q must be valid %s, and after this write it would not be (%v): correct the write, and send it again.", t.Shard, strings.ToUpper(string(format)), err)}
+}
