@@ -27,6 +27,9 @@ func AfterHangUp(c net.Conn, f func()) (stop func()) {
 	return func() {}
 }
 
+// Ended reports whether either side has closed c. It may be called from any goroutine.
+func Ended(c net.Conn) bool { return pending(c, kernel.HungUp) }
+
 // Readable reports whether a read of c would return at once. It may be called from any goroutine.
 func Readable(c net.Conn) bool { return pending(c, kernel.Readable) }
 

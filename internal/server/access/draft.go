@@ -15,6 +15,7 @@ type draft struct {
 	*table
 	roomBytes int
 	ended     []sequencer.Token // the tokens that this version revokes or retires
+	signers   []*Signer         // of those that it issues
 }
 
 // newDraft starts from a version's content, less the tokens that expired long ago.
@@ -54,10 +55,10 @@ func (d *draft) find(id string) int {
 	return slices.IndexFunc(d.Entries, func(e entry) bool { return e.ID == id })
 }
 
-func (d *draft) issue(e entry) error {
+func (d *draft) issue(e entry, signer *Signer) error {
 	err := d.makeRoomFor(e)
 	if err == nil {
-		d.Entries = append(d.Entries, e)
+		d.Entries, d.signers = append(d.Entries, e), append(d.signers, signer)
 	}
 	return err
 }

@@ -18,6 +18,7 @@ const firstHolder = "admin"
 
 func (s *Store) setFirst(secret string) {
 	s.first.Store(&Grant{Holder: firstHolder, Admin: true, source: source{s, digestOf(secret)}})
+	s.signers.first.Store(newSigner(secret))
 }
 
 // ReplaceFirst has the node honour another first admin token in place of its own, if it has one.

@@ -1,7 +1,8 @@
 // Package access owns tokens: what each one allows, and the replicated table
 // that holds their hashes.
 //
-// It promises that no secret is stored, that the sessions of different holders
+// It promises that no token is stored, that a backup has nothing that can stand in for one (see signers.go),
+// that the sessions of different holders
 // never share a name, and that no node honours a token once
 // its revocation has been acknowledged. The exceptions are for a cluster that has no quorum:
 // Store.LastKnown lets operators watch it, and a node's first admin token lets them mend it.

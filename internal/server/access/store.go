@@ -58,6 +58,7 @@ type Store struct {
 	fetched  time.Time                // when the last fetch began, whatever came of it
 	flights  flights
 
+	signers signers
 	changes changes
 	peers   Peers // nil for a store that is alone
 }
@@ -79,6 +80,8 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
+	s.signers.searching = make(chan struct{}, 1)
+	s.signers.list.Store(new(signerList))
 	if adminSecret != "" {
 		s.setFirst(adminSecret)
 	}
@@ -87,8 +90,10 @@ func NewStore(shards Shards, adminSecret string) *Store {
 }
 
 // Known returns what a secret allows, or nil unless that can be told at once.
-func (s *Store) Known(secret string, now time.Time) *Grant {
-	sum, cached := digestOf(secret), s.cache.Load()
+func (s *Store) Known(secret string, now time.Time) *Grant { return s.known(digestOf(secret), now) }
+
+func (s *Store) known(sum digest, now time.Time) *Grant {
+	cached := s.cache.Load()
 	if first := s.firstOf(sum); first != nil && !s.lastCopy().retired[sum] {
 		return first
 	}
@@ -107,10 +112,13 @@ func digestOf(secret string) digest {
 // Authenticate returns what a secret allows. It says ErrUnknownToken only from
 // a table fetched after now, so a new token works on every node at once.
 func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) (*Grant, error) {
-	if grant := s.Known(secret, now); grant != nil {
+	return s.authenticate(ctx, digestOf(secret), now)
+}
+
+func (s *Store) authenticate(ctx context.Context, sum digest, now time.Time) (*Grant, error) {
+	if grant := s.known(sum, now); grant != nil {
 		return grant, nil
 	}
-	sum := digestOf(secret)
 	if age := s.cache.Load().age(now); age >= refreshAge && age < MaxTableAge && s.cache.Load().grants[sum] != nil {
 		s.tryRefresh(ctx)
 	}

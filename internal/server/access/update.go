@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway"
 )
 
@@ -25,7 +24,7 @@ func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret str
 	e, secret := newEntry(grant)
 	if err := s.update(ctx, func(d *draft) error {
 		e.Epoch = d.Epochs.of(e.Holder)
-		return d.issue(e)
+		return d.issue(e, newSigner(secret))
 	}); err != nil {
 		return Token{}, "", err
 	}
@@ -147,7 +146,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		}
 	}
 	base := s.cache.Load()
-	content, revoked, refusals, err := base.with(all)
+	content, d, refusals, err := base.with(all)
 	switch {
 	case err != nil:
 		return nil, err
@@ -156,12 +155,21 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	case len(refusals) == len(all):
 		return refusals, nil
 	}
+	writes := []readgate.Write{{
+		Shard: tableShard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
+	}}
+	var signers []*Signer
+	if d.signers != nil {
+		old, err := s.signersOf(ctx, base.version)
+		if err != nil {
+			return nil, err
+		}
+		signers = d.signersAfter(old.all)
+		writes = append(writes, readgate.Write{Shard: readgate.SignersShard, ContentType: "application/octet-stream", Content: encodeSigners(signers)})
+	}
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
-		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Forced: true, Revokes: revoked, Right: by,
-		Writes: []readgate.Write{{
-			Shard: tableShard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
-		}},
+		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Forced: true, Revokes: d.ended, Right: by, Writes: writes,
 	})
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed {
 		return nil, errOutdated
@@ -175,6 +183,9 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		return refusals, errOutdated // for the others
 	} else if err != nil {
 		return nil, err
+	}
+	if signers != nil {
+		s.signers.list.Store(&signerList{outcome.Position, signers})
 	}
 	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began, listed)
 }
@@ -191,9 +202,9 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 	return first
 }
 
-// with returns the table's content after some changes, the tokens that they end, and why it left out any of them.
-func (s *snapshot) with(all []*change) (content []byte, ended []sequencer.Token, refusals map[*change]error, err error) {
-	d, err := newDraft(s.content)
+// with returns the table's content after some changes, its draft, and why it left out any of them.
+func (s *snapshot) with(all []*change) (content []byte, d *draft, refusals map[*change]error, err error) {
+	d, err = newDraft(s.content)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -212,5 +223,5 @@ func (s *snapshot) with(all []*change) (content []byte, ended []sequencer.Token,
 		}
 	}
 	content, err = d.encode()
-	return content, d.ended, refusals, err
+	return content, d, refusals, err
 }

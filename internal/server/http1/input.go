@@ -82,6 +82,9 @@ func (c *Conn) LookAhead() {
 // HungUp reports whether the kernel has seen the client close its end. It may be called from any goroutine.
 func (c *Conn) HungUp() bool { return socket.HungUp(c.socket) }
 
+// Ended is socket.Ended.
+func (c *Conn) Ended() bool { return socket.Ended(c.socket) }
+
 // AfterHangUp is socket.AfterHangUp.
 func (c *Conn) AfterHangUp(f func()) (stop func()) { return socket.AfterHangUp(c.socket, f) }
 

@@ -112,6 +112,10 @@ func (x *exchange) refuse(p *api.Problem) {
 		x.sendToolErrors(p)
 		return
 	}
+	if x.target.s3 != nil {
+		x.sendS3Error(p)
+		return
+	}
 	x.beginProblem(p)
 	x.sendJSON(problemType, p)
 }

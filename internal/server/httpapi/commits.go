@@ -165,17 +165,24 @@ func (x *exchange) answerCommit() *api.Problem {
 	if x.forgetStream(p); p != nil {
 		return x.warnOfRepeat(p)
 	}
-	x.begin(http.StatusOK)
+	if x.target.s3 != nil {
+		x.sendWritten(position)
+	} else if x.beginAccepted(http.StatusOK, position); x.caller.Outcome.Observed != 0 {
+		x.sendJSON(jsonType, x.caller.Accepted())
+	} else {
+		x.send(jsonType, x.answer.accepted(position))
+	}
+	return nil
+}
+
+func (x *exchange) beginAccepted(status int, position readgate.Position) {
+	x.begin(status)
 	x.answer.setVersion(position)
 	x.answer.SetETag(uint64(position))
 	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	if observed := x.caller.Outcome.Observed; observed != 0 {
 		x.answer.Set("Readgate-Observed", string(observed.Code()))
-		x.sendJSON(jsonType, x.caller.Accepted())
-		return nil
 	}
-	x.send(jsonType, x.answer.accepted(position))
-	return nil
 }
 
 // forgetStream notes that a streamed body will not be sent again, if its client is about to get a final answer.
@@ -185,4 +192,6 @@ func (x *exchange) forgetStream(p *api.Problem) {
 	}
 }
 
-func (x *exchange) idempotencyKey() (string, *api.Problem) { return meaning.Key(x.req.Header) }
+func (x *exchange) idempotencyKey() (string, *api.Problem) {
+	return x.target.idempotencyKey(x.req.Header)
+}

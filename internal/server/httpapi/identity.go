@@ -16,6 +16,9 @@ func (c *conn) headOf(header *http1.Header, t *target, kind Kind) identity.Head 
 		Header: header, Peer: &c.peer, Route: identity.ForAgents,
 		URL: identity.URL{Base: t.base, Session: t.session, Token: t.token, Query: t.query, ForProxy: t.authority != ""},
 	}
+	if t.s3 != nil {
+		h.URL.SignedPath, h.URL.Endpoint = t.whole, t.s3.host
+	}
 	switch {
 	case kind == KindOther:
 		h.Route = identity.ForNobody

@@ -8,7 +8,6 @@ import (
 	"readgate/internal/core/arrival"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
-	"readgate/internal/server/meaning"
 )
 
 // A first copy may be pipelined behind a slow request, and the node never begins it if the client hangs up
@@ -54,7 +53,7 @@ func (c *conn) fileFollower(header *http1.Header, body []byte) {
 	if kind == KindMCP {
 		keys = mcpapi.Keys(body)
 	}
-	if key, _ := meaning.Key(header); key != "" {
+	if key, _ := t.idempotencyKey(header); key != "" {
 		keys = append(keys, key)
 	}
 	s := c.server

@@ -83,6 +83,9 @@ func (x *exchange) answerRead() *api.Problem {
 	}
 	status, helps := x.fetch.status(doc.Version)
 	if !doc.Exists || status == http.StatusOK {
+		if x.target.s3 != nil {
+			return x.sendObject(doc)
+		}
 		x.sendShard(x.event.Shard, doc)
 		return nil
 	}

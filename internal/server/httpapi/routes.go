@@ -8,6 +8,7 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/sigv4"
 )
 
 // route takes a request through the steps that all share, and to its handler.
@@ -46,6 +47,11 @@ func (c *conn) match(h *http1.Header, t *target) (kind Kind, handle handler, p *
 	}
 	if p := c.checkProxied(h, t); p != nil {
 		return KindOther, nil, p
+	}
+	if sigv4.ForS3(h, t.query) {
+		if kind, handle, p = c.matchS3(h, t); t.s3 != nil {
+			return kind, handle, p
+		}
 	}
 	if p := t.followMount(h, c.server.cfg.ShardMounts); p != nil {
 		return KindOther, nil, p

@@ -117,6 +117,7 @@ type Server struct {
 	ticker    schedule.Ticker
 	arrivals  *arrival.Table
 	spent     spentStreams
+	rclones   rejectedRclones
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
 	keptNotices           keptNotices

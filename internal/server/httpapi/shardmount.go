@@ -60,8 +60,20 @@ func ParseShardMount(text string) (ShardMount, error) {
 	return m, nil
 }
 
+// mountOf returns the mount in which a path lies, or the zero one. The longest path wins, and between
+// equals one that names the host. A path that is ours yields only to such a one.
+func mountOf(mounts []ShardMount, host, path string, ours bool) (best ShardMount) {
+	for _, m := range mounts {
+		applies := (m.Host == host || m.Host == "" && !ours) && strings.HasPrefix(path, m.Path)
+		if applies && (len(m.Path) > len(best.Path) || m.Path == best.Path && m.Host != "") {
+			best = m
+		}
+	}
+	return best
+}
+
 // followMount rewrites the target, if it lies in a mount, to the one under /v1/shards
-// that it stands for. The longest path wins, and between equals one that names the host.
+// that it stands for.
 func (t *target) followMount(h *http1.Header, mounts []ShardMount) *api.Problem {
 	if len(mounts) == 0 || beneathAny(t.path, agentsPaths) {
 		return nil
@@ -70,14 +82,7 @@ func (t *target) followMount(h *http1.Header, mounts []ShardMount) *api.Problem 
 	if p != nil || beneathAny(path, commandsPaths) {
 		return p
 	}
-	host, ours := t.host(h), beneathAny(path, operatorsPaths)
-	var best ShardMount
-	for _, m := range mounts {
-		applies := (m.Host == host || m.Host == "" && !ours) && strings.HasPrefix(path, m.Path)
-		if applies && (len(m.Path) > len(best.Path) || m.Path == best.Path && m.Host != "") {
-			best = m
-		}
-	}
+	best := mountOf(mounts, t.host(h), path, beneathAny(path, operatorsPaths))
 	if best.Path == "" {
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
+	"readgate/internal/server/meaning"
 )
 
 // A target is a request's URL in parts, all still percent-encoded.
@@ -16,12 +18,14 @@ type target struct {
 	// authority is the host[:port] that the request asks a proxy for, or else empty.
 	authority string
 
+	whole   string // the path as it came
 	base    string // the /s/{session} and /t/{token} that came first, in any order
 	session string
 	token   string
 	path    string // the rest
 	query   string
-	mounted bool // the path stands for one beneath a mount
+	mounted bool       // the path stands for one beneath a mount
+	s3      *s3Request // nil for a plain request
 }
 
 func parseTarget(uri string) (target, *api.Problem) {
@@ -32,7 +36,7 @@ func parseTarget(uri string) (target, *api.Problem) {
 		t.authority = authority[strings.LastIndex(authority, "@")+1:]
 		uri = "/" + path
 	}
-	for t.path = uri; ; {
+	for t.whole, t.path = uri, uri; ; {
 		for strings.HasPrefix(t.path, "//") { // from a base URL that ends in a slash
 			t.path = t.path[1:]
 		}
@@ -60,6 +64,15 @@ func parseTarget(uri string) (target, *api.Problem) {
 		}
 		t.path = t.path[end:]
 	}
+}
+
+// idempotencyKey returns that of the request. An S3 SDK gives each call an ID, which all its attempts have.
+func (t *target) idempotencyKey(h *http1.Header) (string, *api.Problem) {
+	key, p := meaning.Key(h)
+	if t.s3 != nil && key == "" && p == nil {
+		key = string(h.Peek("Amz-Sdk-Invocation-Id"))
+	}
+	return key, p
 }
 
 // args parses the query.

@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/server/sigv4"
 	"readgate/internal/server/urltext"
 )
 
@@ -33,7 +34,8 @@ func (c *claim) add(source, value string) {
 // claims are what a head says of its sender.
 type claims struct {
 	secret, session claim
-	linkQuery       string // see api.Caller
+	linkQuery       string           // see api.Caller
+	signature       *sigv4.Signature // of an S3 request
 }
 
 // readClaims gathers the token and the session's name from wherever they are.
@@ -74,6 +76,9 @@ func (r *Resolver) readClaims(h *Head, c *claims, naming *cluster.Naming, tokenR
 		for _, value := range h.cookies(naming.Cookie) {
 			c.session.add("the cookie", value)
 		}
+	}
+	if h.URL.SignedPath != "" {
+		return r.readSignature(h, c, naming.From)
 	}
 	return nil
 }

@@ -21,7 +21,9 @@ type URL struct {
 	Base           string // the /s/{session} and /t/{token} that came first
 	Session, Token string
 	Query          string
-	ForProxy       bool // the client uses this node as its HTTP proxy
+	// These are set only for a request of S3: all of its path, and its host without the bucket.
+	SignedPath, Endpoint string
+	ForProxy             bool // the client uses this node as its HTTP proxy
 }
 
 // A Route says who a request's path is for.

@@ -77,7 +77,12 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p := r.readClaims(h, &c, &naming, required); p != nil {
 		return Token{}, p
 	}
-	token, p := r.tokenOf(h, &c.secret, required)
+	var token Token
+	if c.signature != nil && c.secret.value == "" {
+		token, p = r.signerOf(ctx, h, c.signature, required, w)
+	} else {
+		token, p = r.tokenOf(h, &c.secret, required)
+	}
 	if p != nil {
 		return token, p
 	}

@@ -7,12 +7,33 @@ import (
 
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/sigv4"
 )
 
 // A Token is a request's secret, which is empty if it has none and needs none.
 type Token struct {
 	Secret string
 	source string
+	// These stand in place of the secret, if the request is signed with it.
+	signer    *access.Signer
+	signature *sigv4.Signature
+}
+
+func (t *Token) known(tokens *access.Store, now time.Time) *access.Grant {
+	if t.signer != nil {
+		return tokens.KnownBy(t.signer, now)
+	}
+	return tokens.Known(t.Secret, now)
+}
+
+func (t *Token) authenticate(ctx context.Context, tokens *access.Store, route Route, now time.Time) (*access.Grant, error) {
+	switch {
+	case t.signer != nil:
+		return tokens.AuthenticateBy(ctx, t.signer, now)
+	case route == ForWatchers:
+		return tokens.LastKnown(ctx, t.Secret, now)
+	}
+	return tokens.Authenticate(ctx, t.Secret, now)
 }
 
 // anyone is the grant of a request that needs no token.
@@ -31,25 +52,21 @@ func (r *Resolver) tokenOf(h *Head, secret *claim, required bool) (Token, *api.P
 	case secret.value == "":
 		return Token{}, r.checkHost(h)
 	}
-	return Token{secret.value, secret.source}, nil
+	return Token{Secret: secret.value, source: secret.source}, nil
 }
 
 // LookUp returns what a token that Identify has accepted allows now, which may be long after its request's first byte.
 func (r *Resolver) LookUp(ctx context.Context, t Token, route Route, w Waiter) (*access.Grant, *api.Problem) {
-	if t.Secret == "" {
+	if t.Secret == "" && t.signer == nil {
 		return anyone, nil
 	}
 	now := time.Now()
-	if grant := r.Tokens.Known(t.Secret, now); grant != nil {
+	if grant := t.known(r.Tokens, now); grant != nil {
 		return grant, nil
 	}
 	w.BeforeWait()
-	authenticate := r.Tokens.Authenticate
-	if route == ForWatchers {
-		authenticate = r.Tokens.LastKnown
-	}
 	asked, restoring := time.Now(), r.Cluster.Restoring()
-	grant, err := authenticate(ctx, t.Secret, now)
+	grant, err := t.authenticate(ctx, r.Tokens, route, now)
 	w.Waited(asked)
 	switch unknown, suspended := errors.Is(err, access.ErrUnknownToken), errors.Is(err, access.ErrSuspendedToken); {
 	case (unknown || suspended) && restoring != nil && !route.isOperators():

@@ -1,0 +1,185 @@
+package access
+
+// An S3 client never sends its secret. It signs with it, and a token's hash cannot check that. So the cluster
+// keeps each token's sigv4.Root in readgate.SignersShard, which is in no backup and no listing. A root only
+// tells which token made a signature. What that token allows is in the table, as for any other request.
+//
+// The shard is written only in the table's own commits, so a copy of it is current while the table's version stands.
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/recent"
+	"readgate/internal/server/sigv4"
+)
+
+const (
+	// signerBytes is the size of an entry in the shard: a token's hash, and then its root.
+	signerBytes = 3 * len(digest{})
+	// keptEnded is how many roots outlast their tokens. A node that needs no token
+	// would otherwise take a revoked one for none, and serve its agent in another session.
+	keptEnded = 4096
+	// quickSigners can be tried while other requests wait.
+	quickSigners = 16
+)
+
+// A Signer is a token that may have made an S3 signature.
+type Signer struct {
+	token digest
+	sigv4.Signer
+}
+
+func newSigner(secret string) *Signer {
+	return &Signer{token: digestOf(secret), Signer: sigv4.Signer{Root: sigv4.RootOf(secret)}}
+}
+
+// A signerList has those of a version of the table, or of a later one, oldest first.
+type signerList struct {
+	table readgate.Position
+	all   []*Signer
+}
+
+func decodeSigners(content []byte) (all []*Signer) {
+	for e := range slices.Chunk(content[:len(content)-len(content)%signerBytes], signerBytes) {
+		const n = len(digest{})
+		all = append(all, &Signer{token: digest(e), Signer: sigv4.Signer{Root: sigv4.Root{digest(e[n:]), digest(e[2*n:])}}})
+	}
+	return all
+}
+
+func encodeSigners(all []*Signer) []byte {
+	content := make([]byte, 0, len(all)*signerBytes)
+	for _, s := range all {
+		content = append(append(append(content, s.token[:]...), s.Root[0][:]...), s.Root[1][:]...)
+	}
+	return content
+}
+
+// signersAfter returns the list that goes with a draft, given the one before.
+func (d *draft) signersAfter(old []*Signer) []*Signer {
+	listed := make(map[digest]bool, len(d.Entries))
+	for _, e := range d.Entries {
+		listed[digest(e.SHA256)] = true
+	}
+	var kept []*Signer
+	ended := 0
+	for _, s := range slices.Backward(old) {
+		if !listed[s.token] {
+			ended++
+		}
+		if listed[s.token] || ended <= keptEnded {
+			kept = append(kept, s)
+		}
+	}
+	slices.Reverse(kept)
+	return append(kept, d.signers...)
+}
+
+// signers is what a node knows of them. An access key names a session, and not its token, so a node has to search for that.
+type signers struct {
+	first     atomic.Pointer[Signer] // of the node's first admin token
+	list      atomic.Pointer[signerList]
+	found     atomic.Pointer[Signer] // by the last search; a fleet's sessions mostly share a token
+	searching chan struct{}          // a lock, so that wrong signatures take one core at most
+
+	mu    sync.RWMutex
+	byKey recent.Map[string, *Signer] // nil for an access key that has signed with no token
+}
+
+// signersOf returns the list for a version of the table.
+func (s *Store) signersOf(ctx context.Context, table readgate.Position) (*signerList, error) {
+	if list := s.signers.list.Load(); list.table >= table {
+		return list, nil
+	}
+	doc, _, err := s.shards.Latest(ctx, readgate.SignersShard)
+	if err != nil {
+		return nil, err
+	}
+	list := &signerList{table, decodeSigners(doc.Content)}
+	s.signers.list.Store(list) // if that replaces a newer one, the next caller fetches again
+	return list, nil
+}
+
+// signerAmong tries the last first.
+func signerAmong(signature *sigv4.Signature, signers ...*Signer) *Signer {
+	for _, s := range slices.Backward(signers) {
+		if s != nil && signature.By(&s.Signer) {
+			return s
+		}
+	}
+	return nil
+}
+
+// KnownSigner is FindSigner, if that can be told at once. Unless a token is required, it
+// goes by a copy of the table for an access key that has already been found to sign with none.
+func (s *Store) KnownSigner(signature *sigv4.Signature, required bool, now time.Time) (_ *Signer, known bool) {
+	s.signers.mu.RLock()
+	last, met := s.signers.byKey.Get(signature.AccessKey)
+	s.signers.mu.RUnlock()
+	signer := signerAmong(signature, s.signers.first.Load(), s.signers.found.Load(), last)
+	if signer != nil {
+		if signer != last {
+			s.signers.note(signature.AccessKey, signer)
+		}
+		return signer, true
+	}
+	cached, list := s.cache.Load(), s.signers.list.Load()
+	current := now.Sub(cached.asOf) < refreshAge && list.table >= cached.version
+	return nil, !required && met && last == nil && current && len(list.all) <= quickSigners && signerAmong(signature, list.all...) == nil
+}
+
+// FindSigner returns the token that made a signature, be it in force or not.
+// It returns nil only from a table fetched after now, so a new token works on every node at once.
+func (s *Store) FindSigner(ctx context.Context, signature *sigv4.Signature, now time.Time) (*Signer, error) {
+	searched := s.cache.Load().version
+	signer, err := s.search(ctx, signature, searched)
+	if signer == nil && err == nil {
+		if err = s.refreshAtOnce(ctx, now); err == nil && s.cache.Load().version > searched {
+			signer, err = s.search(ctx, signature, s.cache.Load().version)
+		}
+	}
+	if err == nil {
+		s.signers.note(signature.AccessKey, signer)
+	}
+	return signer, err
+}
+
+func (s *Store) search(ctx context.Context, signature *sigv4.Signature, table readgate.Position) (*Signer, error) {
+	select {
+	case s.signers.searching <- struct{}{}:
+		defer func() { <-s.signers.searching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	list, err := s.signersOf(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	signer := signerAmong(signature, list.all...)
+	if signer != nil {
+		s.signers.found.Store(signer)
+	}
+	return signer, nil
+}
+
+func (s *signers) note(accessKey string, signer *Signer) {
+	if ValidSession(accessKey) { // which bounds the memory
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.byKey.Put(strings.Clone(accessKey), signer)
+	}
+}
+
+// KnownBy is Known for the token of a signer.
+func (s *Store) KnownBy(signer *Signer, now time.Time) *Grant { return s.known(signer.token, now) }
+
+// AuthenticateBy is Authenticate for the token of a signer.
+func (s *Store) AuthenticateBy(ctx context.Context, signer *Signer, now time.Time) (*Grant, error) {
+	return s.authenticate(ctx, signer.token, now)
+}

@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate/internal/base/recent"
+	"readgate/internal/server/http1"
+)
+
+// When a write fails, rclone runs its whole command again, twice, with no model in between. For a folder that begins
+// with a listing, which would replace the stale one (rule 4), and the old plan would be accepted at the second attempt.
+//
+// A listing that a model asks for looks the same, but comes from a new process. So rclone's listings
+// replace nothing while the process that was rejected still has its connection open.
+
+func isRclone(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("rclone/")) }
+
+// rcloneTime returns the header from which rclone takes an object's date. With Last-Modified
+// alone it could not tell two versions apart that have one size and are from the same second.
+func rcloneTime(written time.Time) (name, value string) {
+	return "X-Amz-Meta-Mtime", fmt.Sprintf("%d.%09d", written.Unix(), written.Nanosecond())
+}
+
+// maxRejectedConns is how many of a session's are kept. One is enough while it stays open.
+const maxRejectedConns = 8
+
+// rejectedRclones has, by session, the connections on which rclone has been sent a rejection.
+type rejectedRclones struct {
+	mu    sync.Mutex
+	conns recent.Map[string, []*http1.Conn]
+}
+
+func (r *rejectedRclones) noteRejection(session string, c *http1.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if conns, _ := r.conns.Get(session); !slices.Contains(conns, c) {
+		r.conns.Put(session, append(conns[max(0, len(conns)+1-maxRejectedConns):], c))
+	}
+}
+
+// retrying reports whether one of them is still open.
+func (r *rejectedRclones) retrying(session string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	conns, _ := r.conns.Get(session)
+	open := slices.ContainsFunc(conns, func(c *http1.Conn) bool { return !c.Ended() })
+	if !open {
+		r.conns.Delete(session)
+	}
+	return open
+}

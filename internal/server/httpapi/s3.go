@@ -1,0 +1,247 @@
+package httpapi
+
+// A request that is signed for S3 takes the steps of the plain request that does the same.
+// Only the reading of its head and the form of its answer differ, and package s3api has those.
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway/admission"
+	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
+	"readgate/internal/server/identity"
+	"readgate/internal/server/s3api"
+)
+
+// An s3Request is what an S3 request has beyond a plain one.
+type s3Request struct {
+	s3api.Request
+	host string // without the bucket
+
+	// These are from the head, for the answer.
+	part            s3api.Range
+	unmodifiedSince time.Time
+	wantsChecksum   bool
+	fromRclone      bool
+}
+
+// matchS3 is match for a request that is signed for S3. It leaves t.s3 nil if that is for the plain API.
+func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem) {
+	cfg, path := &c.server.cfg, t.path
+	r := &s3Request{host: t.host(h), fromRclone: isRclone(h)}
+	bucket := cfg.bucketIn(r.host)
+	if bucket == "" && (strings.HasPrefix(path, "/v1/") || path == "/mcp" && h.IsPost()) { // a bucket's name has three letters or more
+		return KindOther, nil, nil
+	}
+	if t.s3 = r; bucket != "" {
+		if t.base != "" {
+			return KindOther, nil, api.Problemf(api.BadRequest, "With the bucket in the host's name, it is not clear whether %.3s starts the key: turn on your client's path-style addressing.", t.base)
+		}
+		path, r.host = "/"+bucket+t.whole, r.host[len(bucket)+1:]
+	}
+	if p := r.Parse(h, path, t.query, c.server.namingSoFar().Query); p != nil {
+		return KindOther, nil, p
+	}
+	r.Place = cfg.placeOf(r.host, r.Path())
+	t.path = shardsPath + url.PathEscape(r.Name())
+	switch r.Operation {
+	case s3api.GetObject, s3api.HeadObject:
+		return KindRead, (*exchange).readObject, nil
+	case s3api.PutObject, s3api.CopyObject, s3api.DeleteObject:
+		return KindCommit, (*exchange).writeObject, nil
+	case s3api.ListObjects:
+		return KindList, (*exchange).listObjects, nil
+	}
+	return KindOther, (*exchange).serveBucket, nil
+}
+
+// bucketIn returns what comes before one of the node's own names in a host's. SDKs put the bucket there unless the endpoint is an address.
+func (c *Config) bucketIn(host string) string {
+	for rest, more := host, true; more; _, rest, more = strings.Cut(rest, ".") {
+		if rest == "localhost" || c.isNamed(rest) || rest != "" && rest == identity.HostOf(c.OwnHost) {
+			return strings.TrimSuffix(strings.TrimSuffix(host, rest), ".")
+		}
+	}
+	return ""
+}
+
+func (c *Config) placeOf(host, path string) s3api.Place {
+	if m := mountOf(c.ShardMounts, host, path, false); m.Path != "" {
+		return s3api.Place{Path: m.Path, Folder: m.Folder}
+	}
+	return s3api.Unmounted
+}
+
+func (x *exchange) readObject() (p *api.Problem) {
+	r, h := x.target.s3, x.req.Header
+	if x.event.Shard = r.Name(); !readgate.ValidShard(x.event.Shard) { // clients look for a folder's marker
+		return api.Absent(x.event.Shard)
+	}
+	if r.part, p = r.Range(h); p != nil {
+		return p
+	}
+	if wanted := x.condition(); wanted != nil {
+		x.fetch.wanted = *wanted
+	}
+	if since := h.Peek("If-Unmodified-Since"); len(since) > 0 && x.fetch.wanted.Match == nil {
+		r.unmodifiedSince, _ = http.ParseTime(string(since)) // RFC 9110 says to ignore a malformed one
+	}
+	r.wantsChecksum, x.fetch.glance = len(h.Peek("X-Amz-Checksum-Mode")) > 0, isGlance(h)
+	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
+}
+
+// sendObject is sendShard for S3. Its clients take whatever comes for the range that they asked for, so that is obeyed.
+func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
+	r := x.target.s3
+	if !doc.Exists {
+		return api.Absent(x.event.Shard)
+	}
+	written := x.caller.Gateway.Written(x.ctx, &x.fetch.reading)
+	part, contentRange, p := r.part.Of(doc.Content)
+	if !r.unmodifiedSince.IsZero() && written.Truncate(time.Second).After(r.unmodifiedSince) {
+		p = api.Problemf(readgate.PreconditionFailed, "The object has changed since the time in If-Unmodified-Since: get it without that header.")
+	}
+	//sim:plant first-range-counts false 2
+	if p != nil || len(part) < len(doc.Content) {
+		x.caller.Withhold() // the other ranges may come from another version, or never
+	}
+	if p != nil {
+		return p
+	}
+	if contentRange == "" {
+		x.beginShard(http.StatusOK, doc.Version)
+	} else {
+		x.beginShard(http.StatusPartialContent, doc.Version)
+		x.answer.Set("Content-Range", contentRange)
+	}
+	x.answer.Set("Accept-Ranges", "bytes")
+	x.answer.Set("Last-Modified", written.UTC().Format(http.TimeFormat))
+	if r.fromRclone {
+		x.answer.Set(rcloneTime(written))
+	}
+	if r.wantsChecksum && contentRange == "" {
+		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
+	}
+	x.send(cmp.Or(doc.ContentType, textType), part)
+	return nil
+}
+
+func (x *exchange) writeObject() *api.Problem {
+	r, w := x.target.s3, &x.change.write[0]
+	var upload s3api.Upload
+	x.event.Shard = r.Name()
+	p := cmp.Or(x.caller.HasSession(), upload.CheckHead(x.req.Header))
+	if p != nil {
+		return p
+	}
+	w.Shard, w.Condition = x.event.Shard, x.condition()
+	switch marker := r.CheckKey(); {
+	case marker != nil && r.Operation == s3api.DeleteObject: // there never is one
+		x.begin(http.StatusNoContent)
+		x.send("", nil)
+		return nil
+	case marker != nil:
+		return marker
+	case r.Operation == s3api.DeleteObject:
+		w.Kind = readgate.Delete
+	case r.Operation == s3api.CopyObject:
+		p = x.readSource(w)
+	default:
+		p = x.readUpload(&upload, w)
+	}
+	if p != nil {
+		return p
+	}
+	return x.commit(x.change.write[:], "")
+}
+
+func (x *exchange) readSource(w *readgate.Write) *api.Problem {
+	path, retyped, p := s3api.Source(x.req.Header)
+	if p != nil {
+		return p
+	}
+	if w.From = x.server.cfg.placeOf(x.target.s3.host, path).Name(path); w.From == "" {
+		return api.Problemf(api.BadName, "Nothing was written, because CopySource names a folder: copy each object by itself.")
+	}
+	if retyped {
+		w.ContentType = string(x.req.Header.ContentType())
+	}
+	return nil
+}
+
+func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Problem {
+	body, p := x.readBody(upload.LimitBytes())
+	if p != nil && p.Code == readgate.TooLarge {
+		return tooLarge(readgate.MaxShardBytes) // the client knows nothing of its library's framing
+	} else if p != nil {
+		return p
+	}
+	if len(body) > admission.SmallBytes { // its checksums take long
+		x.GoAlone()
+		x.filing.noteWait(x)
+	}
+	w.ContentType = string(x.req.Header.ContentType())
+	w.Content, p = upload.Content(body, x.token.Chunks())
+	return p
+}
+
+// sendWritten answers an accepted write.
+func (x *exchange) sendWritten(position readgate.Position) {
+	status, contentType, body := http.StatusOK, s3api.ContentType, []byte(nil)
+	switch x.target.s3.Operation {
+	case s3api.DeleteObject:
+		status, contentType = http.StatusNoContent, ""
+	case s3api.CopyObject:
+		body = s3api.Copied(position, time.Now())
+	}
+	x.beginAccepted(status, position)
+	x.send(contentType, body)
+}
+
+func (x *exchange) listObjects() *api.Problem {
+	unseen := x.target.s3.fromRclone && x.server.rclones.retrying(x.caller.Session)
+	body, p := x.target.s3.List(x.ctx, &x.caller)
+	if p != nil || unseen {
+		x.caller.Withhold()
+	}
+	if p == nil {
+		x.begin(http.StatusOK)
+		x.send(s3api.ContentType, body)
+	}
+	return p
+}
+
+// serveBucket answers what clients ask before they use a bucket. Like a folder, every one exists.
+func (x *exchange) serveBucket() *api.Problem {
+	var answer []byte
+	switch operation := x.target.s3.Operation; {
+	case operation == s3api.GetBucketLocation:
+		answer = []byte(s3api.Location)
+	case operation == s3api.CreateBucket && x.req.Unread():
+		body, p := x.readBody(admission.SmallBytes)
+		if p = cmp.Or(p, s3api.CheckCreateBucket(body)); p != nil {
+			return p
+		}
+	}
+	x.begin(http.StatusOK)
+	x.send(s3api.ContentType, answer)
+	return nil
+}
+
+// sendS3Error is refuse for S3. Observers are shown the plain API's status.
+func (x *exchange) sendS3Error(p *api.Problem) {
+	if x.target.s3.fromRclone && p.Status == http.StatusConflict {
+		x.server.rclones.noteRejection(x.caller.Session, x.conn.Conn)
+	}
+	shown := *p
+	var body []byte
+	shown.Status, body = x.target.s3.Error(p, &x.caller.Outcome, x.event.ID)
+	x.beginProblem(&shown)
+	x.send(s3api.ContentType, body)
+	x.event.Status = p.Status
+}
