@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -65,7 +66,7 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 	for _, r := range slices.Concat(fresh, stale) {
 		subject, state := plain(r.Name), "current"
 		if r.Listing {
-			subject += "* (listing)"
+			subject += "* (" + plain(cmp.Or(string(r.Part), "listing")) + ")"
 		} else if r.Part != "" {
 			subject += " (" + plain(string(r.Part)) + ")"
 		}
@@ -77,7 +78,7 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\n", subject, r.Read, state)
 		for _, c := range slices.Backward(r.Changes) {
-			fmt.Fprintf(table, "\t\t  %s\n", describeChange(r.Listing, c))
+			fmt.Fprintf(table, "\t\t  %s\n", describeChange(&r, c))
 		}
 	}
 	if s.Hidden > 0 {
@@ -126,9 +127,13 @@ func explainTroubles(out io.Writer, name string, s *operator.Session) error {
 	return err
 }
 
-func describeChange(listing bool, c operator.Change) string {
-	switch {
-	case listing:
+func describeChange(of *operator.Read, c operator.Change) string {
+	switch search := of.Listing && of.Part != ""; {
+	case search && c.By == "":
+		return fmt.Sprintf("%d: its answer cannot be checked again", c.Version)
+	case search:
+		return fmt.Sprintf("%d: %s wrote a shard that now changes its answer", c.Version, plain(c.By))
+	case of.Listing:
 		return fmt.Sprintf("%d: %s created or deleted a shard beneath it", c.Version, plain(c.By))
 	case c.Deleted:
 		return fmt.Sprintf("%d: deleted by %s at %s", c.Version, plain(c.By), moment(c.Time))

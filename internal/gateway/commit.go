@@ -105,6 +105,7 @@ type commit struct {
 	repeated []readgate.Subject
 	taking   *taking     // set for a take from a folder
 	line     *event.Fact // set once it has taken a line
+	searching
 	// readSet stands for the rest of the subjects, if there are many.
 	readSet *sequencer.ReadSet
 	// checked is set once the sequencer has looked at every subject.
@@ -281,7 +282,9 @@ func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 		//sim:probe stale view refreshed
 		return c.look(ctx, answer.Position)
 	case sequencer.Moved:
-		if answer.ReadSetMoved {
+		if err := c.catchUpSearches(ctx, &answer); err != nil {
+			return err
+		} else if answer.ReadSetMoved {
 			return c.siftAgain(ctx, answer.Position)
 		}
 		//sim:probe checks refreshed

@@ -63,6 +63,9 @@ type Gateway struct {
 	convoys        convoys
 	texts          texts
 	unechoed       unechoed
+
+	largeSearches   chan struct{} // has a token for each that is under way
+	checkedSearches checkedSearches
 }
 
 // New returns a gateway. Call it before the node's endpoint starts.
@@ -70,6 +73,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.Space.Count = g.FolderSize
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
+	g.largeSearches = make(chan struct{}, maxLargeSearches)
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	return g

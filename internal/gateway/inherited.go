@@ -28,6 +28,10 @@ func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, at
 	}
 	c.beforeWaiting()
 	err := forEach(changed, func(l *listing) (err error) {
+		if l.IsSearch() { // no one record says who has written in a folder
+			l.head = &replica.Head{Version: atLeast, By: c.CommitRequest.Session}
+			return nil
+		}
 		l.head, err = c.Partitions.Head(ctx, l.Subject, stranger, atLeast)
 		return err
 	})

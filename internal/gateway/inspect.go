@@ -26,7 +26,9 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 func (g *Gateway) stateOf(view *replica.View) SessionState {
 	state := SessionState{Pruned: view.Pruned, inherited: view.Inherited}
 	for _, r := range view.Reads {
-		if r.Question != "" {
+		if r.IsSearch() {
+			state.searches = append(state.searches, r)
+		} else if r.Question != "" {
 			state.parts = append(state.parts, r)
 		}
 		r.Version = g.shown(r.Version)

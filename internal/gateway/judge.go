@@ -235,6 +235,7 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 	for i := range c.subjects {
 		stale = c.subjects[i].appendStale(stale)
 	}
+	stale = appendStaleSearches(stale, c.searches)
 	for i := range stale { // whoever keeps one would otherwise keep all the names of its session
 		stale[i].Subject = stale[i].Clone()
 	}

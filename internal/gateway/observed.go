@@ -189,7 +189,7 @@ func (c *commit) withoutCarriedReads() (stale []readgate.Stale, unread []string)
 			unread = append(unread, t.Shard)
 		}
 	}
-	return stale, unread
+	return appendStaleSearches(stale, c.uncarriedSearches()), unread
 }
 
 // uncarried returns the end of a subject's reads that came after the session's last accepted commit.
@@ -203,10 +203,10 @@ func uncarried(reads []session.Counted) []session.Counted {
 // waiveChecks drops an observed commit's claims on all that it does not write or copy, if a read is stale.
 // That one stays stale, and busy shards among the rest would send the commit back round after round.
 func (c *commit) waiveChecks(evidence *sequencer.Commit) {
-	if !slices.ContainsFunc(c.subjects, func(s subject) bool { return s.stale() }) {
+	if !slices.ContainsFunc(c.subjects, func(s subject) bool { return s.stale() }) && !c.hasStaleSearch() {
 		return
 	}
-	evidence.ReadSet = nil
+	evidence.ReadSet, evidence.Folders = nil, nil
 	for i := range evidence.Checks {
 		if s := &c.subjects[i]; c.targetOf(s) == nil && !slices.ContainsFunc(c.sources, func(from *source) bool { return from.subject == s }) {
 			evidence.Checks[i].AsOf = math.MaxInt64

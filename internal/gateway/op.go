@@ -53,7 +53,7 @@ func (c *commit) giveEvidence(j *judgement, evidence *sequencer.Commit) {
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
-		evidence.ReadSet, evidence.Checks = c.readSet, c.room.checks.Make(len(c.subjects))
+		evidence.ReadSet, evidence.Folders, evidence.Checks = c.readSet, c.folders(), c.room.checks.Make(len(c.subjects))
 		for i := range c.subjects {
 			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
 		}

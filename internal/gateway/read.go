@@ -37,6 +37,7 @@ type Reading struct {
 	encoded  bool // see ReadRequest
 	named    Named
 	sharer   Sharer
+	found    *replica.Head // set for what a search has found already
 
 	// These are for a shard of which this node has no replica; see remote.go.
 	remote    bool
@@ -317,7 +318,11 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	}
 	if r.read.RequestID != 0 {
 		o.body = wire.Writer(o.body.Buffer()[:0])
-		(&event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call}).Fields(&o.body)
+		read := event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call}
+		if r.found != nil {
+			read.FoundAt, read.Version = r.found.AsOf, r.found.Version
+		}
+		read.Fields(&o.body)
 		o.events[0] = event.Event{Kind: event.KindRead, Owner: r.session, Body: o.body.Buffer()}
 		o.op.Events = o.events[:]
 	}

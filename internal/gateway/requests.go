@@ -136,4 +136,5 @@ type SessionState struct {
 
 	inherited readgate.Position // see session.View
 	parts     []session.Counted // every read of a part, with the version that is stored
+	searches  []session.Counted
 }

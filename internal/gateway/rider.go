@@ -34,6 +34,8 @@ const (
 func (c *commit) rideable() (ridden []*subject) {
 	if c.Take != nil || c.misfit || c.setDown >= maxSetDown || c.insists || c.leaveQueue != nil {
 		return nil
+	} else if c.searches != nil { // each write in their folders would send it back, and the riders behind it
+		return nil
 	}
 	wanted := false
 	for i := range c.subjects {

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/session"
@@ -78,7 +80,7 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at
 	var doubts []*doubt
 	for _, r := range state.Reads {
 		head, local := g.Partitions.LocalHead(r.ID())
-		if r.Listing || !local || head.AsOf < at || head.Version > r.Version {
+		if !r.IsSearch() && (r.Listing || !local || head.AsOf < at || head.Version > r.Version) {
 			doubts = append(doubts, &doubt{Read: r.Read})
 		}
 	}
@@ -98,6 +100,13 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at
 			moved[d.Subject] = *d.head
 		}
 	}
+	searches := g.searchesAmong(state.searches, at, func(r readgate.Read) replica.Asker { return askerOf(name, state.inherited, r, at) })
+	if err := g.checkSearches(ctx, searches, at, nil, charge); err != nil {
+		return nil, err
+	}
+	for _, s := range appendStaleSearches(nil, searches) {
+		moved[s.Subject] = replica.Head{Version: s.Current, By: s.By}
+	}
 	return moved, g.spareUnchangedParts(ctx, state.parts, moved)
 }
 
@@ -110,7 +119,16 @@ func (g *Gateway) AfterChange(name string, s *Standing, wake func()) (stop func(
 			subjects = append(subjects, r.ID())
 		}
 	}
-	return g.watchers.Watch(readgate.SessionID(name), subjects, s.since, wake).Stop
+	w := g.watchers.Watch(readgate.SessionID(name), subjects, s.since, wake)
+	if !slices.ContainsFunc(s.Reads, func(r readgate.Stale) bool { return r.IsSearch() }) {
+		return w.Stop
+	}
+	const lookEvery = 500 * time.Millisecond // the news does not say in which folder a write was
+	timer := time.AfterFunc(lookEvery, w.Wake)
+	return func() {
+		timer.Stop()
+		w.Stop()
+	}
 }
 
 // Vitals are the facts about a session that the node's monitor follows.

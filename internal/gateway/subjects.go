@@ -28,11 +28,11 @@ func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
 		c.sources = sourcesOf(c.targets)
 	}
 	c.checked, c.readSet = false, nil
-	if len(c.view.Reads) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
+	if len(c.unsearched) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
 		c.subjects = c.sift(ctx, atLeast)
 	} else {
-		c.subjects = c.room.subjects.Make(len(c.view.Reads) + len(c.Writes) + len(c.sources))[:0]
-		for reads := range byShard(c.view.Reads) {
+		c.subjects = c.room.subjects.Make(len(c.unsearched) + len(c.Writes) + len(c.sources))[:0]
+		for reads := range byShard(c.unsearched) {
 			c.subjects = append(c.subjects, subjectOf(reads, reads[0].ID()))
 		}
 	}
@@ -110,8 +110,8 @@ func (c *commit) gatherTargets() {
 func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects []subject) {
 	//sim:probe large read set sifted
 	c.beforeWaiting()
-	ids := make([]readgate.ID, 0, len(c.view.Reads))
-	for reads := range byShard(c.view.Reads) {
+	ids := make([]readgate.ID, 0, len(c.unsearched))
+	for reads := range byShard(c.unsearched) {
 		ids = append(ids, reads[0].ID())
 	}
 	written := make(map[string]bool, len(c.Writes))
@@ -122,7 +122,7 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 	versions := c.Partitions.Versions(ctx, ids, since)
 	c.readSet = sequencer.NewReadSet(since, len(ids))
 	i := 0
-	for reads := range byShard(c.view.Reads) {
+	for reads := range byShard(c.unsearched) {
 		oldest, id, version := &reads[0], ids[i], versions[i]
 		i++
 		//sim:plant unsifted-read-set true 1

@@ -28,7 +28,7 @@ func (c *commit) lacksDelivery(verdict readgate.Verdict) bool {
 		return slices.ContainsFunc(c.subjects, func(s subject) bool {
 			return s.stale() && undelivered(s.reads) ||
 				slices.ContainsFunc(s.checkedParts(), func(p checkedPart) bool { return p.stale != nil && undelivered(p.reads) })
-		})
+		}) || slices.ContainsFunc(c.searches, func(r *searchRead) bool { return r.stale != nil && undelivered(c.readsOf(r.Subject)) })
 	case readgate.UnreadTarget:
 		return slices.ContainsFunc(c.sources, func(s *source) bool { return undelivered(s.subject.reads) }) || slices.ContainsFunc(c.targets, func(t *target) bool {
 			return undelivered(t.subject.reads) || t.Kind == readgate.Edit &&

@@ -67,6 +67,7 @@ func (c *commit) adoptView(ctx context.Context) error {
 	if err := c.payForReads(ctx); err != nil {
 		return err
 	}
+	c.setAsideSearches()
 	c.gather(ctx, 0)
 	return nil
 }

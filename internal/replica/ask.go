@@ -124,6 +124,7 @@ func (s *Store) serveQueries() {
 	rpc.OnCall(s.RPC, rpc.News, s.serveNews)
 	rpc.OnCall(s.RPC, rpc.Pasts, s.servePasts)
 	rpc.OnCall(s.RPC, rpc.Versions, s.serveVersions)
+	rpc.OnCall(s.RPC, rpc.Search, s.serveScan)
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
 	serve[spentQuery, SpentPage](s, rpc.Spent)

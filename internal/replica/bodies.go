@@ -6,6 +6,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -161,6 +162,21 @@ func (t *Content) Build(target, have []byte) (sum delta.Checksum, ok bool) {
 	// A delta without its chain has come whole from a replica's arena, which has checked it.
 	form := t.Revision.Form
 	return 0, form == event.Deleted || form == event.Delta || xxh3.Hash(target) == t.Revision.Checksum
+}
+
+// Document builds a version on the heap, from parts that were asked for with no version at hand.
+func (t *Content) Document() (readgate.Document, error) {
+	doc := Describe(t.Version, t.AsOf, &t.Revision.Revision).Document
+	doc.Content = make([]byte, t.Revision.Bytes)
+	if _, ok := t.Build(doc.Content, nil); !ok {
+		return readgate.Document{}, t.Mismatch()
+	}
+	return doc, nil
+}
+
+// Mismatch returns the error for parts that Build has refused.
+func (t *Content) Mismatch() error {
+	return fmt.Errorf("version %d of %q does not match its checksum", t.Version, t.Revision.Shard)
 }
 
 const (

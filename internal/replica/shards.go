@@ -72,6 +72,11 @@ func (s *Store) Head(ctx context.Context, subject readgate.Subject, asking Asker
 	return ask[Head](ctx, s, rpc.Heads, &headQuery{s.target(id, atLeast), id, subject.Listing, asking})
 }
 
+// HeadOf is Head for a shard whose name may not be known.
+func (s *Store) HeadOf(ctx context.Context, shard readgate.ID, asking Asker, atLeast readgate.Position) (*Head, error) {
+	return ask[Head](ctx, s, rpc.Heads, &headQuery{s.target(shard, atLeast), shard, false, asking})
+}
+
 type headQuery struct {
 	target
 	subject readgate.ID

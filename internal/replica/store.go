@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"readgate"
 	"readgate/internal/base/timing"
@@ -118,6 +119,7 @@ type Store struct {
 	unnamed    unnamedBlobs
 	router     *route.Router
 	listings   listings
+	scanCores  *semaphore.Weighted
 
 	stager   *staging.Stager
 	copies   recovery.Sender
@@ -203,6 +205,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells()}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
+	s.scanCores = semaphore.NewWeighted(allScanCores)
 	s.round.Store(new(round))
 	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}

@@ -108,6 +108,9 @@ type Read struct {
 	FoundAt, Version readgate.Position
 }
 
+// WasFound reports whether FoundAt and Version are set. The first search of a new cluster is at position 0.
+func (r *Read) WasFound() bool { return r.FoundAt != 0 || r.Subject.IsSearch() }
+
 // Fields implements wire.Message.
 func (r *Read) Fields(c *wire.Codec) {
 	r.nameFields(c)
@@ -121,7 +124,7 @@ func (r *Read) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		r.Fact = nil
 	}
-	if c.Added(4, r.FoundAt != 0) {
+	if c.Added(4, r.WasFound()) {
 		wire.Int(c, &r.FoundAt)
 		wire.Int(c, &r.Version)
 		Answer(c, r.Subject, &r.Answer)

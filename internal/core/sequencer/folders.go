@@ -87,6 +87,7 @@ func (w *Written) Fields(c *wire.Codec) { c.Strings(&w.Shards) }
 
 // writtenIn returns nil if a claim is true, or if there is none.
 func (s *Sequencer) writtenIn(claim *Folders) *Written {
+	//sim:plant unchecked-folders true
 	if claim == nil {
 		return nil
 	}
@@ -98,6 +99,7 @@ func (s *Sequencer) writtenIn(claim *Folders) *Written {
 		}
 	}
 	w := new(Written)
+	//sim:plant folders-outlast-recent-writes false 1
 	if since < s.recent.horizon || s.recent.mayExceed(maxWritesToTest, since) {
 		return w
 	}
@@ -151,6 +153,7 @@ func (p *precedence) reserveFolders(key bundle.Tag, folders []string, now time.D
 	if t == nil || len(folders) == 0 || t.folders == nil && len(p.wide) >= maxWideTickets {
 		return
 	}
+	//sim:probe folder reserved for a searcher
 	if t.folders == nil {
 		p.wide, t.widened = append(p.wide, t), now
 	}

@@ -14,6 +14,7 @@ func (r *record) isSearch() bool { return r.listing && r.part }
 // backdate gives a new record what a search has found at an earlier position.
 func (s *State) backdate(r *record, read *event.Read) {
 	if r.version = read.Version; !r.isSearch() {
+		//sim:plant hit-current-when-recorded skip
 		r.first = read.FoundAt
 		return
 	}

@@ -149,7 +149,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		return
 	}
 	r := s.about(read.Subject, record{version: version, first: at, last: at, fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier})
-	if s.setReach(&r, read.Reach, nil); read.FoundAt != 0 {
+	if s.setReach(&r, read.Reach, nil); read.WasFound() {
 		s.backdate(&r, read)
 	}
 	s.insert(s.cancellable(r, read.Call))

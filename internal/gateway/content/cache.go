@@ -6,7 +6,6 @@ package content
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"sync"
 
@@ -114,12 +113,7 @@ func (c *Cache) Fetch(ctx context.Context, shard readgate.ID, version readgate.P
 	if err != nil {
 		return readgate.Document{}, err
 	}
-	doc := replica.Describe(parts.Version, parts.AsOf, &parts.Revision.Revision).Document
-	doc.Content = make([]byte, parts.Revision.Bytes)
-	if _, ok := parts.Build(doc.Content, nil); !ok {
-		return readgate.Document{}, mismatch(parts)
-	}
-	return doc, nil
+	return parts.Document()
 }
 
 // build makes a version from its parts and the version that they were asked with, and caches it.
@@ -148,14 +142,10 @@ func (c *Cache) build(shard readgate.ID, have *Document, parts *replica.Content)
 	if doc.Checksum, ok = parts.Build(doc.Content, have.Content); !ok {
 		doc.Release()
 		c.bodies.Drop(shard, have.Version+1)
-		return Document{}, mismatch(parts)
+		return Document{}, parts.Mismatch()
 	}
 	c.bodies.Keep(shard, &doc.Body)
 	return doc, nil
-}
-
-func mismatch(parts *replica.Content) error {
-	return fmt.Errorf("version %d of %q does not match its checksum", parts.Version, parts.Revision.Shard)
 }
 
 // NoteWrite takes in a version that this gateway has written. The log brings only those of local shards.

@@ -129,6 +129,13 @@ func (w *Watcher) Stop() {
 	w.remove()
 }
 
+// Wake wakes the watcher at once, unless its wait has ended.
+func (w *Watcher) Wake() {
+	w.table.mu.Lock()
+	defer w.table.mu.Unlock()
+	wakeAll([]*Watcher{w})
+}
+
 // remove reports whether the watcher was still there.
 func (w *Watcher) remove() bool {
 	if w.place == nil {

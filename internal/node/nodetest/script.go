@@ -29,7 +29,7 @@ import (
 // text that is too long for the log, \n for a line break and \s for a space.
 // A part is named as in plan?outline or plan?section:Risks.
 //
-// The requests are get, head, list, reads, reset, and a commit of writes joined
+// The requests are get, head, list, search, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT, insert SHARD LINE TEXT, duplicate FROM TO and delete.
 // "keep NAME..." is a reset that keeps reads, and "copy SESSION [NAME...]" a fork or a join.
 // "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
@@ -123,6 +123,8 @@ func (s *Script) Do(line string) string {
 		do = r.read
 	case "list":
 		do = r.list
+	case "search":
+		do = r.search
 	case "reads":
 		do = r.reads
 	case "reset", "keep":
@@ -222,9 +224,11 @@ func (r *request) list(ctx context.Context) ([]string, error) {
 }
 
 // deliver gives a read's answer the end that the line asks for.
-func (r *request) deliver(ctx context.Context, receipt gateway.Receipt) error {
+func (r *request) deliver(ctx context.Context, receipts ...gateway.Receipt) error {
 	var d gateway.Delivery
-	d.Add(receipt)
+	for _, receipt := range receipts {
+		d.Add(receipt)
+	}
 	if want := r.options["proof"]; want != "" && want != strconv.FormatBool(d.NeedsProof()) {
 		return fmt.Errorf("the need for proof is not %s", want)
 	}
@@ -260,7 +264,9 @@ func (r *request) reads(ctx context.Context) (answer []string, err error) {
 }
 
 func (r *request) describe(read readgate.Read) string {
-	if read.Listing {
+	if read.IsSearch() {
+		return read.Name + "?search"
+	} else if read.Listing {
 		return read.Name + "*"
 	}
 	if read.Question != "" {

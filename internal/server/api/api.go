@@ -47,6 +47,7 @@ type Gateway interface {
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error)
 	Written(context.Context, *gateway.Reading) time.Time
+	Search(context.Context, gateway.SearchRequest) (gateway.Matches, []gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)

@@ -4,19 +4,23 @@ import (
 	"context"
 
 	"readgate"
+	"readgate/internal/base/grep"
 	"readgate/internal/gateway"
 )
 
-// A Subject names a shard, a part of one, or a listing. Prefix is a pointer because the
+// A Subject names a shard, a part of one, a listing or a search. Prefix is a pointer because the
 // listing of everything has an empty one.
 type Subject struct {
-	Shard  string  `json:"shard,omitzero"`
-	Prefix *string `json:"prefix,omitzero"`
-	Part   *Part   `json:"part,omitzero"`
+	Shard  string      `json:"shard,omitzero"`
+	Prefix *string     `json:"prefix,omitzero"`
+	Part   *Part       `json:"part,omitzero"`
+	Search *grep.Query `json:"search,omitzero"`
 }
 
 func subjectOf(s readgate.Subject) Subject {
-	if s.Listing {
+	if s.IsSearch() {
+		return Subject{Prefix: &s.Name, Search: new(grep.QueryOf(s.Question))}
+	} else if s.Listing {
 		return Subject{Prefix: &s.Name}
 	}
 	return Subject{Shard: s.Name, Part: PartOf(s.Question)}

@@ -21,7 +21,10 @@ func (x *exchange) list() *api.Problem {
 	if p != nil {
 		return p
 	}
-	listing, p := x.listWhicheverExists(prefixes, string(query.Peek("cursor")), limit)
+	listing, p := inWhicheverExists(prefixes, func(prefix string) (api.Listing, bool, *api.Problem) {
+		listing, p := x.caller.List(x.ctx, prefix, string(query.Peek("cursor")), limit)
+		return listing, len(listing.Shards) > 0, p
+	})
 	if p != nil {
 		x.caller.Withhold() // the agent has seen no names
 		return p
@@ -34,22 +37,22 @@ func (x *exchange) list() *api.Problem {
 	return nil
 }
 
-// listWhicheverExists lists each folder that the prefix may mean, and returns the one
-// that holds shards. All are recorded, so a create is noticed in whichever was meant.
+// inWhicheverExists reads each folder that the prefix may mean, and returns the one
+// that shows shards. All are recorded, so a create is noticed in whichever was meant.
 // A folder that the token or the cursor rules out was not meant.
-func (x *exchange) listWhicheverExists(prefixes []string, cursor string, limit int) (api.Listing, *api.Problem) {
-	var found api.Listing
+func inWhicheverExists[Page any](prefixes []string, read func(prefix string) (_ Page, showsShards bool, _ *api.Problem)) (found Page, _ *api.Problem) {
+	var foundShards bool
 	var refusals []*api.Problem
 	for _, prefix := range prefixes {
-		listing, p := x.caller.List(x.ctx, prefix, cursor, limit)
+		page, showsShards, p := read(prefix)
 		switch {
 		case p != nil && p.Status != http.StatusBadRequest && p.Status != http.StatusForbidden:
 			return found, p
 		case p != nil:
 			refusals = append(refusals, p)
-		case len(found.Shards) == 0:
-			found = listing
-		case len(listing.Shards) > 0:
+		case !foundShards:
+			found, foundShards = page, showsShards
+		case showsShards:
 			return found, urltext.Ambiguous("prefix", prefixes)
 		}
 	}

@@ -56,6 +56,7 @@ func useGoSDK(t *testing.T, version string) {
 	first := s.do("PUT", ann+"a", "May\n", asAdmin).ok()
 	s.do("PUT", ann+"binary", "\xff\x00", asAdmin).ok()
 	call("list", arguments{"prefix": "plans/"}, false, `["plans/a","plans/binary"]`)
+	call("search", arguments{"prefix": "plans/", "regex": "^[jm]", "ignore_case": true, "names_only": true}, false, `[{"shard":"plans/a"}]`)
 	call("read", arguments{"shard": "pay"}, true, "forbidden")
 	call("read", arguments{"shard": "plans/b"}, true, "not_found")
 	call("read", arguments{"shard": "plans/binary"}, false, `"encoding":"base64"`, "\n/wA=")
@@ -82,7 +83,7 @@ func TestMCPWithTheTypeScriptSDK(t *testing.T) {
 	cmd.Env, cmd.Stderr = append(os.Environ(), "no_proxy=127.0.0.1"), t.Output()
 	got, err := cmd.Output()
 	equal(t, "error", err, nil)
-	equal(t, "output", string(got), "read list write edit delete append add take commit\n900 €\nstale_read\ncancelled the read\nstale_read\n300 €\naccepted\n")
+	equal(t, "output", string(got), "read list search write edit delete append add take commit\n900 €\nstale_read\ncancelled the read\nstale_read\n300 €\naccepted\n300 €\nstale_read\n")
 }
 
 // serveNodes serves each node of a cluster of three.

@@ -206,6 +206,36 @@ paths:
                   next: {type: string, nullable: true}
         "407": *proxyRefusal
         default: *refusal
+  /v1/search:
+    get:
+      operationId: searchShards
+      summary: Find lines or names under a prefix. The search goes stale when its answer changes, and each shard whose lines it shows counts as read. It permits no write.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - {name: prefix, in: query, description: Empty or ending in a slash., allowEmptyValue: true, schema: {type: string}}
+        - {name: text, in: query, description: What a line must contain., allowEmptyValue: true, schema: {type: string}}
+        - {name: regex, in: query, description: "In place of text, a regular expression (RE2) that a line must match.", schema: {type: string}}
+        - {name: glob, in: query, description: "Which shards to search, such as *.md. By itself it finds their names.", schema: {type: string}}
+        - {name: ignore_case, in: query, allowEmptyValue: true, schema: {type: boolean}}
+        - {name: names_only, in: query, description: Show no lines., allowEmptyValue: true, schema: {type: boolean}}
+        - {name: context, in: query, description: The lines to show on either side of a match., schema: {type: integer, minimum: 0, maximum: 10}}
+        - {name: limit, in: query, description: "The most shards on the page: 50 by default and 200 at most, or without lines 200 and 500.", schema: {type: integer, minimum: 1}}
+        - {name: cursor, in: query, description: The next of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: One page, in byte order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, matches, next]
+                additionalProperties: false
+                properties:
+                  position: {$ref: "#/components/schemas/Position"}
+                  matches: {type: array, items: {$ref: "#/components/schemas/Match"}}
+                  next: {type: string, nullable: true, description: Set if the page is full.}
+        "407": *proxyRefusal
+        default: *refusal
   /v1/session:
     parameters: [{$ref: "#/components/parameters/session"}]
     get:
@@ -259,7 +289,7 @@ paths:
               required: [keep]
               additionalProperties: false
               properties:
-                keep: &readNames {type: array, items: {type: string}, description: "Shards, each with its parts, and the prefixes of listings. Each must have been read."}
+                keep: &readNames {type: array, items: {type: string}, description: "Shards, each with its parts, and the prefixes of listings and searches. Each must have been read."}
       responses: *done
   /v1/session/fork:
     parameters: [{$ref: "#/components/parameters/session"}]
@@ -844,7 +874,8 @@ components:
       additionalProperties: false
       properties:
         shard: {type: string}
-        prefix: &prefix {type: string, description: In place of shard for a listing.}
+        prefix: &prefix {type: string, description: In place of shard for a listing or a search.}
+        search: &search {type: object, description: "The arguments of a search, but for its prefix."}
         part: {$ref: "#/components/schemas/Part"}
         version: {$ref: "#/components/schemas/Position"}
         carried: &carried {type: boolean, description: The read was made before the session's last accepted commit.}
@@ -858,13 +889,14 @@ components:
       properties:
         shard: {type: string}
         prefix: *prefix
+        search: *search
         part: {$ref: "#/components/schemas/Part"}
         read: {$ref: "#/components/schemas/Position"}
         current: {$ref: "#/components/schemas/Position"}
         by: {type: string, description: The session that moved it.}
         carried: *carried
         diff: {type: string, description: A path on the same host. Fetching it shows the change and counts as a GET of the shard.}
-        link: {type: string, description: In place of diff for a part. Fetching it reads the part again.}
+        link: {type: string, description: In place of diff for a part or a search. Fetching it reads that again.}
     Change:
       type: object
       description: The current state of something stale, with exactly one of diff, content and absent. It counts as a read, like a HEAD.
@@ -877,6 +909,26 @@ components:
         diff: {type: string, description: A unified diff from the version that was read.}
         content: {type: string, description: "All of the shard, or of the part."}
         absent: {type: boolean}
+    Match:
+      type: object
+      description: A shard that may be read in parts has no version here, and its lines no numbers.
+      required: [shard]
+      additionalProperties: false
+      properties:
+        shard: {type: string}
+        version: {$ref: "#/components/schemas/Position"}
+        more: {type: boolean, description: Further lines match.}
+        lines:
+          type: array
+          items:
+            type: object
+            required: [text]
+            additionalProperties: false
+            properties:
+              number: {type: integer}
+              text: {type: string}
+              context: {type: boolean, description: It is only near a match.}
+              cut: {type: boolean, description: The text is only some of the line.}
     Part:
       type: object
       description: The question, if only a part of the shard was read.

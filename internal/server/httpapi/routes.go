@@ -86,6 +86,11 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 			return KindRead, (*exchange).readPart
 		}
 		return KindOther, allow("GET, HEAD")
+	case path == "/v1/search":
+		if fetch {
+			return KindList, (*exchange).search
+		}
+		return KindOther, allow("GET, HEAD")
 	case path == "/v1/takes":
 		if h.IsPost() {
 			return KindCommit, (*exchange).take

@@ -60,7 +60,7 @@ var tools = []tool{{
 		flag("shallow", "true to show each subfolder as one name ending in a slash, in place of the shards beneath it"),
 		text("cursor", "the next of the page before"),
 	}),
-}, {
+}, searchTool, {
 	Name: "write", Annotations: writing, action: Commit, run: writeOne(readgate.Put, `"content"`),
 	Description: "Create a shard, or replace the whole content of one that you have read. Give the version that you read.",
 	InputSchema: objectOf(properties{shardProperty, versionProperty, contentProperty, encodingProperty, typeProperty, receiptProperty, keyProperty}, "shard", "content"),

@@ -30,7 +30,7 @@ type Session struct {
 	monitor.Findings
 }
 
-// A Read is a counted read of a shard or its Part or, if Listing is set, of a prefix.
+// A Read is a counted read of a shard or its Part or, if Listing is set, of a prefix. With both it is a search.
 type Read struct {
 	Name    string            `json:"name"`
 	Listing bool              `json:"listing,omitzero"`

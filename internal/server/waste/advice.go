@@ -59,7 +59,7 @@ func advise(s *Shard) []Advice {
 	}
 	consider(Sessions, s.Carried, s.Wasted, "losers had read it before their session's last accepted commit")
 	if s.Listing {
-		consider(Take, s.Wasted-s.Carried, s.Wasted, "losers had listed it, and others then created or deleted shards there")
+		consider(Take, s.Wasted-s.Carried, s.Wasted, "losers had listed or searched it, and others then changed what they had found")
 		return advice
 	}
 	consider(Append, s.Appended, s.Sampled, "sampled losers only appended to it")

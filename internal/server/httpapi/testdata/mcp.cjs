@@ -46,6 +46,11 @@ async function main(/** @type {string} */ base) {
 
   await showBudget();
   await writePlan();
+
+  const found = await client.callTool({ name: "search", arguments: { regex: "\\d+ €" } });
+  console.log(JSON.parse(found.content[0].text).matches[0].lines[0].text);
+  await fetch(`${base}/s/ann/v1/shards/hotel`, { method: "PUT", body: "80 €" });
+  await writePlan();
   await client.close();
 }
 

@@ -1,0 +1,52 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate/internal/net/transport/memnet"
+	"readgate/internal/node/nodetest"
+)
+
+// Each round of Raft has writes in the folder, and several sessions race to add the first match.
+func TestOneSearcherWinsInABusyFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 6})
+		c.Net.SetConditions(memnet.Conditions{Delay: time.Millisecond, Jitter: time.Millisecond})
+		script := c.Script()
+		var writers sync.WaitGroup
+		var done atomic.Bool
+		defer writers.Wait()
+		defer done.Store(true)
+		for i := range 12 {
+			writers.Go(func() {
+				for n := 0; !done.Load(); n++ {
+					if got := script.Do(fmt.Sprintf("w%d append d/%d . key=%d", i, i, n)); !strings.HasPrefix(got, "accepted") {
+						t.Errorf("a writer got %s", got)
+					}
+				}
+			})
+		}
+		for task := range 3 {
+			var commits []func() string
+			for i := range 4 {
+				script.Run(fmt.Sprintf("s%d-%d search d/ text=T%d => none", task, i, task))
+			}
+			for i := range 4 {
+				commits = append(commits, script.Go(fmt.Sprintf("s%d-%d append d/claims%d T%d", task, i, i, task)))
+			}
+			verdicts := map[string]int{}
+			for _, answer := range commits {
+				verdicts[strings.Fields(answer())[0]]++
+			}
+			if verdicts["accepted"] != 1 || verdicts["stale_read"] != 3 {
+				t.Errorf("task %d: %v", task, verdicts)
+			}
+		}
+	})
+}

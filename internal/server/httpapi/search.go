@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"readgate"
+	"readgate/internal/base/grep"
+	"readgate/internal/gateway"
+	"readgate/internal/server/api"
+	"readgate/internal/server/urltext"
+)
+
+func (x *exchange) search() *api.Problem {
+	query, p := searchQuery(x.target.args())
+	if p != nil {
+		return p
+	}
+	prefixes, p := urltext.MeaningsOf(x.target.query, "prefix")
+	if p != nil {
+		return p
+	}
+	matches, p := inWhicheverExists(prefixes, func(prefix string) (gateway.Matches, bool, *api.Problem) {
+		matches, p := x.caller.Search(x.ctx, prefix, query)
+		return matches, len(matches.Shards) > 0, p
+	})
+	if p != nil && (p.Code != readgate.TooLarge || len(prefixes) > 1) || isGlance(x.req.Header) { // that refusal is a search's answer
+		x.caller.Withhold()
+	}
+	if p == nil {
+		x.begin(http.StatusOK)
+		x.sendJSON(jsonType, matches)
+	}
+	return p
+}
+
+func searchQuery(args *fasthttp.Args) (q grep.Query, p *api.Problem) {
+	text := func(name string) string {
+		if len(args.PeekMulti(name)) > 1 {
+			p = api.Problemf(api.BadRequest, `The search gives %q more than once: keep one, and write alternatives as a|b in a regex, or as {a,b} in a glob.`, name)
+		}
+		return string(args.Peek(name))
+	}
+	flag := func(name string) bool {
+		set, err := strconv.ParseBool(cmp.Or(text(name), strconv.FormatBool(args.Has(name))))
+		if err != nil {
+			p = api.Problemf(api.BadRequest, "%q must be true or false: fix it or leave it out.", name)
+		}
+		return set
+	}
+	number := func(name string) int {
+		n, err := strconv.Atoi(cmp.Or(text(name), "0"))
+		if err != nil {
+			p = api.Problemf(api.BadRequest, "%q must be a whole number: fix it or leave it out.", name)
+		}
+		return n
+	}
+	q = grep.Query{
+		Text: text("text"), Regex: text("regex"), Glob: text("glob"), Cursor: text("cursor"),
+		IgnoreCase: flag("ignore_case"), NamesOnly: flag("names_only"), Context: number("context"), Limit: number("limit"),
+	}
+	return q, p
+}
