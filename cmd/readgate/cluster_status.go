@@ -104,7 +104,7 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 		fmt.Fprintf(out, "Serving at position %d, with %d replicas and %d partitions moving.\n\n", s.Position, s.Replicas, s.Moving)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tSEQUENCER\tPARTITIONS\tZONE\tADDRESS\tURL")
+	fmt.Fprintln(table, "NODE\tSTATE\tSEQUENCER\tPARTITIONS\tZONE\tADDRESS\tURL\tVERSION")
 	for _, m := range s.Nodes {
 		state, role := "up", "-"
 		switch {
@@ -126,10 +126,11 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 		} else if m.Sequencer {
 			role = "member"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%s\t%s\n", m.ID, state, role, m.Partitions, cmp.Or(m.Zone, "-"), m.Address, m.URL)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", m.ID, state, role, m.Partitions, cmp.Or(m.Zone, "-"), m.Address, m.URL, showVersion(m.Version))
 	}
 	printGroups(table, s)
 	err := table.Flush()
+	printVersion(out, s)
 	printReasons(out, reasons)
 	printReach(out, s.Usage.History)
 	printRecord(out, s.Usage.Record)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"readgate/internal/consensus"
+	"readgate/internal/node"
 )
 
 func main() {
@@ -22,7 +23,7 @@ func main() {
 const shutOutStatus = 78
 
 func exitStatus(err error) int {
-	if errors.Is(err, consensus.ErrReplaced) || errors.Is(err, consensus.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) {
+	if errors.Is(err, consensus.ErrReplaced) || errors.Is(err, consensus.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, node.ErrTooOld) {
 		return shutOutStatus
 	}
 	return 1

@@ -118,6 +118,9 @@ func outliveReaders() { signal.Ignore(syscall.SIGPIPE) }
 
 // resolve works out who the node is, where it is, and how much memory it has.
 func (o *nodeOptions) resolve(hasID bool) error {
+	if err := node.CheckFormat(vfs.Default, string(o.dir)); err != nil { // before its key or its note can be touched
+		return err
+	}
 	if err := o.identify(hasID); err != nil {
 		return err
 	}
@@ -170,6 +173,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		if bars, err = enroll.ReadBars(enroll.BarsFile(string(o.seedsFile)), o.clusterID); err != nil {
 			logger.Warn("cannot read which hosts are barred; if this node has lost its data, keep replaced hosts off until it is ready", "error", err)
 		}
+	}
+	if err := o.awaitUpgradeOfPeers(ctx, network, config.TLS, logger); err != nil || ctx.Err() != nil {
+		return err
 	}
 	nodeConfig := o.nodeConfig(network, logger)
 	nodeConfig.KeptBars = bars

@@ -179,6 +179,7 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	onChange(p, rpc.Command, (*leaderState).onCommand)
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)
+	onChange(p, rpc.Finalize, (*leaderState).onFinalization)
 	onChange(p, rpc.Rules, (*leaderState).onRuleChange)
 	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *word, answer func(wire.Message, error)) {
 		p.post(func() { answer(p.onVouch(r)) })

@@ -64,7 +64,7 @@ func (o *leaderState) hear(r *cluster.Report) {
 		// A stalled host keeps a leader in office. Only one that lasts without it may give its place away.
 		held.Silent -= held.Report.Stalled
 	}
-	if !o.posthumous(r) && !o.barsNeededVoter(r) && placement.Admits(o.current, held, r) {
+	if !o.posthumous(r) && !o.tooOld(r) && !o.barsNeededVoter(r) && placement.Admits(o.current, held, r) {
 		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
 	if o.current.Node(r.Node.ID) != nil {

@@ -77,6 +77,8 @@ type Config struct {
 	AgelessHistoryBytes int64 // what old versions get however old they are
 	// PoisonsBodies has the arena overwrite what it frees.
 	PoisonsBodies bool
+	// Version is the latest that the node can speak. Tests raise it, to stand for the next build.
+	Version cluster.Version
 }
 
 func (c *Config) setDefaults() {
@@ -89,6 +91,7 @@ func (c *Config) setDefaults() {
 	c.AgelessHistoryBytes = min(cmp.Or(c.AgelessHistoryBytes, 512<<20), c.HistoryBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
+	c.Version = cmp.Or(c.Version, cluster.NewestVersion)
 	c.BodyBytes = cmp.Or(c.BodyBytes, c.percent(bodyPercent))
 	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/sequencer.BytesPerSize))
 }

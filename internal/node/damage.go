@@ -49,7 +49,11 @@ func openOrSetAside(cfg Config) (*Node, error) {
 	} else if !errors.Is(err, errInDatabase) {
 		names = append(names, logDir, damageFile, labelFile)
 	}
-	if err := setAside(cfg.FS, cfg.Dir, names); err != nil {
+	kept, unreadable := readLabel(cfg.FS, cfg.Dir, cfg.Version)
+	if err = setAside(cfg.FS, cfg.Dir, names); err == nil && unreadable == nil {
+		err = kept.write(cfg.FS, cfg.Dir) // the files that stay are of its version
+	}
+	if err != nil {
 		return nil, err
 	}
 	return open(cfg)

@@ -18,13 +18,10 @@ import (
 	"readgate/internal/storage/raftlog"
 )
 
-// diskFormat is the version of everything in a node's directory. A directory of any format
-// from oldestFormat on opens as it is, because those formats only added to what can be stored.
-// Its label is raised first, so that an earlier build refuses it from then on.
-const (
-	diskFormat   = 7
-	oldestFormat = 4
-)
+// A directory's format is the version that its node speaks. One of any format from oldestFormat on opens as it is,
+// because later formats only added to what can be stored. If this build cannot speak that version,
+// the label is raised first, so that an earlier build refuses the directory from then on.
+const oldestFormat = 4
 
 // What a node's directory holds, besides the stores.
 const (
@@ -47,10 +44,10 @@ func (l label) summed() label {
 	return l
 }
 
-// knownFormat reports whether this build can read the label's directory. A label that names
+// knownFormat reports whether a build can read the label's directory. A label that names
 // another format, but has the checksum of a known one, is a known one with a damaged number.
-func (l label) knownFormat() bool {
-	for format := oldestFormat; format <= diskFormat; format++ {
+func (l label) knownFormat(newest cluster.Version) bool {
+	for format := oldestFormat; format <= int(newest); format++ {
 		known := label{Format: format, Cluster: l.Cluster, Node: l.Node}.summed()
 		if l.Format == format || l.Sum == known.Sum {
 			return true
@@ -64,8 +61,8 @@ func (l label) write(files vfs.FS, dir string) error {
 	return writeFile(files, dir, labelFile, encoded)
 }
 
-func labelOf(clusterID string, id cluster.NodeID) label {
-	return label{Format: diskFormat, Cluster: clusterID, Node: id}.summed()
+func labelOf(version cluster.Version, clusterID string, id cluster.NodeID) label {
+	return label{Format: int(version), Cluster: clusterID, Node: id}.summed()
 }
 
 // Format makes dir the directory of a founding node of a new cluster. Only this
@@ -74,7 +71,7 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 	if _, err := files.Stat(files.PathJoin(dir, labelFile)); err == nil {
 		return fmt.Errorf("%s already belongs to a node", dir)
 	}
-	if err := labelOf(clusterID, id).write(files, dir); err != nil {
+	if err := labelOf(genesis.Version, clusterID, id).write(files, dir); err != nil {
 		return err
 	}
 	env := pebbledb.Env{FS: files, Dir: dir, Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }}
@@ -86,9 +83,9 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 	return errors.Join(log.Close(), replica.Found(env, id, genesis), markReplicated(files, dir, genesis))
 }
 
-// readLabel returns a directory's label. It fails with fs.ErrNotExist if there is none,
+// readLabel returns a directory's label to a build whose latest version is newest. It fails with fs.ErrNotExist if there is none,
 // and with pebbledb.ErrDamaged only if the directory may be set aside.
-func readLabel(files vfs.FS, dir string) (got label, err error) {
+func readLabel(files vfs.FS, dir string, newest cluster.Version) (got label, err error) {
 	path := files.PathJoin(dir, labelFile)
 	f, err := files.Open(path)
 	if err != nil {
@@ -103,9 +100,12 @@ func readLabel(files vfs.FS, dir string) (got label, err error) {
 	}
 	_ = json.Unmarshal(encoded, &got) // a field of another type stays zero, which fails below
 	switch {
-	case !got.knownFormat():
+	case got.Format > int(newest) && got == got.summed():
+		return got, fmt.Errorf("%w: %s is in %w, since the upgrade to version %d has been finalized, and this build speaks versions up to %d; "+
+			"it has been left as it is: start the node with the later build", ErrTooOld, dir, ErrUnknownFormat, got.Format, newest)
+	case !got.knownFormat(newest):
 		return got, fmt.Errorf("%s is in %w (format %d; this version of Readgate reads formats %d to %d), and has been left as it is: run the version that wrote it",
-			dir, ErrUnknownFormat, got.Format, oldestFormat, diskFormat)
+			dir, ErrUnknownFormat, got.Format, oldestFormat, newest)
 	case got != got.summed():
 		return got, pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
 	}
@@ -118,29 +118,46 @@ var ErrUnknownFormat = errors.New("an unknown format")
 // CheckFormat fails if dir holds a node's data in an unknown format. It changes nothing.
 // Start checks this too, so it is for callers that write to the directory before that.
 func CheckFormat(files vfs.FS, dir string) error {
-	if _, err := readLabel(files, dir); errors.Is(err, ErrUnknownFormat) {
+	if _, err := readLabel(files, dir, cluster.NewestVersion); errors.Is(err, ErrUnknownFormat) {
 		return err
 	}
 	return nil // any other fault is Start's to deal with
 }
 
-// claim labels a directory that has no label or an earlier format's, and refuses one that is another's.
-func claim(env pebbledb.Env, want label) error {
-	files, dir := env.FS, env.Dir
-	got, err := readLabel(files, dir)
+// An Inspection is what a directory shows before it is opened.
+type Inspection struct {
+	Unlabelled bool // it is no node's yet
+	Earlier    bool // it is of a version that this build cannot speak, and a start would convert it
+	Replicated bool // its cluster is known to have other nodes
+}
+
+// Inspect looks at a directory, and changes nothing. Any fault is Start's to deal with.
+func Inspect(files vfs.FS, dir string) Inspection {
+	got, err := readLabel(files, dir, cluster.NewestVersion)
+	return Inspection{errors.Is(err, fs.ErrNotExist), err == nil && got.Format < int(cluster.OldestVersion), exists(files, files.PathJoin(dir, replicatedFile))}
+}
+
+// claim labels a directory that has no label, or one of a version that the build cannot speak. It refuses one that
+// is another's. It returns the version that the node is to speak.
+func claim(cfg *Config) (cluster.Version, error) {
+	files, dir := cfg.FS, cfg.Dir
+	got, err := readLabel(files, dir, cfg.Version)
+	version := max(cluster.OldestVersion, cluster.Version(got.Format))
+	//sim:plant new-build-relabels insert version = cfg.Version
+	want := labelOf(version, cfg.ClusterID, cfg.ID)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return want.write(files, dir)
+		return version, want.write(files, dir)
 	case errors.Is(err, pebbledb.ErrDamaged):
-		return fmt.Errorf("%w (if the directory is that of node %d, deleting this file mends it)", err, want.Node)
+		return 0, fmt.Errorf("%w (if the directory is that of node %d, deleting this file mends it)", err, want.Node)
 	case err != nil:
-		return err
+		return 0, err
 	case got.Cluster != want.Cluster || got.Node != want.Node:
-		return fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
+		return 0, fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
 	case got.Format < want.Format:
-		return want.write(files, dir)
+		return version, want.write(files, dir)
 	}
-	return syncNames(files, dir) // the start that wrote the label may have been killed before it did
+	return version, syncNames(files, dir) // the start that wrote the label may have been killed before it did
 }
 
 // openLog opens the log in a node's directory.

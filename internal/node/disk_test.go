@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -21,6 +22,11 @@ func labelled(t *testing.T, text string) vfs.FS {
 	return disk
 }
 
+func claimDir(disk vfs.FS, dir string) error {
+	_, err := claim(&Config{FS: disk, Dir: dir, ClusterID: "test", Version: cluster.NewestVersion})
+	return err
+}
+
 func labelText(format int) string {
 	text, _ := json.Marshal(label{Format: format, Cluster: "test"}.summed())
 	return string(text)
@@ -29,7 +35,7 @@ func labelText(format int) string {
 func TestADirectoryInAnUnknownFormatIsRefusedUnchanged(t *testing.T) {
 	for _, text := range []string{
 		`{"format":1,"cluster":"test","node":0}`, // the first labels had no checksum
-		labelText(1), labelText(oldestFormat - 1), labelText(diskFormat + 1),
+		labelText(1), labelText(oldestFormat - 1), labelText(int(cluster.NewestVersion) + 1),
 		`{"format":60,"cluster":"test","node":0,"sum":"of another kind"}`,
 		`{"name":"another program's"}`,
 	} {
@@ -47,11 +53,11 @@ func TestADirectoryInAnUnknownFormatIsRefusedUnchanged(t *testing.T) {
 }
 
 func TestNoFlippedBitInALabelPassesForAnUnknownFormat(t *testing.T) {
-	for bit := range 8 * len(labelText(diskFormat)) {
-		text := []byte(labelText(diskFormat))
+	for bit := range 8 * len(labelText(int(cluster.NewestVersion))) {
+		text := []byte(labelText(int(cluster.NewestVersion)))
 		text[bit/8] ^= 1 << (bit % 8)
-		got, err := readLabel(labelled(t, string(text)), "/data")
-		if harmless := err == nil && got == labelOf("test", 0); !harmless && !errors.Is(err, pebbledb.ErrDamaged) {
+		got, err := readLabel(labelled(t, string(text)), "/data", cluster.NewestVersion)
+		if harmless := err == nil && got == labelOf(cluster.NewestVersion, "test", 0); !harmless && !errors.Is(err, pebbledb.ErrDamaged) {
 			t.Errorf("%s: %v", text, err)
 		}
 	}
@@ -59,8 +65,8 @@ func TestNoFlippedBitInALabelPassesForAnUnknownFormat(t *testing.T) {
 
 func TestAnEarlierFormatsLabelIsRaised(t *testing.T) {
 	disk := labelled(t, labelText(oldestFormat))
-	err := claim(pebbledb.Env{FS: disk, Dir: "/data"}, labelOf("test", 0))
-	if got, _ := readLabel(disk, "/data"); err != nil || got.Format != diskFormat {
+	err := claimDir(disk, "/data")
+	if got, _ := readLabel(disk, "/data", cluster.NewestVersion); err != nil || got.Format != int(cluster.OldestVersion) {
 		t.Errorf("the label is %+v: %v", got, err)
 	}
 }
@@ -80,7 +86,7 @@ func TestSettingAsideAgainKeepsAllThatWasMovedBefore(t *testing.T) {
 
 func TestADirectoryIsDurableWithAllItsNewParents(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	err := claim(pebbledb.Env{FS: disk, Dir: "/var/lib/data"}, labelOf("test", 0))
+	err := claimDir(disk, "/var/lib/data")
 	if err != nil || !exists(disk.CrashClone(vfs.CrashCloneCfg{}), "/var/lib/data/"+labelFile) {
 		t.Error("a loss of power took the directory; error:", err)
 	}
@@ -96,8 +102,8 @@ func TestADirectoryIsDurableThoughItsFirstStartWasKilled(t *testing.T) {
 			}
 			return nil
 		}))
-		killed = claim(pebbledb.Env{FS: dying, Dir: "/data"}, labelOf("test", 0)) != nil
-		if err := claim(pebbledb.Env{FS: disk, Dir: "/data"}, labelOf("test", 0)); err != nil {
+		killed = claimDir(dying, "/data") != nil
+		if err := claimDir(disk, "/data"); err != nil {
 			t.Fatal(err)
 		}
 		if !exists(disk.CrashClone(vfs.CrashCloneCfg{}), "/data/"+labelFile) {

@@ -38,6 +38,7 @@ type Node struct {
 	directory *cluster.Directory
 	log       *raftlog.Log
 	endpoint  *rpc.Endpoint
+	speaker   *speaker
 	peer      *consensus.Peer
 	sequencer *submit.Client
 	bodies    *arena.Arena
@@ -79,6 +80,7 @@ func Start(cfg Config) (*Node, error) {
 	n.written = written
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Ping, answerPing)
+	rpc.OnCall(n.endpoint, rpc.Ability, n.answerAbility)
 	serveDemands(n.endpoint)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Rotation, n.rotations.answer)
@@ -96,6 +98,7 @@ func Start(cfg Config) (*Node, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.stopWatching = cancel
 	n.watchers.Go(func() { n.markOnceFormed(ctx) })
+	n.watchers.Go(func() { n.speaker.followMap(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
 	n.watchers.Go(func() { n.migrateObserved(ctx) })
 	return n, nil
@@ -124,7 +127,7 @@ func open(cfg Config) (*Node, error) {
 func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n = &Node{
 		cfg:       cfg,
-		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Host: cfg.Host, Incarnation: rand.Uint64() | 1},
+		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Host: cfg.Host, Version: cfg.Version, Incarnation: rand.Uint64() | 1},
 		directory: cluster.NewDirectory(time.Now), endpoint: rpc.New(cfg.Address, cfg.Network),
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -132,7 +135,8 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if cfg.ExitsOnFailure {
 		env.Stopped = nil
 	}
-	if err = claim(env, labelOf(cfg.ClusterID, cfg.ID)); err == nil || errors.Is(err, syscall.EIO) { // or it may be another's
+	version, err := claim(&cfg)
+	if err == nil || errors.Is(err, syscall.EIO) { // or it may be another's
 		err = cmp.Or(checkReadable(env), err)
 	}
 	if err != nil {
@@ -141,6 +145,9 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if err := checkWhole(env); err != nil {
 		return nil, err
 	}
+	n.directory.Speak(version)
+	n.speaker = &speaker{&n.cfg, n.directory, n.fail, make(chan struct{}, 1)}
+	n.endpoint.SetSpeaker(n.speaker)
 	if n.bodies, err = arena.New(cfg.BodyBytes, cfg.PoisonsBodies); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,8 @@ type Status struct {
 	Epoch    uint64            `json:"epoch"`
 	Formed   bool              `json:"formed"`
 	Replicas int               `json:"replicas"`
+	// Version is the one that the cluster speaks, as far as this node knows.
+	Version cluster.Version `json:"version"`
 	// Restoring is set until a backup has been loaded, and Quarantine from then
 	// until an operator lifts it.
 	Restoring  bool `json:"restoring,omitempty"`
@@ -55,6 +57,8 @@ type Member struct {
 	// Stopping is set from the start of a clean stop until the node is back.
 	Stopping   bool `json:"stopping,omitempty"`
 	Partitions int  `json:"partitions"`
+	// Version is the latest that it can speak, or could when it was last up.
+	Version cluster.Version `json:"version,omitempty"`
 }
 
 // A Group is one group of a Status: the nodes that store some of the log's payloads.
@@ -93,7 +97,7 @@ type Usage struct {
 func (n *Node) Status() Status {
 	u, bundles := n.store.Usage(), n.holder.Usage()
 	s := Status{
-		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
+		Leader: cluster.NoNode, Node: n.self.ID, Version: n.directory.Version(), Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
 		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes(), bundles.DiskBytes, bundles.Missing, u.History, n.store.RecordUsage()},
 	}
 	if unreached := n.peer.Feeds().Unreached(); unreached != nil {
@@ -135,7 +139,7 @@ func (n *Node) Status() Status {
 		s.Nodes = append(s.Nodes, Member{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
 			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
-			Drained: peer.Drained(), Stopping: peer.Stopping,
+			Drained: peer.Drained(), Stopping: peer.Stopping, Version: peer.Version,
 		})
 	}
 	return s

@@ -40,6 +40,7 @@ type Directory struct {
 	current  atomic.Pointer[Map]
 	position atomic.Uint64
 	logTime  atomic.Int64
+	version  atomic.Uint32
 
 	mu      sync.Mutex
 	learned time.Time // when position last rose

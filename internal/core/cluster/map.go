@@ -57,6 +57,8 @@ type Node struct {
 	Drains uint64
 	// LentVote is set if it is to be a member again when it returns from that stop. It is coded like Drains.
 	LentVote bool
+	// Version is the latest that this incarnation can speak, or 0 if it has never reported one. It is coded like PreferMember.
+	Version Version
 }
 
 // Drained reports whether an operator wants the node to have no work for now.
@@ -133,6 +135,8 @@ type Map struct {
 	Groups []Group // oldest first
 	// LastGroup is the ID of the latest group that was made.
 	LastGroup GroupID
+	// Version is the one at which the cluster was founded or last finalized. It is 0 if that was before version 7.
+	Version Version
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -274,6 +278,12 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(35, m.Settings.Rules.Valid != "") {
 		c.String((*string)(&m.Settings.Rules.Valid))
+	}
+	if c.Added(40, m.Version != 0 || slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Version != 0 })) {
+		wire.Int(c, &m.Version)
+		for i := range m.Nodes {
+			wire.Int(c, &m.Nodes[i].Version)
+		}
 	}
 }
 

@@ -93,6 +93,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Furthest)
 	c.Bool(&r.WouldLead)
 	c.Bool(&r.Node.Stopping)
+	wire.Int(c, &r.Node.Version)
 }
 
 // Health is the leader's knowledge of one node.

@@ -41,7 +41,7 @@ type Policy struct {
 // Genesis returns the first map of a cluster. Every node comes with a member ID, and
 // those that are to be sequencer members keep it.
 func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *cluster.Map {
-	m := &cluster.Map{Epoch: 1, Settings: settings, Formed: len(nodes) >= settings.Replicas, Nodes: slices.Clone(nodes)}
+	m := &cluster.Map{Epoch: 1, Version: cluster.NewestVersion, Settings: settings, Formed: len(nodes) >= settings.Replicas, Nodes: slices.Clone(nodes)}
 	slices.SortFunc(m.Nodes, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
 	p := &plan{Map: m, founding: true, large: m.Large()}
 	for i := range m.Nodes {

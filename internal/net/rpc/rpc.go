@@ -40,6 +40,7 @@ type Endpoint struct {
 	net      transport.Network
 	handlers [kinds]func(from string, id uint64, payload []byte)
 	onLost   []func(peer string)
+	speaker  Speaker
 	muted    atomic.Bool
 
 	ctx     context.Context // ends at Close
@@ -103,7 +104,7 @@ func (t text) Fields(c *wire.Codec) { c.Array(t) }
 
 // New returns the endpoint of the node at address self.
 func New(self string, net transport.Network) *Endpoint {
-	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}, working: map[uint64]time.Time{}}
+	e := &Endpoint{self: self, net: net, speaker: unversioned{}, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}, working: map[uint64]time.Time{}}
 	e.handlers[probing], e.handlers[alive] = e.onProbe, e.onAlive
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
@@ -134,13 +135,13 @@ func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
 
 // NotifyWith is Notify for a message that should leave at once, or may wait for another.
 func (e *Endpoint) NotifyWith(haste transport.Haste, to string, kind Kind, m wire.Message) bool {
-	return e.send(haste, to, kind.lane(), header{kind, 0}, m)
+	return e.send(haste, to, kind.lane(), header{kind: kind}, m)
 }
 
 // Urge is Notify on the lane that Raft and submissions take, whatever the kind's own.
 // The message goes with the next of those, if there is one soon.
 func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
-	return e.send(transport.Whenever, to, transport.Control, header{kind, 0}, m)
+	return e.send(transport.Whenever, to, transport.Control, header{kind: kind}, m)
 }
 
 // Flush waits, for timeout at most, until the messages of a kind that were sent to
@@ -188,7 +189,7 @@ func (e *Endpoint) begin(c call, kind Kind, request wire.Message, timeout time.D
 	}
 	e.calls[id] = c
 	e.mu.Unlock()
-	if !e.send(kind.haste(), c.to, c.lane, header{kind, id}, request) {
+	if !e.send(kind.haste(), c.to, c.lane, header{kind: kind, id: id}, request) {
 		e.finish(id, unreachable)
 	}
 	return id
@@ -245,9 +246,9 @@ func onCall[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(id uint64, 
 	e.handlers[kind] = func(from string, id uint64, payload []byte) {
 		answer := func(m wire.Message, err error) {
 			if err != nil {
-				e.send(transport.Gathered, from, kind.lane(), header{failure, id}, text(err.Error()))
+				e.send(transport.Gathered, from, kind.lane(), header{kind: failure, id: id}, text(err.Error()))
 			} else {
-				e.send((kind | reply).haste(), from, kind.lane(), header{kind | reply, id}, m)
+				e.send((kind | reply).haste(), from, kind.lane(), header{kind: kind | reply, id: id}, m)
 			}
 		}
 		request := new(M)
@@ -291,8 +292,10 @@ func (e *Endpoint) Receive(from string, frame []byte) {
 	var h header
 	c := wire.Reader(frame)
 	h.Fields(&c)
+	//sim:plant later-frame-taken insert h.version = 0
 	switch payload := c.Buffer(); {
-	case payload == nil || h.kind&^reply >= kinds: // malformed, or from a later version
+	case payload == nil || h.version > e.speaker.Speaks() && !e.speaker.CatchUp(from, h.version):
+	case h.kind&^reply >= kinds:
 	case h.kind.IsReply():
 		e.finish(h.id, Reply{From: from, payload: payload})
 	case h.kind == failure:
@@ -342,6 +345,7 @@ func (e *Endpoint) send(haste transport.Haste, to string, lane transport.Lane, h
 	h.Fields(c)
 	m.Fields(c)
 	frame := c.Buffer()
+	frame[versionByte] = e.speaker.Speaks() // last, so that it is no earlier than any of the frame
 	if to == e.self {
 		if e.Receive(to, frame); len(frame) > transport.MaxLentBytes {
 			*c = wire.Codec{} // the handler may have kept it
@@ -384,14 +388,18 @@ func (e *Endpoint) release(id uint64) {
 	e.serving.Done()
 }
 
+// A header starts every frame. Its layout is the same in every version.
 type header struct {
-	kind Kind
-	id   uint64 // of the call; 0 in a notice
+	kind    Kind
+	version uint8  // that the sender speaks
+	id      uint64 // of the call; 0 in a notice
 }
 
+const versionByte = 1
+
 func (h *header) Fields(c *wire.Codec) {
-	kind := [1]byte{byte(h.kind)} // as an integer, a reply's would take two bytes
-	c.Array(kind[:])
-	h.kind = Kind(kind[0])
+	fixed := [...]byte{byte(h.kind), versionByte: h.version}
+	c.Array(fixed[:])
+	h.kind, h.version = Kind(fixed[0]), fixed[versionByte]
 	wire.Int(c, &h.id)
 }

@@ -117,7 +117,7 @@ func TestCallsBeyondTheBoundAreRefused(t *testing.T) {
 // FuzzReceive checks that a frame reaches a handler only if it is a whole notice of its kind.
 func FuzzReceive(f *testing.F) {
 	for _, frame := range [][]byte{
-		wire.Marshal(&header{Heartbeat, 0}, &number{5}), wire.Marshal(&header{reply, 1}), wire.Marshal(&header{kinds, 0}), {byte(Heartbeat)}, nil,
+		wire.Marshal(&header{kind: Heartbeat}, &number{5}), wire.Marshal(&header{kind: reply, id: 1}), wire.Marshal(&header{kind: kinds}), {byte(Heartbeat)}, nil,
 	} {
 		f.Add(frame)
 	}
@@ -129,7 +129,7 @@ func FuzzReceive(f *testing.F) {
 		c := wire.Reader(frame)
 		h.Fields(&c)
 		new(number).Fields(&c)
-		if want := c.Finish() == nil && h.kind == Heartbeat; handled != want {
+		if want := c.Finish() == nil && h.kind == Heartbeat && h.version == 0; handled != want {
 			t.Fatalf("%x: handled is %v", frame, handled)
 		}
 	})

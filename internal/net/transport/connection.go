@@ -63,7 +63,11 @@ func (t *TCP) greet(raw net.Conn, as role, lane Lane, wanted func(address string
 		stream = tls.Client(stream, t.config.TLS())
 	}
 	c.r, c.w = bufio.NewReaderSize(stream, bufferBytes), bufio.NewWriterSize(stream, bufferBytes)
-	err := c.tradeHellos(hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane})
+	ours := hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}
+	err := c.tradeHellos(ours)
+	if t.canvass.meet(&ours, &c.theirs) {
+		err = errCanvassing
+	}
 	if err == nil && !wanted(c.theirs.address) {
 		err = fmt.Errorf("%s answers in its place", c.theirs.address)
 	}

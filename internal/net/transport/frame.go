@@ -12,8 +12,8 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// WireVersion names the format of all that nodes send each other, the contents
-// of frames included. Nodes of different versions do not connect.
+// WireVersion names the format of greetings and of framing. Nodes that differ in it do not connect.
+// Up to 6 it covered the contents of frames too. Since then each frame names its own version; see package rpc.
 const WireVersion = 7
 
 const (

@@ -56,8 +56,9 @@ func (i *introduction) Fields(c *wire.Codec) {
 }
 
 var (
-	errProbe    = errors.New("it only looked who answers")
-	errOccupied = fmt.Errorf("%w: another process answers at the address of the one that dialled", errStranger)
+	errProbe      = errors.New("it only looked who answers")
+	errCanvassing = errors.New("this node has yet to open its directory")
+	errOccupied   = fmt.Errorf("%w: another process answers at the address of the one that dialled", errStranger)
 )
 
 // A role is what one end does on a new connection.

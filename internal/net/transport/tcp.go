@@ -58,6 +58,9 @@ type TCP struct {
 	gap      atomic.Int64   // see Pace
 	traffic  Traffic
 	places   places
+	canvass  canvass
+
+	startAccepting func()
 
 	ctx     context.Context // ends at Close, and every connection with it
 	cancel  context.CancelFunc
@@ -91,6 +94,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 		links:    map[route]*link{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.startAccepting = sync.OnceFunc(func() { t.running.Go(t.accept) })
 	t.hearOf(config.Places)
 	return t
 }
@@ -98,7 +102,8 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 // Listen implements Network.
 func (t *TCP) Listen(r Receiver) {
 	t.receiver = r
-	t.running.Go(t.accept)
+	t.canvass.swap(nil)
+	t.startAccepting()
 	t.running.Go(t.patrol)
 }
 

@@ -71,6 +71,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"PATCH " + SettingsPath:    o.changeSettings,
 		"PUT " + DrainPath:         o.drain,
 		"DELETE " + DrainPath:      o.drain,
+		"POST " + FinalizePath:     o.finalize,
 		"PUT " + LeadPath:          o.lead,
 		"GET " + QuotasPath:        o.quotas,
 		"GET " + ObservedPath:      o.observed,

@@ -48,6 +48,12 @@ var plants = map[string]int{
 	"warm-connection-hides-abandoned-download": 1, // and a reset itself
 	"lost-last-answer-stands":                  1, // a lost answer is not taken back if it ended its connection
 
+	// Upgrades.
+	"new-build-relabels":          1, // a later build labels a directory with its own version at its start
+	"absent-node-passes-for-able": 1, // an upgrade is finalized though a node does not answer
+	"later-frame-taken":           1, // only the map tells a node of a later version
+	"speaks-before-label":         1, // a node speaks it before its directory says so
+
 	// Sockets.
 	"joined-packets-pass-for-one": 1, // a request that came in pieces during a stall is dated by its last
 

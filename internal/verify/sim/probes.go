@@ -106,6 +106,8 @@ var probes = []string{
 	"disk vouched for",
 	"tenure superseded",
 	"barred host dismissed",
+	"upgrade finalized",
+	"old build stopped",
 	"founded on an empty disk",
 	"quarantine after a loss",
 	"absent voter excused",

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 )
 
@@ -53,6 +54,8 @@ var faults = []fault{
 	{"remove", (*world).remove},
 	{"drain", (*world).drain},
 	{"move of the lead", (*world).moveLead},
+	{"another build", func(w *world) { w.victim().changeBuild(pick(cluster.NewestVersion, nextVersion)) }},
+	{"upgrade", (*world).upgrade},
 }
 
 const maxFaultsAtOnce = 3

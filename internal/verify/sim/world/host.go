@@ -25,6 +25,7 @@ type host struct {
 	id     cluster.NodeID
 	name   string
 	key    cluster.HostID
+	build  cluster.Version // the latest that its next process can speak; 0 for this build's
 	disk   disk
 	// removed is set once an operator has asked for that.
 	removed bool
@@ -67,6 +68,7 @@ func (h *host) start() {
 	h.logf("%v starts", h)
 	cfg := h.config
 	cfg.Host, cfg.Zone = h.key, h.zones[int(h.id)%len(h.zones)]
+	cfg.Version = h.build
 	h.noteKey()
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
 	cfg.Note = func() []byte { return h.note[:] }
@@ -81,11 +83,13 @@ func (h *host) start() {
 			h.serveAgents(l, n)
 			l.node = n
 			err = <-n.Failed()
-			l.excused = l.excused || h.barred(err) || h.gaveUp && errors.Is(err, consensus.ErrServedLost)
+			l.excused = h.outgrown(err) || l.excused || h.barred(err) || h.gaveUp && errors.Is(err, consensus.ErrServedLost)
 			if h.gaveUp && errors.Is(err, consensus.ErrDiverged) {
 				h.wipe() // as it asks, since it had saved some of what was given up
 				l.excused = true
 			}
+		} else if h.outgrown(err) {
+			l.excused = true
 		} else if h.tainted && !l.excused {
 			h.wipe() // as an operator would, for a node that cannot start
 			l.excused = true

@@ -61,6 +61,8 @@ type socket struct {
 	process  *process
 	host     *host
 	receiver transport.Receiver
+
+	heardNext, labelled bool // see checkLabel
 }
 
 func (s *socket) Listen(r transport.Receiver) {
@@ -70,6 +72,7 @@ func (s *socket) Listen(r transport.Receiver) {
 
 func (s *socket) Send(to string, lane transport.Lane, frame []byte) bool {
 	defer enter(enter(nil))
+	s.checkLabel(frame)
 	return s.host.drought.loses(to, frame) || s.host.waylays(s.host.name, to, frame, func() { s.net.Send(to, lane, frame) }) || s.net.Send(to, lane, frame)
 }
 
@@ -84,6 +87,7 @@ func (s *socket) Close() error {
 func (s *socket) Receive(from string, frame []byte) {
 	defer enter(enter(s.process))
 	s.receiver.Receive(from, frame)
+	s.heardNext = s.heardNext || ofNextVersion(frame)
 }
 
 func (s *socket) Lost(peer string) {

@@ -50,6 +50,8 @@ type world struct {
 	drought   drought
 	tormented bool // no more faults will begin
 
+	finalizations int // that have been asked for, and not refused
+
 	mischief       mischief
 	answersParcels string // the host that last did
 

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/net/transport"
+	"readgate/internal/node"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// Builds before version 7 cannot work with this one, and refuse a directory that it has opened. So a node
+// that is upgraded alone, as a StatefulSet's first pod is, must not open its directory, or it could not go back.
+
+const canvassEvery = 200 * time.Millisecond
+
+// whyWait says why a node may not open its directory yet, given its peers' wire versions, or returns "".
+// Silence is no leave to convert a directory: the earlier builds may only be out of reach.
+func whyWait(versions map[string]int, needsPeer bool) string {
+	const unchanged = "This node has changed nothing on its disk, so the earlier build can still run on it."
+	for _, address := range slices.Sorted(maps.Keys(versions)) {
+		if versions[address] < transport.WireVersion {
+			return fmt.Sprintf("The node at %s runs version %d, which cannot work with version %d: stop every node, and start them all with this build. %s",
+				address, versions[address], transport.WireVersion, unchanged)
+		}
+	}
+	if needsPeer && len(versions) == 0 {
+		return fmt.Sprintf("This node's directory is of an earlier version, and no other node answers with version %d: start the others with this build too, "+
+			"or correct this node's seeds. %s", transport.WireVersion, unchanged)
+	}
+	return ""
+}
+
+// awaitUpgradeOfPeers returns once the node may open its directory, or ctx has ended.
+func (o *nodeOptions) awaitUpgradeOfPeers(ctx context.Context, network *transport.TCP, security *tls.Config, logger *slog.Logger) error {
+	found := node.Inspect(vfs.Default, string(o.dir))
+	if !found.Unlabelled && !found.Earlier {
+		return nil
+	}
+	needsPeer := found.Earlier && (found.Replicated || slices.ContainsFunc(o.seeds, func(seed string) bool { return seed != o.address }))
+	var reason atomic.Value
+	ask := func() string { return whyWait(network.Canvass(ctx, o.seeds), needsPeer) }
+	first := ask()
+	if first == "" {
+		return nil
+	}
+	reason.Store(first)
+	logger.Warn(first)
+	stop, err := o.serveRefusals(security, func() string { return reason.Load().(string) }, logger)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // or systemd would end the wait; serve reports a failure
+	for wait.For(ctx, canvassEvery) {
+		now := ask()
+		if now == "" || ctx.Err() != nil {
+			break
+		}
+		if reason.Swap(now) != now {
+			logger.Warn(now)
+		}
+	}
+	return nil
+}
+
+// serveRefusals says on the agents' port that the node is alive, and why it does not serve, until stop is called.
+func (o *nodeOptions) serveRefusals(security *tls.Config, reason func() string, logger *slog.Logger) (stop func(), err error) {
+	listener, err := net.Listen("tcp", o.listen)
+	if err != nil {
+		return nil, err
+	}
+	if security != nil {
+		listener = tls.NewListener(listener, security)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteProblem(w, api.Problemf(readgate.Unavailable, "%s", reason()))
+	})
+	server := &http.Server{Handler: routes, ReadTimeout: o.timeout, WriteTimeout: o.timeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	server.SetKeepAlivesEnabled(false) // so that an agent's next request may reach another node
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) }) // the log gives the reason too
+	return func() {
+		_ = server.Close()
+		serving.Wait() // for the port to be free
+	}, nil
+}

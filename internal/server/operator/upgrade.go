@@ -1,0 +1,23 @@
+package operator
+
+import (
+	"net/http"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/httpapi"
+)
+
+// FinalizePath is the route that ends an upgrade: POST.
+const FinalizePath = "/v1/admin/upgrade/finalize"
+
+// Finalized is its answer.
+type Finalized struct {
+	Version cluster.Version `json:"version"`
+}
+
+func (o *routes) finalize(r *http.Request) (any, error) {
+	ctx, cancel := httpapi.WhileWanted(r)
+	defer cancel()
+	version, err := o.node.Finalize(ctx)
+	return Finalized{version}, err
+}
