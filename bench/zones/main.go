@@ -1,4 +1,5 @@
 // Command zones runs a cluster in three zones on one machine, counts the bytes between them, and loses one under load.
+// With --upgrade-to it also restarts, upgrades and rolls back every node, and rotates the cluster's secret.
 package main
 
 import (
@@ -18,6 +19,7 @@ import (
 
 	"readgate/bench/internal/rig"
 	"readgate/internal/base/wait"
+	"readgate/internal/node"
 )
 
 // Each zone has two parts of the swarm, so that those of a lost zone can be shared between the other two.
@@ -25,15 +27,16 @@ const zoneCount, partCount = 3, 6
 
 type benchmark struct {
 	rig.Rig
-	roundTrip                time.Duration
+	roundTrip, month         time.Duration
 	warmup, calm, away, back time.Duration
 	loseLeader, power        bool
-	memory                   string
+	memory, next             string
 	settings, swarmArgs      []string
 
 	dir     string
 	logFile *os.File
 	zones   []*zone
+	outside *zone // where the agents are, with --upgrade-to
 	running map[int]*exec.Cmd
 }
 
@@ -48,6 +51,8 @@ func main() {
 	pflag.BoolVar(&b.power, "kill", true, "whether its nodes are killed, and not only cut off")
 	pflag.StringVar(&b.memory, "memory", "2GiB", "each node's memory budget")
 	pflag.StringArrayVar(&b.settings, "setting", nil, "a `flag` of cluster init, such as --leader-zone=a; repeatable")
+	pflag.StringVar(&b.next, "upgrade-to", "", "`path` of a readgate of the next version: take the cluster through a month's operations")
+	pflag.DurationVar(&b.month, "month", 3*time.Minute, "whole seconds for which the agents then run")
 	b.swarmArgs = b.ParseFlags("zones")
 	rig.Main(b.run)
 }
@@ -59,9 +64,10 @@ func (b *benchmark) run(ctx context.Context) (err error) {
 	if err = b.Build(ctx); err != nil {
 		return err
 	}
-	if b.zones, err = connectZones(ctx, zoneCount, b.roundTrip); err != nil {
+	if b.zones, err = connectZones(ctx, zoneCount+1, b.roundTrip); err != nil {
 		return err
 	}
+	b.zones, b.outside = b.zones[:zoneCount], b.zones[zoneCount]
 	if b.logFile, err = b.Log("zones"); err != nil {
 		return err
 	}
@@ -77,9 +83,8 @@ func (b *benchmark) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	lost := b.zoneOf(int(status.Leader))
-	if !b.loseLeader {
-		lost = b.zoneOf(int(status.Leader) + 1)
+	if b.next != "" {
+		return b.operate(ctx)
 	}
 	log.Printf("node %d leads, in zone %s; seeding", status.Leader, b.zoneOf(int(status.Leader)).name())
 	var seeding errgroup.Group
@@ -89,7 +94,14 @@ func (b *benchmark) run(ctx context.Context) (err error) {
 	if err := seeding.Wait(); err != nil {
 		return err
 	}
-	return b.measure(ctx, lost)
+	return b.measure(ctx, b.zoneToLose(&status))
+}
+
+func (b *benchmark) zoneToLose(status *node.Status) *zone {
+	if b.loseLeader {
+		return b.zoneOf(int(status.Leader))
+	}
+	return b.zoneOf(int(status.Leader) + 1)
 }
 
 func (b *benchmark) swarm(ctx context.Context, z *zone, args ...string) error {
@@ -146,5 +158,5 @@ func (b *benchmark) lose(ctx context.Context, z *zone) error {
 	b.kill(killed...)
 	wait.For(ctx, time.Until(back))
 	z.cut.Store(false)
-	return b.start(ctx, killed...)
+	return b.start(ctx, b.Program, killed...)
 }

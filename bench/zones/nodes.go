@@ -31,8 +31,13 @@ func (b *benchmark) nodesOf(z *zone) (nodes []int) {
 	return nodes
 }
 
-// listen returns where the agents of a node's own zone reach it.
-func (b *benchmark) listen(node int) string { return fmt.Sprint("127.0.0.1:", b.Port+node) }
+// listen returns where agents reach a node. Those in its own zone use loopback, and so need no token.
+func (b *benchmark) listen(node int) string {
+	if b.next != "" {
+		return fmt.Sprint(b.zoneOf(node).host(), ":", b.Port+node)
+	}
+	return fmt.Sprint("127.0.0.1:", b.Port+node)
+}
 
 func (b *benchmark) urls(z *zone) string {
 	var urls []string
@@ -65,7 +70,7 @@ func (b *benchmark) found(ctx context.Context) (status node.Status, err error) {
 			"--listen", b.listen(i), "--tokens", "auto", "--note-dir", b.dir, "--memory", b.memory)...); err != nil {
 			return status, err
 		}
-		if err := b.start(ctx, i); err != nil {
+		if err := b.start(ctx, b.Program, i); err != nil {
 			return status, err
 		}
 	}
@@ -83,21 +88,26 @@ func (b *benchmark) found(ctx context.Context) (status node.Status, err error) {
 	return status, nil
 }
 
+// command runs an operator's command on a zone's first node.
+func (b *benchmark) command(ctx context.Context, z *zone, args ...string) ([]byte, error) {
+	return b.readgate(ctx, z, append(args, "--url", "http://"+b.listen(z.number), "--token-file", filepath.Join(b.home(z.number), "admin.token"))...)
+}
+
 func (b *benchmark) status(ctx context.Context, z *zone) (status node.Status, err error) {
-	output, err := b.readgate(ctx, z, "cluster", "status", "--json", "--url", "http://"+b.listen(z.number))
+	output, err := b.command(ctx, z, "cluster", "status", "--json")
 	if err != nil {
 		return status, err
 	}
 	return status, json.Unmarshal(output, &status)
 }
 
-func (b *benchmark) start(ctx context.Context, nodes ...int) error {
+func (b *benchmark) start(ctx context.Context, program string, nodes ...int) error {
 	for _, i := range nodes {
 		cpus := strings.Split(b.ServerCPUs, ",")
 		if len(cpus)%len(b.zones) == 0 { // then a zone is lost with its CPUs
 			cpus = slices.Collect(slices.Chunk(cpus, len(cpus)/len(b.zones)))[b.zoneOf(i).number]
 		}
-		cmd := rig.Pinned(ctx, strings.Join(cpus, ","), b.zoneOf(i).inside(b.Program, "node", "--config", filepath.Join(b.home(i), "node.toml"))...)
+		cmd := rig.Pinned(ctx, strings.Join(cpus, ","), b.zoneOf(i).inside(program, "node", "--config", filepath.Join(b.home(i), "node.toml"))...)
 		cmd.Stdout, cmd.Stderr = b.logFile, b.logFile
 		if err := cmd.Start(); err != nil {
 			return err

@@ -26,16 +26,24 @@ func (t traffic) since(before traffic) traffic {
 	return traffic{t.bytes - before.bytes, t.packets - before.packets, t.nanos - before.nanos}
 }
 
+// readAgents adds up some parts' reports.
+func readAgents(reports ...string) (*swarm.GroupReport, error) {
+	report, err := swarm.Merge(reports...)
+	if err != nil {
+		return nil, err
+	}
+	if agents := report.Groups["agents"]; agents != nil {
+		return agents, nil
+	}
+	return nil, errors.New(`the workload has no group "agents"`)
+}
+
 // judge prints what the agents of the two zones that stayed have seen, and fails unless that was within the promised times.
 // Those for the p99 leave out the second of an election, in which every request waits.
 func (b *benchmark) judge(reports []string, calm traffic) (missed error) {
-	report, err := swarm.Merge(reports...)
+	agents, err := readAgents(reports...)
 	if err != nil {
 		return err
-	}
-	agents := report.Groups["agents"]
-	if agents == nil {
-		return errors.New(`the workload has no group "agents"`)
 	}
 	at := func(d time.Duration) int { return int((b.warmup + d) / time.Second) }
 	loss, back, end := at(b.calm), at(b.calm+b.away), len(agents.Tallies)
