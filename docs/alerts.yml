@@ -174,6 +174,28 @@ groups:
           summary: "The certificate of {{ $labels.instance }} has expired, or will within a week."
           action: Replace the files of --tls-cert and --tls-key. The node loads them without a restart.
 
+      - alert: ReadgateBackupBehind
+        expr: min by (job) (readgate_backup_age_seconds{kind="continuous"}) > 120
+        labels: {severity: warning}
+        annotations:
+          summary: "The continuous backup lacks the last {{ $value | humanizeDuration }}."
+          action: Start readgate backup --follow again, or mend what its log names.
+
+      - alert: ReadgateBackupGap
+        expr: time() - max by (job) (readgate_backup_gap_timestamp_seconds) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The continuous backup has a gap, so some moments cannot be restored.
+          action: The follower takes a new base by itself. Its log has the cause, and readgate restore --verify shows which moments are left.
+
+      - alert: ReadgateBackupOld
+        expr: count by (job) (readgate_build_info) unless min by (job) (readgate_backup_age_seconds) < 25 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has no backup from the last day.
+          action: Run readgate backup FILE every day, or keep readgate backup --follow running.
+
       - alert: ReadgateSessionsPruned
         expr: sum by (job) (increase(readgate_requests_total{code="session_pruned"}[10m])) > 0
         labels: {severity: warning}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"readgate/internal/base/wait"
+	"readgate/internal/cli/continuous"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
@@ -21,6 +22,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
+	"readgate/internal/storage/objects"
 )
 
 const replicasUsage = "`copies` of everything: 3 survive the loss of one node, and 5 of two"
@@ -28,16 +30,43 @@ const replicasUsage = "`copies` of everything: 3 survive the loss of one node, a
 // founding holds what a new cluster is founded with.
 type founding struct {
 	rules  ruleFlags
-	backup pathValue
+	backup backupValue
 	// header reads the backup's, only once since the file may be a pipe.
 	header func() (archive.Header, error)
 }
 
+// A backupValue names a backup. It need not be a path.
+type backupValue string
+
+func (b *backupValue) String() string { return string(*b) }
+func (*backupValue) Type() string     { return "backup" }
+
+func (b *backupValue) Set(text string) error {
+	if *b = backupValue(text); text == transfer.StandardStream || objects.IsURL(text) {
+		return nil
+	}
+	return (*pathValue)(b).Set(text)
+}
+
 func (f *founding) addFlags(flags *pflag.FlagSet) {
 	f.rules = newRuleFlags()
-	f.header = sync.OnceValues(func() (archive.Header, error) { return transfer.ReadHeader(string(f.backup)) })
+	f.header = sync.OnceValues(f.readHeader)
 	flags.AddFlagSet(f.rules.FlagSet)
-	flags.Var(&f.backup, "for-restore", "found the cluster for this backup `file`; it refuses agents until readgate restore has loaded it")
+	flags.Var(&f.backup, "for-restore", "found the cluster for this `backup`: a file, or the folder or bucket of a continuous one; it refuses agents until readgate restore has loaded it")
+}
+
+func (f *founding) readHeader() (archive.Header, error) {
+	if !continuous.IsPlace(string(f.backup)) {
+		return transfer.ReadHeader(string(f.backup))
+	}
+	if choices, _ := f.rules.choices(); len(choices) > 0 {
+		return archive.Header{}, errors.New("the restore of a continuous backup brings the settings of its moment: give none now, and change them afterwards with readgate cluster set")
+	}
+	place, err := continuous.At(string(f.backup))
+	if err != nil {
+		return archive.Header{}, err
+	}
+	return place.Header(context.Background())
 }
 
 // chosen returns what the flags say.

@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,6 +118,9 @@ func (m Moment) follows(p Point) bool {
 // exceeds reports whether the moment may have commits after a point.
 func (m Moment) exceeds(p Point) bool { return m.Position > p.Position || m.Time.After(p.Time) }
 
+// Commits are dated by the leader's clock, and objects by that of the follower's node. So a time is looked for among the commits, this far to either side of where the names put it.
+const clockSkew = time.Minute
+
 // resolve returns a moment's point, and the chains that reach it, the shortest first.
 func (p *Place) resolve(ctx context.Context, c catalog, m Moment) (at Point, chains []chain, err error) {
 	if m == (Moment{}) {
@@ -133,9 +137,16 @@ func (p *Place) resolve(ctx context.Context, c catalog, m Moment) (at Point, cha
 	case m.exceeds(shortest.end()):
 		return at, nil, fmt.Errorf("%w; --position %d restores the last moment before it", c.gapAfter(shortest.end()), shortest.end().Position)
 	}
-	if at, err = p.pointOf(ctx, shortest, m); err != nil {
+	searched := shortest
+	for i := len(bases) - 2; i >= 0 && m.Time.Sub(searched.base.Time).Abs() < clockSkew; i-- {
+		if longer := chainFrom(bases[i], c.segments); longer.end().Position >= shortest.end().Position {
+			searched = longer
+		}
+	}
+	if at, err = p.pointOf(ctx, searched, m); err != nil {
 		return at, nil, err
 	}
+	bases = slices.DeleteFunc(bases, func(base piece) bool { return base.Position > at.Position })
 	const spareChains = 2 // for when a base is damaged
 	for _, base := range slices.Backward(bases[max(0, len(bases)-1-spareChains):]) {
 		if other := chainFrom(base, c.segments); other.end().Position >= at.Position {
@@ -145,33 +156,36 @@ func (p *Place) resolve(ctx context.Context, c catalog, m Moment) (at Point, cha
 	return at, chains, nil
 }
 
-// pointOf finds a moment in a chain that reaches it, by reading the one segment in which it lies.
+// pointOf finds a moment in a chain that reaches it: just before the first commit that comes later.
 func (p *Place) pointOf(ctx context.Context, c chain, m Moment) (Point, error) {
-	i := slices.IndexFunc(c.segments, func(s piece) bool { return !m.follows(s.Point) })
-	if i < 0 {
+	first := slices.IndexFunc(c.segments, func(s piece) bool { return !m.follows(s.Point) })
+	if first < 0 {
 		return c.end(), nil
 	}
-	at := c.before(i)
-	if at.Position == m.Position {
-		return at, nil
-	}
-	commits, err := p.commits(ctx, c.segments[i], at.Position, c.segments[i].Position)
-	at.Position = c.segments[i].Position
-	for _, commit := range commits {
-		if len(commit.versions) == 0 {
-			continue // it has no time
-		}
-		made := Point{commit.Position, time.UnixMilli(commit.WallMillis)}
-		if !m.follows(made) {
-			at.Position = made.Position - 1
+	at := c.before(first)
+	for i, segment := range c.segments[first:] {
+		if at.Position == m.Position || i > 0 && c.before(first+i).Time.Sub(m.Time) > clockSkew {
 			break
 		}
-		at.Time = made.Time
+		commits, err := p.commits(ctx, segment, at.Position, segment.Position)
+		if err != nil {
+			return at, err
+		}
+		for _, commit := range commits {
+			switch made := (Point{commit.Position, time.UnixMilli(commit.WallMillis)}); {
+			case len(commit.versions) == 0: // it has no time
+			case m.follows(made):
+				at.Time = made.Time
+			default:
+				return m.or(Point{made.Position - 1, at.Time}), nil
+			}
+		}
+		at.Position = segment.Position
 	}
-	if m.Position != 0 {
-		at.Position = m.Position
-	} else {
-		at.Time = m.Time
-	}
-	return at, err
+	return m.or(at), nil
+}
+
+// or fills in from a point what the moment leaves open.
+func (m Moment) or(p Point) Point {
+	return Point{cmp.Or(m.Position, p.Position), cmp.Or(m.Time, p.Time)}
 }

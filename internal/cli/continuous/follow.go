@@ -38,7 +38,7 @@ type follower struct {
 	recheck chan struct{}
 
 	mu sync.Mutex
-	// The place should have every commit after unbroken, up to saved. Its newest base is at base, if there is one.
+	// The place should have every commit after unbroken, up to saved. Its newest base is at base, which is 0 while that is of no use.
 	unbroken, saved, base readgate.Position
 }
 

@@ -45,38 +45,44 @@ type keeper struct {
 
 func (k *keeper) step(ctx context.Context) (pause time.Duration, err error) {
 	pause = min(checkIntervals*k.Interval, time.Minute)
-	var saved readgate.Position
-	k.locked(func() { saved = k.saved }) // before the list, which may miss what is stored meanwhile
+	due, err := k.inspect(ctx)
+	if due && err == nil {
+		err = k.takeBase(ctx)
+	}
+	if due || err != nil {
+		pause /= 4
+	}
+	return pause, err
+}
+
+// inspect checks the place and drops what is old. It reports whether a base is due.
+func (k *keeper) inspect(ctx context.Context) (due bool, err error) {
+	var saved, base readgate.Position
+	k.locked(func() { saved, base = k.saved, k.base }) // before the list, which may miss what is stored meanwhile
 	stored, err := k.newest(ctx)
 	if err != nil {
-		return pause / 4, err
+		return false, err
 	}
 	now, err := k.cluster.lineage(ctx)
-	if err != nil {
-		return pause / 4, err
+	switch {
+	case err != nil:
+		return false, err
+	case len(stored.bases) == 0 && base == 0:
+		return true, nil
+	case len(stored.bases) == 0:
+		return true, k.reportGap(ctx, base, errors.New("all bases have gone"), now.Time)
 	}
-	due := len(stored.bases) == 0
-	if !due {
-		c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
-		gap, err := k.check(ctx, c, saved)
-		switch {
-		case err != nil:
-			return pause / 4, err
-		case gap != nil:
-			if err := k.reportGap(ctx, c.base, gap, now.Time); err != nil {
-				return pause / 4, err
-			}
-		default:
-			if err := k.drop(ctx, stored.bases, now.Time); err != nil && ctx.Err() == nil { // bases must go on, also where nothing may be deleted
-				k.Logger.Warn("cannot drop what is old", "error", err)
-			}
-		}
-		due = gap != nil || c.outgrown() || now.Time.Sub(c.base.Time) >= min(k.Keep, maxBaseAge)
+	c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
+	switch gap, err := k.check(ctx, c, saved); {
+	case err != nil:
+		return false, err
+	case gap != nil:
+		return true, k.reportGap(ctx, c.base.Position, gap, now.Time)
 	}
-	if !due {
-		return pause, nil
+	if err := k.drop(ctx, stored.bases, now.Time); err != nil && ctx.Err() == nil { // bases must go on, also where nothing may be deleted
+		k.Logger.Warn("cannot drop what is old", "error", err)
 	}
-	return pause / 4, k.takeBase(ctx)
+	return c.outgrown() || now.Time.Sub(c.base.Time) >= min(k.Keep, maxBaseAge), nil
 }
 
 // outgrown reports whether the segments have come to cost a restore far more than the base does.
@@ -115,15 +121,15 @@ func (k *keeper) check(ctx context.Context, c chain, saved readgate.Position) (g
 }
 
 // reportGap tells the log and the cluster, once for each chain. The backup's age grows until there is a new base.
-func (k *keeper) reportGap(ctx context.Context, base piece, gap error, now time.Time) error {
+func (k *keeper) reportGap(ctx context.Context, base readgate.Position, gap error, now time.Time) error {
 	k.locked(func() { k.base = 0 })
-	if k.reported == base.Position {
+	if k.reported == base {
 		return nil
 	}
 	k.Logger.Error("the backup has a gap, and nothing after it can be restored until a new base is finished", "cause", gap)
 	err := k.cluster.report(ctx, backups.Report{Kind: backups.Gap, Time: now})
 	if err == nil {
-		k.reported = base.Position
+		k.reported = base
 	}
 	return err
 }

@@ -29,6 +29,7 @@ type past struct {
 	*Place
 	t       *testing.T
 	packer  *zstd.Encoder
+	skew    time.Duration // of the clock that dates the objects
 	commits []commit
 	states  []map[string]archive.Shard // by half the position
 }
@@ -47,7 +48,7 @@ func newPast(t *testing.T, seed uint64) *past {
 	must(t, err)
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	must(t, err)
-	p, rng := &past{place, t, packer, nil, []map[string]archive.Shard{{}}}, rand.New(rand.NewPCG(seed, 0))
+	p, rng := &past{place, t, packer, 0, nil, []map[string]archive.Shard{{}}}, rand.New(rand.NewPCG(seed, 0))
 	versions := map[string]readgate.Position{}
 	for position := readgate.Position(2); position <= pastEnd; position += 2 {
 		c := commit{Commit: archive.Commit{Position: position, WallMillis: int64(position) * 1000, Key: readgate.ID{byte(position)}}}
@@ -75,7 +76,7 @@ func newPast(t *testing.T, seed uint64) *past {
 
 // store writes an object, and returns its file.
 func (p *past) store(dir string, span *archive.Span, position readgate.Position, records []archive.Record) string {
-	which := piece{dir: dir, Point: Point{position, time.Unix(int64(position), 0)}, lineage: pastLineage}
+	which := piece{dir: dir, Point: Point{position, time.Unix(int64(position), 0).Add(p.skew)}, lineage: pastLineage}
 	if span != nil {
 		which.after = span.After
 	}
@@ -162,6 +163,20 @@ func TestEveryMomentIsRestoredFromTwoFollowersSegments(t *testing.T) {
 		if survey, err := p.VerifyAll(t.Context(), transfer.Unseen{}); err != nil || survey.Matched != 1 || len(survey.Stretches) != 1 {
 			t.Fatalf("found %+v, %v", survey, err)
 		}
+	}
+}
+
+func TestATimeIsFoundByTheCommitsWhateverTheNodesClockSaid(t *testing.T) {
+	p := newPast(t, 1)
+	p.base(10)
+	p.skew = -9 * time.Second
+	p.base(50)
+	p.skew = 9 * time.Second
+	for after := readgate.Position(10); after < pastEnd; after += 5 {
+		p.segment(after, after+5)
+	}
+	for position := readgate.Position(10); position <= pastEnd; position += 3 {
+		p.gives(Moment{Time: time.Unix(int64(position), 0)}, position)
 	}
 }
 

@@ -109,7 +109,7 @@ func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err er
 	if err != nil {
 		return false, err
 	}
-	end := Point{header.Position, time.UnixMilli(max(header.WallMillis, t.end.Time.UnixMilli()))}
+	end := Point{header.Position, time.UnixMilli(cmp.Or(header.WallMillis, t.end.Time.UnixMilli()))}
 	news := records > 0 || header.Span.More || !maps.Equal(header.Settings, t.settings)
 	if end.Position > t.end.Position && (news || evenIfEmpty) {
 		putting, cancel := context.WithTimeout(ctx, putTimeout)

@@ -16,10 +16,12 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/backups"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/metrics"
 	"readgate/internal/server/monitor"
@@ -40,6 +42,12 @@ func scrapeNewNode(t *testing.T, events []httpapi.Event) string {
 	for _, e := range events {
 		e.Began = time.Now()
 		m.Observe(&e)
+	}
+	for _, kind := range []backups.Kind{backups.Whole, backups.Continuous, backups.Gap} {
+		report := []readgate.Write{{Shard: kind.Shard(), Content: []byte(`{"time": "1999-12-31T00:00:00Z"}`)}}
+		if _, err := n.Gateway().Commit(t.Context(), gateway.CommitRequest{Session: readgate.SystemSession("backup"), Forced: true, Writes: report}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	go m.Run(t.Context())
 	time.Sleep(2 * time.Second) // for it to confirm the sessions that keep failing

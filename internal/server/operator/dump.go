@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -63,6 +64,9 @@ func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string,
 		err = snapshot.EachSpent(ctx, func(partition int, spent *event.Spent) error {
 			return out.Write(&archive.Keys{Partition: partition, Spent: *spent})
 		})
+	}
+	if err == nil && o.Directory.Map().Lost(snapshot.Position) {
+		err = errors.New("a vouch has meanwhile lost commits from before its position")
 	}
 	_ = out.End(err) // without an end, the reader knows that it is cut short
 	return nil
