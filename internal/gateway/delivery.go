@@ -32,13 +32,16 @@ type DeliveryLog interface {
 // A Delivery is the reads that one answer shows, until they are settled. The zero value has none.
 type Delivery struct {
 	answer   delivery.Answer
-	receipts []Receipt
+	receipts []Receipt // the first was placed first, and so tells whether the answer is overdue
 }
 
 // Add says that the answer shows a read.
 func (d *Delivery) Add(r Receipt) {
 	if d.receipts = append(d.receipts, r); r.needsProof {
 		d.answer.RequireProof()
+	}
+	if last := len(d.receipts) - 1; r.placedAt.Before(d.receipts[0].placedAt) {
+		d.receipts[0], d.receipts[last] = r, d.receipts[0]
 	}
 }
 

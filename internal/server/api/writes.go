@@ -77,7 +77,7 @@ func decodeArray[T any](dec *jsontext.Decoder, limit int, name string, add func(
 	}
 	for n := 0; dec.PeekKind() != ']'; n++ {
 		if n == limit {
-			return Problemf(readgate.TooLarge, "There are more than %d %s: split them over several commits.", limit, name)
+			return Problemf(readgate.TooLarge, "There are more than %d %s: split them over several requests.", limit, name)
 		}
 		var element T
 		if err := json.UnmarshalDecode(dec, &element); err != nil {

@@ -24,6 +24,7 @@ var kindOfAction = [...]Kind{
 type post struct {
 	answer     *mcpapi.Answer
 	toolErrors []byte // the body with which it is refused
+	client     string // the Mcp-Session-Id to go with that
 }
 
 // serveMCP serves /mcp. The body and the answer are JSON, whatever Content-Type and Accept say.

@@ -83,7 +83,7 @@ func TestMCPWithTheTypeScriptSDK(t *testing.T) {
 	cmd.Env, cmd.Stderr = append(os.Environ(), "no_proxy=127.0.0.1"), t.Output()
 	got, err := cmd.Output()
 	equal(t, "error", err, nil)
-	equal(t, "output", string(got), "read list search write edit delete append add take commit\n900 €\nstale_read\ncancelled the read\nstale_read\n300 €\naccepted\n300 €\nstale_read\n")
+	equal(t, "output", string(got), "read read_many list search write edit insert move delete append add take commit\n900 €\nstale_read\ncancelled the read\nstale_read\n300 €\naccepted\n300 €\nstale_read\n")
 }
 
 // serveNodes serves each node of a cluster of three.
@@ -363,7 +363,7 @@ func TestMCPTransportAsClientsUseIt(t *testing.T) {
 		equal(t, body, fmt.Sprint(a.status, decode[struct{ Error struct{ Code int } }](a).Error.Code), want)
 	}
 	tools := s.postMCP(`{"jsonrpc": "2.0", "id": 1, "method": "tools/list"}`).ok().body
-	equal(t, "tools", strings.Count(tools, `"inputSchema"`), 9)
+	equal(t, "tools", strings.Count(tools, `"inputSchema"`), 13)
 	for _, refused := range []string{`"type":[`, "anyOf", "oneOf", "$ref", "additionalProperties"} {
 		equal(t, "a schema has "+refused, strings.Contains(tools, refused), false)
 	}

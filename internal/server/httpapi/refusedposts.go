@@ -35,10 +35,32 @@ func (x *exchange) readUnidentified() {
 
 // refusePost takes the 429 or 503 of a post that has come whole.
 func (x *exchange) refusePost(post []byte, p *api.Problem) {
+	if x.describeAnyway(post) {
+		return
+	}
 	x.post.toolErrors = mcpapi.Refuse(post, p)
 	if notices := mcpapi.Notices(post, maxNoticeBytes); notices != nil {
 		x.keepNotice(notices)
 	}
+}
+
+// describeAnyway answers a refused post that only asks about the server, and reports whether it did. The SDKs raise an error
+// to initialize or tools/list in the agent's program, where no model sees it. The answer is the same for everyone, and takes no work.
+func (x *exchange) describeAnyway(post []byte) bool {
+	if naming := x.server.cfg.Naming; naming != nil {
+		if _, known := naming(); !known { // nor are the other settings, on which the tools depend
+			return false
+		}
+	}
+	if !mcpapi.OnlyDescribes(post) {
+		return false
+	}
+	answer := mcpapi.Serve(x.ctx, mcpapi.Post{Caller: &api.Caller{Gateway: x.server.cfg.Gateway}, Body: post, Headers: x.req.Header})
+	defer answer.Release()
+	if answer.Status == http.StatusOK {
+		x.post.toolErrors, x.post.client = slices.Clone(answer.Body), answer.Client
+	}
+	return answer.Status == http.StatusOK
 }
 
 // sendToolErrors sends what refusePost has made of p. Observers are shown p itself.
@@ -47,7 +69,9 @@ func (x *exchange) sendToolErrors(p *api.Problem) {
 		x.begin(http.StatusAccepted)
 		x.send(textType, nil)
 	} else {
-		x.begin(http.StatusOK)
+		if x.begin(http.StatusOK); x.post.client != "" {
+			x.answer.Set(mcpClientHeader, x.post.client)
+		}
 		x.send(jsonType, x.post.toolErrors)
 	}
 	x.event.Status, x.event.Code = p.Status, p.Code

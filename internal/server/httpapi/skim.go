@@ -3,7 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"io"
-	"os"
+	"sync"
 	"time"
 
 	"readgate"
@@ -25,32 +25,36 @@ func postSoFar(x *exchange) (body []byte) {
 }
 
 // skimPost reads the rest of an MCP post that has got 429 or 503, and that the node may have no room for. It keeps
-// only the keys, for the table of arrivals, and the IDs, for the refusal. It begins no read after http1.LingerTimeout.
+// only the keys, for the table of arrivals, and the IDs, for the refusal.
 func skimPost(x *exchange, p *api.Problem) {
 	if x.req.Header == nil || x.req.Length > readgate.MaxCommitBytes {
 		return
 	}
 	x.GoAlone()
 	var ends mcpapi.Ends
-	rest := timedReader{io.LimitReader(&x.req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout)}
+	// A retry may come before a slow post has shown its keys, so that is entered like one that broke off.
+	hidesKeys := func() { x.server.arrivals.AddBrokenOff(entryWithSender(x)) }
+	rest := timedReader{io.LimitReader(&x.req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout), sync.OnceFunc(hidesKeys)}
 	keys, err := mcpapi.ScanKeys(io.TeeReader(io.MultiReader(bytes.NewReader(x.body.bytes()), rest), &ends))
 	x.filing.add(x, keys)
 	if err != nil || x.req.Unread() {
 		x.req.MakeLast()
-		x.server.arrivals.AddBrokenOff(entryWithSender(x))
+		hidesKeys()
 	} else {
 		x.refusePost(ends.Post(), p)
 	}
 }
 
+// A timedReader calls late before each read that begins after some time.
 type timedReader struct {
 	io.Reader
 	until time.Time
+	late  func()
 }
 
 func (r timedReader) Read(p []byte) (int, error) {
 	if time.Now().After(r.until) {
-		return 0, os.ErrDeadlineExceeded
+		r.late()
 	}
 	return r.Reader.Read(p)
 }

@@ -215,17 +215,29 @@ type output struct {
 	content []byte // UTF-8 text to follow that line, or nil
 	// unchecked, if it exists, is the version whose content that is, and may not be text after all.
 	unchecked readgate.Document
+	// several, if set, stand in place of all that. Each is followed by a line break.
+	several []output
 }
 
 // appendOutput adds a tool's response. All of it is one block of text, because some clients
 // pass on only the first block or only text, and a read that shows no content must permit no write.
 func appendOutput(out []byte, m *message, o output, isError bool) []byte {
-	start, valid := len(out), true
 	out = beginResult(out, m)
 	if isError {
 		out = append(out, `"isError":true,`...)
 	}
 	out = append(out, `"content":[{"type":"text","text":"`...)
+	if o.several == nil {
+		out = o.appendText(out)
+	}
+	for i := range o.several {
+		out = append(o.several[i].appendText(out), `\n`...)
+	}
+	return append(out, `"}]}}`...)
+}
+
+func (o *output) appendText(out []byte) []byte {
+	start, valid := len(out), true
 	h, _ := o.about.(*heading)
 	if o.unchecked.Exists {
 		out = h.appendPlain(out)
@@ -236,8 +248,8 @@ func appendOutput(out []byte, m *message, o output, isError bool) []byte {
 		out, valid = api.AppendChecked(append(out, `\n`...), o.content)
 	}
 	if !valid && o.unchecked.Exists {
-		o, _ = show(h.Shard, o.unchecked)
-		return appendOutput(out[:start], m, o, false)
+		encoded, _ := show(h.Shard, o.unchecked)
+		return encoded.appendText(out[:start])
 	}
-	return append(out, `"}]}}`...)
+	return out
 }

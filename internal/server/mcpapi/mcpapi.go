@@ -243,6 +243,12 @@ func OnlyCancels(body []byte) bool {
 	return failed == nil && !slices.ContainsFunc(messages, func(m message) bool { return !m.cancels() })
 }
 
+// OnlyDescribes reports whether a post is one request that asks about the server, such as initialize or tools/list. That needs no session.
+func OnlyDescribes(body []byte) bool {
+	messages, isBatch, failed := parse(body)
+	return failed == nil && !isBatch && messages[0].isRequest() && messages[0].Method != "tools/call"
+}
+
 // Commits reports whether a post has a call that commits.
 func Commits(body []byte) bool {
 	messages, _, _ := parse(body) // a post that is malformed commits nothing

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
 
@@ -75,15 +76,19 @@ func (a *partArguments) question() (question readgate.Question, p *api.Problem) 
 func finishPart(question readgate.Question, hint string) func(*invocation) (output, *api.Problem) {
 	return func(in *invocation) (output, *api.Problem) {
 		doc, p := in.Caller.FinishRead(in.ctx, in.Reading)
-		if p == nil {
-			p = api.Unanswered(in.call.Shard, question, in.Reading.Part)
-		}
 		if p != nil {
-			if p.Code == api.WrongFormat {
-				p.Detail += ` For the whole, set "whole" to true.`
-			}
 			return output{}, p
 		}
-		return output{about: &heading{Shard: in.call.Shard, Version: doc.Version, Part: api.PartOf(question), Hint: hint}, content: append([]byte{}, doc.Content...)}, nil
+		return showPart(&gateway.ReadRequest{Shard: in.call.Shard, Question: question}, in.Reading, doc, hint)
 	}
+}
+
+func showPart(asked *gateway.ReadRequest, r *gateway.Reading, doc readgate.Document, hint string) (output, *api.Problem) {
+	if p := api.Unanswered(asked.Shard, asked.Question, r.Part); p != nil {
+		if p.Code == api.WrongFormat {
+			p.Detail += ` For the whole, set "whole" to true.`
+		}
+		return output{}, p
+	}
+	return output{about: &heading{Shard: asked.Shard, Version: doc.Version, Part: api.PartOf(asked.Question), Hint: hint}, content: append([]byte{}, doc.Content...)}, nil
 }

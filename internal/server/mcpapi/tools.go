@@ -32,10 +32,12 @@ var (
 	shardProperty    = text("shard", "the shard's name, such as plans/launch.md")
 	contentProperty  = text("content", "the whole new content, without the first line that read adds")
 	encodingProperty = text("encoding", "base64 if the content is in base64, as read shows what is not text; otherwise leave it out")
+	insertProperty   = text("insert", "the lines to insert")
+	lineProperty     = integer("line", "for an insert: the number of the line that it follows, counted from 1; 0 for the start")
 	typeProperty     = text("content_type", "the media type, such as text/markdown; leave it out to keep the shard's own")
 	keyProperty      = text("idempotency_key", "a new unique text for each new change; repeat it only to retry a call that gave no outcome")
 	receiptProperty  = text("receipt", "the receipt of a rejection that showed changes, once you have revised your plan for them; otherwise leave it out")
-	versionProperty  = integer("version", "always give this to replace or delete a shard: the version that your last read of it showed, "+
+	versionProperty  = integer("version", "always give this to replace, insert into, move or delete a shard: the version that your last read of it showed, "+
 		"or the position of your own later write of it; 0 if it does not exist")
 	editsProperty = array("edits", "the edits, made in order", objectOf(properties{
 		text("old", "a passage that occurs exactly once"),
@@ -52,7 +54,7 @@ var tools = []tool{{
 		shardProperty,
 		integer("since", "a version that you have read, to get only the diff from it where that is possible"),
 	}, "shard"),
-}, {
+}, readManyTool, {
 	Name: "list", Annotations: reading, action: List, run: list,
 	Description: "List the names of the shards in a folder and its subfolders, or only what lies directly in it.",
 	InputSchema: objectOf(properties{
@@ -69,6 +71,10 @@ var tools = []tool{{
 	Description: "Replace passages of a shard that you have read. Either all the edits are made, or none.",
 	InputSchema: objectOf(properties{shardProperty, editsProperty, receiptProperty, keyProperty}, "shard", "edits"),
 }, {
+	Name: "insert", Annotations: writing, action: Commit, run: writeOne(readgate.Insert, `"line" and "insert"`),
+	Description: "Insert lines into a shard that you have read, after the line of some number. Give the version that you read.",
+	InputSchema: objectOf(properties{shardProperty, versionProperty, lineProperty, insertProperty, receiptProperty, keyProperty}, "shard", "line", "insert"),
+}, moveTool, {
 	Name: "delete", Annotations: writing, action: Commit, run: writeOne(readgate.Delete, "nothing"),
 	Description: "Delete a shard that you have read. Give the version that you read.",
 	InputSchema: objectOf(properties{shardProperty, versionProperty, receiptProperty, keyProperty}, "shard"),
@@ -90,8 +96,9 @@ var tools = []tool{{
 	Name: "commit", Annotations: writing, action: Commit, run: writeMany,
 	Description: "Change several shards together: either all the writes are made, or none. You must have read each one that exists, except to append or add.",
 	InputSchema: objectOf(properties{
-		array("writes", "the writes, each of a different shard and with exactly one of content, append, edits, add and delete", objectOf(properties{
-			shardProperty, versionProperty, contentProperty, text("append", "text to add to the end"), editsProperty, addProperty,
+		array("writes", "the writes, each of a different shard and with exactly one of content, append, edits, insert, add, copy and delete", objectOf(properties{
+			shardProperty, versionProperty, contentProperty, text("append", "text to add to the end"), editsProperty, lineProperty, insertProperty, addProperty,
+			text("copy", "the name of another shard that you have read, whose content this one is to get"),
 			flag("delete", "true to delete the shard"), encodingProperty, typeProperty,
 		}, "shard")),
 		receiptProperty, keyProperty,
@@ -123,6 +130,8 @@ type heading struct {
 	// These are set for content that is not text.
 	Encoding    string `json:"encoding,omitzero"`
 	ContentType string `json:"content_type,omitzero"`
+	// Bytes is the length of the content as it is shown, if more follows that.
+	Bytes *int `json:"bytes,omitzero"`
 
 	room [128]byte // for appendPlain
 }
