@@ -19,7 +19,7 @@ import (
 // serveInMemory starts a node in this process, and points the commands at it.
 func serveInMemory(t *testing.T, configure func(*node.Config)) *node.Node {
 	n := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: configure}).Nodes[0]
-	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Timeout: time.Minute})
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Timeout: time.Minute, Status: func() any { return n.Status() }})
 	operator.Mount(server, n)
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

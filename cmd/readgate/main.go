@@ -38,7 +38,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), epochCommand(), quotasCommand())
-	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), observedCommand(), demoCommand())
+	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), changesCommand(), whyCommand(), outdatedCommand(), observedCommand(), demoCommand())
 	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
 	root.InitDefaultCompletionCmd()
 	refuseMisreadings(root)

@@ -49,17 +49,26 @@ again before they can commit. readgate revert brings it back, while its history 
 
 func revertCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "revert SHARD [VERSION]",
-		Short: "Give a shard the content of an earlier version again",
+		Use:   "revert {SHARD [VERSION] | --session NAME --since WHEN}",
+		Short: "Give a shard an earlier version's content again, or undo a session's changes",
 		Long: `Give a shard the content and type of an earlier version again: by default, of the one
 before the last. That makes a new version, so agents that have read the shard must
 read it again, and a revert can itself be reverted. If the earlier version is a
-deletion, the shard is deleted.`,
-		Example: "  readgate revert budget\n  readgate revert budget 1041 --if-version 1187",
-		Args:    cobra.RangeArgs(1, 2),
+deletion, the shard is deleted.
+
+With --session and --since it shows what would undo that session's changes, and then
+does it. On a terminal it asks first. A shard that the session created is deleted, and one
+that it deleted comes back. A shard that anyone else has changed since the session first
+did is reported, and left alone. Stop the agent first. It is safe to run again.`,
+		Example: "  readgate revert budget\n  readgate revert budget 1041 --if-version 1187\n  readgate revert --session planners/task-17 --since 2h",
 	}
+	ofSession := newSessionRevert(cmd)
+	cmd.Args = ofSession.checkArgs
 	condition := ifVersionFlag(cmd, "revert only if the shard is at this `version`; 0 if it must be deleted")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		if ofSession.session != "" {
+			return ofSession.run(ctx, client)
+		}
 		path := named(operator.RevertPath, args[0]) + condition()
 		if len(args) == 2 {
 			path += "&version=" + url.PathEscape(args[1])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,16 +21,27 @@ import (
 
 func whyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "why SESSION",
-		Short: "Show what a session has read, what has gone stale, and who changed it",
+		Use:   "why {SESSION | --commit POSITION}",
+		Short: "Show what a session has read or a commit rested on, and who has changed that",
 		Long: "Show what a session has read, what has gone stale, and who changed it.\n\n" +
 			"If its agent uses a token, the session's name is holder/name. A launcher's token,\n" +
-			"one that may reset sessions, can ask about its holder's own.",
-		Example: "  readgate why task-17\n  readgate why planners/task-17",
-		Args:    cobra.ExactArgs(1),
+			"one that may reset sessions, can ask about its holder's own.\n\n" +
+			"With --commit it shows the reads that an accepted commit was judged by, and which\n" +
+			"of them have changed since. A shard's version is the position of its commit.",
+		Example: "  readgate why task-17\n  readgate why planners/task-17\n  readgate why --commit 1187",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if ofCommit := cmd.Flags().Changed("commit"); len(args) > 1 || ofCommit == (len(args) == 1) {
+				return errors.New("name one session, or one commit with --commit")
+			}
+			return nil
+		},
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	commit := cmd.Flags().Uint64("commit", 0, "show the commit at this `position`, in place of a session")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		if len(args) == 0 {
+			return whyCommit(ctx, client, cmd.OutOrStdout(), *commit, *asJSON)
+		}
 		var session operator.Session
 		if err := client.Call(ctx, http.MethodGet, named(operator.SessionPath, args[0]), nil, &session); err != nil {
 			return err
@@ -64,19 +76,14 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tREAD\tSTATE")
 	for _, r := range slices.Concat(fresh, stale) {
-		subject, state := plain(r.Name), "current"
-		if r.Listing {
-			subject += "* (" + plain(cmp.Or(string(r.Part), "listing")) + ")"
-		} else if r.Part != "" {
-			subject += " (" + plain(string(r.Part)) + ")"
-		}
+		state := "current"
 		if !isFresh(r) {
 			state = "STALE"
 		}
 		if r.Carried {
 			state += ", carried over"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\n", subject, r.Read, state)
+		fmt.Fprintf(table, "%s\t%d\t%s\n", subjectOf(r), r.Read, state)
 		for _, c := range slices.Backward(r.Changes) {
 			fmt.Fprintf(table, "\t\t  %s\n", describeChange(&r, c))
 		}
@@ -96,6 +103,16 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 		fmt.Fprintln(table, "A read that is carried over is from before its last accepted commit. If the agent\nforgets between tasks, give each task a session name, or use --read-scope commit.")
 	}
 	return table.Flush()
+}
+
+func subjectOf(r operator.Read) string {
+	switch {
+	case r.Listing:
+		return plain(r.Name) + "* (" + plain(cmp.Or(string(r.Part), "listing")) + ")"
+	case r.Part != "":
+		return plain(r.Name) + " (" + plain(string(r.Part)) + ")"
+	}
+	return plain(r.Name)
 }
 
 // explainTroubles adds what the nodes have seen of the session's commits, and its room for reads.

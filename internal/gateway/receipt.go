@@ -17,6 +17,7 @@ import (
 type Receipt struct {
 	session readgate.ID
 	read    event.Receipt
+	glimpse *event.Glimpse // stands in for read; see ReadChanges
 	// fetch is set if the read would let its session write, and recorded once the
 	// sequencer may have it.
 	fetch, recorded bool
@@ -145,5 +146,8 @@ func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 }
 
 func (r Receipt) op(kind event.Kind) *sequencer.Op {
+	if r.glimpse != nil { // which is only ever recorded, and recorded again
+		return &sequencer.Op{Events: []event.Event{event.New(event.KindGlimpse, r.session, r.glimpse)}}
+	}
 	return &sequencer.Op{Events: []event.Event{event.New(kind, r.session, &r.read)}}
 }

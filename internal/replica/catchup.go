@@ -192,7 +192,7 @@ func skipRetired(s *session.State, events []deferred) []deferred {
 scan:
 	for i := range events {
 		switch d := &events[i]; {
-		case now-d.time <= timing.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel, d.Kind == event.KindBroken, d.Kind == event.KindOffer:
+		case now-d.time <= timing.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel, d.Kind == event.KindBroken, d.Kind == event.KindOffer, d.Kind == event.KindGlimpse:
 			break scan
 		case d.Kind == event.KindRead, d.Kind == event.KindLate:
 			lastRead, reads = d.Position, reads+1

@@ -63,6 +63,7 @@ const (
 	KindObserved                   // an observe.Report, of the partition of the session that it counts
 	KindOffer                      // an Offer, of a session
 	KindCommit                     // what package record keeps of an accepted commit, of the partition of the session whose decision follows
+	KindGlimpse                    // a Glimpse, of a session
 )
 
 // Writes reports whether an event of this kind gives its owner a new version.

@@ -10,7 +10,7 @@ import (
 // OfSession reports whether an event of this kind is owned by a session, and changes its state.
 func (k Kind) OfSession() bool {
 	switch k {
-	case KindRead, KindDelivered, KindBroken, KindWithdrawn, KindLate, KindCancel, KindDecision, KindOffer:
+	case KindRead, KindDelivered, KindBroken, KindWithdrawn, KindLate, KindCancel, KindDecision, KindOffer, KindGlimpse:
 		return true
 	default:
 		return false

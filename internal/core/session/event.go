@@ -14,6 +14,7 @@ type Event struct {
 	read        event.Read
 	notice      event.Notice
 	offer       event.Offer
+	glimpse     event.Glimpse
 	// Decision is set if the event is one.
 	Decision event.Decision
 }
@@ -29,6 +30,8 @@ func (v *Event) Decode(e *event.Event) error {
 		return wire.Unmarshal(e.Body, &v.notice)
 	case event.KindOffer:
 		return wire.Unmarshal(e.Body, &v.offer)
+	case event.KindGlimpse:
+		return wire.Unmarshal(e.Body, &v.glimpse)
 	case event.KindDecision:
 		return wire.Unmarshal(e.Body, &v.Decision)
 	default:
@@ -57,6 +60,8 @@ func (s *State) Apply(h *event.Header, e *Event) {
 		}
 	case event.KindOffer:
 		s.Show(h, e.at, &e.offer)
+	case event.KindGlimpse:
+		s.Glimpse(h, e.at, &e.glimpse)
 	case event.KindDecision:
 		s.Decide(h, e.at, &e.Decision)
 	default:

@@ -40,21 +40,11 @@ func (s *State) Show(h *event.Header, at readgate.Position, o *event.Offer) {
 	s.advance(h, at)
 	s.changed = at
 	for _, shown := range o.Shown {
-		r := s.about(shown.Subject, record{version: shown.Version, first: at, last: at, refetched: s.isRefetched(shown.Subject)})
-		s.setAnswer(&r, shown.Answer)
-		outlasted := func(old *record) bool { return s.outlasts(&r, old) }
-		// Parallel rejections all show one version. Were each a record, a fetch would be merged with them and replace nothing.
-		s.edit(shown.Subject, func(records []record) []record { return s.end(records, at, outlasted) })
 		//sim:plant unrecorded-diff skip
-		s.insert(r)
+		s.glimpse(at, at, shown)
 	}
 	s.offer = &offer{Offer: event.Offer{ID: o.ID, Rejection: o.Rejection, Shown: slices.Clone(o.Shown)}, at: at}
 	s.enforceLimit(h.MaxReads)
-}
-
-// outlasts reports whether a new change says all that an older record does, and will count for at least as long.
-func (a *annex) outlasts(r, old *record) bool {
-	return old.version == r.version && a.answer(old) == a.answer(r) && !old.fetched && !old.doubted && !old.written() && old.requestID == 0 && !old.undoable
 }
 
 // echoOf returns what echoing an offer, which may be nil, does to a record.
@@ -62,7 +52,8 @@ func (a *annex) echoOf(o *offer, r *record) Echo {
 	if o == nil {
 		return unaffected
 	}
-	if r.first == o.at {
+	// A search or a page of changes may have found other shards current at that same position.
+	if r.first == o.at && slices.ContainsFunc(o.Shown, func(shown event.Fact) bool { return shown.Subject == a.subject(r) }) {
 		return confirmed
 	}
 	covers := func(shown event.Fact) bool { return shown.Subject.Covers(a.subject(r)) }

@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/record"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 )
@@ -48,6 +49,9 @@ type Gateway interface {
 	Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error)
 	Written(context.Context, *gateway.Reading) time.Time
 	Search(context.Context, gateway.SearchRequest) (gateway.Matches, []gateway.Receipt, error)
+	Commits(context.Context, record.Query) (*record.Page, error)
+	RecordReach(context.Context) (record.Reach, error)
+	ReadChanges(ctx context.Context, session string, named gateway.Named, page *record.Page) (gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)

@@ -131,9 +131,11 @@ func (c *Caller) Page(ctx context.Context, request gateway.ListRequest) (gateway
 }
 
 func (c *Caller) mayList(prefix string) *Problem {
-	switch p := c.HasSession(); {
-	case p != nil:
-		return p
+	return cmp.Or(c.HasSession(), c.mayReadFolder(prefix))
+}
+
+func (c *Caller) mayReadFolder(prefix string) *Problem {
+	switch {
 	case !readgate.ValidPrefix(prefix):
 		return Problemf(BadName, "%.80q is not a folder: use an empty prefix, or a shard name's folders ending in a slash, such as \"plans/\".", prefix)
 	case !c.Grant.MayRead(prefix):

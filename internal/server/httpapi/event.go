@@ -15,6 +15,7 @@ const (
 	KindRead    Kind = "read"  // a GET or HEAD of a shard
 	KindDiff    Kind = "diff"
 	KindList    Kind = "list"
+	KindChanges Kind = "changes"
 	KindCommit  Kind = "commit"
 	KindSession Kind = "session"
 	KindReset   Kind = "reset"

@@ -8,15 +8,25 @@ import (
 	"readgate/internal/server/urltext"
 )
 
-func (x *exchange) list() *api.Problem {
-	limit, query := api.DefaultPageNames, x.target.args()
-	if text := query.Peek("limit"); len(text) > 0 {
-		n, err := strconv.Atoi(string(text))
-		if err != nil || n < 1 {
-			return api.Problemf(api.BadRequest, "The limit must be a whole number from 1 up: fix it or leave it out.")
-		}
-		limit = min(n, api.MaxPageNames)
+// limit returns the length of the page that the request asks for.
+func (x *exchange) limit(usual, most int) (int, *api.Problem) {
+	text := x.target.args().Peek("limit")
+	if len(text) == 0 {
+		return usual, nil
 	}
+	n, err := strconv.Atoi(string(text))
+	if err != nil || n < 1 {
+		return 0, api.Problemf(api.BadRequest, "The limit must be a whole number from 1 up: fix it or leave it out.")
+	}
+	return min(n, most), nil
+}
+
+func (x *exchange) list() *api.Problem {
+	limit, p := x.limit(api.DefaultPageNames, api.MaxPageNames)
+	if p != nil {
+		return p
+	}
+	query := x.target.args()
 	prefixes, p := urltext.MeaningsOf(x.target.query, "prefix")
 	if p != nil {
 		return p

@@ -236,6 +236,46 @@ paths:
                   next: {type: string, nullable: true, description: Set if the page is full.}
         "407": *proxyRefusal
         default: *refusal
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: List the accepted commits after a position, in order. Each shard that is shown counts as read, at its last version on the page.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - {name: since, in: query, description: "A position, such as the next of the page before, or now. The default is 0.", schema: {type: string}}
+        - {name: prefix, in: query, description: Empty or ending in a slash., allowEmptyValue: true, schema: {type: string}}
+        - {name: limit, in: query, description: The most commits on the page; 10000 at most are sent., schema: {type: integer, minimum: 1, default: 1000}}
+        - name: wait
+          in: query
+          description: Hold the answer until there is a commit to show, for at most this many seconds, up to 300. With no value, for 2.
+          allowEmptyValue: true
+          schema: {type: string}
+      responses:
+        "200":
+          description: One page. It may be empty though there is more.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [commits, next, more]
+                additionalProperties: false
+                properties:
+                  commits:
+                    type: array
+                    items:
+                      type: object
+                      required: [position, time, session, shards]
+                      additionalProperties: false
+                      properties:
+                        position: {type: integer, description: The version that it gave its shards.}
+                        time: {type: string, format: date-time}
+                        session: {type: string}
+                        shards: {type: array, items: {type: string}, description: Those under the prefix that it wrote or deleted.}
+                        deleted: {type: array, items: {type: string}, description: Those of them that it deleted.}
+                  next: {type: integer, description: The since of the next page.}
+                  more: {type: boolean, description: The page stops short of the present.}
+        "407": *proxyRefusal
+        default: *refusal
   /v1/session:
     parameters: [{$ref: "#/components/parameters/session"}]
     get:
@@ -951,7 +991,7 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
+          enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, changes_gone, key_reused, precondition_failed,
             edit_mismatch, version_needed, ambiguous_write, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
             unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format, out_of_bounds, nothing_to_take, name_in_use, not_read, over_quota]

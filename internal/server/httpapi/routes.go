@@ -101,6 +101,11 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 			return KindDiff, (*exchange).diff
 		}
 		return KindOther, allow("GET, HEAD")
+	case path == "/v1/changes":
+		if fetch {
+			return KindChanges, (*exchange).changes
+		}
+		return KindOther, allow("GET, HEAD")
 	case path == "/v1/session":
 		switch {
 		case fetch:

@@ -19,7 +19,7 @@ const OK readgate.Code = "ok"
 // kinds has the most frequent first. The last also stands for any that is missing.
 var kinds = [...]httpapi.Kind{
 	httpapi.KindRead, httpapi.KindCommit, httpapi.KindList, httpapi.KindDiff, httpapi.KindSession,
-	httpapi.KindReset, httpapi.KindMCP, httpapi.KindPublic, httpapi.KindAdmin, httpapi.KindOther,
+	httpapi.KindChanges, httpapi.KindReset, httpapi.KindMCP, httpapi.KindPublic, httpapi.KindAdmin, httpapi.KindOther,
 }
 
 func indexOf(kind httpapi.Kind) int {

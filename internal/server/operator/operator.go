@@ -1,5 +1,5 @@
 // Package operator serves the admin routes behind the commands that look at and
-// move data: get, put, rm, revert, ls, history, why, import, export, backup and restore.
+// move data: get, put, rm, revert, ls, history, changes, why, outdated, import, export, backup and restore.
 //
 // Nothing here is recorded as a read, and nothing written here rests on one. To
 // agents an operator's write is like any other: it makes their reads stale.
@@ -23,6 +23,10 @@ import (
 const (
 	ShardPath      = "/v1/admin/shard"         // GET ?name=&version=, PUT and DELETE ?name=&if-version=
 	RevertPath     = "/v1/admin/revert"        // POST ?name=&version=&if-version=
+	UndoPath       = "/v1/admin/undo"          // GET and POST ?name=&from=&to=
+	ChangesPath    = "/v1/admin/changes"       // GET ?since=&until=&prefix=&session=&limit=&wait
+	CommitPath     = "/v1/admin/commit"        // GET ?position=
+	OutdatedPath   = "/v1/admin/outdated"      // GET ?prefix=&after=
 	NamesPath      = "/v1/admin/names"         // GET ?prefix=&after=
 	HistoryPath    = "/v1/admin/history"       // GET ?name=
 	SessionPath    = "/v1/admin/session"       // GET ?name=
@@ -59,6 +63,11 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	server.MountJSONWithin("DELETE "+LostBundlesPath, timeout, o.giveUpBundles)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
+		"GET " + UndoPath:          o.undo,
+		"POST " + UndoPath:         o.undo,
+		"GET " + ChangesPath:       o.changes,
+		"GET " + CommitPath:        o.grounds,
+		"GET " + OutdatedPath:      o.outdated,
 		"GET " + NamesPath:         o.names,
 		"GET " + HistoryPath:       o.history,
 		"POST " + ImportPath:       o.importBatch,

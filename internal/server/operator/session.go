@@ -42,6 +42,14 @@ type Read struct {
 	Changes []Change `json:"changes,omitzero"`
 }
 
+func readOf(s *readgate.Stale) Read {
+	read := Read{Name: s.Name, Listing: s.Listing, Part: s.Question, Read: s.Version, Current: s.Current, Carried: s.Carried}
+	if read.Current > read.Read {
+		read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(s.By), session: s.By}}
+	}
+	return read
+}
+
 const maxChanges = 10
 
 func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
@@ -58,11 +66,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	holder, _, _ := strings.Cut(name, "/")
 	s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
 	for _, counted := range standing.Reads {
-		read := Read{Name: counted.Name, Listing: counted.Listing, Part: counted.Question, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
-		if read.Current > read.Read {
-			read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(counted.By), session: counted.By}}
-		}
-		if grant.MayRead(read.Name) {
+		if read := readOf(&counted); grant.MayRead(read.Name) {
 			s.Reads = append(s.Reads, read)
 		} else {
 			s.Hidden++

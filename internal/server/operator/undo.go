@@ -60,21 +60,18 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	}
 	// A write that lands meanwhile is one that the operator has not seen, so it is not undone.
 	last := history[0]
-	write := readgate.Write{Shard: name, Kind: readgate.Delete, Condition: cmp.Or(condition, readgate.Unchanged(last.Version, !last.Deleted))}
+	var earlier readgate.Document
 	if !to.Deleted {
-		doc, err := o.Peek(r.Context(), name, to.Version)
-		if err != nil {
+		if earlier, err = o.Peek(r.Context(), name, to.Version); err != nil {
 			return nil, err
 		}
-		if to.Deleted = !doc.Exists; doc.Exists {
-			write.Kind, write.ContentType, write.Content = readgate.Put, doc.ContentType, doc.Content
-		}
 	}
+	write := writeBack(name, &earlier, cmp.Or(condition, readgate.Unchanged(last.Version, !last.Deleted)))
 	position, err := o.overwrite(r.Context(), authorOf(r, "revert"), []readgate.Write{write})
 	if codeOf(err) == readgate.KeyReused {
 		err = api.Problemf(readgate.KeyReused, "A revert with this request's key has been applied already, perhaps because a proxy sent it twice: see readgate history.")
 	}
-	return Reverted{Written{position}, to.Version, to.Deleted}, err
+	return Reverted{Written{position}, to.Version, !earlier.Exists}, err
 }
 
 // revertTarget returns the earlier version that a request names, from a shard's history.

@@ -28,7 +28,7 @@ import (
 func LogSlow(limit time.Duration, logger *slog.Logger) func(*httpapi.Event) {
 	lines, unlogged := &rate.Sometimes{Interval: time.Second}, new(atomic.Int64)
 	return func(e *httpapi.Event) {
-		if e.Duration <= limit || e.Kind == httpapi.KindAdmin || e.Kind == httpapi.KindSession || e.Kind == httpapi.KindPublic { // those wait by design
+		if e.Duration <= limit || e.Kind == httpapi.KindAdmin || e.Kind == httpapi.KindSession || e.Kind == httpapi.KindChanges || e.Kind == httpapi.KindPublic { // those wait by design
 			return
 		}
 		unlogged.Add(1)

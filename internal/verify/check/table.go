@@ -55,7 +55,7 @@ type row struct {
 	source  uint32
 	status  uint16
 	kind    history.Kind
-	flag    bool // a commit or reset was replayed; a listing has more pages; a Get was unseen
+	flag    bool // a commit or reset was replayed; a listing has more pages; a Get was unseen; a Head was in the feed
 }
 
 // A detail is the rest of an op that is no Get or Head.
@@ -226,7 +226,7 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	}
 	switch op.Kind {
 	case history.Get, history.Head:
-		r.version, r.hash, r.extra, r.flag = op.Version, op.Content.Hash, uint32(op.Content.Bytes), op.Unseen
+		r.version, r.hash, r.extra, r.flag = op.Version, op.Content.Hash, uint32(op.Content.Bytes), op.Unseen && op.Kind == history.Get || op.InFeed
 		if op.Part.Kind != "" {
 			r.kind, t.asked[opID(t.rowCount)] = partFetch, asked{op.Part, op.Kind}
 		}
@@ -287,7 +287,7 @@ func (t *table) op(id opID) history.Op {
 		if r.kind == partFetch {
 			op.Kind, op.Part = t.asked[id].method, t.asked[id].Question
 		}
-		op.Version, op.Content, op.Unseen = r.version, r.digest(), r.flag
+		op.Version, op.Content, op.Unseen, op.InFeed = r.version, r.digest(), r.flag && !r.inFeed(), r.inFeed()
 		return op
 	case history.List:
 		op.Cursor, op.More = t.detail(id).key, r.flag
@@ -345,6 +345,8 @@ func (t *table) groupRows(n int, key func(*row) (nameID, bool)) [][]opID {
 }
 
 func (r *row) digest() history.Digest { return history.Digest{Hash: r.hash, Bytes: int(r.extra)} }
+
+func (r *row) inFeed() bool { return r.kind == history.Head && r.flag }
 
 // unknown reports whether the answer leaves open if the request took effect.
 func (r *row) unknown() bool { return (&history.Op{Status: int(r.status)}).Unknown() }

@@ -23,7 +23,7 @@ func (m *memory) checkRead(sub *subject, r *read) {
 		}
 		return
 	}
-	if r.write == nil && !m.byTake(r) && !r.copied {
+	if r.write == nil && !m.byTake(r) && !r.copied && !m.row(r.op).inFeed() {
 		m.checkCurrent(sub, r.version, r.span, r.op)
 	}
 	if moves := m.shards[sub.id.name()].since(r.version); len(moves) > 0 {

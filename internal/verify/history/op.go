@@ -75,6 +75,9 @@ type Op struct {
 	// If-None-Match: *, one whose cancellation was confirmed before any later Commit,
 	// or one that needed proof of its delivery and was given none.
 	Unseen bool
+	// InFeed marks a Head that stands for one shard on a page of GET /v1/changes. Its Version is the
+	// last on that page, and need not have been current. A page that was lost has one for each shard that it may have shown.
+	InFeed bool
 	// Cursor is the last name of the page before, and empty on a first page.
 	// More says that the answer to a List had a next page.
 	Cursor string
@@ -214,6 +217,9 @@ func (op *Op) Fields(c *wire.Codec) {
 	}
 	if c.Added(7, op.Handoff != nil) {
 		wire.Optional(c, &op.Handoff)
+	}
+	if inFeed := c.Added(8, op.InFeed); c.Reading() {
+		op.InFeed = inFeed
 	}
 	if c.Reading() && op.Kind == Copy && op.Handoff == nil {
 		c.Fail()

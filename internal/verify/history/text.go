@@ -34,6 +34,9 @@ func (op *Op) request() string {
 	case Copy:
 		text = "copy"
 	}
+	if op.InFeed {
+		text += " in the feed"
+	}
 	if op.Handoff != nil {
 		text += " " + op.Handoff.String()
 	}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/api"
+)
+
+// A roamer rides out the loss of its node, and of the leader.
+type roamer struct{ nodes *admin.Roaming }
+
+// roam asks the client's node for the others.
+func roam(ctx context.Context, client *admin.Client) (*roamer, error) {
+	const patience = 3 * time.Second
+	status, err := fetchStatus(ctx, client)
+	var urls []string
+	for _, member := range status.Nodes {
+		urls = append(urls, member.URL)
+	}
+	r := &roamer{admin.NewRoaming(patience, client)}
+	r.nodes.Learn(urls)
+	return r, err
+}
+
+// withRoamer is withClient for a command whose requests do no harm when repeated.
+func withRoamer(cmd *cobra.Command, run func(ctx context.Context, nodes *roamer, args []string) error) *cobra.Command {
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		nodes, err := roam(ctx, client)
+		if err != nil {
+			return err
+		}
+		return run(ctx, nodes, args)
+	})
+}
+
+// call makes a request until it gets an answer that a repeat would not change, or has had none for timing.MaxSilence.
+func (r *roamer) call(ctx context.Context, method, path string, out any) error {
+	const pause = 200 * time.Millisecond
+	for began := time.Now(); ; {
+		err := r.nodes.Call(ctx, method, path, nil, out)
+		p, answered := errors.AsType[*api.Problem](err)
+		if err == nil || answered && p.Status < http.StatusTooManyRequests || time.Since(began) > timing.MaxSilence || !wait.For(ctx, pause) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/record"
+	"readgate/internal/gateway/admission"
+	"readgate/internal/server/api"
+	"readgate/internal/server/urltext"
+)
+
+const (
+	// A page of changes asks every partition, whatever it finds.
+	feedWork = 64 << 10
+	// followerBytes is the memory of a request that waits for changes. It keeps its goroutine and its parser.
+	followerBytes = 64 << 10
+)
+
+// changes answers GET /v1/changes with the next page of commits.
+func (x *exchange) changes() *api.Problem {
+	q, p := x.feedQuery()
+	if p != nil {
+		return p
+	}
+	var wait time.Duration
+	timeout := x.server.clock.Timeout
+	if query := x.target.args(); query.Has("wait") {
+		if wait, p = parseWait(string(query.Peek("wait")), timeout/2); p != nil {
+			return p
+		}
+	}
+	until := time.Now().Add(wait - x.budget.waited)
+	if err := x.pass.Work(x.ctx, feedWork+q.Limit*admission.ItemWork, nil); err != nil {
+		return overloaded
+	}
+	page, err := x.caller.Gateway.Commits(x.ctx, q)
+	if err == nil && len(page.Commits) == 0 && time.Now().Before(until) {
+		page, err = x.awaitChanges(q, page, until)
+	}
+	if err != nil {
+		return api.ProblemOf(err)
+	}
+	x.answer.page = pages.Get().(*[]byte)
+	if *x.answer.page, p = x.caller.ShowChanges(x.ctx, page, (*x.answer.page)[:0]); p != nil {
+		return p
+	}
+	x.begin(http.StatusOK)
+	x.send(jsonType, *x.answer.page)
+	return nil
+}
+
+func (x *exchange) feedQuery() (q record.Query, p *api.Problem) {
+	if q.Prefix, p = urltext.Parameter(x.target.query, "prefix"); p != nil {
+		return q, p
+	}
+	if p := x.caller.MayFollow(q.Prefix); p != nil {
+		return q, p
+	}
+	if q.Limit, p = x.limit(api.DefaultPageCommits, record.MaxLimit); p != nil {
+		return q, p
+	}
+	since, p := urltext.Parameter(x.target.query, "since")
+	if since = strings.Trim(since, `"`); p != nil || since == "" { // an ETag is a position too
+		return q, p
+	}
+	if strings.EqualFold(since, "now") {
+		reach, err := x.caller.Gateway.RecordReach(x.ctx)
+		if q.After = reach.Head; err != nil {
+			return q, api.ProblemOf(err)
+		}
+		return q, nil
+	}
+	position, err := strconv.ParseUint(since, 10, 53)
+	if q.After = readgate.Position(position); err != nil {
+		return q, api.Problemf(api.BadRequest, `%.40q is not a position: send the last page's "next" as since, or since=now.`, since)
+	}
+	return q, nil
+}
+
+// awaitChanges goes on from an empty page. It returns the first that has a commit, or an empty one once there is no reason to wait.
+func (x *exchange) awaitChanges(q record.Query, page *record.Page, until time.Time) (*record.Page, error) {
+	timeout := x.server.clock.Timeout
+	answerBy := until.Add(max(timeout/2, x.budget.deadline().Sub(until)))
+	ctx, cancel := context.WithDeadline(x.server.streams, answerBy)
+	defer cancel()
+	var idle admission.Stall
+	if !x.server.admission.BeginIdle(&idle, &x.pass, followerBytes, closerFunc(cancel)) {
+		return nil, overloaded
+	}
+	for len(page.Commits) == 0 && time.Now().Before(until) && ctx.Err() == nil && x.caller.Grant.Holds() {
+		q.After, q.Wait = page.Through, min(tokenInterval, time.Until(until))
+		next, err := x.caller.Gateway.Commits(ctx, q)
+		// The last page is still true, and the next request is told of any failure.
+		// What a client that has gone was shown would count against the next agent of its name.
+		if err != nil || x.caller.HungUp() {
+			break
+		}
+		page = next
+	}
+	idle.End()
+	x.budget.extend(time.Now().Add(min(timeout, time.Until(answerBy))))
+	if !x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session) {
+		return nil, overloaded
+	}
+	return page, nil
+}
+
+type closerFunc func()
+
+func (f closerFunc) Close() error {
+	f()
+	return nil
+}
