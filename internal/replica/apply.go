@@ -204,11 +204,11 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	assert.That(e.Position >= now.version, "a shard's versions are applied in order")
 	existed := now.exists
 	if e.Position > now.version {
-		r.lineage.add(descent{e.Owner, e.Position, now.version, maphash.Bytes(authorSeed, rev.session), existed})
+		r.lineage.add(descent{e.Owner, e.Position, now.version, maphash.Bytes(authorSeed, rev.Session), existed})
 	}
-	r.resize(e.Owner, now, rev.shard, rev.form != event.Deleted, rev.bytes)
+	r.resize(e.Owner, now, rev.Shard, rev.Form != event.Deleted, rev.Bytes)
 	r.linkBytes -= now.linkBytes()
-	if rev.form != event.Delta {
+	if rev.Form != event.Delta {
 		if b, missing := r.missing[now.blob]; missing && now.staged {
 			b.ended = e.Position
 			r.missing[b.id] = b
@@ -220,12 +220,12 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 			r.set(r.pastChainKey(e.Owner, now.start()), old)
 			r.at.historyBytes += now.bytes
 		}
-		now.exists, now.chain = rev.form != event.Deleted, chain{links: now.links[:0]}
+		now.exists, now.chain = rev.Form != event.Deleted, chain{links: now.links[:0]}
 	}
-	if rev.form == event.Staged {
-		now.staged, now.blob, now.bytes = true, rev.blob, int64(rev.bytes)
-		if !r.has(rev.blob) {
-			r.miss(missingBlob{id: rev.blob, version: e.Position, bytes: int64(rev.bytes), due: time.Now().Add(repairAfter)})
+	if rev.Form == event.Staged {
+		now.staged, now.blob, now.bytes = true, rev.Blob, int64(rev.Bytes)
+		if !r.has(rev.Blob) {
+			r.miss(missingBlob{id: rev.Blob, version: e.Position, bytes: int64(rev.Bytes), due: time.Now().Add(repairAfter)})
 		}
 	}
 	now.only = now.version == 0
@@ -239,8 +239,8 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	r.linkBytes += now.linkBytes()
 	r.changeHead(e.Owner, now)
 
-	if now.exists != existed && !readgate.IsSystemShard(string(rev.shard)) {
-		r.createOrDelete(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, string(rev.shard), now.exists})
+	if now.exists != existed && !readgate.IsSystemShard(string(rev.Shard)) {
+		r.createOrDelete(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, string(rev.Shard), now.exists})
 	}
 }
 

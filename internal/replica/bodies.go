@@ -43,16 +43,16 @@ func (s *Store) followBody(e *event.Event) (kept bool) {
 		return false // the replica reports it
 	}
 	next := Describe(e.Position, e.Position, &event.Revision{
-		Form: rev.form, ContentType: s.Bodies.Intern(rev.contentType), Depth: rev.depth, DeltaBytes: rev.deltaBytes,
+		Form: rev.Form, ContentType: s.Bodies.Intern(rev.ContentType), Depth: rev.Depth, DeltaBytes: rev.DeltaBytes,
 	})
-	if rev.form == event.Delta {
-		return s.Bodies.Advance(e.Owner, rev.base, rev.data, next)
+	if rev.Form == event.Delta {
+		return s.Bodies.Advance(e.Owner, rev.Base, rev.Data, next)
 	}
-	if rev.form == event.Inline {
-		next.Content = rev.data
+	if rev.Form == event.Inline {
+		next.Content = rev.Data
 		kept = s.Bodies.Put(e.Owner, next, s.urgency(e.Owner))
-	} else if o, ok := s.unnamed.take(rev.blob); ok {
-		if kept = o.checksum == rev.checksum; kept {
+	} else if o, ok := s.unnamed.take(rev.Blob); ok {
+		if kept = o.checksum == rev.Checksum; kept {
 			next.Content = o.Content
 			o.Document, o.AsOf = next.Document, next.AsOf
 			s.Bodies.Keep(e.Owner, &o.Body)

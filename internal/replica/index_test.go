@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"maps"
-	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -41,26 +40,14 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 	})
 }
 
-func TestAnOutlineFollowsARevision(t *testing.T) {
-	if fields := reflect.TypeFor[event.Revision]().NumField(); fields != 11 {
-		t.Fatalf("a revision has %d fields: check outline.read against them", fields)
-	}
-	blob := event.BlobID{Shard: readgate.ID{1}, Born: 2, Nonce: 3}
-	for form, want := range map[event.Form]outline{
-		event.Deleted: {},
-		event.Inline:  {data: []byte("data")},
-		event.Staged:  {blob: blob},
-		event.Delta:   {data: []byte("data"), base: 7, depth: 2, deltaBytes: 500},
-	} {
-		want.shard, want.session, want.bytes, want.form = []byte("plan"), []byte("agent"), 300, form
-		want.contentType, want.checksum = []byte("text/plain"), 1<<63
+func TestAnOutlineAllocatesNothing(t *testing.T) {
+	encoded := wire.Marshal(&Revision{1 << 40, event.Revision{Shard: "plan", Session: "agent", Form: event.Delta, Data: []byte("data"), Base: 7}})
+	if n := testing.AllocsPerRun(1000, func() {
 		var got outline
-		err := got.readStored(wire.Marshal(&Revision{1 << 40, event.Revision{
-			Shard: "plan", Session: "agent", ContentType: "text/plain", Bytes: 300, Checksum: 1 << 63,
-			Form: form, Data: []byte("data"), Blob: blob, Base: 7, Depth: 2, DeltaBytes: 500,
-		}}))
-		if err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("got %+v and %v, want %+v", got, err, want)
+		if got.readStored(encoded) != nil || string(got.Session) != "agent" || got.Base != 7 {
+			t.Error("it is not that of its revision")
 		}
+	}); n != 0 {
+		t.Errorf("it takes %v allocations", n)
 	}
 }

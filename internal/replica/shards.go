@@ -230,7 +230,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	// walk goes back to the version that the gateway has or to the start of the chain,
 	// for as long as read finds the next.
 	walk := func(read func() []byte) {
-		for ; version != q.Have && version != 0 && !t.Whole && t.WithheldBytes == 0 && bad == nil; version = rev.base {
+		for ; version != q.Have && version != 0 && !t.Whole && t.WithheldBytes == 0 && bad == nil; version = rev.Base {
 			encoded := read()
 			if found = encoded != nil; !found {
 				return
@@ -239,12 +239,12 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 			if version == t.Version && bad == nil {
 				bad = wire.Unmarshal(encoded, &t.Revision)
 				t.Revision.Data = nil
-				if q.MaxBytes > 0 && rev.bytes > q.MaxBytes && rev.form != event.Inline {
-					t.WithheldBytes = rev.bytes
+				if q.MaxBytes > 0 && rev.Bytes > q.MaxBytes && rev.Form != event.Inline {
+					t.WithheldBytes = rev.Bytes
 				}
 			}
-			if t.Whole = rev.form != event.Delta; !t.Whole {
-				t.Deltas = append(t.Deltas, rev.data)
+			if t.Whole = rev.Form != event.Delta; !t.Whole {
+				t.Deltas = append(t.Deltas, rev.Data)
 			}
 		}
 	}
@@ -275,12 +275,12 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 		err = ErrGone
 	case t.WithheldBytes > 0:
 		t.Deltas = nil
-	case t.Whole && rev.form == event.Staged && q.MaxBytes > 0 && rev.bytes > q.MaxBytes:
-		t.WithheldBytes, t.Deltas = rev.bytes, nil
-	case t.Whole && rev.form == event.Staged:
-		t.Base, err = r.blob(rev.blob, buffer)
+	case t.Whole && rev.Form == event.Staged && q.MaxBytes > 0 && rev.Bytes > q.MaxBytes:
+		t.WithheldBytes, t.Deltas = rev.Bytes, nil
+	case t.Whole && rev.Form == event.Staged:
+		t.Base, err = r.blob(rev.Blob, buffer)
 	case t.Whole:
-		t.Base = rev.data
+		t.Base = rev.Data
 	}
 	return t, err
 }

@@ -332,10 +332,13 @@ const (
 
 // A Revision is one version of a shard. A chain is a revision that is no Delta
 // and the Deltas that follow it.
-type Revision struct {
-	Shard       string
-	Session     string
-	ContentType string
+type Revision = RevisionOf[string]
+
+// RevisionOf is a Revision with some type of text. Byte slices point into the encoding, so that decoding allocates nothing.
+type RevisionOf[T string | []byte] struct {
+	Shard       T
+	Session     T
+	ContentType T
 	Bytes       int
 	Checksum    uint64 // XXH3 of the content; a delta has its own, and may leave this 0
 	Form        Form
@@ -347,10 +350,9 @@ type Revision struct {
 }
 
 // Fields implements wire.Message.
-func (r *Revision) Fields(c *wire.Codec) {
-	c.String(&r.Shard)
-	c.String(&r.Session)
-	c.String(&r.ContentType)
+func (r *RevisionOf[T]) Fields(c *wire.Codec) {
+	r.names(c)
+	wire.Text(c, &r.ContentType)
 	wire.Int(c, &r.Bytes)
 	wire.Int(c, &r.Checksum)
 	if c.Reading() {
@@ -370,6 +372,11 @@ func (r *Revision) Fields(c *wire.Codec) {
 	default:
 		c.Fail()
 	}
+}
+
+func (r *RevisionOf[T]) names(c *wire.Codec) {
+	wire.Text(c, &r.Shard)
+	wire.Text(c, &r.Session)
 }
 
 // A Touch says that a session created or deleted a shard beneath a folder.
@@ -424,9 +431,8 @@ func Subject(c *wire.Codec, s *readgate.Subject) {
 
 // RevisionNames returns the start of an encoded Revision, which is its Shard and its Session.
 func RevisionNames(encoded []byte) []byte {
-	var name []byte
+	var r RevisionOf[[]byte]
 	c := wire.Reader(encoded)
-	c.Bytes(&name)
-	c.Bytes(&name)
+	r.names(&c)
 	return encoded[:len(encoded)-len(c.Buffer())]
 }

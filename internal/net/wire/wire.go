@@ -182,6 +182,16 @@ func (c *Codec) String(v *string) {
 	}
 }
 
+// Text codes a string or a byte slice, which have the same encoding.
+func Text[T string | []byte](c *Codec, v *T) {
+	switch v := any(v).(type) {
+	case *string:
+		c.String(v)
+	case *[]byte:
+		c.Bytes(v)
+	}
+}
+
 // Len codes the length of a slice and returns the slice, whose elements the
 // caller then codes. Each must take a byte at least, which bounds what a
 // malformed length can allocate. Reading reuses the slice's capacity.
