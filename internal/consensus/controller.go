@@ -38,7 +38,7 @@ type controller struct {
 	lag bool
 
 	// These are for reviewDisk.
-	backloggedTicks int
+	diskBehindTicks int
 	yielding        bool
 }
 

@@ -140,7 +140,7 @@ func (o *leaderState) full() bool {
 func (o *leaderState) propose() {
 	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
-	case o.full(), o.Log.Backlogged(),
+	case o.full(), o.Log.DiskBehind(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return
 	case time.Now().Before(o.notBefore):

@@ -104,7 +104,7 @@ func (p *Peer) onRaft(from string, e *envelope) {
 	}
 	switch msg.GetType() {
 	case pb.MsgApp:
-		if p.Log.Backlogged() {
+		if p.Log.DiskBehind() {
 			return
 		}
 	case pb.MsgHeartbeat:

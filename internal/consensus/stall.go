@@ -14,18 +14,18 @@ import (
 const outrunBy = 2 * maxBatchesFlying
 
 // fitToLead reports whether the member's disk keeps up.
-func (m *member) fitToLead() bool { return m.Stalled() == 0 && !m.Log.Backlogged() }
+func (m *member) fitToLead() bool { return m.Stalled() == 0 && !m.Log.DiskBehind() }
 
 // reviewDisk passes the lead on if the other members' disks are doing without this one. It is called at each tick.
 //
-// Until its log is backlogged such a leader delays nobody, so it waits to be sure. After that nothing is
-// ordered. A backlog is made of entries that have committed, so it shows too that the others are quicker.
+// Until its disk is far behind, such a leader delays nobody, so it waits to be sure. After that nothing is
+// ordered. The entries that it lacks have committed, so they show too that the others are quicker.
 func (o *leaderState) reviewDisk() {
-	if o.backloggedTicks++; !o.Log.Backlogged() {
-		o.backloggedTicks = 0
+	if o.diskBehindTicks++; !o.Log.DiskBehind() {
+		o.diskBehindTicks = 0
 	}
 	outrun := o.Stalled() > 0 && o.applied.index >= o.Log.Durable().Last.Index+outrunBy
-	if (outrun || o.backloggedTicks >= timing.BackloggedTicks) && o.handOver() && !o.yielding {
+	if (outrun || o.diskBehindTicks >= timing.DiskBehindTicks) && o.handOver() && !o.yielding {
 		o.yielding = true
 		o.Logger.Warn("handing over the lead, as this node's disk is not keeping up with the other members'")
 	}

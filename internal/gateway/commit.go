@@ -39,7 +39,7 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 	}
 	switch {
 	case c.err != nil || c.attempt == nil || c.attempt.rides:
-	case !c.retractable():
+	case !c.endsWithClient():
 		c.addAttempt(round)
 	case c.barrier == nil:
 		c.addBarrier(round)

@@ -49,8 +49,8 @@ func (g *Gateway) obey(ctx context.Context, request *ResetRequest, o *order) (*c
 		Session: request.Session, Named: request.Named, Scope: request.Scope, Key: request.Key,
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, o)
-	if c.retractable() {
-		c.beforeWaiting() // for the barrier; see retract.go
+	if c.endsWithClient() {
+		c.beforeWaiting() // for the barrier; see keyless.go
 	}
 	c.err = c.begin(ctx)
 	outcome, err := c.run(ctx)

@@ -15,9 +15,9 @@ import (
 // So such a commit stays at its gateway until a barrier has shown that there is a majority now,
 // and the gateway looks at the client each time that it is about to send it. That takes two rounds.
 
-// retractable reports whether the client can call the commit off by hanging up,
+// endsWithClient reports whether the client can call the commit off by hanging up,
 // having no key with which to learn its outcome.
-func (c *commit) retractable() bool { return c.Key == "" && c.HungUp != nil }
+func (c *commit) endsWithClient() bool { return c.Key == "" && c.HungUp != nil }
 
 // A roundBarrier is a commit's barrier as a participant in a round.
 type roundBarrier commit
@@ -30,7 +30,7 @@ func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
 
 // submit sends the attempt outside any round, unless the commit's client has gone.
 func (c *commit) submit(ctx context.Context) {
-	if c.retractable() {
+	if c.endsWithClient() {
 		c.err = c.barrier.Await(ctx)
 	}
 	if c.err == nil && c.attempt.rides {

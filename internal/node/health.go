@@ -159,7 +159,7 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	add(n.peer.Sheds(), LogFull, "The log is at twice --log-budget, so reads and commits are refused until a majority of each partition's replicas has saved it. Silent nodes: %v.", n.peer.Silent())
 
 	add(n.store.LowDisk(), DiskFull, "The disk of node %d is nearly full, so it takes no more bodies or partitions.", id)
-	add(stalled == 0 && n.log.Backlogged(), DiskBehind, "The disk of node %d is not keeping up with the log.", id)
+	add(stalled == 0 && n.log.DiskBehind(), DiskBehind, "The disk of node %d is not keeping up with the log.", id)
 	if !joined { // so the map may be from long ago
 		return rs
 	}

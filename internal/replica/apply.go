@@ -47,7 +47,7 @@ func (s *Store) follow(ctx context.Context) {
 			s.holds.keepInTouch()
 			s.logTime.Store(max(s.logTime.Load(), int64(stamp.Time)))
 			s.applied.Raise(uint64(stamp.Position))
-			if s.roundUsed() >= s.wakeKeepAt.Load() {
+			if s.cycleUsed() >= s.wakeKeepAt.Load() {
 				s.bells.keep.ring()
 			}
 		}

@@ -10,34 +10,34 @@ const (
 	// reviewEvery is how often a worker looks again at work that it could not finish,
 	// and idleReviewEvery how often it looks for work that no bell announces.
 	reviewEvery, idleReviewEvery = 25 * time.Millisecond, time.Second
-	wakeUpsPerRound              = 32
-	// A round of checkpoints takes at most one position for each of these in the
+	wakeUpsPerCycle              = 32
+	// A cycle of checkpoints takes at most one position for each of these in the
 	// log's budget. That bounds the log however small this node's share of it is.
 	logBytesPerPosition = 512
 	// memoryPerEventByte is roughly what applying a byte of events allocates.
 	memoryPerEventByte = 4
-	// A checkpoint is overdue once the log has taken overdueRounds of memory since it was due.
-	overdueRounds = 1.0 / 8
+	// A checkpoint is overdue once the log has taken overdueCycles of memory since it was due.
+	overdueCycles = 1.0 / 8
 )
 
-// A round is where the log stood when a round of checkpoints began.
-type round struct {
+// A cycle is where the log stood when a cycle of checkpoints began.
+type cycle struct {
 	position uint64
 	bytes    int64
 }
 
-// wholeRound is the unit of roundUsed.
-const wholeRound = 1 << 20
+// wholeCycle is the unit of cycleUsed.
+const wholeCycle = 1 << 20
 
-// roundUsed returns how much the log has used up of what one round may take.
-func (s *Store) roundUsed() int64 {
-	byPositions := float64(s.applied.Get()-s.round.Load().position) * logBytesPerPosition / float64(s.Peer.LogBytes)
-	return int64(wholeRound * max(byPositions, s.roundsInMemory()))
+// cycleUsed returns how much the log has used up of what one cycle may take.
+func (s *Store) cycleUsed() int64 {
+	byPositions := float64(s.applied.Get()-s.cycle.Load().position) * logBytesPerPosition / float64(s.Peer.LogBytes)
+	return int64(wholeCycle * max(byPositions, s.cyclesInMemory()))
 }
 
-// roundsInMemory returns the memory that the log has taken since the round began, in units of what one round may take.
-func (s *Store) roundsInMemory() float64 {
-	return float64(s.appliedBytes.Load()-s.round.Load().bytes) * memoryPerEventByte / float64(s.MemoryBytes/batchShare)
+// cyclesInMemory returns the memory that the log has taken since the cycle began, in units of what one cycle may take.
+func (s *Store) cyclesInMemory() float64 {
+	return float64(s.appliedBytes.Load()-s.cycle.Load().bytes) * memoryPerEventByte / float64(s.MemoryBytes/batchShare)
 }
 
 // awaitCheckpoints lets overdue checkpoints go before the log. A follower that is behind would otherwise leave them one
@@ -45,8 +45,8 @@ func (s *Store) roundsInMemory() float64 {
 // memory, as on a disk that has stalled. The node then lags, and asks its peers. It reports whether ctx goes on.
 func (s *Store) awaitCheckpoints(ctx context.Context) bool {
 	for ctx.Err() == nil {
-		used, next := s.roundsInMemory(), float64(s.wakeKeepAt.Load())/wholeRound
-		if used <= batchShare && (next >= 1 || used <= next+overdueRounds) {
+		used, next := s.cyclesInMemory(), float64(s.wakeKeepAt.Load())/wholeCycle
+		if used <= batchShare && (next >= 1 || used <= next+overdueCycles) {
 			return true
 		}
 		s.bells.follow.awaitFor(ctx, reviewEvery)
@@ -54,22 +54,22 @@ func (s *Store) awaitCheckpoints(ctx context.Context) bool {
 	return false
 }
 
-// keep checkpoints the replicas one at a time, evenly over a round, so that
+// keep checkpoints the replicas one at a time, evenly over a cycle, so that
 // none holds up the log for long. It runs until ctx ends.
 func (s *Store) keep(ctx context.Context) {
 	for ctx.Err() == nil {
 		replicas, start := s.replicas(), time.Now()
-		s.round.Store(&round{s.applied.Get(), s.appliedBytes.Load()})
+		s.cycle.Store(&cycle{s.applied.Get(), s.appliedBytes.Load()})
 		// Nodes that started together would otherwise flush together, perhaps to one disk.
 		length := s.CheckpointEvery - rand.N(s.CheckpointEvery/3)
-		// await waits until a fraction of the round is over, by the clock or by the log.
+		// await waits until a fraction of the cycle is over, by the clock or by the log.
 		await := func(fraction float64) bool {
-			s.wakeKeepAt.Store(int64(fraction * wholeRound))
+			s.wakeKeepAt.Store(int64(fraction * wholeCycle))
 			s.bells.follow.ring()
 			due := start.Add(time.Duration(fraction * float64(length)))
-			for time.Now().Before(due) && s.roundUsed() < s.wakeKeepAt.Load() {
+			for time.Now().Before(due) && s.cycleUsed() < s.wakeKeepAt.Load() {
 				// On a quiet node each wake-up takes several replicas, which then have little to save.
-				if !s.bells.keep.awaitFor(ctx, max(time.Until(due), length/wakeUpsPerRound)) {
+				if !s.bells.keep.awaitFor(ctx, max(time.Until(due), length/wakeUpsPerCycle)) {
 					return false
 				}
 			}

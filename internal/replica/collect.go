@@ -15,15 +15,15 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// reviewsPerRound is how often the node's budgets are looked at, at most, in the longest round of checkpoints.
-const reviewsPerRound = 10
+// reviewsPerCycle is how often the node's budgets are looked at, at most, in the longest cycle of checkpoints.
+const reviewsPerCycle = 10
 
 // collectAll collects each replica after each of its checkpoints, and keeps the node within its budgets, until ctx
 // ends. That can take long, and checkpoints must not wait for it: they are what frees memory.
 func (s *Store) collectAll(ctx context.Context) {
 	var reviewed time.Time
 	review := func() {
-		if time.Since(reviewed) < s.CheckpointEvery/reviewsPerRound {
+		if time.Since(reviewed) < s.CheckpointEvery/reviewsPerCycle {
 			return
 		}
 		if err := errors.Join(s.trimHistory(ctx), s.planPruning()); err != nil {

@@ -47,16 +47,16 @@ func (s *Store) confirmedMap() *cluster.Map {
 	return nil
 }
 
-// A tenure is the time for which the map has given a node a partition. Blobs staged in it
+// An assignment is the time for which the map has given a node a partition. Blobs staged in it
 // were staged on the node too, or on a majority without it. Earlier ones it has to fetch.
-type tenure struct {
+type assignment struct {
 	move  uint64            // the partition's Since
 	since readgate.Position // one that is not before the map which had that move
 }
 
 // answers reports whether t stands for the partition's present place. A node does not see every map,
 // so a move may have been called off and begun again unseen, and blobs staged without it in between.
-func (t *tenure) answers(p *cluster.Partition, self cluster.NodeID) bool {
+func (t *assignment) answers(p *cluster.Partition, self cluster.NodeID) bool {
 	return t != nil && (p.Incoming != self || p.Since == t.move)
 }
 
@@ -78,8 +78,8 @@ func (s *Store) place(ctx context.Context) {
 			holds := m.Partitions[number].Holds(s.Self.ID)
 			switch {
 			case holds && r != nil:
-				if p := &m.Partitions[number]; !r.tenure.Load().answers(p, s.Self.ID) {
-					r.tenure.Store(&tenure{p.Since, since})
+				if p := &m.Partitions[number]; !r.assignment.Load().answers(p, s.Self.ID) {
+					r.assignment.Store(&assignment{p.Since, since})
 				}
 			case holds:
 				lacking = append(lacking, number)

@@ -6,7 +6,7 @@ import (
 )
 
 // Most of what a replica holds between two checkpoints grows with the events that it applies, and
-// a round of checkpoints ends before those take too much. A session that is read from the disk is
+// a cycle of checkpoints ends before those take too much. A session that is read from the disk is
 // the exception: one small event or question can load megabytes. So such sessions share a budget
 // for the whole node. One that fits stays until its replica's next checkpoint. One that does not
 // is reduced to its summary as soon as it has been used, and is loaded again for its next use.

@@ -42,7 +42,7 @@ func (r *replica) openPages() {
 		saved, _ := r.lookUp(r.key(name))
 		r.checkDecoded(t.Open(paged.Config{
 			Store: pageStore{r}, Prefix: r.key(name), PageBytes: r.store.pageBytes(), Budget: &r.store.pageFilters,
-			// Partitions grow alike, and would otherwise all merge in the same round.
+			// Partitions grow alike, and would otherwise all merge in the same cycle.
 			Growth: 5 + r.number%4, MaxMerged: int(r.store.MemoryBytes / bytesPerMergedEntry),
 		}, saved))
 	}

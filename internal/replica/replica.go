@@ -73,8 +73,8 @@ type replica struct {
 	hadTombstones bool      // the set was on disk; see migrate.go
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
-	// tenure is nil until the node has seen a map that gives it the partition, in this incarnation.
-	tenure atomic.Pointer[tenure]
+	// assignment is nil until the node has seen a map that gives it the partition, in this incarnation.
+	assignment atomic.Pointer[assignment]
 	// earliestMissing is no later than the version of any missing blob, or 0 if there is none.
 	earliestMissing atomic.Uint64
 	// hasShelved is set if shelved may not be empty.

@@ -110,8 +110,8 @@ type Store struct {
 	historyLimit atomic.Value // the HistoryLimit that was last met
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
 	backlogs sync.Mutex
-	// round is where the present round of checkpoints began, and wakeKeepAt the Store.roundUsed at which the next one is due.
-	round      atomic.Pointer[round]
+	// cycle is where the present cycle of checkpoints began, and wakeKeepAt the Store.cycleUsed at which the next one is due.
+	cycle      atomic.Pointer[cycle]
 	wakeKeepAt atomic.Int64
 	bells      bells
 
@@ -206,7 +206,7 @@ func Open(cfg Config) (*Store, error) {
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.scanCores = semaphore.NewWeighted(allScanCores)
-	s.round.Store(new(round))
+	s.cycle.Store(new(cycle))
 	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}
 	err := s.openTombstones()
@@ -383,7 +383,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 
 // vouches reports whether a newcomer has all that was staged without it, or another replica all that it knows of.
 func (r *replica) vouches(p *cluster.Partition) bool {
-	t, self := r.tenure.Load(), r.store.Self.ID
+	t, self := r.assignment.Load(), r.store.Self.ID
 	return t.answers(p, self) && r.tombstones.Whole() && r.whole(t.since) && (p.Incoming == self || r.whole(r.position()))
 }
 

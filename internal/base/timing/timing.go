@@ -134,8 +134,8 @@ const (
 	LiveWithin = 2 * time.Second
 	// StalledAfter is how long a write may take before its node counts as silent.
 	StalledAfter = 3 * time.Second
-	// BackloggedTicks is how long, in RaftTicks, a leader orders nothing for want of its own disk before it hands over.
-	BackloggedTicks = 25
+	// DiskBehindTicks is how long, in RaftTicks, a leader orders nothing for want of its own disk before it hands over.
+	DiskBehindTicks = 25
 	// GoneAfter is the silence after which a node's work is given to others, by default.
 	GoneAfter = 20 * time.Second
 	// ExcuseAfter is the silence after which the sequencer does without a voter that it cannot replace, by default.

@@ -73,7 +73,7 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		{IdleBatchEvery + 2*report, LeaderSilence, "an idle cluster looks as if it could commit nothing"},
 		{LiveWithin, StalledAfter, "a node whose disk has stalled is given work"},
 		{StalledAfter, AnswerWithin, "a check of health that waits for a slow log is answered later than promised"},
-		{BackloggedTicks*RaftTick + lease, FailoverWithin, "a leader's stalled disk stops accepts for longer than promised"},
+		{DiskBehindTicks*RaftTick + lease, FailoverWithin, "a leader's stalled disk stops accepts for longer than promised"},
 		{LiveWithin, GoneAfter, "a node is replaced while it counts as live"},
 		{GoneAfter, ExcuseAfter, "the voters shrink to two where a spare node could have been the third"},
 		{SilentAfter, StragglerWait, "a majority goes on before it can tell who is missing"},

@@ -194,9 +194,9 @@ func (l *Log) Bytes() int64 {
 	return l.bytes
 }
 
-// Backlogged reports whether the disk is so far behind that the caller should
+// DiskBehind reports whether the disk is so far behind that the caller should
 // take in no more entries for now.
-func (l *Log) Backlogged() bool {
+func (l *Log) DiskBehind() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.writing && l.cached > 8*l.cacheBytes
