@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/node"
 )
 
@@ -23,7 +24,7 @@ func main() {
 const shutOutStatus = 78
 
 func exitStatus(err error) int {
-	if errors.Is(err, consensus.ErrReplaced) || errors.Is(err, consensus.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, node.ErrTooOld) {
+	if errors.Is(err, hosts.ErrReplaced) || errors.Is(err, hosts.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, node.ErrTooOld) {
 		return shutOutStatus
 	}
 	return 1

@@ -10,7 +10,7 @@ import (
 
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/enroll"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 )
@@ -60,7 +60,7 @@ func (o *nodeOptions) noteJoining(ctx context.Context, n *node.Node, logger *slo
 // startOverIfRemoved runs the same command again in this process, if the number that a new ordinal has tried
 // was removed with an earlier node. The next start then takes another. Otherwise it returns the node's error.
 func (o *nodeOptions) startOverIfRemoved(ended error) error {
-	if !errors.Is(ended, consensus.ErrRemoved) || !o.isNewOrdinal() {
+	if !errors.Is(ended, hosts.ErrRemoved) || !o.isNewOrdinal() {
 		return ended
 	}
 	program, err := os.Executable()

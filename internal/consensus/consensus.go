@@ -5,13 +5,13 @@
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. One goroutine at a time runs all of that (baton.go), in three layers:
 //
-//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
+//	the peer    consensus.go, heartbeat.go, tenures.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, overheard.go, voters.go, catchup.go
 //	the leader  intake.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
 //
 // What runs on other goroutines has its own package. Package submit sends operations to the
 // leader, in the messages of package protocol. Package sentset tells the leader which fetches
-// were answered. Package feed follows what has committed.
+// were answered. Package feed follows what has committed. Package hosts decides which process speaks for a node.
 //
 // Raft is safe only if members never forget, yet any start may be from an old or
 // empty disk. So a node never votes on the word of its disk alone; see package rejoin and rejoin.go.
@@ -32,6 +32,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/watermark"
 	"readgate/internal/consensus/feed"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
@@ -99,32 +100,28 @@ type Peer struct {
 	voting     atomic.Bool
 	counted    atomic.Bool
 	waiting    atomic.Pointer[Waiting]
-	roster     atomic.Pointer[cluster.Roster]
-	kept       atomic.Pointer[cluster.Roster] // KeptBars, if the disk lacks any, until a leader commits
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	offer     cluster.MemberID
-	rejoin    *rejoin.State
-	search    search
-	founder   founderState
-	vouch     rejoin.Vouch // the latest that was a loss; see loss.go
-	member    *member      // set while it runs Raft
-	addresses map[cluster.NodeID]sighting
-	stops     stops
-	gaveWay   handover
-	stalls    map[cluster.NodeID]sighting // the last heartbeat of each that reported a stalled disk
-	rosterOf  *cluster.Map                // the last map that has gone into the roster
-	placed    bool                        // a map has had this incarnation
-	left      chan struct{}
-	leave     sync.Once
-	started   time.Time
-	followed  raftlog.Landmark // the latest that a leader has named
-	heard     event.SentSets   // since it last led
-	retiring  bool             // it is shutting down and will not stand for election
-	ticks     int
+	offer    cluster.MemberID
+	rejoin   *rejoin.State
+	search   search
+	founder  founderState
+	vouch    rejoin.Vouch    // the latest that was a loss; see loss.go
+	member   *member         // set while it runs Raft
+	hosts    *hosts.Register // whose roster and bars any goroutine may ask for
+	stops    stops
+	gaveWay  handover
+	rosterOf *cluster.Map // the last map that has gone into the roster
+	placed   bool         // a map has had this incarnation
+	left     chan struct{}
+	leave    sync.Once
+	followed raftlog.Landmark // the latest that a leader has named
+	heard    event.SentSets   // since it last led
+	retiring bool             // it is shutting down and will not stand for election
+	ticks    int
 
-	twins, strays, refusals, obstacles, divergences, shunned rate.Sometimes // for the log
+	strays, refusals, obstacles, divergences rate.Sometimes // for the log
 }
 
 // Found writes the log with which a founding member of a cluster starts.
@@ -158,18 +155,13 @@ func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
 func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages), left: make(chan struct{}),
-		addresses: map[cluster.NodeID]sighting{}, stalls: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
+		hosts:    hosts.New(cfg.Self, cfg.Directory, cfg.Logger, cfg.Log.Roster(), cfg.KeptBars),
 		refusals: rate.Sometimes{Interval: time.Minute}, obstacles: rate.Sometimes{Interval: time.Minute},
 		strays: rate.Sometimes{Interval: time.Minute}, divergences: rate.Sometimes{Interval: time.Minute},
-		shunned: rate.Sometimes{Interval: time.Minute},
 	}
 	p.baton.free, p.baton.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.stops = stops{heard: map[cluster.NodeID]time.Time{}, answers: map[cluster.NodeID]heard{}}
 	p.silent.Store(new([]cluster.NodeID))
-	p.roster.Store(new(p.Log.Roster()))
-	if _, news := p.Log.Roster().Merged(p.KeptBars); news {
-		p.kept.Store(&p.KeptBars)
-	}
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) { p.bring(func() { p.onRaft(from, e) }) })
 	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.bring(func() { p.onHeartbeat(m) }) })
 	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.bring(func() { p.onHeartbeatReply(from, m) }) })

@@ -120,7 +120,7 @@ func (o *leaderState) health() map[cluster.NodeID]cluster.Health {
 // from when it followed, and above all the leader whose silence got it elected.
 func (o *leaderState) silent() (nodes []cluster.NodeID) {
 	for _, n := range o.current.Nodes {
-		health, last := o.healthOf(n.ID), o.addresses[n.ID].at
+		health, last := o.healthOf(n.ID), o.hosts.Last(n.ID).At
 		if health.Silent > timing.SilentAfter || health.Report == nil && !last.IsZero() && time.Since(last) > timing.LeaseTicks*timing.RaftTick {
 			nodes = append(nodes, n.ID)
 		}
@@ -222,7 +222,7 @@ func (o *leaderState) reconfigure() bool {
 		case n.MemberID == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
-		case progress.IsLearner && o.running(n.MemberID) && !o.defersFourth(n.ID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
+		case progress.IsLearner && o.hosts.Running(n.MemberID) && !o.defersFourth(n.ID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
 			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID && canSwap(r.Report, o.applied.voters()) {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}
@@ -306,7 +306,7 @@ func (o *leaderState) majorityRunsWithout(memberID cluster.MemberID) bool {
 
 func (o *leaderState) runningAmong(voters []cluster.MemberID) (running int) {
 	for _, s := range voters {
-		if (s == o.memberID || o.running(s)) && placement.Live(o.healthOf(s.Node())) {
+		if (s == o.memberID || o.hosts.Running(s)) && placement.Live(o.healthOf(s.Node())) {
 			running++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 )
 
@@ -58,7 +59,8 @@ func leaderOfAPair(t *testing.T, kept []cluster.MemberID) *leaderState {
 	}
 	must(t, node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &learner, To: &self, Term: new(term), Index: new(index + 1)}))
 	current := &cluster.Map{Settings: cluster.Settings{Replicas: 2}, Nodes: []cluster.Node{{ID: 0, MemberID: memberID0}, {ID: 2, MemberID: newMemberID}}}
-	peer := &Peer{addresses: map[cluster.NodeID]sighting{2: {address: "address", memberID: newMemberID, at: time.Now()}}}
+	peer := &Peer{hosts: emptyRegister()}
+	peer.hosts.Saw(hosts.Speaker{Node: 2, Address: "address", MemberID: newMemberID})
 	o := &leaderState{member: &member{Peer: peer, memberID: memberID0, raft: node, applied: &applied{conf: conf}}, controller: newController(current)}
 	o.applied.cluster = current
 	o.reports[2] = received{&cluster.Report{Node: current.Nodes[1], Kept: kept}, time.Now()}
@@ -97,4 +99,8 @@ func TestOnlyAMajorityThatIsUpAndHasThePartitionCountsAsLagging(t *testing.T) {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
+}
+
+func emptyRegister() *hosts.Register {
+	return hosts.New(cluster.Node{}, cluster.NewDirectory(time.Now), nil, cluster.Roster{}, cluster.Roster{})
 }

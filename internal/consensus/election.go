@@ -103,7 +103,7 @@ func (m *member) makeWay(rival *pb.Message) {
 // If it is not, the other members still hear it and refuse their pre-votes.
 func (m *member) onLost(peer string) {
 	lead := cluster.MemberID(m.raft.BasicStatus().Lead)
-	if lead == 0 || lead == m.memberID || m.address(lead.Node()) != peer {
+	if lead == 0 || lead == m.memberID || m.hosts.Address(lead.Node()) != peer {
 		return
 	}
 	m.standIn = 1 + m.forget(lead)
@@ -129,7 +129,7 @@ func (m *member) handOver() bool {
 	var heir uint64
 	for id, p := range status.Progress {
 		// Nothing is ordered while a transfer is tried, so one to a dead voter must not be.
-		if memberID := cluster.MemberID(id); memberID == m.memberID || p.IsLearner || !m.applied.grants(memberID) || !m.running(memberID) {
+		if memberID := cluster.MemberID(id); memberID == m.memberID || p.IsLearner || !m.applied.grants(memberID) || !m.hosts.Running(memberID) {
 			continue
 		}
 		if heir == raft.None || p.Match > status.Progress[heir].Match {

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 )
 
@@ -46,7 +47,7 @@ func leaderOfThree(t *testing.T) *member {
 	if status := node.Status(); status.RaftState != raft.StateLeader || status.Progress[memberIDs[1]].Match <= status.Progress[memberIDs[2]].Match {
 		t.Fatalf("node 0 should lead, with node 1 ahead of node 2: %v", status)
 	}
-	m := &member{Peer: &Peer{addresses: map[cluster.NodeID]sighting{}}, memberID: cluster.MemberID(memberIDs[0]), raft: node, applied: &applied{}}
+	m := &member{Peer: &Peer{hosts: emptyRegister()}, memberID: cluster.MemberID(memberIDs[0]), raft: node, applied: &applied{}}
 	m.applied.cluster = current
 	return m
 }
@@ -68,7 +69,7 @@ func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
 				m := leaderOfThree(t)
 				hear := func(memberIDs ...cluster.MemberID) {
 					for _, memberID := range memberIDs {
-						m.addresses[memberID.Node()] = sighting{address: "address", memberID: memberID, at: time.Now()}
+						m.hosts.Saw(hosts.Speaker{Node: memberID.Node(), Address: "address", MemberID: memberID})
 					}
 				}
 				hear(one, two)

@@ -86,13 +86,13 @@ func (p *Peer) knowsOfCluster() bool {
 	var held cluster.Report
 	p.Holdings(&held)
 	voters, last := p.rejoin.Voters(), p.Log.Standing().LastIndex
-	return p.member != nil || p.roster.Load().Formed || p.rejoin.Behind() ||
+	return p.member != nil || p.hosts.Roster().Formed || p.rejoin.Behind() ||
 		len(voters.Members) > 1 || voters.At.Index > last || held.Durable > max(last, GenesisIndex)
 }
 
 // Found has the founder found the cluster now. Any error but ErrFounded and ErrOtherSettings says what is still missing.
 func (p *Peer) Found(ctx context.Context, f Founding) error {
-	if p.roster.Load().Formed {
+	if p.hosts.Roster().Formed {
 		return ErrFounded
 	}
 	return p.callNode(ctx, Founder, rpc.Found, &f, &rpc.None{})

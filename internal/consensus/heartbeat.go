@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
@@ -14,7 +15,7 @@ import (
 // sendHeartbeats reports to the members. A node that has no leader also tries other addresses.
 func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
-		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
+		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.hosts.Roster().Formed},
 		generation: p.Log.Standing().Generation, committed: p.landmark(), poll: p.rejoin.Poll(),
 		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(),
 	}
@@ -61,9 +62,9 @@ func (p *Peer) whereToLook(known *cluster.Map) (addresses []string) {
 	for _, n := range known.AllNodes() {
 		others = append(others, n.Address)
 	}
-	for id, last := range p.addresses { // a peer may have moved
-		if others = append(others, last.address); p.mayVote(known, id) {
-			addresses = append(addresses, last.address)
+	for id, last := range p.hosts.Sightings() { // a peer may have moved
+		if others = append(others, last.Address); p.mayVote(known, id) {
+			addresses = append(addresses, last.Address)
 		}
 	}
 	for _, e := range p.search.replies { // and so may this node, so that neither can call the other
@@ -95,9 +96,9 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	if m.report.Stalled > 0 && p.Stalled() == 0 { // if all stall, each would give another's place away
-		p.stalls[from.ID] = sighting{address: from.Address, at: time.Now()}
+		p.hosts.SawStalled(from.ID, from.Address)
 	}
-	if !p.admit(speaker{from.ID, from.Host, from.Address, m.tenure, from.MemberID, m.wants}) {
+	if !p.admit(hosts.Speaker{Node: from.ID, Host: from.Host, Address: from.Address, Tenure: m.tenure, MemberID: from.MemberID, Wants: m.wants}) {
 		p.refuse(&from)
 		return
 	}
@@ -135,12 +136,12 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 		poll = asked.poll
 	}
 	own := p.Log.Standing()
-	e := &heartbeatReply{asker: to.Incarnation, host: p.Self.Host, tenure: p.rejoin.Tenure(), roster: *p.roster.Load(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
+	e := &heartbeatReply{asker: to.Incarnation, host: p.Self.Host, tenure: p.rejoin.Tenure(), roster: *p.hosts.Roster(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Poll: poll,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
 	if e.unproven = p.rejoin.Unproven(); asked != nil {
-		e.Testimony = p.rejoin.Testify(to.ID, asked.tenure, p.latestTenure(to.ID))
+		e.Testimony = p.rejoin.Testify(to.ID, asked.tenure, p.hosts.Granted(to.ID))
 	}
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
@@ -153,8 +154,8 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
-			if last := p.addresses[voter.Node()]; time.Since(last.at) < timing.SilentAfter {
-				e.heardAt = append(e.heardAt, last.address)
+			if last := p.hosts.Last(voter.Node()); time.Since(last.At) < timing.SilentAfter {
+				e.heardAt = append(e.heardAt, last.Address)
 			}
 		}
 	}
@@ -178,8 +179,8 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		p.diverged(e.From, e.serving)
 		return
 	}
-	if !p.admit(speaker{e.From, e.host, from, e.tenure, e.member, e.member != 0}) {
-		if e.tenure < p.latestTenure(e.From) { // a member sends no heartbeats to other nodes, and would never learn of it
+	if !p.admit(hosts.Speaker{Node: e.From, Host: e.host, Address: from, Tenure: e.tenure, MemberID: e.member, Wants: e.member != 0}) {
+		if e.tenure < p.hosts.Granted(e.From) { // a member sends no heartbeats to other nodes, and would never learn of it
 			p.refuse(&cluster.Node{ID: e.From, Host: e.host, Address: from, Incarnation: e.Incarnation})
 		}
 		return

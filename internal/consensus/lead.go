@@ -34,7 +34,7 @@ func (m *member) wouldLead() bool {
 func (o *leaderState) well(heir cluster.MemberID) bool {
 	h := o.healthOf(heir.Node())
 	return h.Report != nil && h.Silent < timing.SilentAfter && h.Report.WouldLead &&
-		h.Report.Hears >= o.heardWithin(timing.SilentAfter) && o.applied.votes(heir) && o.running(heir)
+		h.Report.Hears >= o.heardWithin(timing.SilentAfter) && o.applied.votes(heir) && o.hosts.Running(heir)
 }
 
 // passLead starts a transfer to a member that is well, and reports whether that is near enough to the log's end for one.

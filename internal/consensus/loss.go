@@ -96,7 +96,7 @@ func (p *Peer) declareLoss() {
 }
 
 // owesQuarantine reports whether the member knows of a loss that its log does not cover.
-func (m *member) owesQuarantine() bool { return !m.applied.cluster.Covers(m.roster.Load().Losses) }
+func (m *member) owesQuarantine() bool { return !m.applied.cluster.Covers(m.hosts.Roster().Losses) }
 
 // reviewQuarantine ends the term of a leader that has come to owe a quarantine.
 func (p *Peer) reviewQuarantine() {
@@ -113,7 +113,7 @@ func (m *member) proposeQuarantine() {
 	}
 	//sim:probe quarantine after a loss
 	now := time.Now().UnixMilli()
-	next := a.cluster.AfterLosses(m.roster.Load().Losses, a.stamp.Position, now)
+	next := a.cluster.AfterLosses(m.hosts.Roster().Losses, a.stamp.Position, now)
 	kept := a.cluster.Kept(a.stamp.Position)
 	m.Logger.Warn("putting every session in quarantine, since reads and commits may have been lost", "after", kept, "floor", next.Settings.Floor)
 	header := event.Header{Stamp: a.stamp, Barrier: kept, WallMillis: now, Cut: a.cut, Map: wire.Marshal(next)}

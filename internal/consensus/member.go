@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
@@ -90,7 +91,7 @@ func (m *member) retired(known *cluster.Map, granted cluster.MemberID) bool {
 func (p *Peer) onRaft(from string, e *envelope) {
 	msg := e.message
 	sender := cluster.MemberID(msg.GetFrom()).Node()
-	if p.Log.Contradicts(e.committed) || !p.admit(speaker{sender, 0, from, e.tenure, cluster.MemberID(msg.GetFrom()), true}) {
+	if p.Log.Contradicts(e.committed) || !p.admit(hosts.Speaker{Node: sender, Address: from, Tenure: e.tenure, MemberID: cluster.MemberID(msg.GetFrom()), Wants: true}) {
 		return
 	}
 	p.extendRoster(cluster.Roster{Grants: e.grants, Losses: e.losses})
@@ -216,7 +217,7 @@ func (m *member) store(msg *pb.Message) error {
 		case cluster.MemberID(r.GetTo()) == m.memberID:
 			promises = append(promises, func() { m.onDurable(r) })
 		default:
-			address := m.address(cluster.MemberID(r.GetTo()).Node())
+			address := m.hosts.Address(cluster.MemberID(r.GetTo()).Node())
 			haste := transport.Now
 			if r.GetType() == pb.MsgAppResp && !r.GetReject() && len(msg.GetEntries()) == 0 && raft.IsEmptySnap(msg.GetSnapshot()) {
 				haste = transport.Whenever // it acknowledges nothing new
@@ -291,7 +292,7 @@ func (m *member) send(msg *pb.Message) {
 		}
 		defer m.raft.ReportSnapshot(to, raft.SnapshotFinish) // if it is lost, Raft probes and sends another
 	}
-	if !m.transmit(m.hasteOf(msg), m.address(cluster.MemberID(to).Node()), msg) {
+	if !m.transmit(m.hasteOf(msg), m.hosts.Address(cluster.MemberID(to).Node()), msg) {
 		m.raft.ReportUnreachable(to)
 	}
 }
@@ -312,7 +313,7 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 // transmit may be called from any goroutine. It names the tenure in which the member began to
 // run, since an acknowledgement that has waited for the disk may outlast that.
 func (m *member) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
-	own, roster := m.Log.Standing(), m.roster.Load()
+	own, roster := m.Log.Standing(), m.hosts.Roster()
 	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, roster.Grants, roster.Losses, own.Generation, own.Committed, msg})
 }
 

@@ -24,7 +24,7 @@ type handover struct {
 // heardWithin counts the map's nodes that have been heard from in some time.
 func (p *Peer) heardWithin(span time.Duration) (count int) {
 	for _, n := range p.Directory.Map().AllNodes() {
-		if time.Since(p.addresses[n.ID].at) < span {
+		if time.Since(p.hosts.Last(n.ID).At) < span {
 			count++
 		}
 	}
@@ -40,7 +40,7 @@ func (o *leaderState) reviewReach() {
 	match := func(id cluster.MemberID) uint64 { return status.Progress[uint64(id)].Match }
 	for _, voter := range o.applied.voters() {
 		h := o.healthOf(voter.Node())
-		if voter != o.memberID && h.Report != nil && h.Silent < timing.SilentAfter && h.Report.Hears > own && o.applied.votes(voter) && o.running(voter) &&
+		if voter != o.memberID && h.Report != nil && h.Silent < timing.SilentAfter && h.Report.Hears > own && o.applied.votes(voter) && o.hosts.Running(voter) &&
 			(heir == 0 || match(voter) > match(heir)) {
 			heir = voter
 		}

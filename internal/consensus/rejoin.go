@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/raftlog"
@@ -33,14 +34,13 @@ import (
 
 // A search is what a node knows of whether the sequencer needs its old member ID.
 type search struct {
-	replies    map[cluster.NodeID]heard    // of the peers that are not silent
-	uncounted  map[cluster.NodeID]sighting // the last reply of each that did not count
-	leaderless time.Time                   // when the node started, or last heard of a leader
-	led        time.Time                   // when it started, or a leader was last ordering operations
-	stamp      cluster.Stamp               // the latest that is known to have committed
-	moved      time.Time                   // when that last changed
-	waited     int                         // heartbeats for which the reason for waiting has stayed the same
-	rival      sighting                    // of another host with its number, by a peer's last refusal
+	replies    map[cluster.NodeID]heard // of the peers that are not silent
+	leaderless time.Time                // when the node started, or last heard of a leader
+	led        time.Time                // when it started, or a leader was last ordering operations
+	stamp      cluster.Stamp            // the latest that is known to have committed
+	moved      time.Time                // when that last changed
+	waited     int                      // heartbeats for which the reason for waiting has stayed the same
+	rival      hosts.Sighting           // of another host with its number, by a peer's last refusal
 }
 
 type heard struct {
@@ -65,7 +65,7 @@ func (p *Peer) beginSearch() {
 	}
 	p.rejoin = rejoin.Start(p.Self.ID, disk, note)
 	p.rejoin.SetOneHost(p.OneHost)
-	p.search = search{replies: map[cluster.NodeID]heard{}, uncounted: map[cluster.NodeID]sighting{}, leaderless: time.Now(), led: time.Now()}
+	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
 	noted := cmp.Or(note, new(rejoin.Note))
 	p.vouch = noted.Vouch
 	p.beginTenure(len(noted.Covered) > 0)
@@ -86,9 +86,9 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 	}
 	p.compareDisk(e.yours)
 	p.rejoin.SetMoved(p.mayHaveMoved())
-	e.AtSeat, _ = p.expects(e.From, from)
-	if e.Stranger = p.roster.Load().Stranger(e.From, e.host, from); !p.rejoin.Hear(e.Reply) {
-		p.search.uncounted[e.From] = sighting{address: from, at: time.Now()}
+	e.AtSeat, _ = p.hosts.Expects(e.From, from)
+	if e.Stranger = p.hosts.Roster().Stranger(e.From, e.host, from); !p.rejoin.Hear(e.Reply) {
+		p.hosts.SawUncounted(e.From, from)
 		p.strays.Do(func() {
 			p.Logger.Warn("not counting a host that has a member's number, but not its seat, and has another address or key", "peer", e.From, "at", from)
 		})

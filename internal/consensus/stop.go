@@ -200,7 +200,7 @@ func (p *Peer) chooseDeputy() (deputy cluster.NodeID, useful bool) {
 func (p *Peer) LeaveStopNote() {
 	deputy, useful := p.chooseDeputy()
 	// The proof may rest on a vouch whose loss only the note in memory has so far.
-	undeclared := p.vouch.Member == p.rejoin.Resumable() && !slices.Contains(p.roster.Load().Losses, p.vouch.Loss)
+	undeclared := p.vouch.Member == p.rejoin.Resumable() && !slices.Contains(p.hosts.Roster().Losses, p.vouch.Loss)
 	if p.stops.began.IsZero() || !useful || undeclared || !p.leavesStopNote() {
 		return
 	}

@@ -97,7 +97,7 @@ func reply(from cluster.NodeID, follows bool, index uint64, voters []cluster.Mem
 func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	log := swapLog(t, nil, 1)
 	p := &Peer{feeds: new(feed.Source), Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
-	p.roster.Store(new(cluster.Roster))
+	p.hosts = emptyRegister()
 	p.beginSearch()
 	p.sit()
 	p.member.advance()
@@ -126,7 +126,7 @@ func testForgotten(t *testing.T) {
 		"one is silent":     {reply(3, true, 9, voters), false},
 	} {
 		p := &Peer{Config: Config{Self: cluster.Node{ID: 2}, Log: swapLog(t, nil, 0), Directory: cluster.NewDirectory(time.Now)}}
-		p.roster.Store(new(cluster.Roster))
+		p.hosts = emptyRegister()
 		p.beginSearch()
 		for _, r := range []*heartbeatReply{reply(0, true, 9, voters), c.second} {
 			r.Kept = voters // so that each is the voter's own host

@@ -38,11 +38,11 @@ func (p *Peer) reviewWait() {
 		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger() || p.mappedElsewhere(&p.Self), p.newHosts(), p.unprovenPeers())
 		p.warnOfLoss(waiting)
 		if p.rivalled() {
-			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.address, p.Self.ID)
+			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.Address, p.Self.ID)
 			waiting = &Waiting{For: []cluster.NodeID{}, Reason: reason}
 		}
 	}
-	if founding := p.awaitsFounding(); founding != nil && time.Since(p.started) > timing.StragglerWait {
+	if founding := p.awaitsFounding(); founding != nil && p.hosts.Listened() > timing.StragglerWait {
 		waiting = founding
 	}
 	before := p.waiting.Swap(waiting)

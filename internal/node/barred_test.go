@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -53,7 +53,7 @@ func testReplacedHostStops(t *testing.T, first func(*node.Config), later cluster
 		successor := s.addHost(replaced, s.copyOfDisk(replaced), withKey(later))
 		s.awaitReady(a, b, successor)
 		s.Net.Heal()
-		s.stopsWith(replaced, consensus.ErrReplaced)
+		s.stopsWith(replaced, hosts.ErrReplaced)
 
 		// It stays out with no leader to ask, and though its successor is silent.
 		s.Stop(successor)
@@ -61,7 +61,7 @@ func testReplacedHostStops(t *testing.T, first func(*node.Config), later cluster
 		s.Restart(b)
 		time.Sleep(5 * time.Second)
 		s.Restart(replaced)
-		s.stopsWith(replaced, consensus.ErrReplaced)
+		s.stopsWith(replaced, hosts.ErrReplaced)
 
 		s.Restart(a)
 		time.Sleep(5 * time.Second)
@@ -95,7 +95,7 @@ func testFirstKey(t *testing.T, first func(*node.Config), later cluster.HostID) 
 		}
 		s.replace(2, withKey(later))
 		s.Restart(2)
-		s.stopsWith(2, consensus.ErrReplaced)
+		s.stopsWith(2, hosts.ErrReplaced)
 		s.Run("auditor get plan => v1 LONG")
 	})
 }
@@ -117,7 +117,7 @@ func TestARemovedNodeLeavesAndStaysOut(t *testing.T) {
 		}
 		s.Stop(removed)
 		s.Restart(removed)
-		s.stopsWith(removed, consensus.ErrRemoved)
+		s.stopsWith(removed, hosts.ErrRemoved)
 		s.Run("auditor get plan => v1 LONG")
 	})
 }
@@ -135,7 +135,7 @@ func TestAHostThatWasLostDuringTheUpgradeIsRefusedOnceReplaced(t *testing.T) {
 				s.Crash(leader) // so the record of the successor's key must last
 				s.restart(leader)
 				s.startHost(lost, lost, s.Disks[lost], withKey(7))
-				s.stopsWith(lost, consensus.ErrReplaced)
+				s.stopsWith(lost, hosts.ErrReplaced)
 				s.awaitReady(successor)
 			})
 		})

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -39,7 +39,7 @@ func TestAnEmptiedNodeOfTwoRefusesTheHostThatWasReplaced(t *testing.T) {
 			s.t.Errorf("with no leader, the bars have become %+v", kept)
 		}
 		s.startHost(2, 1, disk, withKey(7))
-		s.stopsWith(1, consensus.ErrReplaced)
+		s.stopsWith(1, hosts.ErrReplaced)
 		s.vouchForOneOfAPair(0)
 		s.awaitReady(0, 2)
 		s.on(0, "auditor get plan => v3 2") // v3 is the floor

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 )
@@ -27,10 +28,10 @@ func (w *world) newKey() cluster.HostID {
 // barred reports whether a node has stopped as it should, for having been replaced or removed.
 // If no other host is left with its number, an operator joins it again.
 func (h *host) barred(err error) bool {
-	if errors.Is(err, consensus.ErrRemoved) {
+	if errors.Is(err, hosts.ErrRemoved) {
 		return h.removed
 	}
-	if !errors.Is(err, consensus.ErrReplaced) || !h.mayBeReplaced() {
+	if !errors.Is(err, hosts.ErrReplaced) || !h.mayBeReplaced() {
 		return false
 	}
 	if slices.Contains(h.hosts, h) && !slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.id == h.id }) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/hosts"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
@@ -158,7 +159,7 @@ func (h *host) shutDown() {
 	case <-l.ended:
 		return
 	case err := <-closed:
-		removed := h.removed && errors.Is(err, consensus.ErrRemoved) // it may learn that as it stops
+		removed := h.removed && errors.Is(err, hosts.ErrRemoved) // it may learn that as it stops
 		if err != nil && !removed && !l.excused && !h.tainted {
 			h.failf("%v did not close cleanly: %v", h, err)
 		}
