@@ -95,6 +95,9 @@ We chose 2 ms, because the monitor needs two wake-ups to take a core back from a
 | **2 ms** | 894, 870, 799 | 854 | 27, 31, 26 |
 | 2 ms, without the constructor that limits malloc to one arena | 893, 881, 813 | 862 | 30, 27, 26 |
 
+Builds with cgo once got their slack from a C constructor, since they cannot make a system call on all threads. Deleting that alone would have cost a plain `go build` the gain.
+A node now sets the slack of one thread and executes itself again, which is one way for both kinds of build.
+
 So 2 ms saves 8%. The 5% that 250 µs gained in the first table is not there, and may have come from the swarm's slack.
 The one arena saves no CPU. It is there against memory that creeps up over a long run, which these runs are too short to show, so it stays.
 

@@ -8,13 +8,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/base/cores"
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/hosts"
 	"readgate/internal/node"
 )
 
 func main() {
-	if err := rootCommand().Execute(); err != nil {
+	root := rootCommand()
+	if command, _, err := root.Find(os.Args[1:]); err == nil && command.CommandPath() == "readgate node" {
+		cores.LoosenTimers()
+	}
+	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "readgate:", err)
 		os.Exit(exitStatus(err))
 	}

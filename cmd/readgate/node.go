@@ -144,7 +144,6 @@ func (t *tuning) resolveMemory(nodes int) error {
 
 func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	memory.Enforce(int64(o.memoryBytes))
-	cores.LoosenTimers()
 	usableCores := cmp.Or(o.procs, runtime.GOMAXPROCS(0))
 	if o.procs > 0 {
 		runtime.GOMAXPROCS(o.procs)

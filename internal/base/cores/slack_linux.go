@@ -1,6 +1,8 @@
 package cores
 
 import (
+	"os"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -17,7 +19,23 @@ const timerSlack = 2 * time.Millisecond
 // each of those wake-ups is dear, and the slack saves 8% of the CPU under load. The price is
 // that a timer may be late on an idle core, and that a core is taken back later
 // from a slow sync. See journal/cores.md.
+//
+// A thread inherits its slack from the one that starts it, and the monitor is already running. So LoosenTimers
+// starts the program again in this process. Call it before the program has read any input or caught any signal.
 func LoosenTimers() {
-	// With cgo this fails, and slack_cgo_linux.go has done it. Without slack a node is only slower.
-	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if hasSlack() {
+		return
+	}
+	// Without slack a node is only slower. A real-time thread gets none, and must not start again for ever.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	if program, err := os.Executable(); err == nil && hasSlack() {
+		_ = syscall.Exec(program, os.Args, os.Environ())
+	}
+}
+
+func hasSlack() bool {
+	nanos, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return err == nil && time.Duration(nanos) == timerSlack
 }
