@@ -43,4 +43,6 @@ func TestThePageByEveryWayIn(t *testing.T) {
 		b.await("health", "Healthy")
 		b.lookUp("shard=plan", "admin/ann")
 	}
+	s.do(204, "DELETE", "/t/"+adminToken+"/v1/admin/tokens/"+issued.ID, "")
+	b.await("summary", "is unknown or revoked", "another admin token")
 }

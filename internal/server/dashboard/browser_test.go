@@ -121,12 +121,19 @@ func TestLookingUpShardsAndSessions(t *testing.T) {
 	// Each writer is shown with its own change, and no other.
 	b.click("rejections", "diff")
 	b.await("lookup", "+line of dan")
-	const steps = `[...document.querySelectorAll(".step")].map((s) => s.querySelector("a").textContent + [...s.querySelectorAll("pre .green")].map((l) => l.textContent))`
+	const steps = `[...document.querySelectorAll(".step")].map((s) => s.querySelector("a:last-of-type").textContent + [...s.querySelectorAll("pre .green")].map((l) => l.textContent))`
 	if got := b.eval(steps); got != "admin/cat+line of cat,admin/dan+line of dan" {
 		t.Errorf("the writers and their lines are %s", got)
 	}
 	b.click("lookup", "q3/budget")
 	b.await("lookup", "Versions that are kept")
+
+	s.as("eve", 200, "GET", "q3/budget", "")
+	plan := s.as("eve", 200, "PUT", "q3/plan", "fly")
+	s.as("dan", 200, "PUT", "q3/budget", "cut")
+	b.lookUp("shard=q3/plan")
+	b.click("lookup-body", plan)
+	b.await("lookup-body", "What it rested on", "admin/eve", "created", "q3/budget", "changed", "admin/dan")
 }
 
 func TestThePageSaysNothingFalse(t *testing.T) {

@@ -31,6 +31,9 @@ export const shardLink = (shard) => link({ shard }, name(shard));
 /** @type {(subject: {name: string, listing?: boolean}) => HTMLElement} */
 export const subjectLink = (subject) => (subject.listing ? link({ folder: subject.name }, name(`${subject.name}*`)) : shardLink(subject.name));
 
+/** @type {(position: number) => HTMLElement} */
+export const commitLink = (position) => link({ commit: String(position) }, String(position));
+
 /** @type {(shard: string, from: number, to: number) => HTMLElement} */
 export const diffLink = (shard, from, to) => link({ diff: shard, from: String(from), to: String(to) }, tag("blue", "diff"));
 
@@ -141,7 +144,7 @@ function cause(c) {
   if (c.current === 0) {
     return parts(subjectLink(c)); // no stale read, so there is only a name
   }
-  const moved = el("span", "muted", `read ${c.read}, but ${c.current} was current, written by`);
+  const moved = el("span", "muted", `read ${c.read}, but `, commitLink(c.current), " was current, written by");
   return parts(subjectLink(c), moved, sessionLink(c.by), c.carried ? carriedTag() : "", diffOf(c));
 }
 

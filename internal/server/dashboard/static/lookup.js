@@ -1,11 +1,11 @@
-// The dialog that shows one session, shard, folder, diff or search. The URL's
+// The dialog that shows one session, shard, commit, folder, diff or search. The URL's
 // fragment says which.
 
 import { renderDiff } from "./diff.js";
 import { byId, el, name, parts, table, tag } from "./dom.js";
 import { bytes, clock, count, moment } from "./format.js";
-import { carriedTag, diffLink, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
-import { Problem, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchOverview, fetchSession } from "./server.js";
+import { carriedTag, commitLink, diffLink, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
+import { Problem, fetchCommit, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchOverview, fetchSession } from "./server.js";
 
 /**
  * @typedef {import("./dom.js").Child} Child
@@ -20,6 +20,7 @@ const SESSION_HINT = "Letter case matters, and if its agent uses a token, the na
 const VIEWS = {
   session: ["Session", async (subject) => describeSession(await fetchSession(subject))],
   shard: ["Shard", shard],
+  commit: ["Commit", commit],
   folder: ["Folder", folder],
   diff: ["Changes to", diff],
   find: ["Search for", find],
@@ -94,7 +95,7 @@ function describeReads(s) {
   const stale = s.reads.filter(isStale);
   const reads = table(
     [
-      { title: "Shard", cell: subjectLink },
+      { title: "Shard", cell: whatWasRead },
       { title: "Read", number: true, cell: (r) => String(r.read) },
       { title: "State", cell: (r) => el("span", "", isStale(r) ? tag("amber", "stale") : tag("green", "current"), " ", r.carried ? carriedTag() : "") },
       { title: "Latest changes since", wide: true, cell: changesSince },
@@ -130,6 +131,39 @@ function verdict(s, stale) {
 }
 
 /** @param {Read} r */
+const whatWasRead = (r) => parts(subjectLink(r), r.part ? name(JSON.stringify(r.part)) : "");
+
+/** @param {string} position */
+async function commit(position) {
+  const c = await fetchCommit(position);
+  const writes = table(
+    [
+      { title: "Shard", cell: (w) => shardLink(w.shard) },
+      { title: "Was", cell: (w) => (w.deleted ? "deleted" : w.created ? "created" : "changed") },
+      { title: "", wide: true, cell: (w) => diffLink(w.shard, w.before, c.position) },
+    ],
+    c.writes.slice(0, MAX_ROWS),
+    "It wrote no shard.",
+  );
+  const reads = table(
+    [
+      { title: "Shard", cell: whatWasRead },
+      { title: "Read", number: true, cell: (r) => String(r.read) },
+      { title: "Now", cell: (r) => (isStale(r) ? tag("amber", "changed") : tag("green", "the same")) },
+      { title: "Latest change", wide: true, cell: changesSince },
+    ],
+    [...c.reads.filter(isStale), ...c.reads.filter((r) => !isStale(r))].slice(0, MAX_ROWS),
+    c.reads_unknown ? "" : "It rested on no read.",
+  );
+  return [
+    el("p", "", `Accepted on ${moment(c.time)} from `, sessionLink(c.session), c.observed ? `, in observe mode. It would have got ${c.observed}.` : ""),
+    c.reads_unknown || c.omitted_reads ? el("p", "notice", `The record lacks ${c.reads_unknown ? "some or all" : count(c.omitted_reads ?? 0)} of its reads.`) : "",
+    block("What it wrote", writes, rest(c.writes.length, "writes")),
+    block("What it rested on", reads, rest(c.reads.length, "reads, changed ones first")),
+  ];
+}
+
+/** @param {Read} r */
 function changesSince(r) {
   const writers = [...new Set(r.changes?.map((c) => c.by))].map(sessionLink);
   return isStale(r) ? parts(el("span", "muted", `up to ${r.current}, by`), ...writers, r.listing ? "" : diffLink(r.name, r.read, r.current)) : "";
@@ -143,7 +177,7 @@ function describeHistory(subject, versions) {
   const rows = versions.slice(0, MAX_ROWS).map((change, i) => ({ ...change, before: versions[i + 1]?.version ?? 0 }));
   const content = table(
     [
-      { title: "Version", cell: (c) => String(c.version) },
+      { title: "Version", cell: (c) => commitLink(c.version) },
       { title: "Time", cell: (c) => (c.time ? moment(c.time) : "–") },
       { title: "Written by", cell: (c) => sessionLink(c.by) },
       { title: "Size", number: true, cell: (c) => (c.deleted ? "deleted" : bytes(c.bytes)) },
@@ -217,7 +251,7 @@ async function completions(text) {
 async function diff(subject, query) {
   const { steps, earlier, incomplete } = await fetchDiff(subject, query.get("from") ?? "", query.get("to") ?? "");
   const each = (steps ?? []).map((step) => {
-    const heading = el("h3", "", `Version ${step.version}, at ${clock(step.time)} by `, sessionLink(step.by));
+    const heading = el("h3", "", "Version ", commitLink(step.version), `, at ${clock(step.time)} by `, sessionLink(step.by));
     return el("div", "step", heading, step.note && el("p", "", step.note), step.diff && renderDiff(step.diff));
   });
   return [

@@ -13,8 +13,10 @@
  * @typedef {{session: string, reason: string, remedy: string, code: string, count: number, since: string, last: string, cause: Cause}} Trouble
  * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, abridged?: number, since: string, started: string, silent: number[] | null}} Findings
  * @typedef {{version: number, by: string, time?: string, bytes: number, deleted?: boolean}} Change
- * @typedef {{name: string, listing?: boolean, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
+ * @typedef {{name: string, listing?: boolean, part?: object, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
  * @typedef {Findings & {reads: Read[], pruned: boolean, quarantine: boolean, observing?: boolean, distinct_reads: {used: number, limit: number}}} Session
+ * @typedef {{shard: string, before: number, created?: boolean, deleted?: boolean}} Write
+ * @typedef {{position: number, time: string, session: string, observed?: string, writes: Write[], reads: Read[], omitted_reads?: number, reads_unknown?: boolean}} Commit
  * @typedef {{version: number, by: string, time: string, diff: string, note: string}} Step
  * @typedef {{session: string, state: string, losses: number, waited_ms: number}} Waiter
  * @typedef {{shard: string, think_ms: number, turns: number, lapses: number, waiting: number, queue: Waiter[] | null}} HotShard
@@ -58,6 +60,9 @@ export const fetchHistory = (name) => throughLeader("v1/admin/history", { name }
 
 /** @type {(prefix: string, after?: string) => Promise<{shards: string[] | null, more: boolean}>} */
 export const fetchNames = (prefix, after = "") => throughLeader("v1/admin/names", { prefix, after });
+
+/** @type {(position: string) => Promise<Commit>} */
+export const fetchCommit = (position) => throughLeader("v1/admin/commit", { position });
 
 /** An answer that is a problem. */
 export class Problem extends Error {
