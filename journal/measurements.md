@@ -513,7 +513,7 @@ These are from the quiet machine, where an older build's deletes had a read p99 
 | workload | accepts/s | CPU per accept, µs | p99 read / commit, ms |
 |---|---|---|---|
 | `peak-many-shards` at `2d12f1f`, cut to 2 to 6 KB to fit the disk | 7,896 | 789 | 19 / 22 |
-| [`hot-peak`](../docs/hot-shards.md#beside-other-load) at `70f12f8` | see there | 768 to 805 | see there |
+| [`hot-peak`](../docs/hot-shards.md) at `70f12f8` | see there | 768 to 805 | see there |
 | `peak-working-set` in scope `session` † | 5,748 of 8,008 attempts | 1,263 | 17 / 21 |
 
 On the busy machine ‡, `peak-idle` with its 55,000 connections took 922 µs, at 24 / 29 ms. `peak-random-node` cost what `peak` did, but missed the limit for reads in three runs: 25 to 56 / 33 to 121 ms.
