@@ -39,8 +39,9 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate
 	all := make([]*glance, len(request.Shards))
 	for i, shard := range request.Shards {
 		all[i] = &glance{Reading: Reading{shard: readgate.ShardID(shard), named: request.Named}}
-		all[i].arrived, all[i].alone = orNow(request.Arrived), true
 		g.begin(&all[i].Reading, request.Session, readgate.Subject{Name: shard}, false)
+		//sim:plant listed-object-unread insert all[i].read.RequestID = 0
+		all[i].arrived, all[i].alone = orNow(request.Arrived), true
 	}
 	err := g.recordGlances(ctx, all)
 	changes, receipts := make([]readgate.Change, len(all)), make([]Receipt, len(all))

@@ -15,6 +15,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/meaning"
+	"readgate/internal/server/s3api"
 )
 
 const (
@@ -113,7 +114,7 @@ func (x *exchange) refuse(p *api.Problem) {
 		return
 	}
 	if x.target.s3 != nil {
-		x.sendS3Error(p)
+		x.send(s3api.ContentType, x.beginS3Error(p))
 		return
 	}
 	x.beginProblem(p)

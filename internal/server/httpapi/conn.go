@@ -24,7 +24,8 @@ type conn struct {
 	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
 	hidden  *arrival.Hidden // see filing.go
 
-	peer identity.Peer
+	peer   identity.Peer
+	absent string // see fetchAbsence
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {

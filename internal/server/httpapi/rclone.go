@@ -53,3 +53,13 @@ func (r *rejectedRclones) retrying(session string) bool {
 	}
 	return open
 }
+
+// fetchAbsence comes before a listing. rclone never sends a GET for an object that is gone, so no command could replace a stale
+// read of one. Asked to get it, rclone sends a HEAD, and then lists the folder of that name. The two together count as the fetch.
+// The HEAD with which it begins a write is followed by no such listing.
+func (x *exchange) fetchAbsence() {
+	shard := x.conn.absent
+	if x.conn.absent = ""; shard != "" && shard+"/" == x.target.s3.Name() {
+		x.caller.ConfirmAbsent(x.ctx, shard)
+	}
+}

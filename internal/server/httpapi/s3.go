@@ -15,6 +15,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/identity"
+	"readgate/internal/server/meaning"
 	"readgate/internal/server/s3api"
 )
 
@@ -98,8 +99,14 @@ func (x *exchange) readObject() (p *api.Problem) {
 // sendObject is sendShard for S3. Its clients take whatever comes for the range that they asked for, so that is obeyed.
 func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
 	r := x.target.s3
-	if !doc.Exists {
-		return api.Absent(x.event.Shard)
+	if x.conn.absent = ""; !doc.Exists {
+		if r.fromRclone {
+			x.conn.absent = x.event.Shard
+		}
+		body := x.beginS3Error(api.Absent(x.event.Shard))
+		x.answer.setVersion(doc.Version)
+		x.send(s3api.ContentType, body)
+		return nil
 	}
 	written := x.caller.Gateway.Written(x.ctx, &x.fetch.reading)
 	part, contentRange, p := r.part.Of(doc.Content)
@@ -134,7 +141,7 @@ func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
 func (x *exchange) writeObject() *api.Problem {
 	r, w := x.target.s3, &x.change.write[0]
 	var upload s3api.Upload
-	x.event.Shard = r.Name()
+	x.event.Shard, x.conn.absent = r.Name(), ""
 	p := cmp.Or(x.caller.HasSession(), upload.CheckHead(x.req.Header))
 	if p != nil {
 		return p
@@ -181,6 +188,9 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 	} else if p != nil {
 		return p
 	}
+	if len(body) == 0 && x.req.Length == http1.Chunked {
+		return meaning.SpentStream()
+	}
 	if len(body) > admission.SmallBytes { // its checksums take long
 		x.GoAlone()
 		x.filing.noteWait(x)
@@ -205,6 +215,9 @@ func (x *exchange) sendWritten(position readgate.Position) {
 
 func (x *exchange) listObjects() *api.Problem {
 	unseen := x.target.s3.fromRclone && x.server.rclones.retrying(x.caller.Session)
+	if !unseen {
+		x.fetchAbsence()
+	}
 	body, p := x.target.s3.List(x.ctx, &x.caller)
 	if p != nil || unseen {
 		x.caller.Withhold()
@@ -233,15 +246,14 @@ func (x *exchange) serveBucket() *api.Problem {
 	return nil
 }
 
-// sendS3Error is refuse for S3. Observers are shown the plain API's status.
-func (x *exchange) sendS3Error(p *api.Problem) {
+// beginS3Error is beginProblem for S3, and returns the body. Observers are shown the plain API's status.
+func (x *exchange) beginS3Error(p *api.Problem) (body []byte) {
 	if x.target.s3.fromRclone && p.Status == http.StatusConflict {
 		x.server.rclones.noteRejection(x.caller.Session, x.conn.Conn)
 	}
 	shown := *p
-	var body []byte
 	shown.Status, body = x.target.s3.Error(p, &x.caller.Outcome, x.event.ID)
 	x.beginProblem(&shown)
-	x.send(s3api.ContentType, body)
 	x.event.Status = p.Status
+	return body
 }

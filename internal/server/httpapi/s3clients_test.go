@@ -268,4 +268,12 @@ func TestRclonesOwnRetryClearsNoStaleRead(t *testing.T) {
 		s.do("HEAD", "/s/cy/v1/shards/team/"+plan, "").ok()
 		equal(t, "the version of a file that bob left alone", s.do("HEAD", "/s/cy/v1/shards/team/budget", "").version(), budget)
 	}
+
+	s.do("DELETE", ann+"budget", "").ok()
+	bob("StaleRead", "copyto", filepath.Join(local, "budget"), "gate:team/budget")
+	bob("freeze", "lsf", "-R", "gate:team")
+	bob("s3://team/budget", "copyto", filepath.Join(local, "budget"), "gate:team/budget")
+	bob("s3://team/budget", "copy", local, "gate:team")
+	bob("", "cat", "gate:team/budget")
+	bob("", "copyto", filepath.Join(local, "budget"), "gate:team/budget")
 }

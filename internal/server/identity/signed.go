@@ -3,7 +3,6 @@ package identity
 // An S3 client has an access key, which names its session, and a secret, which is its token. It sends only a signature of that.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -48,7 +47,7 @@ func (r *Resolver) readSignature(h *Head, c *claims, from cluster.SessionSource)
 // signerOf returns the token with which a request is signed. Where none is required, any other secret stands for none.
 func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signature, required bool, w Waiter) (Token, *api.Problem) {
 	now := time.Now()
-	if err := cmp.Or(signature.CheckTime(now), signature.Cover(h.Header, h.URL.SignedPath, h.URL.Query)); err != nil {
+	if err := signature.Cover(h.Header, h.URL.SignedPath, h.URL.Query); err != nil {
 		return Token{}, badSignature(api.Unauthorized, err)
 	}
 	signer, known := r.Tokens.KnownSigner(signature, required, now)
@@ -62,6 +61,9 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 	}
 	switch {
 	case signer != nil:
+		if err := signature.CheckTime(now); err != nil {
+			return Token{}, badSignature(api.Unauthorized, err)
+		}
 		return Token{signer: signer, signature: signature, source: "the secret access key"}, nil
 	case required:
 		return Token{}, api.Problemf(api.Unauthorized, "The request is not signed with a token of this cluster: make your token the secret access key, "+

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/identity"
@@ -62,11 +64,18 @@ func (r *Request) Error(p *api.Problem, outcome *readgate.Outcome, requestID uin
 			known.code += strings.ToUpper(word[:1]) + word[1:]
 		}
 	}
+	var facts []byte
+	if p.Status == http.StatusConflict { // for a program, which should not have to parse the message
+		plain := *p
+		plain.Detail = "See the error's Message."
+		facts, _ = json.Marshal(&plain) // names are valid text
+	}
 	return cmp.Or(known.status, p.Status), marshal(struct {
 		XMLName       xml.Name `xml:"Error"`
 		Code, Message string
 		RequestID     uint64 `xml:"RequestId"`
-	}{Code: known.code, Message: r.message(p, outcome), RequestID: requestID})
+		Problem       []byte `xml:",omitempty"`
+	}{Code: known.code, Message: r.message(p, outcome), RequestID: requestID, Problem: facts})
 }
 
 // maxNamed bounds the objects in a message. An SDK shows a model nothing else of an error, so it has more than a plain rejection's.

@@ -31,6 +31,8 @@ var plants = map[string]int{
 	"cancelled-fetch-replaces":  1, // what a cancelled fetch replaced does not count again
 	"tag-taken-on-trust":        1, // a 304 goes to a session that was never sent that version
 	"resumed-fetch-counts":      1, // a GET for the end of a shard counts as a fetch
+	"first-range-counts":        1, // an S3 GET of the start of a shard counts as a fetch
+	"listed-object-unread":      1, // an S3 listing shows a size, and records no read of it
 	"glance-permits":            1, // a read that showed no content lets its session write
 
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.

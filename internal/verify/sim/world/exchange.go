@@ -106,7 +106,7 @@ func (c *client) take(conn *connection, x *exchange) {
 		time.Sleep(spread(time.Millisecond, 500*time.Millisecond))
 	}
 	if response, body, ok := x.receive(conn.in); ok {
-		x.taken, x.answer = true, c.decode(x.Op, x.mcp, response, body)
+		x.taken, x.answer = true, c.decode(x.Op, &x.request, response, body)
 	}
 	if x.Kind <= history.List && shows(x.Op) {
 		conn.process.lastReadNanos = max(conn.process.lastReadNanos, x.StartNanos)

@@ -23,6 +23,7 @@ type request struct {
 	headers        string // each with its CRLF
 	body           []byte
 	mcp            bool // the answer is a tool's result
+	s3             bool
 
 	// upload is how long its last byte comes after its first. If it breaksOff, the last never does.
 	upload    time.Duration
@@ -39,12 +40,14 @@ func marshal(o object) []byte { return must(json.Marshal(o, json.Deterministic(t
 
 func (r *request) encode(session string, last bool) []byte {
 	var text []byte
-	if chance(0.5) {
+	if r.s3 = r.s3 || r.mayBeS3() && chance(s3Share); r.s3 {
+		text = r.s3Head(session)
+	} else if chance(0.5) {
 		text = fmt.Appendf(text, "%s /s/%s%s HTTP/1.1\r\nHost: readgate\r\n%s", r.method, session, r.target, r.headers)
 	} else {
 		text = fmt.Appendf(text, "%s %s HTTP/1.1\r\nHost: readgate\r\nAgent-Session: %s\r\n%s", r.method, r.target, session, r.headers)
 	}
-	if r.op.Key != "" && !r.mcp {
+	if r.op.Key != "" && !r.mcp && !r.s3 {
 		text = fmt.Appendf(text, "Idempotency-Key: %s\r\n", r.op.Key)
 	}
 	if last {
@@ -76,6 +79,7 @@ type answer struct {
 	content []byte
 	next    string // the cursor of a listing's next page
 	closes  bool
+	glances []history.Op // the objects that an S3 listing showed
 }
 
 // expectedCodes are all that a well-formed request may get.
@@ -85,13 +89,16 @@ var expectedCodes = []string{
 }
 
 // decode copies an answer into an op. What is missing stays zero, for the checker to object to.
-func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body []byte) answer {
+func (w *world) decode(op *history.Op, r *request, response *http.Response, body []byte) answer {
 	a := answer{closes: response.Close}
 	version, _ := strconv.ParseUint(response.Header.Get("Shard-Version"), 10, 64)
 	if op.Status = response.StatusCode; op.Kind <= history.Head {
 		op.Version = readgate.Position(version)
 	}
-	if mcp && op.Status == http.StatusOK {
+	if r.s3 {
+		body, a.glances = unwrapS3(op, version, body)
+	}
+	if r.mcp && op.Status == http.StatusOK {
 		body = unwrapResult(op, body)
 	}
 	op.Replayed = response.Header.Get("Idempotent-Replayed") == "true"

@@ -36,7 +36,10 @@ func (w *world) runUnseeing() {
 		}
 		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch,
 			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.putInPiecesAtPausedNode, u.putBehindLateVerdict,
-			u.trustTag, u.resumeFetch, u.retryAfterFetch)()
+			u.trustTag, u.resumeFetch, u.getFirstRange, u.retryAfterFetch)()
+		if chance(0.15) {
+			w.background.Go(w.relyOnSize)
+		}
 	}
 }
 

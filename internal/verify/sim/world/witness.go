@@ -44,6 +44,10 @@ func (w *world) exchanges() (all []*exchange) {
 // historyOf returns the ops of some exchanges. It gives a 5xx to those that are to count as having failed.
 func (w *world) historyOf(exchanges []*exchange, failed func(*exchange) bool) (ops []history.Op) {
 	for _, x := range exchanges {
+		for _, glance := range x.glances {
+			glance.Session, glance.StartNanos, glance.EndNanos = x.Session, x.StartNanos, x.EndNanos
+			ops = append(ops, glance)
+		}
 		switch ops = append(ops, *x.Op); {
 		case x.Kind > history.List:
 		case failed(x):
@@ -123,7 +127,7 @@ func (w *world) witness(conn *connection) {
 			if sent := (history.Op{Kind: x.Kind, Part: x.Part}); !x.taken {
 				hungUp := !trace.HungUp.IsZero() && x.written.Sub(trace.HungUp) > w.blindFor(x)
 				if x.undelivered = hungUp || x.breaksOff; !x.undelivered {
-					w.decode(&sent, x.mcp, response, body)
+					w.decode(&sent, &x.request, response, body)
 					x.undelivered = sent.Status != history.NoAnswer && !shows(&sent) || sent.Status == http.StatusNotModified && x.headers == ifAbsent
 				}
 			}
