@@ -14,7 +14,6 @@
 package continuous
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,8 +175,11 @@ func (o *opened) close() {
 
 // explain tells whether an error in reading the archive came from the link, or from damage.
 func (o *opened) explain(err error) error {
-	if err == nil {
+	switch {
+	case err == nil:
 		return nil
+	case o.body.err != nil:
+		return fmt.Errorf("cannot read %s: %w", o.piece.name(), o.body.err)
 	}
-	return cmp.Or(o.body.err, error(&damage{o.piece, err}))
+	return &damage{o.piece, err}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -40,7 +41,7 @@ type tail struct {
 	packed bytes.Buffer
 }
 
-// resume finds where the backup ends. A new one starts at the present, before its first base.
+// resume finds where the segments end. A new backup starts at the present, before its first base.
 func (t *tail) resume(ctx context.Context) error {
 	now, err := t.cluster.lineage(ctx)
 	if err != nil {
@@ -52,10 +53,16 @@ func (t *tail) resume(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot follow into %s: %w", t.Place.Name, err)
 	}
-	if len(stored.bases) > 0 {
-		t.end = stored.end()
+	for _, base := range slices.Backward(stored.bases) { // the segments may not have come as far as the newest
+		t.end = base.Point
+		if stored.segments, err = t.Place.segmentsAfter(ctx, base); err != nil {
+			return err
+		} else if len(stored.segments) > 0 {
+			break
+		}
 	}
 	if n := len(stored.segments); n > 0 {
+		t.end = stored.segments[n-1].Point
 		header, err := t.Place.header(ctx, stored.segments[n-1])
 		if _, damaged := errors.AsType[*damage](err); err == nil {
 			t.last = header.Span.Last
@@ -145,15 +152,27 @@ func (t *tail) fetch(ctx context.Context) (header archive.Header, records int, e
 	return header, records, err
 }
 
-// skip goes on from the present, when the cluster no longer has what comes next. The keeper then finds the gap.
+// skip leaves a gap, when the cluster no longer has what comes next. It goes on from the next base, or else from the present.
 func (t *tail) skip(ctx context.Context, cause error) error {
 	now, err := t.cluster.lineage(ctx)
 	if err != nil {
 		return err
 	}
-	t.Logger.Error("the cluster no longer has the commits that the backup needs next", "after", t.end.Position, "going_on_from", now.Position, "cause", cause)
-	t.end, t.last, t.storedAt = Point{now.Position, now.Time}, archive.Anchor{}, time.Time{}
-	t.locked(func() { t.unbroken, t.saved = now.Position, now.Position })
+	next := Point{now.Position, now.Time}
+	if err := t.Place.each(ctx, basesDir, t.end.Position, func(base piece) bool {
+		if base.lineage == t.lineage {
+			next = base.Point
+		}
+		return base.lineage != t.lineage
+	}); err != nil {
+		return err
+	}
+	t.Logger.Error("the backup has a gap, since the cluster no longer has what comes next", "after", t.end.Position, "going_on_from", next.Position, "cause", cause)
+	if err := t.cluster.report(ctx, backups.Report{Kind: backups.Gap, Time: now.Time}); err != nil {
+		return err
+	}
+	t.end, t.last, t.storedAt = next, archive.Anchor{}, time.Time{}
+	t.locked(func() { t.unbroken, t.saved = next.Position, next.Position })
 	select {
 	case t.recheck <- struct{}{}:
 	default:

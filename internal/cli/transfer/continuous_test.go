@@ -75,6 +75,13 @@ func (s *site) awaitReport(kind backups.Kind, since time.Time) {
 	})
 }
 
+func (s *site) addBase(place *continuous.Place) {
+	file, contents := s.backup()
+	other := files(place, "bases")[0]
+	name := fmt.Sprintf("%016d-%016d-%s%s", contents.Position, 0, time.UnixMilli(contents.WallMillis).UTC().Format("20060102T150405.000Z"), other[strings.LastIndex(other, "-"):])
+	must(s.t, os.Rename(file, filepath.Join(filepath.Dir(other), name)))
+}
+
 // wantLatest holds a place's latest moment against the cluster.
 func (s *site) wantLatest(place *continuous.Place) {
 	s.t.Helper()
@@ -169,6 +176,8 @@ func TestAFollowerResumesMendsGapsAndDropsWhatIsOld(t *testing.T) {
 		second()
 		write()
 	}
+	// A follower may be killed once it has stored a base, and before its segments have come that far.
+	s.addBase(place)
 	s.follow(place, time.Hour)()
 	s.wantLatest(place)
 	_, gap := backups.Latest(s.Nodes[0].Gateway(), backups.Gap)
