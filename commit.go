@@ -44,6 +44,8 @@ type Write struct {
 // ReplacesWhole reports whether rule 12 takes the write for one that replaces all of its shard.
 // A line's number or an item's index is of one version only, so a write that names one cannot be made on a newer text.
 func (w *Write) ReplacesWhole() bool {
+	//sim:plant insert-on-newer-text false 3
+	//sim:plant index-on-newer-text false 4
 	return w.Kind == Put || w.Kind == Delete || w.Kind == Insert || w.Whole
 }
 

@@ -15,6 +15,7 @@ import (
 // unread returns the shards that exist, and that the session would write unseen. It adds those that it would copy unseen.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
+		//sim:plant unread-source-moved skip if c.sources != nil && c.Take == nil && t.Kind == readgate.Delete
 		if t.blind = false; c.needsNoRead(t) {
 			t.blind = !c.claimFetch(t.subject.reads)
 		} else if !t.base.Exists || c.Forced || t.subject.createdInParallel() && !c.inDoubt() || c.claimFetch(t.subject.reads) {

@@ -91,6 +91,7 @@ func (c *commit) checkFormat(t *target) *readgate.Refusal {
 	default:
 		err = syntax.YAML(text)
 	}
+	//sim:plant invalid-accepted true
 	if err == nil {
 		return nil
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"readgate/internal/gateway/syntax"
 )
 
 // patched takes an array for a JSON Patch, and anything else for a merge patch.
@@ -158,4 +160,18 @@ func BenchmarkPatch(b *testing.B) {
 			})
 		}
 	}
+}
+
+func FuzzPatch(f *testing.F) {
+	const text = "{\r\n\t\"a\": [1, {\"b\": null}],\r\n\t\"c\": {}\r\n}"
+	f.Add(text, `{"a":{"x":[1,{}]},"c":{"d":null,"e":[2]}}`)
+	f.Add(text, `[{"op":"move","from":"/a/1","path":"/c/d"},{"op":"copy","from":"","path":"/a/0"},{"op":"add","path":"/a/-","value":[{}]},{"op":"test","path":"/c","value":{"d":{"b":null}}},{"op":"remove","path":"/c"}]`)
+	f.Fuzz(func(t *testing.T, text, patch string) {
+		if syntax.JSON([]byte(text)) != nil {
+			return
+		}
+		if got, err := patched(t, text, patch); err == nil && syntax.JSON([]byte(got)) != nil {
+			t.Errorf("%q on %q gives %q", patch, text, got)
+		}
+	})
 }

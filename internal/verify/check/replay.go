@@ -64,7 +64,9 @@ func (c *checker) replay(sh *shard) {
 		}
 		sure := true
 		switch {
-		case w.change != nil && !w.partial:
+		case w.change != nil && w.change.From != "":
+			guess = nil
+		case w.change != nil && !w.partial && len(w.change.Edits) == 0:
 			text, guess = w.change.Content, &revision{whole: w.change.Content}
 		case guess != nil && (w.change != nil || w.blind && v.by.takesLine()):
 			sure = (old.text != nil || old.presence == absent) && sh.doubt(v.by.everywhere().end) == 0

@@ -267,6 +267,9 @@ func (t *table) writeOf(recorded history.Write) write {
 	w := write{shard: t.names.id(recorded.Shard), state: state{presence: absent}, named: recorded.Named, restsOn: recorded.RestsOn}
 	if !recorded.Delete {
 		w.partial, w.state, w.change = recorded.Partial, state{present, recorded.After}, recorded.Change
+		if w.change != nil && w.change.From != "" {
+			t.names.id(w.change.From)
+		}
 		w.blind = w.partial && w.change != nil && len(w.change.Edits) == 0
 	}
 	return w

@@ -75,6 +75,7 @@ func (m *memory) checkVerdict(cm *commit) {
 	case accepted:
 		m.counts.Accepted++
 		m.checkTargetsRead(cm)
+		m.checkCopies(cm)
 		if m.checkNamedVersions(cm); cm.takesShard() {
 			m.checkMove(cm)
 		}
@@ -226,13 +227,14 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 	unproved := m.mayBeUnproved(cm)
 	for _, name := range cm.shards {
 		w, writes := cm.write(name)
-		if cm.takesShard() || m.needsNoRead(w) {
+		copies := m.isSource(cm, name)
+		if cm.takesShard() || m.needsNoRead(w) && !copies {
 			if m.Strict && !m.mayBePartial(cm) {
 				m.violation(UnjustifiedRejection, ops(cm.op), "the write to %q needs no read", m.name(name))
 			}
 			continue
 		}
-		if !writes || !unproved && m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent {
+		if !copies && (!writes || !unproved && m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent) {
 			m.violation(UnjustifiedRejection, ops(cm.op), "%q is no existing shard that the commit writes", m.name(name))
 			continue
 		}
@@ -254,6 +256,7 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 // checkUnreadNamed checks that a verdict which does not outrank unread_target
 // hides no target that was surely unread.
 func (m *memory) checkUnreadNamed(cm *commit) {
+	m.checkUnreadSources(cm)
 	for _, w := range cm.writes {
 		if m.narrow(w) || cm.verdict == unreadTarget && slices.Contains(cm.shards, w.shard) {
 			continue

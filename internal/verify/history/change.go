@@ -10,9 +10,11 @@ import (
 // A Change spells out a write, so that the checker can work out the shard's text after it. The checker
 // knows a shard's text from a Change that has Content, for as long as every later write has a Change too.
 //
-// A Write that is not Partial uses Content. A Partial one uses exactly one of the other fields.
+// A Partial Write uses one of Append, Edits and Add. Any other uses one of Content, From and Edits. An insert or a patch is
+// recorded as the edits that come to the same, and is not Partial if it names a line's number or an item's index.
 type Change struct {
 	Content string
+	From    string // the shard that it copies. Op.Fields codes it
 	Append  string
 	Edits   []Edit
 	Add     *Add

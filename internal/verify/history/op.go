@@ -221,6 +221,13 @@ func (op *Op) Fields(c *wire.Codec) {
 	if inFeed := c.Added(8, op.InFeed); c.Reading() {
 		op.InFeed = inFeed
 	}
+	if c.Added(12, slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Change != nil && w.Change.From != "" })) {
+		for _, w := range op.Writes {
+			if w.Change != nil {
+				c.String(&w.Change.From)
+			}
+		}
+	}
 	if c.Reading() && op.Kind == Copy && op.Handoff == nil {
 		c.Fail()
 	}

@@ -100,6 +100,8 @@ func some[T any](verb string, list []T) string {
 func (w Write) String() string {
 	verb := "write"
 	switch {
+	case w.Change != nil && w.Change.From != "":
+		verb = fmt.Sprintf("copy %q to", w.Change.From)
 	case !w.Partial:
 	case w.Change == nil, len(w.Change.Edits) > 0:
 		verb = "edit"

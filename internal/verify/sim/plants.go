@@ -110,6 +110,14 @@ var plants = map[string]int{
 	"convoy-skips-a-seat":    1, // a commit is placed though the one that it was composed on was not
 	"rider-trusts-its-parts": 1, // a convoy does not ask a rider's questions again
 
+	// Copies, inserts and patches.
+	"unread-source-copied":      1, // a shard that has not been fetched can be copied
+	"unread-source-moved":       2, // or moved
+	"own-read-of-source-counts": 1, // the gateway's read of a source is recorded as the session's fetch
+	"insert-on-newer-text":      1, // a line's number is applied to a parallel commit's text
+	"index-on-newer-text":       1, // so is an item's index
+	"invalid-accepted":          1, // a shard that must be valid is not checked
+
 	// Reads of parts.
 	"unchecked-part":       1, // a part is current whatever its answer has become
 	"oldest-part-trusted":  1, // only the oldest answer to a question is checked

@@ -178,7 +178,7 @@ func resetRequest(key string) request {
 }
 
 // isPlain reports whether the commit is a PUT or a DELETE, which names its version in If-Match.
-func (p *plan) isPlain() bool { return p.call == "" && len(p.writes) == 1 && !p.expected[0].Partial }
+func (p *plan) isPlain() bool { return p.call == "" && len(p.writes) == 1 && isPlain(&p.writes[0]) }
 
 // request returns the same form for every copy of a commit.
 func (p *plan) request() request {
@@ -192,6 +192,8 @@ func (p *plan) request() request {
 	switch {
 	case p.call != "":
 		r.callTool(p.call, "commit", object{"writes": jsonWrites(p.writes), "idempotency_key": p.key, "receipt": p.receipt})
+	case len(p.writes) == 1 && (w.Kind == readgate.Merge || w.Kind == readgate.Patch):
+		r.method, r.target, r.body = http.MethodPatch, shardsPath+w.Shard, w.Content
 	case !p.isPlain():
 		r.method, r.target, r.body = http.MethodPost, "/v1/commits", marshal(object{"writes": jsonWrites(p.writes)})
 	case w.Kind == readgate.Delete:
@@ -221,7 +223,7 @@ func jsonWrites(writes []readgate.Write) (list []object) {
 		case readgate.Delete:
 			o["delete"] = true
 		}
-		if w.RestsOn != nil {
+		if addFilersMembers(o, &w); w.RestsOn != nil {
 			o["version"] = *w.RestsOn
 		}
 		list = append(list, o)

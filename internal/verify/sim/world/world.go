@@ -116,6 +116,9 @@ func run(seed uint64, trace bool) {
 	for range pick(0, 2, 3) {
 		w.background.Go(w.runWorker)
 	}
+	for range pick(0, 1, 2) {
+		w.background.Go(w.runFiler)
+	}
 	for i := 0; w.lingers && i < 6; i++ {
 		w.background.Go(w.runElder)
 	}
@@ -146,6 +149,7 @@ func run(seed uint64, trace bool) {
 
 func (w *world) found() {
 	w.config.Rules[cluster.Parts] = partsPrefix
+	w.config.Rules[cluster.Valid] = filesPrefix + "=json"
 	w.settings = must(w.settings.With(groupsOf(w.groups)))
 	w.net.SetConditions(w.network)
 	var founders []cluster.Node
