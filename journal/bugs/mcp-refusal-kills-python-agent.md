@@ -16,10 +16,13 @@ All such posts are charged to one session, so senders that nobody has checked ge
 So the node keeps 2 KiB of each end. It decodes the start as far as it goes, and takes an ID that is the post's last member from the end. That also serves a post that waits for `100 Continue` or for memory in an outage.
 A Python agent that wrote 50 KB to a node at its limit on connections died before. It now gets the tool error, and its retry is accepted.
 
+**Slow posts, and questions about the server.** A refused post is read to its end under the limits of any request. After 4 s it is entered like one that broke off, so that a retry is still dated by it.
+A refused `initialize` or `tools/list` got a JSON-RPC error, which the SDK raises. A node that knows the cluster's settings now answers those.
+
 **What is left.** These still get an HTTP status:
 
 - A cancellation in an outage. A 202 would say that it holds on every node. Other notifications, such as `initialized`, ask for nothing and get 202.
-- A post that the node passes over, if it is over 2 KiB and is not one call of a tool with its ID near the start or last, or if its upload takes over 4 s.
+- A post that the node passes over, if it is over 2 KiB and is not one call of a tool with its ID near the start or last.
 - A batch that has a cancellation, or [over eight messages](unchecked-posts-take-memory.md).
 - Any post behind a proxy that reaches no node. The proxy does not read JSON-RPC, so no fix is possible there.
 
@@ -28,4 +31,4 @@ Nothing wrong is accepted in any of them. The session is the URL's, so an agent 
 **Cost.** A client that retried by HTTP's 429 or 503 now gets the tool error, as it already did for the gateway's refusals. The metrics still count the refusal.
 
 **Tests.** `TestAnOutageThatHidesItsTokenIsAToolError` and `TestARefusalForLoadIsAToolError` in `internal/server/httpapi`. Both failed before, as did `TestAnOutageIsAToolErrorForAPostThatWaitsToBeAskedFor`. The second's batches and notification are expected to fail.
-`TestALongCallIsRefusedUnderItsOwnID` is in `internal/server/mcpapi`.
+`TestABusyNodeKeepsAnMCPClientGoing` is there too. `TestALongCallIsRefusedUnderItsOwnID` is in `internal/server/mcpapi`.

@@ -68,7 +68,10 @@ func useGoSDK(t *testing.T, version string) {
 		call("edit", arguments{"shard": "plans/a", "idempotency_key": "k", "edits": []arguments{{"old": "ne", "new": "ly"}}}, false, "position")
 	}
 	call("write", arguments{"shard": "plans/b", "content": "x"}, false, "position")
-	call("delete", arguments{"shard": "plans/b"}, false, "position")
+	call("insert", arguments{"shard": "plans/b", "line": 0, "insert": "w"}, false, "position")
+	call("move", arguments{"shard": "plans/b", "to": "plans/c"}, false, "position")
+	call("read_many", arguments{"shards": []string{"plans/b", "plans/c"}}, false, "not_found", "}\nw\nx\n")
+	call("delete", arguments{"shard": "plans/c"}, false, "position")
 	equal(t, "content", s.do("GET", ann+"a", "", asAdmin).ok().body, "July\n")
 	s.do("POST", "/mcp", "{}", asAdmin).want(400, api.NoSession)
 }
