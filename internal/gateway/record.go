@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// One step of a search finds and reads at most this much. That takes a replica about 15 ms.
-	maxFoundBytes, maxSearchedBytes = 1 << 20, 8 << 20
+	// One step of a search finds and reads at most this much. That takes a replica up to 0.15 s.
+	maxFoundBytes, maxSearchedBytes = 1 << 20, 32 << 20
 	// searchFor is how long a query goes on finding nothing, before it returns an empty page.
 	searchFor = 500 * time.Millisecond
 	// A query that waits looks again when the log has grown, but leaves a gap, which doubles while it finds nothing.

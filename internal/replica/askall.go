@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,10 +66,14 @@ func askNode[Q wire.Message, A any, PA interface {
 	*A
 	wire.Message
 }](ctx context.Context, s *Store, source string, kind rpc.Kind, question Q, serve func(context.Context, Q) (PA, error)) PA {
+	return askNodeWithin(ctx, s, 2*s.router.HedgeAfter(), source, kind, question, serve)
+}
+
+func askNodeWithin[Q wire.Message, A any, PA message[A]](ctx context.Context, s *Store, timeout time.Duration, source string, kind rpc.Kind, question Q, serve func(context.Context, Q) (PA, error)) PA {
 	answer := PA(new(A))
 	if source == s.Self.Address {
 		answer, _ = serve(ctx, question) // it does not fail
-	} else if s.RPC.Call(ctx, 2*s.router.HedgeAfter(), source, kind, question, answer) != nil {
+	} else if s.RPC.Call(ctx, timeout, source, kind, question, answer) != nil {
 		s.router.Failed(source)
 		return new(A)
 	}

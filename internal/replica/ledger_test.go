@@ -75,7 +75,7 @@ func BenchmarkSearchOfTenMinutesAtThePeak(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
 				search, hits := c.search, 0
-				search.Through, search.Bounds = end.Position, record.Bounds{MaxPositions: record.MaxLimit, MaxBytes: 1 << 20, MaxReadBytes: 8 << 20}
+				search.Through, search.Bounds = end.Position, record.Bounds{MaxPositions: record.MaxLimit, MaxBytes: 1 << 20, MaxReadBytes: 32 << 20}
 				if c.limit != 0 {
 					search.MaxPositions = c.limit
 				}

@@ -18,14 +18,20 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
+// recentPositions is about a second of a busy cluster. A search that goes back further may have to wait for a disk.
+const recentPositions = 100_000
+
 // SearchRecord carries out a search of all partitions' ledgers. If it is
 // gapless, it fails with ErrGone once no replica of some partition that answers goes back far enough.
 func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*record.Found, error) {
-	partitions := len(s.Directory.Map().Partitions)
+	partitions, timeout := len(s.Directory.Map().Partitions), 2*s.router.HedgeAfter()
+	if search.Through-search.After > recentPositions {
+		timeout = timing.AskTimeout
+	}
 	parts, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*record.Found, *cluster.PartitionSet) {
 		q := &nodeRecordQuery{*search, *wanted}
 		q.Bounds = q.Share(wanted.Len(), partitions)
-		answer := askNode(ctx, s, source, rpc.NodeRecord, q, s.serveNodeRecord)
+		answer := askNodeWithin(ctx, s, timeout, source, rpc.NodeRecord, q, s.serveNodeRecord)
 		if answer.partitions.Len() == 0 {
 			answer.Through = search.Through
 		}
@@ -206,9 +212,14 @@ func (sh *shelf) seek(partition int, t record.Track, after readgate.Position) bo
 		return false
 	}
 	sh.key = appendSheetKey(sh.key[:0], partition, t, after+1)
-	found := sh.saved.SeekGE(sh.key) && bytes.HasPrefix(sh.saved.Key(), sh.key[:trackKeyBytes])
+	inTrack := func() bool { return sh.saved.Valid() && bytes.HasPrefix(sh.saved.Key(), sh.key[:trackKeyBytes]) }
+	if inTrack() && sheetEndOf(sh.saved.Key()).Position == after {
+		sh.saved.Next()
+	} else {
+		sh.saved.SeekGE(sh.key)
+	}
 	sh.err = sh.saved.Error()
-	return found
+	return inTrack()
 }
 
 // Sheet implements record.Shelf.

@@ -15,13 +15,15 @@ type Shelf interface {
 	Before(partition int, wallMillis int64) readgate.Position
 }
 
-// A merge walks the partitions in step. So it reads at most one sheet of each beyond what it returns, however uneven they are.
+// A merge walks the partitions in step. So it reads little of each beyond what it returns, however uneven they are.
 type merge struct {
 	*Search
 	shelf Shelf
 	found Found
 	used  Bounds
-	err   error
+	// turnBytes is what one partition may read at a time.
+	turnBytes int
+	err       error
 }
 
 // A cursor is a merge's place in one partition.
@@ -51,7 +53,7 @@ func (h cursors) sink(i int) {
 
 // Run carries out the search on some partitions, which have applied the log through its end. It leaves the horizon to its caller.
 func (s *Search) Run(shelf Shelf, partitions []int) (*Found, error) {
-	m := &merge{Search: s, shelf: shelf, found: Found{Through: s.Through}}
+	m := &merge{Search: s, shelf: shelf, found: Found{Through: s.Through}, turnBytes: s.MaxReadBytes / (2*len(partitions) + 1)}
 	all, open := make([]cursor, len(partitions)), make(cursors, len(partitions))
 	for i, partition := range partitions {
 		all[i], open[i] = cursor{partition: partition, at: s.After + 1}, &all[i]
@@ -84,8 +86,15 @@ func (m *merge) spent() bool {
 	return m.used.MaxPositions >= m.MaxPositions || m.used.MaxBytes >= m.MaxBytes || m.used.MaxReadBytes >= m.MaxReadBytes
 }
 
-// turn takes a cursor to the next sheet that may have something for the search.
+// turn takes a cursor through some sheets, until one has something for the search. A database finds the sheet
+// after the last one ten times as quickly as any other. Those that prove to lie beyond the answer are read in vain.
 func (m *merge) turn(c *cursor) {
+	for until := m.used.MaxReadBytes + m.turnBytes; !c.hit && c.at <= m.Through && m.used.MaxReadBytes <= until && m.err == nil; {
+		m.turnOnce(c)
+	}
+}
+
+func (m *merge) turnOnce(c *cursor) {
 	from := c.at
 	if i, _ := slices.BinarySearch(m.Positions, from); i < len(m.Positions) {
 		from = m.Positions[i]
