@@ -131,6 +131,6 @@ func (b *bill) refusal(err error) error {
 func (c *commit) payForLog(a *attempt) {
 	if op := &a.op; len(op.Events) > 0 {
 		decision := op.Events[len(op.Events)-1]
-		c.bill.pass.Logged(len(decision.Body) + int(a.attached.Bytes) + c.bill.folders/admission.EventWork*touchBytes)
+		c.bill.pass.Logged(len(decision.Body) + a.readSetBytes + int(a.attached.Bytes) + c.bill.folders/admission.EventWork*touchBytes)
 	}
 }

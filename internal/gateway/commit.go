@@ -67,6 +67,8 @@ type attempt struct {
 	op       sequencer.Op
 	evidence sequencer.Commit
 	decision event.Decision
+	// readSetBytes is what the record of commits gets of its reads.
+	readSetBytes int
 	// submitted is set once it has its answer.
 	submitted bool
 	answer    submit.Answer

@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/core/event"
+	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 )
 
@@ -36,7 +37,9 @@ func (c *commit) newAttempt(j *judgement) *attempt {
 	}
 	a.op.Events = append(c.room.events.Make(len(j.events) + 2)[:0], j.events...)
 	if j.outcome.Verdict == readgate.Accepted && c.order == nil {
-		a.op.Events = append(a.op.Events, c.describe(j))
+		described := c.describe(j)
+		_, readSet := record.SplitBody(described.Body)
+		a.op.Events, a.readSetBytes = append(a.op.Events, described), len(readSet)
 	}
 	a.op.Events = append(a.op.Events, c.room.event(event.KindDecision, c.session, decision))
 	return a

@@ -164,7 +164,7 @@ func TestTheRecordOutlastsEveryDisk(t *testing.T) {
 
 func TestTheRecordSaysWhereItEnds(t *testing.T) {
 	for name, configure := range map[string]func(*node.Config){
-		"by time":   func(c *node.Config) { c.HistoryRetention = 90 * time.Second },
+		"by time":   func(c *node.Config) { c.HistoryRetention, c.RecordBytes = 90*time.Second, 10_000 },
 		"by budget": func(c *node.Config) { c.RecordBytes = 2500 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 const (
 	// A cut takes this part of a track's span, as a divisor. Each looks into every ledger, so they should be few.
 	cutsPerSpan = 32
+	// Budgets.RecordBytes over agelessShare is kept past the retention, so a quiet cluster knows what its old documents rest on.
+	agelessShare = 8
 	// sheetsPerLock bounds the time for which a cut has a replica's lock.
 	sheetsPerLock = 1024
 )
@@ -62,19 +64,19 @@ func (s *Store) AboveFloor(h record.Horizon) record.Horizon {
 // trimRecord drops the sheets that are past the retention or the budget.
 func (s *Store) trimRecord(ctx context.Context) {
 	now := time.Duration(s.logTime.Load())
-	if s.HistoryRetention > 0 && now-s.oldestSheet(record.Decisions, now) > s.HistoryRetention+s.HistoryRetention/cutsPerSpan {
-		s.cutRecord(ctx, record.Decisions, now-s.HistoryRetention)
-	}
-	for u := s.RecordUsage(); u.Bytes > s.RecordBytes && ctx.Err() == nil; u = s.RecordUsage() {
-		t := record.Decisions
-		if u.trackBytes[t] <= s.RecordBytes/2 {
-			t = record.ReadSets
+	for u := s.RecordUsage(); u.Bytes > s.RecordBytes/agelessShare && ctx.Err() == nil; u = s.RecordUsage() {
+		t, keptFor := record.Decisions, max(s.HistoryRetention, timing.MinHistoryAge)
+		if u.Bytes > s.RecordBytes {
+			if keptFor = timing.MinHistoryAge; u.trackBytes[t] <= s.RecordBytes/2 {
+				t = record.ReadSets
+			}
 		}
 		oldest := s.oldestSheet(t, now)
-		if now-oldest < timing.MinHistoryAge {
+		through := oldest + (now-oldest)/cutsPerSpan
+		if now-through < keptFor {
 			return
 		}
-		s.cutRecord(ctx, t, min(oldest+(now-oldest)/cutsPerSpan, now-timing.MinHistoryAge))
+		s.cutRecord(ctx, t, through)
 	}
 }
 

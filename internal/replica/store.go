@@ -76,7 +76,7 @@ type Budgets struct {
 	// within HistoryRetention may take more, up to MaxHistoryBytes; see reach.go.
 	HistoryBytes, MaxHistoryBytes int64
 	HistoryRetention              time.Duration
-	// RecordBytes is the disk for the record of commits, which is kept for HistoryRetention at most.
+	// RecordBytes is the disk for the record of commits. Most of it is used only within HistoryRetention.
 	RecordBytes int64
 	// CheckpointEvery is the longest that a replica goes without a checkpoint.
 	CheckpointEvery time.Duration

@@ -182,6 +182,8 @@ func (s scrape) holdings(status *node.Status) {
 	s.gauge("session_bytes", "What counts against --session-budget.", u.SessionBytes)
 	s.gauge("history_bytes", "What counts against --history-budget.", u.HistoryBytes)
 	s.gauge("history_seconds", "How far back every change to this node's partitions can be undone.", u.History.Seconds)
+	s.gauge("record_bytes", "What counts against --record-budget.", u.Record.Bytes)
+	s.gauge("record_seconds", "How far back this node's part of the record of commits goes.", u.Record.Seconds)
 	if limit := u.History.LimitedBy; limit != "" {
 		s.gauge("history_limited", "Set while old versions are kept for less than --history-retention.", 1, "by", string(limit))
 	}
