@@ -113,7 +113,7 @@ func (g *Gateway) searchStep(ctx context.Context, partition int, search *record.
 	if partition == allPartitions {
 		found, err = g.Partitions.SearchRecord(ctx, search)
 	} else {
-		found, err = g.Partitions.SearchLedger(ctx, partition, search)
+		found, err = g.Partitions.SearchLogbook(ctx, partition, search)
 	}
 	if errors.Is(err, replica.ErrGone) {
 		return nil, errChangesGone

@@ -133,7 +133,7 @@ func (s *Store) applyEvents(at *cursor, h *event.Header) {
 // maxBacklogBytes bounds a backlog, and so the time that applying it all takes.
 const maxBacklogBytes = 1 << 20
 
-// postpone puts the sessions' events in their replicas' backlogs, and all events in their news and ledgers.
+// postpone puts the sessions' events in their replicas' backlogs, and all events in their news and logbooks.
 func (s *Store) postpone(events []routedEvent, h *event.Header) {
 	limit, newsLimit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare))), s.newsLimit()
 	sheetBytes := s.pageBytes()
@@ -144,13 +144,13 @@ func (s *Store) postpone(events []routedEvent, h *event.Header) {
 		if e.to.news.expect(); e.Kind.OfSession() {
 			e.to.backlog.expect(&e.Event)
 		} else if e.Kind == event.KindCommit {
-			e.to.ledger.expect()
+			e.to.logbook.expect()
 		}
 	}
 	for i := range events {
 		e := &events[i]
 		if e.Kind != event.KindRead {
-			e.to.ledger.note(h, &e.Event, sheetBytes)
+			e.to.logbook.note(h, &e.Event, sheetBytes)
 		}
 		if e.Kind == event.KindCommit {
 			continue // its decision is the news

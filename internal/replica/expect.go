@@ -13,7 +13,7 @@ import (
 func (s *Store) expect(r *replica, e *event.Event) {
 	prefetch.Object(&r.inbox)
 	if e.Kind == event.KindDecision {
-		prefetch.Object(&r.ledger.tracks)
+		prefetch.Object(&r.logbook.tracks)
 	}
 	if e.Kind == event.KindRevision {
 		s.Bodies.Expect(e.Owner)

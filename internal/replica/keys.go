@@ -14,7 +14,7 @@ import (
 )
 
 // A table is the second byte of a key. The first is the partition's number, so a partition is one range of
-// keys, to copy or to drop. Its pages of revisions and its ledger's sheets are two more; see allBounds.
+// keys, to copy or to drop. Its pages of revisions and its logbook's sheets are two more; see allBounds.
 type table byte
 
 const (
@@ -108,8 +108,8 @@ type checkpoint struct {
 	pagedAfter    readgate.Position
 	// unpaged is set in one from before format 7.
 	unpaged bool
-	// ledger is nil in one from before format 7, and in a new cluster's.
-	ledger *ledgerState
+	// logbook is nil in one from before format 7, and in a new cluster's.
+	logbook *logbookState
 }
 
 func (k *checkpoint) Fields(c *wire.Codec) {
@@ -124,8 +124,8 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 		wire.Int(c, &k.revisionBytes)
 		wire.Int(c, &k.pagedAfter)
 	}
-	if c.Added(8, k.ledger != nil) {
-		wire.Optional(c, &k.ledger)
+	if c.Added(8, k.logbook != nil) {
+		wire.Optional(c, &k.logbook)
 	}
 }
 

@@ -67,7 +67,7 @@ type replica struct {
 
 	// The mutex does not guard the rest.
 	inbox
-	ledger        ledger
+	logbook       logbook
 	tombstones    *tombstone.Set
 	migration     migration // it changes only at a start
 	hadTombstones bool      // the set was on disk; see migrate.go
@@ -116,7 +116,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadHorizon()
-	r.loadLedger()
+	r.loadLogbook()
 	r.loadAllKeysListed()
 	if r.openPages(); r.at.unpaged {
 		r.adoptRevisions()
@@ -295,7 +295,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		r.saveHeads()
 		r.saveObserved()
 		r.pages.save()
-		r.saveLedger()
+		r.saveLogbook()
 		r.at.index, r.at.stamp = r.progress.Load().index, cluster.Stamp{Position: r.position(), Time: r.logTime()}
 		r.set(r.key(checkpoints), r.encode(&r.at))
 		if r.err == nil {
@@ -407,7 +407,7 @@ func (r *replica) evict() {
 func (r *replica) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ledger.horizon.Store(nil)
+	r.logbook.horizon.Store(nil)
 	if r.readers.Wait(); r.batch != nil {
 		r.check(r.batch.Close())
 	}

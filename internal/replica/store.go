@@ -15,7 +15,7 @@
 //	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, epochs.go, mend.go, migrate.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
-//	the record    ledger.go, ledgersearch.go, ledgertrim.go
+//	the record    logbook.go, logbooksearch.go, logbooktrim.go
 //	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
 //	collecting    collect.go, prune.go, cutoff.go, trim.go, reach.go, sweep.go
 //

@@ -58,6 +58,14 @@ func (w *SheetWriter) Add(e Entry) {
 	w.Position, w.WallMillis = e.Position, e.WallMillis
 }
 
+// Extend adds all of another sheet, whose last entry is at some position and time.
+func (w *SheetWriter) Extend(s Sheet, end Horizon) {
+	r := sheetReader{rest: s}
+	r.next()
+	w.Add(r.Entry)
+	*w = SheetWriter{append(w.Sheet, r.rest...), end.Position, end.WallMillis}
+}
+
 // A sheetReader steps through a sheet.
 type sheetReader struct {
 	Entry

@@ -14,7 +14,7 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// recordPeak fills the ledgers with ten minutes of 8,000 commits a second, of which the session "rogue" makes 60.
+// recordPeak fills the logbooks with ten minutes of 8,000 commits a second, of which the session "rogue" makes 60.
 func recordPeak(b *testing.B) (*loneStore, event.Header) {
 	const commits, perSecond = 4_800_000, 8000
 	s, random := newStoreOf(b, cluster.MaxPartitions, Budgets{MemoryBytes: 2 << 30, DatabaseBytes: 256 << 20}), rand.New(rand.NewPCG(1, 2))
@@ -43,7 +43,7 @@ func recordPeak(b *testing.B) (*loneStore, event.Header) {
 		r := s.live.Load()[s.Directory.Map().PartitionOf(id)]
 		s.postpone([]routedEvent{{r, event.Event{Kind: event.KindCommit, Position: h.Position, Body: body.End(false)}}}, &h)
 		decision := wire.Marshal(&event.Decision{Key: readgate.KeyID(id, shard), Outcome: []byte{0}})
-		if r.ledger.note(&h, &event.Event{Kind: event.KindDecision, Position: h.Position, Body: decision}, s.pageBytes()); i%(10*perSecond) == 0 {
+		if r.logbook.note(&h, &event.Event{Kind: event.KindDecision, Position: h.Position, Body: decision}, s.pageBytes()); i%(10*perSecond) == 0 {
 			for _, r := range s.replicas() {
 				r.progress.Load().reach(h.Stamp)
 				s.checkpoint(r)
@@ -83,7 +83,7 @@ func BenchmarkSearchOfTenMinutesAtThePeak(b *testing.B) {
 					var found *record.Found
 					var err error
 					if search.Session != "" {
-						found, err = s.SearchLedger(b.Context(), s.Directory.Map().PartitionOf(readgate.SessionID(search.Session)), &search)
+						found, err = s.SearchLogbook(b.Context(), s.Directory.Map().PartitionOf(readgate.SessionID(search.Session)), &search)
 					} else {
 						found, err = s.SearchRecord(b.Context(), &search)
 					}

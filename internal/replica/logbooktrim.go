@@ -12,11 +12,11 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// The record is only as long as its shortest partition's, so a node cuts all of its ledgers at one log time.
+// The record is only as long as its shortest partition's, so a node cuts all of its logbooks at one log time.
 // Decisions may always have half of the budget. So sessions with very many reads push out read sets, and not the feed.
 
 const (
-	// A cut takes this part of a track's span, as a divisor. Each looks into every ledger, so they should be few.
+	// A cut takes this part of a track's span, as a divisor. Each looks into every logbook, so they should be few.
 	cutsPerSpan = 32
 	// Budgets.RecordBytes over agelessShare is kept past the retention, so a quiet cluster knows what its old documents rest on.
 	agelessShare = 8
@@ -39,8 +39,8 @@ func (s *Store) RecordUsage() (u RecordUsage) {
 	var horizon record.Horizon
 	for _, r := range s.replicas() {
 		_ = r.with(func() { // a replica that has gone counts for nothing
-			horizon = horizon.Join(*r.ledger.horizon.Load())
-			for t, bytes := range r.at.ledger.bytes {
+			horizon = horizon.Join(*r.logbook.horizon.Load())
+			for t, bytes := range r.at.logbook.bytes {
 				u.Bytes, u.trackBytes[t] = u.Bytes+bytes, u.trackBytes[t]+bytes
 			}
 		})
@@ -83,7 +83,7 @@ func (s *Store) trimRecord(ctx context.Context) {
 // oldestSheet returns a log time that is no later than that of any of a track's saved sheets.
 func (s *Store) oldestSheet(t record.Track, now time.Duration) time.Duration {
 	for _, r := range s.replicas() {
-		now = min(now, r.ledger.oldest[t])
+		now = min(now, r.logbook.oldest[t])
 	}
 	return now
 }
@@ -92,7 +92,7 @@ func (s *Store) oldestSheet(t record.Track, now time.Duration) time.Duration {
 func (s *Store) cutRecord(ctx context.Context, first record.Track, through time.Duration) {
 	for _, r := range s.replicas() {
 		for t := first; t < record.Tracks; t++ {
-			for r.ledger.oldest[t] <= through && ctx.Err() == nil {
+			for r.logbook.oldest[t] <= through && ctx.Err() == nil {
 				r.dropSheets(t, through)
 			}
 		}
@@ -101,7 +101,7 @@ func (s *Store) cutRecord(ctx context.Context, first record.Track, through time.
 
 // dropSheets deletes some of those, in the batch for the next checkpoint. The caller does not hold mu.
 func (r *replica) dropSheets(t record.Track, through time.Duration) {
-	l := &r.ledger
+	l := &r.logbook
 	var keys [][]byte
 	var freed int64
 	var last sheetEnd
@@ -128,7 +128,7 @@ func (r *replica) dropSheets(t record.Track, through time.Duration) {
 		for _, key := range keys {
 			r.delete(key)
 		}
-		r.at.ledger.bytes[t] -= freed
+		r.at.logbook.bytes[t] -= freed
 		l.dropped[t] = last.Position
 	})
 	if gone != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A ledger is a partition's part of the record of commits: what was decided for its sessions. See package record.
+// A logbook is a partition's part of the record of commits: what was decided for its sessions. See package record.
 //
 // Its invariants are:
 //
@@ -23,7 +24,7 @@ import (
 //  3. A checkpoint has the sheets and the horizon of its place in the log. So a restart and a copy need nothing more.
 //
 // Like a backlog it is written under Store.backlogs, so a commit costs the log's follower no lock of its own.
-type ledger struct {
+type logbook struct {
 	// last is no earlier than the last entry.
 	last   atomic.Uint64
 	tracks [record.Tracks]track
@@ -55,13 +56,13 @@ type sheetEnd struct {
 	logTime time.Duration
 }
 
-// A ledgerState is what a checkpoint has of a ledger, besides sheets.
-type ledgerState struct {
+// A logbookState is what a checkpoint has of a logbook, besides sheets.
+type logbookState struct {
 	horizon record.Horizon
 	bytes   [record.Tracks]int64
 }
 
-func (s *ledgerState) Fields(c *wire.Codec) {
+func (s *logbookState) Fields(c *wire.Codec) {
 	s.horizon.Fields(c)
 	for t := range s.bytes {
 		wire.Int(c, &s.bytes[t])
@@ -92,30 +93,30 @@ func sheetEndOf(key []byte) sheetEnd {
 	return sheetEnd{record.Horizon{Position: readgate.Position(word(0)), WallMillis: int64(word(1))}, time.Duration(word(2))}
 }
 
-// loadLedger begins the record at the checkpoint, if that is from before format 7.
-func (r *replica) loadLedger() {
-	l, at := &r.ledger, r.at.stamp.Position
-	if r.at.ledger == nil {
-		if r.at.ledger = new(ledgerState); at > 0 {
-			r.at.ledger.horizon = record.Horizon{Position: at, WallMillis: time.Now().UnixMilli()}
+// loadLogbook begins the record at the checkpoint, if that is from before format 7.
+func (r *replica) loadLogbook() {
+	l, at := &r.logbook, r.at.stamp.Position
+	if r.at.logbook == nil {
+		if r.at.logbook = new(logbookState); at > 0 {
+			r.at.logbook.horizon = record.Horizon{Position: at, WallMillis: time.Now().UnixMilli()}
 		}
 	}
-	l.horizon.Store(new(r.at.ledger.horizon))
+	l.horizon.Store(new(r.at.logbook.horizon))
 	l.last.Store(uint64(at))
 	for t := range l.tracks {
 		l.tracks[t].savedThrough = at
 	}
 }
 
-// raiseHorizon does nothing to a ledger that has been closed.
-func (l *ledger) raiseHorizon(to record.Horizon) {
+// raiseHorizon does nothing to a logbook that has been closed.
+func (l *logbook) raiseHorizon(to record.Horizon) {
 	for old := l.horizon.Load(); old != nil && !l.horizon.CompareAndSwap(old, new(old.Join(to))); {
 		old = l.horizon.Load()
 	}
 }
 
 // expect prefetches what note will touch for a commit.
-func (l *ledger) expect() {
+func (l *logbook) expect() {
 	const usualBytes = 96
 	for t := range l.tracks {
 		s := l.tracks[t].open.Sheet
@@ -125,7 +126,7 @@ func (l *ledger) expect() {
 
 // note enters what the record keeps of an event. The caller holds Store.backlogs.
 // Whoever applies or reads an event that is malformed reports that.
-func (l *ledger) note(h *event.Header, e *event.Event, sheetBytes int) {
+func (l *logbook) note(h *event.Header, e *event.Event, sheetBytes int) {
 	add := func(t record.Track, kind record.Kind, body []byte) {
 		l.tracks[t].add(record.Entry{Position: e.Position, WallMillis: h.WallMillis, Kind: kind, Body: body}, h.Time, sheetBytes)
 		l.last.Store(uint64(e.Position))
@@ -175,25 +176,37 @@ func (t *track) sheets() []unsavedSheet {
 	return append(t.full, unsavedSheet{sheetEnd{record.Horizon{Position: t.open.Position, WallMillis: t.open.WallMillis}, t.logTime}, t.open.Sheet})
 }
 
-// saveLedger puts the unsaved sheets in the batch of a checkpoint. forgetSavedSheets follows once that has been committed.
-func (r *replica) saveLedger() {
-	l := &r.ledger
+// sheetsPerValue unsaved sheets are saved as one. Each look at the present reads a sheet from its start,
+// so those in memory are small. But the database takes longer to find a small one than a search takes to read it.
+const sheetsPerValue = 8
+
+var sheetWriters = sync.Pool{New: func() any { return new(record.SheetWriter) }}
+
+// saveLogbook puts the unsaved sheets in the batch of a checkpoint. forgetSavedSheets follows once that has been committed.
+func (r *replica) saveLogbook() {
+	l, joined := &r.logbook, sheetWriters.Get().(*record.SheetWriter)
+	defer sheetWriters.Put(joined)
 	var key [trackKeyBytes + 3*8]byte
 	for t := range record.Tracks {
-		for _, s := range l.tracks[t].sheets() {
-			//sim:plant sheet-not-saved insert if s.Position%7 == 0 { continue }
-			r.set(s.appendKey(key[:0], r.number, t), s.Sheet)
-			r.at.ledger.bytes[t] += recordBytes(len(s.Sheet))
+		sheets := l.tracks[t].sheets()
+		for i, s := range sheets {
+			if joined.Extend(s.Sheet, s.Horizon); i < len(sheets)-1 && len(joined.Sheet) < sheetsPerValue*r.store.pageBytes() {
+				continue
+			}
+			//sim:plant sheet-not-saved skip if s.Position%7 == 0
+			r.set(s.appendKey(key[:0], r.number, t), joined.Sheet)
+			r.at.logbook.bytes[t] += recordBytes(len(joined.Sheet))
+			*joined = record.SheetWriter{Sheet: joined.Sheet[:0]}
 		}
 	}
 	//sim:plant horizon-not-saved skip
-	r.at.ledger.horizon = *l.horizon.Load()
+	r.at.logbook.horizon = *l.horizon.Load()
 }
 
 func (r *replica) forgetSavedSheets() {
 	r.store.backlogs.Lock()
 	defer r.store.backlogs.Unlock()
-	for t := range r.ledger.tracks {
-		r.ledger.tracks[t] = track{savedThrough: readgate.Position(r.ledger.last.Load())}
+	for t := range r.logbook.tracks {
+		r.logbook.tracks[t] = track{savedThrough: readgate.Position(r.logbook.last.Load())}
 	}
 }

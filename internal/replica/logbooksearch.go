@@ -21,7 +21,7 @@ import (
 // recentPositions is about a second of a busy cluster. A search that goes back further may have to wait for a disk.
 const recentPositions = 100_000
 
-// SearchRecord carries out a search of all partitions' ledgers. If it is
+// SearchRecord carries out a search of all partitions' logbooks. If it is
 // gapless, it fails with ErrGone once no replica of some partition that answers goes back far enough.
 func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*record.Found, error) {
 	partitions, timeout := len(s.Directory.Map().Partitions), 2*s.router.HedgeAfter()
@@ -39,7 +39,7 @@ func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*recor
 	}, func(ctx context.Context, partition int) (*record.Found, error) {
 		one := *search
 		one.Bounds = one.Share(1, partitions)
-		return s.SearchLedger(ctx, partition, &one)
+		return s.SearchLogbook(ctx, partition, &one)
 	})
 	if err != nil {
 		return nil, err
@@ -47,8 +47,8 @@ func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*recor
 	return search.Join(parts), nil
 }
 
-// SearchLedger is SearchRecord for one partition.
-func (s *Store) SearchLedger(ctx context.Context, partition int, search *record.Search) (*record.Found, error) {
+// SearchLogbook is SearchRecord for one partition.
+func (s *Store) SearchLogbook(ctx context.Context, partition int, search *record.Search) (*record.Found, error) {
 	return ask[record.Found](ctx, s, rpc.Record, &recordQuery{target{partition, search.Through}, *search})
 }
 
@@ -122,7 +122,7 @@ func (s *Store) serveNodeRecord(ctx context.Context, q *nodeRecordQuery) (*nodeR
 	return answer, nil
 }
 
-// A shelf is some ledgers as they were at one moment, for one search.
+// A shelf is some logbooks as they were at one moment, for one search.
 type shelf struct {
 	search *record.Search
 	// unsaved is nil for a partition that has nothing after the search's start.
@@ -142,7 +142,7 @@ func openShelf(replicas []*replica, search *record.Search) *shelf {
 	sh := &shelf{search: search}
 	var news []*replica
 	for _, r := range replicas {
-		if search.After < search.Through && readgate.Position(r.ledger.last.Load()) > search.After {
+		if search.After < search.Through && readgate.Position(r.logbook.last.Load()) > search.After {
 			news = append(news, r)
 		}
 	}
@@ -152,7 +152,7 @@ func openShelf(replicas []*replica, search *record.Search) *shelf {
 	s, tracks, needsSaved := news[0].store, make([][record.Tracks]track, len(news)), false
 	s.backlogs.Lock()
 	for i, r := range news {
-		tracks[i], sh.unsaved[r.number] = r.ledger.tracks, &tracks[i]
+		tracks[i], sh.unsaved[r.number] = r.logbook.tracks, &tracks[i]
 		needsSaved = needsSaved || tracks[i][record.Decisions].savedThrough > search.After
 	}
 	s.backlogs.Unlock()
@@ -168,7 +168,7 @@ func openShelf(replicas []*replica, search *record.Search) *shelf {
 
 // admit has the search cover a replica, if that had all it needs when the shelf was opened.
 func (sh *shelf) admit(r *replica) error {
-	horizon := r.ledger.horizon.Load()
+	horizon := r.logbook.horizon.Load()
 	switch {
 	case horizon == nil || sh.err != nil:
 		return route.ErrNotHere
