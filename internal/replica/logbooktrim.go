@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/record"
 	"readgate/internal/storage/pebbledb"
@@ -20,6 +21,8 @@ const (
 	cutsPerSpan = 32
 	// Budgets.RecordBytes over agelessShare is kept past the retention, so a quiet cluster knows what its old documents rest on.
 	agelessShare = 8
+	// Budgets.RecordBytes over garbageShare may be dropped before its disk is freed.
+	garbageShare = 8
 	// sheetsPerLock bounds the time for which a cut has a replica's lock.
 	sheetsPerLock = 1024
 )
@@ -76,7 +79,20 @@ func (s *Store) trimRecord(ctx context.Context) {
 		if now-through < keptFor {
 			return
 		}
-		s.cutRecord(ctx, t, through)
+		if s.cutRecord(ctx, t, through); s.droppedSheetBytes > s.RecordBytes/garbageShare {
+			s.droppedSheetBytes = 0
+			s.bells.reclaim.ring()
+		}
+	}
+}
+
+// reclaimSheets frees the disk of dropped sheets, until ctx ends. Left to itself, the database would keep
+// one and a half times the budget in them. A compaction of their range rewrites only keys.
+func (s *Store) reclaimSheets(ctx context.Context) {
+	lower, _ := sheetBounds(0)
+	_, upper := sheetBounds(cluster.MaxPartitions - 1)
+	for s.bells.reclaim.await(ctx) && wait.For(ctx, s.CheckpointEvery) { // by then the database has the deletions
+		_ = s.db.Compact(ctx, lower, upper, false) // a failure of the disk has been reported
 	}
 }
 
@@ -129,6 +145,7 @@ func (r *replica) dropSheets(t record.Track, through time.Duration) {
 			r.delete(key)
 		}
 		r.at.logbook.bytes[t] -= freed
+		r.store.droppedSheetBytes += freed
 		l.dropped[t] = last.Position
 	})
 	if gone != nil {

@@ -129,6 +129,8 @@ type Store struct {
 	holds    holds
 	losses   losses
 	searches [cluster.MaxPartitions]searches
+	// droppedSheetBytes have been dropped since reclaimSheets was last told. Store.collectAll owns it.
+	droppedSheetBytes int64
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
 	unknownLosses atomic.Int64
 	claims        [cluster.MaxPartitions]blob.Claim // the last of each partition; see sweep.go
@@ -258,7 +260,7 @@ func (s *Store) loadReplicas() error {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.reclaimSheets} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }
