@@ -30,13 +30,13 @@ import (
 const canvassEvery = 200 * time.Millisecond
 
 // whyWait says why a node may not open its directory yet, given its peers' wire versions, or returns "".
-// Silence is no leave to convert a directory: the earlier builds may only be out of reach.
+// It names no address, since anyone may ask. Silence does not permit a conversion: the earlier builds may only be out of reach.
 func whyWait(versions map[string]int, needsPeer bool) string {
 	const unchanged = "This node has changed nothing on its disk, so the earlier build can still run on it."
-	for _, address := range slices.Sorted(maps.Keys(versions)) {
-		if versions[address] < transport.WireVersion {
-			return fmt.Sprintf("The node at %s runs version %d, which cannot work with version %d: stop every node, and start them all with this build. %s",
-				address, versions[address], transport.WireVersion, unchanged)
+	for _, version := range slices.Sorted(maps.Values(versions)) {
+		if version < transport.WireVersion {
+			return fmt.Sprintf("Another node runs version %d, which cannot work with version %d: stop every node, and start them all with this build. %s",
+				version, transport.WireVersion, unchanged)
 		}
 	}
 	if needsPeer && len(versions) == 0 {
@@ -54,13 +54,20 @@ func (o *nodeOptions) awaitUpgradeOfPeers(ctx context.Context, network *transpor
 	}
 	needsPeer := found.Earlier && (found.Replicated || slices.ContainsFunc(o.seeds, func(seed string) bool { return seed != o.address }))
 	var reason atomic.Value
-	ask := func() string { return whyWait(network.Canvass(ctx, o.seeds), needsPeer) }
-	first := ask()
-	if first == "" {
+	waits := func() bool {
+		versions := network.Canvass(ctx, o.seeds)
+		now := whyWait(versions, needsPeer)
+		if now == "" || ctx.Err() != nil {
+			return false
+		}
+		if reason.Swap(now) != now {
+			logger.Warn(now, "peers", versions)
+		}
+		return true
+	}
+	if !waits() {
 		return nil
 	}
-	reason.Store(first)
-	logger.Warn(first)
 	stop, err := o.serveRefusals(security, func() string { return reason.Load().(string) }, logger)
 	if err != nil {
 		return err
@@ -68,12 +75,8 @@ func (o *nodeOptions) awaitUpgradeOfPeers(ctx context.Context, network *transpor
 	defer stop()
 	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // or systemd would end the wait; serve reports a failure
 	for wait.For(ctx, canvassEvery) {
-		now := ask()
-		if now == "" || ctx.Err() != nil {
+		if !waits() {
 			break
-		}
-		if reason.Swap(now) != now {
-			logger.Warn(now)
 		}
 	}
 	return nil

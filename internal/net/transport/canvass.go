@@ -11,7 +11,7 @@ import (
 // All versions trade hellos alike, so it works on a peer with which nothing more can be said.
 type canvass struct {
 	mu sync.Mutex
-	// met has the version of each peer that has said hello since the last round. It is nil except between Canvass and Listen.
+	// met has the version of each peer that has said hello. It is nil except between Canvass and Listen.
 	met map[string]int
 }
 
@@ -25,18 +25,26 @@ func (c *canvass) meet(ours, theirs *hello) bool {
 	return c.met != nil
 }
 
-func (c *canvass) swap(next map[string]int) (met map[string]int) {
+// soFar begins the canvass, unless it is under way, and returns what it has found.
+func (c *canvass) soFar() map[string]int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	met, c.met = c.met, next
-	return met
+	if c.met == nil {
+		c.met = map[string]int{}
+	}
+	return maps.Clone(c.met)
 }
 
-// Canvass greets some addresses. It returns the wire versions of the cluster's other nodes that answer, or that
-// have dialled since the last call, by their own addresses. From the first call until Listen, whoever dials gets a hello and no more.
+func (c *canvass) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.met = nil
+}
+
+// Canvass greets some addresses. It returns the latest wire version of each of the cluster's other nodes that has answered or
+// dialled since the first call, by its own address. From that call until Listen, whoever dials gets a hello and no more.
 func (t *TCP) Canvass(ctx context.Context, addresses []string) map[string]int {
-	versions := map[string]int{}
-	maps.Copy(versions, t.canvass.swap(map[string]int{}))
+	t.canvass.soFar()
 	t.startAccepting()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -51,6 +59,5 @@ func (t *TCP) Canvass(ctx context.Context, addresses []string) map[string]int {
 		})
 	}
 	greeting.Wait()
-	maps.Copy(versions, t.canvass.swap(map[string]int{}))
-	return versions
+	return t.canvass.soFar()
 }

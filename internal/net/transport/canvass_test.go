@@ -36,7 +36,7 @@ func TestACanvassFindsTheVersionsOfWhoeverAnswersOrDials(t *testing.T) {
 		}
 		sayHello(conn, clusterID, "earlier "+clusterID)
 	}
-	maps.Copy(found, a.Canvass(t.Context(), nil))
+	found = a.Canvass(t.Context(), nil)
 	if want := map[string]int{running.config.Address: WireVersion, "earlier blue": WireVersion - 1}; !maps.Equal(found, want) {
 		t.Fatalf("it found %v, want %v", found, want)
 	}

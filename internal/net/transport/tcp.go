@@ -102,7 +102,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 // Listen implements Network.
 func (t *TCP) Listen(r Receiver) {
 	t.receiver = r
-	t.canvass.swap(nil)
+	t.canvass.end()
 	t.startAccepting()
 	t.running.Go(t.patrol)
 }

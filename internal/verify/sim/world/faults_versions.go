@@ -35,11 +35,12 @@ func (w *world) upgrade() {
 		}
 	}
 	steps.Wait()
-	time.Sleep(spread(100*time.Millisecond, 2*time.Second))
+	w.letSettle()
 	back := w.victim()
 	if chance(0.3) {
 		w.finalizeWithout(back)
-		return
+		back.changeBuild(nextVersion)
+		w.letSettle()
 	}
 	defer steps.Wait()
 	steps.Go(func() {
@@ -47,6 +48,13 @@ func (w *world) upgrade() {
 		pick(func() {}, func() { back.changeBuild(cluster.NewestVersion) }, func() { w.outage(w.victims(), (*host).powerOff) })()
 	})
 	w.finalize()
+}
+
+// letSettle waits a while for every node to be ready, which other faults may prevent.
+func (w *world) letSettle() {
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end) && !w.allReady(); {
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 // finalize reports whether some node has said that the cluster speaks the next version.
