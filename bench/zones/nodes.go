@@ -51,7 +51,11 @@ func (b *benchmark) home(node int) string { return filepath.Join(b.dir, fmt.Spri
 
 // readgate runs a command in a zone, on the agents' CPUs.
 func (b *benchmark) readgate(ctx context.Context, z *zone, args ...string) ([]byte, error) {
-	output, err := rig.Pinned(ctx, b.AgentCPUs, z.inside(append([]string{b.Program}, args...)...)...).CombinedOutput()
+	return b.execute(ctx, z, b.Program, args...)
+}
+
+func (b *benchmark) execute(ctx context.Context, z *zone, program string, args ...string) ([]byte, error) {
+	output, err := rig.Pinned(ctx, b.AgentCPUs, z.inside(append([]string{program}, args...)...)...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("readgate %s: %w\n%s", strings.Join(args, " "), err, output)
 	}
@@ -90,7 +94,11 @@ func (b *benchmark) found(ctx context.Context) (status node.Status, err error) {
 
 // command runs an operator's command on a zone's first node.
 func (b *benchmark) command(ctx context.Context, z *zone, args ...string) ([]byte, error) {
-	return b.readgate(ctx, z, append(args, "--url", "http://"+b.listen(z.number), "--token-file", filepath.Join(b.home(z.number), "admin.token"))...)
+	return b.readgate(ctx, z, b.asOperator(z, args...)...)
+}
+
+func (b *benchmark) asOperator(z *zone, args ...string) []string {
+	return append(args, "--url", "http://"+b.listen(z.number), "--token-file", filepath.Join(b.home(z.number), "admin.token"))
 }
 
 func (b *benchmark) status(ctx context.Context, z *zone) (status node.Status, err error) {

@@ -36,6 +36,7 @@ func (b *benchmark) operations(ctx context.Context) []operation {
 		{"a rolling restart", roll(b.Program)},
 		{"the loss of a zone", func() error { return b.loseAndRecover(ctx) }},
 		{"an upgrade", roll(b.next)},
+		{"a backup", func() error { return b.backUp(ctx) }},
 		{"a rollback", roll(b.Program)},
 		{"the upgrade again", roll(b.next)},
 		{"finalizing it", func() error { return errors.Join(b.finalize(ctx), rest()) }},
@@ -74,6 +75,16 @@ func (b *benchmark) loseAndRecover(ctx context.Context) error {
 	err = b.lose(ctx, lost)
 	for _, i := range b.nodesOf(lost) {
 		err = errors.Join(err, b.awaitReady(ctx, i))
+	}
+	return err
+}
+
+// backUp has the next build make a backup, which this one must be able to restore.
+func (b *benchmark) backUp(ctx context.Context) error {
+	z, file := b.zones[0], filepath.Join(b.dir, "backup")
+	_, err := b.execute(ctx, z, b.next, b.asOperator(z, "backup", file)...)
+	if err == nil {
+		_, err = b.readgate(ctx, z, "restore", "--verify", file)
 	}
 	return err
 }
