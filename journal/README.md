@@ -37,6 +37,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [quotas](quotas.md) | How is one team kept from filling the disks, at no cost to the leader? |
 | | [tracing](tracing.md) | How is one slow request explained, at little cost to the others? |
 | | [rotation](rotation.md) | How is the cluster's secret replaced while it serves? |
+| | [upgrades](upgrades.md) | How do two versions work together, and until when can a node go back? |
 | | [hosts](hosts.md) | Which of two processes with one number votes, and answers for the node? |
 | | [founding](founding.md) | How is a cluster founded once, and never again by a copy of a disk? |
 | | [losses](losses.md) | What keeps the promises when a vouch goes on with a log that may be short? |
