@@ -15,7 +15,9 @@ import (
 func (x *exchange) route() *api.Problem {
 	kind, handle, p := x.conn.match(x.req.Header, &x.target)
 	x.event.Kind, x.event.TraceParent = kind, string(x.req.Header.Peek("Traceparent"))
-	x.filing.noteHead(x)
+	if x.filing.noteHead(x); x.target.s3 != nil {
+		x.closeIfNothingToContinue()
+	}
 	if kind == KindCommit && x.target.mounted && x.target.query != "" {
 		p = x.refuseOwnQuery()
 	}

@@ -78,6 +78,14 @@ func (c *Config) placeOf(host, path string) s3api.Place {
 	return s3api.Unmounted
 }
 
+// closeIfNothingToContinue ends the connection of a request that has "Expect: 100-continue" and no body.
+// boto3 sends that for an empty object. It gets no 100, and would then misread the connection's next answer.
+func (x *exchange) closeIfNothingToContinue() {
+	if !x.req.Unread() && len(x.req.Header.Peek("Expect")) > 0 {
+		x.req.MakeLast()
+	}
+}
+
 func (x *exchange) readObject() (p *api.Problem) {
 	r, h := x.target.s3, x.req.Header
 	if x.event.Shard = r.Name(); !readgate.ValidShard(x.event.Shard) { // clients look for a folder's marker

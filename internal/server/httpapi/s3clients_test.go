@@ -53,7 +53,7 @@ func TestRealS3Clients(t *testing.T) {
 				}
 				ann, bob := agent("ann"), agent("bob")
 				tellStory(ann, bob)
-				if kind == "plain" || kind == "TLS and tokens" {
+				if kind == "TLS and tokens" || kind == "plain" && name != "rclone" { // an SDK frames a body by whether it has TLS
 					useOtherOperations(agent("cy"))
 				}
 				if kind == "tokens" && name != "rclone" {
@@ -100,8 +100,9 @@ func useOtherOperations(cy s3Agent) {
 	cy.do("copy", "more/copy", cy.folder+odd, "")
 	cy.do("get", "more/copy", "", long)
 	cy.do("delete", "more/copy", "", "")
-	cy.do("put", "more/empty", "", "")
-	cy.do("list", "more/", "", cy.folder+"more/empty=0,"+cy.folder+odd+"=1200000")
+	cy.do("put", "more/a", "", "")
+	cy.do("put", "more/a", "1", "") // which boto3 would misread on the same connection
+	cy.do("list", "more/", "", cy.folder+"more/a=1,"+cy.folder+odd+"=1200000")
 }
 
 // loseAnAnswer has an SDK repeat a write that was accepted. Had that no key, it would now be rejected.
