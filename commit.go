@@ -28,6 +28,8 @@ type Write struct {
 	Line        int           // that an Insert follows; 0 is the start
 	// From, if set, makes a Put a copy of that shard: of its content, and of its type unless ContentType is given.
 	From string
+	// FromCondition, if set, must hold for that shard.
+	FromCondition *Condition
 	// Whole marks a Merge or a Patch that replaces the whole document, or names an item by its index.
 	Whole bool
 	// Text marks a Put whose content is UTF-8 whatever its type says, as an Append's and an Edit's always is.

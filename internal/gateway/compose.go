@@ -44,11 +44,8 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		}
 	}
 	for _, t := range c.targets {
-		if shown := c.shown(t.base.Version); !holds(t.Condition, &t.base.Document, shown) {
-			return &readgate.Refusal{
-				Code:   readgate.PreconditionFailed,
-				Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, shown),
-			}, nil
+		if refusal := c.unmet(t.Condition, t); refusal != nil {
+			return refusal, nil
 		}
 	}
 	if refusal, err := c.carry(ctx); refusal != nil || err != nil {
@@ -151,6 +148,18 @@ func commitTooLarge() *readgate.Refusal {
 
 func tooLarge(format string, args ...any) *readgate.Refusal {
 	return &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(format, args...)}
+}
+
+// unmet returns the refusal for a condition that does not hold for a target's base, or nil.
+func (c *commit) unmet(condition *readgate.Condition, t *target) *readgate.Refusal {
+	shown := c.shown(t.base.Version)
+	if holds(condition, &t.base.Document, shown) {
+		return nil
+	}
+	return &readgate.Refusal{
+		Code:   readgate.PreconditionFailed,
+		Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, shown),
+	}
 }
 
 // holds takes the version that agents are shown for the document as another name for its own.

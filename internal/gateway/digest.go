@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -77,6 +78,7 @@ func describeWrites(c *wire.Codec, writes []readgate.Write, take *readgate.Take,
 		sum := h.hash(w.Content)
 		if w.From != "" {
 			c.String(new("/" + w.From)) // no write's name starts so
+			describeCondition(c, cmp.Or(w.FromCondition, new(readgate.Condition)))
 		}
 		c.String(&w.Shard)
 		wire.Int(c, &w.Kind)
@@ -92,22 +94,22 @@ func describeWrites(c *wire.Codec, writes []readgate.Write, take *readgate.Take,
 		if w.Kind == readgate.Insert {
 			wire.Int(c, &w.Line)
 		}
-		var condition readgate.Condition
-		if w.Condition != nil {
-			condition = *w.Condition
-		}
-		for _, versions := range []*readgate.Versions{condition.Match, condition.NoneMatch} {
-			given := versions != nil
-			if c.Bool(&given); given {
-				c.Bool(&versions.Any)
-				wire.Ints(c, &versions.List)
-			}
-		}
+		describeCondition(c, cmp.Or(w.Condition, new(readgate.Condition)))
 	}
 	for i := range writes { // last, so that a request which names no version has the digest that older formats stored
 		if version := writes[i].RestsOn; version != nil {
 			wire.Int(c, new(i))
 			wire.Int(c, version)
+		}
+	}
+}
+
+func describeCondition(c *wire.Codec, condition *readgate.Condition) {
+	for _, versions := range []*readgate.Versions{condition.Match, condition.NoneMatch} {
+		given := versions != nil
+		if c.Bool(&given); given {
+			c.Bool(&versions.Any)
+			wire.Ints(c, &versions.List)
 		}
 	}
 }

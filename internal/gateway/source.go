@@ -91,6 +91,9 @@ func (c *commit) carry(ctx context.Context) (*readgate.Refusal, error) {
 		if total += s.base.Size(); !s.base.Exists {
 			return &readgate.Refusal{Code: readgate.EditMismatch, Detail: fmt.Sprintf("Nothing was written, because there is no shard %q to copy or move: check its name.", s.Shard)}, nil
 		}
+		if refusal := c.unmet(s.asked.FromCondition, &s.target); refusal != nil {
+			return refusal, nil
+		}
 	}
 	if total > readgate.MaxCommitBytes {
 		return commitTooLarge(), nil

@@ -23,9 +23,11 @@ func isGlance(h *http1.Header) bool {
 }
 
 // condition returns the request's If-Match and If-None-Match, or nil.
-func (x *exchange) condition() *readgate.Condition {
-	match := parseVersions(x.req.Header.PeekAll("If-Match"))
-	noneMatch := parseVersions(x.req.Header.PeekAll("If-None-Match"))
+func (x *exchange) condition() *readgate.Condition { return x.conditionIn("If-Match", "If-None-Match") }
+
+func (x *exchange) conditionIn(matchHeader, noneMatchHeader string) *readgate.Condition {
+	match := parseVersions(x.req.Header.PeekAll(matchHeader))
+	noneMatch := parseVersions(x.req.Header.PeekAll(noneMatchHeader))
 	if match == nil && noneMatch == nil {
 		return nil
 	}

@@ -183,6 +183,7 @@ func (x *exchange) readSource(w *readgate.Write) *api.Problem {
 	if w.From = x.server.cfg.placeOf(x.target.s3.host, path).Name(path); w.From == "" {
 		return api.Problemf(api.BadName, "Nothing was written, because CopySource names a folder: copy each object by itself.")
 	}
+	w.FromCondition = x.conditionIn("X-Amz-Copy-Source-If-Match", "X-Amz-Copy-Source-If-None-Match")
 	if retyped {
 		w.ContentType = string(x.req.Header.ContentType())
 	}

@@ -65,6 +65,7 @@ func s3Ranges(t *testing.T, ann, bob signer) {
 func s3Conditions(t *testing.T, ann, bob signer) {
 	tag := ann.do("PUT", "/if/a", "1", "If-None-Match: *").ok().header.Get("ETag")
 	ann.do("PUT", "/if/a", "2", "If-None-Match: *").is(412, "PreconditionFailed")
+	ann.do("PUT", "/if/a", "2", `If-None-Match: "*"`).is(400, "InvalidRequest")
 	a := bob.do("GET", "/if/a", "", "If-None-Match: "+tag, "If-Modified-Since: Fri, 01 Jan 2100 00:00:00 GMT").ok()
 	written, err := http.ParseTime(a.header.Get("Last-Modified"))
 	equal(t, fmt.Sprint("that ", written, " is recent"), err == nil && time.Since(written).Abs() < time.Hour, true)
@@ -139,7 +140,10 @@ func s3Copies(t *testing.T, ann, bob signer) {
 		a := bob.do("GET", "/other/c", "").ok()
 		equal(t, directive, a.body+" "+a.header.Get("Content-Type"), "text "+want)
 	}
-	ann.do("PUT", "/copies/a%20b", "new").ok()
+	tag := ann.do("PUT", "/copies/a%20b", "new").ok().header.Get("ETag")
+	ann.do("PUT", "/other/e", "", source, `X-Amz-Copy-Source-If-Match: "1"`).is(412, "PreconditionFailed", "copies/a b")
+	ann.do("PUT", "/other/e", "", source, "X-Amz-Copy-Source-If-None-Match: "+tag).is(412, "PreconditionFailed")
+	ann.do("PUT", "/other/e", "", source, "X-Amz-Copy-Source-If-Match: "+tag, "If-None-Match: *").ok()
 	bob.do("PUT", "/other/c", "", source).is(409, "StaleRead")
 	for _, bad := range []string{"", "copies", "copies/", "copies/%zz"} {
 		ann.do("PUT", "/other/d", "", "X-Amz-Copy-Source: "+bad).is(400, "InvalidRequest")
@@ -179,7 +183,7 @@ func s3NotServed(t *testing.T, ann, _ signer) {
 	}
 	for _, header := range []string{
 		"X-Amz-Meta-Owner: ann", "X-Amz-Acl: public-read", "X-Amz-Tagging: a=b", "X-Amz-Write-Offset-Bytes: 4", "X-Amz-Server-Side-Encryption: AES256",
-		"Content-Encoding: gzip", "Content-Encoding: aws-chunked,gzip", "X-Amz-Copy-Source: not/b?versionId=1", "X-Amz-Copy-Source-If-Match: 1",
+		"Content-Encoding: gzip", "Content-Encoding: aws-chunked,gzip", "X-Amz-Copy-Source: not/b?versionId=1", "X-Amz-Copy-Source-If-Modified-Since: x",
 	} {
 		ann.do("PUT", "/not/a", "lost", header).is(501, "NotImplemented")
 	}

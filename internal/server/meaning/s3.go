@@ -15,3 +15,6 @@ func (r *Request) NoteChecksum(name, value string) (bool, *api.Problem) {
 	}
 	return true, r.apply(rule, name, value)
 }
+
+// CheckNoneMatch is CheckHead for an If-None-Match.
+func CheckNoneMatch(value string) *api.Problem { return checkTags("If-None-Match", value) }
