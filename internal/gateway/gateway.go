@@ -61,6 +61,7 @@ type Gateway struct {
 	observedQueues queues.ByShard
 	watchers       *watchers.Table
 	convoys        convoys
+	lookouts       lookouts
 	texts          texts
 	unechoed       unechoed
 

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/record"
 	"readgate/internal/replica"
 )
@@ -20,8 +20,6 @@ const (
 	maxFoundBytes, maxSearchedBytes = 1 << 20, 32 << 20
 	// searchFor is how long a query goes on finding nothing, before it returns an empty page.
 	searchFor = 500 * time.Millisecond
-	// A query that waits looks again when the log has grown, but leaves a gap, which doubles while it finds nothing.
-	minLookGap, maxLookGap = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 var (
@@ -40,28 +38,36 @@ var (
 func (g *Gateway) Commits(ctx context.Context, q record.Query) (*record.Page, error) {
 	until := time.Now().Add(q.Wait)
 	head, err := g.present(ctx)
-	if err == nil && q.After > head {
+	if err != nil {
+		return nil, refusal(err)
+	} else if q.After > head {
 		return nil, errChangesAhead
 	}
+	last := cmp.Or(q.Through, math.MaxInt64)
 	search := &record.Search{After: q.After, Filter: q.Filter, ReadSets: q.ReadSets, Keys: q.Keys, Gapless: true, Bounds: searchBounds(q.Limit)}
-	for gap := minLookGap; err == nil; gap = min(2*gap, maxLookGap) {
-		var page *record.Page
-		search.Through = max(search.After, min(head, cmp.Or(q.Through, head)))
-		if page, err = g.firstFound(ctx, search); err != nil {
-			break
-		}
+	var page *record.Page
+	findsNothing := func(through readgate.Position) bool {
+		search.Through = max(search.After, min(through, last))
+		page, err = g.firstFound(ctx, search)
 		//sim:plant record-spans-a-loss false
 		if q.After < g.Directory.Map().Settings.Floor {
-			return nil, errChangesGone
+			page, err = nil, errChangesGone
 		}
-		if !page.Empty() || page.More || q.Through != 0 && page.Through >= q.Through {
-			return page, nil
-		}
-		if head = g.awaitLog(ctx, page.Through, gap, until); head <= page.Through {
-			return page, nil
-		}
+		return err == nil && page.Empty() && !page.More
 	}
-	return nil, refusal(err)
+	if !findsNothing(head) || head >= last || q.Wait == 0 {
+		return page, refusal(err)
+	}
+	s := g.newSleeper(search)
+	defer g.lookouts.wake(s)
+	//sim:plant sleeper-joins-late true
+	if s.from <= search.After || findsNothing(s.from) {
+		s.sleep(ctx, until)
+		g.lookouts.wake(s)
+		search.After = max(search.After, min(s.quiet, last))
+		findsNothing(s.through)
+	}
+	return page, refusal(err)
 }
 
 func searchBounds(limit int) record.Bounds {
@@ -74,14 +80,6 @@ func (g *Gateway) present(ctx context.Context) (readgate.Position, error) {
 		return 0, err
 	}
 	return g.Sequencer.Barrier(ctx)
-}
-
-// awaitLog leaves a gap, waits for the log to pass a position, and returns how far it has come. It returns 0 once the time is up.
-func (g *Gateway) awaitLog(ctx context.Context, past readgate.Position, gap time.Duration, until time.Time) readgate.Position {
-	if time.Until(until) <= 0 || !wait.For(ctx, min(gap, time.Until(until))) {
-		return 0
-	}
-	return g.Partitions.AwaitPosition(ctx, past+1, until)
 }
 
 // firstFound takes a search's steps until one finds something, or it has taken too long. It moves the search's start along.

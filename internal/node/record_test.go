@@ -144,6 +144,33 @@ func TestAQueryWaitsForTheNextCommitThroughAFailover(t *testing.T) {
 	})
 }
 
+func TestQueriesThatWaitShareTheirLooks(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		const queries = 50
+		pages := make(chan string, queries)
+		for i := range queries {
+			go func() {
+				page, err := s.follow(0, record.Query{Filter: record.Filter{Prefix: fmt.Sprint("inbox/", i, "/")}, Wait: 5 * time.Second})
+				pages <- fmt.Sprint(tell(page.Commits), err)
+			}()
+		}
+		time.Sleep(time.Second)
+		sent := s.measure(func() {
+			s.Run(`ann put inbox/other x => accepted v1
+				ann put inbox/7/a/b x    => accepted v2
+				sleep 1s`)
+		})
+		if len(pages) != 1 || <-pages != "ann creates inbox/7/a/b:0<nil>" || sent[rpc.NodeRecord].frames > queries/4 {
+			s.t.Errorf("%d more were woken, after %d calls", len(pages), sent[rpc.NodeRecord].frames)
+		}
+		for range queries - 1 {
+			if got := <-pages; got != "<nil>" {
+				s.t.Errorf("another got %s", got)
+			}
+		}
+	})
+}
+
 func TestTheRecordOutlastsEveryDisk(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		for _, i := range s.all() {

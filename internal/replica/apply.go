@@ -136,7 +136,7 @@ const maxBacklogBytes = 1 << 20
 // postpone puts the sessions' events in their replicas' backlogs, and all events in their news and logbooks.
 func (s *Store) postpone(events []routedEvent, h *event.Header) {
 	limit, newsLimit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare))), s.newsLimit()
-	sheetBytes := s.pageBytes()
+	sheetBytes := s.sheetBytes()
 	var full []*replica
 	s.backlogs.Lock()
 	for i := range events {

@@ -158,7 +158,8 @@ func (l *logbook) note(h *event.Header, e *event.Event, sheetBytes int) {
 }
 
 func (t *track) add(e record.Entry, logTime time.Duration, sheetBytes int) {
-	if len(t.open.Sheet) >= sheetBytes-sheetBytes/16 && e.Position > t.open.Position {
+	const headsAndKeyBytes = 32
+	if len(t.open.Sheet)+len(e.Body)+headsAndKeyBytes > sheetBytes && e.Position > t.open.Position {
 		t.full, t.open = t.sheets(), record.SheetWriter{}
 	}
 	if t.open.Sheet == nil {
@@ -178,7 +179,9 @@ func (t *track) sheets() []unsavedSheet {
 
 // sheetsPerValue unsaved sheets are saved as one. Each look at the present reads a sheet from its start,
 // so those in memory are small. But the database takes longer to find a small one than a search takes to read it.
-const sheetsPerValue = 8
+const sheetsPerValue = 32
+
+func (b *Budgets) sheetBytes() int { return b.pageBytes() / 4 }
 
 var sheetWriters = sync.Pool{New: func() any { return new(record.SheetWriter) }}
 
@@ -190,7 +193,7 @@ func (r *replica) saveLogbook() {
 	for t := range record.Tracks {
 		sheets := l.tracks[t].sheets()
 		for i, s := range sheets {
-			if joined.Extend(s.Sheet, s.Horizon); i < len(sheets)-1 && len(joined.Sheet) < sheetsPerValue*r.store.pageBytes() {
+			if joined.Extend(s.Sheet, s.Horizon); i < len(sheets)-1 && len(joined.Sheet) < sheetsPerValue*r.store.sheetBytes() {
 				continue
 			}
 			//sim:plant sheet-not-saved skip if s.Position%7 == 0

@@ -43,7 +43,7 @@ func recordPeak(b *testing.B) (*loneStore, event.Header) {
 		r := s.live.Load()[s.Directory.Map().PartitionOf(id)]
 		s.postpone([]routedEvent{{r, event.Event{Kind: event.KindCommit, Position: h.Position, Body: body.End(false)}}}, &h)
 		decision := wire.Marshal(&event.Decision{Key: readgate.KeyID(id, shard), Outcome: []byte{0}})
-		if r.logbook.note(&h, &event.Event{Kind: event.KindDecision, Position: h.Position, Body: decision}, s.pageBytes()); i%(10*perSecond) == 0 {
+		if r.logbook.note(&h, &event.Event{Kind: event.KindDecision, Position: h.Position, Body: decision}, s.sheetBytes()); i%(10*perSecond) == 0 {
 			for _, r := range s.replicas() {
 				r.progress.Load().reach(h.Stamp)
 				s.checkpoint(r)

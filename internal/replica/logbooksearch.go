@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"sort"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,6 +26,9 @@ func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*recor
 	partitions, timeout := len(s.Directory.Map().Partitions), 2*s.router.HedgeAfter()
 	if search.Through-search.After > recentPositions {
 		timeout = timing.AskTimeout
+	}
+	if s.held.Load() > 0 && !s.lagging() { // if it is only busy, a call for each of its partitions would make that worse
+		s.applied.Await(ctx, uint64(search.Through), timing.AskTimeout/2)
 	}
 	parts, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*record.Found, *cluster.PartitionSet) {
 		q := &nodeRecordQuery{*search, *wanted}
@@ -52,11 +54,11 @@ func (s *Store) SearchLogbook(ctx context.Context, partition int, search *record
 	return ask[record.Found](ctx, s, rpc.Record, &recordQuery{target{partition, search.Through}, *search})
 }
 
-// AwaitPosition waits until the log has reached a position, or until some time, and returns how far it has come.
-func (s *Store) AwaitPosition(ctx context.Context, position readgate.Position, until time.Time) readgate.Position {
-	for ctx.Err() == nil && time.Now().Before(until) && s.Directory.Stamp().Position < position {
+// AwaitPosition waits until the log has reached a position, or ctx ends, and returns how far it has come.
+func (s *Store) AwaitPosition(ctx context.Context, position readgate.Position) readgate.Position {
+	for ctx.Err() == nil && s.Directory.Stamp().Position < position {
 		// A node that has no replica applies nothing, and hears of the log only from heartbeats.
-		s.applied.Await(ctx, uint64(position), min(time.Until(until), timing.ReportTicks*timing.RaftTick))
+		s.applied.Await(ctx, uint64(position), timing.ReportTicks*timing.RaftTick)
 	}
 	return s.Directory.Stamp().Position
 }

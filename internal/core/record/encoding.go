@@ -148,10 +148,19 @@ func (f *Filter) takesShard(name []byte) bool {
 	return hasPrefix(name, f.Prefix) && (f.System || !hasPrefix(name, readgate.SystemShard("")))
 }
 
+func (f *Filter) takesSession(name []byte) bool {
+	return (f.Session == "" || string(name) == f.Session) && hasPrefix(name, f.SessionPrefix)
+}
+
+// Takes reports whether a session's write of a shard passes the filter.
+func (f *Filter) Takes(session, shard string) bool {
+	return f.takesSession([]byte(session)) && f.takesShard([]byte(shard))
+}
+
 // takes reports whether a commit passes the filter.
 func (f *Filter) takes(summary []byte) bool {
 	s := openSummary(summary)
-	if f.Session != "" && string(s.session) != f.Session || !hasPrefix(s.session, f.SessionPrefix) {
+	if !f.takesSession(s.session) {
 		return false
 	}
 	for w := range s.writes() {

@@ -99,6 +99,8 @@ var plants = map[string]int{
 	"record-outruns-a-partition": 1, // a page goes beyond what one node has searched
 	"record-spans-a-loss":        2, // a page goes on across lost entries
 	"rider-follows-nothing":      1, // a convoy's member has the wrong version before its write
+	"sleeper-misses-subfolders":  1, // a query that waits is not woken by a write further down
+	"sleeper-joins-late":         1, // it passes over what came between its own search and the lookout's
 	"record-omits-listings":      1, // a read set has only shards
 
 	// Appends, adds and takes.

@@ -18,6 +18,8 @@ import (
 type consumer struct {
 	*world
 	query record.Query
+	// crowds is set if it keeps to the first host, where others wait too.
+	crowds bool
 
 	pages   []consumedPage
 	commits map[readgate.Position]*record.Commit
@@ -41,11 +43,17 @@ type consumedWrite struct {
 
 func (w *world) startConsumers() {
 	queries := []record.Query{{ReadSets: true, Keys: true}, {Filter: record.Filter{Prefix: pick("", shardName(0), partsPrefix)}, Limit: pick(1, 3, 100)}}
-	for _, q := range queries {
-		c := &consumer{world: w, query: q, commits: map[readgate.Position]*record.Commit{}, keys: map[readgate.ID]int{}, latest: map[string]consumedWrite{}}
+	for i := range pick(0, 3) {
+		queries = append(queries, record.Query{Filter: record.Filter{Prefix: shardName(i)}})
+	}
+	for i, q := range queries {
+		c := &consumer{world: w, query: q, crowds: i >= 2, commits: map[readgate.Position]*record.Commit{}, keys: map[readgate.ID]int{}, latest: map[string]consumedWrite{}}
 		w.consumers = append(w.consumers, c)
 		go func() {
 			for rest := pick(300*time.Millisecond, 3*time.Second, 20*time.Second); ; {
+				if c.crowds {
+					rest = 20 * time.Millisecond
+				}
 				if !c.step() {
 					time.Sleep(spread(time.Millisecond, rest))
 				}
@@ -57,7 +65,9 @@ func (w *world) startConsumers() {
 // step asks for a page, and reports whether there is more.
 func (c *consumer) step() (more bool) {
 	q, h, asked := c.query, pick(c.hosts...), c.clock.Nanos()
-	q.Wait = pick(0, time.Second)
+	if q.Wait = pick(0, time.Second); c.crowds {
+		h, q.Wait = c.hosts[0], spread(50*time.Millisecond, time.Second)
+	}
 	var page *record.Page
 	var reach record.Reach
 	var err, reachErr error
