@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/record"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
@@ -46,8 +47,13 @@ func TestLargeReadSetSendsTheLeaderLittle(t *testing.T) {
 		}
 		s.Run(think)
 		sent := s.measure(func() { s.on(a, "agent put doc0 1 key=a => accepted v1") })
-		if sent[rpc.Submission].bytes > 5*reads || sent[rpc.Heads].frames > 0 {
-			s.t.Errorf("it sent the leader %d bytes, and asked for %d heads", sent[rpc.Submission].bytes, sent[rpc.Heads].frames)
+		// The read set for the record of commits is payload, which the leader only copies.
+		set := record.BeginBody(nil, nil, 0)
+		for _, r := range s.recorded(a, record.Query{ReadSets: true}).Commits[0].ReadSet.Reads {
+			set.Add(&r.Read, r.Answer)
+		}
+		if recorded := len(set.End(false)); recorded > 6*reads || sent[rpc.Submission].bytes-recorded > 5*reads || sent[rpc.Heads].frames > 0 {
+			s.t.Errorf("it sent the leader %d bytes, %d of them for the record, and asked for %d heads", sent[rpc.Submission].bytes, recorded, sent[rpc.Heads].frames)
 		}
 		s.on(b, "owner put doc7 1 + put doc999 1 => accepted v2")
 		s.on(a, "agent put doc0 2 key=b => stale_read doc7:v0>v2 doc999:v0>v2")
