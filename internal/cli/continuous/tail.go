@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/backups"
 	"readgate/internal/server/operator"
@@ -22,6 +23,7 @@ import (
 const (
 	// While nothing is committed, only one in idleIntervals has a segment. That shows how far the backup reaches.
 	idleIntervals = 10
+	retryAfter    = 250 * time.Millisecond
 	// putTimeout ends an upload whose connection has died silently.
 	putTimeout = 2 * time.Minute
 	// finishTimeout is for the last commits, once the follower has been told to stop.
@@ -83,7 +85,7 @@ func (t *tail) step(ctx context.Context) (pause time.Duration, err error) {
 	case isGone(err):
 		return t.Interval, t.skip(ctx, err)
 	case err != nil:
-		return min(t.Interval, time.Second) / 4, err
+		return min(t.Interval, retryAfter), err
 	case more:
 		return 0, nil
 	}
@@ -94,11 +96,10 @@ func (t *tail) step(ctx context.Context) (pause time.Duration, err error) {
 func (t *tail) finish(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
-	for more := true; more && err == nil; {
-		more, err = t.advance(ctx, true)
-	}
-	if err != nil {
-		return fmt.Errorf("stopped at %v, and cannot save any later commits: %w", t.end, err)
+	for more, began := true, time.Now(); more || err != nil; {
+		if more, err = t.advance(ctx, true); err != nil && (time.Since(began) > patience || !wait.For(ctx, retryAfter)) {
+			return fmt.Errorf("stopped at %v, and cannot save any later commits: %w", t.end, err)
+		}
 	}
 	stored, err := t.newest(ctx)
 	if err == nil && (len(stored.bases) == 0 || chainFrom(stored.bases[len(stored.bases)-1], stored.segments).end().Position < t.end.Position) {

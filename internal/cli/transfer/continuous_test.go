@@ -1,8 +1,10 @@
 package transfer_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -12,9 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
+	"readgate/internal/cli/transfer"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
@@ -172,6 +177,7 @@ func TestAFollowerResumesMendsGapsAndDropsWhatIsOld(t *testing.T) {
 		first, second := s.follow(place, time.Hour), s.follow(place, time.Hour)
 		write()
 		first()
+		s.awaitReport(backups.Continuous, time.Now())
 		write()
 		second()
 		write()
@@ -209,3 +215,55 @@ func TestAFollowerResumesMendsGapsAndDropsWhatIsOld(t *testing.T) {
 	s.wantLatest(place)
 	must(t, verifyAll())
 }
+
+func TestAVouchThatLosesCommitsIsAGap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for real elections")
+	}
+	s, place := newSite(t, nodetest.Options{Nodes: 3}), newPlace(t)
+	stop := s.follow(place, time.Hour)
+	kept := s.want("", "ann", "PUT", "plan", "kept").version
+	s.awaitReport(backups.Continuous, time.Now())
+	s.Crash(1, 2)
+	for _, i := range []int{1, 2} {
+		s.Disks[i] = vfs.NewCrashableMem()
+		s.Restart(i)
+	}
+	eventually(t, "the vouch", func() bool {
+		_ = s.Nodes[1].Vouch(t.Context(), 1) // which is refused until the node asks for one
+		return s.Nodes[0].Gateway().LostBefore() != 0
+	})
+	s.awaitReport(backups.Gap, time.Time{})
+	s.want("", "-", "PUT", operator.ShardPath+"?name=note", "since")
+	s.awaitReport(backups.Continuous, time.Now())
+	stop()
+	s.wantLatest(place)
+	_, err := place.Verify(t.Context(), continuous.Moment{Position: kept}, quiet{})
+	must(t, err)
+	if _, err := place.Verify(t.Context(), continuous.Moment{Position: s.Nodes[0].Gateway().LostBefore() - 1}, quiet{}); !errors.Is(err, continuous.ErrGap) {
+		t.Errorf("a position that may have been lost gave %v", err)
+	}
+}
+
+func TestAClusterThatDoesNotReadBackAsTheBackupStaysClosed(t *testing.T) {
+	old := newSite(t, nodetest.Options{})
+	old.want("", "ann", "PUT", "plan", "right", "Content-Type: text/plain")
+	file, contents := old.backup()
+	s := foundFor(t, file, nodetest.Options{})
+	_, err := transfer.Restore(t.Context(), s.admin, file, false, meddler{func() {
+		var batch bytes.Buffer
+		out := archive.NewWriter(&batch, contents.Header)
+		_ = errors.Join(out.Write(&archive.Shard{Name: "plan", ContentType: "text/plain", Content: []byte("wrong")}), out.End(nil))
+		s.do("-", "POST", operator.RestorePath, batch.String())
+	}})
+	if err == nil || !strings.Contains(err.Error(), `"plan" is not the backup's`) {
+		t.Errorf("the restore gave %v", err)
+	}
+	s.want(readgate.Unavailable, "ann", "GET", "plan", "")
+}
+
+// A meddler acts after each batch of a restore.
+type meddler struct{ act func() }
+
+func (meddler) Begin(string, int, int64) {}
+func (m meddler) Add(int, int64)         { m.act() }
