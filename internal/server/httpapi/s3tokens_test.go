@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"hash"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"readgate"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
 
@@ -83,16 +85,14 @@ func TestS3Signatures(t *testing.T) {
 	}
 	equal(t, "the object", ann.do("GET", "/team/a", "").ok().body, long)
 
-	var names []string
-	backup, err := archive.NewReader(strings.NewReader(s.do("GET", "/v1/admin/backup", "", asAdmin).ok().body))
-	equal(t, "the error of the backup", err, nil)
-	err = backup.Each(func(record archive.Record) error {
-		if shard, ok := record.(*archive.Shard); ok && readgate.IsSystemShard(shard.Name) {
-			names = append(names, shard.Name)
-		}
-		return nil
-	})
-	equal(t, "the backup's system shards", fmt.Sprint(names, err), "[/tokens] <nil>")
+	for _, path := range []string{operator.BackupPath, operator.SegmentQuery{}.Path()} {
+		backup, err := archive.NewReader(strings.NewReader(s.do("GET", path, "", asAdmin).ok().body))
+		equal(t, "the error of "+path, err, nil)
+		var text strings.Builder
+		err = backup.Each(func(record archive.Record) error { return json.NewEncoder(&text).Encode(record) })
+		has := func(shard string) bool { return strings.Contains(text.String(), `"`+shard+`"`) }
+		equal(t, "the hashes and the signers in "+path, fmt.Sprint(has("/tokens"), has(readgate.SignersShard), err), "true false <nil>")
+	}
 }
 
 type closableHash struct{ hash.Hash }
