@@ -29,17 +29,16 @@ type upgrade struct {
 	waylay atomic.Pointer[chan func()]
 }
 
-// playUpgrade runs a test once every node has been restarted with the next build.
+// playUpgrade runs a test on a cluster of this version whose nodes all run the next build.
 func playUpgrade(t *testing.T, nodes int, test func(*upgrade)) {
 	u := &upgrade{builds: map[int]cluster.Version{}}
+	for i := range nodes {
+		u.builds[i] = nextVersion
+	}
 	configure := func(cfg *node.Config) { cfg.Version, cfg.Network = u.builds[int(cfg.ID)], waylaying{cfg.Network, u} }
 	play(t, nodetest.Options{Nodes: nodes, Configure: configure}, func(s *stage) {
 		u.stage = s
 		s.Run("owner put plan 1 => accepted v1 \n bob get plan => v1 1 \n owner put plan 2 => accepted v2")
-		for _, i := range s.all() {
-			u.replaceBuild(i, nextVersion)
-			s.AwaitReady()
-		}
 		test(u)
 		s.AwaitReady()
 		for _, i := range s.all() {
@@ -124,7 +123,7 @@ func (u *upgrade) waylaidFinalization(via int) (deliver func()) {
 func TestNodesCanGoBackUntilAnUpgradeIsFinalized(t *testing.T) {
 	playUpgrade(t, 4, func(u *upgrade) {
 		u.speak(thisVersion)
-		for _, i := range u.all() {
+		for _, i := range []int{u.Leader(), 3} { // which is no member
 			u.replaceBuild(i, thisVersion)
 			u.refuses((i+1)%4, fmt.Sprintf("cannot speak version %d runs on node %d:", nextVersion, i)) // before any map can say so
 			u.AwaitReady()
