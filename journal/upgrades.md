@@ -20,7 +20,7 @@ The byte makes safety independent of any check that all nodes are able. Bytes of
 To that build the cluster looks as if it had been cut off, which every promise already allows for. It also works over `memnet`, so the simulation runs it.
 It costs one byte beside the 8 of a frame's header, and two atomic loads. We did not time that.
 
-A receiver waits for its label's two syncs, and does not drop the frame, since a lost answer costs a gateway 0.5 s. Under load, the longest time with no accept around `finalize` was 20 ms, as in the calm before.
+A receiver waits for its label's two syncs, and does not drop the frame, since a lost answer costs a gateway 0.5 s. Under load, the longest time with no accept around `finalize` was 20 to 70 ms, and no longer than in the calm before.
 
 ## Who has to be able
 
@@ -44,6 +44,7 @@ Those builds trade hellos and then hang up, so a hello is all that a new node ca
 
 `internal/verify/nextbuild` compiles a version 8 whose heartbeats, maps, deltas and backups version 7 cannot read once it is finalized. That takes 130 s of CPU, so the tests only check that its edits fit.
 They and the simulation raise `node.Config.Version` instead. At first the simulation finalized in 1 of 11 upgrades, since some other fault always had a node down; it now waits a while for all to be ready.
+With that fault added to every scenario, 72 seeds finalized 48 times, were refused 98 times, and passed. Seeds 3, 4, 13 and 34 found the four plants.
 
 With the two real builds under load, nodes were killed and started with version 7 between 0 and 20 ms after `finalize` was sent: the leader, a follower, all followers, or all.
 In 14 rounds the cluster ended on version 7 nine times and on 8 five times. Every label agreed, no answer of `finalize` was untrue, and no history had a violation.
@@ -51,19 +52,24 @@ In 14 rounds the cluster ended on version 7 nine times and on 8 five times. Ever
 ### A month's operations
 
 [`bench/zones --upgrade-to`](../bench/README.md#a-months-operations) ran six nodes on six cores, at a tenth of the peak: 800 attempts a second. The limits were set first: no request given up, no 0.7 s without an accept, and no violation.
-The first run had its data on a disk that other work kept busy, and fell behind its load even in the calm. The second had it in memory.
+The first run had its data on a disk that other work was using, and fell behind its load even in the calm; we did not find out why. The second had it in memory, and the third on that disk again.
 
-| during | no accept for, on the busy disk | in memory | commit p99, in memory |
-|---|---|---|---|
-| nothing | 230 ms | 20 ms | 54 ms |
-| a rolling restart | 250 ms | 50 ms | 123 ms |
-| the loss of the leader's zone | 320 ms | 330 ms | 5,107 ms |
-| an upgrade | 50 ms | 40 ms | 147 ms |
-| a rollback | 90 ms | 40 ms | 136 ms |
-| the upgrade again | 70 ms | 70 ms | 180 ms |
-| finalizing it | 70 ms | 20 ms | 94 ms |
-| a rotation | 50 ms | 20 ms | 92 ms |
-| a last rolling restart | 70 ms | 70 ms | 131 ms |
+| during | no accept for, in the three runs | commit p99, in the third |
+|---|---|---|
+| nothing | 230, 20, 50 ms | 105 ms |
+| a rolling restart | 250, 50, 70 ms | 180 ms |
+| the loss of the leader's zone | 320, 330, 340 ms | 5,107 ms |
+| an upgrade | 50, 40, 50 ms | 219 ms |
+| a rollback | 90, 40, 70 ms | 215 ms |
+| the upgrade again | 70, 70, 70 ms | 272 ms |
+| finalizing it | 70, 20, 20 ms | 101 ms |
+| a rotation | 50, 20, 10 ms | 48 ms |
+| a last rolling restart | 70, 70, 70 ms | 131 ms |
 
-Neither run gave a request up, and their 1.25 and 0.84 million requests had no violation. Agents retried 528 and 448 times, after a refused connection or a timeout, and five times in all after a broken connection.
+No run gave a request up, and their 1.25, 0.84 and 1.05 million requests had no violation. Agents retried 528, 448 and 309 times, after a refused connection or a timeout, or in five cases a broken connection.
 The 5 s in the third row is the client's own timeout: a zone that is lost without a word cannot refuse a request.
+
+### The released formats
+
+The real binaries of `3862369`, `6f358d0` and `42a5c23` each filled clusters of 1, 3 and 5 nodes with 2,600 shards, sessions, keys, a token and the earlier kinds of tombstone.
+Every cluster opened whole, also after twelve kills in a row between 3 ms and 1 s into its start. Every backup restored, also when the first attempt was killed.

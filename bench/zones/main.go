@@ -52,7 +52,7 @@ func main() {
 	pflag.StringVar(&b.memory, "memory", "2GiB", "each node's memory budget")
 	pflag.StringArrayVar(&b.settings, "setting", nil, "a `flag` of cluster init, such as --leader-zone=a; repeatable")
 	pflag.StringVar(&b.next, "upgrade-to", "", "`path` of a readgate of the next version: take the cluster through a month's operations")
-	pflag.DurationVar(&b.month, "month", 2*time.Minute, "whole seconds for which the agents then run")
+	pflag.DurationVar(&b.month, "month", 150*time.Second, "whole seconds for which the agents then run")
 	b.swarmArgs = b.ParseFlags("zones")
 	rig.Main(b.run)
 }
