@@ -54,6 +54,10 @@ The swarm needs twice the cores for MCP and had too few, so those runs also made
 What is left, in µs for each accept in the last profile: decoding the arguments 44, much of it a new buffer for the content; escaping 30; parsing 25; checking that content is text 22,
 which the escaper does again; and the heading and the test for base64, 6 each.
 
+Later, on a quiet machine, six pairs of checked runs at about 7,000 accepts a second gave 156, 177, 208, 258, 276 and 292 µs more than plain HTTP.
+A profile on a busy one had these shares of the servers' CPU: escaping 4.7%, decoding arguments 4.1, parsing 1.8, and 1.6 for the `TCP_INFO` that dates the request after one with a body. Nothing else reached 1%, so no local change was made.
+Two ideas are untried. A batch composes all its answers before it writes any, so each is escaped into a cold buffer of its own, and one warm buffer might do. And a commit's content is scanned twice, with its message and as an argument.
+
 ## What it costs elsewhere
 The library decodes from a copy of its input, and keeps that buffer in a pool however large it has grown. One commit of 16 MiB on each core would stay in memory for good.
 So text of over 1 MiB is decoded as a stream. That takes 4.4 ms a megabyte where the old library took 3, and makes five times the garbage. A decoder over a `bytes.Buffer` was no better.

@@ -61,3 +61,9 @@ A read that is sent back for a better guess is placed later than those after it 
 
 ## Checking it
 A history records an insert or a patch as the edit that comes to the same text. So the checker holds the layout too, and shares no code with the product.
+The simulation found each of six planted bugs within 16 seeds: a copy and a move of an unread source, the node's read of a source taken for a fetch, a line number and an index applied to a newer text, and an unchecked format.
+On real processes, 16 agents made 5,057 patches, inserts and moves while the leader was killed six times. Every document ended with each accepted change once, in order.
+
+## What plain requests pay
+`closed` ran three times before and after these changes, alternately, on a quiet machine. An attempt cost 746, 609 and 619 µs before, and 640, 626 and 636 after. The first run was disturbed.
+Through MCP it cost 888, 826 and 844 before, and 836, 820 and 802 after. So a change of up to 3% either way cannot be ruled out. `BenchmarkRoundTrip` allocates the same as before.

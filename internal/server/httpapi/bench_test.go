@@ -40,6 +40,7 @@ func (instant) Expect(int)                               {}
 func (instant) SpanSince(time.Time) arrival.Span         { return arrival.Span{} }
 func (instant) Arrivals() *arrival.Table                 { return arrival.NewTable(time.Now()) }
 func (instant) BehindHTTPProxy() bool                    { return false }
+func (instant) InParts(string) bool                      { return false }
 func (instant) Arrive(time.Time) *gateway.Arrival        { return nil }
 
 func (instant) BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing {
