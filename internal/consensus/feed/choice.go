@@ -39,13 +39,17 @@ func (p *Source) members() []*cluster.Node {
 }
 
 // Holders returns a group's holders in the order in which to ask them. Even a silent one is listed, since it may have the only copy within reach.
+// The relay is the last of its zone, since it already sends each bundle to all the others.
 func (p *Source) Holders(group cluster.GroupID) []*cluster.Node {
 	m := p.Directory.Map()
 	if m == nil || m.Group(group) == nil {
 		return nil
 	}
 	g := m.Group(group)
-	nodes := putLast(p.nearestFirst(m, g.Holders()), func(n *cluster.Node) bool { return n.ID != p.Self.ID })
+	relays := g.RelayOrder()
+	nodes := putLast(p.nearestFirst(m, g.Holders()), func(n *cluster.Node) bool { return slices.Index(relays, n.ID) == 0 })
+	nodes = putLast(nodes, func(n *cluster.Node) bool { return n.Zone != p.Self.Zone })
+	nodes = putLast(nodes, func(n *cluster.Node) bool { return n.ID != p.Self.ID })
 	nodes = putLast(nodes, func(n *cluster.Node) bool { return n.ID == g.Incoming })
 	return putLast(nodes, func(n *cluster.Node) bool { return n.ID != p.Self.ID && slices.Contains(p.Silent(), n.ID) })
 }

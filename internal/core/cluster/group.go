@@ -26,6 +26,9 @@ func (g *Group) Fields(c *wire.Codec) {
 	c.Bool(&g.Closed)
 }
 
+// RelayOrder returns its whole holders in the order in which gateways try them, where zones do not decide.
+func (g *Group) RelayOrder() []NodeID { return rotated(g.Replicas, int(g.ID)) }
+
 // Group returns the group with the given ID, or nil.
 func (m *Map) Group(id GroupID) *Group {
 	for i := range m.Groups {
@@ -86,7 +89,7 @@ func (m *Map) Relays(self NodeID, silent []NodeID) (relays []Relay) {
 	own := min(place*len(open)/len(m.Nodes), len(open)-1)
 	others := slices.Concat(open[:own], open[own+1:])
 	for _, g := range slices.Concat(open[own:own+1], rotated(others, place)) {
-		holders := rotated(g.Replicas, int(g.ID))
+		holders := g.RelayOrder()
 		near := max(0, slices.IndexFunc(holders, func(id NodeID) bool { return m.Node(id).Zone == gateway.Zone }))
 		for _, id := range rotated(holders, near) {
 			relays = append(relays, Relay{g.ID, id})
