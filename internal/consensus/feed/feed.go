@@ -54,9 +54,15 @@ type Feed struct {
 // Feed returns a new feed.
 func (p *Source) Feed() *Feed { return p.PushedFeed(nil) }
 
-// PushedFeed returns a feed that is sent new entries once in each of the node's ticks. It must be read until the node stops.
+// PushedFeed returns a feed that is sent new entries about once in each of the node's ticks. It must be read until the node stops.
+// Its streams share that allowance, or the sources' packets would grow with both the nodes and the groups.
 func (p *Source) PushedFeed(tick func() time.Duration) *Feed {
-	return &Feed{local: p, tick: tick, log: &stream{local: p, tick: tick}}
+	f := &Feed{local: p}
+	if tick != nil {
+		f.tick = func() time.Duration { return pushEvery(tick(), len(f.groups)) }
+	}
+	f.log = &stream{local: p, tick: f.tick}
+	return f
 }
 
 // Next waits for entries after an index. They hold at least the events of the

@@ -19,6 +19,11 @@ const (
 	maxPushesWaiting = 256
 )
 
+// pushEvery returns the time between the pushes of each of a feed's streams.
+func pushEvery(tick time.Duration, groups int) time.Duration {
+	return max(tick, min(tick+time.Duration(groups)*timing.MaxTick, timing.MaxAskedTick))
+}
+
 // pushed is a stream's end of a subscription.
 type pushed struct {
 	subscription // whose index is that of the last push
