@@ -45,7 +45,7 @@ type leaderState struct {
 	flying       []flight
 	proposed     time.Time
 	busy         bool // see busyOps
-	pace         pace
+	paces        paces
 	gathering    gather.Wait
 	gathered     *time.Timer // wakes the peer at its end
 	// notBefore keeps positions behind the clock; see cluster.TimeOwed.
@@ -79,7 +79,7 @@ func openLeaderState(m *member) *leaderState {
 	m.appended = time.Now()
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
-		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{},
+		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{}, paces: paces{},
 		gathered: time.AfterFunc(0, m.baton.pass),
 	}
 }
@@ -100,7 +100,6 @@ func (o *leaderState) admit(p *parcel) {
 		o.gathering.Add(p.Bundle.Relay, slices.ContainsFunc(p.Submissions, func(s protocol.Submission) bool { return s.Ticking }), now)
 	default:
 		s := &p.Submissions[0]
-		o.pace.count(s.Client, now)
 		o.gathering.Add(s.Client, s.Ticking, now)
 	}
 	o.waiting, o.waitingBytes = append(o.waiting, p), o.waitingBytes+p.bytes
@@ -214,9 +213,11 @@ func (o *leaderState) order() (answers []answer) {
 func (o *leaderState) orderParcel(p *parcel, shed bool) answer {
 	a := answerTo(p)
 	a.Verdicts, a.dated = make([]protocol.Verdicts, 0, len(p.Submissions)), make([]readgate.Position, 0, len(p.Submissions))
+	pace := o.paces.of(p)
 	for i := range p.Submissions {
 		s := &p.Submissions[i]
-		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Received: o.logTime(p.received) - s.Held}
+		pace.count(s.Client, p.received)
+		v := protocol.Verdicts{Stream: s.Stream, Tick: pace.tick, Received: o.logTime(p.received) - s.Held}
 		switch {
 		case !p.admitted[i]:
 			o.sequencer.Skip(s.Ops.Count)

@@ -25,3 +25,29 @@ func TestOnlyManyBusyGatewaysAreAskedForALongerTick(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRelaysGatewaysAreCountedApart(t *testing.T) {
+	const ms = time.Millisecond
+	all, began := paces{}, time.Now()
+	from := func(relay uint64, at time.Time) *pace {
+		p := &parcel{received: at}
+		p.Bundle.Relay = relay
+		return all.of(p)
+	}
+	now := began
+	for ; now.Sub(began) < 3*timing.PaceWindow; now = now.Add(5 * ms) {
+		for relay, gateways := range []uint64{2, 20, 40} {
+			for client := range gateways {
+				from(uint64(relay), now).count(client, now)
+			}
+		}
+	}
+	for relay, want := range []time.Duration{0, 2 * ms, 4 * ms} {
+		if got := from(uint64(relay), now).tick; got != want {
+			t.Errorf("the gateways of relay %d are asked for %v, want %v", relay, got, want)
+		}
+	}
+	if from(7, now.Add(time.Minute)); len(all) != 1 {
+		t.Errorf("%d relays are remembered, though only one is in use", len(all))
+	}
+}
