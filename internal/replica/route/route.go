@@ -5,6 +5,8 @@
 package route
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -30,12 +32,16 @@ type Router struct {
 
 	// These are what it has lately seen of the others' answers.
 	callNanos atomic.Int64 // a moving average
-	penalty   atomic.Pointer[penalty]
+	// penalties has when each peer last failed, by address. The map is never changed, and a race loses one failure at worst.
+	penalties atomic.Value
 }
 
-type penalty struct {
-	address string
-	since   time.Time
+// Took notes how long a node took to answer a call that was not hedged.
+func (r *Router) Took(address string, took time.Duration) {
+	if took > r.HedgeAfter() {
+		r.Failed(address)
+	}
+	r.answered(address, address, took)
 }
 
 // answered notes who answered a query, and who was asked first.
@@ -48,7 +54,26 @@ func (r *Router) answered(first, from string, took time.Duration) {
 }
 
 // Failed has a node asked last for a while.
-func (r *Router) Failed(address string) { r.penalty.Store(&penalty{address, time.Now()}) }
+func (r *Router) Failed(address string) {
+	next := map[string]time.Time{}
+	maps.Copy(next, r.failures())
+	maps.DeleteFunc(next, func(_ string, at time.Time) bool { return time.Since(at) >= penaltyFor })
+	next[address] = time.Now()
+	r.penalties.Store(next)
+}
+
+func (r *Router) failures() map[string]time.Time {
+	failures, _ := r.penalties.Load().(map[string]time.Time)
+	return failures
+}
+
+// penalty returns for how much longer a node is asked last.
+func (r *Router) penalty(address string) time.Duration {
+	if at, failed := r.failures()[address]; failed {
+		return max(0, penaltyFor-time.Since(at))
+	}
+	return 0
+}
 
 // HedgeAfter is how long one replica has before the next is asked too. It grows when all peers are slow,
 // because of this node or the network. Asking twice would then only add to the load.
@@ -58,7 +83,7 @@ func (r *Router) HedgeAfter() time.Duration {
 
 // Sources returns the addresses of a partition's other replicas that the leader is
 // hearing from. Those in this node's zone come first, since traffic between zones is slow and is paid for.
-// The leader, which every request waits for, is the last of those or of the others. Last of all is a peer that has just failed to answer.
+// The leader, which every request waits for, is the last of those or of the others. Last of all are peers that have just been slow, the latest last.
 //
 // Otherwise they are in random order, or, if steady, nearest first. Each node then asks few
 // others, and its calls share packets.
@@ -85,10 +110,6 @@ func (r *Router) Sources(partition int, steady bool) []string {
 			addresses = append(addresses, m.Node(id).Address)
 		}
 	}
-	if g := r.penalty.Load(); g != nil && time.Since(g.since) < penaltyFor {
-		if i := slices.Index(addresses, g.address); i >= 0 {
-			addresses = append(slices.Delete(addresses, i, i+1), g.address)
-		}
-	}
+	slices.SortStableFunc(addresses, func(a, b string) int { return cmp.Compare(r.penalty(a), r.penalty(b)) })
 	return addresses
 }
