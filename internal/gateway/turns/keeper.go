@@ -14,6 +14,8 @@ const (
 	reviewEvery = 50 * time.Millisecond
 	// The hot shards are announced when they change, and again every announceEvery.
 	announceEvery = time.Second
+	// Every node gets the whole list from the leader's machine, so a long one is sent less often in a large cluster.
+	announcedBytesPerSecond = 2 << 20
 )
 
 // A Keeper runs the queues for whichever gateways ask it. Every node has one, and
@@ -70,13 +72,23 @@ func (k *Keeper) schedule() {
 	}
 }
 
+// announceAfter returns how long after the last list another may be sent.
+func announceAfter(hot []string, nodes int) time.Duration {
+	bytes := 0
+	for _, name := range hot {
+		bytes += nodes * len(name)
+	}
+	return min(announceEvery, time.Duration(bytes)*(time.Second/announcedBytesPerSecond))
+}
+
 func (k *Keeper) review() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	defer k.schedule()
 	now := time.Now()
 	hot := k.queues.Review(now)
-	if slices.Equal(hot, k.hot) && (len(hot) == 0 || now.Sub(k.announced) < announceEvery) {
+	if slices.Equal(hot, k.hot) && (len(hot) == 0 || now.Sub(k.announced) < announceEvery) ||
+		now.Sub(k.announced) < announceAfter(hot, len(k.directory.Map().AllNodes())) {
 		return
 	}
 	k.hot, k.announced = hot, now
