@@ -28,6 +28,7 @@ func (g *Gateway) ReadChanges(ctx context.Context, session string, named Named, 
 		return Receipt{}, refusal(err)
 	}
 	glimpse := &event.Glimpse{AsOf: page.Through}
+	//sim:plant change-current-when-recorded insert glimpse.AsOf = g.Directory.Stamp().Position
 	for _, shard := range slices.Sorted(maps.Keys(latest)) {
 		glimpse.Shown = append(glimpse.Shown, event.Fact{Subject: readgate.Subject{Name: shard}, Version: latest[shard]})
 	}

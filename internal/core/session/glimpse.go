@@ -13,6 +13,7 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 		return
 	}
 	for _, shown := range g.Shown {
+		//sim:plant unrecorded-change skip
 		s.glimpse(at, g.AsOf, shown)
 	}
 	s.enforceLimit(h.MaxReads)

@@ -62,6 +62,10 @@ var plants = map[string]int{
 	// Resets.
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
 
+	// The feed of changes.
+	"unrecorded-change":            1, // what a page shows is no read
+	"change-current-when-recorded": 1, // an old version on it passes for a current one
+
 	// Changes in a rejection.
 	"unrecorded-diff":        1, // what a rejection shows is no read
 	"unechoed-diff-replaces": 1, // it helps a commit that does not echo its receipt

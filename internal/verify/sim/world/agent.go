@@ -31,6 +31,9 @@ type agent struct {
 	mcpShare float64
 	// askingShare is the chance that a commit asks for the changes in its rejection.
 	askingShare float64
+	// feedShare is the chance that a read is of a page of changes. It has been shown them up to feedAt.
+	feedShare float64
+	feedAt    readgate.Position
 }
 
 // A recollection is what an agent knows in one session.
@@ -42,7 +45,7 @@ type recollection struct {
 }
 
 func (w *world) runAgent() {
-	a := &agent{client: client{world: w, pool: w.newPool()}, loyalty: pick(0, 0, 0.8, 0.95), mcpShare: pick(0, 0, 0, 0.3, 0.9), askingShare: pick(0, 0.5, 1)}
+	a := &agent{client: client{world: w, pool: w.newPool()}, loyalty: pick(0, 0, 0.8, 0.95), mcpShare: pick(0, 0, 0, 0.3, 0.9), askingShare: pick(0, 0.5, 1), feedShare: pick(0, 0, 0.05, 0.3)}
 	if w.faults != nil {
 		a.flakiness = pick(0, 0.01, 0.1)
 		a.pool.resetsAfter, a.pool.ignoresClose = pick(0, 0, 0, spread(10*time.Millisecond, 3*time.Second)), chance(0.1)
@@ -142,6 +145,8 @@ func (a *agent) headOrFetch() {
 		a.list(pick(prefixes...), pick(1, 3, 100))
 	case chance(0.1):
 		a.read(history.Head, shard)
+	case chance(a.feedShare):
+		a.readChanges()
 	case chance(0.05):
 		if x := a.askIfExists(shard); !x.Unseen {
 			a.remember(x)

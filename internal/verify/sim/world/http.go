@@ -80,6 +80,7 @@ type answer struct {
 	next    string // the cursor of a listing's next page
 	closes  bool
 	glances []history.Op // the objects that an S3 listing showed
+	feed    feedPage
 }
 
 // expectedCodes are all that a well-formed request may get.
@@ -103,6 +104,9 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 	}
 	op.Replayed = response.Header.Get("Idempotent-Replayed") == "true"
 	switch {
+	case op.InFeed:
+		a.feed = w.decodeFeed(op, body)
+		return a
 	case op.Kind == history.Get && op.Status == http.StatusOK:
 		a.content, op.Content = body, history.Sum(body)
 		return a

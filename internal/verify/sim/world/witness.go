@@ -38,7 +38,7 @@ func (w *world) exchanges() (all []*exchange) {
 	slices.SortStableFunc(all, func(a, b *exchange) int { return cmp.Compare(a.StartNanos, b.StartNanos) })
 	markReplays(all)
 	dateByBrokenPosts(all)
-	return slices.DeleteFunc(all, func(x *exchange) bool { return x.Kind == notice })
+	return w.spellOutFeeds(slices.DeleteFunc(all, func(x *exchange) bool { return x.Kind == notice }))
 }
 
 // historyOf returns the ops of some exchanges. It gives a 5xx to those that are to count as having failed.

@@ -1,0 +1,72 @@
+package world
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// A feedPage is the answer to GET /v1/changes.
+type feedPage struct {
+	Commits []struct {
+		Position        readgate.Position
+		Shards, Deleted []string
+	}
+	Next readgate.Position
+	Code string
+}
+
+// readChanges asks for a page of the feed: mostly the next, and sometimes one that it has had before.
+func (a *agent) readChanges() {
+	prefix, since := pick(prefixes[1:]...), fmt.Sprint(a.feedAt)
+	if a.feedAt == 0 && chance(0.5) {
+		since = "now"
+	}
+	x := a.send(request{
+		op:     history.Op{Kind: history.Head, InFeed: true, Shard: prefix},
+		method: http.MethodGet, target: fmt.Sprintf("/v1/changes?prefix=%s&since=%s&limit=%d&wait=%s", prefix, since, pick(1, 3, 1000), pick("0", "0.3")),
+	})
+	if a.unsure = true; x.Status == http.StatusGone || x.Status == http.StatusOK && chance(0.8) {
+		a.feedAt = x.feed.Next
+	}
+}
+
+func (w *world) decodeFeed(op *history.Op, body []byte) (page feedPage) {
+	err := json.Unmarshal(body, &page, json.MatchCaseInsensitiveNames(true))
+	if op.Code = page.Code; err != nil || !slices.Contains([]string{"", "changes_gone", "overloaded", "unavailable"}, page.Code) {
+		w.failf("an unexpected answer to %v: %s", *op, body)
+	}
+	return page
+}
+
+// spellOutFeeds replaces each request for changes by the reads that it made, or may have made.
+func (w *world) spellOutFeeds(exchanges []*exchange) (all []*exchange) {
+	for _, x := range exchanges {
+		if !x.InFeed {
+			all = append(all, x)
+			continue
+		}
+		for i := range w.shards {
+			read := *x
+			read.Op = new(*x.Op)
+			read.Shard = shardName(i)
+			for _, c := range x.feed.Commits {
+				if slices.Contains(c.Deleted, read.Shard) {
+					read.Version, read.Status = c.Position, http.StatusNotFound
+				} else if slices.Contains(c.Shards, read.Shard) {
+					read.Version, read.Status = c.Position, http.StatusOK
+				}
+			}
+			if read.Version != 0 || x.Unknown() && strings.HasPrefix(read.Shard, x.Shard) {
+				all = append(all, &read)
+			}
+		}
+	}
+	return all
+}
