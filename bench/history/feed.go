@@ -105,7 +105,7 @@ func (f *feed) consume(ctx context.Context, c *consumer) error {
 	client := &http.Client{Transport: new(http.Transport), Timeout: 5 * time.Second}
 	defer client.CloseIdleConnections()
 	for last := f.last.Load(); (last == 0 || c.next < last) && ctx.Err() == nil; last = f.last.Load() {
-		status, text, err := send(ctx, client, http.MethodGet, fmt.Sprint(f.url(c.node), c.base, "/v1/changes?wait&since=", c.next), "")
+		status, text, err := send(ctx, client, http.MethodGet, fmt.Sprint(f.url(c.node), c.base, "/v1/changes?wait&limit=10000&since=", c.next), "")
 		switch {
 		case err != nil, status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
 			c.node++

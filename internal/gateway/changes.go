@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,20 +17,19 @@ import (
 // The receipt takes the steps of any read's.
 func (g *Gateway) ReadChanges(ctx context.Context, session string, named Named, page *record.Page) (Receipt, error) {
 	assert.That(len(page.Commits) > 0, "an empty page is no read")
-	latest := map[string]readgate.Position{}
-	for _, c := range page.Commits {
+	glimpse := &event.Glimpse{AsOf: page.Through, Shown: make([]event.Fact, 0, len(page.Commits))}
+	seen := make(map[string]bool, len(page.Commits))
+	for _, c := range slices.Backward(page.Commits) {
 		for _, w := range c.Writes {
-			latest[w.Shard] = c.Position
+			if !seen[w.Shard] {
+				seen[w.Shard], glimpse.Shown = true, append(glimpse.Shown, event.Fact{Subject: readgate.Subject{Name: w.Shard}, Version: c.Position})
+			}
 		}
 	}
-	if err := charge(ctx, admission.ReadWork+len(latest)*admission.ItemWork); err != nil {
+	if err := charge(ctx, admission.ReadWork+len(seen)*admission.ItemWork); err != nil {
 		return Receipt{}, refusal(err)
 	}
-	glimpse := &event.Glimpse{AsOf: page.Through}
 	//sim:plant change-current-when-recorded insert glimpse.AsOf = g.Directory.Stamp().Position
-	for _, shard := range slices.Sorted(maps.Keys(latest)) {
-		glimpse.Shown = append(glimpse.Shown, event.Fact{Subject: readgate.Subject{Name: shard}, Version: latest[shard]})
-	}
 	r := Reading{g: g, named: named, Receipt: Receipt{session: readgate.SessionID(session), glimpse: glimpse, alone: true}}
 	submitted := time.Now()
 	answer, err := g.Sequencer.Submit(ctx, r.op(event.KindGlimpse), nil)

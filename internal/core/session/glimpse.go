@@ -5,11 +5,19 @@ import (
 	"readgate/internal/core/event"
 )
 
+// maxKeptGlimpse is the longest page whose reads a pruned session keeps. It keeps any only for the sake of a reset that is
+// in doubt (see prune.go), and a consumer of the whole feed would add and drop thousands a second on each replica.
+const maxKeptGlimpse = 16
+
 // Glimpse records the versions that a page of the feed of changes shows. Each is a read like a HEAD.
 func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse) {
 	s.advance(h, at)
 	s.changed = at
 	if g.First != 0 && g.First <= s.resetFrom { // the memory that asked has ended
+		return
+	}
+	if s.pruned && len(g.Shown) > maxKeptGlimpse {
+		s.Lose()
 		return
 	}
 	for _, shown := range g.Shown {

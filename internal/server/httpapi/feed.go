@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A page of changes asks every partition, whatever it finds.
-	feedWork = 64 << 10
+	// A page of changes asks every partition, whatever it finds. It is cut short in bytes too, so a long one costs less than its limit says.
+	feedWork, maxFeedWork = 128 << 10, 512 << 10
 	// followerBytes is the memory of a request that waits for changes. It keeps its goroutine and its parser.
 	followerBytes = 64 << 10
 )
@@ -35,7 +35,7 @@ func (x *exchange) changes() *api.Problem {
 		}
 	}
 	until := time.Now().Add(wait - x.budget.waited)
-	if err := x.pass.Work(x.ctx, feedWork+q.Limit*admission.ItemWork, nil); err != nil {
+	if err := x.pass.Work(x.ctx, min(feedWork+q.Limit*admission.ItemWork, maxFeedWork), nil); err != nil {
 		return overloaded
 	}
 	page, err := x.caller.Gateway.Commits(x.ctx, q)
