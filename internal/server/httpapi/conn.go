@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"time"
+
 	"readgate/internal/base/prefetch"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
@@ -26,6 +28,8 @@ type conn struct {
 
 	peer   identity.Peer
 	absent string // see fetchAbsence
+
+	nextPage time.Time // see pageGap
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {

@@ -19,6 +19,9 @@ const (
 	feedWork, maxFeedWork = 128 << 10, 512 << 10
 	// followerBytes is the memory of a request that waits for changes. It keeps its goroutine and its parser.
 	followerBytes = 64 << 10
+	// pageGap is the least time between the pages of a connection that has caught up, if it asks to wait. On a busy
+	// cluster it would otherwise come back after every round of Raft, for a few commits. See journal/feed.md.
+	pageGap = 25 * time.Millisecond
 )
 
 // changes answers GET /v1/changes with the next page of commits.
@@ -35,6 +38,8 @@ func (x *exchange) changes() *api.Problem {
 		}
 	}
 	until := time.Now().Add(wait - x.budget.waited)
+	time.Sleep(min(time.Until(until), time.Until(x.conn.nextPage)))
+	began := time.Now()
 	if err := x.pass.Work(x.ctx, min(feedWork+q.Limit*admission.ItemWork, maxFeedWork), nil); err != nil {
 		return overloaded
 	}
@@ -44,6 +49,9 @@ func (x *exchange) changes() *api.Problem {
 	}
 	if err != nil {
 		return api.ProblemOf(err)
+	}
+	if !page.More {
+		x.conn.nextPage = began.Add(pageGap)
 	}
 	x.answer.page = pages.Get().(*[]byte)
 	if *x.answer.page, p = x.caller.ShowChanges(x.ctx, page, (*x.answer.page)[:0]); p != nil {
