@@ -109,6 +109,9 @@ func (d *document) wantsLines(at place) bool {
 
 // set gives the member a value from the patch.
 func (d *document) set(at place, text []byte) error {
+	if err := d.pass(len(at.text) + len(at.before) + len(at.outer) + len(d.unit)); err != nil {
+		return err
+	}
 	options := []jsontext.Options{
 		jsontext.PreserveRawStrings(true), jsontext.AllowDuplicateNames(true), jsontext.SpaceAfterColon(d.spaced), jsontext.SpaceAfterComma(d.spaced),
 	}

@@ -119,8 +119,11 @@ func (p *Patch) Apply(ctx context.Context, text []byte) ([]byte, error) {
 			return nil, fmt.Errorf("operation %d (%s %.200q) fails, as %w", i+1, o.Op, *o.Path, err)
 		}
 	}
-	patched := append(make([]byte, 0, len(text)+d.added), text[:start]...)
-	return append(d.root.appendTo(patched), text[end:]...), nil
+	patched := d.root.appendTo(append(make([]byte, 0, len(text)+d.added), text[:start]...))
+	if _, err := decoderOf(patched[start:]).ReadValue(); err != nil {
+		return nil, errTooDeep
+	}
+	return append(patched, text[end:]...), nil
 }
 
 func (d *document) apply(o *operation) error {
@@ -134,7 +137,7 @@ func (d *document) apply(o *operation) error {
 	case "replace":
 		return d.set(at, o.Value)
 	case "remove":
-		return at.remove()
+		return d.remove(at)
 	case "test":
 		same, err := d.equal(&at.value, &value{text: o.Value})
 		if err == nil && !same {
@@ -142,20 +145,25 @@ func (d *document) apply(o *operation) error {
 		}
 		return err
 	}
+	if o.Op == "move" && *o.From == *o.Path {
+		return nil
+	}
 	text, indent := at.appendTo(nil), at.indent()
 	switch {
 	case o.Op == "copy":
-	case *o.From == *o.Path:
-		return nil
 	case o.From.Contains(*o.Path):
 		return errors.New("a value cannot move into itself")
 	default:
-		_ = at.remove() // it is not the root, which contains every path
+		err = d.remove(at)
+	}
+	if err := cmp.Or(err, d.pass(len(text)+len(at.before))); err != nil {
+		return err
 	}
 	if at, err = d.find(*o.Path, true); err != nil {
 		return err
 	}
-	return d.setAsItWas(d.makeRoom(at), text, indent)
+	at = d.makeRoom(at)
+	return cmp.Or(d.setAsItWas(at, text, indent), d.pass(len(at.before)))
 }
 
 // merge follows the pseudocode of RFC 7396.
@@ -163,15 +171,19 @@ func (d *document) merge(at place, patch *value) error {
 	if patch.kind() != '{' {
 		return d.set(at, patch.text)
 	}
-	if at.kind() != '{' {
-		fresh := &document{root: member{value: value{text: []byte("{}")}}, cost: d.cost}
+	if at.kind() != '{' && d.isFresh {
+		at.value = value{text: []byte("{}")}
+	} else if at.kind() != '{' {
+		fresh := &document{isFresh: true, cost: d.cost}
 		err := fresh.merge(fresh.top(), patch)
-		if d.opened = fresh.opened; err != nil {
+		if d.opened, d.passed = fresh.opened, fresh.passed; err != nil {
 			return err
 		}
 		return d.set(at, fresh.root.appendTo(nil))
 	}
 	if err := cmp.Or(d.open(&at.value), d.open(patch)); err != nil {
+		return err
+	} else if err := d.pass(len(patch.members) * len(at.before)); err != nil { // where each finds its indentation
 		return err
 	}
 	targets := make(map[string]*member, len(patch.members))

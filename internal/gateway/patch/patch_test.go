@@ -96,6 +96,32 @@ func TestAPatchThatDoesNotFitSaysWhy(t *testing.T) {
 	}
 }
 
+// repeated returns a JSON Patch with as many copies of another's operation as are allowed.
+func repeated(patch string) string {
+	return "[" + strings.Repeat(patch[1:len(patch)-1]+",", MaxOperations-1) + patch[1:]
+}
+
+func TestARuinousPatchIsRefused(t *testing.T) {
+	blank, deepest := strings.Repeat(" ", 100_000), `{"a":`+strings.Repeat("[", 9999)+strings.Repeat("]", 9999)+"}"
+	var wide strings.Builder
+	for i := range 40_000 {
+		fmt.Fprintf(&wide, `"%d":null,`, i)
+	}
+	members := "{" + wide.String() + `"the last":null}`
+	const deepen = `{"op":"copy","from":"/a","path":"/a/0/0/0"}`
+	for name, c := range map[string][2]string{
+		"too deep at its end":  {deepest, "[" + deepen + "]"},
+		"too deep on its way":  {deepest, "[" + deepen + `,{"op":"copy","from":"/a","path":"/b"},{"op":"remove","path":"/b/0"}]`},
+		"long indentation":     {`{"a":1,` + blank + `"b":{}}`, `{"b":` + members + "}"},
+		"a long value, often":  {`{"a":[` + blank + `]}`, repeated(op("replace", "/a", `,"value":[]`))},
+		"a wide object, often": {members, repeated(op("test", "/the last", `,"value":null`))},
+	} {
+		if _, err := patched(t, c[0], c[1]); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func values(depth int) *rapid.Generator[any] {
 	plain := rapid.SampledFrom([]any{nil, true, 1.5, "", `a": ,`})
 	if depth == 0 {
@@ -170,8 +196,8 @@ func FuzzPatch(f *testing.F) {
 		if syntax.JSON([]byte(text)) != nil {
 			return
 		}
-		if got, err := patched(t, text, patch); err == nil && syntax.JSON([]byte(got)) != nil {
-			t.Errorf("%q on %q gives %q", patch, text, got)
+		if got, err := patched(t, text, patch); err == nil && syntax.JSON([]byte(got)) != nil || errors.Is(err, errTooDeep) && len(text+patch) < 10_000 {
+			t.Errorf("%q on %q gives %q, %v", patch, text, got, err)
 		}
 	})
 }

@@ -11,12 +11,19 @@ import (
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
-
-	"readgate/internal/base/assert"
 )
 
 // maxOpened bounds the members of all the objects and arrays that one patch takes apart. Each takes about 200 bytes.
 const maxOpened = 250_000
+
+// maxPassed bounds the work of a patch, in bytes of text that it goes through. Each level and each operation may go through the same text again.
+// That much takes up to half a second. A look at a member counts as bytesPerLook.
+const maxPassed, bytesPerLook = 64 << 20, 2
+
+var (
+	errTooMuchWork = fmt.Errorf("%w of work, with so many operations or levels in so large a value", ErrTooLarge)
+	errTooDeep     = fmt.Errorf("%w of 10000 levels in the result", ErrTooLarge) // which is the decoder's
+)
 
 const space = " \t\r\n"
 
@@ -24,12 +31,22 @@ type document struct {
 	root member
 	style
 	cost
+	// isFresh is set for an object that a merge patch adds. It is laid out once it is whole.
+	isFresh bool
 }
 
 // A cost is what a patch has used so far.
 type cost struct {
 	opened int // members
 	added  int // bytes
+	passed int // bytes
+}
+
+func (c *cost) pass(bytes int) error {
+	if c.passed += bytes; c.passed > maxPassed {
+		return errTooMuchWork
+	}
+	return nil
 }
 
 // A value is its text, until it is opened. Then the members stand for all but its brackets.
@@ -70,11 +87,12 @@ func (v *value) appendTo(out []byte) []byte {
 func (d *document) open(v *value) error {
 	if v.isOpen || !v.nests() {
 		return nil
+	} else if err := d.pass(len(v.text)); err != nil {
+		return err
 	}
 	dec := decoderOf(v.text)
 	next := func() (from, to int) {
-		text, err := dec.ReadValue()
-		assert.That(err == nil, "a patch and its document are valid JSON")
+		text, _ := dec.ReadValue()
 		return int(dec.InputOffset()) - len(text), int(dec.InputOffset())
 	}
 	_, _ = dec.ReadToken()
@@ -92,6 +110,9 @@ func (d *document) open(v *value) error {
 			m.name = unquote(v.text[from:to])
 			from, to = next()
 			m.label = v.text[labelFrom:from]
+		}
+		if from == to { // the text was valid, but earlier operations have put one deep value into another
+			return errTooDeep
 		}
 		m.text, end, v.members = v.text[from:to], to, append(v.members, m)
 	}
@@ -144,15 +165,19 @@ func (d *document) find(pointer jsontext.Pointer, toAdd bool) (place, error) {
 		} else if err := d.open(&at.value); err != nil {
 			return place{}, err
 		}
-		index := len(at.members)
+		index, looks := len(at.members), 0
 		if at.kind() == '{' {
 			if i := slices.IndexFunc(at.members, func(m *member) bool { return string(m.name) == step }); i >= 0 {
 				index = i
 			}
+			looks = index
 		} else if step != "-" {
 			if index = indexOf(step); index < 0 || index > len(at.members) {
 				return place{}, fmt.Errorf("the array at %.200q has %d items, counted from 0", passed, len(at.members))
 			}
+		}
+		if err := d.pass(looks*bytesPerLook + len(at.before)); err != nil {
+			return place{}, err
 		}
 		at, passed = at.inner(index, []byte(step)), passed.AppendToken(step)
 	}
@@ -170,12 +195,12 @@ func indexOf(step string) int {
 	return -1
 }
 
-func (p place) remove() error {
+func (d *document) remove(p place) error {
 	if p.parent == nil {
 		return errors.New("it would leave no document")
 	}
 	p.parent.drop(func(m *member) bool { return m == p.member })
-	return nil
+	return d.pass(len(p.parent.members) * bytesPerLook)
 }
 
 // equal compares as a test does. Integers must have the same digits, however many; other numbers are compared as floats.
@@ -183,6 +208,8 @@ func (d *document) equal(a, b *value) (bool, error) {
 	switch {
 	case a.kind() != b.kind():
 		return false, nil
+	case !a.nests() && d.pass(len(a.text)) != nil:
+		return false, errTooMuchWork
 	case a.kind() == '"':
 		return bytes.Equal(unquote(a.text), unquote(b.text)), nil
 	case a.kind() == '0':

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v4"
@@ -31,8 +32,14 @@ func JSON(text []byte) error {
 	return fmt.Errorf("line %d, column %d: %.200s", 1+bytes.Count(before, []byte("\n")), at-bytes.LastIndexByte(before, '\n'), cause)
 }
 
+// longTagPrefix matches a directive that could take gigabytes, since the library copies its prefix into every tag that uses it.
+var longTagPrefix = regexp.MustCompile(`%TAG[ \t]+![\w!-]*[ \t]+\S{257}`)
+
 // YAML checks that a text is any number of YAML documents. It expands no alias, and takes any tag.
 func YAML(text []byte) error {
+	if at := longTagPrefix.FindIndex(text); at != nil {
+		return fmt.Errorf("line %d: the prefix of a %%TAG is over 256 characters", 1+bytes.Count(text[:at[0]], []byte("\n")))
+	}
 	for d := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document yaml.Node
 		if err := d.Decode(&document); errors.Is(err, io.EOF) {

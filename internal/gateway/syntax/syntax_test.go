@@ -32,6 +32,7 @@ func TestYAML(t *testing.T) {
 		"": "", "\ufeffa: 1\r\nb: !Ref c\r\n": "", "a: 1\n---\na: 2\n": "", "1: a\n'1': b\n? [c]\n: d\n": "", aliases: "",
 		"a: 1\nb:\n  c: 1\n  c: 2\n": `line 4: the key "c" is already on line 3`, "a: 1\n---\nb: [\n": "line 4", "a:\n\t- b\n": "line 2",
 		"a: *none\n": "none", "a: \xff": "UTF-8", strings.Repeat("[", 1<<20): "depth",
+		"%TAG !e! tag:example.com,2000:\n--- !e!a b\n": "", "#\n%TAG !e! " + strings.Repeat("x", 257) + "\n--- !e!a b\n": "line 2: the prefix",
 	})
 }
 
