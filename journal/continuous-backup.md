@@ -13,7 +13,7 @@ At the peak about 7,000 commits a second each write 15 KB. Nine in ten change a 
 | copy the Raft log | | Not built. Most of it is reads, it lacks the blobs, and it would tie backups to the log's format. |
 | **the record of commits, with each version as its replica stores it** | 5 MB after Zstandard, measured as 640 bytes an attempt | Built. |
 
-Four fifths of that are the rewrites, which no delta can shrink, so this is near the least that can be sent.
+By arithmetic, four fifths of that are the rewrites, which no delta can shrink, so this is near the least that can be sent.
 A stored version carries the checksum that its gateway made. A restore therefore tests content against the commit itself, and not against what some later step computed.
 In one profile at 0.6 of the peak, making segments took 3% of one node's CPU, and the follower 0.18 cores.
 
@@ -21,7 +21,7 @@ Retired epochs are not taken from the record, though it has them. A retirement i
 Settings have no position, so each segment carries them.
 
 ## No index and no lock
-The first sketch had a manifest and a lease. Both need conditional writes, which S3 servers support unevenly, and both add states in which a follower can be killed.
+We did not build a manifest or a lease. Both need conditional writes, which S3 servers support unevenly, and both add states in which a follower can be killed.
 Now the names are the index. Two followers write overlapping segments with the same commits, and a restore takes any cover.
 The price is a listing. Three days are 260,000 names, or 260 requests to S3, before a restore starts. The follower lists only from its newest base.
 
@@ -36,7 +36,7 @@ Two copies whose followers start at the same instant, from the same segment, wou
 | apply the segments in order, in the command | room for all content, and it builds every version | Not built. |
 | **read the newest segment first** | only deltas that still lack their base | Built. Each shard is built once, and goes straight to the cluster. |
 
-Replaying a minute of the peak adds nothing that we could measure: 13.5 to 15.7 s for a moment 9 s earlier, and 14.4 to 15.1 s for the later one.
+We have not timed a full-size restore just before a base is due, which reads five times as much as one just after.
 Versions that a later whole one has replaced are never built, so only their archive's CRC checks them.
 `restore --verify` has a second witness: it replays from each base to the next, which the cluster gave whole, and compares the two.
 
@@ -59,6 +59,20 @@ The host took CPU from the first two runs: their cores waited 777 and 256 s in a
 
 The run without the follower always came first, right after the seeding. So these show only that its cost is within the noise.
 With a segment every second, the median lag cannot be under 0.5 s. `--interval` trades that against requests, which S3 charges for.
+
+## Faults
+These ran on a busy machine, with SeaweedFS 4.18 on loopback, 1,500 to 10,000 shards and 0.05 to 0.4 of the peak. A restore of 5,000 shards took 1 to 3 s.
+
+| run | most lag, in s | result |
+|---|---|---|
+| 42 kills of the follower, at `--interval 200ms` | 7.8, while agents waited 22 s | both restores right, but [a gap](bugs/follower-resumes-at-its-base.md) |
+| after that fix: 35, 79 and 42 kills | 3.5, 3.8 and 0.7 | right. Only the last came to a second base, which its segments matched |
+| 60 kills, with `--keep 22s` | 0.5 | Four bases were taken and two dropped. One restore was right. The other was rightly refused, since we had asked for a moment 37 s back |
+| its node killed, and 7 kills | 1.8 | right |
+| its node paused, of six | 5.6, while agents waited 17 s | right |
+
+A follower that starts reads back the newest base and its segments before it takes another. So one that never lives that long takes no base, though its segments go on.
+To take the base first would mend that, but damage in the segments before it would then go unreported.
 
 ## Wrong guesses
 - We resumed from the newest object of either kind, [which left a gap](bugs/follower-resumes-at-its-base.md). Only random kills found it.
