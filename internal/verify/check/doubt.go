@@ -103,10 +103,10 @@ func (m *memory) mayBePartial(cm *commit) bool {
 	}
 	reads := func(id opID) bool {
 		r, during := m.row(id), m.spanOf(m.session, id)
-		if (r.kind == history.Get || r.kind == partFetch) && r.flag {
+		if (r.kind == history.Get || r.kind >= partFetch) && r.flag {
 			during.end = never // the history does not say when it was cancelled
 		}
-		return (r.kind <= history.List || r.kind == partFetch || r.kind == history.Commit && r.flag && m.rereads(id)) &&
+		return (r.kind <= history.List || r.kind >= partFetch || r.kind == history.Commit && r.flag && m.rereads(id)) &&
 			during.start <= doubt.end && during.end >= doubt.start
 	}
 	writes := func(d *commit) bool {

@@ -103,7 +103,7 @@ func (h *heritage) addPossible(k *commit, source string, sources map[string]*mem
 	}
 	for shard, questions := range from.parts {
 		for q := range questions {
-			if k.named.has(subjectOf(shard, false)) {
+			if k.named.has(subjectAsked(shard, q)) {
 				h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q})
 			}
 		}
@@ -146,8 +146,8 @@ func (h *heritage) addSure(k *commit, from *memory) {
 	for shard, questions := range from.parts {
 		for q, reads := range questions {
 			for _, r := range reads.closed {
-				if k.named.has(subjectOf(shard, false)) && r.end < k.start && !from.partMayBeGone(r, k, nil) {
-					h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q, sure: true, shown: from.answerTo(r), version: r.version})
+				if k.named.has(subjectAsked(shard, q)) && r.end < k.start && !from.partMayBeGone(r, k, nil) {
+					h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q, sure: true, shown: from.answerTo(r), version: r.version, page: r.page})
 				}
 			}
 		}

@@ -253,7 +253,7 @@ func (c *checker) checkForm(id opID) {
 	r := c.row(id)
 	var fault string
 	switch r.kind {
-	case history.Get, history.Head, history.List, partFetch:
+	case history.Get, history.Head, history.List, partFetch, searchFetch:
 		switch {
 		case r.status == http.StatusGone || r.status == http.StatusConflict:
 			fault = "a read was rejected"

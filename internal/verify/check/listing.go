@@ -44,10 +44,10 @@ func (c *checker) buildFolders() {
 		}
 	}
 	for id, r := range c.rows() {
-		if r.kind != history.List {
+		if r.kind != history.List && r.kind != searchFetch {
 			continue
 		}
-		if open(r.shard); r.status == http.StatusOK {
+		if open(r.shard); r.kind == history.List && r.status == http.StatusOK {
 			pages = append(pages, id)
 		}
 	}

@@ -59,6 +59,8 @@ func (c *checker) buildMemory(s *session) *memory {
 			reads = append(reads, r)
 		} else if m.row(id).kind == history.Commit && m.detail(id).takesShard() {
 			reads = append(reads, m.takeReads(id)...)
+		} else if m.row(id).kind == searchFetch {
+			reads = append(reads, m.lostMatches(id)...)
 		}
 	}
 	reads = append(reads, s.heritage.reads...)

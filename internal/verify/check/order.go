@@ -113,7 +113,7 @@ func (c *checker) buildOrder() {
 // highestPosition returns the highest position that an answer shows, or 0.
 func (c *checker) highestPosition(id opID) (p readgate.Position) {
 	r := c.row(id)
-	if r.showsVersion() || r.kind == history.Commit && c.verdictOf(id) == accepted {
+	if r.showsVersion() || r.kind == searchFetch || r.kind == history.Commit && c.verdictOf(id) == accepted {
 		return r.version
 	}
 	if r.kind == history.Commit {

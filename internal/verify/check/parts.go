@@ -20,6 +20,7 @@ type partRead struct {
 	// shown is the answer, unless only the version tells it. The version is 0 for a finding.
 	shown   answer
 	version readgate.Position
+	page    *searchPage // takes their place for a search that is sure
 }
 
 // partReads holds a session's reads of one shard's parts.
@@ -71,6 +72,13 @@ func (c *checker) partReadsOf(id opID) (reads []partRead) {
 			shard: r.shard, Question: asked.Question, shown: c.answerOf(id), version: r.version,
 			whole: asked.method == history.Get && !r.flag && r.status < http.StatusInternalServerError,
 		}}
+	}
+	if r.kind == searchFetch && (r.unknown() || r.status == http.StatusOK) {
+		read := partRead{shard: r.shard, Question: c.searches[id].Question(), whole: !r.flag && r.status < http.StatusInternalServerError}
+		if !r.unknown() {
+			read.page = c.searches[id]
+		}
+		return []partRead{read}
 	}
 	if r.kind != history.Commit {
 		return nil
@@ -204,7 +212,7 @@ func (m *memory) partMayBeGone(r *partRead, cm *commit, advancedBy map[*commit]b
 		return (whole || m.mayBeEchoed(op, cm)) && g.start <= cm.arrivedBy() &&
 			m.deciding.has(span{r.start, min(g.end, cm.end)}, func(d *commit) bool { return d != cm && !d.noDecision && !m.showed(d, r.op) })
 	}
-	return m.resets.has(between, ends(subjectOf(r.shard, false))) || // rule 7
+	return m.resets.has(between, ends(subjectAsked(r.shard, r.Question))) || // rule 7
 		m.retiring.has(between, func(d *commit) bool { return d != cm }) || // rule 8
 		m.deciding.has(between, moves) || // rules 5 and 12
 		m.parts[r.shard][r.Question].has(between, func(g *partRead) bool { return g != r && replaces(g.span, g.op, g.whole) }) || // rule 4
@@ -213,7 +221,7 @@ func (m *memory) partMayBeGone(r *partRead, cm *commit, advancedBy map[*commit]b
 
 // mayCountPart reports whether a read of a question that passes the test may count for a commit, as far as resets go.
 func (m *memory) mayCountPart(shard nameID, q history.Question, cm *commit, test func(*partRead) bool) bool {
-	reads, sub := m.parts[shard][q], &subject{id: subjectOf(shard, false)}
+	reads, sub := m.parts[shard][q], &subject{id: subjectAsked(shard, q)}
 	counted := m.unretired(sub, cm)
 	if cm.verdict == accepted {
 		counted = m.unreset(sub, cm)
@@ -252,6 +260,10 @@ func (m *memory) permittedByPart(cm *commit, w write) bool {
 // checkStaleParts checks the entries of a stale_read that name parts. It reports whether any of those may have had another answer.
 func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 	for _, e := range cm.staleParts {
+		if e.Kind == history.Searched {
+			needed = m.checkStaleSearch(cm, e) || needed
+			continue
+		}
 		name := e.subject.name()
 		sh := &m.shards[name]
 		m.checkCurrent(m.subject(e.subject), e.current, cm.span, cm.op)

@@ -30,6 +30,7 @@ const (
 	WrongContent         Kind = "reads: the bytes differ"
 	WrongPart            Kind = "reads: a part is wrong"
 	WrongListing         Kind = "reads: a listing is wrong"
+	WrongSearch          Kind = "reads: a search is wrong"
 	TornListing          Kind = "reads: a page of a listing is not of one position"
 	UnreadAccepted       Kind = "rules: an unread shard was changed"
 	MisfitAccepted       Kind = "rules: a change that does not fit was accepted"

@@ -84,7 +84,9 @@ func (c *checker) checkSession(s *session) {
 	for _, questions := range s.parts {
 		for _, reads := range questions {
 			for _, r := range reads.closed {
-				if r.sure {
+				if r.page != nil {
+					m.checkSearch(r)
+				} else if r.sure {
 					m.checkPartRead(r)
 				}
 			}

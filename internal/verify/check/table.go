@@ -28,6 +28,7 @@ type table struct {
 	sources  []history.Header
 	pending  map[opID]int64 // PendingNanos, of the few ops that have it
 	asked    map[opID]asked // of each partFetch
+	searches map[opID]*searchPage
 	takes    []opID
 	shownBy  map[opID]opID // the commit in whose answer a row was; see receipts.go
 
@@ -189,7 +190,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}, shownBy: map[opID]opID{}}
+	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}, searches: map[opID]*searchPage{}, shownBy: map[opID]opID{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -215,6 +216,7 @@ func (t *table) addAll(source uint32, ops []history.Op) {
 	}
 	for i := range ops {
 		t.addShown(first+opID(i), ops[i].Shown)
+		t.addMatches(first+opID(i), ops[i].Matches)
 	}
 }
 
@@ -231,7 +233,9 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 			r.kind, t.asked[opID(t.rowCount)] = partFetch, asked{op.Part, op.Kind}
 		}
 	case history.List:
-		r.flag, r.extra = op.More, t.addDetail(op.Cursor, op)
+		if r.flag, r.extra = op.More, t.addDetail(op.Cursor, op); op.Part.Kind == history.Searched {
+			t.addSearch(&r, op)
+		}
 	default:
 		r.version, r.flag, r.extra = op.Position, op.Replayed, t.addDetail(op.Key, op)
 	}
@@ -294,6 +298,9 @@ func (t *table) op(id opID) history.Op {
 		return op
 	case history.List:
 		op.Cursor, op.More = t.detail(id).key, r.flag
+	case searchFetch:
+		p := t.searches[id]
+		op.Kind, op.Part, op.Cursor, op.Position, op.Matches, op.More, op.Unseen = history.List, p.Question(), p.after, p.position, p.matches, p.full, r.flag
 	default:
 		op.Key, op.Position, op.Replayed = t.detail(id).key, r.version, r.flag
 	}

@@ -36,7 +36,7 @@ type Kind uint8
 const (
 	Get    Kind = iota // GET /v1/shards/{name}, or of a part
 	Head               // HEAD /v1/shards/{name}, or of a part
-	List               // GET /v1/shards?prefix=
+	List               // GET /v1/shards?prefix=, or GET /v1/search
 	Commit             // POST /v1/commits or /v1/takes, or PUT, POST or DELETE of a shard
 	Reset              // DELETE /v1/session, or POST /v1/session/reset
 	Copy               // POST /v1/session/fork or /v1/session/join
@@ -65,7 +65,7 @@ type Op struct {
 
 	// Shard is what a Get or a Head asked for, or the prefix of a List.
 	Shard string
-	// Part is the question of a Get or a Head that asked for a part of the shard.
+	// Part is the question of a Get or a Head that asked for a part of the shard, or of a List that is a search.
 	Part Question
 	// Version is the Shard-Version of a Get or a Head, found or not.
 	Version readgate.Position
@@ -82,11 +82,13 @@ type Op struct {
 	// More says that the answer to a List had a next page.
 	Cursor string
 	More   bool
+	// Matches is the page of a search, in place of Shards.
+	Matches []Match
 
 	// Key is the idempotency key of a Commit, a Reset or a Copy, if any.
 	Key      string
 	Writes   []Write
-	Position readgate.Position // of an accepted Commit
+	Position readgate.Position // of an accepted Commit, or of a search
 	Stale    []Stale           // of a stale_read
 	// Shards is the page of a List, or what an unread_target or a
 	// not_your_turn names.
@@ -227,6 +229,11 @@ func (op *Op) Fields(c *wire.Codec) {
 				c.String(&w.Change.From)
 			}
 		}
+	}
+	if c.Added(20, op.Part.Kind == Searched) {
+		wire.Int(c, &op.Position)
+		wire.Slice(c, &op.Matches)
+		c.Bool(&op.Unseen)
 	}
 	if c.Reading() && op.Kind == Copy && op.Handoff == nil {
 		c.Fail()

@@ -81,6 +81,7 @@ func (op *Op) answer() string {
 	add(op.Taken != "", "took %q", op.Taken)
 	add(len(op.Stale) > 0, "%s", some("%v", op.Stale))
 	add(len(op.Shards) > 0, "%s", some("%q", op.Shards))
+	add(len(op.Matches) > 0, "%s", some("%v", op.Matches))
 	add(len(op.Shown) > 0, "shows %s", some("%v", op.Shown))
 	add(op.Receipt != "", "receipt %q", op.Receipt)
 	add(op.Handoff != nil && op.Handoff.Pruned, "%s", "pruned")
@@ -126,10 +127,10 @@ func (w Write) String() string {
 
 func (s Stale) String() string {
 	subject := "shard"
-	if s.Listing {
-		subject = "prefix"
-	} else if s.Part.Kind != "" {
+	if s.Part.Kind != "" {
 		subject = s.Part.String() + " of"
+	} else if s.Listing {
+		subject = "prefix"
 	}
 	return fmt.Sprintf("%s %q read %d current %d", subject, s.Shard, s.Read, s.Current)
 }

@@ -34,6 +34,8 @@ type agent struct {
 	// feedShare is the chance that a read is of a page of changes. It has been shown them up to feedAt.
 	feedShare float64
 	feedAt    readgate.Position
+	// prefix, unless it is empty, is the one that it searches.
+	prefix string
 }
 
 // A recollection is what an agent knows in one session.

@@ -25,6 +25,9 @@ func (a *agent) launch(kind history.Kind, target string, h history.Handoff, body
 
 // someNames returns shards and prefixes, of which the session has read most.
 func (a *agent) someNames() []string {
+	if a.prefix != "" {
+		return []string{a.prefix}
+	}
 	names := some(pick(1, 2, 5), slices.Sorted(maps.Keys(a.memory)))
 	if chance(0.1) || len(names) == 0 {
 		names = append(names, pick(partsBoard, partsBoard, partsLedger, pick(prefixes...)))

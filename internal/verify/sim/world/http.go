@@ -122,9 +122,11 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 		Changes     []history.JSONChange
 		Receipt     string
 		Pruned      bool
+		Matches     []jsonMatch
 		Stale       []struct {
 			Shard         string
 			Prefix        *string
+			Search        *history.Search
 			Part          map[history.QuestionKind]any
 			Read, Current readgate.Position
 		}
@@ -136,11 +138,15 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 	if op.Taken = cmp.Or(fields.Line, fields.Shard); fields.Content != nil {
 		op.Content = history.Sum([]byte(*fields.Content))
 	}
+	op.Matches = matchesOf(fields.Matches)
 	for _, s := range fields.Stale {
 		if s.Prefix != nil {
 			s.Shard = *s.Prefix
 		}
 		var part history.Question
+		if s.Search != nil {
+			part = s.Search.Question()
+		}
 		for kind, value := range s.Part { // there is one at most
 			part.Kind = kind
 			part.Text, _ = value.(string)

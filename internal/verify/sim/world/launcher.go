@@ -30,6 +30,7 @@ func (w *world) launch() {
 		func() { p.read(history.Get, shard) },
 		func() { p.read(history.Head, shard) },
 		func() { p.list(folder, 100) },
+		func() { p.send(searchRequest(folder, history.Search{Text: "key"})) },
 		func() { p.ask(shard, history.Question{Kind: history.Lines, Text: "key"}) },
 	)
 	steps := []func(){read, pick(func() { teammate.put(shard) }, func() { teammate.put(shard) }, func() { p.readTooMuch(folder) }, func() {})}

@@ -92,7 +92,7 @@ func (w *world) checkAccepts(ops []history.Op, counts func(check.Violation) bool
 func (w *world) standInFor(x *exchange) history.Op {
 	op := history.Op{Kind: x.Kind, Session: x.Session, Shard: x.Shard, StartNanos: x.StartNanos, EndNanos: x.EndNanos, Status: http.StatusBadGateway}
 	if x.Kind == history.List { // which has no version to be 0
-		op.StartNanos = w.began.UnixNano()
+		op.StartNanos, op.Part = w.began.UnixNano(), x.Part
 	}
 	return op
 }

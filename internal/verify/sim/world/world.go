@@ -119,6 +119,9 @@ func run(seed uint64, trace bool) {
 	for range pick(0, 1, 2) {
 		w.background.Go(w.runFiler)
 	}
+	if chance(0.6) {
+		w.background.Go(w.runSearchers)
+	}
 	for i := 0; w.lingers && i < 6; i++ {
 		w.background.Go(w.runElder)
 	}

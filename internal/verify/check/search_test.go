@@ -1,0 +1,51 @@
+package check_test
+
+import (
+	"net/http"
+	"testing"
+
+	"readgate"
+	"readgate/internal/verify/check"
+	"readgate/internal/verify/history"
+)
+
+func TestSearches(t *testing.T) {
+	question := history.Search{Text: "x"}.Question()
+	search := func(at readgate.Position, matches ...history.Match) history.Op {
+		return history.Op{Kind: history.List, Session: "ann", Shard: "d/", Part: question, Position: at, Matches: matches, Status: http.StatusOK}
+	}
+	add := func(session, shard, line string, at readgate.Position) history.Op {
+		return history.Op{Kind: history.Commit, Session: session, Status: http.StatusOK, Position: at, Writes: []history.Write{{Shard: shard, Partial: true, Change: &history.Change{Append: line}}}}
+	}
+	create := history.Op{Kind: history.Commit, Session: "owner", Status: http.StatusOK, Position: 1, Writes: []history.Write{{Shard: "d/a", Change: &history.Change{Content: "y\n"}}}}
+	accept, hit := add("ann", "out", "", 9), history.Match{Shard: "d/a", Lines: "x\n"}
+	rejection := accept
+	rejection.Status, rejection.Code, rejection.Position = http.StatusConflict, "stale_read", 0
+	rejection.Stale = []history.Stale{{Shard: "d/", Listing: true, Part: question, Read: 1, Current: 2}}
+	for name, c := range map[string]struct {
+		want check.Kind
+		ops  []history.Op
+	}{
+		"a write that does not match": {"", []history.Op{search(1), add("bob", "d/a", "y\n", 2), accept}},
+		"a rejection for that":        {check.UnjustifiedRejection, []history.Op{search(1), add("bob", "d/a", "y\n", 2), rejection}},
+		"a new match":                 {check.StaleAccepted, []history.Op{search(1), add("bob", "d/a", "x\n", 2), accept}},
+		"the recovery from that":      {"", []history.Op{search(1), add("bob", "d/a", "x\n", 2), rejection, search(3, hit), accept}},
+		"no decision in between":      {check.StaleAccepted, []history.Op{search(1), add("bob", "d/a", "x\n", 2), search(3, hit), accept}},
+		"its own match":               {"", []history.Op{search(1), add("ann", "d/a", "x\n", 2), add("bob", "d/a", "y\n", 3), accept}},
+		"a rejection for its own":     {check.UnjustifiedRejection, []history.Op{search(1), add("ann", "d/a", "x\n", 2), rejection}},
+		"a match after its own":       {check.StaleAccepted, []history.Op{search(1), add("ann", "d/a", "x\n", 2), add("bob", "d/a", "x\n", 3), accept}},
+		"a match that is left out":    {check.WrongSearch, []history.Op{add("bob", "d/a", "x\n", 2), search(2)}},
+		"an old position":             {check.OldRead, []history.Op{add("bob", "d/a", "x\n", 2), search(1)}},
+		"a version that was shown": {check.StaleAccepted, []history.Op{
+			add("bob", "d/a", "x\n", 2), search(2, history.Match{Shard: "d/a", Version: 2, Lines: "x\n"}), add("bob", "d/a", "y\n", 5), accept,
+		}},
+	} {
+		ops := append([]history.Op{create}, c.ops...)
+		for i := range ops {
+			ops[i].StartNanos, ops[i].EndNanos = int64(10*i+1), int64(10*i+5)
+		}
+		if report := check.Ops(history.Header{}, ops, check.Options{Strict: true}); report.OK() != (c.want == "") || c.want != "" && report.Found[c.want] == 0 {
+			t.Errorf("%s: want %q, got %v", name, c.want, report)
+		}
+	}
+}
