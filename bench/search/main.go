@@ -25,6 +25,8 @@ var (
 	size     = flag.Int("bytes", 15_000, "of each shard")
 	repeats  = flag.Int("repeats", 5, "of each search")
 	agents   = flag.Int("agents", 300, "that each read and edit a shard of the folder ten times a second")
+	sessions = flag.Int("searchers", 10, "sessions that have searched the folder, and commit in turn")
+	searches = flag.Int("searches", 1, "that each of those has made")
 	duration = flag.Duration("duration", 3*time.Second, "of each turn of those; 0 leaves them out")
 )
 
@@ -69,6 +71,19 @@ func main() {
 		}
 		fmt.Println()
 	}
+	var group errgroup.Group
+	const together, each = 8, 4
+	began := time.Now()
+	for range together {
+		group.Go(func() error {
+			for range each {
+				search(newSession(), run+"/", "regex=TODO|FIXME", false, min(needles, 50))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // a failure ends the program
+	fmt.Printf("%d at a time: %.1f large searches a second\n", together, together*each/time.Since(began).Seconds())
 	if *duration > 0 {
 		compareTurns()
 	}

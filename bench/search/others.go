@@ -13,9 +13,11 @@ func compareTurns() {
 	needles := min(50, (*shards+needleEvery-1)/needleEvery)
 	grep := func() { search(newSession(), run+"/", "regex=TODO|FIXME", false, needles) }
 	var searchers []string
-	for range 10 {
+	for i := range *sessions {
 		searchers = append(searchers, newSession())
-		search(searchers[len(searchers)-1], run+"/", "text=Porto", false, 0)
+		for n := range *searches {
+			search(searchers[i], run+"/", fmt.Sprint("text=Porto", n), false, 0)
+		}
 	}
 	commit := func() {
 		send(searchers[rand.IntN(len(searchers))]+"/v1/commits", object{"writes": []any{object{"shard": fmt.Sprint(run, "-notes/", rand.Uint64()), "content": "note"}}})

@@ -185,6 +185,9 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		case len(a.answer.Rejection) > 0:
 			return c.finishRejected(a.answer.Rejection, a.answer.Position)
 		case a.answer.Status == sequencer.Placed && !a.deferred:
+			if a.evidence.Folders != nil {
+				c.noteCurrent(c.Gateway, max(1, a.answer.Position)-1) // its own writes have yet to be checked
+			}
 			return c.finish(ctx, a.judgement, a.answer.Position)
 		default:
 			c.attempt, c.err = nil, c.catchUp(ctx, a.answer)

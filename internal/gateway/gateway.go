@@ -65,8 +65,8 @@ type Gateway struct {
 	texts          texts
 	unechoed       unechoed
 
-	largeSearches   chan struct{} // has a token for each that is under way
-	checkedSearches checkedSearches
+	largeSearches, largeChecks *largeSearches // a commit does not wait behind searches
+	checkedSearches            checkedSearches
 }
 
 // New returns a gateway. Call it before the node's endpoint starts.
@@ -74,7 +74,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.Space.Count = g.FolderSize
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
-	g.largeSearches = make(chan struct{}, maxLargeSearches)
+	g.largeSearches, g.largeChecks = newLargeSearches(), newLargeSearches()
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	return g

@@ -50,9 +50,9 @@ func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, [
 	if err := g.open(ctx, request.Session); err != nil {
 		return Matches{}, nil, refusal(err)
 	}
-	page, err := g.findPage(ctx, request.Search)
+	page, err := g.findPage(ctx, &request)
 	var tooLarge error
-	if r, ok := errors.AsType[*readgate.Refusal](err); ok && r.Code == readgate.TooLarge {
+	if isTooLarge(err) {
 		// A session whose search has gone stale and outgrown a limit could otherwise never commit again.
 		stake, unknown := g.Partitions.Stake(ctx, replica.StakeRequest{
 			Session: readgate.SessionID(request.Session), Subject: request.Search.Subject, At: page.Position + 1, Decided: page.Position,
@@ -78,39 +78,66 @@ type searchPage struct {
 }
 
 // findPage returns the page as of a position that covers every answer given before the call.
-func (g *Gateway) findPage(ctx context.Context, search *grep.Search) (page searchPage, err error) {
-	w := searchWork{g: g, search: search, pay: charge}
+func (g *Gateway) findPage(ctx context.Context, request *SearchRequest) (page searchPage, err error) {
+	w := &searchWork{g: g, session: readgate.SessionID(request.Session), pay: charge, large: g.largeSearches}
 	defer w.end()
 	for err = replica.ErrGone; errors.Is(err, replica.ErrGone); {
 		if page.Position, err = g.barrier(ctx); err == nil {
-			page, err = w.page(ctx, page.Position)
+			page, err = w.page(ctx, request.Search, page.Position)
 		}
 	}
 	return page, err
 }
 
+// selected returns the shards that a page is made from. It refuses a search that would read too much, before that has read anything.
+func (w *searchWork) selected(ctx context.Context, search *grep.Search, at readgate.Position) (names []string, ids []readgate.ID, _ error) {
+	var bytes int64
+	enough := func() bool { return !search.ReadsContent() && len(ids) == search.PageShards() }
+	err := w.list(ctx, search.Folder, search.After, at, func(listed []string) (bool, error) {
+		before := len(ids)
+		for i := 0; i < len(listed) && !enough(); i++ {
+			if search.Selects(listed[i]) {
+				names, ids = append(names, listed[i]), append(ids, readgate.ShardID(listed[i]))
+			}
+		}
+		if !search.ReadsContent() {
+			return enough(), nil
+		}
+		size, err := w.scan(ctx, replica.Scan{Search: search, Shards: ids[before:], For: replica.ForSize, At: at})
+		switch bytes += size.Bytes; {
+		case len(ids) > maxScannedShards || bytes > maxScannedBytes:
+			err = searchTooLarge(`it would read more than %d shards or %d MiB: give a longer "prefix", or a "glob".`, maxScannedShards, maxScannedBytes>>20)
+		case err == nil && bytes > largeSearchBytes:
+			err = w.becomeLarge(ctx)
+		}
+		return false, err
+	})
+	return names, ids, err
+}
+
 // maxPageBytes is the size of lines at which a page is full.
 const maxPageBytes = 48 << 10
 
-func (w *searchWork) page(ctx context.Context, at readgate.Position) (page searchPage, _ error) {
+func (w *searchWork) page(ctx context.Context, search *grep.Search, at readgate.Position) (page searchPage, _ error) {
 	page.Position, page.Shards = at, []Match{}
-	limit := w.search.PageShards()
-	all, err := w.list(ctx, at, func(selected int, _ string) bool { return selected >= limit && !w.search.ReadsContent() }, w.measure)
+	limit := search.PageShards()
+	names, ids, err := w.selected(ctx, search, at)
 	var answer searchAnswer
 	// A page may be full after a few shards, so the batches begin small.
-	for from, batch, bytes := 0, limit, 0; from < len(all.ids) && err == nil && page.Next == nil; from, batch = from+batch, min(4*batch, maxScannedAtOnce) {
-		var found []replica.ShardFinding
-		found, err = w.scan(ctx, replica.Scan{Shards: all.ids[from:min(from+batch, len(all.ids))], For: replica.ForMatches, At: at, Limit: limit - len(page.Shards)})
-		for i := 0; i < len(found) && page.Next == nil; i++ {
-			f, name := &found[i], all.names[from+found[i].Index]
+	for from, batch, bytes := 0, limit, 0; from < len(ids) && err == nil && page.Next == nil; from, batch = from+batch, min(4*batch, maxScannedAtOnce) {
+		var scanned replica.Scanned
+		scanned, err = w.scan(ctx, replica.Scan{Search: search, Shards: ids[from:min(from+batch, len(ids))], For: replica.ForMatches, At: at, Limit: limit - len(page.Shards)})
+		for i := 0; i < len(scanned.Found) && page.Next == nil; i++ {
+			f := &scanned.Found[i]
+			name := names[from+f.Index]
 			page.Shards = append(page.Shards, Match{name, f.Version, f.Finding.Lines, f.Finding.More})
-			answer.shown = append(answer.shown, shownShard{all.ids[from+f.Index], f.Digest})
+			answer.shown = append(answer.shown, shownShard{ids[from+f.Index], f.Digest})
 			if bytes += f.Finding.Bytes(); len(page.Shards) == limit || bytes >= maxPageBytes {
 				page.Next, answer.through = new(grep.CursorAfter(name)), name
 			}
 		}
 	}
-	page.answer = answer.encode(w.search)
+	page.answer = answer.encode(search)
 	return page, err
 }
 
@@ -166,4 +193,9 @@ func (g *Gateway) recordSearch(ctx context.Context, request *SearchRequest, call
 
 func searchTooLarge(format string, args ...any) error {
 	return &readgate.Refusal{Code: readgate.TooLarge, Detail: "The search shows nothing, because " + fmt.Sprintf(format, args...)}
+}
+
+func isTooLarge(err error) bool {
+	refusal, ok := errors.AsType[*readgate.Refusal](err)
+	return ok && refusal.Code == readgate.TooLarge
 }

@@ -7,7 +7,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
@@ -19,54 +18,6 @@ import (
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
-
-// A searchAnswer is what a session keeps of one page.
-type searchAnswer struct {
-	shown []shownShard
-	// through is the last name of a full page, which says nothing of later ones.
-	through string
-}
-
-type shownShard struct {
-	id     readgate.ID
-	digest grep.Digest
-}
-
-// answerRefused is that of a search that was too large. It has shown nothing, and so is never stale.
-const answerRefused readgate.Digest = "refused"
-
-// fields is the answer's disk format. It begins with a byte that neither answerRefused nor session.Mixed does.
-func (a *searchAnswer) fields(c *wire.Codec, of *grep.Search) {
-	if !c.Added(1, true) {
-		c.Fail()
-	}
-	c.String(&a.through)
-	withoutLines := (&grep.Finding{Matches: true}).Digest()
-	for i := range wire.Len(c, &a.shown) {
-		if c.Array(a.shown[i].id[:]); of.ShowsLines() {
-			c.Array(a.shown[i].digest[:])
-		} else {
-			a.shown[i].digest = withoutLines
-		}
-	}
-}
-
-func (a *searchAnswer) encode(of *grep.Search) readgate.Digest {
-	c := wire.Writer(nil)
-	a.fields(&c, of)
-	return readgate.Digest(c.Buffer())
-}
-
-// digestOf returns the SHA-256 of a read's answer, if it has one. A session keeps far more than that of a search.
-func digestOf(r *session.Counted) readgate.Digest {
-	if !r.IsSearch() {
-		return r.Answer
-	}
-	sum := sha256.Sum256([]byte(r.Answer))
-	return readgate.Digest(sum[:])
-}
-
-func (a *searchAnswer) reaches(name string) bool { return a.through == "" || name <= a.through }
 
 // A searchRead is a counted search, and what is known of it.
 type searchRead struct {
@@ -132,69 +83,98 @@ func (r *searchRead) giveUp(at readgate.Position) {
 	r.stale = &replica.Head{Version: max(at, r.Version+1)}
 }
 
-// checkSearches brings what is known of some searches up to a position. written, unless it is empty, has every
+// check brings what is known of some searches up to a position. written, unless it is empty, has every
 // shard that has been written by then and that any of them has yet to be checked against.
-func (g *Gateway) checkSearches(ctx context.Context, searches []*searchRead, at readgate.Position, written []string, pay func(context.Context, int) error) error {
+func (w *searchWork) check(ctx context.Context, searches []*searchRead, at readgate.Position, written []string) error {
+	searches = slices.DeleteFunc(slices.Clone(searches), func(r *searchRead) bool { return r.stale != nil || r.through >= at })
+	byFolder := map[string][]*searchRead{}
 	for _, r := range searches {
-		if r.stale != nil || r.through >= at {
-			continue
+		folder := r.search.Folder
+		if len(written) > 0 {
+			folder = "" // none is listed, so all go together
 		}
-		w := searchWork{g: g, search: r.search, pay: pay}
-		err := r.check(ctx, &w, at, written)
-		w.end()
-		if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.TooLarge || errors.Is(err, replica.ErrGone) {
-			r.giveUp(at)
-		} else if err != nil {
+		byFolder[folder] = append(byFolder[folder], r)
+	}
+	// What is beyond a limit, or no longer kept, cannot be checked.
+	giveUpOn := func(err error, searches ...*searchRead) error {
+		if !isTooLarge(err) && !errors.Is(err, replica.ErrGone) {
 			return err
-		} else if r.stale == nil {
-			r.through = g.checkedSearches.raise(r.key, at)
+		}
+		for _, r := range searches {
+			r.giveUp(at)
+		}
+		return nil
+	}
+	for _, ofFolder := range byFolder {
+		names, err := written, error(nil)
+		if len(written) == 0 {
+			names, err = w.listWritten(ctx, ofFolder, at)
+		}
+		if err == nil {
+			err = forEachOn(maxParallelChecks, ofFolder, func(r *searchRead) error { return giveUpOn(r.check(ctx, w, at, names, len(written) == 0), r) })
+		}
+		if err := giveUpOn(err, ofFolder...); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Position, written []string) error {
+const maxParallelChecks = 16
+
+// listWritten returns the shards of one folder that exist at a position, and may have been written since some search of it was last checked.
+func (w *searchWork) listWritten(ctx context.Context, searches []*searchRead, at readgate.Position) (written []string, _ error) {
+	//sim:probe search checked against its whole folder
+	defer w.end()
+	after, since := searches[0].search.After, searches[0].through
+	for _, r := range searches {
+		after, since = min(after, r.search.After), min(since, r.through)
+	}
+	err := w.list(ctx, searches[0].search.Folder, after, at, func(names []string) (bool, error) {
+		ids := make([]readgate.ID, len(names))
+		for i, name := range names {
+			ids[i] = readgate.ShardID(name)
+		}
+		for i, version := range w.g.Partitions.Versions(ctx, ids, at) {
+			if version > since {
+				written = append(written, names[i])
+			}
+		}
+		return len(names) == 0 || !slices.ContainsFunc(searches, func(r *searchRead) bool { return r.answer.reaches(names[len(names)-1]) }), nil
+	})
+	return written, err
+}
+
+// check looks at the shards that have been written. If those were listed, they lack any that has been deleted.
+func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Position, written []string, listed bool) error {
+	var shards []readgate.ID
+	for _, name := range written {
+		if r.answer.reaches(name) && r.search.Selects(name) {
+			shards = append(shards, readgate.ShardID(name))
+		}
+	}
 	shown := make(map[readgate.ID]grep.Digest, len(r.answer.shown))
 	for _, s := range r.answer.shown {
-		shown[s.id] = s.digest
+		//sim:plant deleted-match-overlooked false
+		if shown[s.id] = s.digest; listed {
+			shards = append(shards, s.id)
+		}
 	}
-	shards, err := r.candidates(ctx, w, at, written)
-	if err != nil {
-		return err
-	}
-	for shards := range slices.Chunk(shards, namesAtOnce) {
-		found, err := w.scan(ctx, replica.Scan{Shards: shards, For: replica.ForDigests, At: at, Latest: true, Since: r.through})
-		for i := 0; i < len(found) && err == nil && r.stale == nil; i++ {
-			id := shards[found[i].Index]
+	for shards := range slices.Chunk(shards, maxScannedAtOnce) {
+		scanned, err := w.scan(ctx, replica.Scan{Search: r.search, Shards: shards, For: replica.ForDigests, At: at, Latest: true, Since: r.through})
+		for i := 0; i < len(scanned.Found) && err == nil && r.stale == nil; i++ {
+			now, id := &scanned.Found[i], shards[scanned.Found[i].Index]
 			//sim:plant only-hits-checked insert if shown[id] == (grep.Digest{}) { continue }
-			if found[i].Digest != shown[id] {
-				r.stale, err = r.changedByOthers(ctx, w, id, shown[id], &found[i])
+			if now.Digest != shown[id] {
+				r.stale, err = r.changedByOthers(ctx, w, id, shown[id], now)
 			}
 		}
 		if err != nil || r.stale != nil {
 			return err
 		}
 	}
+	r.through = w.g.checkedSearches.raise(r.key, at)
 	return nil
-}
-
-// candidates returns every shard that may have changed the answer since it was last checked.
-func (r *searchRead) candidates(ctx context.Context, w *searchWork, at readgate.Position, written []string) (shards []readgate.ID, _ error) {
-	for _, name := range written {
-		if r.search.Selects(name) && r.answer.reaches(name) {
-			shards = append(shards, readgate.ShardID(name))
-		}
-	}
-	if len(written) > 0 {
-		return shards, nil
-	}
-	//sim:probe search checked against its whole folder
-	all, err := w.list(ctx, at, func(_ int, next string) bool { return !r.answer.reaches(next) }, nil)
-	//sim:plant deleted-match-overlooked skip
-	for _, s := range r.answer.shown { // one that has been deleted is not listed
-		all.ids = append(all.ids, s.id)
-	}
-	return all.ids, err
 }
 
 // maxExcusedVersions bounds how far back a shard's history is searched for the session's own writes.
@@ -213,12 +193,12 @@ func (r *searchRead) changedByOthers(ctx context.Context, w *searchWork, shard r
 	changes, err := partitions.History(ctx, shard, now.Version, maxExcusedVersions)
 	changes = slices.DeleteFunc(changes, func(c readgate.Change) bool { return c.Version <= r.Version || c.Version > now.Version })
 	digestAt := func(at readgate.Position) (digest grep.Digest) {
-		var found []replica.ShardFinding
+		var scanned replica.Scanned
 		if err == nil {
-			found, err = w.scan(ctx, replica.Scan{Shards: []readgate.ID{shard}, For: replica.ForDigests, At: at})
+			scanned, err = w.scan(ctx, replica.Scan{Search: r.search, Shards: []readgate.ID{shard}, For: replica.ForDigests, At: at})
 		}
 		if err == nil {
-			digest = found[0].Digest
+			digest = scanned.Found[0].Digest
 		}
 		return digest
 	}

@@ -4,6 +4,7 @@ package gateway
 // in their folders since they were last checked. The sequencer says what has been, and the commit checks that and comes again.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/replica"
 )
 
 // searching is what a commit knows of its searches. The zero value has none.
@@ -55,12 +57,40 @@ func (c *commit) catchUpSearches(ctx context.Context, answer *submit.Answer) err
 	//sim:probe search checked again
 	c.beforeWaiting()
 	began := time.Now()
-	err := c.checkSearches(ctx, c.searches, answer.Position, answer.Written.Shards, func(ctx context.Context, work int) error {
+	w := &searchWork{g: c.Gateway, session: c.session, large: c.largeChecks, pay: func(ctx context.Context, work int) error {
 		c.bill.search = max(c.bill.search, work)
 		return c.pay(ctx)
-	})
+	}}
+	err := w.check(ctx, c.searches, answer.Position, answer.Written.Shards)
 	c.quickCheck = len(answer.Written.Shards) > 0 && time.Since(began) < sequencer.QuickCheck
 	return c.bill.refusal(err)
+}
+
+// staleSearches takes those steps without a commit. It sees every commit that was answered before the call, and the state is as of a position.
+func (g *Gateway) staleSearches(ctx context.Context, name string, state *SessionState, at readgate.Position) ([]readgate.Stale, error) {
+	s := searching{searches: g.searchesAmong(state.searches, at, func(r readgate.Read) replica.Asker { return askerOf(name, state.inherited, r, at) })}
+	if claim := s.folders(); claim != nil {
+		evidence := &sequencer.Commit{Began: g.Directory.Stamp().Time, Fenced: true, Key: sequencer.Check{AsOf: at}, Folders: claim}
+		answer, err := g.Sequencer.Submit(ctx, &sequencer.Op{Commit: evidence}, nil)
+		if err == nil && answer.Status != sequencer.Placed {
+			w := &searchWork{g: g, session: readgate.SessionID(name), large: g.largeChecks, pay: charge}
+			err = w.check(ctx, s.searches, answer.Position, cmp.Or(answer.Written, new(sequencer.Written)).Shards)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.noteCurrent(g, answer.Position)
+	}
+	return appendStaleSearches(nil, s.searches), nil
+}
+
+// noteCurrent is for a position at which the claim has held. A later one then need not reach back beyond the sequencer's list.
+func (s *searching) noteCurrent(g *Gateway, at readgate.Position) {
+	for _, r := range s.searches {
+		if r.stale == nil {
+			g.checkedSearches.raise(r.key, at)
+		}
+	}
 }
 
 // uncarriedSearches returns those that came after the session's last accepted commit.

@@ -2,15 +2,16 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/grep"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/queues"
 	"readgate/internal/replica"
 )
 
-// Limits on one search, and on one check of it.
+// Limits on one search, and on one check of all of a session's.
 const (
 	maxSearchedNames = 250_000 // beneath its folder
 	maxScannedShards = 50_000  // whose contents it reads
@@ -21,114 +22,98 @@ const (
 const (
 	namesAtOnce      = 10_000
 	maxScannedAtOnce = 2048
-	// A search is large if it goes through more names or bytes than these.
+	// Work is large if it goes through more names or bytes than these.
 	largeSearchNames, largeSearchBytes = 1000, 4 << 20
-	// A node has so many large searches under way. They take nothing from its pools of work, where they would hold up listings and large commits.
-	maxLargeSearches = 4
+	maxLargeSearches                   = 4
 )
 
-// A searchWork takes the steps of a search, or of a check of it, within the limits. Call end after the last.
+// largeSearches admits a few at a time, and one of each session. They take nothing from the node's
+// pools of work, where they would hold up listings and large commits for as long as they last.
+type largeSearches struct {
+	bySession queues.ByShard
+	running   chan struct{}
+}
+
+func newLargeSearches() *largeSearches {
+	return &largeSearches{running: make(chan struct{}, maxLargeSearches)}
+}
+
+// A searchWork takes the steps of one search, or of one check of a session's searches, within the limits. Call end after the last.
+// Only scan is safe for concurrent use.
 type searchWork struct {
-	g      *Gateway
-	search *grep.Search
-	pay    func(ctx context.Context, work int) error
+	g       *Gateway
+	session readgate.ID
+	pay     func(ctx context.Context, work int) error
+	large   *largeSearches
 
-	large  bool // it has a place among Gateway.largeSearches
-	shards int
-	bytes  int64
-	work   time.Duration
+	leave     func() // is set while it has a place among those
+	workNanos atomic.Int64
 }
 
-// A selection is some shards, in order.
-type selection struct {
-	names []string
-	ids   []readgate.ID
-}
-
-func (s *selection) add(name string) {
-	s.names, s.ids = append(s.names, name), append(s.ids, readgate.ShardID(name))
-}
-
-// list returns the shards that the search selects at a position, until it has enough. It gives each to admit, unless that is nil.
-func (w *searchWork) list(ctx context.Context, at readgate.Position,
-	enough func(selected int, next string) bool, admit func(context.Context, []readgate.ID, readgate.Position) error,
-) (all selection, _ error) {
-	if !w.large {
+// list gives the names in a folder at a position to take, some at a time, until that has had enough.
+func (w *searchWork) list(ctx context.Context, folder, after string, at readgate.Position, take func(names []string) (enough bool, _ error)) error {
+	if w.leave == nil {
 		if err := w.pay(ctx, listingWork); err != nil {
-			return all, err
+			return err
 		}
 	}
-	w.shards, w.bytes = 0, 0
-	for after, listed := w.search.After, 0; ; {
-		names, more, err := w.g.Partitions.Names(ctx, w.search.Folder, after, namesAtOnce, at)
+	for listed := 0; ; {
+		names, more, err := w.g.Partitions.Names(ctx, folder, after, namesAtOnce, at)
 		if listed += len(names); listed > maxSearchedNames {
-			return all, searchTooLarge(`it would go through more than %d names: give a longer "prefix".`, maxSearchedNames)
+			return searchTooLarge(`it would go through more than %d names: give a longer "prefix".`, maxSearchedNames)
 		} else if err == nil && listed > largeSearchNames {
 			err = w.becomeLarge(ctx)
 		}
-		before := len(all.ids)
-		for i := 0; i < len(names) && err == nil; i++ {
-			if after = names[i]; enough(len(all.ids), after) {
-				more = false
-				break
-			} else if w.search.Selects(after) {
-				all.add(after)
-			}
+		if err != nil {
+			return err
 		}
-		if err == nil && admit != nil {
-			err = admit(ctx, all.ids[before:], at)
+		if enough, err := take(names); enough || err != nil || !more {
+			return err
 		}
-		if err != nil || !more {
-			return all, err
-		}
+		after = names[len(names)-1]
 	}
 }
 
-// measure refuses a search that would read too much, before it has read anything.
-func (w *searchWork) measure(ctx context.Context, shards []readgate.ID, at readgate.Position) error {
-	if !w.search.ReadsContent() {
-		return nil
-	}
-	_, err := w.scan(ctx, replica.Scan{Shards: shards, For: replica.ForSize, At: at})
-	switch w.shards += len(shards); {
-	case w.shards > maxScannedShards || w.bytes > maxScannedBytes:
-		return searchTooLarge(`it would read more than %d shards or %d MiB: give a longer "prefix", or a "glob".`, maxScannedShards, maxScannedBytes>>20)
-	case err == nil && w.bytes > largeSearchBytes:
-		return w.becomeLarge(ctx)
-	}
-	return err
-}
-
-func (w *searchWork) scan(ctx context.Context, scan replica.Scan) ([]replica.ShardFinding, error) {
-	scan.Search, scan.MaxWork = w.search, maxSearchWork-w.work
+func (w *searchWork) scan(ctx context.Context, scan replica.Scan) (replica.Scanned, error) {
+	scan.MaxWork = maxSearchWork - time.Duration(w.workNanos.Load())
 	scanned, err := w.g.Partitions.Scan(ctx, scan)
-	if w.work, w.bytes = w.work+scanned.Work, w.bytes+scanned.Bytes; w.work >= maxSearchWork {
-		return nil, searchTooLarge(`it would take more than %v: give a longer "prefix", a "glob", or a pattern with more fixed text.`, maxSearchWork)
+	if w.workNanos.Add(int64(scanned.Work)); scanned.Work >= scan.MaxWork {
+		return replica.Scanned{}, searchTooLarge(`it would take more than %v: give a longer "prefix", a "glob", or a pattern with more fixed text.`, maxSearchWork)
 	} else if err != nil {
-		return nil, err
+		return replica.Scanned{}, err
 	}
-	return scanned.Found, nil
+	return scanned, nil
 }
 
 // becomeLarge waits for a place among the large searches.
 func (w *searchWork) becomeLarge(ctx context.Context) error {
-	if w.large {
+	if w.leave != nil {
 		return nil
 	}
 	admission.From(ctx).Rest()
+	longest := admission.DefaultMaxWait
+	if deadline, limited := ctx.Deadline(); limited {
+		longest = min(longest, time.Until(deadline))
+	}
+	// The request's own context must have no child with a timer; see admission.Pass.In.
+	waiting, cancel := context.WithTimeout(w.g.Sequencer.Running(), longest)
+	defer cancel()
+	leave := w.large.bySession.Enter(waiting, w.session)
 	select {
-	case w.g.largeSearches <- struct{}{}:
-		w.large = true
+	case w.large.running <- struct{}{}:
+		w.leave = leave
 		return nil
-	case <-time.After(admission.DefaultMaxWait):
+	case <-waiting.Done():
+		leave()
 		return admission.ErrOverloaded
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 
+// end gives up that place. The work may go on.
 func (w *searchWork) end() {
-	if w.large {
-		<-w.g.largeSearches
+	if w.leave != nil {
+		<-w.large.running
+		w.leave()
+		w.leave = nil
 	}
 }

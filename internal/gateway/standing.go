@@ -100,11 +100,11 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at
 			moved[d.Subject] = *d.head
 		}
 	}
-	searches := g.searchesAmong(state.searches, at, func(r readgate.Read) replica.Asker { return askerOf(name, state.inherited, r, at) })
-	if err := g.checkSearches(ctx, searches, at, nil, charge); err != nil {
+	searches, err := g.staleSearches(ctx, name, &state, at)
+	if err != nil {
 		return nil, err
 	}
-	for _, s := range appendStaleSearches(nil, searches) {
+	for _, s := range searches {
 		moved[s.Subject] = replica.Head{Version: s.Current, By: s.By}
 	}
 	return moved, g.spareUnchangedParts(ctx, state.parts, moved)

@@ -15,6 +15,8 @@ const (
 	scanTurnLength = 250 * time.Microsecond
 	// allScanCores is the weight of that half, whose number changes with the load.
 	allScanCores = 1 << 16
+	// A scan of so many shards is worth more cores.
+	minLongScan = 512
 )
 
 var errTooMuchWork = errors.New("a scan has used up its time")

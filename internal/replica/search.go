@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/cores"
 	"readgate/internal/base/grep"
 	"readgate/internal/base/timing"
 	"readgate/internal/net/rpc"
@@ -184,6 +185,9 @@ func (s *Store) serveScan(ctx context.Context, q *scanQuery) (answer *Scanned, e
 		}
 	}
 	s.applied.Await(ctx, uint64(q.At), timing.MinHedge) // before it takes a core
+	if q.For != ForSize && len(q.Shards) >= minLongScan {
+		defer cores.BeginLongWork()()
+	}
 	answer, turn := new(Scanned), scanTurn{ctx: ctx, cores: s.scanCores, maxWork: q.MaxWork}
 	for i := 0; i < len(q.Shards) && err == nil && (q.Limit == 0 || len(answer.Found) < q.Limit); i++ {
 		if err = turn.goOn(); err == nil {

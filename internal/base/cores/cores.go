@@ -50,7 +50,7 @@ func Govern(ctx context.Context) {
 		}
 		now := measure()
 		s := now.since(last)
-		cores := g.observe(s)
+		cores := max(g.observe(s), min(g.limit, forLongWork()))
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
 			collectOn(sprint, now)
 		}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/url"
+	"strings"
 
 	"readgate"
 	"readgate/internal/base/grep"
@@ -39,5 +40,6 @@ const staleSearchDetail = `Nothing was written, because %s changed after you rea
 
 func (c *Caller) searchLink(of readgate.Subject) string {
 	_, query := of.Question.Split()
-	return c.LinkPrefix + "/v1/search?prefix=" + url.QueryEscape(of.Name) + "&" + query + c.LinkQuery
+	query = strings.ReplaceAll("prefix="+url.QueryEscape(of.Name)+"&"+query, "+", "%20") // which has only one meaning
+	return c.LinkPrefix + "/v1/search?" + query + c.LinkQuery
 }

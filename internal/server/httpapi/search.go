@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/valyala/fasthttp"
-
 	"readgate"
 	"readgate/internal/base/grep"
 	"readgate/internal/gateway"
@@ -15,7 +13,7 @@ import (
 )
 
 func (x *exchange) search() *api.Problem {
-	query, p := searchQuery(x.target.args())
+	query, p := searchQuery(&x.target)
 	if p != nil {
 		return p
 	}
@@ -37,12 +35,21 @@ func (x *exchange) search() *api.Problem {
 	return p
 }
 
-func searchQuery(args *fasthttp.Args) (q grep.Query, p *api.Problem) {
+func searchQuery(t *target) (q grep.Query, p *api.Problem) {
+	args := t.args()
 	text := func(name string) string {
 		if len(args.PeekMulti(name)) > 1 {
 			p = api.Problemf(api.BadRequest, `The search gives %q more than once: keep one, and write alternatives as a|b in a regex, or as {a,b} in a glob.`, name)
 		}
 		return string(args.Peek(name))
+	}
+	pattern := func(name string) string {
+		if text(name) == "" {
+			return ""
+		}
+		value, doubt := urltext.Pattern(t.query, name, name == "regex")
+		p = cmp.Or(p, doubt)
+		return value
 	}
 	flag := func(name string) bool {
 		set, err := strconv.ParseBool(cmp.Or(text(name), strconv.FormatBool(args.Has(name))))
@@ -59,7 +66,7 @@ func searchQuery(args *fasthttp.Args) (q grep.Query, p *api.Problem) {
 		return n
 	}
 	q = grep.Query{
-		Text: text("text"), Regex: text("regex"), Glob: text("glob"), Cursor: text("cursor"),
+		Text: pattern("text"), Regex: pattern("regex"), Glob: pattern("glob"), Cursor: text("cursor"),
 		IgnoreCase: flag("ignore_case"), NamesOnly: flag("names_only"), Context: number("context"), Limit: number("limit"),
 	}
 	return q, p

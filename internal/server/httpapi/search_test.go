@@ -35,6 +35,8 @@ func TestASearchShowsOnlyWhatCommitsAreCheckedAgainst(t *testing.T) {
 		"regex=%5Eq.a&context=1":                 plan + lines + `],"next":null}`,
 		"text=Q%26a&ignore_case&names_only=1":    plan + `},{"shard":"team/board"}],"next":null}`,
 		"prefix=my+plans/&glob=*.md&text=":       plan + `}],"next":null}`,
+		`regex=\w+%26a&names_only`:               plan + `}],"next":null}`,
+		"text=[+]+T2":                            `{"shard":"team/board","lines":[{"text":"- [ ] T2"}]}],"next":null}`,
 		"glob=*&limit=1":                         plan + `}],"next":"bXkgcGxhbnMvcS5tZA"}`,
 		"glob=*&cursor=bXkgcGxhbnMvcS5tZA":       `{"shard":"team/board"}],"next":null}`,
 		"prefix=team/&text=Ask&names_only=False": `],"next":null}`,
@@ -43,7 +45,7 @@ func TestASearchShowsOnlyWhatCommitsAreCheckedAgainst(t *testing.T) {
 	}
 	equal(t, "by MCP", withoutPositions(s.call(1, "search", `{"regex": "^q.a", "context": "1", "text": "", "limit": 0, "glob": null}`, "")), `{"position","matches":[`+plan+lines+`],"next":null}`)
 
-	for _, query := range []string{"", "pattern=a", "text=a&text=b", "text=a&regex=b", "regex=(", "text=a&context=x", "text=a&ignore_case=maybe", "text=a&cursor=!"} {
+	for _, query := range []string{"", "pattern=a", "text=a&text=b", "text=a&regex=b", "regex=(", "regex=a.+b", "text=C++", "text=a&context=x", "text=a&ignore_case=maybe", "text=a&cursor=!"} {
 		s.do("GET", "/s/cat/v1/search?"+query, "").want(400, api.BadRequest)
 	}
 	s.do("GET", "/s/cat/v1/search?text=a&prefix=team", "").want(400, api.BadName)

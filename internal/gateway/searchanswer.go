@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"crypto/sha256"
+
+	"readgate"
+	"readgate/internal/base/grep"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
+)
+
+// A searchAnswer is what a session keeps of one page.
+type searchAnswer struct {
+	shown []shownShard
+	// through is the last name of a full page, which says nothing of later ones.
+	through string
+}
+
+type shownShard struct {
+	id     readgate.ID
+	digest grep.Digest
+}
+
+// answerRefused is that of a search that was too large. It has shown nothing, and so is never stale.
+const answerRefused readgate.Digest = "refused"
+
+// fields is the answer's disk format. It begins with a byte that neither answerRefused nor session.Mixed does.
+func (a *searchAnswer) fields(c *wire.Codec, of *grep.Search) {
+	if !c.Added(1, true) {
+		c.Fail()
+	}
+	c.String(&a.through)
+	withoutLines := (&grep.Finding{Matches: true}).Digest()
+	for i := range wire.Len(c, &a.shown) {
+		if c.Array(a.shown[i].id[:]); of.ShowsLines() {
+			c.Array(a.shown[i].digest[:])
+		} else {
+			a.shown[i].digest = withoutLines
+		}
+	}
+}
+
+func (a *searchAnswer) encode(of *grep.Search) readgate.Digest {
+	c := wire.Writer(nil)
+	a.fields(&c, of)
+	return readgate.Digest(c.Buffer())
+}
+
+// digestOf returns the SHA-256 of a read's answer, if it has one. A session keeps far more than that of a search.
+func digestOf(r *session.Counted) readgate.Digest {
+	if !r.IsSearch() {
+		return r.Answer
+	}
+	sum := sha256.Sum256([]byte(r.Answer))
+	return readgate.Digest(sum[:])
+}
+
+func (a *searchAnswer) reaches(name string) bool { return a.through == "" || name <= a.through }
