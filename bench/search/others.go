@@ -19,8 +19,16 @@ func compareTurns() {
 			search(searchers[i], run+"/", fmt.Sprint("text=Porto", n), false, 0)
 		}
 	}
-	commit := func() {
-		send(searchers[rand.IntN(len(searchers))]+"/v1/commits", object{"writes": []any{object{"shard": fmt.Sprint(run, "-notes/", rand.Uint64()), "content": "note"}}})
+	note := func(session string) {
+		send(session+"/v1/commits", object{"writes": []any{object{"shard": fmt.Sprint(run, "/notes/", rand.Uint64()), "content": "note"}}})
+	}
+	commit := func() { note(searchers[rand.IntN(len(searchers))]) }
+	race := func() {
+		var all sync.WaitGroup
+		for _, session := range searchers {
+			all.Go(func() { note(session) })
+		}
+		all.Wait()
 	}
 	edits := make([]int, *agents)
 	for range 3 {
@@ -31,6 +39,7 @@ func compareTurns() {
 		}{
 			{"alone", time.Second, func() {}}, {"2 large searches a second", time.Second / 2, grep},
 			{"5 searchers' commits a second", time.Second / 5, commit}, {"50 searchers' commits a second", time.Second / 50, commit},
+			{"all searchers commit at once", *duration, race},
 		} {
 			reads, commits := make([]waits, *agents), make([]waits, *agents)
 			var own waits

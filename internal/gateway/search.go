@@ -50,25 +50,15 @@ func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, [
 	if err := g.open(ctx, request.Session); err != nil {
 		return Matches{}, nil, refusal(err)
 	}
-	page, err := g.findPage(ctx, &request)
-	var tooLarge error
-	if isTooLarge(err) {
-		// A session whose search has gone stale and outgrown a limit could otherwise never commit again.
-		stake, unknown := g.Partitions.Stake(ctx, replica.StakeRequest{
-			Session: readgate.SessionID(request.Session), Subject: request.Search.Subject, At: page.Position + 1, Decided: page.Position,
-		})
-		if unknown == nil && stake.Replaces {
-			page, tooLarge, err = searchPage{Matches{Position: page.Position}, answerRefused}, err, nil
-		}
+	page, failure := g.findPage(ctx, &request)
+	if failure != nil && page.answer != answerRefused {
+		return Matches{}, nil, refusal(failure)
 	}
-	var receipts []Receipt
-	if err == nil {
-		receipts, err = g.recordSearch(ctx, &request, call, &page)
-	}
+	receipts, err := g.recordSearch(ctx, &request, call, &page)
 	if err != nil {
 		return Matches{}, nil, refusal(err)
 	}
-	return page.Matches, receipts, tooLarge
+	return page.Matches, receipts, failure
 }
 
 // A searchPage is what a search shows, and what its session keeps of that.
@@ -78,15 +68,29 @@ type searchPage struct {
 }
 
 // findPage returns the page as of a position that covers every answer given before the call.
-func (g *Gateway) findPage(ctx context.Context, request *SearchRequest) (page searchPage, err error) {
+// If it fails with a refusal that is to be recorded, the page has answerRefused.
+func (g *Gateway) findPage(ctx context.Context, request *SearchRequest) (searchPage, error) {
 	w := &searchWork{g: g, session: readgate.SessionID(request.Session), pay: charge, large: g.largeSearches}
 	defer w.end()
-	for err = replica.ErrGone; errors.Is(err, replica.ErrGone); {
-		if page.Position, err = g.barrier(ctx); err == nil {
-			page, err = w.page(ctx, request.Search, page.Position)
+	for {
+		at, err := g.barrier(ctx)
+		if err != nil {
+			return searchPage{}, err
+		}
+		stake, err := g.Partitions.Stake(ctx, replica.StakeRequest{Session: w.session, Subject: request.Search.Subject, At: at + 1, Decided: at})
+		if err != nil {
+			return searchPage{}, err
+		} else if stake.OtherSearches >= maxSearches {
+			return searchPage{}, searchTooLarge("%d different searches count for this session already: use listings and reads from here on.", maxSearches)
+		}
+		page, err := w.page(ctx, request.Search, at)
+		if isTooLarge(err) && stake.Replaces { // a session whose search has gone stale and outgrown a limit could otherwise never commit again
+			page = searchPage{Matches{Position: at}, answerRefused}
+		}
+		if !errors.Is(err, replica.ErrGone) {
+			return page, err
 		}
 	}
-	return page, err
 }
 
 // selected returns the shards that a page is made from. It refuses a search that would read too much, before that has read anything.

@@ -50,3 +50,18 @@ func TestOneSearcherWinsInABusyFolder(t *testing.T) {
 		}
 	})
 }
+
+func TestASessionHasALimitOnDifferentSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		script := nodetest.Start(t, nodetest.Options{}).Script()
+		for i := range 1000 {
+			script.Run(fmt.Sprintf("ann search d%d/ text=x => none", i))
+		}
+		script.Run(`
+			ann search e/ text=x    => too_large
+			bob put d999/a x        => accepted v1
+			ann put out x           => stale_read d999/?search>v1
+			ann search d999/ text=x => d999/a:x
+			ann put out x           => accepted v2`)
+	})
+}

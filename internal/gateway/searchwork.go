@@ -19,6 +19,9 @@ const (
 	maxSearchWork    = 2 * time.Second // of one core
 )
 
+// maxSearches bounds the different ones that count for a session. Each may keep 8 KB in it.
+const maxSearches = 1000
+
 const (
 	namesAtOnce      = 10_000
 	maxScannedAtOnce = 2048

@@ -43,7 +43,7 @@ func (s *Store) Stake(ctx context.Context, request StakeRequest) (*session.Stake
 func (r *replica) stake(q *StakeRequest) (session.Stake, error) {
 	id, stake := q.Session, session.Stake{Untried: true, Alone: true}
 	err := r.with(func() {
-		if r.expectSession(id); r.stored.mayHave(decisionOf(id)) || r.mayHaveDecision(id) || r.mayHaveRecord(id) {
+		if r.expectSession(id); r.stored.mayHave(decisionOf(id)) || r.mayHaveDecision(id) || r.mayHaveRecord(id) || q.Subject.IsSearch() {
 			s := r.session(id, false)
 			defer r.keepOrUnload(id, s)
 			stake = q.StakeIn(&s.State)

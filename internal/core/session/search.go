@@ -21,3 +21,14 @@ func (s *State) backdate(r *record, read *event.Read) {
 	s.setAnswer(r, read.Answer)
 	s.inherit(r, s.reset)
 }
+
+func (s *State) countSearches() (n int) {
+	for p := range s.pages.all() {
+		for i := range p.records {
+			if r := &p.records[i]; r.isSearch() && (i == 0 || !s.sameSubject(r, &p.records[i-1])) {
+				n++
+			}
+		}
+	}
+	return n
+}

@@ -22,6 +22,8 @@ type Stake struct {
 	TakenBack bool
 	// Inherited is as in a View.
 	Inherited readgate.Position
+	// OtherSearches is set for a search that is new to the session. It is how many different ones count.
+	OtherSearches int
 }
 
 // StakeOf returns the stake of a fetch that was recorded at a position. The state must
@@ -42,7 +44,9 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 			}
 		}
 	}
-	stake.Alone = stake.Alone && !stake.Replaces
+	if stake.Alone = stake.Alone && !stake.Replaces; receipt.Subject.IsSearch() && len(records) == 0 {
+		stake.OtherSearches = s.countSearches()
+	}
 	return stake
 }
 
@@ -72,4 +76,5 @@ func (k *Stake) Fields(c *wire.Codec) {
 	wire.Int(c, &k.Oldest)
 	c.Bool(&k.TakenBack)
 	wire.Int(c, &k.Inherited)
+	wire.Int(c, &k.OtherSearches)
 }

@@ -116,7 +116,7 @@ func (k Kind) lane() transport.Lane {
 
 // haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
 func (k Kind) haste() transport.Haste {
-	if k&^reply == Contents || k == Stage {
+	if k&^reply == Contents || k&^reply == Search || k == Stage {
 		return transport.Now
 	}
 	return transport.Gathered
