@@ -74,7 +74,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.Space.Count = g.FolderSize
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
-	g.largeSearches, g.largeChecks = newLargeSearches(), newLargeSearches()
+	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	return g

@@ -27,7 +27,8 @@ const (
 	maxScannedAtOnce = 2048
 	// Work is large if it goes through more names or bytes than these.
 	largeSearchNames, largeSearchBytes = 1000, 4 << 20
-	maxLargeSearches                   = 4
+	// A check is large only while it lists names. That is brief, but takes no turns on the cores.
+	maxLargeSearches, maxLargeChecks = 4, 2
 )
 
 // largeSearches admits a few at a time, and one of each session. They take nothing from the node's
@@ -37,8 +38,8 @@ type largeSearches struct {
 	running   chan struct{}
 }
 
-func newLargeSearches() *largeSearches {
-	return &largeSearches{running: make(chan struct{}, maxLargeSearches)}
+func newLargeSearches(atOnce int) *largeSearches {
+	return &largeSearches{running: make(chan struct{}, atOnce)}
 }
 
 // A searchWork takes the steps of one search, or of one check of a session's searches, within the limits. Call end after the last.

@@ -5,7 +5,8 @@ package sequencer
 // answers with the shards of which that is not true. It finds them in its list of recent writes, so a write costs nothing more.
 //
 // In a busy folder each round would bring new ones. A commit that insists therefore reserves the folder with its ticket, for
-// the one round in which its gateway checks those few shards.
+// the one round in which its gateway checks those few shards. A folder has one such reservation at a time, and writers that
+// have waited for one go ahead of the next. So a writer does not wait for a whole queue of searchers. journal/search.md has the alternatives.
 
 import (
 	"slices"
@@ -147,27 +148,28 @@ func isBeneath(shard []byte, prefix string) bool {
 	return len(shard) > len(prefix) && string(shard[:len(prefix)]) == prefix && !readgate.IsSystemShard(string(shard[:1]))
 }
 
-// reserveFolders adds some folders to a commit's ticket, as far as there is room.
+// reserveFolders gives a commit's ticket those of some folders that no other has, as far as there is room.
 func (p *precedence) reserveFolders(key bundle.Tag, folders []string, now time.Duration) {
 	t := p.renew(key, now)
-	if t == nil || len(folders) == 0 || t.folders == nil && len(p.wide) >= maxWideTickets {
-		return
-	}
-	//sim:probe folder reserved for a searcher
-	if t.folders == nil {
-		p.wide, t.widened = append(p.wide, t), now
-	}
 	for _, folder := range folders {
-		if len(t.folders) < maxFolders && !slices.Contains(t.folders, folder) {
-			t.folders = append(t.folders, folder)
+		overlaps := func(other string) bool { return strings.HasPrefix(other, folder) || strings.HasPrefix(folder, other) }
+		taken := func(other *ticket) bool { return other != t && slices.ContainsFunc(other.folders, overlaps) }
+		if t == nil || len(t.folders) == maxFolders || len(p.wide) == maxWideTickets || slices.Contains(t.folders, folder) || slices.ContainsFunc(p.wide, taken) {
+			continue
 		}
+		if t.folders == nil {
+			//sim:probe folder reserved for a searcher
+			p.wide, t.widened, t.widenedAfter = append(p.wide, t), now, p.issued
+		}
+		t.folders = append(t.folders, folder)
 	}
 }
 
-// inReservedFolder reports whether a revision is beneath a folder of a ticket that is ahead.
-func (p *precedence) inReservedFolder(m *mark, ahead func(*ticket) bool) bool {
+// inReservedFolder reports whether a revision is beneath a folder that was reserved before its commit had a ticket. That is own, or nil.
+func (p *precedence) inReservedFolder(m *mark, own *ticket) bool {
 	for _, t := range p.wide {
-		if shard := shardIn(m.names); ahead(t) && slices.ContainsFunc(t.folders, func(folder string) bool { return isBeneath(shard, folder) }) {
+		shard := shardIn(m.names)
+		if (own == nil || own.number > t.widenedAfter) && slices.ContainsFunc(t.folders, func(folder string) bool { return isBeneath(shard, folder) }) {
 			return true
 		}
 	}

@@ -33,7 +33,9 @@ type ticket struct {
 	renewed, until time.Duration // in log time
 	shards         []bundle.Tag
 	folders        []string
-	widened        time.Duration // when it got the first of those
+	// It got the first of those at a log time, and after so many tickets had been issued.
+	widened      time.Duration
+	widenedAfter uint64
 }
 
 // precedence has the tickets. The zero value has none.
@@ -81,7 +83,7 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 func (p *precedence) reserved(o *claims, own *ticket) (checks []int) {
 	ahead := func(t *ticket) bool { return own == nil || t.number < own.number }
 	for i := range o.marks {
-		if m := &o.marks[i]; m.kind == event.KindRevision && (slices.ContainsFunc(p.byShard[m.owner], ahead) || p.inReservedFolder(m, ahead)) {
+		if m := &o.marks[i]; m.kind == event.KindRevision && (slices.ContainsFunc(p.byShard[m.owner], ahead) || p.inReservedFolder(m, own)) {
 			j := slices.IndexFunc(o.commit.checks, func(c check) bool { return c.tag == m.owner })
 			if j >= 0 && (o.commit.follows == 0 || o.commit.checks[j].asOf != Claimed) { // or its convoy has had to give way already
 				checks = append(checks, j)
