@@ -23,6 +23,8 @@ const (
 	maxFolders, maxWideTickets = 8, 64
 	// maxWritten is the most shards that a result names. A gateway is about as quick to list a folder as to be told more.
 	maxWritten = 1024
+	// maxNamesToTest bounds the leader's work for one claim. It is a second's writes at the peak.
+	maxNamesToTest = 1 << 13
 )
 
 // Folders claims that nothing has been written in some folders. The zero value has none.
@@ -101,7 +103,7 @@ func (s *Sequencer) writtenIn(claim *Folders) *Written {
 	}
 	w := new(Written)
 	//sim:plant folders-outlast-recent-writes false 1
-	if since < s.recent.horizon || s.recent.mayExceed(maxWritesToTest, since) {
+	if since < s.recent.horizon || s.recent.mayExceed(maxNamesToTest, since) {
 		return w
 	}
 	s.recent.after(since, func(b *writeBlock, write *recentWrite) bool {

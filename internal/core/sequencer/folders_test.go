@@ -69,7 +69,7 @@ func TestAWriterWaitsForOneSearcherAtATime(t *testing.T) {
 // BenchmarkFolders times the longest search for writes in a folder that has none.
 func BenchmarkFolders(b *testing.B) {
 	s := openSequencer(1 << 20)
-	for n := range maxWritesToTest {
+	for n := range maxNamesToTest {
 		writeShard(b, s, n)
 	}
 	claim := new(Folders)
