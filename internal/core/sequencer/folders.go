@@ -102,7 +102,6 @@ func (s *Sequencer) writtenIn(claim *Folders) *Written {
 		}
 	}
 	w := new(Written)
-	//sim:plant folders-outlast-recent-writes false 1
 	if since < s.recent.horizon || s.recent.mayExceed(maxNamesToTest, since) {
 		return w
 	}
@@ -116,10 +115,11 @@ func (s *Sequencer) writtenIn(claim *Folders) *Written {
 		}
 		return len(w.Shards) <= maxWritten
 	})
-	switch {
-	case len(w.Shards) == 0:
+	if len(w.Shards) == 0 {
 		return nil
-	case len(w.Shards) > maxWritten:
+	}
+	//sim:plant list-of-writes-cut-short false
+	if len(w.Shards) > maxWritten {
 		return new(Written)
 	}
 	slices.Sort(w.Shards)

@@ -133,15 +133,15 @@ var plants = map[string]int{
 	"line-left-open":       1, // the take of a line does not change it
 
 	// Searches.
-	"search-of-several-positions":   1, // each shard is searched as it is when its turn comes
-	"unrecorded-hit":                1, // a shard whose lines are shown is no read
-	"hit-current-when-recorded":     1, // its version is taken to have lasted until the search was recorded
-	"unchecked-folders":             1, // the leader does not look for writes in a searched folder
-	"folders-outlast-recent-writes": 1, // it takes those that it has forgotten for none
-	"only-hits-checked":             1, // a new match is overlooked
-	"deleted-match-overlooked":      1, // so is one that is no longer listed
-	"own-write-hides-match":         1, // a session's write excuses what others wrote before it
-	"own-match-rejects":             1, // a session's own write makes its search stale
+	"search-of-several-positions": 1, // each shard is searched as it is when its turn comes
+	"unrecorded-hit":              1, // a shard whose lines are shown is no read
+	"hit-current-when-recorded":   1, // its version is taken to have lasted until the search was recorded
+	"unchecked-folders":           1, // the leader does not look for writes in a searched folder
+	"list-of-writes-cut-short":    1, // it names only the first few
+	"only-hits-checked":           1, // a new match is overlooked
+	"deleted-match-overlooked":    1, // so is one that is no longer listed
+	"own-write-hides-match":       1, // a session's write excuses what others wrote before it
+	"own-match-rejects":           1, // a session's own write makes its search stale
 
 	// Sub-agents that share a session.
 	"ignored-version": 1, // a write is accepted whatever version it names

@@ -27,6 +27,9 @@ var thresholdEdits = []edit{
 	{sequencerPackage, "{ return tag.Short() }", "{ if SimShortTags { tag.Head >>= 61 }; return tag.Short() }; var SimShortTags bool"},
 	{sequencerPackage, "c.retires && p.decided", "!SimShortTags && c.retires && p.decided"},
 
+	// A few writes in a searched folder are more than the leader names.
+	{sequencerPackage, "maxWritten = 1024", "maxWritten = 2"},
+
 	// A few dozen tombstones fill a page, and the memory for them.
 	{tombstonePackage, "pageBytes    = 4096", "pageBytes = 128"},
 	{tombstonePackage, "s := &Store{Options: options,", "options.MemoryBytes >>= 11; s := &Store{Options: options,"},

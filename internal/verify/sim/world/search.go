@@ -66,8 +66,10 @@ func (s *searcher) task() {
 		other.pool = nil
 		other.forget()
 		write := other.planOf(other.change(0.5))
-		parallel.Go(func() { other.submit(write) })
-		time.Sleep(rand.N(2 * s.network.Delay))
+		parallel.Go(func() {
+			time.Sleep(rand.N(4 * (s.network.Delay + s.network.Jitter)))
+			other.submit(write)
+		})
 	}
 	for range pick(1, 1, 1, 1, 1, 2, 2, 10) { // the last is more than a session keeps records of
 		s.search(query, "")
@@ -89,7 +91,22 @@ func (s *searcher) task() {
 		pick(s.forget, s.forget, s.startAgain, s.compact)()
 	case chance(0.15) && !s.stopping:
 		s.delegate(s.task)
+	case chance(0.3) && s.scope == readgate.ScopeSession:
+		s.joinAfterWriting(query)
 	}
+}
+
+// joinAfterWriting has a session write after another, and only then be given a search from before both.
+func (s *searcher) joinAfterWriting(query history.Search) {
+	s.forget()
+	s.search(query, "")
+	join, shard := history.Handoff{From: s.session, All: true}, s.folder+pick("a", "b")
+	for range 2 {
+		s.forget()
+		s.submit(s.planOf(s.appendTo(shard, pick("x1\n", "y\n"))))
+	}
+	s.copyFrom("join", join)
+	s.catchUp(s.submit(s.planOf(s.write(s.unique("found/note"), "x\n"))))
 }
 
 func (s *searcher) catchUp(op history.Op) {
@@ -114,16 +131,20 @@ func (s *searcher) change(matching float64) step {
 		line = pick("x1\n", "x2\n")
 	}
 	if s.scope == readgate.ScopeSession && chance(0.5) {
-		return step{
-			readgate.Write{Shard: shard, Kind: readgate.Append, Content: []byte(line)},
-			history.Write{Shard: shard, Partial: true, Change: &history.Change{Append: line}},
-		}
+		return s.appendTo(shard, line)
 	}
 	_, content := s.read(history.Get, shard)
 	if chance(matching / 2) {
 		return step{readgate.Write{Shard: shard, Kind: readgate.Delete}, history.Write{Shard: shard, Delete: true}}
 	}
 	return s.write(shard, pick("", string(content), string(content))+line)
+}
+
+func (*searcher) appendTo(shard, line string) step {
+	return step{
+		readgate.Write{Shard: shard, Kind: readgate.Append, Content: []byte(line)},
+		history.Write{Shard: shard, Partial: true, Change: &history.Change{Append: line}},
+	}
 }
 
 func (*searcher) write(shard, content string) step {
