@@ -62,7 +62,12 @@ func (w *searchWork) list(ctx context.Context, folder, after string, at readgate
 		}
 	}
 	for listed := 0; ; {
-		names, more, err := w.g.Partitions.Names(ctx, folder, after, namesAtOnce, at)
+		var names []string
+		var more bool
+		err := w.g.Partitions.InTurn(ctx, func() (err error) {
+			names, more, err = w.g.Partitions.Names(ctx, folder, after, namesAtOnce, at)
+			return err
+		})
 		if listed += len(names); listed > maxSearchedNames {
 			return searchTooLarge(`it would go through more than %d names: give a longer "prefix".`, maxSearchedNames)
 		} else if err == nil && listed > largeSearchNames {

@@ -61,3 +61,13 @@ func (t *scanTurn) end() time.Duration {
 	}
 	return t.work
 }
+
+// InTurn does a search's other work on one of the cores that scans share. A node that may have to wait for its peers holds none meanwhile.
+func (s *Store) InTurn(ctx context.Context, work func() error) error {
+	turn := scanTurn{ctx: ctx, cores: s.scanCores, maxWork: scanTurnLength}
+	defer turn.end()
+	if s.HoldsAll() && turn.goOn() != nil {
+		return turn.err
+	}
+	return work()
+}

@@ -51,8 +51,8 @@ func (w *world) runSearchers() {
 // churn keeps the folder busy for a moment, mostly with writes that change no answer.
 func (s *searcher) churn() {
 	s.think()
+	s.forget()
 	for range pick(1, 2, 8) {
-		s.forget()
 		s.submit(s.planOf(s.change(0.2)))
 	}
 }
