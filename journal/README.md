@@ -31,6 +31,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [blind-operations](blind-operations.md) | How can an append, an add or a take need no read, and stay safe? |
 | | [convoys](convoys.md) | How does one shard take thousands of those a second? |
 | | [parts](parts.md) | How can a read go stale only when what it showed has changed? |
+| | [search](search.md) | How can a grep be one read, which only a changed answer makes stale? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
 | | [containers](containers.md) | How do pods enrol, found a cluster, return, and find each other behind stale names? |
