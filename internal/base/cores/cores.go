@@ -42,6 +42,7 @@ func Govern(ctx context.Context) {
 	go watchIdleness(ctx, g.limit)
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
+	var long longWorkPeak
 	for last := measure(); ; {
 		select {
 		case <-ctx.Done():
@@ -50,7 +51,7 @@ func Govern(ctx context.Context) {
 		}
 		now := measure()
 		s := now.since(last)
-		cores := max(g.observe(s), min(g.limit, forLongWork()))
+		cores := min(g.limit, long.widen(g.observe(s)))
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
 			collectOn(sprint, now)
 		}

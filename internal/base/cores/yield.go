@@ -34,19 +34,3 @@ func Yield(ctx context.Context) (done func()) {
 		wait.For(ctx, min(restFactor*time.Since(began), maxRest))
 	}
 }
-
-var longWork atomic.Int32
-
-// BeginLongWork is for work that keeps to half of the cores in use, and so never shows Govern that it could use more.
-// While the host has cores to spare, there are then two for each such piece of work.
-func BeginLongWork() (end func()) {
-	longWork.Add(1)
-	return func() { longWork.Add(-1) }
-}
-
-func forLongWork() int {
-	if scarce.Load() {
-		return 0
-	}
-	return 2 * int(longWork.Load())
-}
