@@ -47,6 +47,8 @@ In a busy folder every round brings new writes. Each cell has three runs, in ms.
 
 I expected luck to starve. At 3,000 writes a second it did not, since the agents come in ticks and leave gaps. But nothing bounds its wait, and a folder with a write in every round has no gaps.
 With a queue of reservations each writer waited for every searcher ahead of it.
+A burst of searchers still moves the others' p99, which misses the target. Part of that is the cores: each searcher lists the folder, and reads are slower too.
+Having those listings take turns with the scans brought the p99 of reads from 15, 85 and 116 ms to 52, 29 and 36. The next step would be one listing for all of a node's searchers.
 
 Not built: telling every gateway the question, so that writers certify that they do not change it. No writer would wait, but all would run other agents' regular expressions.
 Nor a check at a barrier in place of the commit's position: two agents that each find no claim on a task would both be accepted.
@@ -79,5 +81,6 @@ A glob is turned into a regular expression, so that its time is linear whatever 
 - At first each search listed its folder again at each commit, with its own limit on work. A session with hundreds would have had 503 for ever. They now share one listing and one limit, past which they are stale.
 - A search that had gone stale and then outgrown a limit could not have been repeated, and would have trapped its session. That refusal now replaces it.
 - Scans keep to half of the cores in use, and an idle node uses two. So the node never saw that it needed more. Telling it raised eight parallel searches from 7.2 to 11.9 a second, in one run each.
+  One search still took its core from the requests, and raised their p99 by 5, 7 and 9 ms. With a core of its own, kept for five seconds, that is 2, 0 and 0 ms, though on a higher base.
 - `?regex=\d+`, pasted into a URL, searched for a digit and a space.
 - A simulation with five times the usual searchers failed its strict check on an `unread_target`. A trace showed the session evicted for lack of memory, which that check takes not to happen. The searchers now make fewer sessions.
