@@ -14,8 +14,8 @@ const (
 	maxMarks = 1 << 15
 	// Thinning leaves marks about 1/resolution of their age apart, which is a few thousand for a century.
 	resolution = 32
-	// maxUnthinnedMarks is how many go into a message as they are.
-	maxUnthinnedMarks = 64
+	// maxUnthinnedMarks is how many go into a message as they are. A thinned message may have about as many.
+	maxUnthinnedMarks = 512
 )
 
 // A Timeline says how far the order had come at past times, on one clock. Each mark is a position

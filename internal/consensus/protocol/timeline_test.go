@@ -34,3 +34,13 @@ func TestTimelineNeverNamesALaterPositionAndIsExactForRecentTimes(t *testing.T) 
 		}
 	}
 }
+
+func TestANodeThatHasStalledBrieflyLosesNoMark(t *testing.T) {
+	var l Timeline
+	for p := readgate.Position(1); p <= 1000; p++ {
+		l.Add(cluster.Stamp{Position: p, Time: time.Duration(p) * time.Millisecond})
+	}
+	if got := len(l.After(600)); got != 400 {
+		t.Errorf("it is sent %d of the 400 marks that it has missed", got)
+	}
+}
