@@ -55,3 +55,19 @@ Moving every duration there was rejected: most depend on nothing, and are cleare
 ## Assertions
 They are always on. With them, 1,120 seeds of the simulation passed. Two were tried and dropped, because the tests' own models break them
 on purpose: that a batch's barrier is a position already given out, and that a new member ID has never run on the disk.
+
+## For the release
+
+| step | what was done |
+|---|---|
+| One word for one thing | A `round` of checkpoints is a cycle, and of a restart's heartbeats a poll. A `member` of a round is a participant, of a convoy a rider, and of a status a summary. A replica's `tenure` is its assignment. `backlog` is only a replica's, and `retract` only a read's. `untaken` had gone with the rewrite of the edge. |
+| Who speaks for a node | `consensus/hosts` has the sightings, the roster and the bars, and gets the map through an interface of two methods. `Peer` lost seven fields. It still sends, stores and stops. |
+| Decoders that repeated `Fields` | A revision has a type parameter for its text, so one `Fields` gives strings or byte slices. Strings that point into the buffer would have been shorter, but one that is kept would change under its owner. |
+| The architecture page | 5,900 words became under 1,300. The rest moved to `docs/design` as it was. |
+
+Two steps were not taken.
+
+- **A package for `replica`'s client.** The review took it to share nothing with the replicas. But most of its questions first try the node's own replica, by the same type that answers other nodes, and nineteen files now have both halves.
+  Splitting means exporting each question and answer, in the code that the record of commits and search were being built on. The choice of whom to ask is already in `replica/route`.
+- **Types that embed their owner.** `gateway.commit`, `consensus.member` and `consensus.leaderState` still do, as do some workers in `replica` and `storage`. Naming the field would only lengthen each line.
+  A small interface needs the commit's lookups to be gathered first: the gateway calls about thirty of the store's methods.

@@ -63,7 +63,7 @@ func awaitDrain(ctx context.Context, client *admin.Client, id cluster.NodeID, pr
 		if err != nil {
 			return "", fmt.Errorf("the drain goes on, but cannot be followed: %w", err)
 		}
-		var own node.Member
+		var own node.Summary
 		others := 0
 		for _, m := range s.Nodes {
 			if m.ID == id {
@@ -89,7 +89,7 @@ func awaitDrain(ctx context.Context, client *admin.Client, id cluster.NodeID, pr
 }
 
 // workOf lists what a node does for the cluster.
-func workOf(s *node.Status, m node.Member) string {
+func workOf(s *node.Status, m node.Summary) string {
 	var work []string
 	if s.Leader == m.ID {
 		work = append(work, "the lead")

@@ -246,7 +246,7 @@ func awaitRemoval(ctx context.Context, client *admin.Client, id cluster.NodeID, 
 		if err != nil {
 			return err
 		}
-		switch i := slices.IndexFunc(s.Nodes, func(m node.Member) bool { return m.ID == id }); {
+		switch i := slices.IndexFunc(s.Nodes, func(m node.Summary) bool { return m.ID == id }); {
 		case i < 0 && len(s.Nodes) > 0:
 			return nil
 		case i >= 0 && s.Nodes[i].Partitions != shown:

@@ -22,7 +22,7 @@ func TestTheStatusSaysServingOnlyIfNoReasonSaysOtherwise(t *testing.T) {
 		{nil, reason(node.LogFull), "Not serving"},
 	} {
 		var out strings.Builder
-		must(t, printStatus(&out, &node.Status{Formed: true, Nodes: make([]node.Member, 2), Reasons: c.own}, c.others))
+		must(t, printStatus(&out, &node.Status{Formed: true, Nodes: make([]node.Summary, 2), Reasons: c.own}, c.others))
 		if got := out.String(); !strings.HasPrefix(got, c.begins) || !strings.Contains(got, c.own.String()+c.others.String()) {
 			t.Errorf("with %v and %v it printed:\n%s", c.own, c.others, got)
 		}

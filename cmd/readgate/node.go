@@ -223,7 +223,7 @@ func removalProblem(id cluster.NodeID, err error) error {
 	return err
 }
 
-func addressesOf(members []node.Member) (addresses []string) {
+func addressesOf(members []node.Summary) (addresses []string) {
 	for _, m := range members {
 		addresses = append(addresses, m.Address)
 	}

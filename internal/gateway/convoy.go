@@ -277,7 +277,7 @@ func (v *convoy) dropDrafts(r *rider) {
 	v.spoilt = true
 }
 
-// operation returns a rider's attempt as the member that follows a seat. claimed has the lanes that earlier members write.
+// operation returns a rider's attempt as the one that follows a seat. claimed has the lanes that earlier riders write.
 func (v *convoy) operation(r *rider, follows uint64, claimed map[*lane]bool) *sequencer.Op {
 	evidence := new(r.attempt.evidence)
 	evidence.Seat, evidence.Follows, evidence.Insists = rand.Uint64()|1, follows, follows == 0
@@ -294,7 +294,7 @@ func (v *convoy) operation(r *rider, follows uint64, claimed map[*lane]bool) *se
 	return &sequencer.Op{Commit: evidence, Events: r.attempt.op.Events}
 }
 
-// onlyLost reports whether nothing but the rider's own legs, or the member before it, kept it from being placed.
+// onlyLost reports whether nothing but the rider's own legs, or the rider before it, kept it from being placed.
 func (r *rider) onlyLost(answer *submit.Answer) bool {
 	isOther := func(check int) bool {
 		return !slices.ContainsFunc(r.legs, func(l leg) bool { return l.check == check })

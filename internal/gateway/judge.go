@@ -71,7 +71,7 @@ type judgement struct {
 	refusal  *readgate.Refusal // in place of an outcome
 	deferred bool              // in place of either: fix the fence, and judge again
 	rides    bool              // a convoy is to make the event of one write
-	member   int               // of that convoy, once it has
+	seat     int               // its index in that convoy, once it has one
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
 	attached event.Attachment // if the lists of the outcome are too long for the log

@@ -103,8 +103,8 @@ func (l *lane) hasPartsOf(s *subject) bool {
 	return !slices.ContainsFunc(s.parts.reads, func(r session.Counted) bool { return !part.Holds(r.Answer, text.Digest(r.Question, questions)) })
 }
 
-// write composes a member's write on the draft, and gives it its revision. It reports false if the shard does not exist, or the write would be refused.
-func (l *lane) write(ctx context.Context, t *target, room *room, by author, member int) bool {
+// write composes a rider's write on the draft, and gives it its revision. It reports false if the shard does not exist, or the write would be refused.
+func (l *lane) write(ctx context.Context, t *target, room *room, by author, index int) bool {
 	*t = target{Write: t.Write, subject: t.subject, blind: t.blind, within: t.within, base: l.tip, draft: l.draft}
 	if t.subject.parts != nil {
 		t.subject.parts.text = l.shared
@@ -122,7 +122,7 @@ func (l *lane) write(ctx context.Context, t *target, room *room, by author, memb
 		}
 	}
 	rev.Shard, rev.Session, rev.ContentType = l.shard, strings.Clone(rev.Session), strings.Clone(rev.ContentType)
-	t.revision, l.tip = rev, content.Document{Body: replica.Describe(bundle.ByMember(member), 0, rev)}
+	t.revision, l.tip = rev, content.Document{Body: replica.Describe(bundle.ByRider(index), 0, rev)}
 	l.tip.Content = l.draft.content
 	return true
 }

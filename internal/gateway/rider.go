@@ -196,9 +196,9 @@ func (r *rider) unwanted() bool {
 	return r.commit == nil || r.commit.HungUp != nil && r.commit.HungUp()
 }
 
-// complete makes the rider's attempt on the lanes' present content, as some member of their convoy, and reports whether it fits.
+// complete makes the rider's attempt on the lanes' present content, at some index in their convoy, and reports whether it fits.
 // One that does not may have changed some drafts.
-func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, member int) bool {
+func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, index int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := r.commit
@@ -207,13 +207,13 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, membe
 		return false
 	}
 	j := *c.attempt.judgement
-	j.rides, j.member, j.events, r.writes = false, member, slices.Clone(j.events), nil
+	j.rides, j.seat, j.events, r.writes = false, index, slices.Clone(j.events), nil
 	// An add is the likeliest not to fit, and should show that before any draft has been changed.
 	isAdd, total := func(t *target) bool { return t.Add != nil }, 0
 	adds := slices.DeleteFunc(slices.Clone(c.targets), func(t *target) bool { return !isAdd(t) })
 	for _, t := range append(adds, slices.DeleteFunc(slices.Clone(c.targets), isAdd)...) {
 		if s := t.subject; s.rides {
-			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, member) || c.checkFormat(t) != nil {
+			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, index) || c.checkFormat(t) != nil {
 				return false
 			}
 			j.events = append(j.events, event.New(event.KindRevision, s.id, t.revision))

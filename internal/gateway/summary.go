@@ -13,8 +13,8 @@ func (c *commit) describe(j *judgement) event.Event {
 	for _, t := range c.targets {
 		behind := 0
 		//sim:plant rider-follows-nothing false
-		if t.base.Version >= bundle.ByMember(0) { // a convoy's members are placed one right after the other
-			behind = int(bundle.ByMember(j.member) - t.base.Version)
+		if t.base.Version >= bundle.ByRider(0) { // a convoy's riders are placed one right after the other
+			behind = int(bundle.ByRider(j.seat) - t.base.Version)
 		}
 		summary = record.AppendWrite(summary, record.Write{Shard: t.Shard, Before: t.base.Version, Existed: t.base.Exists, Deleted: t.Kind == readgate.Delete}, behind)
 	}

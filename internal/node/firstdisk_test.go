@@ -16,7 +16,7 @@ import (
 func TestTheFoundersFirstDiskBesideANewNodeStopsNoNode(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
 		const founder, spare, newcomer = 0, 3, 4
-		if slices.ContainsFunc(s.Nodes[0].Status().Nodes, func(m node.Member) bool { return m.Sequencer == (m.ID == spare) }) {
+		if slices.ContainsFunc(s.Nodes[0].Status().Nodes, func(m node.Summary) bool { return m.Sequencer == (m.ID == spare) }) {
 			s.t.Fatal("the members are not the first three nodes")
 		}
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")

@@ -79,7 +79,7 @@ func TestANodeThatJoinsNearlyFullIsMadeNoMember(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		s.Add()
 		isMember := func() bool {
-			return slices.ContainsFunc(s.Nodes[leader].Status().Nodes, func(m node.Member) bool { return m.ID == newcomer && m.Sequencer })
+			return slices.ContainsFunc(s.Nodes[leader].Status().Nodes, func(m node.Summary) bool { return m.ID == newcomer && m.Sequencer })
 		}
 		if time.Sleep(5 * time.Second); isMember() {
 			s.t.Fatal("the nearly full node is a member")

@@ -418,7 +418,7 @@ func TestWithTwoReplicasALostNodeIsRebuiltAndRemoved(t *testing.T) {
 		for i := range shards {
 			s.Run(fmt.Sprintf("owner put plan%d LONG => accepted v%d", i, i+1))
 		}
-		lost := slices.IndexFunc(s.Nodes[0].Status().Nodes, func(m node.Member) bool { return !m.Sequencer })
+		lost := slices.IndexFunc(s.Nodes[0].Status().Nodes, func(m node.Summary) bool { return !m.Sequencer })
 		s.Crash(lost)
 		time.Sleep(5 * time.Second)
 		leader := s.Nodes[s.Leader()]

@@ -34,9 +34,9 @@ type Status struct {
 	// AwaitedHolders is set while a bundle is out of reach. One of them must return.
 	AwaitedHolders []cluster.NodeID `json:"awaited_holders,omitempty"`
 	// Moving counts the partitions that are being copied to another node.
-	Moving int      `json:"moving"`
-	Nodes  []Member `json:"nodes"`
-	Groups []Group  `json:"groups,omitempty"`
+	Moving int       `json:"moving"`
+	Nodes  []Summary `json:"nodes"`
+	Groups []Group   `json:"groups,omitempty"`
 	// Relay is the node through which this one submits, unless it submits straight to the leader.
 	Relay *cluster.NodeID `json:"relay,omitempty"`
 	Usage Usage           `json:"usage"`
@@ -44,8 +44,8 @@ type Status struct {
 	Rebuild *replica.Rebuild `json:"rebuild,omitempty"`
 }
 
-// A Member is one node of a Status.
-type Member struct {
+// A Summary is one node of a Status.
+type Summary struct {
 	ID        cluster.NodeID `json:"id"`
 	URL       string         `json:"url"`
 	Address   string         `json:"address"`
@@ -136,7 +136,7 @@ func (n *Node) Status() Status {
 		if peer.ID == n.self.ID && n.hasLeft() { // it may be refused before it gets the map that says so
 			continue
 		}
-		s.Nodes = append(s.Nodes, Member{
+		s.Nodes = append(s.Nodes, Summary{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
 			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
 			Drained: peer.Drained(), Stopping: peer.Stopping, Version: peer.Version,

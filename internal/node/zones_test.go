@@ -141,7 +141,7 @@ func TestADrainedNodeGivesUpAllWorkAndGetsItBack(t *testing.T) {
 				}
 				s.must(s.Nodes[b].SetDrained(s.t.Context(), cluster.NodeID(drained), false))
 				time.Sleep(10 * time.Second)
-				if s.Nodes[drained].Spared() || slices.ContainsFunc(s.Nodes[a].Status().Nodes, func(m node.Member) bool { return m.Partitions == 0 }) {
+				if s.Nodes[drained].Spared() || slices.ContainsFunc(s.Nodes[a].Status().Nodes, func(m node.Summary) bool { return m.Partitions == 0 }) {
 					s.t.Errorf("after the drain the nodes are %+v", s.Nodes[a].Status().Nodes)
 				}
 				readAll(s.t, s.Nodes[drained], 1)

@@ -30,7 +30,7 @@ type Rotation struct {
 	LeftOut []cluster.NodeID // nodes that are down
 	Out     io.Writer
 
-	nodes  []node.Member
+	nodes  []node.Summary
 	states []state // of those
 	secret *enroll.Secret
 }
@@ -48,20 +48,20 @@ func (r *Rotation) Run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *Rotation) members(ctx context.Context) ([]node.Member, error) {
+func (r *Rotation) members(ctx context.Context) ([]node.Summary, error) {
 	var status node.Status
 	if err := r.call(ctx, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
 		return nil, err
 	}
 	for _, id := range r.LeftOut {
-		if !slices.ContainsFunc(status.Nodes, func(m node.Member) bool { return m.ID == id && !m.Up }) {
+		if !slices.ContainsFunc(status.Nodes, func(m node.Summary) bool { return m.ID == id && !m.Up }) {
 			return nil, fmt.Errorf("--leave-out %d: the cluster has no such node that is down", id)
 		}
 	}
 	if len(status.Nodes) == 0 {
 		return nil, errors.New("that node has not found its cluster")
 	}
-	return slices.DeleteFunc(status.Nodes, func(m node.Member) bool { return slices.Contains(r.LeftOut, m.ID) }), nil
+	return slices.DeleteFunc(status.Nodes, func(m node.Summary) bool { return slices.Contains(r.LeftOut, m.ID) }), nil
 }
 
 func (r *Rotation) survey(ctx context.Context) (err error) {
@@ -136,7 +136,7 @@ func (r *Rotation) onEach(ctx context.Context, stepOf func(int) step) error {
 		}
 	}
 	now, err := r.members(ctx)
-	if err == nil && !slices.EqualFunc(now, r.nodes, func(a, b node.Member) bool { return a.ID == b.ID }) {
+	if err == nil && !slices.EqualFunc(now, r.nodes, func(a, b node.Summary) bool { return a.ID == b.ID }) {
 		return errors.New("a node has joined or left meanwhile: run the same command again")
 	}
 	return err

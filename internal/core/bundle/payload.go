@@ -52,7 +52,7 @@ type Ruling struct {
 	Placed bool
 	// Version, unless it is 0, is what a read found in place of its guess.
 	Version readgate.Position
-	// Convoy, unless it is 0, is the position of the first of the commits that this one was composed on; see ByMember.
+	// Convoy, unless it is 0, is the position of the first of the commits that this one was composed on; see ByRider.
 	Convoy readgate.Position
 	// Stale, unless it is empty, is the reads for which the commit was rejected, as AppendStale codes them.
 	// Only the last event is then placed, as that rejection.
@@ -110,10 +110,10 @@ func (p Payload) Place(r *Ruling, at readgate.Position, room []event.Event) (eve
 	return events, err
 }
 
-// ByMember returns what stands in a delta's base for the version that a member of its convoy makes. The first is 0.
-func ByMember(member int) readgate.Position {
+// ByRider returns what stands in a delta's base for the version that a rider of its convoy makes. The first is 0.
+func ByRider(index int) readgate.Position {
 	const beyondPositions = 1 << 53
-	return beyondPositions + readgate.Position(member)
+	return beyondPositions + readgate.Position(index)
 }
 
 func rebase(events []event.Event, convoy readgate.Position) error {
@@ -123,8 +123,8 @@ func rebase(events []event.Event, convoy readgate.Position) error {
 			continue
 		} else if wire.Unmarshal(e.Body, &revision) != nil {
 			return wire.ErrMalformed
-		} else if revision.Base >= ByMember(0) {
-			revision.Base = convoy + (revision.Base - ByMember(0))
+		} else if revision.Base >= ByRider(0) {
+			revision.Base = convoy + (revision.Base - ByRider(0))
 			e.Body = wire.Marshal(&revision)
 		}
 	}

@@ -31,8 +31,8 @@ func TestAMemberOfAConvoyIsPlacedOnlyOnTheSeatThatItFollows(t *testing.T) {
 		{"a write of another shard", 1, 0, 0, Placed},
 		{"one that may rest on that shard", 0, 9, 8, Moved},
 	} {
-		now := s.Position() // so the member's own claim would pass
-		base := map[uint64]readgate.Position{2: bundle.ByMember(0), 3: bundle.ByMember(1)}[step.seat]
+		now := s.Position() // so the rider's own claim would pass
+		base := map[uint64]readgate.Position{2: bundle.ByRider(0), 3: bundle.ByRider(1)}[step.seat]
 		r := orderOne(t, s, &Op{
 			Commit: &Commit{Fenced: true, Key: Check{id(100 + i), now}, Checks: []Check{{id(step.shard), now}}, Seat: step.seat, Follows: step.follows},
 			Events: []event.Event{event.New(event.KindRevision, id(step.shard), &event.Revision{Form: event.Delta, Base: base})},

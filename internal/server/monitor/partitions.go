@@ -25,7 +25,7 @@ type Partition struct {
 }
 
 // Partitions judges those of a map, which may be nil, by which nodes are up and which partitions each is known to lack.
-func Partitions(m *cluster.Map, nodes []node.Member, lacking map[cluster.NodeID][]int) (partitions []Partition) {
+func Partitions(m *cluster.Map, nodes []node.Summary, lacking map[cluster.NodeID][]int) (partitions []Partition) {
 	if m == nil {
 		return nil
 	}

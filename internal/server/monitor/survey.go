@@ -126,7 +126,7 @@ type Findings struct {
 // A Node is one node of an Overview. If it did not answer, it is not Up and
 // has no figures.
 type Node struct {
-	node.Member
+	node.Summary
 	Usage   *node.Usage  `json:"usage"`
 	Reasons node.Reasons `json:"reasons,omitempty"`
 	Rates   Rates        `json:"rates"` // of the last second
@@ -151,7 +151,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	status := n.Status()
 	o := &Overview{Time: time.Now(), Node: status.Node, Leader: status.Leader, Term: status.Term, Position: status.Position}
 	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds + 1, Filter: filter}) // some may have ended a second more than others
-	var answered []node.Member
+	var answered []node.Summary
 
 	lacking := map[cluster.NodeID][]int{}
 	for i, r := range reports {
@@ -183,12 +183,12 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 }
 
 // askEach returns each node's report, or nil if it gives none.
-func askEach(ctx context.Context, n *node.Node, nodes []node.Member, q question) []*report {
+func askEach(ctx context.Context, n *node.Node, nodes []node.Summary, q question) []*report {
 	reports := make([]*report, len(nodes))
 	var asking sync.WaitGroup
-	for i, member := range nodes {
+	for i, peer := range nodes {
 		asking.Go(func() {
-			if r, err := ask(ctx, n, member.Address, q); err == nil {
+			if r, err := ask(ctx, n, peer.Address, q); err == nil {
 				reports[i] = r
 			}
 		})
@@ -198,7 +198,7 @@ func askEach(ctx context.Context, n *node.Node, nodes []node.Member, q question)
 }
 
 // completeStreaks adds the failures of the sessions that one node lists, on the nodes that have seen too few to do so.
-func completeStreaks(ctx context.Context, n *node.Node, nodes []node.Member, troubles []Trouble) {
+func completeStreaks(ctx context.Context, n *node.Node, nodes []node.Summary, troubles []Trouble) {
 	failing, listed := map[string]readgate.Position{}, map[string]*Trouble{}
 	for i := range troubles {
 		if t := &troubles[i]; t.Code != "" {
@@ -217,8 +217,8 @@ func completeStreaks(ctx context.Context, n *node.Node, nodes []node.Member, tro
 	}
 }
 
-func describe(member node.Member, r *report) Node {
-	n := Node{Member: member}
+func describe(summary node.Summary, r *report) Node {
+	n := Node{Summary: summary}
 	if r != nil {
 		n.Usage, n.Reasons = &r.Usage, r.Reasons
 		if len(r.Seconds) > 0 {

@@ -116,7 +116,7 @@ func (w *world) rewindFounder() {
 			w.join()
 		}
 		for _, h := range w.hosts {
-			if !h.joined || slices.ContainsFunc(nodes, func(m node.Member) bool { return m.ID == h.id && !m.Sequencer }) {
+			if !h.joined || slices.ContainsFunc(nodes, func(m node.Summary) bool { return m.ID == h.id && !m.Sequencer }) {
 				near = append(near, h)
 			} else if h != founder {
 				far = append(far, h)

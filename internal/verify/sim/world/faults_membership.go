@@ -83,7 +83,7 @@ func (w *world) retire(h *host) {
 func (w *world) doesWithout(h *host) bool {
 	return w.allReady() && !slices.ContainsFunc(w.hosts, func(witness *host) bool {
 		status := witness.status()
-		return status.Nodes == nil || slices.ContainsFunc(status.Nodes, func(m node.Member) bool { return m.ID == h.id && (m.Sequencer || m.Partitions > 0) })
+		return status.Nodes == nil || slices.ContainsFunc(status.Nodes, func(m node.Summary) bool { return m.ID == h.id && (m.Sequencer || m.Partitions > 0) })
 	})
 }
 

@@ -37,7 +37,7 @@ func (w *world) inQuarantine() bool {
 func (w *world) loseSite() {
 	nodes := w.hosts[0].status().Nodes
 	members := slices.DeleteFunc(some(len(w.hosts), w.hosts), func(h *host) bool {
-		return !slices.ContainsFunc(nodes, func(m node.Member) bool { return m.ID == h.id && m.Sequencer })
+		return !slices.ContainsFunc(nodes, func(m node.Summary) bool { return m.ID == h.id && m.Sequencer })
 	})
 	if w.settings.Replicas < 3 || len(members) != w.settings.Replicas || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.tainted }) {
 		return

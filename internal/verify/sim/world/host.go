@@ -251,7 +251,7 @@ func (w *world) statusOf(n *node.Node) node.Status {
 }
 
 func lists(status node.Status, h *host) bool {
-	return slices.ContainsFunc(status.Nodes, func(m node.Member) bool { return m.ID == h.id })
+	return slices.ContainsFunc(status.Nodes, func(m node.Summary) bool { return m.ID == h.id })
 }
 
 func (w *world) addHost() *host {
