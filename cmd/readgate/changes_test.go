@@ -78,6 +78,29 @@ func TestASessionsChangesAreFoundAndUndone(t *testing.T) {
 	}
 }
 
+func TestRevertingAMoveNeverDeletesTheOnlyCopy(t *testing.T) {
+	serveInMemory(t, nil)
+	for _, shard := range []string{"reused", "v/old.json", "free", "x", "y"} {
+		typeIn(t, "was "+shard, "", "put", shard)
+	}
+	base := os.Getenv("READGATE_URL") + "/s/rogue/v1/"
+	for _, m := range [][2]string{{"reused", "r1"}, {"r1", "r2"}, {"v/old.json", "invalid"}, {"free", "f1"}, {"x", "tmp"}, {"y", "x"}, {"tmp", "y"}} {
+		ask(http.MethodGet, base+"shards/"+m[0], "")
+		expectAnswer(t, http.MethodPost, base+"commits", fmt.Sprintf(`{"writes": [{"shard": %q, "copy": %[2]q}, {"shard": %[2]q, "delete": true}]}`, m[1], m[0]), http.StatusOK)
+	}
+	act(t, "ann", "PUT", "reused", "ann's")
+	typeIn(t, "", "", "cluster", "set", "--valid", "v/")
+
+	revert := []string{"revert", "--session", "rogue", "--since", "1d"}
+	typeIn(t, "", `r2 [^\n]*moved from reused.*undoes 2 commits only in part`, append(revert, "--dry-run")...)
+	typeIn(t, "", `does not allow.*Reverted 4 shards.*Left 2 shards that may have the only copy.*error: 1 shard could not`, revert...)
+	for shard, want := range map[string]string{
+		"reused": "^ann's$", "r2": "^was reused$", "invalid": "^was v/old.json$", "free": "^was free$", "f1": "was deleted", "x": "^was x$", "y": "^was y$",
+	} {
+		typeIn(t, "", want, "get", shard)
+	}
+}
+
 func TestAShardIsOutdatedOnceAnInputOfItsCommitChanges(t *testing.T) {
 	serveInMemory(t, nil)
 	base := os.Getenv("READGATE_URL") + "/s/"

@@ -2,14 +2,24 @@ package main
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
 
+// parseLength reads a length of time, which may also be in whole days.
+func parseLength(text string) (time.Duration, error) {
+	number, inDays := strings.CutSuffix(text, "d")
+	if days, err := strconv.ParseUint(number, 10, 16); err == nil && inDays {
+		return time.Duration(days) * 24 * time.Hour, nil
+	}
+	return time.ParseDuration(text)
+}
+
 // parseMoment reads a time as people and our own commands write one. One without a zone is in now's.
 func parseMoment(text string, now time.Time) (time.Time, error) {
 	trimmed := strings.TrimSpace(text)
-	if ago, err := time.ParseDuration(strings.TrimSuffix(trimmed, " ago")); err == nil && ago != 0 {
+	if ago, err := parseLength(strings.TrimSuffix(trimmed, " ago")); err == nil && ago != 0 {
 		return now.Add(-ago.Abs()), nil
 	}
 	for _, clock := range []string{"T15:04:05", " 15:04:05", "T15:04", " 15:04"} {

@@ -68,6 +68,7 @@ func newTuning() *tuning {
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
 	f.DurationVar(&t.historyRetention, "history-retention", 0, "how long old versions of shards and the record of commits are kept, where disk and memory allow (default 24h)")
+	f.Lookup("history-retention").DefValue = "0" // which the help leaves out
 	f.Var(&t.historyBytes, "history-budget", "the most of a node's disk for old versions (default: as much as they leave free)")
 	f.Var(&t.recordBytes, "record-budget", "a node's disk for the record of commits (default: a sixteenth of the disk, at most 4GiB)")
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")

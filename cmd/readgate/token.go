@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -92,12 +91,8 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 // parseExpiry reads a length of time from now, or a moment. A date is its first moment in UTC.
 func parseExpiry(text string, now time.Time) (time.Time, error) {
 	now = now.UTC().Round(time.Second)
-	if length, err := time.ParseDuration(text); err == nil {
+	if length, err := parseLength(text); err == nil {
 		return now.Add(length), nil
-	}
-	number, inDays := strings.CutSuffix(text, "d")
-	if days, err := strconv.ParseUint(number, 10, 16); err == nil && inDays {
-		return now.AddDate(0, 0, int(days)), nil
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		// The zero time would stand for no expiry at all.

@@ -30,6 +30,7 @@ type sessionRevert struct {
 
 	nodes  *roamer
 	shards []*shardRevert
+	joint  []jointCommit
 }
 
 // A shardRevert is what the session has done to one shard, and what becomes of that.
@@ -39,8 +40,17 @@ type shardRevert struct {
 	changes     int
 	// intruder is the first version that someone else made between the session's own, or 0.
 	intruder readgate.Position
+	// movedTo has what else was written by each commit that deleted it.
+	movedTo [][]*shardRevert
 	operator.Undo
+	source string // if it is undoHeld
 }
+
+// undoHeld is the state of a shard that may have the only copy of another, its source, which cannot be brought back.
+const undoHeld operator.UndoState = "held"
+
+// leftStates are those in which the session's changes stand.
+var leftStates = []operator.UndoState{operator.UndoOvertaken, operator.UndoGone, operator.UndoInvalid, undoHeld}
 
 func newSessionRevert(cmd *cobra.Command) *sessionRevert {
 	r, f := &sessionRevert{cmd: cmd}, cmd.Flags()
@@ -82,7 +92,7 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 	if err := r.ask(ctx, http.MethodGet, r.shards); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	if err := printReverts(out, r.shards); err != nil {
+	if err := r.print(out, r.shards); err != nil {
 		return err
 	}
 	planned := inState(r.shards, operator.UndoPossible)
@@ -93,8 +103,10 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 	if len(planned) > 0 && !r.confirmed(len(planned)) {
 		return errors.New("nothing was changed")
 	}
-	if err := r.ask(ctx, http.MethodPost, planned); err != nil {
-		return fmt.Errorf("it stopped after reverting %s; run it again for the rest: %w", count(len(inState(planned, operator.UndoDone)), "shard"), err)
+	for next := nextToRevert(planned); len(next) > 0; next = nextToRevert(planned) {
+		if err := r.ask(ctx, http.MethodPost, next); err != nil {
+			return fmt.Errorf("it stopped after reverting %s; run it again for the rest: %w", count(len(inState(planned, operator.UndoDone)), "shard"), err)
+		}
 	}
 	return r.report(out, planned)
 }
@@ -104,6 +116,7 @@ func (r *sessionRevert) find(ctx context.Context) error {
 	found := map[string]*shardRevert{}
 	err := eachChange(ctx, r.nodes, url.Values{"session": {r.session}, "since": {string(r.since)}}, false, func(commits []operator.Commit) error {
 		for _, c := range commits {
+			joint := jointCommit{position: c.Position}
 			for _, w := range c.Writes {
 				s := found[w.Shard]
 				if s == nil {
@@ -113,6 +126,11 @@ func (r *sessionRevert) find(ctx context.Context) error {
 					s.intruder = w.Before
 				}
 				s.last, s.version, s.changes = w, c.Position, s.changes+1
+				joint.shards = append(joint.shards, s)
+			}
+			if len(joint.shards) > 1 {
+				joint.noteMoves()
+				r.joint = append(r.joint, joint)
 			}
 		}
 		return nil
@@ -139,7 +157,9 @@ func (r *sessionRevert) ask(ctx context.Context, method string, shards []*shardR
 			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	holdMoved(r.shards)
+	return err
 }
 
 // target returns the version to go back to, or 0 if the shard did not exist.
@@ -164,11 +184,14 @@ func (r *sessionRevert) confirmed(shards int) bool {
 	return slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer)))
 }
 
-func printReverts(out io.Writer, shards []*shardRevert) error {
+func (r *sessionRevert) print(out io.Writer, shards []*shardRevert) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tCHANGES\tVERSION\tACTION")
 	for _, s := range shards {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), s.changes, s.version, s.action())
+	}
+	if split := slices.DeleteFunc(slices.Clone(r.joint), func(c jointCommit) bool { return !c.split() }); len(split) > 0 {
+		fmt.Fprintf(table, "\nThat undoes %s only in part. For the first, see readgate why --commit %d.\n", count(len(split), "commit"), split[0].position)
 	}
 	return table.Flush()
 }
@@ -181,6 +204,10 @@ func (s *shardRevert) action() string {
 		return fmt.Sprintf("LEAVE: changed by %s at version %d", plain(s.By), s.Version)
 	case s.State == operator.UndoGone:
 		return fmt.Sprintf("LEAVE: version %d is no longer kept", s.target())
+	case s.State == operator.UndoInvalid:
+		return fmt.Sprintf("LEAVE: --valid does not allow version %d", s.target())
+	case s.State == undoHeld:
+		return fmt.Sprintf("LEAVE: it may have been moved from %s, which is left", plain(s.source))
 	case s.target() == 0:
 		return "delete it"
 	case s.last.Deleted:
@@ -191,10 +218,10 @@ func (s *shardRevert) action() string {
 
 // report says how the planned reverts have ended. A change of the session's that stands, and that nobody has built on, is an error.
 func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
-	missed := inState(planned, operator.UndoOvertaken, operator.UndoGone)
+	missed := inState(planned, leftStates...)
 	if len(missed) > 0 {
-		fmt.Fprint(out, "\nSince that was shown:\n")
-		if err := printReverts(out, missed); err != nil {
+		fmt.Fprint(out, "\nThese were left after all:\n")
+		if err := r.print(out, missed); err != nil {
 			return err
 		}
 	}
@@ -202,9 +229,15 @@ func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
 	if left := inState(r.shards, operator.UndoOvertaken); len(left) > 0 {
 		text += fmt.Sprintf(" Left %s that someone else has changed: see readgate history and readgate diff.", count(len(left), "shard"))
 	}
+	if held := inState(r.shards, undoHeld); len(held) > 0 {
+		text += fmt.Sprintf(" Left %s that may have the only copy of another.", count(len(held), "shard"))
+	}
 	_, err := fmt.Fprintln(out, text)
 	if gone := inState(r.shards, operator.UndoGone); len(gone) > 0 {
 		return fmt.Errorf("%s could not be reverted, for want of the earlier version: take that from a backup", count(len(gone), "shard"))
+	}
+	if invalid := inState(r.shards, operator.UndoInvalid); len(invalid) > 0 {
+		return fmt.Errorf("%s could not be reverted to a version that is not valid: lift the rule with readgate cluster set --valid, and run this again", count(len(invalid), "shard"))
 	}
 	return err
 }

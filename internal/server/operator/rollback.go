@@ -19,6 +19,7 @@ const (
 	UndoNeedless  UndoState = "needless"  // the shard is as it was before them
 	UndoOvertaken UndoState = "overtaken" // it has been changed since
 	UndoGone      UndoState = "gone"      // the version before them is no longer kept
+	UndoInvalid   UndoState = "invalid"   // the cluster does not allow that version's format, which only a POST finds out
 )
 
 // An Undo is the answer to a request to take a shard from one version back to an earlier one.
@@ -43,11 +44,15 @@ func (o *routes) undo(r *http.Request) (any, error) {
 		return undo, err
 	}
 	position, err := o.overwrite(ctx, authorOf(r, "revert"), []readgate.Write{write})
-	if codeOf(err) == readgate.PreconditionFailed {
+	switch codeOf(err) {
+	case readgate.PreconditionFailed:
 		undo, _, err = o.planUndo(ctx, name, from, to)
-		return undo, err
+	case readgate.WrongFormat, readgate.TooLarge:
+		undo.State, err = UndoInvalid, nil
+	default:
+		undo = Undo{State: UndoDone, Version: position}
 	}
-	return Undo{State: UndoDone, Version: position}, err
+	return undo, err
 }
 
 func (o *routes) planUndo(ctx context.Context, name string, from, to readgate.Position) (undo Undo, _ readgate.Write, _ error) {
