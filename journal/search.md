@@ -76,11 +76,18 @@ It uses one core on each node, on purpose. An index of trigrams would be faster,
 
 A glob is turned into a regular expression, so that its time is linear whatever an agent sends.
 
+## The cost to other sessions
+
+A commit with no search pays one pass over its reads, and the leader one test for nil. Before and after `7853f02a`, in turn, an accept took 1,351 and 1,384, then 1,405 and 1,411, then 1,458 and 1,455 µs of CPU.
+That was `readgate swarm --workload peak --scale 0.2 --load 2` for 7 s. Both builds had the changes to the leader and to sessions, which were not timed by themselves.
+
 ## What went wrong
 
 - At first each search listed its folder again at each commit, with its own limit on work. A session with hundreds would have had 503 for ever. They now share one listing and one limit, past which they are stale.
 - A search that had gone stale and then outgrown a limit could not have been repeated, and would have trapped its session. That refusal now replaces it.
 - Scans keep to half of the cores in use, and an idle node uses two. So the node never saw that it needed more. Telling it raised eight parallel searches from 7.2 to 11.9 a second, in one run each.
   One search still took its core from the requests, and raised their p99 by 5, 7 and 9 ms. With a core of its own, kept for five seconds, that is 2, 0 and 0 ms, though on a higher base.
+- I had the record of commits keep only a hash of each answer, to save room. `readgate outdated` then took every search for changed, since it checks the answer again.
+- A pattern that takes a minute for one shard outlasted its calls, which were then put to every replica. Its refusal came after 3.8 s. One shard now has half a second.
 - `?regex=\d+`, pasted into a URL, searched for a digit and a space.
 - A simulation with five times the usual searchers failed its strict check on an `unread_target`. A trace showed the session evicted for lack of memory, which that check takes not to happen. The searchers now make fewer sessions.

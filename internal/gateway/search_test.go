@@ -9,6 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate"
+	"readgate/internal/core/record"
+	"readgate/internal/gateway"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
 )
@@ -63,5 +66,27 @@ func TestASessionHasALimitOnDifferentSearches(t *testing.T) {
 			ann put out x           => stale_read d999/?search>v1
 			ann search d999/ text=x => d999/a:x
 			ann put out x           => accepted v2`)
+	})
+}
+
+func TestTheRecordHasEnoughOfASearchToCheckItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{})
+		g, script := c.Nodes[0].Gateway(), c.Script()
+		script.Run("bob put d/a x => accepted v1\n ann search d/ text=x names=yes => d/a")
+		outcome, err := g.Commit(t.Context(), gateway.CommitRequest{Session: "ann", Writes: []readgate.Write{{Shard: "d/own", Content: []byte("x")}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		commits, err := g.FindCommits(t.Context(), []record.Ref{{Position: outcome.Position}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, content := range []string{"y", "x"} {
+			script.Do("bob put d/b " + content)
+			if inputs, err := g.Inputs(t.Context(), commits[0]); err != nil || (inputs[0].Current > inputs[0].Version) != (content == "x") {
+				t.Errorf("after a write of %s: %+v, %v", content, inputs, err)
+			}
+		}
 	})
 }

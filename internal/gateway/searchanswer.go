@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"crypto/sha256"
-
 	"readgate"
 	"readgate/internal/base/grep"
-	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
 )
 
@@ -44,15 +41,6 @@ func (a *searchAnswer) encode(of *grep.Search) readgate.Digest {
 	c := wire.Writer(nil)
 	a.fields(&c, of)
 	return readgate.Digest(c.Buffer())
-}
-
-// digestOf returns the SHA-256 of a read's answer, if it has one. A session keeps far more than that of a search.
-func digestOf(r *session.Counted) readgate.Digest {
-	if !r.IsSearch() {
-		return r.Answer
-	}
-	sum := sha256.Sum256([]byte(r.Answer))
-	return readgate.Digest(sum[:])
 }
 
 func (a *searchAnswer) reaches(name string) bool { return a.through == "" || name <= a.through }

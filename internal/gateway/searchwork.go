@@ -87,7 +87,7 @@ func (w *searchWork) scan(ctx context.Context, scan replica.Scan) (replica.Scann
 	scan.MaxWork = maxSearchWork - time.Duration(w.workNanos.Load())
 	scanned, err := w.g.Partitions.Scan(ctx, scan)
 	if w.workNanos.Add(int64(scanned.Work)); scanned.Work >= scan.MaxWork {
-		return replica.Scanned{}, searchTooLarge(`it would take more than %v: give a longer "prefix", a "glob", or a pattern with more fixed text.`, maxSearchWork)
+		return replica.Scanned{}, searchTooLarge(`it would take too long: give a longer "prefix", a "glob", or a pattern with more fixed text.`)
 	} else if err != nil {
 		return replica.Scanned{}, err
 	}

@@ -31,7 +31,7 @@ func (c *commit) describe(j *judgement) event.Event {
 	body := record.BeginBody(c.room.spare(), summary, newest)
 	for ofSubject := range bySubject(reads) {
 		//sim:plant record-omits-listings insert if ofSubject[0].Listing { continue }
-		body.Add(&ofSubject[0].Read, digestOf(&ofSubject[0]))
+		body.Add(&ofSubject[0].Read, ofSubject[0].Answer)
 	}
 	return event.Event{Kind: event.KindCommit, Owner: c.session, Body: c.room.keep(body.End(!c.Forced && (c.view.Pruned || c.view.Partial)))}
 }

@@ -17,6 +17,8 @@ const (
 	allScanCores = 1 << 16
 	// A scan of so many shards is worth more cores.
 	minLongScan = 512
+	// maxShardWork uses up a scan's time. A pattern that is so slow would outlast the call, and be asked again and again.
+	maxShardWork = 500 * time.Millisecond
 )
 
 var errTooMuchWork = errors.New("a scan has used up its time")

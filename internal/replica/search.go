@@ -104,12 +104,16 @@ func (s *Store) Scan(ctx context.Context, scan Scan) (all Scanned, _ error) {
 			all.Found = append(all.Found, f)
 		}
 		all.Bytes, all.Work = all.Bytes+answer.Bytes, all.Work+answer.Work
+		if all.Work >= scan.MaxWork {
+			return errTooMuchWork // which ends the other calls
+		}
 		return nil
 	}
 	for _, sh := range s.router.ShareOut(len(scan.Shards), func(i int) readgate.ID { return scan.Shards[i] }) {
 		group.Go(func() error {
-			if put(sh, func(q *scanQuery) (*Scanned, error) { return s.scanOn(ctx, sh.Source, q) }) == nil {
-				return nil
+			err := put(sh, func(q *scanQuery) (*Scanned, error) { return s.scanOn(ctx, sh.Source, q) })
+			if err == nil || errors.Is(err, errTooMuchWork) || ctx.Err() != nil {
+				return err
 			}
 			//sim:probe search asked of other replicas
 			for _, one := range s.byPartition(sh, scan.Shards) {
@@ -121,6 +125,9 @@ func (s *Store) Scan(ctx context.Context, scan Scan) (all Scanned, _ error) {
 		})
 	}
 	err := group.Wait()
+	if errors.Is(err, errTooMuchWork) {
+		err = nil
+	}
 	slices.SortFunc(all.Found, func(a, b ShardFinding) int { return a.Index - b.Index })
 	return all, err
 }
@@ -145,7 +152,7 @@ func (s *Store) scanOn(ctx context.Context, source string, q *scanQuery) (*Scann
 	const perShard = time.Millisecond // fifty times what a usual one takes
 	answer := new(Scanned)
 	err := s.RPC.Call(ctx, min(2*s.router.HedgeAfter()+time.Duration(len(q.Shards))*perShard, 2*timing.AskTimeout), source, rpc.Search, q, answer)
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		s.router.Failed(source)
 	}
 	return answer, err
@@ -188,14 +195,15 @@ func (s *Store) serveScan(ctx context.Context, q *scanQuery) (answer *Scanned, e
 	if q.For != ForSize && len(q.Shards) >= minLongScan {
 		defer cores.BeginLongWork()()
 	}
-	answer, turn := new(Scanned), scanTurn{ctx: ctx, cores: s.scanCores, maxWork: q.MaxWork}
+	answer, turn := new(Scanned), scanTurn{ctx: ctx, cores: s.scanCores}
 	for i := 0; i < len(q.Shards) && err == nil && (q.Limit == 0 || len(answer.Found) < q.Limit); i++ {
+		turn.maxWork = min(q.MaxWork, turn.work+maxShardWork)
 		if err = turn.goOn(); err == nil {
 			err = s.scanShard(q, i, answer, &turn)
 		}
 	}
 	if answer.Work = turn.end(); errors.Is(err, errTooMuchWork) {
-		err = nil
+		answer.Work, err = max(answer.Work, q.MaxWork), nil
 	}
 	return answer, err
 }
