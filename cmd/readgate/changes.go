@@ -70,6 +70,7 @@ func eachChange(ctx context.Context, nodes *roamer, query url.Values, follow boo
 			return err
 		}
 		query.Set("since", fmt.Sprint(page.Next))
+		_ = nodes.learn(ctx) // the next page shows whether any node is left
 	}
 }
 

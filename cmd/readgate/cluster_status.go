@@ -24,8 +24,10 @@ import (
 
 const removalPollInterval = 250 * time.Millisecond
 
+const statusPath = "/v1/cluster"
+
 func fetchStatus(ctx context.Context, client *admin.Client) (s node.Status, err error) {
-	err = client.Call(ctx, http.MethodGet, "/v1/cluster", nil, &s)
+	err = client.Call(ctx, http.MethodGet, statusPath, nil, &s)
 	return s, err
 }
 

@@ -11,23 +11,39 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
+	"readgate/internal/node"
 	"readgate/internal/server/api"
 )
 
 // A roamer rides out the loss of its node, and of the leader.
-type roamer struct{ nodes *admin.Roaming }
+type roamer struct {
+	nodes   *admin.Roaming
+	learned time.Time
+}
 
 // roam asks the client's node for the others.
 func roam(ctx context.Context, client *admin.Client) (*roamer, error) {
 	const patience = 3 * time.Second
-	status, err := fetchStatus(ctx, client)
+	r := &roamer{nodes: admin.NewRoaming(patience, client)}
+	return r, r.learn(ctx)
+}
+
+// learn asks which nodes there are, unless it has just done so. A command that runs for long may outlive all that it began with.
+func (r *roamer) learn(ctx context.Context) error {
+	const every = 5 * time.Second
+	if time.Since(r.learned) < every {
+		return nil
+	}
+	var status node.Status
+	err := r.nodes.Call(ctx, http.MethodGet, statusPath, nil, &status)
 	var urls []string
 	for _, member := range status.Nodes {
 		urls = append(urls, member.URL)
 	}
-	r := &roamer{admin.NewRoaming(patience, client)}
-	r.nodes.Learn(urls)
-	return r, err
+	if r.learned = time.Now(); urls != nil { // a node that is starting knows of none
+		r.nodes.Learn(urls)
+	}
+	return err
 }
 
 // withRoamer is withClient for a command whose requests do no harm when repeated.

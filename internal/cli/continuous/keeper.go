@@ -63,6 +63,7 @@ func (k *keeper) inspect(ctx context.Context) (due bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	k.noteFailedDrop(ctx, errors.Join(k.Place.Store.Sweep(ctx, basesDir), k.Place.Store.Sweep(ctx, segmentsDir)))
 	now, err := k.cluster.lineage(ctx)
 	switch {
 	case err != nil:
@@ -73,16 +74,25 @@ func (k *keeper) inspect(ctx context.Context) (due bool, err error) {
 		return true, k.reportGap(ctx, base, errors.New("all bases have gone"), now.Time)
 	}
 	c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
-	switch gap, err := k.check(ctx, c, saved); {
-	case err != nil:
-		return false, err
-	case gap != nil:
-		return true, k.reportGap(ctx, c.base.Position, gap, now.Time)
+	gap, err := k.check(ctx, c, saved)
+	if gap != nil {
+		err = k.reportGap(ctx, c.base.Position, gap, now.Time)
 	}
-	if err := k.drop(ctx, stored.bases, now.Time); err != nil && ctx.Err() == nil { // bases must go on, also where nothing may be deleted
+	if err != nil {
+		return false, err
+	}
+	// A gap may be that of a full place, which has no room for the next base until this is done.
+	if damaged, err := k.readBack(ctx, c.base); damaged == nil && err == nil {
+		k.noteFailedDrop(ctx, k.drop(ctx, stored.bases, now.Time))
+	}
+	return gap != nil || c.outgrown() || now.Time.Sub(c.base.Time) >= min(k.Keep, maxBaseAge), nil
+}
+
+// noteFailedDrop only logs an error, since bases must go on also where nothing may be deleted.
+func (k *keeper) noteFailedDrop(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
 		k.Logger.Warn("cannot drop what is old", "error", err)
 	}
-	return c.outgrown() || now.Time.Sub(c.base.Time) >= min(k.Keep, maxBaseAge), nil
 }
 
 // outgrown reports whether the segments have come to cost a restore far more than the base does.
@@ -102,15 +112,20 @@ func (k *keeper) check(ctx context.Context, c chain, saved readgate.Position) (g
 	if k.reported != c.base.Position {
 		k.locked(func() { k.base = c.base.Position })
 	}
+	return k.readBack(ctx, append(c.segments, c.base)...)
+}
+
+// readBack returns the first damage in those of some objects that have not been read lately.
+func (k *keeper) readBack(ctx context.Context, pieces ...piece) (damaged, err error) {
 	if time.Since(k.readSince) > rereadAfter {
 		k.read, k.readSince = map[string]bool{}, time.Now()
 	}
-	for _, which := range append(c.segments, c.base) {
+	for _, which := range pieces {
 		if k.read[which.name()] {
 			continue
 		}
 		err := cmp.Or(k.Place.readBack(ctx, which), ctx.Err())
-		if d, damaged := errors.AsType[*damage](err); damaged {
+		if d, ok := errors.AsType[*damage](err); ok {
 			return d, nil
 		} else if err != nil {
 			return nil, err
@@ -180,8 +195,5 @@ func (k *keeper) drop(ctx context.Context, bases []piece, now time.Time) error {
 		}
 		return !needed
 	})
-	if err = cmp.Or(group.Wait(), err); err != nil {
-		return err
-	}
-	return errors.Join(k.Place.Store.Sweep(ctx, basesDir), k.Place.Store.Sweep(ctx, segmentsDir))
+	return cmp.Or(group.Wait(), err)
 }

@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,6 +28,7 @@ import (
 	"readgate/internal/server/backups"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
+	"readgate/internal/storage/objects"
 )
 
 func newPlace(t *testing.T) *continuous.Place {
@@ -214,6 +217,39 @@ func TestAFollowerResumesMendsGapsAndDropsWhatIsOld(t *testing.T) {
 	stop()
 	s.wantLatest(place)
 	must(t, verifyAll())
+}
+
+// A fullStore has no room for a base while any of some files is there.
+type fullStore struct {
+	objects.Store
+	files []string
+}
+
+func (s fullStore) Stream(ctx context.Context, name string, write func(io.Writer) error) error {
+	for _, file := range s.files {
+		if _, err := os.Stat(file); err == nil {
+			return syscall.ENOSPC
+		}
+	}
+	return s.Store.Stream(ctx, name, write)
+}
+
+func TestAFullPlaceIsClearedForTheBaseThatEndsAGap(t *testing.T) {
+	s, place := newSite(t, nodetest.Options{}), newPlace(t)
+	s.follow(place, time.Hour)()
+	s.addBase(place)
+	s.follow(place, time.Hour)()
+	segments := files(place, "segments")
+	must(t, os.Truncate(segments[len(segments)-1], 20))
+	unfinished := filepath.Join(place.Name, "bases", ".0-of-a-killed-follower")
+	must(t, errors.Join(os.WriteFile(unfinished, nil, 0o600), os.Chtimes(unfinished, time.Time{}, time.Now().Add(-time.Hour))))
+	bases := files(place, "bases")
+	place.Store = fullStore{place.Store, []string{unfinished, bases[0]}}
+
+	stop := s.follow(place, time.Millisecond)
+	eventually(t, "a new base", func() bool { return cmp.Or(files(place, "bases")...) > bases[1] })
+	stop()
+	s.wantLatest(place)
 }
 
 func TestAVouchThatLosesCommitsIsAGap(t *testing.T) {
