@@ -36,6 +36,20 @@ Pacing raised the median lag from 14 to 20 ms, and the p99 went from 63 to 53.
 
 With the default limit of 1,000 commits, a consumer with a session cannot pass 1,000 for two rounds of Raft. On an overloaded host, where a page took over 140 ms, consumers fell 4.8 s behind. They now ask for 10,000.
 
+## The target
+
+Ten consumers should be under 100 ms behind at the peak, through a failover. **That has been shown only at 0.4 of the peak.** Each row is one run, and gives milliseconds from a commit's answer.
+The rows at the full peak are of the first build, on 12 cores whose host withheld them for 40 to 70% as long as they ran. They were not repeated after the three changes above.
+
+| consumers | attempts/s | p99 | p99 in the 3 s after the leader's death | at most | µs an accept |
+|---|---|---|---|---|---|
+| with sessions | 7,205 | 3,820 | 4,522 | 4,647 | 1,337 |
+| with none | 7,918 | 84 | 114 | 225 | 1,026 |
+| no consumers | 7,997 | | | | 885 |
+| with sessions, after those changes, on 7 cores | 3,199 | 53 | 38 | 208 | |
+
+Agents' p99 for reads was 8.4 s, 1.2 s and 75 ms in the first three. The host withheld least in the third, so how much of that the consumers caused is not known.
+
 ## Undoing a session
 
 Each write in the record names the version that it followed. So the session's own commits, which are in one partition, show whether anyone came between them, and no shard's history is searched.
