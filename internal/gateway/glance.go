@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,14 +13,15 @@ import (
 )
 
 // maxVersionsBack is how far behind a shard's current version one is looked for that has just been read.
-const maxVersionsBack = 256
+const maxVersionsBack = 4096
 
 // A GlanceRequest asks for the version, size and date of many shards on a session's behalf.
 type GlanceRequest struct {
 	Session string
 	Named   Named
 	Shards  []string
-	Arrived time.Time // as in a ReadRequest
+	At      readgate.Position // of the page that listed them
+	Arrived time.Time         // as in a ReadRequest
 }
 
 type glance struct {
@@ -27,7 +29,7 @@ type glance struct {
 	change readgate.Change
 }
 
-// Glance records a read of each shard that counts like a HEAD, mostly in one round, and describes the versions recorded.
+// Glance describes each shard as it was when it was listed, and records a read of that version that counts like a HEAD.
 // It loads no content. The receipts must be settled, unless it fails.
 func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate.Change, []Receipt, error) {
 	if err := g.open(ctx, request.Session); err != nil {
@@ -43,7 +45,7 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate
 		//sim:plant listed-object-unread insert all[i].read.RequestID = 0
 		all[i].arrived, all[i].alone = orNow(request.Arrived), true
 	}
-	err := g.recordGlances(ctx, all)
+	err := g.recordGlances(ctx, all, request.At)
 	changes, receipts := make([]readgate.Change, len(all)), make([]Receipt, len(all))
 	for i, r := range all {
 		if r.Release(); err != nil {
@@ -54,58 +56,35 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate
 	return changes, receipts, refusal(err)
 }
 
-func (g *Gateway) recordGlances(ctx context.Context, all []*glance) error {
-	asOf := max(g.Sequencer.Horizon(), g.Directory.Stamp().Position)
-	if err := forEach(all, func(r *glance) error { return r.lookUp(ctx, asOf) }); err != nil {
+func (g *Gateway) recordGlances(ctx context.Context, all []*glance, at readgate.Position) error {
+	err := forEach(all, func(r *glance) (err error) {
+		r.change, err = g.changeAt(ctx, r.shard, at)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	var round Round
 	for _, r := range all {
-		round.addRead(&r.Reading, r.guessAsOf(asOf))
+		r.found = &replica.Head{Version: r.change.Version, AsOf: at}
+		round.addRead(&r.Reading, nil)
 	}
 	round.Submit(ctx, false)
-	return forEach(all, func(r *glance) error { return r.finish(ctx) })
-}
-
-// lookUp describes the shard's current version, as of a position or later.
-func (r *glance) lookUp(ctx context.Context, asOf readgate.Position) error {
-	changes, err := r.g.Partitions.History(ctx, r.shard, asOf, 1)
-	if r.change = (readgate.Change{Deleted: true}); len(changes) > 0 {
-		r.change = changes[0]
+	for _, r := range all {
+		r.describe(r.change.Version)
+		r.again.First, err = at, cmp.Or(err, r.err)
 	}
 	return err
 }
 
-func (r *glance) guessAsOf(asOf readgate.Position) *replica.Head {
-	return &replica.Head{Version: r.change.Version, AsOf: max(asOf, r.change.Version)}
-}
-
-// finish takes whatever steps the read has left after its round: mostly none.
-func (r *glance) finish(ctx context.Context) (err error) {
-	for r.resolveDoubt(ctx); !r.placed(); r.resolveDoubt(ctx) {
-		if r.err != nil {
-			return r.err
-		}
-		asOf := max(r.g.Sequencer.Horizon(), r.result.Position) // its guess was older than the window
-		if err := r.lookUp(ctx, asOf); err != nil {
-			return err
-		}
-		r.record(ctx, r.guessAsOf(asOf))
-	}
-	if r.describe(r.result.Version); r.result.Version != r.change.Version {
-		r.change, err = r.g.changeAt(ctx, r.shard, r.result.Version)
-	}
-	return err
-}
-
-// changeAt describes a version that was current a moment ago.
-func (g *Gateway) changeAt(ctx context.Context, shard readgate.ID, version readgate.Position) (readgate.Change, error) {
-	for _, limit := range [...]int{1, maxVersionsBack} {
-		changes, err := g.Partitions.History(ctx, shard, version, limit)
+// changeAt describes the version that was current at a recent position.
+func (g *Gateway) changeAt(ctx context.Context, shard readgate.ID, at readgate.Position) (readgate.Change, error) {
+	for limit := 1; limit <= maxVersionsBack; limit *= 16 {
+		changes, err := g.Partitions.History(ctx, shard, at, limit)
 		if err != nil {
 			return readgate.Change{}, err
 		}
-		if i := slices.IndexFunc(changes, func(c readgate.Change) bool { return c.Version == version }); i >= 0 {
+		if i := slices.IndexFunc(changes, func(c readgate.Change) bool { return c.Version <= at }); i >= 0 {
 			return changes[i], nil
 		}
 	}

@@ -38,7 +38,7 @@ func (g *Gateway) page(ctx context.Context, l *ListRequest, at readgate.Position
 		page.More = more
 	}
 	if len(page.Shards) > l.Limit {
-		page = Page{page.Shards[:l.Limit], true}
+		page.Shards, page.More = page.Shards[:l.Limit], true
 	}
 	return page, nil
 }

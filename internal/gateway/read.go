@@ -37,7 +37,7 @@ type Reading struct {
 	encoded  bool // see ReadRequest
 	named    Named
 	sharer   Sharer
-	found    *replica.Head // set for what a search has found already
+	found    *replica.Head // set for what a search or a listing has found already
 
 	// These are for a shard of which this node has no replica; see remote.go.
 	remote    bool
@@ -373,7 +373,7 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 		g.retract(r.Receipt, event.KindWithdrawn)
 		return Page{}, Receipt{}, refusal(err)
 	}
-	r.read.Reach = request.reach(page)
+	page.Position, r.read.Reach = r.result.Position, request.reach(page)
 	r.describe(r.result.Position) // a listing's version is when it was read
 	r.weigh(func(stake session.Stake) bool { return r.folderChanged(ctx, request.Session, stake) })
 	return page, r.Receipt, nil

@@ -53,8 +53,9 @@ type ListRequest struct {
 
 // A Page is part of a listing, in byte order.
 type Page struct {
-	Shards []string
-	More   bool
+	Shards   []string
+	More     bool
+	Position readgate.Position // at which those were the names
 }
 
 // A CommitRequest asks for writes to be applied together. Each names a

@@ -104,7 +104,7 @@ type Read struct {
 	Outcome readgate.Position
 	// Inherited is as in a Handoff, for a fact that is a listing.
 	Inherited readgate.Position
-	// FoundAt is set for what a search found at that position, before it could be recorded. Version is the one that it found.
+	// FoundAt is set for what a search or a listing found at that position, before it could be recorded. Version is the one that it found.
 	FoundAt, Version readgate.Position
 }
 

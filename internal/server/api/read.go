@@ -144,9 +144,9 @@ func (c *Caller) mayReadFolder(prefix string) *Problem {
 	return nil
 }
 
-// Glance describes the current versions of shards that Page has just returned. Each then counts as read, like a HEAD.
-func (c *Caller) Glance(ctx context.Context, shards []string) ([]readgate.Change, *Problem) {
-	changes, receipts, err := c.Gateway.Glance(ctx, gateway.GlanceRequest{Session: c.Session, Named: c.Named, Shards: shards, Arrived: c.Arrived})
+// Glance describes shards that Page has just returned, as of its position. Each then counts as read, like a HEAD.
+func (c *Caller) Glance(ctx context.Context, shards []string, at readgate.Position) ([]readgate.Change, *Problem) {
+	changes, receipts, err := c.Gateway.Glance(ctx, gateway.GlanceRequest{Session: c.Session, Named: c.Named, Shards: shards, At: at, Arrived: c.Arrived})
 	if err != nil {
 		return nil, ProblemOf(err)
 	}

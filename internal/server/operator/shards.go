@@ -128,7 +128,7 @@ func (o *routes) names(r *http.Request) (any, error) {
 		return nil, err
 	}
 	page, err := o.Names(r.Context(), prefix, r.URL.Query().Get("after"), pageShards)
-	return Names(page), err
+	return Names{page.Shards, page.More}, err
 }
 
 // History is the versions of a shard that are kept, newest first.

@@ -66,7 +66,7 @@ func (r *Request) List(ctx context.Context, caller *api.Caller) ([]byte, *api.Pr
 	if p != nil {
 		return nil, p
 	}
-	if p := r.describe(ctx, caller, page.Shards, &l); p != nil {
+	if p := r.describe(ctx, caller, page, &l); p != nil {
 		return nil, p
 	}
 	if l.IsTruncated = page.More && len(page.Shards) > 0; l.IsTruncated {
@@ -119,9 +119,9 @@ func (r *Request) listRequest() (request gateway.ListRequest, _ *api.Problem) {
 }
 
 // describe adds a page's objects and subfolders to a result.
-func (r *Request) describe(ctx context.Context, caller *api.Caller, names []string, l *listResult) *api.Problem {
+func (r *Request) describe(ctx context.Context, caller *api.Caller, page gateway.Page, l *listResult) *api.Problem {
 	var shards []string
-	for _, name := range names {
+	for _, name := range page.Shards {
 		if strings.HasSuffix(name, "/") {
 			l.CommonPrefixes = append(l.CommonPrefixes, commonPrefix{l.encode(r.keyOf(name))})
 		} else {
@@ -131,11 +131,9 @@ func (r *Request) describe(ctx context.Context, caller *api.Caller, names []stri
 	if shards == nil {
 		return nil
 	}
-	changes, p := caller.Glance(ctx, shards)
+	changes, p := caller.Glance(ctx, shards, page.Position)
 	for i, c := range changes {
-		if !c.Deleted { // since it was listed
-			l.Contents = append(l.Contents, object{l.encode(r.keyOf(shards[i])), date(c.Time), etag(c.Version), c.Bytes, "STANDARD"})
-		}
+		l.Contents = append(l.Contents, object{l.encode(r.keyOf(shards[i])), date(c.Time), etag(c.Version), c.Bytes, "STANDARD"})
 	}
 	return p
 }
