@@ -33,6 +33,7 @@ func (w *world) audit() {
 			w.failf("a commit that conflicts with nothing was not accepted: %v", op)
 		}
 	}
+	w.auditRecord()
 	for _, p := range some(30, w.keyed) {
 		w.insist(func() history.Op { return client{world: w}.commit(p) })
 		w.compareReplicas(p.session)

@@ -41,14 +41,29 @@ type consumedWrite struct {
 	session string
 }
 
+func (w *world) newConsumer(q record.Query) *consumer {
+	c := &consumer{world: w, query: q, commits: map[readgate.Position]*record.Commit{}, keys: map[readgate.ID]int{}, latest: map[string]consumedWrite{}}
+	w.consumers = append(w.consumers, c)
+	return c
+}
+
+// auditRecord has a new consumer read all that is left of the record.
+func (w *world) auditRecord() {
+	c := w.newConsumer(record.Query{ReadSets: true, Keys: true})
+	w.await("the whole record", func() bool {
+		c.step()
+		return len(c.pages) > 0 && !c.pages[len(c.pages)-1].more
+	})
+}
+
 func (w *world) startConsumers() {
 	queries := []record.Query{{ReadSets: true, Keys: true}, {Filter: record.Filter{Prefix: pick("", shardName(0), partsPrefix)}, Limit: pick(1, 3, 100)}}
 	for i := range pick(0, 3) {
 		queries = append(queries, record.Query{Filter: record.Filter{Prefix: shardName(i)}})
 	}
 	for i, q := range queries {
-		c := &consumer{world: w, query: q, crowds: i >= 2, commits: map[readgate.Position]*record.Commit{}, keys: map[readgate.ID]int{}, latest: map[string]consumedWrite{}}
-		w.consumers = append(w.consumers, c)
+		c := w.newConsumer(q)
+		c.crowds = i >= 2
 		go func() {
 			for rest := pick(300*time.Millisecond, 3*time.Second, 20*time.Second); ; {
 				if c.crowds {
