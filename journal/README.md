@@ -59,6 +59,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [groups-in-the-map](groups-in-the-map.md) | Which nodes form groups, and which relay does a gateway use? |
 | | [continuous-backup](continuous-backup.md) | How does a backup stay a second behind, and give back any moment? |
 | | [history-by-time](history-by-time.md) | How long are old versions kept, without filling a disk? |
+| | [record](record.md) | Where is every commit kept, with what it rested on, and what does that cost? |
 | | [feed](feed.md) | How does a page of changes count as a read, and how is a session undone? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
