@@ -18,6 +18,8 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
+func savingOften(c *node.Config) { c.CheckpointEvery = time.Second }
+
 // follow reads the record through a node, up to the present.
 func (s *stage) follow(i int, q record.Query) (all record.Page, _ error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
@@ -79,9 +81,9 @@ func tell(commits []record.Commit) string {
 }
 
 func TestTheRecordHasEachCommitAndWhatItRestedOn(t *testing.T) {
-	playOn(t, []int{1, 6}, nil, func(s *stage) {
+	playOn(t, []int{1, 6}, savingOften, func(s *stage) {
 		s.Run(`ann put budget 9 + put plans/a x key=1 => accepted v1
-			sleep 15s`)
+			sleep 2s`)
 		between := time.Now()
 		s.Run(`bob get budget            => v1 9
 			bob list plans/              => plans/a
@@ -172,12 +174,12 @@ func TestQueriesThatWaitShareTheirLooks(t *testing.T) {
 }
 
 func TestTheRecordOutlastsEveryDisk(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: 3, Configure: savingOften}, func(s *stage) {
 		for _, i := range s.all() {
 			for j := range 10 {
 				put(s.t, s.Nodes[i], fmt.Sprint("agent", j), fmt.Sprint(i, "/", j), nil, readgate.Accepted)
 			}
-			time.Sleep(25 * time.Second) // until the log has been cut
+			time.Sleep(4 * time.Second) // until the log has been cut
 			want := s.recorded(i, record.Query{ReadSets: true}).Commits
 			s.Crash(i)
 			s.Disks[i] = vfs.NewCrashableMem()
@@ -191,29 +193,31 @@ func TestTheRecordOutlastsEveryDisk(t *testing.T) {
 
 func TestTheRecordSaysWhereItEnds(t *testing.T) {
 	for name, configure := range map[string]func(*node.Config){
-		"by time":   func(c *node.Config) { c.HistoryRetention, c.RecordBytes = 90*time.Second, 10_000 },
-		"by budget": func(c *node.Config) { c.RecordBytes = 2500 },
+		"by time": func(c *node.Config) {
+			c.CheckpointEvery, c.HistoryRetention, c.RecordBytes = time.Second, 9*time.Second, 10_000
+		},
+		"by budget": func(c *node.Config) { c.CheckpointEvery, c.RecordBytes = time.Second, 2500 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, nodetest.Options{Configure: configure}, func(s *stage) {
 				began := time.Now()
 				for i := range 100 {
 					put(s.t, s.Nodes[0], fmt.Sprint("agent", i), fmt.Sprint(i), nil, readgate.Accepted)
-					time.Sleep(3 * time.Second)
+					time.Sleep(300 * time.Millisecond)
 				}
-				time.Sleep(20 * time.Second)
+				time.Sleep(2 * time.Second)
 				s.Stop(0)
 				s.restart(0)
 				reach := s.recordReach(0)
 				kept := s.recorded(0, record.Query{After: reach.Since}).Commits
-				if n := len(kept); n < 15 || n > 30 || kept[0].Session != fmt.Sprint("agent", 100-n) || kept[0].Time.Sub(reach.Time) > 4*time.Second {
+				if n := len(kept); n < 15 || n > 30 || kept[0].Session != fmt.Sprint("agent", 100-n) || kept[0].Time.Sub(reach.Time) > 400*time.Millisecond {
 					s.t.Errorf("after %+v it has %s", reach, tell(kept))
 				}
 				_, early := s.Nodes[0].Gateway().PositionAt(s.t.Context(), began)
 				if _, err := s.follow(0, record.Query{After: reach.Since - 1}); !changesAreGone(err) || !changesAreGone(early) {
 					s.t.Errorf("before that it gives %v and %v", err, early)
 				}
-				if u := s.Nodes[0].Status().Usage.Record; u.Since != reach.Since || u.Seconds < 60 || u.Seconds > 120 || u.Bytes > 2500 {
+				if u := s.Nodes[0].Status().Usage.Record; u.Since != reach.Since || u.Seconds < 6 || u.Seconds > 12 || u.Bytes > 2500 {
 					s.t.Errorf("the status has %+v", u)
 				}
 			})
@@ -222,13 +226,13 @@ func TestTheRecordSaysWhereItEnds(t *testing.T) {
 }
 
 func TestLargeReadSetsDoNotPushCommitsOutOfTheRecord(t *testing.T) {
-	play(t, nodetest.Options{Configure: func(c *node.Config) { c.RecordBytes = 20_000 }}, func(s *stage) {
+	play(t, nodetest.Options{Configure: func(c *node.Config) { c.CheckpointEvery, c.RecordBytes = time.Second, 20_000 }}, func(s *stage) {
 		for i := range 20 {
 			read(s.t, s.Nodes[0], "wide", fmt.Sprint(i, strings.Repeat("x", 200)))
 		}
 		for i := range 30 {
 			put(s.t, s.Nodes[0], "wide", fmt.Sprint(i), nil, readgate.Accepted)
-			time.Sleep(2 * time.Second)
+			time.Sleep(300 * time.Millisecond)
 		}
 		all := s.recorded(0, record.Query{ReadSets: true}).Commits
 		if len(all) != 30 || all[0].ReadSet != nil || len(all[29].ReadSet.Reads) != 20+29 {
@@ -241,7 +245,7 @@ func TestLargeReadSetsDoNotPushCommitsOutOfTheRecord(t *testing.T) {
 func TestTheRecordOfAnOlderFormatBeginsAtTheUpgrade(t *testing.T) {
 	for _, archive := range []string{"format6.zip", "format5.zip", "format4.zip"} {
 		t.Run(archive, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: 3, Configure: savingOften}, func(s *stage) {
 				s.Crash(s.all()...)
 				if err := s.load("testdata/" + archive); err != nil {
 					s.t.Fatal(err)
@@ -258,7 +262,7 @@ func TestTheRecordOfAnOlderFormatBeginsAtTheUpgrade(t *testing.T) {
 							s.t.Errorf("node %d gives %q", i, got)
 						}
 					}
-					time.Sleep(25 * time.Second)
+					time.Sleep(4 * time.Second)
 					s.Crash(s.all()...)
 					s.restart(s.all()...)
 				}
