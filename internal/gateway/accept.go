@@ -20,13 +20,14 @@ import (
 const (
 	maxInlineBytes = 1 << 10
 	maxDeltaBytes  = 8 << 10
-	// A chain may have a delta for each bytesPerDepth of its content, within these bounds. So the blob that
-	// ends it adds about that much to each write, and a cold read's deltas cost about as much as its blob.
+	// A shard's chain is the deltas since its last whole body. It may have one delta for each bytesPerDepth of content,
+	// but its limit is between minDepth and maxDepth. The blob that ends a chain thus adds about bytesPerDepth to each
+	// write, and a read that misses the cache spends about as much on the deltas as on the blob.
 	bytesPerDepth      = 1 << 10
 	minDepth, maxDepth = 24, 1024
 	// maxLoggedBytes is the most content that one commit puts in the log.
 	maxLoggedBytes = 256 << 10
-	// maxEventBytes is the most of anything.
+	// maxEventBytes bounds the total size of the events by which a commit changes folders' listings.
 	maxEventBytes = 8 << 20
 	// maxFolders is the most folders whose listings one agent's commit changes. Each is an event, and
 	// replicas apply nothing else meanwhile. An operator's import may have more, since its tree exists.
@@ -35,7 +36,7 @@ const (
 	touchBytes = 64
 )
 
-// accept stages what has to be, and returns the events that apply the writes.
+// accept stores the blobs that the writes need, and returns a judgement with the events that apply the writes.
 func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	if refusal, err := c.overQuota(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err
@@ -121,7 +122,7 @@ type author struct {
 	forced  bool
 }
 
-// revise chooses the cheapest form for a write that puts at most so many bytes in the log.
+// revise chooses the cheapest form for a write: inline, a delta or a blob. It puts at most maxBytes in the log.
 func (t *target) revise(r *room, by author, maxBytes int) *event.Revision {
 	rev := r.revisions.Of(event.Revision{Shard: t.Shard, Session: by.session})
 	if t.Kind == readgate.Delete {

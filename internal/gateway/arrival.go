@@ -14,17 +14,19 @@ import (
 	"readgate/internal/replica"
 )
 
-// A commit is judged by the reads that its session had when its first byte arrived (rule 11). An
-// arrival.Span says where in the order that was. This file gives the span its facts: the start comes
-// from submit.Client.ReachedBy, and the end is a barrier. A rejection for doubt within the span is the
-// key's outcome, like any other. A 503 would not do: its retry on another node is a new arrival.
+// A commit is judged by the reads that its session had when its first byte arrived (rule 11). The
+// gateway cannot know that position exactly, so it works out an arrival.Span: two positions between
+// which the byte came. The start comes from submit.Client.ReachedBy, and the end is a barrier.
+//
+// If the verdict depends on where in the span the commit arrived, the commit is rejected, and that is its key's outcome.
+// A 503 would be unsafe: the client might retry on another node, which would judge the old plan by newer reads.
 //
 // Most sessions do nothing while their commits are in flight. Their latest reads are then those of the
-// whole span, the sequencer confirms that in the commit's own round, and no barrier is needed. But whoever
-// is about to make a commit wait asks for one first, and that is its Arrival. Otherwise all that the
-// session read during the wait would count against the commit.
+// whole span, the leader confirms that in the commit's own round, and no barrier is needed. But code that
+// is about to make a commit wait first asks for a barrier, which an Arrival stands for. Otherwise the
+// span would grow with the wait, and all that the session read meanwhile would count against the commit.
 //
-// The other half of the rule is the fetch's: see Gateway.Late.
+// Rule 11 also needs to know when the answer to a fetch was complete. See Gateway.Late for that.
 
 // An Arrival is a request's span while its barrier is on its way from the sequencer.
 type Arrival struct {
@@ -51,7 +53,7 @@ func (g *Gateway) SpanSince(firstByte time.Time) arrival.Span {
 // firstByte returns the earliest time at which a span's request may have come.
 func (g *Gateway) firstByte(span *arrival.Span) time.Time { return g.arrivals.Time(span.FirstByte()) }
 
-// age returns how long ago that was.
+// age returns the time since a span's first byte.
 func (g *Gateway) age(span *arrival.Span) time.Duration { return time.Since(g.firstByte(span)) }
 
 // date moves the start of an open span as late as is now known.
@@ -136,7 +138,7 @@ func (a *Arrival) Await(ctx context.Context) error {
 	}
 }
 
-// beforeWaiting asks for the end of the commit's span, unless that is taken care of.
+// beforeWaiting asks for the barrier that ends the commit's span, unless the span is closed or one has been asked for.
 func (c *commit) beforeWaiting() {
 	if !c.span.Closed() && c.barrier == nil {
 		c.barrier = c.Arrive(c.firstByte(&c.span))
@@ -171,8 +173,9 @@ func (c *commit) forgettable() bool {
 	return c.view.Cutoff > c.span.From() && c.age(&c.span) > timing.CommitLifetime
 }
 
-// awaitHangUp fails if the request turns out to be one that the network has held back, and that its client has
-// given up on. That matters if the session has read since, which it can only have done on another connection.
+// awaitHangUp fails if the commit's client turns out to have hung up. The network may hold a request back until its
+// client has given up, read again on another connection and planned afresh. The old plan must not be judged by those new
+// reads. So if the session has read since this connection went quiet, the commit first waits for a possible hang-up.
 func (c *commit) awaitHangUp(ctx context.Context) error {
 	if c.Quiet == nil || c.hasOutcome() {
 		return nil
@@ -208,7 +211,7 @@ func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position
 // inDoubt reports whether the commit may have been sent after some of the decisions in its span, or after a reset there.
 func (c *commit) inDoubt() bool { return c.span.InDoubt() || c.span.Wide() && c.precedesReset() }
 
-// precedesReset reports whether the commit may be from a memory that a reset has since ended.
+// precedesReset reports whether the commit may have arrived before its session's latest reset.
 func (c *commit) precedesReset() bool { return c.judgedFrom() < c.view.Reset }
 
 // asker returns on whose behalf to look up the subject of a read. What the session's name has written
@@ -220,7 +223,7 @@ func (c *commit) asker(read readgate.Read) replica.Asker {
 	return askerOf(c.CommitRequest.Session, c.view.Inherited, read, c.judgedFrom())
 }
 
-// stranger has written nothing.
+// stranger is an asker that has written nothing, so a lookup on its behalf excuses no change.
 var stranger = replica.Asker{Arrival: math.MaxInt64}
 
 func askerOf(name string, inherited readgate.Position, read readgate.Read, arrival readgate.Position) replica.Asker {

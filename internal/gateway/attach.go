@@ -49,7 +49,7 @@ func (j *judgement) loggedOutcome(r *room) []byte {
 	return r.marshal(&short)
 }
 
-// fetchAttached completes the outcome of the commit's key, if its lists are attached.
+// fetchAttached fills in the names of a stored outcome, if they were too long for the log and went into a blob.
 func (c *commit) fetchAttached(ctx context.Context, held *event.Outcome) error {
 	if held.Attached == nil {
 		return nil

@@ -31,7 +31,7 @@ func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.
 // maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
 func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
 
-// describeBases takes the first step.
+// describeBases is the first step: it finds each write's base, with its content only if that is small.
 func (c *commit) describeBases(ctx context.Context) error {
 	var missing []*target
 	for _, t := range c.targets {
@@ -64,7 +64,8 @@ func (c *commit) unchargedBytes(t *target) int {
 	return content.NoContent
 }
 
-// completeBases takes the second step, unless it finds that the commit could never be done in time.
+// completeBases is the second step: it charges the commit for the large bases that it needs, and loads
+// them. It refuses a commit whose result would be too large, or whose edits would search too much text.
 func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 	var withheld []*target
 	loaded, kept, searched := 0, 0, 0

@@ -1,13 +1,15 @@
 package gateway
 
-// In scope session an append, an add and a take need no read, since each makes sense on any version. One whose
-// session has no whole fetch of the shard is blind. Its commit is still checked against all that session's reads.
+// In scope session an append, an add and a take need no read, since each makes sense on any version. Such a write is
+// blind if its session has not fetched the whole shard. Its commit is still checked against all of the session's reads.
 //
-//   - A blind write grants no read, or its session could overwrite text that it has never seen.
-//   - A commit that has a blind write, and only writes that could be, is no decision under rule 4. Otherwise
-//     a line of progress would let the next fetch replace a read that a plan still rests on.
-//   - A broken bound and an empty folder are facts. The session has read one once it is told, by a replay too.
-//     A commit that repeats the operation asks afresh, and so is not checked against the old answer.
+//   - A blind write does not count as a read of its result, or the session could overwrite text that it has never seen.
+//   - A commit is no decision under rule 4 if one of its writes is blind and none of them needs a read.
+//     Suppose an agent reads the budget, plans, and appends a line to a progress log. If that were a
+//     decision, the agent's next fetch of the budget would replace the read that its plan still rests on.
+//   - A fact is what a failed add or take tells the session: that the sum breaks a bound, or that
+//     there is nothing to take. It counts as a read once the session has been told, even by a replay.
+//     A commit that repeats the add or take asks afresh, and so is not checked against the old fact.
 
 import (
 	"context"
@@ -27,7 +29,8 @@ func (c *commit) needsNoRead(t *target) bool {
 	return (t.Kind == readgate.Append || t.Kind == readgate.Add || t.Kind == readgate.TakeLine || c.Take != nil) && c.scope() == readgate.ScopeSession && !c.Forced
 }
 
-// toRead returns those shards of an unread_target whose writes need a read. rejectUnproved names the others too.
+// toRead returns the shards that an agent must fetch after an unread_target. It leaves out those
+// whose writes need no read, which the outcome has if it came from rejectUnproved.
 func (c *commit) toRead(o *event.Outcome) []string {
 	if o.Verdict != readgate.UnreadTarget || c.Take != nil {
 		return nil
@@ -61,7 +64,7 @@ func (c *commit) rejectForFact() *judgement {
 		if errors.Is(t.failure, errNoLine) {
 			return &judgement{outcome: t.noLine()}
 		}
-		if t.failure != nil { // compose has returned every other
+		if t.failure != nil { // compose has already returned every other kind of failure
 			fact := &event.Fact{Subject: boundsOf(t.Write), Version: t.base.Version, Answer: (&part.Answer{Status: part.OutOfBounds}).Digest()}
 			return &judgement{outcome: event.Outcome{Verdict: readgate.OutOfBounds, Shards: []string{t.Shard}, Fact: fact}}
 		}
@@ -119,7 +122,8 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	b.Undecided = someBlind && allCouldBe
 	if d.Effect == event.Accepted {
 		b.Ends = slices.Clip(c.repeated)
-		// A session whose own write has made room for an add is not told so, and rests on nothing.
+		// If the session's own write changes whether an add would fit, nothing shows it the new answer. So
+		// its read of the old fact ends, and is not advanced.
 		d.Advanced = slices.DeleteFunc(d.Advanced, func(a event.Advance) bool {
 			kind, _ := a.Subject.Question.Split()
 			if kind == readgate.Bounds {
@@ -146,8 +150,9 @@ func (c *commit) tell(ctx context.Context, read event.Read) error {
 	return nil
 }
 
-// isNews reports whether the fact of the commit's own judgement says more than a whole fetch that counts already.
-// A commit with any blind write may be no decision. Its fact must then outlive that fetch, which the next one may replace.
+// isNews reports whether the fact in the commit's outcome must be recorded as a read. It need not be if the session
+// has a current read of the whole shard, which implies the fact. But a commit with a blind write always records it:
+// such a commit may be no decision, and the fact must still count after a later fetch has replaced that read.
 func (c *commit) isNews(fact *event.Fact) bool {
 	isBlind := func(t *target) bool { return t.blind }
 	shows := func(t *target) bool { return t.Shard == fact.Subject.Name && t.subject.counted && !t.subject.moved() }

@@ -8,8 +8,8 @@ import (
 	"readgate/internal/base/wait"
 )
 
-// A node applies the log on one core. Small commits cost their gateways more than they cost that, but bulk commits
-// can outrun it, as long as the leader's own replicas keep up. The others would then fall behind without bound.
+// A node applies the log on one core. Small commits cannot outrun that core, since each costs its gateway more than it costs to
+// apply. Bulk commits can: as long as the leader's own replicas kept up, those of slower nodes would fall behind without bound.
 const (
 	minBulkWrites = 16
 	// maxBulkWait slows a loader that waits for its answers, and leaves a commit time to be answered.

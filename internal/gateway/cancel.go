@@ -49,7 +49,7 @@ var errCancelled = &readgate.Refusal{
 // ahead, as it does after a hang-up, since its client can still learn the outcome.
 // The sequencer sends back a commit whose view misses a notice.
 //
-// The commit spends the notice, so that a client which uses the ID again gets through.
+// A notice is the event that Cancel logs. The commit marks it as spent, so that a later call with the same ID gets through.
 func (c *commit) cancelled() bool {
 	if c.Key != "" {
 		return false

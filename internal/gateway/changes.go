@@ -36,7 +36,7 @@ func (g *Gateway) ReadChanges(ctx context.Context, session string, named Named, 
 	if r.hear(answer, err, submitted); r.err != nil {
 		return Receipt{}, refusal(r.err)
 	}
-	// It helps its session in no way, so the log need not hear of an answer that fails.
+	// These reads replace nothing and permit no write, so the log need not hear of an answer that fails.
 	glimpse.First, r.recorded = answer.Position, false
 	return r.Receipt, nil
 }

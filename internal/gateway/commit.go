@@ -79,13 +79,13 @@ type commit struct {
 	*Gateway
 	CommitRequest
 	room         *room
-	order        *order // set in place of writes
+	order        *order // set in place of writes for a reset, a fork or a join
 	session, key readgate.ID
-	keyHash      readgate.ID // the client's key before it is put in an epoch, by which its copies are dated
+	keyHash      readgate.ID // the client's key before it is put in an epoch; a retry finds its first arrival by this
 	digest       [16]byte
 	requestID    event.RequestID
 	asCall       event.Call
-	// onlyRejects is set if the commit has had its answer, and is being pursued; see refused.go.
+	// onlyRejects is set if the client has already had a 503. The commit may then be rejected, but never applied; see refused.go.
 	onlyRejects bool
 
 	// span is where in the order it arrived. barrier brings the span's end, and is set once the commit has had to wait.
@@ -95,7 +95,7 @@ type commit struct {
 	born time.Duration
 
 	bill bill
-	// attempt is the one that has not been acted on yet, and err ends the commit.
+	// attempt is the current one, until its answer has been acted on. Setting err ends the commit.
 	attempt *attempt
 	err     error
 
@@ -103,7 +103,7 @@ type commit struct {
 	subjects []subject
 	targets  []*target
 	sources  []*source
-	// repeated are the facts that it asks for again, which its view lacks.
+	// repeated are the facts that the commit asks for again. They have been taken out of its view; see blind.go.
 	repeated []readgate.Subject
 	taking   *taking     // set for a take from a folder
 	line     *event.Fact // set once it has taken a line
@@ -112,21 +112,23 @@ type commit struct {
 	readSet *sequencer.ReadSet
 	// checked is set once the sequencer has looked at every subject.
 	checked bool
-	// insists is set once it asks for a ticket. It then enters no queue, where it might wait for a later ticket.
+	// insists is set once the commit asks the leader for a ticket, which gives it precedence over later writers.
+	// It then enters no queue on this gateway, where it might wait behind a commit that has a later ticket.
 	insists bool
-	// riding is set if the last judgement leaves some subjects to a convoy. setDown counts the rides that have been of no use.
+	// riding is set if the last judgement leaves some subjects to a convoy; see rider.go. setDown
+	// counts the rides that have been of no use.
 	riding  bool
 	setDown int
 	misfit  bool // a write has not fitted, or a part has changed, while it rode
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
-	// allowedBy is the claim of the right that it was made with.
+	// allowedBy is the commit's claim that its token was in force, which the leader checks.
 	allowedBy sequencer.Right
 	// leaveQueue is set once it has entered one of observedQueues.
 	leaveQueue func()
 
-	// fetches are the claims on sent sets that the last judgement makes, and unheard
-	// the request IDs that have been given up on.
+	// fetches are the last judgement's claims that certain fetches are in a sent set. unheard has the
+	// request IDs that the commit has stopped waiting for, since no sent set showed them in time.
 	fetches     []sequencer.Fetch
 	unheard     []event.RequestID
 	forSentSets timeout

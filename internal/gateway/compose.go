@@ -22,8 +22,8 @@ type target struct {
 	subject *subject
 	base    content.Document // the version that it follows
 	draft   *draft           // of a write that changes its base
-	buffer  buffer           // for that
-	// within, if not nil, are the parts that it must keep to. edited is then the result.
+	buffer  buffer           // the draft's memory
+	// within, if not nil, are the parts that the write's edits must stay inside. edited is then their result.
 	within []readgate.Question
 	edited *part.Edited
 	blind  bool // it needs no read, and its session has no whole fetch of the shard
@@ -31,7 +31,7 @@ type target struct {
 	content      []byte      // the shard's content after it
 	delta        []byte      // from the base to that, if it came about by a splice
 	failure      error       // in place of content
-	line         *event.Fact // that it takes
+	line         *event.Fact // the line that it takes, if any
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
 }
@@ -162,7 +162,8 @@ func (c *commit) unmet(condition *readgate.Condition, t *target) *readgate.Refus
 	}
 }
 
-// holds takes the version that agents are shown for the document as another name for its own.
+// holds reports whether a document meets a condition. The condition may name the document's own
+// version, or the one that agents are shown for it.
 func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate.Position) bool {
 	if condition == nil {
 		return true

@@ -1,10 +1,11 @@
 package gateway
 
-// A convoy is a goroutine that completes waiting riders on one another, and submits them together; see rider.go, and the sequencer's
-// convoy.go. Riders that share a shard share a convoy, so a team's commits, which each write its board and its log, make one.
+// A convoy is a goroutine that submits several commits to a contended shard together, so that they do not race each other. The
+// commits are its riders; see rider.go, and the sequencer's convoy.go. It composes each rider's write on the result of the one
+// before. Riders that share a shard share a convoy, so a team whose commits each write its board and its log makes one.
 //
-// It only ever repeats a lost race for the shards that its riders have left to it. Any other answer
-// goes back to the rider's own commit, which carries on as if it had submitted the attempt itself.
+// A convoy tries a rider again only if that has lost a race for a shard that it left to the convoy. Any other
+// answer goes back to the rider's own commit, which carries on as if it had submitted the attempt itself.
 
 import (
 	"context"
@@ -21,7 +22,8 @@ import (
 )
 
 const (
-	// maxRiders and maxConvoyBytes, of its drafts and of the blobs that it makes, bound how long other gateways wait for a convoy.
+	// maxRiders and maxConvoyBytes bound how long other gateways wait for a convoy. The second limits
+	// both its drafts and the blobs that it makes.
 	maxRiders      = 64
 	maxConvoyBytes = 32 << 20
 	// convoyTimeout is when the riders of a convoy that has had no answer are judged again.
@@ -87,9 +89,10 @@ type convoy struct {
 	claimed []readgate.ID
 
 	riders []*rider // oldest first
-	// doubted did not fit behind others, which may never be placed. They go first the next time.
+	// doubted are riders whose writes or parts did not fit the result of earlier riders. Those may
+	// never be placed, so the doubted go first the next time.
 	doubted []*rider
-	// completed is how many riders have their attempts, which rest on one another.
+	// completed is how many riders, from the first, have been composed. Each rests on those before it.
 	completed int
 	spoilt    bool // a rider that did not fit has changed the drafts since
 	lanes     []*lane
@@ -248,7 +251,7 @@ func (v *convoy) complete(ctx context.Context, next int) {
 	}
 }
 
-// additions returns those that some riders make to a lane.
+// additions returns the adds that some riders make to a lane's shard.
 func (v *convoy) additions(l *lane, riders []*rider) (all []*readgate.Addition) {
 	for _, r := range riders {
 		for i := range r.legs {
@@ -260,7 +263,7 @@ func (v *convoy) additions(l *lane, riders []*rider) (all []*readgate.Addition) 
 	return all
 }
 
-// changes counts those of a rider's drafts.
+// changes returns how many changes have been made to the drafts of a rider's shards.
 func (v *convoy) changes(r *rider) (n int) {
 	for i := range r.legs {
 		if l := v.byShard[r.legs[i].id]; l.draft != nil {
@@ -277,7 +280,8 @@ func (v *convoy) dropDrafts(r *rider) {
 	v.spoilt = true
 }
 
-// operation returns a rider's attempt as the one that follows a seat. claimed has the lanes that earlier riders write.
+// operation makes the operation for a rider's attempt. Each gets a random number, its seat. follows is
+// the seat of the rider before it, or 0 for the first. claimed has the lanes that earlier riders write.
 func (v *convoy) operation(r *rider, follows uint64, claimed map[*lane]bool) *sequencer.Op {
 	evidence := new(r.attempt.evidence)
 	evidence.Seat, evidence.Follows, evidence.Insists = rand.Uint64()|1, follows, follows == 0
@@ -294,7 +298,8 @@ func (v *convoy) operation(r *rider, follows uint64, claimed map[*lane]bool) *se
 	return &sequencer.Op{Commit: evidence, Events: r.attempt.op.Events}
 }
 
-// onlyLost reports whether nothing but the rider's own legs, or the rider before it, kept it from being placed.
+// onlyLost reports whether the leader sent a rider back only because a shard that it left to the
+// convoy had moved, or because the rider before it was not placed.
 func (r *rider) onlyLost(answer *submit.Answer) bool {
 	isOther := func(check int) bool {
 		return !slices.ContainsFunc(r.legs, func(l leg) bool { return l.check == check })

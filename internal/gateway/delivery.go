@@ -54,7 +54,7 @@ func (d *Delivery) Pending() bool { return len(d.receipts) > 0 }
 // NeedsProof reports whether the answer must ask its client to close the connection.
 func (d *Delivery) NeedsProof() bool { return d.answer.NeedsProof() }
 
-// Withhold says that the answer will not show the reads' content. They count, and do not help.
+// Withhold says that the answer will not show the reads' content. They still count, but replace nothing and permit no write.
 func (d *Delivery) Withhold(log DeliveryLog) {
 	d.answer.Withhold()
 	d.fail(log)
@@ -169,7 +169,8 @@ func (d *Delivery) Complete(ctx context.Context, log DeliveryLog, write delivery
 	return err
 }
 
-// maxWatchedReads bounds those of a pipeline's earlier answers. The oldest are the likeliest to have been taken.
+// maxWatchedReads bounds the reads that a Watch keeps from a pipeline's earlier answers. It drops
+// the oldest, which are the likeliest to have reached the client.
 const maxWatchedReads = 256
 
 // A Watch has the reads whose answers await their fate on one connection. There are several

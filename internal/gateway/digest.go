@@ -50,13 +50,13 @@ func (c *commit) matches(held *event.Outcome) bool {
 	return held.Digest == c.digest || !held.Internal && held.Digest == c.digestBy(hasher{held.Hash, seed(held.Digest[:])})
 }
 
-// digestBy tells the request from any other that reuses its key.
+// digestBy returns the request's digest, which tells it from any other request that reuses its key.
 func (c *commit) digestBy(h hasher) [16]byte {
 	fields := &c.room.scratch
 	*fields = wire.Writer(c.room.spare())
 	describeWrites(fields, c.Writes, c.Take, h)
 	sum := h.hash(fields.Buffer())
-	if c.Echo == 0 && (c.order == nil || c.mends()) { // no request had more when digests were first stored
+	if c.Echo == 0 && (c.order == nil || c.mends()) { // these keep the digest that older formats stored
 		return sum
 	}
 	*fields = wire.Writer(append(c.room.spare(), sum[:]...))

@@ -12,8 +12,9 @@ import (
 	"readgate/internal/storage/delta"
 )
 
-// A draft is a copy of a shard's content that writes change in place, with what has been found out about it.
-// So in a convoy, whose writes share one, an append or an add takes no time for the content that it keeps, and a take little.
+// A draft is a copy of a shard's content that writes change in place. It keeps what has been worked out about
+// that content, such as its checksum and where its numbers are. The writes of a convoy share one draft, so an
+// append or an add need not go through the rest of the content again, and a take goes through little of it.
 type draft struct {
 	content  []byte
 	checksum delta.Checksum

@@ -12,7 +12,7 @@ import (
 	"readgate/internal/replica"
 )
 
-// maxVersionsBack is how far behind a shard's current version one is looked for that has just been read.
+// maxVersionsBack is how many of a shard's latest versions changeAt searches.
 const maxVersionsBack = 4096
 
 // A GlanceRequest asks for the version, size and date of many shards on a session's behalf.

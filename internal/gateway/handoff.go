@@ -16,10 +16,11 @@ import (
 // maxCopiedBytes bounds the event of a fork or a join. It holds the default limit of reads, with names of 90 bytes.
 const maxCopiedBytes = 1 << 20
 
-// An order is a launcher's request: a reset, a fork or a join. It is ordered, keyed and retried like a commit.
+// An order is a request from the program that launches agents: a reset, a fork or a join. It gets a
+// position, has a key and is retried like a commit.
 type order struct {
 	effect event.Effect
-	// named has, in order, the shards and listings to keep or to copy. A copy of all has nil.
+	// named has the shards and listings to keep or to copy, sorted. It is nil if all are to be copied.
 	named []readgate.Subject
 	from  readgate.ID // the session to copy from
 

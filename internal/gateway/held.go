@@ -30,7 +30,7 @@ type heldReads struct {
 	view *session.View // nil if it could not be taken, or had no room
 }
 
-// A holding is the room that a gateway has for heldReads.
+// A holding is a gateway's budget for heldReads.
 type holding struct {
 	taking chan struct{} // has a token for each view that is being taken
 
@@ -124,7 +124,7 @@ func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	// A cancellation changes the past: it brings back the reads that its call had replaced.
+	// A cancelled call brings back the reads that it had replaced, so reads that were held before it may be incomplete.
 	if view.Partial = held == nil || view.HasNoticeSince(held); !view.Partial {
 		view.Reads, view.Offer, view.Pruned = held.Reads, held.Offer, view.Pruned || held.Pruned
 	}

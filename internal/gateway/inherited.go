@@ -1,7 +1,10 @@
 package gateway
 
-// Rule 10 excuses the creates and deletes of a session's own name. But a fork, a join or a replay can give a session a listing
-// that is older than its memory, as when a launcher uses a name again. The new agent knows nothing of what the name did meanwhile.
+// Under rule 10, a session's own creates and deletes do not make its listings stale, since its agent knows
+// of them. Replicas know a writer only by its session's name, and a launcher may reset that name and give
+// it to a new agent. A fork, a join or a replay can then bring the new agent a listing from before the
+// reset. What the earlier agent did to that folder is unknown to the new one, and must not be excused. A
+// session's Inherited position marks this: only the name's changes after it count as the agent's own.
 
 import (
 	"context"
@@ -12,8 +15,8 @@ import (
 	"readgate/internal/replica"
 )
 
-// findInherited returns a position up to which an earlier memory of the session may have made some listings stale, or 0.
-// It knows of every change up to atLeast.
+// findInherited returns the position up to which an earlier agent with the session's name may have
+// made some listings stale, or 0. It takes every change up to atLeast into account.
 func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, atLeast readgate.Position) (readgate.Position, error) {
 	type listing struct {
 		readgate.Read
@@ -58,7 +61,7 @@ func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, at
 	return inherited, nil
 }
 
-// tellAgain is tell for a replay.
+// tellAgain records, as tell does, that a replay is about to show the session a fact.
 func (c *commit) tellAgain(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
 	read := event.Read{Fact: fact, Outcome: outcome}
 	if fact.Subject.Listing {

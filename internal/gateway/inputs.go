@@ -23,7 +23,7 @@ func (g *Gateway) Inputs(ctx context.Context, c *record.Commit) ([]readgate.Stal
 	return inputs, refusal(err)
 }
 
-// inputs judges them as those of a session that has done nothing since.
+// inputs checks a commit's reads as if they were those of a session that has done nothing since.
 func (g *Gateway) inputs(ctx context.Context, c *record.Commit, at readgate.Position) ([]readgate.Stale, error) {
 	assert.That(c.ReadSet != nil, "only a commit with its read set has inputs")
 	written := map[string]bool{}
@@ -60,7 +60,7 @@ type Origin struct {
 	Changed []readgate.Stale
 }
 
-// Origins returns those of some shards, as of the present.
+// Origins returns the origin of each shard's current version.
 func (g *Gateway) Origins(ctx context.Context, shards []string) ([]Origin, error) {
 	at, err := g.barrier(ctx)
 	if err != nil {

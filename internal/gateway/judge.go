@@ -26,15 +26,15 @@ type subject struct {
 	head          replica.Head // the latest that the gateway knows
 	known         bool         // head has been set
 	sentBack      bool         // the sequencer has refused its check
-	overtaken     bool         // see overtaken
+	overtaken     bool         // the session's own write has made a read stale; see func overtaken
 	rides         bool         // it is left to a convoy; see rider.go
 }
 
 // moved reports whether the subject is known to have changed since it was read.
 func (s *subject) moved() bool { return s.counted && s.head.Version > s.Version }
 
-// stale reports whether that rejects the commit. Under rule 12 it does not if only the
-// session's parallel commits have moved it, and this one does not throw their work away.
+// stale reports whether a change to the subject rejects the commit. Under rule 12 it does not if only the
+// session's parallel commits have moved the subject, and this commit does not throw their work away.
 func (s *subject) stale() bool {
 	//sim:plant parallel-rejects false
 	//sim:plant parallel-hides-others true 2
@@ -42,9 +42,9 @@ func (s *subject) stale() bool {
 	return s.moved() && (!parallel || s.replaced || s.overtaken)
 }
 
-// overtaken reports whether, by the end of the commit's span, the session's own write had moved one of
-// a subject's reads and left it counting. That befalls a fetch which crosses with the write (rule 5).
-// The commit may have arrived after that write, and rule 12 would then not excuse it.
+// overtaken reports whether the session itself wrote a subject by the end of the commit's span, while an older read of
+// it went on counting. That happens when a fetch and a write of one session are in flight together (rule 5). The commit
+// may have arrived after that write, so it is not sure to be parallel to it, and rule 12 does not excuse the change.
 func overtaken(reads []session.Counted, head *replica.Head, end readgate.Position) bool {
 	return slices.ContainsFunc(reads, func(r session.Counted) bool {
 		writes := head.OwnWrites
@@ -205,7 +205,7 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err
 	}
-	if j := c.rejectForFact(); j != nil && c.riding { // what has been left to a convoy may outrank it
+	if j := c.rejectForFact(); j != nil && c.riding { // an error in a write that was left to a convoy may take precedence
 		c.misfit = true
 		return c.judge(ctx)
 	} else if j != nil {

@@ -15,14 +15,15 @@ import (
 	"readgate/internal/replica"
 )
 
-// A lane is what a convoy has of one shard.
+// A lane is a convoy's state for one shard: the version that it builds on, and the draft that its riders change.
 type lane struct {
 	id    readgate.ID
 	shard string
 	// version was current at asOf.
 	version, asOf readgate.Position
 
-	// draft began as that version, and tip describes it as it is now. It is nil until a rider needs it.
+	// draft began as a copy of that version, and is nil until a rider needs it. tip describes the draft
+	// after the latest rider's write.
 	draft  *draft
 	buffer buffer
 	tip    content.Document
@@ -33,7 +34,7 @@ type lane struct {
 
 // laneWants is what the next riders need of a lane.
 type laneWants struct {
-	// oldest and newest are of the versions that they were judged on. asOf is the latest position that they know of.
+	// oldest and newest bound the versions that those riders were judged on. asOf is the latest position that any of them knows of.
 	oldest, newest, asOf readgate.Position
 	used, writes, asks   bool
 }
@@ -62,7 +63,8 @@ func (l *lane) lacksContent() bool {
 	return l.draft == nil && (l.wants.writes || l.wants.oldest != l.version)
 }
 
-// load makes the draft. It reports whether the log has moved on meanwhile, in which case it takes the newer version, since the other would lose.
+// load makes the draft. If the cache already has a newer version than the lane's, load uses that
+// and reports true, since the leader would send back any write on the older one.
 func (l *lane) load(ctx context.Context, g *Gateway) (moved bool, err error) {
 	base := g.cache.Cached(l.id)
 	if base.Version < l.version {
@@ -79,7 +81,7 @@ func (l *lane) load(ctx context.Context, g *Gateway) (moved bool, err error) {
 	return moved, nil
 }
 
-// share gives a draft that has not been changed the text that other requests use too.
+// share gives an unchanged draft the gateway's shared part.Text of its version, so that it need not be parsed again.
 func (l *lane) share(g *Gateway) {
 	if l.wants.asks && l.shared == nil && l.draft != nil && l.draft.changes == 0 {
 		l.shared, l.draft.series = g.texts.of(l.id, l.tip.Document), nil

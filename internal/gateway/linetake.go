@@ -1,7 +1,8 @@
 package gateway
 
-// The take of a line is a blind edit whose place the gateway chooses. Its outcome holds the new line, and its answer is a
-// fetch of that line, as a folder's is of its shard. If no line has the text, the session has read that absence.
+// The take of a line is a blind edit: the gateway chooses a line that has the given text, and changes it. The
+// outcome holds the new line. The answer counts as a fetch of that line, just as the answer to a take from a
+// folder is a fetch of the shard taken. If no line has the text, that fact counts as the session's read.
 
 import (
 	"errors"
@@ -19,7 +20,8 @@ var errNoLine = errors.New("no line has the text")
 
 func (c *commit) takesLine() bool { return len(c.Writes) == 1 && c.Writes[0].Kind == readgate.TakeLine }
 
-// refuseLineTake applies the rules that allow it. They come after the key's outcome, which outlives them.
+// refuseLineTake refuses the take of a line unless the read scope and --parts allow it. It runs only
+// if the key has no outcome, so that a retry is still replayed after those settings have changed.
 func (c *commit) refuseLineTake() *readgate.Refusal {
 	var needs string
 	switch {

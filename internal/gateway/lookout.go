@@ -11,10 +11,11 @@ import (
 	"readgate/internal/core/record"
 )
 
-// A look at the record visits every partition, and a busy cluster's log grows all the time. So queries that wait do not
-// look for themselves. While a node has any, one lookout follows the whole record, and wakes those that a commit concerns.
+// A search of the record of commits visits every partition, and a busy cluster's log grows all the time. It
+// would cost too much for each waiting query to search whenever the log has grown. So while a node has such
+// queries, one goroutine, the lookout, follows the whole record and wakes those that a commit concerns.
 
-// A lookout leaves this gap between two looks for each node that it has to ask, up to the most.
+// Between two searches a lookout waits lookGapPerNode for each node that it has to ask, and maxLookGap at most.
 const lookGapPerNode, maxLookGap = 5 * time.Millisecond, 50 * time.Millisecond
 
 // lookouts has the node's present lookout, if any. Its mutex guards all lookouts and sleepers.
@@ -25,7 +26,7 @@ type lookouts struct {
 
 type lookout struct {
 	through readgate.Position
-	// sleepers are filed under the longest folder that their prefix has.
+	// sleepers are keyed by the folder of their prefix: "a/b/" for the prefix "a/b/c".
 	sleepers map[string]map[*sleeper]struct{}
 	stop     context.CancelFunc
 }
@@ -36,7 +37,8 @@ type sleeper struct {
 	lookout *lookout
 	// from is where the lookout was when the sleeper came. The sleeper must search up to there itself.
 	from readgate.Position
-	// Once woken is closed, there is nothing for it after from up to quiet, and there may be something up to through.
+	// quiet and through are set when woken is closed. The record has nothing for the sleeper in (from,
+	// quiet], and may have something in (quiet, through].
 	woken          chan struct{}
 	quiet, through readgate.Position
 }

@@ -102,7 +102,7 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		}
 	}
 	if stale != nil || c.view.Pruned {
-		unread = nil // those outrank it
+		unread = nil // a stale read or a pruned session takes precedence
 	}
 	if stale == nil && unread == nil {
 		stale = c.mismatched(ctx)
@@ -200,8 +200,8 @@ func uncarried(reads []session.Counted) []session.Counted {
 	return reads
 }
 
-// waiveChecks drops an observed commit's claims on all that it does not write or copy, if a read is stale.
-// That one stays stale, and busy shards among the rest would send the commit back round after round.
+// waiveChecks drops an observed commit's claims on all that it does not write or copy, once any read is known to be stale.
+// The verdict can then no longer change, and busy shards among the other reads would send the commit back round after round.
 func (c *commit) waiveChecks(evidence *sequencer.Commit) {
 	if !slices.ContainsFunc(c.subjects, func(s subject) bool { return s.stale() }) && !c.hasStaleSearch() {
 		return

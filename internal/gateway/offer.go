@@ -1,9 +1,10 @@
 package gateway
 
-// A rejection can show what has changed, so that its agent need not fetch that. Package session has the rules.
+// A rejection can show the current state of its stale reads, so that its agent need not fetch them. That is an offer. The
+// agent accepts it by sending the offer's ID with its next commit, which is called an echo. Package session has the rules.
 //
-// It shows all that is stale or nothing. An agent that has to make one fetch gains little by being spared
-// another, and each version that it is shown counts against it until a later decision.
+// An offer shows all that is stale or nothing. An agent that has to make one fetch gains little by
+// being spared another, and each version that it is shown counts against it until a later decision.
 
 import (
 	"context"
@@ -44,7 +45,8 @@ type Change struct {
 
 // An OfferRequest asks for a rejection to show what has changed.
 type OfferRequest struct {
-	// Unasked is set if the agent may know nothing of offers. Once it has ignored one, it gets no more until its next accept; and see unechoed.
+	// Unasked is set if the agent may know nothing of offers. Once such a session has ignored one, it
+	// gets no more until its next accept. Type unechoed also limits them for a whole token.
 	Unasked bool
 	// Render is given a change for each stale read, which is good until it returns. It reports whether it can show them all.
 	Render func([]Change) bool
@@ -96,7 +98,8 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 	return 0
 }
 
-// lookAgain takes a newer view of the session, as after a long hold. It reports whether that is still the same memory, with the same stale reads.
+// lookAgain takes a newer view of the session, as after a long wait for a turn. It reports whether
+// the offer can still be made: the session has had no reset, and the stale reads still count.
 func (o *offering) lookAgain(ctx context.Context, atLeast readgate.Position) bool {
 	view, err := o.Partitions.View(ctx, replica.ViewRequest{Session: o.session, AtLeast: atLeast})
 	if err != nil || view.Reset != o.view.Reset {
@@ -112,7 +115,7 @@ type unechoed [256]atomic.Uint32
 
 // allows counts an offer, and reports whether to make it. A few tokens may share a count.
 func (u *unechoed) allows(token sequencer.Right) bool {
-	const patience = 64 // offers; after so many, one in so many is made
+	const patience = 64 // after this many offers without an echo, only one in this many is made
 	n := u[token.Subject[0]].Add(1)
 	return n <= patience || n%patience == 0
 }
@@ -125,9 +128,9 @@ func hasLeft(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil && (!limited || time.Until(deadline) > d)
 }
 
-// awaitTurn holds the rejection as the fetches that it stands for would be held. An agent that echoes would otherwise
-// never get a turn, and would spoil those of others. It reports false if the agent had better make those fetches:
-// the queue is so long that the rejection has used up its time, or there is too much to show.
+// awaitTurn makes the rejection wait for a turn at each contended shard that it shows, as a fetch of that shard would. An
+// agent that echoes would otherwise never get a turn, and would spoil those of others. It reports false if the agent had
+// better fetch for itself: the queue is so long that the rejection has used up its time, or there is too much to show.
 func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bool {
 	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.Stale) bool { return !s.Whole() || !o.Turns.MayHold(s.Name) })
 	if len(hot) == 0 || !o.takesTurns() {

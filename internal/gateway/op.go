@@ -54,7 +54,7 @@ func (c *commit) giveEvidence(j *judgement, evidence *sequencer.Commit) {
 		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy), Right: c.allowedBy,
 		Insists: c.insists,
 	}
-	// What is stale stays stale, so a rejection needs checks only to be complete.
+	// A stale read stays stale. So a rejection is checked only once, to find any other stale reads that it should name.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
 		evidence.ReadSet, evidence.Folders, evidence.Checks = c.readSet, c.folders(), c.room.checks.Make(len(c.subjects))
 		for i := range c.subjects {
@@ -66,8 +66,8 @@ func (c *commit) giveEvidence(j *judgement, evidence *sequencer.Commit) {
 	}
 }
 
-// seen describes the counted reads, so that the sequencer can reject the commit by itself.
-// It returns nil if a write since a read might not call for that.
+// seen returns the versions of the counted reads, so that the leader can reject the commit by itself if one
+// has moved. It returns nil where the rules are not that simple, as in observe mode or with a wide span.
 func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 	if evidence.Checks == nil || evidence.ReadSet != nil || c.span.Wide() || c.view.Partial || c.isObserved() {
 		return nil

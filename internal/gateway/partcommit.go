@@ -92,7 +92,7 @@ func (c *commit) checkParts(ctx context.Context) error {
 	return nil
 }
 
-// checkPartsOf does that for one shard. t is the write that changes it, or nil.
+// checkPartsOf asks the questions about one shard again. t is the write that changes the shard, or nil.
 func (c *commit) checkPartsOf(ctx context.Context, in *inquiry, s *subject, t *target) (err error) {
 	parts := s.parts
 	if parts.checked != nil && parts.version == s.head.Version {
@@ -115,9 +115,9 @@ func (c *commit) checkPartsOf(ctx context.Context, in *inquiry, s *subject, t *t
 	return err
 }
 
-// excuseParallel applies rule 12 to a part that has changed. It is not stale if it had the answer that was read until the
-// session's parallel commits came, unless this commit replaces all of it.
-// It permits no edit if those commits have made it take in other text, which the session may never have seen.
+// excuseParallel applies rule 12 to a part that has changed. The part is not stale if only the session's
+// parallel commits have changed it, unless this commit replaces all of it. If those commits have made the
+// part grow to include other text, it permits no edit, since the session may never have seen that text.
 func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p *checkedPart, t *target) error {
 	question := p.stale.Question
 	earlier, err := in.text(ctx, s.id, s.head.Before, question)
@@ -140,8 +140,8 @@ func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p 
 	return err
 }
 
-// confine has a write that no whole fetch permits keep within the parts that the session has been sent.
-// It reports whether there are any.
+// confine is for an edit whose session has not fetched the whole shard. It limits the edit to the
+// parts that the session has been sent, and reports whether there are any.
 func (c *commit) confine(t *target) bool {
 	//sim:plant part-permits-whole insert if t.subject.parts != nil && t.subject.replaced { return true }
 	var within []readgate.Question

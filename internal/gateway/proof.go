@@ -9,9 +9,9 @@ import (
 	"readgate/internal/replica"
 )
 
-// weigh finds out what hangs on the delivery of a read that has been placed. A fetch needs proof if it would replace a
-// read of another version, or follows a take-back in its session (rule 4). So does one of which no replica tells in time.
-// differs reports whether the read shows something else than the oldest of those that it may replace.
+// weigh decides whether a read that has been placed needs proof of its delivery (rule 4). A fetch does if
+// it would replace a read of another version, if its session has had a take-back, or if no replica can tell
+// in time. differs reports whether the read shows something other than the oldest read that it may replace.
 func (r *Reading) weigh(differs func(session.Stake) bool) {
 	if r.alone = !r.result.Replaceable; r.alone {
 		return
@@ -23,7 +23,7 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 	r.needsProof = provable && (!known || stake.TakenBack || stake.Replaces && differs(stake))
 }
 
-// stake asks other nodes only if the stake is needed and this one cannot tell.
+// stake returns what the read would replace. It asks other nodes only if that is needed and this node cannot tell.
 func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
 	request := replica.StakeRequest{Session: r.session, Subject: r.read.Subject, RequestID: r.read.RequestID, At: r.again.First, Decided: r.decided}
 	if stake, known = r.g.views.Stake(&request); !known {

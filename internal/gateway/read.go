@@ -113,7 +113,7 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 // firstGuess returns the shard's version, if this node knows one that the sequencer would take.
 func (r *Reading) firstGuess() (guess replica.Head, ok bool) {
 	if guess, ok = r.guessHere(r.g.Sequencer.Horizon()); !ok {
-		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
+		guess = replica.Head{} // version 0 as of position 0 is true, and is enough if the leader's window has the shard
 	}
 	return guess, ok
 }
@@ -122,7 +122,7 @@ func (r *Reading) firstGuess() (guess replica.Head, ok bool) {
 func (r *Reading) guessLocal() replica.Head {
 	guess, _ := r.firstGuess()
 	if r.doc.Version < guess.Version {
-		r.takeLocal(guess.Version) // or else this starts the disk, so a batch's misses are read together, beside its round
+		r.takeLocal(guess.Version) // on a miss this starts the disk read, which then runs while the round is in Raft
 	}
 	return guess
 }
@@ -194,7 +194,7 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	if r.prefetch.Asked() && r.err == nil && !r.atHand() {
 		r.g.cache.Take(&r.prefetch, &r.doc)
 		if r.result.Status != sequencer.Placed {
-			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
+			r.result = sequencer.Result{Status: sequencer.Moved} // so that the prefetched version can serve as the next guess
 		}
 	}
 	for !r.atHand() {
@@ -234,8 +234,8 @@ func (r *Reading) placed() bool {
 	return r.tried && r.err == nil && r.result.Status == sequencer.Placed && !r.doubtful
 }
 
-// resolveDoubt asks the session, if need be, for the read's first record. That is
-// the one that counts, and a commit may have been judged by it, so it is the one to answer.
+// resolveDoubt finds the first record of a read that was submitted more than once. That record is the
+// one that counts, and a commit may have been judged by it, so the answer must show its version.
 func (r *Reading) resolveDoubt(ctx context.Context) {
 	if !r.doubtful || r.err != nil || r.result.Status != sequencer.Placed {
 		return
@@ -251,7 +251,7 @@ func (r *Reading) resolveDoubt(ctx context.Context) {
 	}
 }
 
-// startAgain takes back the read's record, so that it can have another.
+// startAgain withdraws the read's record and takes a new request ID, so that the read can be recorded afresh.
 func (r *Reading) startAgain() {
 	if r.read.RequestID != 0 {
 		r.g.retract(r.Receipt, event.KindWithdrawn)
@@ -296,7 +296,7 @@ func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
 	} else if err == nil && !r.named.Outlasts(answer.Renamings) {
 		r.err = errRenamed
 	}
-	// A version that stood before the read began, and still does, is that of any record in between.
+	// If the version is still the one that was guessed, any earlier record of this read has that version too.
 	unchanged := answer.Status == sequencer.Placed && answer.Version == r.guess && !r.read.Subject.Listing
 	r.doubtful = r.doubtful || answer.Resent && !unchanged && r.read.RequestID != 0
 }

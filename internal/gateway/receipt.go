@@ -26,10 +26,10 @@ type Receipt struct {
 	alone           bool              // the read is known to replace nothing
 	// needsProof is set if the read may help only once its client has shown that it took the answer.
 	needsProof bool
-	// The request came no earlier than arrived, and its last record counts from placedAt. The first took round.
+	// The request came no earlier than arrived, and its latest record counts from placedAt. round is how long its first record took.
 	arrived, placedAt time.Time
 	round             time.Duration
-	reached           readgate.Position // by the time that it came; set only if it was held for long
+	reached           readgate.Position // a position that the order had reached when the request came; set only after a long wait for a turn
 }
 
 // Overdue reports whether the answer can no longer count as given when the read was recorded.
@@ -54,7 +54,8 @@ func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 		r.read.Again = &r.again
 		ops.Add(r.op(event.KindLate))
 	}
-	// A fault may hold up this round too. But where all rounds are slow, another would be no better.
+	// A fault may hold up this round too, and the reads must then be recorded once more. But on a cluster
+	// whose rounds are all slow that would never end, so the time of a usual round is not counted as a delay.
 	usual := slices.MinFunc(receipts, func(a, b Receipt) int { return cmp.Compare(a.round, b.round) }).round
 	for {
 		submitted := time.Now()
@@ -73,9 +74,9 @@ func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 	}
 }
 
-// roundsVaryBy returns how many times as long as the last a round may take, and still pass for a usual one.
-// On steady disks one takes a sync or two, by whether it meets another. Only a request
-// that may have no time for a further round is given the benefit of that doubt.
+// roundsVaryBy returns how many times as long as the last round a round may take, and still count
+// as a usual one. On steady disks a round takes one sync, or two if it has to wait for another
+// round's. Only a request that may have no time for a further round is allowed the factor of two.
 func roundsVaryBy(ctx context.Context, took time.Duration) time.Duration {
 	const mostSyncs = 2
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < mostSyncs*took {
@@ -99,8 +100,9 @@ func (g *Gateway) Announce(receipts ...Receipt) {
 	}
 }
 
-// AnnounceProof is Announce for a read whose client has proved that it took the answer. It does not wait.
-// That client's next commit may have come already, and waits for the news, so a busy node sends it with its next batch's.
+// AnnounceProof is Announce for a read whose client has proved that it took the answer. It does not
+// wait. That client's next commit may already be waiting for the news, so the sent set leaves
+// within three ticks. On a busy node the next batch's announcement carries it.
 func (g *Gateway) AnnounceProof(r Receipt) {
 	if r.fetch {
 		g.Sequencer.Account(r.read.RequestID)
@@ -133,7 +135,7 @@ func (g *Gateway) TakeBack(receipt Receipt) {
 	}
 }
 
-// retract tells the log that a read's answer failed.
+// retract tells the log that a read's answer failed: it was never begun (KindWithdrawn), or may not have arrived (KindBroken).
 func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 	switch {
 	case receipt.recorded && receipt.fetch:

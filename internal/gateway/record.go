@@ -74,7 +74,7 @@ func searchBounds(limit int) record.Bounds {
 	return record.Bounds{MaxPositions: min(cmp.Or(limit, record.MaxLimit), record.MaxLimit), MaxBytes: maxFoundBytes, MaxReadBytes: maxSearchedBytes}
 }
 
-// present is barrier, for a cluster that is not being restored. Only then is its floor settled.
+// present returns a barrier. It fails while the cluster is being restored, since the floor may then still move.
 func (g *Gateway) present(ctx context.Context) (readgate.Position, error) {
 	if err := g.open(ctx, ""); err != nil {
 		return 0, err

@@ -25,7 +25,7 @@ const (
 	pursueFor = 10 * time.Minute
 )
 
-// hasCopies reports whether the commit's client may send it again.
+// hasCopies reports whether the commit is an agent's and has a key, so that its client may send it again. Each sending is a copy.
 func (c *commit) hasCopies() bool {
 	return c.Key != "" && c.order == nil && !c.Forced && !c.onlyRejects
 }
@@ -34,7 +34,7 @@ func (c *commit) hasCopies() bool {
 // It is called again when the span is fixed.
 func (c *commit) recallFirstCopy() {
 	if c.hasCopies() && c.arrivals.Date(c.keyHash, c.digest, &c.span) {
-		c.dropBarrier() // its start, and the reads that it holds, are those of this copy
+		c.dropBarrier() // that barrier, and any reads that it holds, are for this copy's later arrival
 	}
 	if c.Unread != nil {
 		c.Unread.Read()
@@ -42,7 +42,8 @@ func (c *commit) recallFirstCopy() {
 	}
 }
 
-// noteEnd takes the refusal with which the commit has ended, or nil.
+// noteEnd updates the table of arrivals once the commit has ended. After a 429 or a 503 the entry
+// stays for the retry. Any other answer removes it.
 func (c *commit) noteEnd(err error) {
 	r, _ := errors.AsType[*readgate.Refusal](err)
 	switch {
@@ -85,6 +86,6 @@ func (c *commit) pursue() {
 		if again.err = again.barrier.Await(ctx); again.err == nil {
 			again.err = again.begin(ctx)
 		}
-		_, _ = again.run(ctx) // a copy that comes later is told
+		_, _ = again.run(ctx) // a retry gets the stored rejection as a replay
 	}()
 }

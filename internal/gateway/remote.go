@@ -6,9 +6,12 @@ import (
 	"readgate/internal/replica"
 )
 
-// This file has the steps of a read whose shard has no replica on this node. Its content is
-// asked for at one of three times: mostly beside its round of Raft; after that round, if the cached
-// version was expected to be current and was not; or before it, if the sequencer will need a guess.
+// This file has the steps of a read whose shard has no replica on this node. The gateway asks
+// another node for the content at one of three times:
+//
+//   - Mostly, while the read's round is in Raft.
+//   - After that round, if the cached version was expected to be current and was not.
+//   - Before it, if the leader will need a guess at the version and this node has none.
 
 // beginRemote decides when to ask for the read's content, and may improve its guess.
 func (r *Reading) beginRemote(round *Round, guess *replica.Head, guessed bool) {

@@ -84,7 +84,8 @@ type CommitRequest struct {
 	Observe bool
 	// Arrived is as in a ReadRequest.
 	Arrived time.Time
-	// Unread, if set, is read once the table of arrivals has the commit's key.
+	// Unread, if set, is the request's place among those that the node has yet to read. The gateway
+	// gives it up once the table of arrivals has the commit's key.
 	Unread *arrival.Unread
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival

@@ -41,8 +41,8 @@ func (c *commit) judgeReset() *judgement {
 // view's position would end the same reads. But a commit in flight may have arrived between the two.
 func (c *commit) resetsThrough() readgate.Position { return min(c.judgedFrom(), c.span.From()) }
 
-// checkMended fails if a reset has left its session pruned after all. That takes an agent which reads so
-// much between the reset's judgement and its position that the session drops one of those reads.
+// checkMended fails if a reset has left its session pruned after all. That happens if an agent reads
+// so much between the reset's judgement and its position that the session drops one of those reads.
 func (c *commit) checkMended(ctx context.Context, at readgate.Position) (err error) {
 	view := c.view
 	if view.KeyAt < at {

@@ -48,7 +48,8 @@ func (g *Gateway) open(ctx context.Context, session string) error {
 	return nil
 }
 
-// judgeByRestore returns the refusal, if any, that the stage of a restore calls for. That comes before observe mode.
+// judgeByRestore returns the refusal, if any, that the stage of a restore calls for, even in observe mode. After
+// a restore comes a quarantine, in which sessions count as pruned, since the backup does not have their reads.
 //
 // The map may be newer than the rules that the commit is judged by, or out of date. But every
 // step of a restore changes the rules' version, so the sequencer then sends the commit back.
@@ -86,8 +87,8 @@ func (c *commit) keepPruned(ctx context.Context) error {
 	return err
 }
 
-// shown returns a version as agents are told it. A shard that has not been written since a restore or a loss
-// may have had a later version in what was lost. So its version is the floor: its own would be a step backward.
+// shown returns a version as agents are told it. A shard that has not been written since a restore or a loss may have
+// had a later version in what was lost. Agents must not see a version go backward, so they are shown the floor.
 func (g *Gateway) shown(version readgate.Position) readgate.Position {
 	return max(version, g.Directory.Map().Settings.Floor)
 }

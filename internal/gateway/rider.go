@@ -1,9 +1,11 @@
 package gateway
 
-// A write is composed on the version before it, so a shard would take one write in each round of Raft. But a commit that writes
-// a shard blindly, or rests only on parts of it, has the same verdict on any version that its write fits and that has the same parts.
-// If such a shard is contended or large, the commit is judged without those writes, and waits as a rider. A convoy then
-// completes it on the content that the riders before it leave: see convoy.go.
+// Each write is composed on the version before it, so a shard could take only one write in each round of Raft.
+// But some commits do not depend on a shard's exact version: those that write it blindly, and those that have
+// read only parts of it. Any version will do, as long as the write fits it and the parts are the same.
+//
+// If such a shard is contended or large, the commit is judged without its write to that shard, and waits as
+// a rider. A convoy then composes the write on the content that the riders before it leave; see convoy.go.
 //
 // A convoy decides nothing. A rider that does not fit goes back to its own commit, which is judged again.
 
@@ -40,14 +42,14 @@ func (c *commit) rideable() (ridden []*subject) {
 	wanted := false
 	for i := range c.subjects {
 		s := &c.subjects[i]
-		if s.counted || s.Listing || s.replaced { // anything that the session knows of the whole ties its decision to one version
+		if s.counted || s.Listing || s.replaced { // a read of the whole shard ties the commit to one version
 			continue
 		}
 		switch t := c.targetOf(s); {
 		case s.mayRide(t) && (t == nil || c.checkWork(t) <= maxRiddenCheck):
 			// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
 			ridden, wanted = append(ridden, s), wanted || s.sentBack || c.convoys.running(s.id) || t != nil && t.base.Size() > admission.SmallBytes
-		case s.sentBack: // each of its losses would send back the riders behind it
+		case s.sentBack: // each race that it lost on this shard would send back the riders behind it too
 			return nil
 		}
 		if len(ridden) > maxRiddenShards {
@@ -131,13 +133,13 @@ func (c *commit) ride(ctx context.Context) {
 	}
 }
 
-// catchUpWith finds the versions that the commit did not fit.
+// catchUpWith refreshes the shards of a rider that did not fit, to at least the versions that its convoy tried it on.
 func (c *commit) catchUpWith(ctx context.Context, legs []leg) error {
 	return forEach(legs, func(l leg) error { return c.refresh(ctx, []*subject{&c.subjects[l.check]}, l.asOf) })
 }
 
-// queues reports whether the commit should wait for others that have lost races on its shards. One that
-// has not fitted will mostly write nothing, so it is in nobody's way.
+// queues reports whether the commit should wait behind others that have lost races on its shards. One
+// that did not fit its convoy will probably write nothing, so it is in nobody's way and need not wait.
 func (c *commit) queues() bool {
 	isLight := func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }
 	return slices.ContainsFunc(c.targets, isLight) && !c.misfit && c.rideable() == nil

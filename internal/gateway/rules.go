@@ -46,8 +46,8 @@ func (g *Gateway) Settings(ctx context.Context) (cluster.Settings, error) {
 	}
 }
 
-// HoldCommits keeps the gateway from deciding commits until release is called. A node
-// that was started with rules of its own uses it until the cluster is known to have them.
+// HoldCommits keeps the gateway from deciding commits until release is called. A node that was
+// started with rules of its own holds commits until the cluster is known to have those rules.
 func (g *Gateway) HoldCommits() (release func()) {
 	g.held.Store(true)
 	return func() { g.held.Store(false) }

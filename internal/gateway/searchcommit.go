@@ -20,7 +20,7 @@ import (
 type searching struct {
 	searches   []*searchRead
 	unsearched []session.Counted // the other reads of its view
-	// quickCheck is set if the last check of what the sequencer had named was.
+	// quickCheck is set if the gateway took less than sequencer.QuickCheck to check the shards that the leader last named.
 	quickCheck bool
 }
 
@@ -49,7 +49,7 @@ func (s *searching) hasStaleSearch() bool {
 	return slices.ContainsFunc(s.searches, func(r *searchRead) bool { return r.stale != nil })
 }
 
-// catchUpSearches checks the writes for which the sequencer has refused that claim, if it has.
+// catchUpSearches checks the searches again, if the leader has sent the commit back for writes in their folders.
 func (c *commit) catchUpSearches(ctx context.Context, answer *submit.Answer) error {
 	if answer.Written == nil {
 		return nil
@@ -66,7 +66,8 @@ func (c *commit) catchUpSearches(ctx context.Context, answer *submit.Answer) err
 	return c.bill.refusal(err)
 }
 
-// staleSearches takes those steps without a commit. It sees every commit that was answered before the call, and the state is as of a position.
+// staleSearches returns the stale searches of a session, whose state is as of a position. It checks
+// them as a commit would, and sees every commit that was answered before the call.
 func (g *Gateway) staleSearches(ctx context.Context, name string, state *SessionState, at readgate.Position) ([]readgate.Stale, error) {
 	s := searching{searches: g.searchesAmong(state.searches, at, func(r readgate.Read) replica.Asker { return askerOf(name, state.inherited, r, at) })}
 	if claim := s.folders(); claim != nil {
@@ -84,7 +85,8 @@ func (g *Gateway) staleSearches(ctx context.Context, name string, state *Session
 	return appendStaleSearches(nil, s.searches), nil
 }
 
-// noteCurrent is for a position at which the claim has held. A later one then need not reach back beyond the sequencer's list.
+// noteCurrent remembers that the searches were still current at a position. The next commit's claim
+// can start there, so the leader's list of recent writes is likelier to reach back far enough.
 func (s *searching) noteCurrent(g *Gateway, at readgate.Position) {
 	for _, r := range s.searches {
 		if r.stale == nil {

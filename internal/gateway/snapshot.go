@@ -14,8 +14,8 @@ import (
 	"readgate/internal/replica"
 )
 
-// snapshotTimeout is how long one step of a snapshot may take, so that it rides out a failover but not the
-// loss of the cluster. A pause of this node can use up one, so a step has two, which end before a command gives up.
+// snapshotTimeout is how long one try at a step of a snapshot may take: enough for a failover, but not for the loss
+// of the cluster. A pause of this node can use up a try, so each step gets two. Both end before a command gives up.
 const snapshotTimeout = timing.MaxSilence/2 - 5*time.Second
 
 // A Snapshot is the cluster as it stood at one position. Commits go on while it

@@ -20,7 +20,7 @@ import (
 // A source is the shard that one write copies.
 type source struct {
 	target                // has only a subject and a base
-	copy   *target        // whose Write is carried
+	copy   *target        // the write that copies it; its Write is set to carried
 	asked  readgate.Write // as the request has it
 	// carried is that write, with the content of the source at version.
 	carried readgate.Write

@@ -34,7 +34,8 @@ type taking struct {
 	listed     readgate.Position
 	// next is the name that the next page follows, or empty if there is none.
 	next string
-	// lost is set once a candidate has gone to another commit, and blocked if one of this listing has no free name.
+	// lost is set once a candidate has gone to another commit. blocked is the new name of a candidate
+	// of this listing, if that name was not free.
 	lost    bool
 	blocked string
 	// answered is the position of the sequencer's last answer.

@@ -36,9 +36,9 @@ func (t *target) baseText() (text []byte, converted bool, _ *readgate.Refusal) {
 	return text, converted, nil
 }
 
-// labelOverflows reports whether the write would lengthen its type to more than a client may send.
+// labelOverflows reports whether adding a charset would make the write's content type longer than a client may send.
 func (t *target) labelOverflows(forced bool) bool {
-	const shortBytes = 32 // no label makes so few too many, and most types are spared a look at the content
+	const shortBytes = 32 // a type this short has room for any charset, so most writes need no look at the content
 	given := cmp.Or(t.ContentType, t.base.ContentType)
 	return t.Kind != readgate.Delete && len(given) > shortBytes && len(t.contentType(forced)) > max(len(given), readgate.MaxContentTypeBytes)
 }

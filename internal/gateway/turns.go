@@ -16,7 +16,8 @@ import (
 const (
 	// dateHeldFetchAfter is how long a fetch is held before its node asks the leader how far the order has come.
 	dateHeldFetchAfter = 5 * time.Millisecond
-	// keepDateAfter is how long it is held before it takes note of that, since the node's timeline forgets detail with age.
+	// keepDateAfter is how long a fetch is held before it notes the position of its arrival, since the
+	// node's timeline forgets detail with age.
 	keepDateAfter = time.Second
 )
 
@@ -34,8 +35,8 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *Read
 	}
 	GoAlone(request.Sharer)
 	admission.From(ctx).Rest()
-	// Settle needs to know where the order stood when the fetch came. An idle node that
-	// asked only after the hold would be told roughly, and a fetch in doubt replaces nothing.
+	// Settle needs to know where the order stood when the fetch came. So an idle node sends a barrier early in the
+	// hold. If it asked only afterwards it would learn that position only roughly, and the fetch might replace nothing.
 	dating := time.AfterFunc(dateHeldFetchAfter, func() { g.Sequencer.Post(&sequencer.Op{}) })
 	defer dating.Stop()
 	arrived, reached := r.arrived, make(chan readgate.Position, 1)
@@ -52,9 +53,9 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *Read
 
 // acceptInTurn accepts the commit, once no other session has a turn on its shards.
 //
-// Waiting wastes less than rejecting at once. If the other session commits, the
-// sequencer finds this one stale; if it walks away, this one is still good. A light write
-// goes ahead when it can wait no longer, since to read the shard again would not help its session. Only a firm turn sends it away.
+// Waiting wastes less than rejecting at once. If the other session commits, the sequencer finds this one stale; if it walks
+// away, this one is still good. A write that is blind, or rests only on parts, goes ahead when it can wait no longer, since
+// reading the shard again would not help its session. Only a firm turn makes the gateway refuse such a write.
 func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	if !c.takesTurns() || !slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
 		return c.accept(ctx)

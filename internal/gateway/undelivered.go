@@ -7,8 +7,8 @@ import (
 	"readgate/internal/core/session"
 )
 
-// lacksDelivery reports whether a commit is rejected over a subject whose latest fetch its client did not show that it took.
-// Fetching again will not help an agent whose client always ends its connections so, and it has to be told.
+// lacksDelivery reports whether a commit is rejected because the client never proved that it took the latest fetch of some
+// subject. The rejection then says so: if the client always ends its connections that way, fetching again will not help.
 func (c *commit) lacksDelivery(verdict readgate.Verdict) bool {
 	if !c.view.TakenBack && !c.view.Unsettled {
 		return false

@@ -72,8 +72,8 @@ func (c *commit) adoptView(ctx context.Context) error {
 	return nil
 }
 
-// A timeout lasts until timing.SettleWait has passed on this node's clock, and in log time too.
-// That stands still while there is no leader to bring the word.
+// A timeout lasts until timing.SettleWait has passed both on this node's clock and in log time. Log
+// time stands still while there is no leader, so an election does not use up the wait.
 type timeout struct {
 	began   time.Time
 	logTime time.Duration

@@ -20,8 +20,8 @@ type Entry struct {
 	Length int
 }
 
-// A state says how much is known of an entry that is no longer [Unread] or [Hidden].
-// Those two are types of their own, since a connection holds them. An entry only ever moves to named.
+// A state says how much is known of an entry that is no longer [Unread] or [Hidden]. Those two are types of their own, since
+// a connection holds them. The only change of state is from brokenOff or keyed to named, when a retry shows the session.
 type state uint8
 
 const (
@@ -43,7 +43,8 @@ func (e *Entry) stateWith(key string) state {
 	return named
 }
 
-// A clue is what the copies of a request have in common, if its first copy is keyed or broken off.
+// A clue is what the table files an entry under while its session or its key is unknown. For example, a node may refuse a commit
+// before it knows whose the token is. It then stores the arrival under the sender, path and key, which the retry has too.
 type clue struct {
 	state        state
 	sender, path uint64

@@ -21,7 +21,8 @@ type Places struct {
 	Pipeline bool // in the requests behind the present one
 }
 
-// A Hidden entry stands for those keys. Its connection holds it, and replaces it as the node reads on.
+// A Hidden entry stands for the keys that a connection may have and the node has not read yet. The
+// connection holds it, and replaces it as the node reads on.
 type Hidden struct {
 	Places
 	entry Entry

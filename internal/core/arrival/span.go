@@ -43,13 +43,13 @@ func Since(firstByte time.Duration) Span { return Span{firstByte: firstByte} }
 // start returns an open span that starts where this one does.
 func (s *Span) start() Span { return Span{firstByte: s.firstByte, from: s.from} }
 
-// Reached takes in that the order had come to a position by the time of the first byte.
+// Reached notes that the order had come to a position by the time of the first byte.
 func (s *Span) Reached(position readgate.Position) {
 	assert.That(s.state == open, "a closed span's start does not move")
 	s.from = max(s.from, position)
 }
 
-// StartWithin takes in another span of the same request, which already has its barrier.
+// StartWithin narrows the span's start by another span of the same request, which already has its barrier.
 func (s *Span) StartWithin(other *Span) {
 	s.Reached(other.from)
 	s.from = min(s.from, other.To())

@@ -103,7 +103,8 @@ func (t *Table) Withdraw(e Entry, keys ...string) {
 // MayClaim reports whether Claim could find anything.
 func (t *Table) MayClaim() bool { return t.anyClue.Load() }
 
-// Claim names the keyed and broken-off entries of a sender that may be copies of a request, whose session is known.
+// Claim is step 2, for a request whose session is known. Each keyed or broken-off entry of the
+// sender that may be an earlier copy of it is moved to that session and the request's keys.
 func (t *Table) Claim(e Entry, sender uint64, keys ...string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -160,8 +161,8 @@ func (t *Table) Date(key readgate.ID, digest Digest, span *Span) (retry bool) {
 	return retry
 }
 
-// Refuse keeps the entry of a commit that has been told to try again. If pursue is
-// set, it reports whether this is the first copy that its node is to go on judging.
+// Refuse keeps the entry of a commit that has been told to try again. pursue says that the node would
+// like to go on judging the commit. Refuse reports whether it should, which is so only once for each key.
 func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

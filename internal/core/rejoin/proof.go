@@ -28,8 +28,8 @@ func (s *State) Poll() uint64 { return s.poll }
 
 // Hear takes in a reply, and reports whether it counts.
 //
-// A stranger that lacks its node's voter has lost its place to another host, or never had it. The
-// voter's own disk may be sound, so the stranger must not pass for the one that is lost.
+// A stranger whose disk lacks its node's voting ID has lost its place to another host, or never had it. Its
+// reply is ignored. The real voter's disk may be sound, and must not be taken for lost on the stranger's word.
 func (s *State) Hear(r Reply) bool {
 	if s.Learn(r.Voters); r.Stranger && s.lacksPromises(r.From, r.Kept) {
 		if s.Miss(r.From); r.AtSeat && r.Last == (Entry{}) {
@@ -100,15 +100,15 @@ func (s *State) prove() {
 
 // standsAside reports whether the node waits for a new ID or an operator, whatever bound the replies give.
 //
-// One of a pair that has forgotten has only the other's word for who the voters are. The other may
-// be a host that was replaced long ago, which only the lost disk knew. So that takes an operator.
+// If one of two voters has lost its disk, it has only the other's word for who the voters are. The other
+// may be a host that was replaced long ago, which only the lost disk knew. So that case needs an operator.
 func (s *State) standsAside() bool {
 	return s.Forgetful() && (s.moved || !s.indispensable() || s.voters.hasPair() && !s.oneHost)
 }
 
-// WantsTenure reports whether the node has a use for its tenure before it runs Raft: it has a bound,
-// or lacks only the voters' grants for one. A grant ends the proof of any other process with the
-// node's number, so it must not go to one that cannot take that one's place.
+// WantsTenure reports whether the node should ask the voters to grant its tenure before it runs
+// Raft: it has a bound, or lacks only their grants for one. A grant shuts out any other process
+// with the node's number, so only a process that is ready to take over may ask.
 func (s *State) WantsTenure() bool {
 	return s.Resumable() != 0 || s.stopConfirmed(0) || s.unsettled() && len(s.unanswered(0)) == 0 && s.soundEnough() && !s.standsAside()
 }
@@ -197,16 +197,16 @@ func (s *State) Vouch() bool {
 	return true
 }
 
-// awaitsLongerLog reports whether the node's vote is withheld only from logs that end before its bound.
-// The first word for a disk that has forgotten may still lower that to what the running voters have.
+// awaitsLongerLog reports whether the node's vote is withheld only from logs that end before its bound, and Vouch would not
+// change that. For a disk that has forgotten, the first Vouch may still lower the bound to what the running voters have.
 func (s *State) awaitsLongerLog() bool {
 	return s.Resumable() != 0 && s.Behind() && (s.vouched || !s.Forgetful())
 }
 
 // GiveUp takes an operator's word that the log which the node waits for can be done without.
 //
-// That log may be on a node that is gone, or that nobody can vouch for and which is therefore never elected.
-// A sound disk then needs no bound. One that is known to have forgotten keeps that of the voters which it hears from.
+// That log may be on a node that is gone, or on one that nobody can vouch for and that is therefore never elected. A node
+// with a sound disk then drops its bound's entry. One whose disk has forgotten takes it from the voters that it hears from.
 func (s *State) GiveUp() bool {
 	if !s.unsettled() {
 		return false

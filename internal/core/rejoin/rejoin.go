@@ -102,7 +102,8 @@ type State struct {
 // Start returns the state of a node that has just started. The note is nil if its last process left none.
 func Start(self cluster.NodeID, disk Disk, note *Note) *State {
 	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, poll: 1, stop: disk.Stop}
-	// If this node's note has outlived the stop, its peers' may have too, and they may have run on those without it.
+	// The node counts as rested only if it has lost its Note. If that has outlived the stop, the peers'
+	// may have too, and the peers may have used theirs to run without this node.
 	if disk.Stop.Tenure != 0 && disk.Stop.Deputy == 0 && (note == nil || len(note.Covered) == 0) {
 		s.restsAt = disk.Last
 	}
@@ -167,8 +168,8 @@ func (s *State) lacksPromises(node cluster.NodeID, kept []cluster.MemberID) bool
 	return voter != 0 && !slices.Contains(kept, voter)
 }
 
-// Outdate takes in that a peer has known the disk further along than both it and the
-// note are. The node must not be running Raft. It reports whether that is news.
+// Outdate takes in that a peer has seen this node further along than both its disk and its note
+// are, so both are old. The node must not be running Raft. It reports whether that is news.
 func (s *State) Outdate() bool {
 	if s.outdated {
 		return false

@@ -71,7 +71,7 @@ type Note struct {
 	Written Progress
 	// Grants are the latest tenures that it had stored for other nodes. They are promises too.
 	Grants []cluster.Grant
-	// Vouch is the latest that was a loss, if the claim may rest on one.
+	// Vouch is the operator's latest vouch that may have lost commits, if the claim may rest on one.
 	Vouch Vouch
 }
 
@@ -93,7 +93,7 @@ func (n *Note) Fields(c *wire.Codec) {
 	}
 }
 
-// A Vouch says that to run under a member ID is to cause a loss.
+// A Vouch records that an operator has vouched for a member ID whose log may lack commits. Running under that ID causes a loss.
 type Vouch struct {
 	Member cluster.MemberID
 	Loss   cluster.LossID

@@ -1,8 +1,9 @@
 package session
 
-// A record has no pointers, so the garbage collector never looks at one, and moving it is a plain copy. What
-// has no fixed size lies in its session's annex. Copies of a record share that, so nothing there is ever changed:
-// a change adds an entry. The entries that no record refers to any more are dropped between two events.
+// A record, which stands for one read, has no pointers. So the garbage collector never looks at one, and
+// moving it is a plain copy. Whatever has no fixed size, such as a name, lies in the session's annex, and
+// the record has an index into that. Copies of a record share those entries, so none is ever changed: a
+// change adds a new one. The entries that no record refers to any more are dropped between two events.
 
 import (
 	"encoding/binary"
@@ -17,7 +18,7 @@ type annex struct {
 	// labels has each subject: the lengths of its name and of its question, those two, and then perhaps its ID.
 	labels []byte
 	extras []extra
-	// answerBytes counts those of the searches' answers, which may be long.
+	// answerBytes is the total size of the searches' answers, which may be long.
 	answerBytes int
 	// limitBytes is the size at which the annex is next compacted.
 	limitBytes int
@@ -25,7 +26,7 @@ type annex struct {
 	lent bool
 }
 
-// An extra is what few records have.
+// An extra has the fields that only a few records need.
 type extra struct {
 	// replaced are the records that count again if the fetch is cancelled.
 	replaced []record
@@ -45,7 +46,7 @@ const (
 	slackBytes = 2 << 10
 )
 
-// about returns r as a record of a subject.
+// about adds a subject to the annex, and returns r as a record of that subject.
 func (a *annex) about(subject readgate.Subject, r record) record {
 	if a.labels == nil {
 		a.labels = make([]byte, 0, usualLabelBytes)

@@ -18,7 +18,8 @@ import (
 // noNames is a reach that no page has, since every name is longer than its folder's.
 func noNames(prefix string) event.Reach { return event.Reach{Through: prefix, Shallow: true} }
 
-// isFact reports whether the record stands for nothing but answers to an operation, so that repeating that replaces it.
+// isFact reports whether a record came only from the outcome of an add or a take. Repeating that
+// operation replaces such a record.
 func (a *annex) isFact(r *record) bool {
 	if !r.part {
 		return r.extra != 0 && a.subject(r).Name != "" && a.names(r) == noNames(a.subject(r).Name)
@@ -27,7 +28,8 @@ func (a *annex) isFact(r *record) bool {
 	return kind == readgate.Bounds || a.answer(r) == readgate.NoLineToTake
 }
 
-// learn records the fact of the outcome at a position. It replaces the same fact, if that was told no later.
+// learn records the fact that an outcome tells the session. It ends any record of the same fact
+// that dates from that outcome or before.
 func (s *State) learn(at readgate.Position, read *event.Read) {
 	fact, outcome := read.Fact, read.Outcome
 	r := s.about(fact.Subject, record{version: cmp.Or(fact.Version, outcome), first: outcome, last: at})
@@ -51,7 +53,8 @@ func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(
 	for _, subject := range b.Ends {
 		s.endFacts(subject, at, validated)
 	}
-	// A session that knows a version from a parallel commit of its own also knows what it has added to that.
+	// A blind append or add may follow a version that the session wrote itself, in a parallel commit.
+	// The session then knows the result too, so its read moves on to the new version.
 	for _, sequel := range b.Sequels {
 		subject := readgate.Subject{Name: sequel.Shard}
 		isBase := func(r *record) bool { return r.written() && r.version == sequel.Base }
@@ -68,8 +71,8 @@ func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(
 	}
 }
 
-// decisionOfWrite returns the decision of the read that rule 5 makes. A commit that is none passes on
-// those of the reads that it supersedes, if each has had one.
+// decisionOfWrite returns record.decided for the read that a write leaves behind (rule 5). That is the commit's
+// position, unless the commit is no decision and one of the reads that it supersedes has had none yet. It is then 0.
 func (s *State) decisionOfWrite(at readgate.Position, d *event.Decision, shard readgate.Subject, superseded func(*record) bool) readgate.Position {
 	if d.Decides() {
 		return at

@@ -13,12 +13,12 @@ package session
 //   - It comes afterwards. The record has kept the records that it replaced, and
 //     they count again.
 //
-// A client may use an ID again, so a record with it does not show that the call has come. A notice
-// therefore waits for a call in any case. The first that it stops spends it, for calls that arrive later.
+// A client may use an ID again, so a record with the notice's ID may be of an earlier call, while
+// the cancelled one is still to come. The session therefore keeps every notice. The first call that
+// a notice stops spends it: a call that arrives after that is a new one, and goes ahead.
 //
-// A record keeps exactly what it replaced, but only a summary of what those
-// replaced in their turn. The summary has the oldest version and permits no write,
-// so it can cause a needless rejection and never a wrong accept.
+// If fetch C replaces B, which had replaced A, then C keeps an exact copy of B, but only a summary of A. A summary
+// has the oldest version and permits no write, so it can cause a needless rejection and never a wrong accept.
 
 import (
 	"cmp"
@@ -34,7 +34,7 @@ import (
 
 const (
 	maxNotices = 1024
-	// unmet is the end of a notice that has not yet stopped a call.
+	// unmet is the value of until in a notice that has not yet stopped a call.
 	unmet readgate.Position = math.MaxUint64
 	// anyCall is the call of a record that stands for several calls, so that any notice undoes it.
 	anyCall event.CallID = 0
@@ -50,8 +50,8 @@ type Notice struct {
 
 func (n *Notice) cancels(call event.Call) bool { return n.call == call.ID && call.After < n.until }
 
-// Cancelled reports whether the session's client has cancelled a call. It also returns
-// what spends the notices that say so, or nil if they are spent.
+// Cancelled reports whether the session's client has cancelled a call. If a notice that says so is
+// not spent yet, it also returns the event that spends it.
 func (v *View) Cancelled(call event.Call) (cancelled bool, spend *event.Notice) {
 	for _, n := range v.Notices {
 		if cancelled = cancelled || n.cancels(call); n.cancels(call) && n.until == unmet {
@@ -130,7 +130,8 @@ func (s *State) forgetNotices() {
 	s.notices = slices.Delete(s.notices, 0, n)
 }
 
-// cancellable returns a new record, ready to be cancelled if it is a call's, or cancelled already.
+// cancellable prepares the new record of a call that its client can cancel. If the notice has already
+// come, the record is no fetch. Otherwise it keeps the call's ID, so that a later notice can undo it.
 func (s *State) cancellable(r record, call event.Call) record {
 	if call.ID == 0 {
 		return r
@@ -163,7 +164,8 @@ func (s *State) keepReplaced(r *record, records []record) {
 	s.setReplaced(r, replaced)
 }
 
-// disownReplaced keeps a record's cancellation from giving back any right to write from up to a position.
+// disownReplaced disowns the records that r has replaced, up to a position. If r is cancelled they
+// count again, but permit no write.
 func (a *annex) disownReplaced(r *record, upTo readgate.Position) {
 	if len(a.replaced(r)) == 0 {
 		return
@@ -200,9 +202,9 @@ func (s *State) summarize(sum *record, records []record) {
 	}
 }
 
-// mergeUndos gives a record the undo of itself and a later one, with which it is about to be merged. That
-// rests on the later delivered fetch alone, as if the earlier had been cancelled. That would
-// not do for a listing, whose later page need not show what the earlier did.
+// mergeUndos works out what a cancellation must bring back once record a has been merged with a later one, b. The
+// merged record rests on b's fetch alone, as if a's had been cancelled, so cancelling b's call brings back what both
+// replaced. A listing's later page need not show what the earlier did, so there any notice undoes the merged record.
 func (s *State) mergeUndos(a, b *record) {
 	if !b.undoable || b.requestID != 0 {
 		return

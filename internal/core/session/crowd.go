@@ -19,7 +19,7 @@ type crowd struct {
 	writes uint8 // in a row and each paired with a fetch, if the record is of the session's own write
 }
 
-// merge is for a record that comes to stand for another as well.
+// merge adds another record's answer, marks and count of fetches to r, which is to stand for both.
 func (a *annex) merge(r, other *record) {
 	a.mergeAnswer(r, other)
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted

@@ -5,15 +5,16 @@ import (
 	"readgate/internal/core/event"
 )
 
-// maxKeptGlimpse is the longest page whose reads a pruned session keeps. It keeps any only for the sake of a reset that is
-// in doubt (see prune.go), and a consumer of the whole feed would add and drop thousands a second on each replica.
+// maxKeptGlimpse is the longest page of changes whose reads a pruned session keeps. Such a session keeps
+// reads only because a reset may turn out to have arrived before them; see prune.go. Without this limit,
+// one that follows the whole feed would have each replica add and drop thousands of records a second.
 const maxKeptGlimpse = 16
 
 // Glimpse records the versions that a page of the feed of changes shows. Each is a read like a HEAD.
 func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse) {
 	s.advance(h, at)
 	s.changed = at
-	if g.First != 0 && g.First <= s.resetFrom { // the memory that asked has ended
+	if g.First != 0 && g.First <= s.resetFrom { // the page was asked for before the latest reset
 		return
 	}
 	if s.pruned && len(g.Shown) > maxKeptGlimpse {
@@ -32,7 +33,8 @@ func (s *State) glimpse(at, asOf readgate.Position, shown event.Fact) {
 	r := s.about(shown.Subject, record{version: shown.Version, first: asOf, last: at, refetched: s.isRefetched(shown.Subject)})
 	s.setAnswer(&r, shown.Answer)
 	outlasted := func(old *record) bool { return s.outlasts(&r, old) }
-	// Many answers may show one version. Were each a record, a fetch would be merged with them and replace nothing.
+	// Many answers may show one version. If each kept its record, the subject would run out of room,
+	// and a real fetch would be merged with them and replace nothing.
 	s.edit(shown.Subject, func(records []record) []record { return s.end(records, at, outlasted) })
 	s.insert(r)
 }

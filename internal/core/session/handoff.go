@@ -11,15 +11,16 @@ import (
 	"readgate/internal/core/event"
 )
 
-// Names reports whether a sorted list of shards and listings has a subject, the shard that it is a part of, or the prefix that it searched.
+// Names reports whether a sorted list of shards and listings includes a subject. A part is included
+// with its shard, and a search with its prefix.
 func Names(list []readgate.Subject, subject readgate.Subject) bool {
 	subject.Question = ""
 	_, found := slices.BinarySearchFunc(list, subject, readgate.Subject.Compare)
 	return found
 }
 
-// Copies returns what another session needs, so that it is stale whenever this one is by the reads that pass a test.
-// That is the oldest read of each subject, and each different answer of a part.
+// Copies returns the reads to give another session, so that it is stale whenever one of this session's
+// wanted reads is. That takes only the oldest read of each subject, and each different answer of a part.
 func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) {
 	for i := range v.Reads {
 		r := &v.Reads[i]
@@ -38,7 +39,7 @@ func standsFor(old, next *event.Copy) bool {
 		(old.Subject.Question == "" || old.Answer != "" || old.Version == next.Version)
 }
 
-// adopt adds the copies of a decision at a position. No commit of this session has been checked against them.
+// adopt adds the reads that a fork or a join copies into the session. No commit of this session has been checked against them.
 func (s *State) adopt(at readgate.Position, d *event.Decision) {
 	h := d.Handoff
 	s.changed, s.inherited = at, max(s.inherited, h.Inherited)
@@ -56,7 +57,8 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 		if d.View < s.reset { // its gateway did not know of that reset
 			s.inherit(&r, s.reset)
 		}
-		// Every child of a session brings the same reads back. Were each a record, they would be merged with the session's fetches.
+		// Each child that joins its parent brings back the reads that it got at the fork. If each copy had its
+		// own record, the subject would run out of room, and they would be merged with the parent's own fetches.
 		records := s.recordsOf(c.Subject)
 		if i := slices.IndexFunc(records, func(old record) bool { return s.sameCopy(&old, &r) }); i >= 0 {
 			records[i].last = at

@@ -8,8 +8,8 @@ import (
 	"readgate/internal/core/event"
 )
 
-// Late records a read again, because its answer has yet to be completed. Commits that have arrived
-// by now were planned without it (rule 11), so none of them has validated it. If one has ended it, it comes back.
+// Late records a read again, because its answer has yet to be completed. Commits that have arrived by now were planned without
+// that answer (rule 11), so none of them has validated the read. If such a commit has ended the read, it counts again.
 func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Receipt) {
 	s.advance(h, at)
 	s.changed = at

@@ -39,7 +39,8 @@ func (a *annex) setNames(r *record, names event.Reach) {
 
 func (a *annex) forgetPage(r *record) { a.setReach(r, a.extra(r).reach, nil) }
 
-// against says what r, with the reach of its page, makes of an old record once it is delivered.
+// against reports whether r, once it is delivered, replaces an old record, and whether it covers
+// all of that record's reach. r must still have the reach of its own page.
 func (a *annex) against(r, old *record) (replaced, whole bool) {
 	page, rest := a.names(r), a.names(old)
 	if !r.replaces(old) || page.Shallow && !rest.Shallow || page.After > rest.After {
@@ -54,7 +55,7 @@ func (a *annex) replacesWhole(r, old *record) bool {
 	return whole
 }
 
-// cutReaches replaces each record that a page covers in part by the rest of it.
+// cutReaches shortens the reach of each record that a page covers only in part, to the names after that page.
 func (s *State) cutReaches(records []record, page *record) {
 	for i := range records {
 		old := &records[i]
@@ -68,7 +69,8 @@ func (s *State) cutReaches(records []record, page *record) {
 	}
 }
 
-// settled is for a read that has replaced what it can. It turns the reach of a page into that of its record.
+// settled marks a read as settled, once it has replaced what it can. Until then the record of a listing's later page has
+// only that page's names as its reach. From now on the reach starts at the first name, and extra.page has the page's own.
 func (a *annex) settled(r *record) {
 	reach := a.names(r)
 	if r.requestID = 0; reach.After == "" {
@@ -98,8 +100,8 @@ func (s *State) resumePages(records []record, after readgate.Position) []record 
 // maxAwaitingProof is more pages than a client can ask for in the time that the proof of one takes.
 const maxAwaitingProof = 256
 
-// roomFor returns how many of a subject's records stay apart. A page that has been merged replaces nothing,
-// so a listing has more room while an earlier page, which would replace something, has yet to be settled.
+// roomFor returns how many records a subject may have before some are merged. A page that has been merged replaces
+// nothing, so a listing has more room while an earlier page, which would replace something, has yet to be settled.
 func roomFor(records []record) int {
 	if !records[0].listing {
 		return maxPerSubject
@@ -114,7 +116,7 @@ func roomFor(records []record) int {
 	return maxPerSubject
 }
 
-// widen has a record reach all that another does too.
+// widen extends a record's reach to cover another's too.
 func (s *State) widen(r, other *record) {
 	a, b := s.names(r), s.names(other)
 	both := event.Reach{After: min(a.After, b.After), Shallow: a.Shallow && b.Shallow}

@@ -1,13 +1,14 @@
 package session
 
-// A rejection can show what has changed, which spares the agent a fetch. But an agent that sends its old
-// plan again gets that same answer, so the answer's delivery proves nothing of the plan. It is only an offer:
+// A rejection can show what has changed, which spares the agent a fetch. But a client may ignore that and send its old plan
+// again, so delivering the answer does not prove that the next commit was planned with it. The answer is therefore only an offer:
 //
 //   - Each subject that it shows is a read like a HEAD, made after the rejection. It replaces and permits nothing.
 //   - A commit that echoes the offer's ID is judged as if those reads were fetches. Its decision makes them so.
 //
-// A diff shows only part of a shard, and rests on the earlier fetch. So whatever casts doubt on a fetch
-// withdraws the offer, and so does the end of the memory that had it. A session has one offer at most.
+// A diff shows only part of a shard, and rests on the earlier fetch. So whatever casts doubt on a
+// fetch, such as a cancellation, withdraws the offer. The offer also ends when a reset or an accept
+// retires the session's reads. A session has one offer at most.
 
 import (
 	"slices"
@@ -72,7 +73,7 @@ func (s *State) offerFor(from, to readgate.Position) *offer {
 	return nil
 }
 
-// Echo makes the view that of a commit which echoes an ID. Any but the view's Offer changes nothing.
+// Echo changes the view to what a commit that echoes an ID is judged by. Any ID but the view's Offer changes nothing.
 func (v *View) Echo(id event.OfferID) {
 	//sim:plant unechoed-diff-replaces insert id = v.Offer
 	if id == 0 || id != v.Offer {

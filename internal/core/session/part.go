@@ -24,7 +24,7 @@ func (a *annex) agree(r, other *record) bool {
 	return r.version == other.version && !r.isSearch() || a.answer(r) != "" && a.answer(r) == a.answer(other)
 }
 
-// mergeAnswer is for a record that comes to stand for another as well.
+// mergeAnswer gives r the answer that it needs in order to stand for another record as well.
 func (a *annex) mergeAnswer(r, other *record) {
 	switch own, others := a.answer(r), a.answer(other); {
 	case !r.part:

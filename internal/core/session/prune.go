@@ -14,7 +14,8 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// keptWhenPruned is how many reads may lie within a reset's doubt, for the reset to mend the session.
+// keptWhenPruned is how many of its newest reads a pruned session is sure to keep. A reset mends
+// the session if no more than that many may have come after the reset arrived.
 const keptWhenPruned = 128
 
 type pruning struct {
@@ -51,8 +52,8 @@ func (s *State) Prune(idle readgate.Position) {
 // Lose makes the session a pruned one, and drops whatever reads it has.
 func (s *State) Lose() { s.dropThrough(s.changed) }
 
-// AsPruned returns the view of a session that was pruned before the first of the events that this state has had.
-// Those reads are too old for any reset to doubt, so it has lost only what the state itself has.
+// AsPruned returns the view of a session that had been pruned before this state's first event. The reads
+// that it lost then are older than any reset's arrival, so only what this state has dropped counts as Lost.
 func (s *State) AsPruned() View {
 	v := View{Pruned: true, Changed: s.changed}
 	if s.pruned {
@@ -64,7 +65,7 @@ func (s *State) AsPruned() View {
 // NewestLost returns the position of the newest read that the session does not keep, if it is pruned.
 func (s *State) NewestLost() readgate.Position { return max(s.lost, s.beforeNewest(keptWhenPruned)) }
 
-// beforeNewest returns the position of the latest record but for some number of them, or 0.
+// beforeNewest skips a number of the newest records and returns the position of the next, or 0 if there is none.
 func (s *State) beforeNewest(records int) readgate.Position {
 	if s.pages.count() <= records {
 		return 0
@@ -98,7 +99,8 @@ func (s *State) dropThrough(position readgate.Position) {
 	s.pruned = true
 }
 
-// mend makes a pruned session usable, if it has every read since a reset arrived. The reset is at a later position.
+// mend applies a reset that has a position, and arrived at an earlier one. A pruned session becomes
+// usable if it has kept every read since that arrival.
 func (s *State) mend(at, arrived readgate.Position) {
 	//sim:plant doubted-reset-leaves-session-pruned skip if s.beforeNewest(0) > arrived
 	switch {

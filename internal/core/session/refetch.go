@@ -1,8 +1,8 @@
 package session
 
-// A shard is refetched once its session has fetched one version of it twice. Sub-agents that share
-// a session leave that trace, and rule 5 would then let each overwrite the others' work. So the
-// gateway has a model say which version its whole write of such a shard rests on.
+// A shard is refetched once its session has fetched one version of it twice. That is a sign of sub-agents that
+// share a session. Under rule 5 one's write would count as read by all, so each could overwrite the others' work.
+// So before a model replaces the whole of such a shard, the gateway makes it name the version that it read.
 //
 // The mark lasts until a reset. It needs no list of its own: the second fetch's record has it, and
 // each later record of the shard inherits it. Only an accepted commit in scope commit leaves a shard
@@ -31,8 +31,8 @@ func (r *record) isFetch() bool {
 	return (r.fetched || r.doubted) && !r.listing && !r.part && !r.written()
 }
 
-// doubt ends a fetch's help, if its agent may not have the answer. The agent may have it all
-// the same, since a lost answer can come late. So it goes on counting as one of two fetches.
+// doubt stops a fetch from replacing reads and permitting writes, if its agent may lack the answer. The agent may
+// have it all the same, since a lost answer can come late. So the fetch still counts toward the refetched mark.
 func (r *record) doubt(mayLack bool) {
 	if mayLack && r.fetched {
 		r.fetched, r.doubted = false, true

@@ -1,7 +1,8 @@
 package session
 
-// A reset divides two memories (rule 7). It is ordered some time after it arrived, and so are the
-// earlier agent's last commits, so positions alone do not say to which memory something belongs.
+// A session's memory is what its agent knows from one reset to the next (rule 7). A reset gets its
+// position some time after it arrived, and so do the earlier agent's last commits. So positions
+// alone do not say whether a read or a commit is the earlier agent's or the next one's.
 
 import (
 	"readgate"
@@ -71,8 +72,9 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 	}
 }
 
-// inherit notes that the session has a listing which it may have been given after an earlier memory of its name
-// changed the folder: a copy, a replay, or a read within a reset's doubt. Rule 10 must not excuse that change.
+// inherit raises s.inherited if r is a listing from before a position up to which an earlier agent with
+// this name may have written. A copy, a replay or a read that crosses with a reset can bring such a
+// listing. The present agent knows nothing of those writes, so rule 10 must not excuse them as its own.
 func (s *State) inherit(r *record, earlierMemory readgate.Position) {
 	if r.listing && r.version < earlierMemory {
 		s.inherited = max(s.inherited, earlierMemory)

@@ -1,7 +1,8 @@
 package session
 
-// A parallel commit or a reset may end a fetch before its proof has come. The fetch has
-// still replaced older reads for a commit that arrived in between, and that commit waits for the proof.
+// A parallel commit or a reset may end a fetch before the proof of its delivery has come. That proof still matters
+// to a commit that arrived between the fetch and its end: if the fetch was delivered, the reads that it replaced do
+// not count for that commit. So the commit waits for the proof, and this file applies it to the ended records.
 
 import (
 	"cmp"

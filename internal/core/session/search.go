@@ -3,9 +3,9 @@ package session
 // A search is a listing with a question, so it is a subject of its own, and only the same search replaces it.
 // Like a listing's, its version is the position at which it was answered. This file has what differs:
 //
-//   - It is recorded after it has been made, since only then are the shards known that it shows. Each of those
-//     has a record like that of a HEAD.
-//   - Of two records with the same answer the later stands for both. It excuses fewer of the session's own writes.
+//   - A search is recorded after it has run, since only then is it known which shards it shows.
+//     Each of those has a record like that of a HEAD.
+//   - If two records have the same answer, the later stands for both, since it excuses fewer of the session's own writes.
 
 import "readgate/internal/core/event"
 

@@ -64,7 +64,7 @@ func (r *record) replaces(old *record) bool {
 	return r.fetched && old.decided != 0 && old.decided <= r.began && old.last < r.first
 }
 
-// An ended record counted until a position.
+// An ended record no longer counts, but did until a position. It is kept for a while, for commits that arrived before then.
 type ended struct {
 	record
 	until readgate.Position
@@ -90,11 +90,11 @@ type State struct {
 	accepted readgate.Position // of the last accepted commit
 	// resetFrom is a position that the order had reached before the last of the resets arrived.
 	resetFrom readgate.Position
-	// inherited is a position up to which the session's name may have written for an earlier memory, unknown to a read that counts.
-	// Either a commit from before a reset was accepted after it, or a listing from before a reset was copied.
+	// inherited is a position up to which writes under the session's name may be an earlier agent's, and so are not
+	// excused as the session's own. It is set when a commit from before a reset is accepted after it, and by inherit.
 	inherited readgate.Position
-	// changed is that of the last read, late answer, echo, accepted commit or reset. Other
-	// events change no view from their own positions on, but only what earlier ones meant.
+	// changed is the position of the last read, late answer, echo, accepted commit or reset. Other events, such
+	// as a receipt, add or end no read at their own positions. They only say what became of an earlier read.
 	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
 	// refetched has the refetched shards whose records were retired in scope commit.
@@ -234,7 +234,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	switch {
 	case d.Effect == event.Copied:
 		s.adopt(at, d)
-	case d.View < s.reset && !d.Dated: // a dated reset spares what may be a later memory's
+	case d.View < s.reset && !d.Dated: // a reset that says when it arrived is safe in any order, since it ends only the reads before then
 		s.decideLate(at, d)
 	case d.Effect == event.Reset, d.Effect == event.Compacted:
 		s.divide(at, d)
@@ -288,8 +288,8 @@ func (s *State) Expect() {
 	}
 }
 
-// Room returns how many more reads are sure to do nothing but add a record each, under a limit on
-// distinct reads. So many can be left out if a decision is known to retire them; see Skip.
+// Room returns how many more reads are sure to do nothing but add a record each: none would prune the session,
+// or be cancelled. A replica may leave that many out if it knows that a decision retires them; see Skip.
 func (s *State) Room(maxReads int) int {
 	if len(s.notices) > 0 { // a read may meet one
 		return 0
@@ -319,8 +319,8 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 	}
 }
 
-// Forgettable reports whether all that matters of the session, after a cutoff, is whether it is pruned.
-// It was idle, and by the cutoff's time no request from before its last reset could still arrive; or it has had no event.
+// Forgettable reports whether a cutoff lets a replica forget all of the session but whether it is pruned. That is so if the
+// session has had no event, or has been idle for so long that no request from before its last reset can still be ordered.
 func (s *State) Forgettable(cutoff cluster.Stamp) bool {
 	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > timing.CommitLifetime
 }
@@ -379,7 +379,7 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	s.subjects = s.countSubjects()
 }
 
-// retireEnded says of the records that have ended that their memory has too.
+// retireEnded marks the ended records as retired at a position, unless they were before.
 func (s *State) retireEnded(at readgate.Position) {
 	for i := range s.ended {
 		s.ended[i].retired = cmp.Or(s.ended[i].retired, at)

@@ -8,7 +8,8 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A Stake is what hangs on the delivery of a fetch. Its gateway needs that before it answers.
+// A Stake says what a fetch would replace if it were delivered. The gateway needs that before it
+// answers, to decide whether to ask for proof of delivery.
 type Stake struct {
 	// Untried is set if the session has no read that any fetch could replace, and has had no take-back.
 	// That stays so until its next decision, take-back or cancellation.
@@ -62,7 +63,7 @@ func (a *annex) consider(k *Stake, old *record, at readgate.Position) {
 	}
 }
 
-// untried looks only at small sessions, since a large one has mostly had a decision.
+// untried works out Stake.Untried. It reports false for a large session without looking, since most of those have had a decision.
 func (s *State) untried() bool {
 	return !s.takenBack && !s.pruned && len(s.ended) == 0 && len(s.pages.rest) == 0 &&
 		!slices.ContainsFunc(s.pages.first.records, func(r record) bool { return r.decided != 0 || len(s.replaced(&r)) > 0 })

@@ -31,8 +31,8 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	}
 }
 
-// skipSuspicions reads past group 4. In format 6 it had a number for the session and one for each
-// record, which said whose resets to overlook. Only a session that had had a take-back has it.
+// skipSuspicions reads past group 4 of the disk format, which is no longer written, and reports whether it was there.
+// Format 6 wrote it only for a session that had had a take-back: one number for the session, and one for each record.
 func (s *State) skipSuspicions(c *wire.Codec) (found bool) {
 	if found = c.Added(4, false); found {
 		for range 1 + s.pages.count() {

@@ -28,8 +28,9 @@ type View struct {
 	// Progress is the position of the latest accepted commit or reset, whatever the
 	// view's own position. Operators are shown it, and no verdict depends on it.
 	Progress readgate.Position
-	// These are positions too, whatever the view's own: of the latest change (see State.Changed), of the latest reset, and up
-	// to which an earlier memory may have written unknown to a read that counts.
+	// These do not depend on the view's position either. Changed is the position of the latest change
+	// (see State.Changed), and Reset that of the latest reset. Up to Inherited, writes under the
+	// session's name may be an earlier agent's, and so are not excused as its own.
 	Changed, Reset, Inherited readgate.Position
 	// ResetFrom is the earliest position at which the latest reset may have arrived.
 	ResetFrom readgate.Position
