@@ -12,7 +12,7 @@ import (
 
 // claims are all that the sequencer knows of an Op. They have tags in place of IDs, and marks in place of events.
 type claims struct {
-	// opens is set if their positions do not go on from those of the claims before.
+	// opens is set in the first claims of a Split. Their positions are coded from 0, and not by their distance from earlier ones.
 	opens, reads bool
 	read         check
 	commit       *evidence // or nil
@@ -44,7 +44,7 @@ type evidence struct {
 	revokes       []Token
 }
 
-// A mark stands for an event.
+// A mark is the little that the sequencer needs to know of an event.
 type mark struct {
 	kind event.Kind
 	// takesBack and fetch are for an answer that broke or was late.
@@ -182,7 +182,8 @@ func (c *claimCodec) mark(m *mark) {
 	}
 }
 
-// position codes 0, which a read with no guess has, without losing its place.
+// position codes a position by its distance from the last one. A read with no guess has position 0,
+// which gets a code of its own and does not become the last.
 func (c *claimCodec) position(p *readgate.Position) {
 	var code uint64
 	if !c.Reading() && *p != 0 {

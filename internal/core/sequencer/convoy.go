@@ -1,11 +1,13 @@
 package sequencer
 
-// A convoy is commits of which each was judged on the content that those before it leave. They come in one message, so
-// none can name the versions that the others make. Each names the seat before it instead, which is a number that stands
-// for one attempt with one content. It is placed only at the very next position, so its gateway knows every write since
-// the convoy began, and claims nothing of a shard that an earlier rider has written.
+// A convoy is a series of commits, its riders, each composed on the content that those before it leave.
+// They come in one message, so none can name the versions that the others make. Instead each has a seat,
+// which is a number that stands for one attempt with one content, and names the seat that it follows.
 //
-// The log never shows a convoy, since its rulings say where it began, and so give each delta's base.
+// A rider is placed only at the position right after that seat's. Its gateway then knows of every write
+// since the convoy began, so the rider needs no claim on a shard that an earlier rider has written.
+//
+// Replicas see no convoy. Each ruling has the position of the first rider, from which each delta's base is worked out.
 
 import (
 	"math"
@@ -22,7 +24,7 @@ type seat struct {
 	first, position readgate.Position // of its convoy, and its own
 }
 
-// strays reports whether a commit was composed on a seat that does not have the last position.
+// strays reports whether a rider cannot be placed because the seat that it follows does not have the last position.
 func (s *Sequencer) strays(c *evidence) bool {
 	//sim:plant convoy-skips-a-seat insert return false
 	return c.follows != 0 && (c.follows != s.lastSeat.number || s.lastSeat.position != s.position)

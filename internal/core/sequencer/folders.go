@@ -4,9 +4,10 @@ package sequencer
 // write changes its answer. So the gateway claims that nothing has been written there since it last checked, and the sequencer
 // answers with the shards of which that is not true. It finds them in its list of recent writes, so a write costs nothing more.
 //
-// In a busy folder each round would bring new ones. A commit that insists therefore reserves the folder with its ticket, for
-// the one round in which its gateway checks those few shards. A folder has one such reservation at a time, and writers that
-// have waited for one go ahead of the next. So a writer does not wait for a whole queue of searchers. journal/search.md has the alternatives.
+// In a busy folder each round would find new writes, and the commit would never be placed. A commit that
+// insists therefore reserves the folder with its ticket, for the one round in which its gateway checks those
+// few shards. A folder has one such reservation at a time, and writers that have waited for one go ahead of
+// the next. So a writer does not wait for a whole queue of searchers. journal/search.md has the alternatives.
 
 import (
 	"slices"
@@ -19,7 +20,8 @@ import (
 )
 
 const (
-	// maxFolders bounds those of one claim, and maxWideTickets the tickets that have any. Each write is compared with all of those.
+	// maxFolders bounds the folders of one claim, and maxWideTickets the tickets that reserve any. Each
+	// write is compared with every reserved folder.
 	maxFolders, maxWideTickets = 8, 64
 	// maxWritten is the most shards that a result names. A gateway is about as quick to list a folder as to be told more.
 	maxWritten = 1024
@@ -34,7 +36,7 @@ type Folders struct {
 	Quick bool
 }
 
-// QuickCheck is what counts as that.
+// QuickCheck is the time within which a gateway must have made its last check, to set Folders.Quick.
 const QuickCheck = ticketLease / 2
 
 // A Folder claims that no shard beneath a prefix has been written since a position.
@@ -150,7 +152,8 @@ func isBeneath(shard []byte, prefix string) bool {
 	return len(shard) > len(prefix) && string(shard[:len(prefix)]) == prefix && !readgate.IsSystemShard(string(shard[:1]))
 }
 
-// reserveFolders gives a commit's ticket those of some folders that no other has, as far as there is room.
+// reserveFolders adds some folders to a commit's ticket, as far as there is room. It leaves out any
+// that overlaps another ticket's.
 func (p *precedence) reserveFolders(key bundle.Tag, folders []string, now time.Duration) {
 	t := p.renew(key, now)
 	for _, folder := range folders {
@@ -167,7 +170,8 @@ func (p *precedence) reserveFolders(key bundle.Tag, folders []string, now time.D
 	}
 }
 
-// inReservedFolder reports whether a revision is beneath a folder that was reserved before its commit had a ticket. That is own, or nil.
+// inReservedFolder reports whether a revision is beneath a folder that was reserved before its
+// commit had a ticket. own is that commit's ticket, or nil.
 func (p *precedence) inReservedFolder(m *mark, own *ticket) bool {
 	for _, t := range p.wide {
 		shard := shardIn(m.names)

@@ -33,7 +33,7 @@ type ticket struct {
 	renewed, until time.Duration // in log time
 	shards         []bundle.Tag
 	folders        []string
-	// It got the first of those at a log time, and after so many tickets had been issued.
+	// widened is the log time at which it got its first folder, and widenedAfter how many tickets had been issued by then.
 	widened      time.Duration
 	widenedAfter uint64
 }

@@ -130,8 +130,8 @@ func (s *Sequencer) check(c *evidence) Result {
 	if s.header.Time-c.began > timing.CommitLifetime {
 		return Result{Status: Expired}
 	}
-	// The view must hold all that the session was told before the commit arrived.
-	// It must also show every failed fetch that it rests on, since sent sets account for those too.
+	// The view must hold all that the session was told before the commit arrived. It must also show whether any
+	// fetch that the commit rests on has failed. A sent set cannot tell, since it lists failed fetches too.
 	//sim:plant unchecked-view true
 	complete := c.fenced || c.session.asOf >= s.header.Barrier || s.undisturbed(c.session)
 	p := s.pastOf(c.session.tag)
@@ -139,7 +139,7 @@ func (s *Sequencer) check(c *evidence) Result {
 	if !complete || p.failed > c.key.asOf || !s.keys.proves(check{shared(c.key.tag), c.key.asOf}) || s.missesSetback(c, &p) {
 		return Result{Status: Behind}
 	}
-	// This comes after that, because a gateway takes any status but Behind to vouch for its view.
+	// The other tests come later, because a gateway takes any status but Behind to mean that its view is confirmed.
 	if c.rules != 0 && c.rules != Under(&s.cluster.Settings.Rules) {
 		return Result{Status: Outdated}
 	}

@@ -16,8 +16,8 @@ type past struct {
 	active readgate.Position
 	// failed is for those that even a fenced view must have: withdrawn reads, cancelled calls, and see Commit.Divides.
 	failed readgate.Position
-	// decided is for decisions, take-backs and cancelled calls, which change what a fetch would replace. emptied is set
-	// if the last left no read to be replaced, and no reason to ask for proof. See Result.Replaceable.
+	// decided is for decisions, take-backs and cancelled calls, which change what a fetch would replace. emptied is set if the
+	// last of those retired every read, so that a fetch has nothing to replace and needs no proof. See Result.Replaceable.
 	decided readgate.Position
 	emptied bool
 	// linked is for events of any kind. recent is set if it is such an event's own position.
@@ -25,9 +25,10 @@ type past struct {
 	linked readgate.Position
 }
 
-// A pastNote is a past in its slot, whose position is linked. The two fill half a line of the processor's cache.
+// A pastNote is a past as a window's slot stores it. The slot's own position is past.linked. A slot
+// with its note fills half a line of the processor's cache.
 type pastNote struct {
-	// These say how much earlier each is, at least.
+	// Each is the distance back from the slot's position. One that does not fit is cut short, which gives a later position.
 	active, failed, decided uint32
 	emptied                 bool
 }
@@ -108,8 +109,8 @@ func (s *Sequencer) placeInSession(o *claims, m *mark, r *Result) {
 	s.setPast(m.owner, &p, at)
 }
 
-// An answer that breaks or is late matters only to a commit that rests on that very fetch. The
-// others must not be sent back for it, or a session's downloads could keep them from ever being decided.
+// A setback is an event which says that the answer to a fetch broke or was late. It matters only to a commit that rests on that
+// very fetch. Others must not be sent back for it, or a session's downloads could keep its commits from ever being decided.
 
 // fetchTag stands for a fetch in the window of keys.
 func fetchTag(session bundle.Tag, fetch event.RequestID) bundle.Tag {

@@ -27,8 +27,9 @@ type Windows struct {
 const (
 	// BytesPerSize is the most memory that a leader's windows take for each unit of their size.
 	BytesPerSize = 128
-	// The size is the number of shards. It is so many times that of sessions, and of keys, and of recent writes. Each of those must hold
-	// what all agents do while one thinks. A node's default memory gives a size of 3.4 million, which is enough for a million agents.
+	// The size is the number of shards that the window of writes holds. Those of sessions and of keys each hold
+	// size/activityShare, and the list of recent writes size/recentShare. Each must hold what all agents do while
+	// one thinks. A node's default memory gives a size of 3.4 million, which is enough for a million agents.
 	activityShare, recentShare = 2, 4
 )
 
@@ -101,10 +102,11 @@ func (w *Windows) observe(e *event.Event) {
 	w.observeMark(&m, e.Position, e.Partition)
 }
 
-// observeMark takes a committed event. The log lacks the claims behind it, so all but the
-// commonest count as whatever they may have been. That errs only toward asking a replica.
+// observeMark takes a committed event. The log does not have the claims behind it, so any event of a session but a
+// read or a delivery moves every position of the session's past. At worst a gateway then asks a replica needlessly.
 //
-// A decision and a setback thus count as failed. That stands in for the window of keys, which a new leader lacks.
+// That includes past.failed, so a new leader sends back any commit whose view is older than its session's
+// last decision or setback. This stands in for the window of keys, which followers do not keep.
 func (w *Windows) observeMark(m *mark, at readgate.Position, partition int) {
 	if !m.kind.OfSession() {
 		w.placeOutsideSessions(m, at, partition)
@@ -136,7 +138,7 @@ func (w *Windows) placeOutsideSessions(m *mark, at readgate.Position, partition 
 	}
 }
 
-// age keeps the memory of activity from growing for the sake of what is long past.
+// age tells the windows which activity is older than timing.ActivityKept, so that they do not grow to keep it.
 func (w *Windows) age(now time.Duration) {
 	if now-w.aging.Time >= timing.ActivityKept {
 		w.aged, w.aging = w.aging.Position, cluster.Stamp{Position: w.sessions.latest, Time: now}

@@ -12,7 +12,7 @@ func (x *exchange) needsSession() bool { return x.event.Kind != KindAdmin && x.e
 
 // admit finds out who sent the request, and starts its pass.
 func (x *exchange) admit() *api.Problem {
-	// An operator has to see why the node is full.
+	// A connection past the node's limit is refused, unless it asks about health: an operator has to see why the node is full.
 	surplus := x.conn.Surplus() && (x.event.Kind != KindAdmin || !showsHealth(x.target.path))
 	if surplus && !x.mayBeNotice() {
 		return overloaded

@@ -26,8 +26,8 @@ const (
 	maxKeptTextBytes = 16 << 10
 )
 
-// everyAnswer has the headers of all answers. A cached one would be a read that nobody
-// recorded, and a transformed one not the version that was.
+// everyAnswer has the headers of all answers. An answer from a cache would be a read that nobody
+// recorded, and one that a proxy had transformed would differ from the version that was recorded.
 const everyAnswer = "Cache-Control: no-store, no-transform\r\nX-Content-Type-Options: nosniff\r\n"
 
 // notTLS returns the answer to plain HTTP on a port that speaks TLS.
@@ -54,7 +54,7 @@ func (a *answer) setReplayed(replayed bool) {
 	}
 }
 
-// json returns a value's JSON, which is valid until the next body is made. So are the next two.
+// json returns a value's JSON. Like the results of accepted and listing, it is valid until the next body is made.
 func (a *answer) json(value any) []byte {
 	a.text.Reset()
 	// Our own types always encode, given that text is allowed to be anything.

@@ -6,7 +6,8 @@ import "time"
 // earliest time at which that byte may have come, which can be long before the node looks at it.
 // It may have lain in the socket of a stalled process, or behind other requests.
 
-// stalled is a socket.Pacing's Stalled.
+// stalled is called when the node finds that it has not looked at its sockets for a while. It holds commits
+// with keys until every request from that time has been read, since any of those may be a commit's first copy.
 func (s *Server) stalled(flush func()) {
 	stall := s.arrivals.BeginStall()
 	go func() {

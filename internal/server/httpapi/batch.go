@@ -19,8 +19,8 @@ const maxBatch = 64
 // one step before any takes the next, and their reads share one round of Raft. Between two steps a
 // request waits in a state; see step.go. While the round is in Raft, the batch has no goroutine.
 //
-// Every request takes this path, whatever it asks for. Only a request that is a batch's last may
-// block. So a commit gets a batch of its own, once it has been parsed and admitted. Any other request
+// Every request takes this path, whatever it asks for. A request may block only when it is alone in its
+// batch. So a commit gets a batch of its own, once it has been parsed and admitted. Any other request
 // that has to wait for something of its own (the rest of its head or body, a token, a turn, another
 // node, a full socket) calls GoAlone first. The rest of the batch then moves to a new goroutine.
 //
@@ -112,8 +112,8 @@ func (b *batch) begin() {
 	b.each(returning, (*batch).resume)
 }
 
-// order starts the round, and reports whether there is one. If so, the batch may already be another goroutine's.
-// The commits leave afterwards, so that they are judged while the reads are in Raft.
+// order starts the round, and reports whether there is one. If so, the batch may already be another
+// goroutine's. Each commit then starts in a batch of its own, so that it is judged while the reads are in Raft.
 func (b *batch) order() bool {
 	var room [maxBatch]*batch
 	others, s := room[:0], b.server
@@ -123,7 +123,7 @@ func (b *batch) order() bool {
 		own.in[returning].push(x)
 		others = append(others, own)
 	}
-	earlier := b.submittedAt // the rest of a batch may have had its round
+	earlier := b.submittedAt // requests that GoAlone moved here may have had their round already
 	b.ordering, b.submittedAt = true, time.Now()
 	started := b.round.Start(b.deadline, b.polled, b.wake)
 	if !started {
@@ -211,7 +211,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.filing.noteRefusal(x, p)
 	}
-	if x.filing.complete(x); x.next.state != leaving { // the gateway has yet to enter such a commit
+	if x.filing.complete(x); x.next.state != leaving { // a commit that is leaving is not in the table of arrivals yet
 		x.filing.release()
 	}
 	if p == overloaded || p == overRate {
@@ -242,7 +242,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 // recordAgain gives the overdue answers their second records, in one round. A round for each would add load just when rounds are slow.
 func (b *batch) recordAgain() {
 	var latecomers gateway.Latecomers
-	var first *exchange // to run out of time
+	var first *exchange // the one whose deadline is earliest
 	for x := range b.in[overdue].drain() {
 		if first == nil || x.budget.deadline().Before(first.budget.deadline()) {
 			first = x

@@ -12,8 +12,8 @@ func (x *exchange) proxyMayRepeat() bool {
 	return x.server.cfg.Gateway.BehindHTTPProxy() || !x.req.IsHTTP11
 }
 
-// warnOfRepeat adds to the refusal of a commit that has no key, if a proxy may have repeated
-// it. The first copy may then be the very change that this one is refused for.
+// warnOfRepeat adds a warning to the refusal of a commit that has no key, if a proxy may have sent it
+// twice. The first copy may then have been applied, and be the change for which this one is refused.
 func (x *exchange) warnOfRepeat(p *api.Problem) *api.Problem {
 	decidedByState := p.Status == http.StatusConflict || p.Status == http.StatusPreconditionFailed || p.Status == http.StatusUnprocessableEntity
 	if decidedByState && x.change.mayBeRepeat {

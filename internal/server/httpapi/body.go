@@ -34,7 +34,7 @@ func (x *exchange) readChecked(request *meaning.Request, limitBytes int) ([]byte
 func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	length := x.req.Length
 	if !x.req.Unread() {
-		if err := x.req.CheckLength(); err != nil { // to take it at its word would empty the shard
+		if err := x.req.CheckLength(); err != nil { // a write that gives no length would otherwise empty the shard
 			return nil, unreadable(err)
 		}
 		return nil, nil

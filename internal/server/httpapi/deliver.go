@@ -1,6 +1,6 @@
 package httpapi
 
-// Package delivery has the steps of an answer that shows reads. This file supplies their facts.
+// Package delivery decides the steps of an answer that shows reads. This file tells it what happens on the connection.
 
 import (
 	"time"
@@ -14,7 +14,7 @@ import (
 // deliver writes the end of an answer that shows reads.
 func (x *exchange) deliver() {
 	//sim:plant get-with-body-hides-pipelining false 2
-	if x.answer.Broken() || !x.req.SkipBody() { // an unread body would hide a request that is pipelined behind it
+	if x.answer.Broken() || !x.req.SkipBody() { // the body is skipped so that the node can see, and date, any request pipelined behind it
 		x.answer.Break()
 		x.caller.Withhold()
 		return
@@ -51,7 +51,7 @@ func (x *exchange) writeLast() delivery.Write {
 	return delivery.Whole
 }
 
-// settle leaves an answer's reads with the connection, until it has shown their fate.
+// settle settles an answer's reads, and leaves them with the connection until that shows whether the client took the answer.
 func (c *conn) settle(caller *api.Caller) {
 	if caller.Delivery.Pending() {
 		c.Watch(func() { caller.Delivery.Settle(caller.Gateway, &c.watched) })

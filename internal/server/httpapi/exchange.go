@@ -36,9 +36,9 @@ type exchange struct {
 
 	// What it may use.
 	pass     admission.Pass
-	overRate bool // of its holder
+	overRate bool // its token's holder is over its quota of requests
 	budget   budget
-	ctx      context.Context // has both of those
+	ctx      context.Context // carries the pass and the budget
 
 	// What the gateway is doing for it.
 	fetch  fetch
@@ -57,7 +57,7 @@ func (x *exchange) init(c *conn) {
 	x.server, x.conn, c.exchange = c.server, c, x
 	x.ctx = x.pass.In(x.budget.init(&c.server.clock, x))
 	x.answer.To(&x.req)
-	x.event.Kind, x.event.ID = KindOther, rand.Uint64()>>11|1<<52 // JSON keeps so many bits
+	x.event.Kind, x.event.ID = KindOther, rand.Uint64()>>11|1<<52 // a JSON number keeps 53 bits
 	x.caller.Arrived, x.caller.Unread, x.caller.Sharer = c.Arrived(), &x.filing.unread, x
 	if quiet := c.QuietSince(); !quiet.IsZero() && c.Arrived().Sub(quiet) > minQuiet {
 		x.caller.Quiet = c

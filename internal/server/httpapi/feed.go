@@ -103,8 +103,9 @@ func (x *exchange) awaitChanges(q record.Query, page *record.Page, until time.Ti
 	for len(page.Commits) == 0 && time.Now().Before(until) && ctx.Err() == nil && x.caller.Grant.Holds() {
 		q.After, q.Wait = page.Through, min(tokenInterval, time.Until(until))
 		next, err := x.caller.Gateway.Commits(ctx, q)
-		// The last page is still true, and the next request is told of any failure.
-		// What a client that has gone was shown would count against the next agent of its name.
+		// After a failure, answer with the last empty page: it is still true, and the next request is told
+		// if the failure lasts. Do the same if the client has hung up. A page with commits would be
+		// recorded as reads, and count against the next agent that uses the session's name.
 		if err != nil || x.caller.HungUp() {
 			break
 		}

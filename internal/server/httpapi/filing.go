@@ -46,15 +46,16 @@ func (f *filing) noteWait(x *exchange) {
 	f.unread.Read()
 }
 
-// complete may be called again, to take in the requests that have since come behind this one.
+// complete says that the request has no more keys to show. It may be called again, to enter the
+// requests that have since been pipelined behind it.
 func (f *filing) complete(x *exchange) {
 	if f.shown = true; x.req.Header != nil {
 		x.conn.hide(x, arrival.Places{Pipeline: lookForFollowers(x)})
 	}
 }
 
-// release stops a stalled node's commits from waiting for a request that is complete. It is called when
-// the request leaves its handler or its batch. The gateway does so for a commit, once it has entered that.
+// release marks a complete request as read, so that commits stop waiting for it as a possible first copy. It is called
+// when the request leaves its handler or its batch. For a commit the gateway does this, once it has entered the key.
 func (f *filing) release() {
 	if f.shown {
 		f.unread.Read()

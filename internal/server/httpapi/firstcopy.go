@@ -9,10 +9,11 @@ import (
 	"readgate/internal/server/mcpapi"
 )
 
-// This file is the side of a request that may be a retry: steps 1 and 2 of arrival.Table. The gateway takes step 3.
+// Any commit with a key may be a retry. This file looks for its first copy, by steps 1 and 2 of
+// arrival.Table. The gateway takes step 3.
 
-// recallFirstCopy returns once the table has any earlier copy of the request under its session and
-// key, and the gateway has its sender's kept notices. post is nil unless the request is one of MCP.
+// recallFirstCopy returns once the table has any earlier copy of the request under its session and key. It also waits for any
+// cancellations from the same sender that the node has yet to pass to the gateway. post is the body of an MCP post, or nil.
 func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 	table := x.server.arrivals
 	mayOvertake := table.Stalled() != nil || hiddenCopy(x) != nil || overtakesUnread(x)
@@ -64,15 +65,17 @@ func awaitEarlierCopies(x *exchange) *api.Problem {
 	return nil
 }
 
-// firstCopyBy returns the time by which a first copy must have come, for the request to be dated any differently by it.
+// firstCopyBy returns the time before which a first copy must have come to matter. A later one is
+// within the error of the request's own date.
 func firstCopyBy(x *exchange) time.Time { return x.caller.Arrived.Add(-timing.MaxDatingError) }
 
-// overtakesUnread reports whether a request from before then may be unread, though the node as a whole has not stalled.
+// overtakesUnread reports whether a request from before firstCopyBy may be unread, though the node as a whole has not stalled.
 func overtakesUnread(x *exchange) bool {
 	return x.server.http1.Behind(firstCopyBy(x)) != nil || x.server.arrivals.UnreadBefore(firstCopyBy(x), x.filing.unread) != nil
 }
 
-// awaitUnread returns once that is not so. It reports false if the request's time runs out first.
+// awaitUnread waits until every request from before firstCopyBy has been read. It reports false if
+// the request's time runs out first.
 func awaitUnread(x *exchange) bool {
 	await := func(done <-chan struct{}) bool {
 		select {

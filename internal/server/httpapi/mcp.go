@@ -20,7 +20,7 @@ var kindOfAction = [...]Kind{
 	mcpapi.Protocol: KindMCP, mcpapi.Read: KindRead, mcpapi.Diff: KindDiff, mcpapi.List: KindList, mcpapi.Commit: KindCommit,
 }
 
-// A post has the result of an MCP post: one of the two.
+// A post has the result of an MCP post: its answer if it was served, or toolErrors if it was refused.
 type post struct {
 	answer     *mcpapi.Answer
 	toolErrors []byte // the body with which it is refused

@@ -39,8 +39,9 @@ var outlinePreference = regexp.MustCompile(`(?i)(?:^|,)\s*outline\s*(?:$|[,;])`)
 const outlineHint = "This is only the outline, because others change this shard often. GET it under /v1/parts/ with ?section=HEADING, ?pointer=/a/b or ?lines=TEXT " +
 	"for the part that you need, which you may then edit. ?whole on this URL gives all of it, but then any change by anyone rejects your next write.\n"
 
-// prefersOutline reports whether a request for a whole shard is to get its outline, as MCP's read does. One whole read
-// of a busy shard traps its session, so a launcher can ask for that on behalf of agents that know how to read parts.
+// prefersOutline reports whether a request for a whole shard is to get its outline, as MCP's read
+// does. Once a session has read all of a busy shard, any change to it rejects the session's
+// commits. So a launcher can send Prefer: outline on behalf of agents that know how to read parts.
 func (x *exchange) prefersOutline() bool {
 	if !x.caller.Gateway.InParts(x.event.Shard) || !slices.ContainsFunc(x.req.Header.PeekAll("Prefer"), outlinePreference.Match) {
 		return false

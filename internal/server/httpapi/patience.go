@@ -9,8 +9,8 @@ import (
 
 var _ turns.Requester = (*exchange)(nil)
 
-// Patience implements turns.Requester. A request has none while it keeps others waiting: for
-// a large buffer, for the delivery of an earlier call of its post, or behind it on its connection.
+// Patience implements turns.Requester. A request may not wait longer than usual if that would keep others waiting: if it
+// holds a large buffer, if an earlier call of its post has a read to deliver, or if requests are pipelined behind it.
 func (x *exchange) Patience(ofCluster time.Duration) (latest time.Time, token string) {
 	grant := x.caller.Grant
 	if grant == nil || x.pass.Held() > 0 || x.caller.Delivery.Pending() || x.conn.hidden != nil || x.conn.Followed() {

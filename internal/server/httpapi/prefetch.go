@@ -2,9 +2,9 @@ package httpapi
 
 import "readgate/internal/base/prefetch"
 
-// A request's memory was last used by another core, or before a megabyte of answers went through
-// this one's cache. So each step names the memory of the requests that follow, and their misses overlap.
-// A pointer can be followed only once the object that holds it has come, so that takes three turns.
+// A request's memory is seldom in this core's cache: another core used it last, or a megabyte of answers has gone
+// through since. So each step prefetches the memory of the next requests, and their cache misses overlap. A pointer
+// can be followed only once the object that holds it has been loaded, so each request is prefetched in three stages.
 
 // prefetchFirst starts a step that is about to take some requests in turn.
 func prefetchFirst(next []*exchange) {

@@ -13,12 +13,13 @@ import (
 	"readgate/internal/server/mcpapi"
 )
 
-// An MCP post may get 429 or 503 before it is served. Its client will not send a notice again, so the
-// node keeps that. And some clients' libraries end at such a status, so calls are refused inside a 200.
+// An MCP post may get 429 or 503 before it is served. Its client never sends a notice of
+// cancellation twice, so the node keeps any that the post has, and serves it later. Some clients'
+// libraries give up at such a status, so calls are refused inside a 200.
 
 const (
-	// maxKeptNotices bounds the posts that wait to be identified: those whose token was in the last table,
-	// and again the others. Each has a head, and about maxNoticeBytes at most.
+	// maxKeptNotices bounds the kept posts that wait to be identified. Those whose token was in the last
+	// table of tokens are counted apart from the others. Each has a head, and about maxNoticeBytes at most.
 	maxKeptNotices = 1024
 	// keptNoticePause comes between two attempts to identify one.
 	keptNoticePause = 20 * time.Millisecond
@@ -116,8 +117,9 @@ func (x *exchange) noticesAhead() (notices []chan struct{}) {
 	return notices
 }
 
-// awaitNotices holds a commit until the gateway has those notices, or it could pass on a read that they cancel.
-// post is nil unless the request is one of MCP. One without a commit does not wait, since it may be a notice itself.
+// awaitNotices holds a commit until the gateway has its sender's kept notices. Otherwise the commit
+// could be accepted on a read that one of them cancels. post is the body of an MCP post, or nil. A
+// post without a commit does not wait, since it may be a notice itself.
 func (x *exchange) awaitNotices(notices []chan struct{}, post []byte) *api.Problem {
 	if x.GoAlone(); post != nil && !mcpapi.Commits(post) {
 		return nil

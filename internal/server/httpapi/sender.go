@@ -18,7 +18,8 @@ func (s *Server) namingSoFar() cluster.Naming {
 // sender returns a request's arrival.Entry.Sender.
 func (s *Server) sender(head identity.Head) uint64 { return s.identity.Sender(&head, s.namingSoFar()) }
 
-// senders returns those that an earlier copy of a request may have. A node that had just started knew no naming.
+// senders returns the senders under which an earlier copy of a request may have been entered. There
+// are two, since the node may not yet have known the cluster's naming then.
 func (s *Server) senders(head identity.Head) [2]uint64 {
 	return [...]uint64{s.sender(head), s.identity.Sender(&head, cluster.Naming{})}
 }

@@ -13,8 +13,8 @@ const tokenInterval = 500 * time.Millisecond
 
 // sleepers are a server's sleeping requests.
 //
-// One write can wake thousands, and each takes eight times the memory while it looks. So only
-// a few look at a time, and the rest lie as they are: agents' requests keep their room.
+// One write can wake thousands, and each takes eight times the memory while it looks at its session.
+// So only a few look at a time, and the rest stay queued. That leaves room for agents' requests.
 type sleepers struct {
 	server *Server
 

@@ -14,9 +14,9 @@ const retryWithin = 2 * time.Minute
 
 // spentStreams has the streamed writes that have had no final answer, so that their clients may send them again.
 //
-// A stream can be read only once, so a library that retries by itself sends no content the second time.
-// Most then send an empty chunked body, which package meaning refuses. Node sends Content-Length: 0, exactly as
-// if the shard were to be emptied. Unless its library is known, only the first copy shows the difference, so only the node that saw it can tell.
+// A stream can be read only once, so a library that retries by itself sends no content the second time. Most then send an
+// empty chunked body, which package meaning refuses. Node.js sends Content-Length: 0, exactly as if the shard were to be
+// emptied. Unless the headers give the library away, only a server that saw the first copy can tell the difference.
 type spentStreams struct {
 	mu    sync.Mutex
 	since recent.Map[uint64, time.Time]

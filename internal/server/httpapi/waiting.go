@@ -31,8 +31,8 @@ type waiter struct {
 type sleep struct {
 	*waiter
 	x       *exchange    // to be used only by whoever ends the sleep
-	called  atomic.Bool  // wake has been
-	pending atomic.Int32 // calls of release
+	called  atomic.Bool  // wake has been called
+	pending atomic.Int32 // how many calls of release are still to come
 	evicted atomic.Bool
 	// unchanged is the last look's answer, if that is recent and nothing has been heard since that could change it.
 	unchanged atomic.Pointer[api.Memory]
@@ -83,7 +83,8 @@ func (s *sleep) wake() {
 	}
 }
 
-// release is called by the first wake, and once the request has left its batch.
+// release rouses the request at its second call. One call comes from the first wake, and the other
+// once the request has left its batch, in either order.
 func (s *sleep) release() {
 	if s.pending.Add(-1) == 0 {
 		s.x.server.sleepers.rouse(s)
