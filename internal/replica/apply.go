@@ -87,7 +87,7 @@ type routedEvent struct {
 	event.Event
 }
 
-// eventsAtOnce bounds the events that wait for memory together, and go into backlogs under one lock.
+// eventsAtOnce bounds the events that are prefetched together, and then go into backlogs under one lock.
 const eventsAtOnce = 128
 
 func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
@@ -153,7 +153,7 @@ func (s *Store) postpone(events []routedEvent, h *event.Header) {
 			e.to.logbook.note(h, &e.Event, sheetBytes)
 		}
 		if e.Kind == event.KindCommit {
-			continue // its decision is the news
+			continue // the commit's decision goes into the news instead
 		}
 		if e.to.news.add(&e.Event, newsLimit); !e.Kind.OfSession() {
 			continue

@@ -19,10 +19,9 @@ import (
 // partition's replicas only one is asked. Here an event is just appended. Later a
 // session's events are applied together, on demand or at the next checkpoint.
 //
-// The replica's mutex does not guard it. Taking that for each event made the processor
-// finish one trip to memory before it began the next. One mutex, Store.backlogs, guards all
-// backlogs, and is taken once for a batch. An entry never changes until the backlog is
-// emptied, which needs the replica's mutex too, so holding either is enough to read one.
+// The replica's mutex does not guard it, since taking that for each event would make the processor finish one trip to
+// memory before it began the next. One mutex, Store.backlogs, guards all backlogs, and is taken once for a batch. An entry
+// never changes until the backlog is emptied, which needs the replica's mutex too, so holding either is enough to read one.
 type backlog struct {
 	free    []byte // the rest of the last block
 	buckets *[backlogBuckets]bucket

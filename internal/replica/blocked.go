@@ -6,8 +6,9 @@ import (
 	"readgate"
 )
 
-// blockedAt reports whether the replicas have reached a bundle that every holder denies having. The first of them
-// stand just before its entry. After a restart others may be further on, since each begins at its own checkpoint.
+// blockedAt reports whether the node's replicas are stuck at a bundle that every holder has lost.
+// It also returns their earliest and latest positions. The earliest is just before that bundle's
+// entry. After a restart some replicas may be further on, since each begins at its own checkpoint.
 func (s *Store) blockedAt() (first, last readgate.Position, blocked bool) {
 	if u := s.Peer.Feeds().Unreached(); u == nil || !u.Lost {
 		return 0, 0, false

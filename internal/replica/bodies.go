@@ -1,8 +1,8 @@
 package replica
 
-// The node's arena has the current version of as many of its shards as fit. The log's follower applies each write
-// there before it says that it has come so far, so a read of a local shard needs neither a replica's lock nor a blob.
-// A write never displaces another shard for one that nobody reads. Reads do, in package content.
+// The arena is the node's cache of content, and has the current version of as many of its shards as fit. Store.follow applies
+// each write there before it advances the replica's position, so a read of a local shard needs neither a replica's lock nor a
+// blob. A write to a shard that nobody reads uses only spare room. Reads may displace other shards; see package content.
 
 import (
 	"context"

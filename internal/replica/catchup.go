@@ -182,11 +182,13 @@ func (r *replica) outcome(key readgate.ID, into *heldOutcome) bool {
 
 // skipRetired takes a state past the events that no longer matter, and returns the others.
 //
-// In scope commit an accepted commit retires the reads that it was validated against. If those
-// are all of the session's reads, what they were makes no difference afterwards, except to a view
-// from before the commit, and those need be given only for timing.KeepEnded. Replicas skip
-// different events, and must still agree. So this stops at whatever leaves another trace: a reset or a
-// commit from before one, a cancelled call, a broken answer, a write in scope session, or enough reads to get the session pruned.
+// In scope commit an accepted commit retires the reads that it was validated against. If those are
+// all of the session's reads, they matter afterwards only to a view from before the commit. Such
+// views need be given only for timing.KeepEnded, so older events need not be applied at all.
+//
+// Replicas skip different events, and must still agree. So this stops at any event that leaves
+// another trace: a reset or a commit from before one, a cancelled call, a broken answer, an offer,
+// a page of changes, a write in scope session, or enough reads to get the session pruned.
 func skipRetired(s *session.State, events []deferred) []deferred {
 	now, lastRead, reads, from := events[len(events)-1].time, s.Active().Position, 0, 0
 scan:

@@ -11,8 +11,8 @@ const (
 	// and idleReviewEvery how often it looks for work that no bell announces.
 	reviewEvery, idleReviewEvery = 25 * time.Millisecond, time.Second
 	wakeUpsPerCycle              = 32
-	// A cycle of checkpoints takes at most one position for each of these in the
-	// log's budget. That bounds the log however small this node's share of it is.
+	// A cycle of checkpoints covers at most one position for each logBytesPerPosition of the log's budget.
+	// So a node that gets few of the log's events still checkpoints often enough for the log to be cut.
 	logBytesPerPosition = 512
 	// memoryPerEventByte is roughly what applying a byte of events allocates.
 	memoryPerEventByte = 4
@@ -40,9 +40,9 @@ func (s *Store) cyclesInMemory() float64 {
 	return float64(s.appliedBytes.Load()-s.cycle.Load().bytes) * memoryPerEventByte / float64(s.MemoryBytes/batchShare)
 }
 
-// awaitCheckpoints lets overdue checkpoints go before the log. A follower that is behind would otherwise leave them one
-// turn for each stretch. While they are being flushed it waits only if unsaved writes could take all of the store's
-// memory, as on a disk that has stalled. The node then lags, and asks its peers. It reports whether ctx goes on.
+// awaitCheckpoints holds the log back while a checkpoint is overdue. A node that is catching up would otherwise leave room
+// for only one checkpoint after each stretch of the log. During a flush it waits only if unsaved writes could take all of the
+// store's memory, as on a disk that has stalled. The node then lags, and asks its peers. It reports false if ctx has ended.
 func (s *Store) awaitCheckpoints(ctx context.Context) bool {
 	for ctx.Err() == nil {
 		used, next := s.cyclesInMemory(), float64(s.wakeKeepAt.Load())/wholeCycle

@@ -37,7 +37,7 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 // Contents is Content for several shards, in one call to one node. It tries only once, and calls then as rpc.Ask
 // does. An answer is nil where the node could not give it at once. Detach one that is to outlast that call.
 func (s *Store) Contents(source string, requests []ContentRequest, then func([]*Content)) {
-	began, timeout := time.Now(), 2*s.router.HedgeAfter() // for which a stalled node can hold up the reads
+	began, timeout := time.Now(), 2*s.router.HedgeAfter() // the longest that a stalled node can hold up the reads
 	s.RPC.Ask(timeout, source, rpc.Contents, (*contentRequests)(&requests), func(reply rpc.Reply) {
 		var answer contents
 		if reply.Into(&answer) != nil || len(answer) != len(requests) {

@@ -47,15 +47,15 @@ func (s *Store) confirmedMap() *cluster.Map {
 	return nil
 }
 
-// An assignment is the time for which the map has given a node a partition. Blobs staged in it
-// were staged on the node too, or on a majority without it. Earlier ones it has to fetch.
+// An assignment is the period for which the map has given this node a partition. A blob that was staged in
+// that period was sent to this node too, or is on a majority without it. The node has to fetch earlier ones.
 type assignment struct {
 	move  uint64            // the partition's Since
 	since readgate.Position // one that is not before the map which had that move
 }
 
-// answers reports whether t stands for the partition's present place. A node does not see every map,
-// so a move may have been called off and begun again unseen, and blobs staged without it in between.
+// answers reports whether t is still the node's assignment of a partition. A node does not see every map, so
+// a move to it may have been called off and begun again unseen. Blobs were then staged without it in between.
 func (t *assignment) answers(p *cluster.Partition, self cluster.NodeID) bool {
 	return t != nil && (p.Incoming != self || p.Since == t.move)
 }
@@ -97,7 +97,7 @@ func (s *Store) place(ctx context.Context) {
 			s.bells.place.ring() // so that it looks again
 		}
 		if s.held.Load() > 0 && s.lagging() {
-			continue // those come first: if the log were cut past them, they would have to be copied again
+			continue // its present replicas must catch up first, or the log may be cut past them too
 		}
 		rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 		s.acquireAll(ctx, lacking[:min(len(lacking), copiesPerFlush)])

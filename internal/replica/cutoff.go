@@ -17,7 +17,7 @@ const (
 	sampledPerPage = 4
 )
 
-// A sampled is a session that stands for some number of them.
+// A sampled is one session of a sample. It stands for number sessions like it.
 type sampled struct {
 	active        readgate.Position
 	bytes, number float64
@@ -39,7 +39,7 @@ func (s *sampling) add(record []byte) {
 	}
 }
 
-// standingFor returns the sessions, as a sample of some bytes of them.
+// standingFor returns the drawn sessions, weighted so that together they stand for a number of bytes.
 func (s *sampling) standingFor(bytes int64) []sampled {
 	for i := range s.drawn {
 		s.drawn[i].number = float64(bytes) / s.bytes

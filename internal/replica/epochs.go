@@ -19,7 +19,7 @@ func (s *Store) DropEpoch(ctx context.Context, epoch readgate.Epoch) error {
 	return group.Wait()
 }
 
-// retire leaves the epoch's sessions and outcomes to their budgets.
+// retire drops an epoch's tombstones. Its sessions and outcomes stay until they are pruned or expire as usual.
 func (r *replica) retire(epoch readgate.Epoch, fromBackup bool) {
 	r.catchUpAll() // these events came first
 	if fromBackup {

@@ -1,7 +1,7 @@
 package replica
 
-// A revision touches a dozen cold places, and most of their addresses come from one before. So the log's
-// follower takes some events through each of those steps together, and they wait for memory at once.
+// Applying a revision misses the processor's cache about a dozen times, and most of those addresses depend on an earlier
+// load. So Store.follow prefetches in steps, and takes many events through each step together. Their misses then overlap.
 
 import (
 	"readgate"
@@ -9,7 +9,7 @@ import (
 	"readgate/internal/core/event"
 )
 
-// expect prefetches what an event needs and can be found with no load.
+// expect is the first step: it prefetches the memory for an event whose addresses are known without a load.
 func (s *Store) expect(r *replica, e *event.Event) {
 	prefetch.Object(&r.inbox)
 	if e.Kind == event.KindDecision {

@@ -59,7 +59,7 @@ func (f *filter) mayHave(id readgate.ID) bool {
 	return f.has(id) || !f.complete && (f.former == nil || f.former.has(id))
 }
 
-// decisionOf returns what stands in a filter for a session's having had a decision or a broken answer.
+// decisionOf returns the ID that is added to a filter when a session has a decision or a broken answer.
 func decisionOf(session readgate.ID) readgate.ID {
 	binary.LittleEndian.PutUint32(session[4:], ^binary.LittleEndian.Uint32(session[4:]))
 	return session
@@ -72,8 +72,9 @@ const (
 	uselessPerWord = 32
 )
 
-// collectFilters fills a replica's filters, or starts afresh one that is worn with IDs that may have gone.
-// A checkpoint comes between that and the filling, so the database then has all that the former had.
+// collectFilters fills a replica's filter from the database, if it is incomplete. A Bloom filter cannot
+// forget IDs, so one that is worn is replaced by an empty one, which the next call fills. A checkpoint comes
+// between the two calls, so the database then has every ID that the old filter had and that is still needed.
 func (s *Store) collectFilters(r *replica) error {
 	if !r.stored.complete { // only this goroutine sets it
 		return s.fill(r, &r.stored, sessions, outcomes)

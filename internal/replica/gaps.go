@@ -7,7 +7,8 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A gap is a loss of entries from the log. Any session may have had reads in them, so even one with no reads is pruned.
+// A gap is a loss of entries from the log. Any session may have had reads in those entries, so even
+// one that seems to have no reads is pruned.
 //
 // The exception is an empty session that could be forgotten before the gap. Some replicas have deleted its record
 // already, so the others must forget it too. The quarantine then treats it like any name that has no record.

@@ -40,7 +40,7 @@ func (s *Store) Lacking(at readgate.Position) []int {
 	})
 }
 
-// Sourceless returns those of them that neither it nor any other replica has a copy of.
+// Sourceless returns the partitions that the map gives this node, and of which neither it nor any other replica has a copy.
 func (s *Store) Sourceless() []int {
 	uncopied, m := s.uncopied(), s.Directory.Map()
 	return slices.DeleteFunc(uncopied, func(number int) bool {
@@ -48,7 +48,8 @@ func (s *Store) Sourceless() []int {
 	})
 }
 
-// Unmended counts those of them that lack tombstones which no other replica gives, and returns the tombstones' epochs.
+// Unmended counts the node's partitions that lack tombstones which no other replica can give, and
+// returns those tombstones' epochs.
 func (s *Store) Unmended() (partitions int, epochs []readgate.Epoch) {
 	unmended := s.heldWhere(func(_ *cluster.Partition, r *replica) bool {
 		if r == nil || !s.searches[r.number].tombstones.inVain() {

@@ -11,8 +11,8 @@ import (
 // lineageWrites is how many writes of a partition its lineage has.
 const lineageWrites = 1024
 
-// A lineage says who made a partition's latest writes, and what each replaced. Rule 12 needs that for the writes since a
-// commit arrived, and a slow upload can outlast them in the history, whose budget goes to their content. It is only in memory.
+// A lineage says who made a partition's latest writes, and what each replaced. Rule 12 needs that for all writes since a commit
+// arrived. The history has it too, but with large content may be trimmed before a slow upload ends. A lineage is only in memory.
 type lineage struct {
 	writes []descent
 	oldest int // once it is full

@@ -169,7 +169,7 @@ func (t *track) add(e record.Entry, logTime time.Duration, sheetBytes int) {
 	t.logTime = logTime
 }
 
-// sheets returns them all. Only the log's follower may call it, or one who holds that up.
+// sheets returns the track's unsaved sheets, with the open one. Only Store.follow may call it, or a caller that holds that up.
 func (t *track) sheets() []unsavedSheet {
 	if len(t.open.Sheet) == 0 {
 		return t.full
@@ -177,8 +177,8 @@ func (t *track) sheets() []unsavedSheet {
 	return append(t.full, unsavedSheet{sheetEnd{record.Horizon{Position: t.open.Position, WallMillis: t.open.WallMillis}, t.logTime}, t.open.Sheet})
 }
 
-// sheetsPerValue unsaved sheets are saved as one. Each look at the present reads a sheet from its start,
-// so those in memory are small. But the database takes longer to find a small one than a search takes to read it.
+// sheetsPerValue unsaved sheets are saved as one. A search for the latest commits reads a sheet from its start, so those in
+// memory are small. Those on disk are large, since the database takes longer to find a small one than a search takes to read it.
 const sheetsPerValue = 32
 
 func (b *Budgets) sheetBytes() int { return b.pageBytes() / 4 }

@@ -13,8 +13,9 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// The record is only as long as its shortest partition's, so a node cuts all of its logbooks at one log time.
-// Decisions may always have half of the budget. So sessions with very many reads push out read sets, and not the feed.
+// The record of commits reaches back only as far as its shortest logbook, so a node cuts all of its
+// logbooks at one log time. Decisions may always have half of the budget. So sessions with very
+// many reads push out older read sets, and do not shorten the feed of changes.
 
 const (
 	// A cut takes this part of a track's span, as a divisor. Each looks into every logbook, so they should be few.
@@ -37,7 +38,7 @@ type RecordUsage struct {
 	trackBytes [record.Tracks]int64
 }
 
-// RecordUsage returns that as of the replicas' last checkpoints.
+// RecordUsage returns what the node holds of the record of commits, as of the replicas' last checkpoints.
 func (s *Store) RecordUsage() (u RecordUsage) {
 	var horizon record.Horizon
 	for _, r := range s.replicas() {
@@ -115,7 +116,8 @@ func (s *Store) cutRecord(ctx context.Context, first record.Track, through time.
 	}
 }
 
-// dropSheets deletes some of those, in the batch for the next checkpoint. The caller does not hold mu.
+// dropSheets deletes some of a track's sheets that end by a log time, in the batch for the next
+// checkpoint. The caller does not hold mu.
 func (r *replica) dropSheets(t record.Track, through time.Duration) {
 	l := &r.logbook
 	var keys [][]byte

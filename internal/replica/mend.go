@@ -66,7 +66,7 @@ func (s *Store) mendSome(ctx context.Context, r *replica, holes []tombstone.Hole
 	return mended
 }
 
-// settledPosition returns a position that no event is past which the replica has been given so far.
+// settledPosition returns the replica's position at a moment when no batch is half applied. The replica then has no later event.
 func (r *replica) settledPosition() readgate.Position {
 	r.store.applying.Lock()
 	defer r.store.applying.Unlock()

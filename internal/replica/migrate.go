@@ -28,7 +28,7 @@ const (
 	someTombstones = 16 << 10
 )
 
-// A migration is what remains to be known of a partition's.
+// A migration is what a partition remembers of the move of its tombstones to files.
 type migration struct {
 	hadKeys     bool // that had expired
 	uncompacted bool

@@ -93,7 +93,8 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 	return answer
 }
 
-// past returns nil for a session whose standing depends on more than its state and its events.
+// past returns a session's past. It returns nil if a gateway could not judge by that alone: in a
+// quarantine or a restore, or if the name has a tombstone.
 func (r *replica) past(request PastRequest) (past *Past) {
 	var name nameProbe
 	err := r.with(func() {

@@ -92,7 +92,8 @@ func (r *replica) dropSessionPages() (more bool) {
 	return more
 }
 
-// emptyPage sees to the sessions whose latest records are in a page that is about to be dropped, and counts them.
+// emptyPage prunes, or moves to the table, each session whose latest record is in a page that is
+// about to be dropped. It returns their number.
 func (r *replica) emptyPage(number uint64, page paged.Page) (count int) {
 	var spare cachedSession
 	for record := range page.Records() {

@@ -136,8 +136,9 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 		_, err := p.blobs.Get(id)
 		return err == nil // the disk reads it again
 	})
-	// A majority that is down may be the one that stored it. A replica then goes on waiting, so that no move
-	// starts from its copy. A newcomer need not: its move began with half of the replicas, or with a whole one.
+	// The blob may have been stored on a majority that is now down. A replica then goes on waiting for
+	// it, so that no move starts from its incomplete copy. A node to which the partition is moving need
+	// not wait: its move began with half of the replicas up, or with a whole one.
 	down := p.down(r.number, sources)
 	enough := (len(sources) > 0 || down == 0) && (2*down <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
 	_ = r.with(func() { // a replica that has gone misses nothing
@@ -187,9 +188,9 @@ func (r *replica) unshelve() {
 	})
 }
 
-// failed puts off the next try. It is told whether enough replicas are up and have all said that they lack
-// the blob, and whether none is down. Each trims history by itself, so an old version may
-// be gone for good. If one that is down may have it, it is shelved: that holds up no move, since the node may never be back.
+// failed puts off the next try for a blob. denied says that enough replicas are up and all lack the blob, and byAll
+// that none is down. Each replica trims history by itself, so an old version that is denied is given up. If a replica
+// that is down may have it, it is shelved: it is tried again once all are up, and holds up no move meanwhile.
 func (r *replica) failed(id blob.ID, denied, byAll bool) {
 	b, missing := r.missing[id]
 	if !missing {

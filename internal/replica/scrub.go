@@ -69,7 +69,7 @@ func (s *Store) lostUnknown() {
 	s.bells.repair.ring()
 }
 
-// countUnknownLosses does that for one replica, if there has been such a loss since it began to load.
+// countUnknownLosses has the replica search for missing blobs, if lostUnknown has been called since it last checked.
 func (r *replica) countUnknownLosses() {
 	if count := r.store.unknownLosses.Load(); count != r.unlisted.unknownLosses {
 		r.unlisted.unknownLosses = count
@@ -121,7 +121,8 @@ func (s *Store) countLossesOf(ids []blob.ID) (again []blob.ID) {
 	return again
 }
 
-// missIfKept takes a chain that was found a moment ago. It reports false if that has been superseded since.
+// missIfKept lists a lost blob as missing, if the replica still keeps its chain. It reports false
+// if the chain has been superseded since it was found, and must be looked up again.
 func (r *replica) missIfKept(b missingBlob) bool {
 	if _, known := r.missing[b.id]; known {
 		return true

@@ -22,7 +22,7 @@ import (
 // replica knows how far it has trimmed, and refuses any position before that.
 
 const (
-	// heldBudgets is how many times its budget history may exceed its room by for a hold.
+	// While a snapshot holds old versions, they may exceed their room by heldBudgets times Budgets.HistoryBytes.
 	heldBudgets = 15
 	// snapshotPageShards bounds the time for which a page has the replica's lock.
 	snapshotPageShards = 128

@@ -28,7 +28,8 @@ func (s *Store) sweep(ctx context.Context) {
 			now = s.Directory.Stamp().Time
 		}
 		//sim:plant early-sweep insert now += 2 * timing.CommitLifetime
-		// Each partition that comes calls for another walk, so one is enough for a rebuild, unless that stands still or lacks room.
+		// Each copied partition calls for a walk of all blobs. So during a rebuild the walk waits, unless
+		// the rebuild stands still or the disk is full.
 		rebuild := s.Rebuild()
 		mayWalk := rebuild == nil || rebuild.BytesPerSecond == 0 || s.stager.Full()
 		taken, more := s.stager.Orphans.Take(s.blobs, now-2*timing.CommitLifetime, mayWalk, func(id blob.ID) bool { return s.cleared(m, id) })
@@ -43,8 +44,9 @@ func (s *Store) sweep(ctx context.Context) {
 	}
 }
 
-// cleared reports whether the sweep can leave a blob alone without a search of the database: it has gone, or its replica has
-// claimed it, or that is still to be copied. A replica deletes its own blobs, and all are suspected again when one comes or goes.
+// cleared reports whether the sweep can leave a blob alone without a search of the database: the blob
+// has gone, its replica has claimed it, or its partition is still to be copied. A replica deletes the
+// blobs that it has claimed, and all blobs are checked again when a replica comes or goes.
 func (s *Store) cleared(m *cluster.Map, id blob.ID) bool {
 	partition := m.PartitionOf(id.Shard)
 	claim, stored := s.blobs.ClaimOf(id)

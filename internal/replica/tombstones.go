@@ -180,15 +180,16 @@ func (s *Store) Prefetch(session, key readgate.ID) bool {
 	return needsKey && key != (readgate.ID{}) && prefetch(key) || needsName
 }
 
-// A keyProbe is the same for whether a key has been used.
+// A keyProbe is a lookup of whether a key has been used. Like a nameProbe it begins under the replica's lock.
 type keyProbe struct {
 	probe tombstone.Probe
-	// listedAsNew is set if the session's record has all of its keys, but for any that its standing tells of, and not this one.
+	// listedAsNew is set if the session's record lists all the keys that it has used, and not this one.
+	// That settles it, unless the name's standing has unlistedKeys.
 	listedAsNew bool
 }
 
-// listsAllKeys reports whether a session's list and standing account for a key. Earlier formats
-// kept that too, but no verdict of a small cluster rested on it, so their keys are looked up.
+// listsAllKeys reports whether a session's list of keys and its standing can prove a key to be new. Earlier formats
+// kept such lists too, but a small cluster never relied on them. So they are not trusted, and their keys are looked up.
 func (r *replica) listsAllKeys(key readgate.ID) bool {
 	return r.allKeysListed && (!r.migration.hadKeys || key.Epoch() != 0)
 }

@@ -14,8 +14,8 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// The room for history is the node's; see reach.go. Past it, the longest superseded chains go, whole, whichever partitions they are in.
-// Replicas need not agree on this: only operators, snapshots and diffs read history.
+// All of a node's partitions share its room for history; see reach.go. Past that, whole chains are dropped, beginning with
+// those that were superseded longest ago. Replicas need not agree on this: only operators, snapshots and diffs read history.
 
 // maxTrimmed bounds the chains that are dropped in one step.
 const maxTrimmed = 16 << 10
@@ -128,7 +128,7 @@ func (t *trimming) drop() {
 	}
 }
 
-// dropChain leaves the revisions that are in pages to go with those.
+// dropChain deletes an old chain. Its revisions that are in pages stay until those pages are dropped.
 func (r *replica) dropChain(old *trimmedChain) {
 	shard := shardOf(old.key)
 	h := r.head(shard)

@@ -14,8 +14,7 @@ import (
 //
 //  1. It has the last write of every tag that was written after the horizon. A slot from before that counts as empty.
 //  2. The horizon never goes back.
-//
-// 3. No slot between a write's home and its place is older than that write. A tag's home is where a search for it begins.
+//  3. No slot between a write's home and its place is older than that write. A tag's home is where a search for it begins.
 //
 // So a claim "unchanged since p" has three answers. If the window has a later write of the tag, it is false.
 // If it has none, and p is no earlier than the horizon, it is true. Otherwise the window cannot tell,
