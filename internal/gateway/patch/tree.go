@@ -17,8 +17,8 @@ import (
 const maxOpened = 250_000
 
 // maxPassed bounds the work of a patch, in bytes of text that it goes through. Each level and each operation may go through the same text again.
-// That much takes up to half a second. A look at a member counts as bytesPerLook.
-const maxPassed, bytesPerLook = 64 << 20, 2
+// That much takes under a second. A look at a member counts as bytesPerLook.
+const maxPassed, bytesPerLook = 64 << 20, 4
 
 var (
 	errTooMuchWork = fmt.Errorf("%w of work, with so many operations or levels in so large a value", ErrTooLarge)

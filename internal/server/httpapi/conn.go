@@ -28,6 +28,7 @@ type conn struct {
 
 	peer   identity.Peer
 	absent string // see fetchAbsence
+	last   string // see startsOver
 
 	nextPage time.Time // see pageGap
 }

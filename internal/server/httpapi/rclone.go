@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"readgate/internal/base/recent"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/s3api"
 )
 
 // When a write fails, rclone runs its whole command again, twice, with no model in between. For a folder that begins
@@ -52,6 +54,15 @@ func (r *rejectedRclones) retrying(session string) bool {
 		r.conns.Delete(session)
 	}
 	return open
+}
+
+// startsOver notes a request of rclone's, and reports whether it begins to list a folder in which the connection's last request lay.
+// One attempt at a command goes from a folder to what is in it. So this shows a retry also at a node that knows nothing
+// of the rejection, to which a balancer has given another of the process's connections.
+func (c *conn) startsOver(r *s3api.Request) bool {
+	last := c.last
+	c.last = r.Path()
+	return r.BeginsListing() && strings.HasPrefix(last, c.last)
 }
 
 // fetchAbsence comes before a listing. rclone never sends a GET for an object that is gone, so no command could replace a stale

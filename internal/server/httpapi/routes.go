@@ -14,6 +14,9 @@ import (
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
 	kind, handle, p := x.conn.match(x.req.Header, &x.target)
+	if r := x.target.s3; r != nil && r.fromRclone {
+		r.startsOver = x.conn.startsOver(&r.Request)
+	}
 	x.event.Kind, x.event.TraceParent = kind, string(x.req.Header.Peek("Traceparent"))
 	if x.filing.noteHead(x); x.target.s3 != nil {
 		x.closeIfNothingToContinue()

@@ -29,6 +29,7 @@ type s3Request struct {
 	unmodifiedSince time.Time
 	wantsChecksum   bool
 	fromRclone      bool
+	startsOver      bool
 }
 
 // matchS3 is match for a request that is signed for S3. It leaves t.s3 nil if that is for the plain API.
@@ -223,7 +224,7 @@ func (x *exchange) sendWritten(position readgate.Position) {
 }
 
 func (x *exchange) listObjects() *api.Problem {
-	unseen := x.target.s3.fromRclone && x.server.rclones.retrying(x.caller.Session)
+	unseen := x.target.s3.startsOver || x.target.s3.fromRclone && x.server.rclones.retrying(x.caller.Session)
 	if !unseen {
 		x.fetchAbsence()
 	}

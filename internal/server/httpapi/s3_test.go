@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestS3(t *testing.T) {
@@ -19,6 +21,7 @@ func TestS3(t *testing.T) {
 		"conditions":                             s3Conditions,
 		"a listing reads each object":            s3ListingReadsObjects,
 		"a prefix that is no folder":             s3Stems,
+		"a stale search is not called a listing": s3StaleSearch,
 		"pages":                                  s3Pages,
 		"copies":                                 s3Copies,
 		"bodies":                                 s3Bodies,
@@ -97,6 +100,11 @@ func s3Stems(t *testing.T, ann, bob signer) {
 	equal(t, "the level", bob.do("GET", "/stems?prefix=q3&delimiter=%2F&marker=q3", "").ok().listed(), "q3-a q3/")
 	ann.do("PUT", "/stems/q3-new", "").ok()
 	bob.do("PUT", "/elsewhere/plan", "").is(409, "StaleRead", "list all of 's3://stems/'")
+	bob.do("GET", "/stems?list-type=2&prefix=q3", "").ok()
+	again := bob.do("PUT", "/elsewhere/plan", "")
+	t.Run("repeated", func(t *testing.T) {
+		knownbug.Open(t, "s3-stem-needs-whole-folder", again.status == 200, "after the same listing, a write got %d", again.status)
+	})
 	bob.do("GET", "/stems?list-type=2", "").ok()
 	bob.do("PUT", "/elsewhere/plan", "").ok()
 
@@ -107,6 +115,28 @@ func s3Stems(t *testing.T, ann, bob signer) {
 		bob.do("GET", "/stems?list-type=2&"+query, "").ok()
 	}
 	bob.do("PUT", "/elsewhere/plan", "").is(409, "StaleRead")
+}
+
+func s3StaleSearch(_ *testing.T, ann, bob signer) {
+	bob.do("GET", "/v1/search?prefix=searched%2F&text=claim", "", "Agent-Session: "+bob.AccessKeyID).ok()
+	ann.do("PUT", "/searched/a", "claim").ok()
+	bob.do("PUT", "/searched/b", "claim").is(409, "StaleRead", "since: repeat your searches of 's3://searched/'")
+}
+
+// Behind a balancer, rclone's own retry may list at a node that knows nothing of the rejection.
+func TestRclonesRetryAtAnotherNodeReplacesNothing(t *testing.T) {
+	cfg := httpapi.Config{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()}
+	here, there := serveS3On(t, cfg).as("bob", "none"), serveS3On(t, cfg).as("bob", "none")
+	const rclone = "User-Agent: rclone/v1.60.1"
+	here.do("GET", "/team", "", rclone).ok()
+	there.as("ann", "none").do("PUT", "/team/freeze", "").ok()
+	there.do("PUT", "/team/plan", "fly", rclone).is(409, "StaleRead")
+	here.do("GET", "/team", "", rclone).ok()
+	there.do("PUT", "/team/plan", "fly", rclone).is(409, "StaleRead")
+	here.client.CloseIdleConnections()
+	here.do("GET", "/team", "", rclone).ok()
+	status := there.do("PUT", "/team/plan", "fly", rclone).status
+	knownbug.Open(t, "rclone-retry-at-another-node", status == 409, "after a listing on a new connection, the same process got %d", status)
 }
 
 func s3Pages(t *testing.T, ann, bob signer) {
@@ -136,7 +166,7 @@ func s3Copies(t *testing.T, ann, bob signer) {
 	bob.do("PUT", "/other/c", "", source).is(409, "UnreadTarget", "'s3://copies/a b'")
 	bob.do("GET", "/copies/a%20b", "").ok()
 	for directive, want := range map[string]string{"COPY": "text/csv", "REPLACE": "text/html"} {
-		bob.do("PUT", "/other/c", "", source, "Content-Type: text/html", "X-Amz-Metadata-Directive: "+directive).ok()
+		bob.do("PUT", "/other/c", "", source, "Content-Type: text/html", "X-Amz-Metadata-Directive: "+directive, "X-Amz-Object-Annotation-Directive: EXCLUDE").ok()
 		a := bob.do("GET", "/other/c", "").ok()
 		equal(t, directive, a.body+" "+a.header.Get("Content-Type"), "text "+want)
 	}

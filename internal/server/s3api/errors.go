@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -107,16 +108,22 @@ func howToRead(outcome *readgate.Outcome) string {
 }
 
 func (r *Request) toReadAgain(stale []api.Stale) (advice string) {
-	var shards, folders []string
+	var shards, folders, searched []string
 	for _, s := range stale {
-		if s.Prefix != nil {
+		switch {
+		case s.Search != nil:
+			searched = append(searched, *s.Prefix)
+		case s.Prefix != nil:
 			folders = append(folders, *s.Prefix)
-		} else {
+		default:
 			shards = append(shards, s.Shard)
 		}
 	}
-	if folders != nil {
-		advice = "list all of " + r.urls(folders) + " again (with exactly that prefix and no delimiter, to the last page), "
+	if folders != nil { // with no delimiter it would read all that is beneath them, which may prune the session
+		advice = "list all of " + r.urls(folders) + " again (with exactly that prefix, to the last page, and with a delimiter only if all your listings of it had one), "
+	}
+	if searched != nil {
+		advice += "repeat your searches of " + r.urls(slices.Compact(searched)) + " with the same arguments, "
 	}
 	if shards != nil {
 		advice += r.toGet(shards)

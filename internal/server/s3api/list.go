@@ -80,6 +80,11 @@ func (r *Request) List(ctx context.Context, caller *api.Caller) ([]byte, *api.Pr
 	return marshal(l), nil
 }
 
+// BeginsListing reports whether the request is for a listing's first page.
+func (r *Request) BeginsListing() bool {
+	return r.Operation == ListObjects && r.query.Get("continuation-token") == "" && r.query.Get("marker") == ""
+}
+
 func mayStartName(start string) bool {
 	return readgate.ValidShard(start) || readgate.ValidShard(start+"x")
 }

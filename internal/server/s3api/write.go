@@ -22,7 +22,7 @@ var harmless = map[string][]string{
 	"x-amz-date": nil, "x-amz-security-token": nil, "x-amz-user-agent": nil, "x-amz-api-version": nil, "x-amz-te": nil,
 	"x-amz-sdk-checksum-algorithm": nil, "x-amz-checksum-algorithm": nil, "x-amz-expected-bucket-owner": nil, "x-amz-request-payer": nil,
 	"x-amz-copy-source": nil, "x-amz-copy-source-if-match": nil, "x-amz-copy-source-if-none-match": nil,
-	"x-amz-metadata-directive": nil, "x-amz-tagging-directive": nil,
+	"x-amz-metadata-directive": nil, "x-amz-tagging-directive": nil, "x-amz-object-annotation-directive": nil,
 	"x-amz-acl":           {"private", "bucket-owner-full-control"},
 	"x-amz-storage-class": {"STANDARD"},
 	"x-amz-meta-mtime":    nil, "x-amz-meta-md5chksum": nil, // rclone adds these by itself, and does without them
