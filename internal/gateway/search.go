@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"readgate"
@@ -96,16 +97,18 @@ func (g *Gateway) findPage(ctx context.Context, request *SearchRequest) (searchP
 // selected returns the shards that a page is made from. It refuses a search that would read too much, before that has read anything.
 func (w *searchWork) selected(ctx context.Context, search *grep.Search, at readgate.Position) (names []string, ids []readgate.ID, _ error) {
 	var bytes int64
-	enough := func() bool { return !search.ReadsContent() && len(ids) == search.PageShards() }
+	enough := search.PageShards()
+	if search.ReadsContent() {
+		enough = math.MaxInt
+	}
 	err := w.list(ctx, search.Folder, search.After, at, func(listed []string) (bool, error) {
 		before := len(ids)
-		for i := 0; i < len(listed) && !enough(); i++ {
-			if search.Selects(listed[i]) {
-				names, ids = append(names, listed[i]), append(ids, readgate.ShardID(listed[i]))
-			}
+		picked, err := w.pick(ctx, search, listed, enough-before)
+		for _, name := range picked {
+			names, ids = append(names, name), append(ids, readgate.ShardID(name))
 		}
-		if !search.ReadsContent() {
-			return enough(), nil
+		if err != nil || !search.ReadsContent() {
+			return len(ids) == enough, err
 		}
 		size, err := w.scan(ctx, replica.Scan{Search: search, Shards: ids[before:], For: replica.ForSize, At: at})
 		switch bytes += size.Bytes; {

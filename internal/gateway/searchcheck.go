@@ -147,9 +147,13 @@ func (w *searchWork) listWritten(ctx context.Context, searches []*searchRead, at
 
 // check looks at the shards that have been written. If those were listed, they lack any that has been deleted.
 func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Position, written []string, listed bool) error {
+	written, err := w.pick(ctx, r.search, written, len(written))
+	if err != nil {
+		return err
+	}
 	var shards []readgate.ID
 	for _, name := range written {
-		if r.answer.reaches(name) && r.search.Selects(name) {
+		if r.answer.reaches(name) {
 			shards = append(shards, readgate.ShardID(name))
 		}
 	}

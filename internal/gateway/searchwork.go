@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/grep"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/queues"
 	"readgate/internal/replica"
@@ -43,7 +44,7 @@ func newLargeSearches(atOnce int) *largeSearches {
 }
 
 // A searchWork takes the steps of one search, or of one check of a session's searches, within the limits. Call end after the last.
-// Only scan is safe for concurrent use.
+// Only pick and scan are safe for concurrent use.
 type searchWork struct {
 	g       *Gateway
 	session readgate.ID
@@ -83,11 +84,23 @@ func (w *searchWork) list(ctx context.Context, folder, after string, at readgate
 	}
 }
 
+var errSearchTooSlow = searchTooLarge(`it would take too long: give a longer "prefix", a simple "glob", or a pattern with more fixed text.`)
+
+// pick returns the first of some names that a search selects, up to a limit.
+func (w *searchWork) pick(ctx context.Context, search *grep.Search, names []string, limit int) ([]string, error) {
+	left := maxSearchWork - time.Duration(w.workNanos.Load())
+	names, work, err := w.g.Partitions.Select(ctx, search, names, limit, left)
+	if w.workNanos.Add(int64(work)); work >= left {
+		return nil, errSearchTooSlow
+	}
+	return names, err
+}
+
 func (w *searchWork) scan(ctx context.Context, scan replica.Scan) (replica.Scanned, error) {
 	scan.MaxWork = maxSearchWork - time.Duration(w.workNanos.Load())
 	scanned, err := w.g.Partitions.Scan(ctx, scan)
 	if w.workNanos.Add(int64(scanned.Work)); scanned.Work >= scan.MaxWork {
-		return replica.Scanned{}, searchTooLarge(`it would take too long: give a longer "prefix", a "glob", or a pattern with more fixed text.`)
+		return replica.Scanned{}, errSearchTooSlow
 	} else if err != nil {
 		return replica.Scanned{}, err
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"readgate/internal/base/grep"
 )
 
 // A scan may want a core for seconds, and Go would let it keep one for 10 ms at a time. So all of a node's scans
@@ -62,6 +64,21 @@ func (t *scanTurn) end() time.Duration {
 		t.weight, t.work = 0, t.work+min(time.Since(t.began), longestTurn)
 	}
 	return t.work
+}
+
+// Select returns the first names that a search selects, up to a limit, and the time that this took. If that has reached maxWork they are incomplete.
+// A long glob takes milliseconds for each name, so it is paced like a scan.
+func (s *Store) Select(ctx context.Context, search *grep.Search, names []string, limit int, maxWork time.Duration) (selected []string, work time.Duration, err error) {
+	turn := scanTurn{ctx: ctx, cores: s.scanCores, maxWork: maxWork}
+	for i := 0; i < len(names) && len(selected) < limit && (search.Glob == "" || turn.goOn() == nil); i++ {
+		if search.Selects(names[i]) {
+			selected = append(selected, names[i])
+		}
+	}
+	if !errors.Is(turn.err, errTooMuchWork) {
+		err = turn.err
+	}
+	return selected, turn.end(), err
 }
 
 // InTurn does a search's other work on one of the cores that scans share. A node that may have to wait for its peers holds none meanwhile.

@@ -3,7 +3,9 @@ package grep
 import (
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"strings"
+	"sync"
 
 	"readgate"
 )
@@ -14,7 +16,7 @@ type glob struct {
 	prefix string
 	// folder has every name that it matches.
 	folder  string
-	regexp  *regexp.Regexp
+	regexp  func() (*regexp.Regexp, error)
 	negated bool
 	// lastPart is set if it has no slash, and so is for the last part of a name, at any depth.
 	lastPart bool
@@ -22,7 +24,7 @@ type glob struct {
 	whole bool
 }
 
-func compileGlob(prefix, text string, ignoreCase bool) (*glob, error) {
+func globOf(prefix, text string, ignoreCase bool) *glob {
 	g := &glob{prefix: prefix, folder: prefix}
 	rest, negated := strings.CutPrefix(text, "!")
 	g.negated, g.lastPart = negated, !strings.Contains(rest, "/")
@@ -39,11 +41,15 @@ func compileGlob(prefix, text string, ignoreCase bool) (*glob, error) {
 	if ignoreCase {
 		flags = "(?is)"
 	}
-	var err error
-	if g.regexp, err = regexp.Compile(flags + "^" + translate(rest) + "$"); err != nil {
+	g.regexp = sync.OnceValues(func() (*regexp.Regexp, error) { return compileGlob(text, flags+"^"+translate(rest)+"$") })
+	return g
+}
+
+func compileGlob(text, expression string) (*regexp.Regexp, error) {
+	if tree, err := syntax.Parse(expression, syntax.Perl); err != nil || sizeOf(tree) > maxInstructions { // misplaced brackets can let a count through
 		return nil, fmt.Errorf(`%.80q is no glob, so write one like "*.md" or "specs/**/*.{md,txt}", with a backslash before a bracket or a brace that is part of a name`, text)
 	}
-	return g, nil
+	return regexp.Compile(expression)
 }
 
 // globToken matches each piece of a glob.
@@ -79,11 +85,12 @@ func translate(glob string) string {
 	})
 }
 
-// matches takes a name beneath the prefix.
+// matches takes a name beneath the prefix. A recorded glob that this build cannot compile matches all, which can only reject a commit.
 func (g *glob) matches(shard string) bool {
 	name := shard[len(g.prefix):]
 	if g.lastPart {
 		name = name[strings.LastIndexByte(name, '/')+1:]
 	}
-	return g.negated != (g.regexp.MatchString(name) || g.whole && g.regexp.MatchString(shard))
+	re, err := g.regexp()
+	return err != nil || g.negated != (re.MatchString(name) || g.whole && re.MatchString(shard))
 }

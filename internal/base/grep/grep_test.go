@@ -108,6 +108,7 @@ func TestBadQueriesSayWhatToMend(t *testing.T) {
 	for want, q := range map[string]Query{
 		`give "text" or "regex" to`: {}, "not both": {Text: "a", Regex: "a"}, "look-around": {Regex: "a(?=b)"}, "one line": {Regex: `a+\nb`},
 		"line break": {Text: "a\nb"}, "no glob": {Glob: "*.{md"}, "repeats too much": {Regex: "(abc){1000}"}, "UTF-8": {Text: "\xff"},
+		"is no glob": {Glob: `[\][]|(.?){1000}[y]`}, "beyond ASCII": {Regex: strings.Repeat(`[B-\x{1e900}]`, 17)},
 		"1024 bytes": {Glob: strings.Repeat("*", 1025)}, `"context"`: {Text: "a", Context: 11}, "cursor": {Text: "a", Cursor: CursorAfter("q/a")},
 	} {
 		if _, err := Compile("p/", q); err == nil || !strings.Contains(err.Error(), want) {

@@ -63,15 +63,19 @@ func (s *Search) Find(doc readgate.Document, goOn func() error) (f Finding, _ er
 	if !doc.Exists || s.pattern == nil {
 		return Finding{Matches: doc.Exists}, nil
 	}
+	p, err := s.pattern()
+	if err != nil {
+		return Finding{}, err
+	}
 	// Most shards do not match, and then it does not matter whether they are text.
-	if !charset.Foreign(doc.ContentType) && s.pattern.likely(doc.Content) < 0 {
+	if !charset.Foreign(doc.ContentType) && p.likely(doc.Content) < 0 {
 		return Finding{}, nil
 	}
 	text, isText := charset.Decode(doc.ContentType, doc.Content)
 	if !isText {
 		return Finding{}, nil
 	}
-	e := excerpt{scan: scan{pattern: s.pattern, goOn: goOn, text: bytes.TrimPrefix(text, []byte("\ufeff"))}}
+	e := excerpt{scan: scan{pattern: p, goOn: goOn, text: bytes.TrimPrefix(text, []byte("\ufeff"))}}
 	line, found := e.next(0)
 	if f.Matches = found; !s.ShowsLines() {
 		return f, goOn()

@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"readgate"
@@ -104,12 +106,24 @@ type Search struct {
 	// Folder is the narrowest one that has all the shards which it selects. Their names follow After.
 	Folder, After string
 
-	glob    *glob    // or nil
-	pattern *pattern // nil unless it reads content
+	glob    *glob                    // or nil
+	pattern func() (*pattern, error) // nil unless it reads content
 }
 
 // Compile returns the search, or an error that tells a model how to mend the query.
-func Compile(prefix string, q Query) (s *Search, err error) {
+func Compile(prefix string, q Query) (*Search, error) {
+	s, err := prepare(prefix, q)
+	if err == nil && s.glob != nil {
+		_, err = s.glob.regexp()
+	}
+	if err == nil && s.pattern != nil {
+		_, err = s.pattern()
+	}
+	return s, err
+}
+
+// prepare leaves the patterns to be compiled when they are first used.
+func prepare(prefix string, q Query) (s *Search, _ error) {
 	if err := q.check(); err != nil {
 		return nil, err
 	}
@@ -119,21 +133,24 @@ func Compile(prefix string, q Query) (s *Search, err error) {
 	}
 	s = &Search{Query: q, Subject: readgate.Subject{Name: prefix, Listing: true, Question: q.Question()}, Folder: prefix, After: string(after)}
 	if q.Glob != "" {
-		if s.glob, err = compileGlob(prefix, q.Glob, q.IgnoreCase); err != nil {
-			return nil, err
-		}
+		s.glob = globOf(prefix, q.Glob, q.IgnoreCase)
 		s.Folder = s.glob.folder
 	}
 	if q.ReadsContent() {
-		s.pattern, err = compilePattern(&q)
+		s.pattern = sync.OnceValues(func() (*pattern, error) { return compilePattern(&q) })
 	}
-	return s, err
+	return s, nil
 }
 
-// Of returns the search that a session has recorded.
+// Of returns the search that a session has recorded. Each commit calls it for all of them, and mostly needs only their folders, so it compiles nothing.
 func Of(subject readgate.Subject) (*Search, error) {
-	return Compile(subject.Name, QueryOf(subject.Question))
+	return prepare(subject.Name, QueryOf(subject.Question))
 }
+
+// wideRange matches what may be the end of a range beyond ASCII. To ignore case, package regexp goes through each character of one, for up to 8 ms.
+var wideRange = regexp.MustCompile(`-(\\x\{|[^\x00-\x7f])`)
+
+const maxWideRanges = 16
 
 func (q *Query) check() error {
 	for _, text := range []string{q.Text, q.Regex, q.Glob} {
@@ -148,6 +165,8 @@ func (q *Query) check() error {
 		return errors.New(`give "text" or "regex", and not both`)
 	case strings.Contains(q.Text, "\n"):
 		return errLineBreak
+	case len(wideRange.FindAllStringIndex(q.Regex+q.Glob, -1)) > maxWideRanges:
+		return fmt.Errorf(`give "regex" and "glob" at most %d ranges that go beyond ASCII, or name a class such as \pL`, maxWideRanges)
 	case q.Context < 0 || q.Context > MaxContext:
 		return fmt.Errorf(`give "context" a number of lines from 0 to %d`, MaxContext)
 	case q.Limit < 0:
