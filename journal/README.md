@@ -2,6 +2,7 @@
 
 Each file is one design decision: the problem, the options with their figures, what failed, and why one was chosen.
 An entry describes the code as it was then, in the words and paths of that time. [The architecture](../docs/architecture.md) describes it as it is.
+A test that it names may since have gone with its subject. A few hashes in older entries name builds that are not in this history, so they serve only to tell runs apart.
 [bugs/](bugs) has one file for each bug, fixed or open: who found it, its cause, the fix and what that cost, or what was tried.
 Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](old-disks.md).
 
@@ -68,7 +69,6 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [connections](connections.md) | What does a new connection cost, and what makes it cheaper? |
 | | [system-calls](system-calls.md) | Which of a request's system calls can go, and why does no proof need them? |
 | | [one-loop](one-loop.md) | In which order does a batch do its work, and how does a request wait? Why is there no single loop? |
-| | [one-loop](one-loop.md) | Where does the CPU go now, and how would one goroutine own a round? It is not built. |
 | | [round](round.md) | What limits the rate, which goroutine runs Raft, and what makes twelve nodes cheaper? |
 | | [watchers](watchers.md) | How is a launcher that waits told of a write, and what do a million idle sessions cost? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
