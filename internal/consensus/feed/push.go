@@ -34,8 +34,11 @@ type pushed struct {
 }
 
 // subscribe asks a source to push what follows a stretch that it has sent.
+//
+// A source pushes only one stretch to a feed that is behind. A group's stream subscribes even so, and thus reads one ahead.
+// The streams run out at different entries, so the feed would otherwise wait for each group's round trip in turn.
 func (s *stream) subscribe(source string, last *Stretch) {
-	if s.tick == nil || last.More {
+	if s.tick == nil || last.More && s.group == 0 {
 		return
 	}
 	p := &pushed{
@@ -63,7 +66,10 @@ func (s *stream) accept(next *Stretch) bool {
 		return false
 	}
 	p.After += uint64(len(next.Entries))
-	s.receive(next)
+	if s.receive(next); next.More && s.group != 0 {
+		s.unsubscribe()
+		s.subscribe(p.source, next)
+	}
 	return true
 }
 

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
@@ -33,33 +34,62 @@ func Join(r *bundle.Ruled, data []byte, partitions int) (Joined, error) {
 // Part returns the events of some partitions.
 func (j Joined) Part(keep *cluster.PartitionSet) Part { return PartOf(j.Ruled, j.events.Select(keep)) }
 
-// cachedEntries is how many entries a source keeps sorted for its subscribers. It must cover
-// several of their ticks, or each would have every entry sorted again for itself.
-const cachedEntries = 128
+// These bound what a source keeps sorted for its subscribers. In a busy cluster that is about two seconds.
+// A node that is further behind has every entry sorted again for itself.
+const cachedEntries, cachedBytes = 1024, 48 << 20
 
 // A Cache has what a source has made of the latest committed entries. All
 // subscribers want an entry at the same moment, and only the first sorts it.
-type Cache[T any] [cachedEntries]struct {
-	mu    sync.Mutex
-	index uint64
-	made  T
+type Cache[T any] struct {
+	slots [cachedEntries]cached[T]
+	bytes atomic.Int64
+	// The entries before oldest have been dropped for room.
+	oldest atomic.Uint64
 }
 
-// Get returns what sort makes of the entry at an index.
-func (c *Cache[T]) Get(index uint64, sort func() (T, error)) (T, error) {
-	slot := &c[index%cachedEntries]
+type cached[T any] struct {
+	mu    sync.Mutex
+	index uint64
+	made  *T // nil once it has been dropped
+	bytes int
+}
+
+// Get returns what sort makes of the entry at an index, which takes about so many bytes.
+func (c *Cache[T]) Get(index uint64, bytes int, sort func() (T, error)) (T, error) {
+	slot := &c.slots[index%cachedEntries]
 	slot.mu.Lock()
-	if index < slot.index { // for a node that is catching up, which must not hold up the rest
-		slot.mu.Unlock()
+	if index < slot.index || index == slot.index && slot.made == nil || index < c.oldest.Load() {
+		slot.mu.Unlock() // a node that is catching up must not hold up the rest
 		return sort()
 	}
+	defer c.makeRoom(index)
 	defer slot.mu.Unlock()
 	if index > slot.index {
 		made, err := sort()
 		if err != nil {
 			return made, err
 		}
-		slot.index, slot.made = index, made
+		slot.index = index
+		c.fill(slot, &made, bytes)
 	}
-	return slot.made, nil
+	return *slot.made, nil
+}
+
+// fill requires the slot's lock.
+func (c *Cache[T]) fill(slot *cached[T], made *T, bytes int) {
+	c.bytes.Add(int64(bytes - slot.bytes))
+	slot.made, slot.bytes = made, bytes
+}
+
+// makeRoom drops the oldest entries, as far as they come before an index.
+func (c *Cache[T]) makeRoom(latest uint64) {
+	for index := max(c.oldest.Load(), latest-min(latest, cachedEntries-1)); index < latest && c.bytes.Load() > cachedBytes; index++ {
+		slot := &c.slots[index%cachedEntries]
+		slot.mu.Lock()
+		if slot.index <= index {
+			c.fill(slot, nil, 0)
+		}
+		slot.mu.Unlock()
+		c.oldest.Store(index + 1)
+	}
 }

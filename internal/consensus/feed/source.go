@@ -147,7 +147,7 @@ func (p *Source) fillIn(e *Entry, data []byte, r *Request, unfiltered bool) (err
 	var o outline
 	if unfiltered {
 		o, err = p.outlineOf(data, false)
-	} else if o, err = p.sorted.Get(e.Index, func() (outline, error) { return p.outlineOf(data, true) }); err == nil {
+	} else if o, err = p.sorted.Get(e.Index, len(data), func() (outline, error) { return p.outlineOf(data, true) }); err == nil {
 		o.batch = o.sorted.Select(&r.Partitions)
 	}
 	if e.Batch = o.batch; err != nil || len(o.rest) == 0 {

@@ -14,7 +14,9 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/consensus/feed"
 	"readgate/internal/consensus/protocol"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/net/wire/wiretest"
 )
@@ -239,5 +241,33 @@ func TestAHolderOfTwoGroupsFeedsTheOldEntriesOfBoth(t *testing.T) {
 			r.powerOff(id)
 		}
 		check(r, r.replicaAt(reader, 0, 1, 2, 3).catchUp(time.Minute))
+	})
+}
+
+func TestANodeWithFewPartitionsCatchesUpFasterThanBusyGroupsStore(t *testing.T) {
+	withRig(t, func(r *rig) {
+		// Each group stores 25 MB a second, as for 20,000 attempts, and the node wants next to none of that.
+		const entries, behind, roundTrip = 100, time.Second, 100 * time.Millisecond
+		padding := event.Event{Kind: event.KindRead, Body: make([]byte, 250_000)}
+		r.padding = bundle.AppendEvents(nil, []event.Event{padding})
+		for id := cluster.NodeID(1); id < reader; id++ {
+			r.powerOff(id)
+			r.start(id)
+		}
+		for i := range entries {
+			if i < 4 { // so that the streams run out at different entries
+				r.commit(via(1, 1, 2, 3))
+			} else {
+				r.commit(via(1, 1, 2, 3), via(2, 3, 4, 5))
+			}
+		}
+		for id := range cluster.NodeID(reader) {
+			r.net.SetPath(address(id), address(reader), memnet.Conditions{Delay: roundTrip})
+		}
+		began := time.Now()
+		check(r, r.replicaAt(reader, (bundle.TagOf(padding.Owner).Partition(partitions)+1)%partitions).catchUp(time.Minute))
+		if took := time.Since(began); took >= behind {
+			r.Errorf("%v of the log took %v to fetch", behind, took)
+		}
 	})
 }

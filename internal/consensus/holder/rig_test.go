@@ -44,7 +44,8 @@ type rig struct {
 	bundles   uint64
 	stored    chan protocol.Stored
 	// events are those of the whole log, as they would be if it carried every bundle.
-	events []event.Event
+	events  []event.Event
+	padding []byte // if it is set, the events of one more payload in each bundle
 }
 
 const reader, partitions = 6, 8
@@ -131,6 +132,9 @@ func (r *rig) close(n *node) {
 // boot starts a node that the map does not show yet.
 func (r *rig) boot(id cluster.NodeID) {
 	cfg := Config{Env: envOf(r, r.disks[id], "/bundles"), LogBytes: 256 << 10, CacheBytes: 8 << 10, SegmentBytes: 16 << 10}
+	if r.padding != nil {
+		cfg.LogBytes, cfg.CacheBytes, cfg.SegmentBytes = 1<<30, 32<<20, 1<<20
+	}
 	r.nodes[id] = r.open(cluster.Node{ID: id, Address: address(id), Incarnation: rand.Uint64() | 1}, r.net.Attach(address(id)), cfg)
 	r.nodes[id].directory.Learn(r.header.Stamp, r.cluster)
 }
@@ -205,6 +209,9 @@ func (r *rig) commit(routes ...route) {
 	carried.Open(partitions, nil)
 	for _, to := range routes {
 		payloads, name := somePayloads(), (*bundle.Name)(nil)
+		if r.padding != nil {
+			payloads = append([]bundle.Payload{{Events: r.padding}}, payloads...)
+		}
 		if to.group != 0 {
 			name = r.send(to, payloads)
 		}

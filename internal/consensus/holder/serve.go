@@ -12,6 +12,10 @@ import (
 
 const errNoHolder rpc.Error = "the node does not hold that group"
 
+// maxJoinedBytes bounds the bundles behind one stretch. A node of a large cluster gets a thirtieth of them,
+// and one stretch in a round trip. It catches up only if that is much more than the group stores meanwhile.
+const maxJoinedBytes = 4 * feed.StretchBytes
+
 // serve answers a feed with a group's parts of the next entries. It stops before the first of which it lacks a bundle.
 func (h *Holder) serve(ctx context.Context, r *feed.Request) (*feed.Stretch, error) {
 	l := h.ledger.Load()
@@ -22,22 +26,24 @@ func (h *Holder) serve(ctx context.Context, r *feed.Request) (*feed.Stretch, err
 	if err != nil {
 		return nil, err
 	}
-	bytes := 0
+	joinedBytes, sentBytes := 0, 0
 	for i := range stretch.Entries {
 		e := &stretch.Entries[i]
 		var joined []feed.Joined
-		if bytes < feed.StretchBytes {
+		full := joinedBytes >= maxJoinedBytes || sentBytes >= feed.StretchBytes
+		if !full {
 			joined, err = h.join(l, r.Group, e)
 		}
 		switch {
 		case err != nil && i == 0:
 			return nil, err
-		case err != nil, bytes >= feed.StretchBytes:
+		case err != nil, full:
 			return &feed.Stretch{Entries: stretch.Entries[:i], More: true}, nil
 		}
 		e.Batch, e.Parts = nil, make([]feed.Part, len(joined))
 		for k, j := range joined {
-			e.Parts[k], bytes = j.Part(&r.Partitions), bytes+j.Name.Bytes
+			e.Parts[k] = j.Part(&r.Partitions)
+			joinedBytes, sentBytes = joinedBytes+j.Name.Bytes, sentBytes+len(e.Parts[k].Events)
 		}
 	}
 	return stretch, nil
@@ -70,7 +76,13 @@ func (h *Holder) join(l *ledger, group cluster.GroupID, e *feed.Entry) ([]feed.J
 	if len(e.Parts) == 0 {
 		return nil, nil
 	}
-	return l.joined[slices.Index(l.groups, group)].Get(e.Index, func() (all []feed.Joined, _ error) {
+	bytes := 0
+	for i := range e.Parts {
+		if name := e.Parts[i].Bundle.Name; name != nil && name.Group == group {
+			bytes += name.Bytes
+		}
+	}
+	return l.joined[slices.Index(l.groups, group)].Get(e.Index, bytes, func() (all []feed.Joined, _ error) {
 		for _, p := range partsOf(e, group) {
 			data, found := h.store.Get(p.Bundle.Name)
 			//sim:plant empty-part insert if !found { j, _ := feed.Join(&new(feed.Part).Bundle, nil, 1); j.Ruled = &p.Bundle; all = append(all, j); continue }
