@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,4 +54,34 @@ func TestAPartitionThatStaysOutOfReachIsAskedForLessOften(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplicasThatAllLagAreNotBuriedInCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lag, requests = 2 * time.Second, 1000
+		began, calls := time.Now(), new(atomic.Int64)
+		router := routetest.Among[headQuery](t, 3, rpc.Heads, func(_ cluster.Node, reply func(wire.Message, error)) {
+			if time.Since(began) >= lag {
+				reply(&Head{Version: 7}, nil)
+				return
+			}
+			calls.Add(1)
+			reply(nil, route.ErrBehind)
+		})
+		s := &Store{Config: Config{Directory: router.Directory}, router: router}
+		s.live.Store(new(replicaSet))
+		var asking sync.WaitGroup
+		for range requests {
+			asking.Go(func() {
+				if head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, Asker{}, 0); err != nil || head.Version != 7 {
+					t.Errorf("%+v, %v", head, err)
+				}
+			})
+			time.Sleep(lag / requests)
+		}
+		asking.Wait()
+		if late := time.Since(began) - lag; calls.Load() > 300 || late > 2*timing.MinHedge {
+			t.Errorf("%d requests made %d calls in vain, and the last was late by %v", requests, calls.Load(), late)
+		}
+	})
 }

@@ -89,7 +89,7 @@ func (e *Endpoint) probe(id uint64) {
 		e.finish(id, Reply{From: watched.to, err: ErrUnreachable})
 	default:
 		for _, lane := range []transport.Lane{watched.lane, transport.Control} {
-			e.send(transport.Gathered, watched.to, lane, header{kind: probing, id: id}, &probe{lane})
+			e.send(transport.Whenever, watched.to, lane, header{kind: probing, id: id}, &probe{lane})
 		}
 		time.AfterFunc(probeEvery, func() { e.probe(id) })
 	}
@@ -101,7 +101,7 @@ func (e *Endpoint) onProbe(from string, id uint64, payload []byte) {
 		return
 	}
 	if p.lane == transport.Control {
-		e.send(transport.Gathered, from, p.lane, header{kind: alive, id: id}, &None{})
+		e.send(transport.Whenever, from, p.lane, header{kind: alive, id: id}, &None{})
 		return
 	}
 	e.mu.Lock()

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -28,11 +29,16 @@ func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partiti
 	began, hedgeAfter := time.Now(), r.HedgeAfter()
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
-	failure, asked := error(ErrNotHere), time.Time{}
+	failure, asked, spared := error(ErrNotHere), time.Time{}, false
 	var later []string // those that have failed in a way that takes longer to pass
 	for unasked, failed := sources, 0; len(unasked) > 0 || failed < len(calls); {
+		var latest string // if it is asked for the first time
 		if len(unasked) > 0 {
-			calls, unasked, asked = append(calls, r.RPC.Go(unasked[0], kind, q, replies)), unasked[1:], time.Now()
+			if latest, unasked = unasked[0], unasked[1:]; !r.rations.take(latest) {
+				again, spared = append(again, latest), true
+				continue
+			}
+			calls, asked = append(calls, r.RPC.Go(latest, kind, q, replies)), time.Now()
 		}
 		timer.Reset(hedgeAfter)
 		select {
@@ -41,6 +47,9 @@ func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partiti
 			if err == nil {
 				r.answered(sources[0], reply.From, time.Since(began))
 				return nil
+			}
+			if errors.Is(err, ErrBehind) {
+				r.rations.noteSetback(reply.From)
 			}
 			if errors.Is(err, ErrBehind) || errors.Is(err, rpc.ErrUnreachable) {
 				again = append(again, reply.From)
@@ -51,6 +60,9 @@ func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partiti
 				failure = err
 			}
 		case <-timer.C:
+			if latest != "" {
+				r.rations.noteSetback(latest)
+			}
 			if len(unasked) == 0 && len(r.Sources(partition, true)) != len(sources) {
 				return failure // a peer has fallen silent or come back
 			}
@@ -58,12 +70,19 @@ func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partiti
 				r.RPC.Watch(calls...) // one may have been lost
 				again, later, asked = append(again, later...), nil, time.Now()
 			}
-			for ; len(again) > 0; again = again[1:] {
-				calls = append(calls, r.RPC.Go(again[0], kind, q, replies))
-			}
+			again = slices.DeleteFunc(again, func(address string) bool {
+				allowed := r.rations.take(address)
+				if allowed {
+					calls = append(calls, r.RPC.Go(address, kind, q, replies))
+				}
+				return allowed
+			})
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	if spared && !errors.Is(failure, ErrGone) {
+		return ErrBehind
 	}
 	return failure
 }

@@ -34,6 +34,7 @@ type Router struct {
 	callNanos atomic.Int64 // a moving average
 	// penalties has when each peer last failed, by address. The map is never changed, and a race loses one failure at worst.
 	penalties atomic.Value
+	rations   rations
 }
 
 // Took notes how long a node took to answer a call that was not hedged.
@@ -46,7 +47,7 @@ func (r *Router) Took(address string, took time.Duration) {
 
 // answered notes who answered a query, and who was asked first.
 func (r *Router) answered(first, from string, took time.Duration) {
-	if from != first {
+	if r.rations.noteAnswer(from); from != first {
 		r.Failed(first)
 		return
 	}

@@ -22,7 +22,22 @@ func AmongReplicas[M any, P interface {
 	*M
 	wire.Message
 }](t *testing.T, replicas cluster.NodeID, kind rpc.Kind, failure error, answer func(incarnation uint64) wire.Message) *route.Router {
-	net, began := memnet.New(1), time.Now()
+	began := time.Now()
+	return Among[M, P](t, replicas, kind, func(node cluster.Node, reply func(wire.Message, error)) {
+		if node.ID == 2 && time.Since(began) < Recovery {
+			reply(nil, failure)
+		} else if node.ID > 1 {
+			reply(answer(node.Incarnation), nil)
+		}
+	})
+}
+
+// Among is AmongReplicas for replicas that answer by a function.
+func Among[M any, P interface {
+	*M
+	wire.Message
+}](t *testing.T, replicas cluster.NodeID, kind rpc.Kind, serve func(node cluster.Node, reply func(wire.Message, error))) *route.Router {
+	net := memnet.New(1)
 	t.Cleanup(net.Close)
 	m := &cluster.Map{Epoch: 1, Partitions: []cluster.Partition{{Incoming: cluster.NoNode}}}
 	s := &route.Router{Directory: cluster.NewDirectory(time.Now), Silent: func() []cluster.NodeID { return nil }}
@@ -35,13 +50,7 @@ func AmongReplicas[M any, P interface {
 		} else {
 			m.Partitions[0].Replicas = append(m.Partitions[0].Replicas, id)
 		}
-		rpc.OnCallAsync[M, P](endpoint, kind, func(_ *M, reply func(wire.Message, error)) {
-			if id == 2 && time.Since(began) < Recovery {
-				reply(nil, failure)
-			} else if id > 1 {
-				reply(answer(node.Incarnation), nil)
-			}
-		})
+		rpc.OnCallAsync[M, P](endpoint, kind, func(_ *M, reply func(wire.Message, error)) { serve(node, reply) })
 		endpoint.Start()
 		t.Cleanup(func() { _ = endpoint.Close() })
 	}
