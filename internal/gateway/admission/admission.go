@@ -124,6 +124,8 @@ type Config struct {
 	MaxWait time.Duration
 	// Serving reports whether the cluster has a leader. While it has none, load is not why requests wait.
 	Serving func() bool
+	// Apart, if it is set, reports whether the cluster is so large that its sequencer has other machines.
+	Apart func() bool
 }
 
 // A Controller admits the requests of one node. It is safe for concurrent use.
@@ -164,6 +166,17 @@ func New(cfg Config) *Controller {
 	c.work[heavy].init(c, heavyWork, 2)
 	c.work[medium].sessionTurn, c.work[heavy].sessionTurn = sessionTurn, sessionTurn
 	return c
+}
+
+// extraRoom returns how far a pool's limit is raised just now.
+//
+// A gateway of a large cluster waits several times as long for other nodes, so the usual limit on light work
+// would have it refuse requests while its cores are mostly idle. And no election depends on those cores.
+func (c *Controller) extraRoom(p *pool) int64 {
+	if p != &c.work[light] || c.cfg.Apart == nil || !c.cfg.Apart() {
+		return 0
+	}
+	return maxLightWorkInAll - p.node.limit
 }
 
 // crowded reports whether a line takes so much of the room for requests that it must leave the rest to others.

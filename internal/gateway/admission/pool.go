@@ -66,7 +66,7 @@ func (p *pool) workOf(cost int) charge {
 // force takes a charge whether or not there is room, and reports whether there was.
 func (p *pool) force(slot int, c charge) bool {
 	ofSession, ofNode := p.bySession[slot].Add(c.session), p.demand.Add(c.node)
-	return ofSession <= p.share && ofNode <= p.node.limit
+	return ofSession <= p.share && ofNode <= p.node.room()
 }
 
 // try takes a charge if there is room now.
@@ -83,7 +83,7 @@ func (p *pool) give(slot int, c charge) {
 		return
 	}
 	sessionWasOver := p.bySession[slot].Add(-c.session)+c.session > p.share
-	nodeWasOver := p.demand.Add(-c.node)+c.node > p.node.limit
+	nodeWasOver := p.demand.Add(-c.node)+c.node > p.node.room()
 	if !sessionWasOver && !nodeWasOver {
 		return
 	}
@@ -113,7 +113,7 @@ func (p *pool) take(ctx context.Context, pass *Pass, c charge, beforeWaiting fun
 	}
 	if err != nil {
 		c.node = 0
-	} else if p.demand.Add(c.node) > p.node.limit {
+	} else if p.demand.Add(c.node) > p.node.room() {
 		err = p.wait(ctx, pass, c.node, false, beforeWaiting)
 	}
 	if err == nil {
@@ -156,6 +156,9 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 	giveUp, longest := pass.timeout(ctx, cost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if extra := p.controller.extraRoom(p); p.node.extra.Swap(extra) != extra {
+		p.node.dispatch()
+	}
 	q, key := &p.node, pass.lineKey()
 	if forSession {
 		q, key = p.queueOf(pass.slot), lineKey{}

@@ -25,6 +25,8 @@ const (
 type queue struct {
 	demand *atomic.Int64
 	limit  int64
+	// extra is room beyond the limit, for now. It may be read without the lock.
+	extra atomic.Int64
 	// assumedTurn is how long its whole limit is taken to be held for, until its speed
 	// is known. If that is zero, a burst of any size is queued.
 	assumedTurn time.Duration
@@ -191,7 +193,7 @@ func (q *queue) dispatch() {
 	for len(q.due) > 0 {
 		l := q.due[0]
 		w := l.next()
-		if q.held()+w.cost > q.limit {
+		if q.held()+w.cost > q.room() {
 			return
 		}
 		now := time.Now()
@@ -237,3 +239,6 @@ func (h *byDue) Pop() any {
 	(*h)[last], *h = nil, (*h)[:last]
 	return l
 }
+
+// room returns the most that may be held now.
+func (q *queue) room() int64 { return q.limit + q.extra.Load() }

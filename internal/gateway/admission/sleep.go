@@ -26,7 +26,7 @@ func (p *Pass) MustQueue(cost int) bool {
 		return false
 	}
 	pool := &p.controller.work[light]
-	return pool.demand.Load()+int64(cost) > pool.node.limit
+	return pool.demand.Load()+int64(cost) > pool.node.room()
 }
 
 // Hopeless reports whether Queue would refuse the request now, so that its body need not be read.
@@ -53,7 +53,7 @@ func (p *Pass) Queue(ctx context.Context, cost int, s Sleeper) (asleep bool, err
 	}
 	p.cost, p.work = cost, c
 	var w *waiter
-	if pool.demand.Add(c.node) > pool.node.limit && !p.endsAttemptAtOnce(0) {
+	if pool.demand.Add(c.node) > pool.node.room() && !p.endsAttemptAtOnce(0) {
 		w, err = pool.join(ctx, p, c.node, false, s)
 	}
 	if w != nil {
@@ -72,7 +72,7 @@ func (p *Pass) endsAttemptAtOnce(more int64) bool {
 	pool := &p.controller.work[light]
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	return pool.node.held()+more <= overdraft*pool.node.limit
+	return pool.node.held()+more <= overdraft*pool.node.room()
 }
 
 // Woken returns the refusal of a request that has been woken, or nil if it has its work.
