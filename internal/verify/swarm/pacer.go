@@ -41,7 +41,7 @@ func newPacer(s *Swarm, g *Group, rng *rand.Rand) pacer {
 		p.period = time.Duration(periodSeconds / s.Workload.Load * float64(time.Second))
 		spread = p.period
 	}
-	p.attemptDue = time.Duration(rng.Float64() * float64(spread))
+	p.attemptDue = time.Duration(rng.Float64() * float64(max(spread, g.Ramp)))
 	return p
 }
 

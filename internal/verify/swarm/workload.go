@@ -58,6 +58,7 @@ type Group struct {
 	Rate  float64       `toml:"rate"`
 	Think time.Duration `toml:"think"` // mean time before a commit
 	Rest  time.Duration `toml:"rest"`  // mean time between the tasks of an unpaced agent
+	Ramp  time.Duration `toml:"ramp"`  // the least time over which the agents' first tasks are spread
 	// Scales subjects an unpaced group to Workload.Load and Workload.Scale, as a
 	// paced one always is. Without it, a hot shard's writers stay the same beside any load.
 	Scales bool `toml:"scales"`
@@ -289,7 +290,7 @@ func (w *Workload) validate() error {
 		g := w.Groups[name]
 		need(plainName.MatchString(name), "group %q: use letters, digits, - and _ in its name", name)
 		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet)) >= 0 &&
-			min(g.Think, g.Rest, g.GiveUp, g.ResetIdle) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
+			min(g.Think, g.Rest, g.Ramp, g.GiveUp, g.ResetIdle) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
 		if t := g.Team; g.isTeam() {
 			need(t.Specs >= 2 && t.Tasks > g.Agents && t.Skim >= 0 && 0 <= t.Slips && t.Slips <= 1 && g.Rate == 0,
 				"group %s: a team needs two specs, more tasks than agents, slips from 0 to 1, and no rate", name)
