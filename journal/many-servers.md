@@ -16,3 +16,5 @@ The limits were set before the first run.
 | the leader's link | under half of 130 MB/s, each way |
 | the history | no violation, with clocks declared good to 15 ms |
 | the leader loses power at 56,000 attempts a second | accepts stop for at most 0.7 s, and the p99 of the next ten seconds is within 100 ms for reads and 250 ms for commits |
+
+The first run of a million agents on 120 servers collapsed. **So the next question is whether they carry it once the causes below are mended.** The limits are the same.

@@ -44,7 +44,7 @@ func newRuleFlags() ruleFlags {
 	f.String(cluster.SessionNetworks, "", "for --session-from address: the `networks`, between commas, in which each agent has exactly one address, of its own")
 	f.String(cluster.LeaderZone, "", "the `zone` in which the cluster keeps its leader while it can, or empty for any")
 	f.Duration(cluster.StopGrace, cluster.DefaultStopGrace, "how long the cluster waits for a node that has stopped cleanly, before it rebuilds its partitions elsewhere")
-	f.String(cluster.Groups, cluster.DefaultGroups, "the `number` of groups of nodes that store payloads in place of the leader, or auto for one to each 35 nodes from 40 on")
+	f.String(cluster.Groups, cluster.DefaultGroups, "the `number` of groups of nodes that store payloads in place of the leader, or auto for one to each 30 nodes from 40 on")
 	return ruleFlags{f}
 }
 

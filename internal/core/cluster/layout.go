@@ -54,7 +54,7 @@ var groupsRule = rule{Groups, func(s *Settings) string { return cmp.Or(s.Rules.L
 // WantedGroups returns how many groups should be open. Nodes that are down count toward the
 // cluster's size, so only a join or a removal changes the automatic number.
 func (m *Map) WantedGroups() int {
-	const leastNodesForGroups, nodesPerGroup = 40, 35
+	const leastNodesForGroups, nodesPerGroup = 40, 30
 	if groups, err := strconv.Atoi(groupsRule.show(&m.Settings)); err == nil {
 		return groups
 	}
