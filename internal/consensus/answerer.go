@@ -40,7 +40,7 @@ type answerer struct {
 	stopped <-chan struct{}
 }
 
-// answer requires the baton.
+// answer sends a batch's verdicts, or hands them to the answerer's goroutine. The caller has the baton.
 func (a *answerer) answer(answers []answer) {
 	if len(answers) <= maxDirectAnswers && a.pending.Load() == 0 {
 		a.send(answers)

@@ -10,7 +10,7 @@ import (
 // Bars implements transport.Guard.
 func (p *Peer) Bars(key transport.Key) string { return p.hosts.Bars(key) }
 
-// KnownBars returns what Config.KeptBars takes.
+// KnownBars returns the hosts that this process knows to be barred, for the next process's Config.KeptBars.
 func (p *Peer) KnownBars() cluster.Roster { return p.hosts.KnownBars() }
 
 // Barred implements transport.Guard.

@@ -11,10 +11,10 @@ import (
 	"readgate/internal/base/timing"
 )
 
-// To hand a message to another goroutine costs a wake-up, and under load a wait for a core. So the
-// goroutine that brings the peer some work does that work itself, if nobody else has the baton:
-// a connection's reader steps Raft, a gateway on the leader orders its own submission, and the log's
-// writer counts its own sync. The only hand-over that is left on a round's way is to that writer.
+// Only one goroutine at a time may run the peer: the one that has the baton. Handing a message to another goroutine
+// costs a wake-up, and under load a wait for a core. So the goroutine that brings the peer some work does that work
+// itself, if the baton is free: a connection's reader steps Raft, a gateway on the leader orders its own submission,
+// and the log's writer counts its own sync. A round is handed to another goroutine only once, to that writer.
 //
 // # Invariants
 //

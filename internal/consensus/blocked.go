@@ -30,7 +30,7 @@ const (
 	ErrUneven rpc.Error = "the partitions have not all stopped at the same entry"
 )
 
-// blocked reports whether a node says that it is.
+// blocked reports whether a node's latest report says that it is blocked.
 func (o *leaderState) blocked(id cluster.NodeID) bool {
 	r, ok := o.reports[id]
 	return ok && r.Blocked

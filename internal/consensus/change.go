@@ -12,8 +12,8 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// An operator's change of the map goes to the leader with its right. The leader amends the
-// map only if that holds, and the new map heads its next batch, so no revocation comes between.
+// An operator's change of the map goes to the leader with its right, which is the claim that its token is in force.
+// The leader amends the map only if that holds. The new map heads its next batch, so no revocation comes between.
 
 // An asking is one request's right to change the map.
 type asking struct {

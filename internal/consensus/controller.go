@@ -61,7 +61,8 @@ func newController(current *cluster.Map) controller {
 func (o *leaderState) hear(r *cluster.Report) {
 	held := o.healthOf(r.Node.ID)
 	if held.Report != nil {
-		// A stalled host keeps a leader in office. Only one that lasts without it may give its place away.
+		// A host whose disk has stalled still keeps a leader in office. So here it does not count as
+		// silent: its place may go to another host only under a leader that lasts without it.
 		held.Silent -= held.Report.Stalled
 	}
 	if !o.posthumous(r) && !o.tooOld(r) && !o.barsNeededVoter(r) && placement.Admits(o.current, held, r) {
@@ -77,8 +78,9 @@ func (o *leaderState) hear(r *cluster.Report) {
 	}
 }
 
-// barsNeededVoter reports whether r is from a host with a new key that runs no member ID, while the other voters
-// cannot commit without its node's. A map that bars the old host would wait in the log until that very host commits it.
+// barsNeededVoter reports whether accepting a report would bar a voter that the others cannot
+// commit without. That is so if it comes from a host with a new key, which runs no member ID. The
+// map that replaces the old host would then wait in the log until that very host committed it.
 func (o *leaderState) barsNeededVoter(r *cluster.Report) bool {
 	n, voters := o.current.Node(r.Node.ID), o.applied.voters()
 	voter := rejoin.MemberOf(r.Node.ID, voters)
@@ -149,7 +151,8 @@ func (o *leaderState) tick() {
 	}
 }
 
-// majorityLags counts no node that is down or has yet to copy the partition: waiting would not help those.
+// majorityLags reports whether most replicas of some partition say that they lag. It counts no node
+// that is down or has yet to copy the partition, since waiting would not help those.
 func (o *leaderState) majorityLags() bool {
 	lagging := map[cluster.NodeID]*cluster.Report{}
 	for id, r := range o.reports {
@@ -231,8 +234,8 @@ func (o *leaderState) reconfigure() bool {
 	return false
 }
 
-// canSwap is false if a swap would take joint consensus in a pair. That could never end, as it would need
-// both of the node's IDs at once. The node resumes the old one instead.
+// canSwap reports whether a node's new member ID can take the place of its old one. Between two voters it cannot if
+// that takes joint consensus, which would need both of the node's IDs at once. The node resumes the old one instead.
 func canSwap(r *cluster.Report, voters []cluster.MemberID) bool {
 	old := rejoin.MemberOf(r.Node.ID, voters)
 	return len(voters) > 2 || old == 0 || slices.Contains(r.Kept, old)
@@ -271,8 +274,8 @@ func resize(kind pb.ConfChangeType, member cluster.MemberID, voters int) pb.Conf
 	}
 }
 
-// shouldExcuse reports whether to go on without a voter that has long been silent, and that no
-// other node has replaced. A voter that restarts has to hear from all the others, which it then can.
+// shouldExcuse reports whether to remove a voter that has long been silent, and that no other node has replaced.
+// A voter that restarts has to hear from all the others, which it cannot while the silent one is among them.
 //
 // Only an odd number of voters shrinks, so a commit is on as many disks as before: two of three
 // become two of two. The price is that the absent node, once back, cannot stand in for one of

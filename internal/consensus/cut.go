@@ -8,15 +8,16 @@ import (
 	"readgate/internal/core/cluster"
 )
 
-// cutIndex returns the index up to which the log may be dropped. The log is the only durable copy of an event until
-// a majority of its partition has saved it. Any other holder that the cut passes has to copy the partition whole, and
-// is of no use if that majority is lost. So the log is kept for those too, and for fewer of them the larger it is:
+// cutIndex returns the index up to which the log may be dropped. The log is the only durable copy
+// of an event until a majority of its partition's replicas have saved it, so it is always kept for
+// those. Any other replica that the cut passes has to copy the partition whole, and is of no use if
+// that majority is lost. So the log is kept for the others too, but for fewer of them as it grows:
 //
-//   - Up to half of its budget, for all. A node that has to copy the partition anyway gets no more,
-//     so that its rebuild does not take the log to where the cut passes the partitions that it has got so far.
+//   - Up to half of its budget, for all. A node that has to copy the partition anyway gets no more. Otherwise
+//     its rebuild would fill the budget, and the cut would then pass the partitions that it had copied so far.
 //   - Up to the budget, for all that have a copy.
-//   - Up to a quarter more, for those of them that have been heard from lately. A log can be over its budget
-//     because of one node, and the last of each partition's replicas to checkpoint must not pay for that.
+//   - Up to a quarter more, for those that have a copy and have been heard from lately. One absent node can take the
+//     log over its budget, and a healthy replica must not have to copy its partition just because it checkpoints last.
 func (o *leaderState) cutIndex() uint64 {
 	saved := func(id cluster.NodeID, partition int) uint64 {
 		if r, ok := o.reports[id]; ok && r.Node.Incarnation == o.current.Node(id).Incarnation && r.Stored.Has(partition) {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// rivalTicks is how long it leaves another to win, once that has asked for pre-votes.
+	// rivalTicks is how long a member waits for a rival to win, once that has asked for pre-votes.
 	rivalTicks = 3
 )
 
@@ -77,7 +77,7 @@ func (m *member) receive(msg *pb.Message) {
 	}
 }
 
-// storingVote reports whether its vote in the latest election still waits for its disk.
+// storingVote reports whether the member's vote in the latest election still waits for its disk.
 func (m *member) storingVote() bool { return m.Log.Durable().Term < m.election }
 
 // electionTicks returns how long to leave to the latest election. To stand again discards the

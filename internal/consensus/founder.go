@@ -138,8 +138,8 @@ func (p *Peer) onFound(f *Founding) error {
 	return nil
 }
 
-// obstacleToFounding waits for all the nodes that the cluster needs. It then forms within seconds,
-// so that no copies of disks are taken while it has some voters but not all.
+// obstacleToFounding returns why the cluster cannot be founded yet, or nil. All the nodes that it needs must be
+// up. It then forms within seconds, so that no copies of disks are taken while it has some voters but not all.
 func (p *Peer) obstacleToFounding(f *Founding) error {
 	if heard := 1 + len(p.search.replies); heard < f.Settings.Replicas {
 		return fmt.Errorf("%d of %d nodes are up", heard, f.Settings.Replicas)

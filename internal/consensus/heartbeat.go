@@ -129,7 +129,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 
 // replyTo returns a reply with no map.
 func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
-	var poll uint64 // which counts toward no proof
+	var poll uint64 // if it stays 0, the reply counts toward no proof
 	//sim:plant unfenced-twin true 2
 	//sim:plant swap-beside-a-twin true 2
 	if asked != nil && p.Log.Roster().Granted(to.ID) == asked.tenure {

@@ -15,8 +15,9 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// Some vouches let the cluster go on with a log that may lack entries which had committed. Such a vouch is a loss.
-// Agents still remember the reads and the versions of those entries, so the cluster goes into quarantine, as after a restore.
+// A vouch is an operator's word that lets a node vote without proof of its disk. Some vouches let the
+// cluster go on with a log that may lack committed entries. Such a vouch is a loss. Agents still remember
+// the reads and the versions of those entries, so the cluster goes into quarantine, as after a restore.
 //
 // The invariants are:
 //
@@ -53,8 +54,8 @@ func mayLackCommits(voters []witness) bool {
 
 // vouchIsLoss reports whether a vouch for this node, now, would be a loss.
 //
-// A vouch for a disk that has forgotten nothing loses nothing, if the operator is right. A pair
-// does not rely on that: the word is of use there only if the other disk is lost.
+// A vouch for a disk that has forgotten nothing loses nothing, if the operator is right. That shortcut
+// is not taken between two voters, since there a vouch is of use only if the other disk is lost.
 func (p *Peer) vouchIsLoss() bool {
 	set := p.rejoin.Voters()
 	if !p.rejoin.Forgetful() && (len(set.Members) != 2 || len(set.Outgoing) > 0) {

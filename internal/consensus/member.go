@@ -27,7 +27,8 @@ type member struct {
 	applied     *applied
 	leaderState *leaderState // set while it leads and has applied all earlier terms
 
-	// relieved is set once it has been a voter with none to spare.
+	// relieved is set once it has been a voter while there were no more voters than replicas. Any voter
+	// that it was to replace has then gone.
 	relieved bool
 	// unbroken is set once it has, as a voter, seen an entry commit that came after lastAtStart.
 	// It had every commit then, and its disk cannot have been replaced since.

@@ -49,7 +49,7 @@ func (e *envelope) Fields(c *wire.Codec) {
 type heartbeat struct {
 	report     cluster.Report
 	tenure     cluster.Tenure
-	wants      bool // that tenure granted
+	wants      bool // it asks for that tenure to be granted
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	poll       uint64 // for the reply to repeat

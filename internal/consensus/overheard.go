@@ -10,8 +10,9 @@ import (
 // These bound what a follower keeps. They are several times what relays let the leader have at once.
 const maxOverheard, maxOverheardBytes = 1024, 16 << 20
 
-// overheard is the parcels that a follower has been sent, and that the log has yet to name. An entry has nothing of a
-// stored bundle's sessions, so without them the follower would begin its term as leader knowing of none.
+// overheard has the parcels that a follower has been sent, and that the log has yet to name. An
+// entry does not say which sessions were active in a stored bundle. So a follower keeps its window
+// of sessions up from these claims, and has that ready if it comes to lead.
 type overheard struct {
 	parcels []*parcel // oldest first
 	bytes   int
@@ -25,7 +26,7 @@ func (h *overheard) add(p *parcel) {
 	}
 }
 
-// claims returns those of a bundle, which are good until the next call, or nil. It drops its relay's earlier parcels.
+// claims returns a bundle's claims, which are good until the next call, or nil. It drops earlier parcels from the same relay.
 func (h *overheard) claims(name *bundle.Name) (found []*sequencer.Decoded) {
 	h.parcels = slices.DeleteFunc(h.parcels, func(p *parcel) bool {
 		if p.Bundle == *name {

@@ -7,10 +7,11 @@ import (
 	"readgate/internal/core/cluster"
 )
 
-// Raft keeps a leader in office while it reaches a majority of the members, even if it reaches no other node.
-// Every node reports to every member, so each counts those that it hears, and a leader hands over to one
-// that goes on hearing more. A node with a slow link may jam just the one to whoever leads, though. So a member
-// that has given way does not soon do so again for as few nodes, or the lead would go round.
+// Raft keeps a leader in office while it reaches a majority of the members, even if it reaches no other node. Every node reports
+// to every member, so each counts the nodes that it hears, and a leader hands over to a member that goes on hearing more.
+//
+// But a node with a slow link may jam its connection to whoever leads, and the lead would then go round for ever. So
+// a member that has given way does not do so again within giveWayEvery, unless it misses more nodes than it did then.
 
 const giveWayEvery = 5 * time.Minute
 

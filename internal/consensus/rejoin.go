@@ -24,7 +24,7 @@ import (
 //   - If the old ID ran on the node's disk, both are one acceptor under two names. One entry
 //     swaps them, and at every step the node can stand in for a second one that is lost. A
 //     joint configuration would need both names at once. If the disk is a copy, the old ID may
-//     still run on the original; but whoever has the entry refuses that one's tenure. See hosts.go.
+//     still run on the original; but whoever has the entry refuses that one's tenure. See package hosts.
 //   - If the disk is empty or known to be old, the old ID may be alive on a host that was
 //     given up for dead. Each could then make a majority with half of the others, so the swap
 //     takes joint consensus. The node has lost its data, so the cluster is not owed a second loss.
@@ -119,10 +119,12 @@ func (p *Peer) outdate() {
 	}
 }
 
-// mayHaveMoved is false if no other host can be using the node's member ID, since the map has the node at this address
-// and with this key. The address alone would not do, as a name can lead to another host on each side of a cut.
-// A cluster of two is no exception. Its every majority has the other node in it, but that can be two hosts as well.
-// Nor is one that has not formed, since the map that says so may be an old disk's.
+// mayHaveMoved reports whether another host may be using the node's member ID. None can be if the
+// map has the node at this address and with this key. The address alone would not do, as a name can
+// lead to another host on each side of a network partition.
+//
+// There is no exception for a cluster of two: every majority has the other node in it, but that node can be two hosts
+// as well. Nor is there one for a cluster that has not formed, since the map that says so may be an old disk's.
 func (p *Peer) mayHaveMoved() bool {
 	known := p.Directory.Map()
 	return known == nil || known.Node(p.Self.ID) == nil || p.mappedElsewhere(&p.Self)

@@ -18,8 +18,9 @@ func (m *member) fitToLead() bool { return m.Stalled() == 0 && !m.Log.DiskBehind
 
 // reviewDisk passes the lead on if the other members' disks are doing without this one. It is called at each tick.
 //
-// Until its disk is far behind, such a leader delays nobody, so it waits to be sure. After that nothing is
-// ordered. The entries that it lacks have committed, so they show too that the others are quicker.
+// A leader with a slow disk delays nobody at first, since the others make a majority. So it hands over only once they
+// are outrunBy entries ahead. If its disk falls far behind, it orders nothing more, and hands over after
+// timing.DiskBehindTicks. The entries that its disk lacks have committed, which also shows that the others are quicker.
 func (o *leaderState) reviewDisk() {
 	if o.diskBehindTicks++; !o.Log.DiskBehind() {
 		o.diskBehindTicks = 0
@@ -42,5 +43,6 @@ func (p *Peer) reviewProgress() {
 // in office, but cannot help it to commit. For a node that has restarted, such a leader is as good as none.
 func (p *Peer) logMoves() bool { return time.Since(p.search.moved) < timing.LeaderSilence }
 
-// Sheds reports whether the log is so long that a leader refuses reads and commits. Only the leader knows that of the holders' share.
+// Sheds reports whether the log is so long that a leader refuses reads and commits. Only the leader
+// also counts the bundles that holders keep.
 func (p *Peer) Sheds() bool { return max(p.Log.Bytes(), p.bundled.Load()) > 2*p.LogBytes }

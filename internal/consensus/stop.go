@@ -19,7 +19,7 @@ import (
 //  2. HandOver waits for that, and for the peers to say whether they are stopping too.
 //  3. Stop ends Raft, stores the stop note, and bids the deputy farewell.
 
-// stopReplicas is the only number of replicas with which a voter does so. Of five, two can be away with no such help.
+// stopReplicas is the only number of replicas with which a voter leaves a stop note. Of five, two can be away without one.
 const stopReplicas = 3
 
 // threeVotersWait bounds a wait that must leave time to hand over the lead.
@@ -78,7 +78,8 @@ func (o *leaderState) aVoterStops() bool {
 	})
 }
 
-// excusedThird returns the member ID without which a pair has gone on, or 0.
+// excusedThird returns the member ID of a third member that has no vote while the other two go on
+// as a pair, or 0. See shouldExcuse.
 func excusedThird(known *cluster.Map, voters []cluster.MemberID) cluster.MemberID {
 	if known == nil || !known.Formed || known.Settings.Replicas != stopReplicas || len(voters) != 2 {
 		return 0
@@ -159,7 +160,8 @@ func (p *Peer) while(ctx context.Context, step func() bool) {
 	}
 }
 
-// leavesStopNote is false if the note itself will reach the next process. That proves more, and needs no deputy.
+// leavesStopNote reports whether a stop note is of use. It is not if the rejoin.Note in memory will
+// reach the next process, since that proves more and needs no deputy.
 func (p *Peer) leavesStopNote() bool {
 	known := p.Directory.Map()
 	return !p.OneHost && !p.NoteLasts && p.rejoin.Resumable() != 0 && (known == nil || known.Settings.Replicas == stopReplicas)

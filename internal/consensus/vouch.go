@@ -21,7 +21,7 @@ const (
 	ErrNotHeard rpc.Error = "the node is not running, or cannot be reached"
 )
 
-// A word is an operator's, for a node's disk.
+// A word is an operator's request to vouch for a node's disk.
 type word struct {
 	nodeRequest
 	giveUp bool

@@ -181,7 +181,8 @@ func (f *Feed) merge(r Request, e *Entry) bool {
 	return true
 }
 
-// rest follows each Next, since there may be no other.
+// rest forgets the feed's open calls, and clears what it has reported as Unreached. Each Next ends
+// with it, since there may be no further one.
 func (f *Feed) rest(held *holdup) {
 	f.log.asked.forget(f.local.RPC)
 	for _, s := range f.groups {

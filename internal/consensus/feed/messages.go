@@ -27,7 +27,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.rulings)
 }
 
-// leadsTo reports whether the entries that answer r come to answer another request.
+// leadsTo reports whether a later request asks for the same as r, from the same index or further on.
 func (r Request) leadsTo(later Request) bool {
 	earlier := r.After <= later.After
 	r.After = later.After

@@ -41,7 +41,7 @@ func (p *pulls) ask(endpoint *rpc.Endpoint, source string, request *Request) {
 	}
 }
 
-// watch has those that are late fail, if they have been lost.
+// watch has the endpoint probe the calls that are late, so that any which has been lost fails.
 func (p *pulls) watch(endpoint *rpc.Endpoint) {
 	for _, o := range p.open {
 		if time.Since(o.at) > answerWithin {

@@ -101,8 +101,8 @@ func (h *Holder) onCopy(relay string, c *protocol.Copy) {
 	}
 }
 
-// takes is false for a bundle that the holder has no room for, or would delete at once.
-// A leader that sheds names nothing that counts, so only this bounds what relays store meanwhile.
+// takes reports whether the holder stores a bundle. It does not if that is damaged, has expired, or has no room.
+// Relays go on storing bundles while the leader sheds operations, so only this check bounds the disk then.
 func (h *Holder) takes(c *protocol.Copy) bool {
 	if l := h.ledger.Load(); l != nil && c.Name.Born < l.expiredBefore() {
 		return false

@@ -231,8 +231,8 @@ func (l *ledger) overdue() (due []*doubt) {
 	return due
 }
 
-// whole reports whether the node has all of a group's bundles that were named without its word, and has not long lacked any other.
-// The map has the node's incarnation, and is in force by a position.
+// whole reports whether the node has every bundle of a group that the log named before its present time in the group, and
+// has not long lacked any later one. The caller's map has the node's incarnation, and was in force by the position given.
 func (l *ledger) whole(g *cluster.Group, self cluster.NodeID, by readgate.Position) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -31,7 +31,7 @@ const (
 )
 
 const (
-	// maxQueuedOps does not keep out retractions: each follows a read that it let in.
+	// maxQueuedOps bounds the queue. Retract may exceed it, since each of its operations follows a read that was let in.
 	maxQueuedOps       = 1 << 18
 	maxSubmissionBytes = 1 << 20
 	// minPause is the shortest pause that is worth a timer.

@@ -13,16 +13,18 @@ import (
 // verdicts the leader says when each position was reached, and the client translates those times to
 // its own monotonic clock.
 //
-// Each exchange bounds the difference between the two clocks from both sides, since a message arrives
-// after it is sent. By the lower bound no position seems earlier than it was, so a fetch that was sent
-// after a commit's first byte cannot pass for an earlier one. By the upper bound none seems later, so an
-// agent that has had an answer is never told that its next request came first. Mostly the bounds are closer
-// together than any agent is quick, and the client takes the lower. Otherwise it stays near the upper,
-// but never more than timing.MaxDatingError above the lower.
+// Each exchange bounds the difference between the two clocks from both sides, since a message arrives after it is sent.
 //
-// Log time never runs fast, from one leader to the next either. If it has gained on this node's clock, that
-// has stood still, as in a suspended host, and nothing says when. The positions that are news then keep the
-// old difference, so that none of them seems earlier than a request from before the standstill.
+//   - By the lower bound no position seems earlier than it was. So a fetch that was sent after a
+//     commit's first byte cannot pass for an earlier one.
+//   - By the upper bound none seems later. So an agent that has had an answer is never told that its next request came first.
+//
+// Mostly the bounds differ by less than any agent takes to react, and the client takes the lower.
+// Otherwise it stays near the upper, but never more than timing.MaxDatingError above the lower.
+//
+// Log time never runs fast, even across a change of leader. So if it has gained on this node's clock, that clock
+// has stood still, as in a suspended host, and nothing says when. The positions that the client learns of then
+// are dated by the old difference, so that none of them seems earlier than a request from before the standstill.
 
 // A dating is the order's timeline on this node's clock.
 type dating struct {
@@ -45,7 +47,7 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) (placed time.Time) {
 	defer d.mu.Unlock()
 	drift := (now - d.measured).Abs() / timing.DriftShare
 	stoodStill := d.term != 0 && least > d.most+drift
-	if d.term == v.Term && d.least-drift <= most && !stoodStill { // or the leader's clock has
+	if d.term == v.Term && d.least-drift <= most && !stoodStill { // the old bounds hold unless the leader has changed, or either clock has stood still
 		least, most = max(least, d.least-drift), min(most, d.most+drift)
 	}
 	ahead := min(max(least, most-timing.DatingSlack), least+timing.MaxDatingError)

@@ -19,7 +19,7 @@ type Watcher interface {
 // Watch sets the client's one watcher. Call it before the endpoint starts.
 func (c *Client) Watch(w Watcher) { c.watcher = w }
 
-// SessionHorizon returns the sequencer's as last heard. A view from before it will be sent back.
+// SessionHorizon returns the sequencer's horizon for sessions, as last heard. A view from before it will be sent back.
 func (c *Client) SessionHorizon() readgate.Position {
 	return readgate.Position(c.sessionHorizon.Load())
 }

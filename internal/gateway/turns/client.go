@@ -25,8 +25,8 @@ const (
 	unlimited = time.Duration(math.MaxInt64)
 
 	hotListLife = 3 * announceEvery
-	// readerStreak is the loss in a row from which the keeper hears of a session that
-	// loses only on what it reads. Most such losses are bad luck, and there are many.
+	// The keeper hears of a session that loses only on shards that it reads once that has lost
+	// readerStreak times in a row. Most such losses are bad luck, and there are many.
 	readerStreak = 3
 )
 
@@ -179,7 +179,7 @@ func (c *Client) holdRejection(ctx context.Context, r Request, s *streak) {
 	}
 }
 
-// Failed ends any turn of a session whose commit came to nothing, and not for want of one.
+// Failed ends any turn of a session whose commit failed for a reason that no turn would help.
 func (c *Client) Failed(session string, writes []readgate.Write) {
 	if c.hotAmong(writes) != nil {
 		c.tell(Request{Step: Failed, Session: session})

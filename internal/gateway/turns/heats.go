@@ -10,15 +10,15 @@ import (
 // A heat is a turn that several waiters share, and the quickest wins. It reserves
 // nothing, and only gives them all a fresh version at the same moment.
 //
-// Its lanes go to the oldest waiters, at the price of an attempt each. It also takes
-// every read whose hold is about to run out. Those attempts would be made anyway,
-// and begun in the middle of a turn they would be sure to lose.
+// The places in a heat, its lanes, go to the oldest waiters. Each costs an attempt, since only one
+// can win. A heat also takes every read whose hold is about to run out. Those attempts would be
+// made anyway, and if they began in the middle of a turn they would be sure to lose.
 //
 // Only holding saves attempts. A reservation saves none, and makes the shard wait for its holder
 // though others are ready. So a writer goes alone only if it would otherwise starve.
 const (
 	maxLanes = 7
-	// Heats have maxLanes while a round of the queue fits in freeHolds of a read.
+	// A heat has maxLanes as long as the whole queue can be served within freeHolds times the time for which a read is held.
 	freeHolds = 2
 	// Whoever gives every request longer than longTimeout gets turns in strict order.
 	longTimeout = 5 * time.Second
@@ -31,8 +31,8 @@ const (
 	// A turn alone that others could not wait out, or that held up a light write,
 	// is followed by recoveryFactor times as long with heats only.
 	recoveryFactor = 2
-	// Writers become overdue in bunches. So time with heats only counts ahead, for savedTurns turns alone at most.
-	// That does not excuse a turn that ran out, or that held up a light write.
+	// Writers become overdue in bunches. So a shard that has had only heats saves up recovery time, for
+	// savedTurns turns alone at most. It cannot spend that on a turn that ran out, or that held up a light write.
 	savedTurns = 8
 )
 
@@ -61,7 +61,8 @@ func (w *waiter) busiest() *shard {
 // slow reports whether the writer of one shard takes too long ever to win a heat.
 func (w *waiter) slow() bool { return w.think > 2*w.writes[0].pace() }
 
-// overdue reports whether the waiter has seen nearly two rounds of others win. It then leaves nothing more to chance.
+// overdue reports whether nearly twice as many others as are in the queue have won since the waiter
+// joined. It then needs a turn alone.
 func (w *waiter) overdue() bool {
 	s := w.busiest()
 	return w.passed() > max(s.queue*7/4, minPassed)
@@ -92,8 +93,8 @@ func (s *shard) charge(now time.Time, took time.Duration, satOn bool) {
 // outlastsHolds reports whether the waiter's turn has lasted longer than a commit can wait for it.
 func (w *waiter) outlastsHolds(now time.Time) bool { return now.Sub(w.began) > timing.MaxCommitHold }
 
-// width returns the number of lanes. The longer a round takes, the more attempts
-// come from holds that run out, and the fewer can be spared.
+// width returns the number of lanes. The longer the queue takes to serve, the more attempts come
+// from holds that run out, and the fewer can be spent on lanes.
 func (s *shard) width(timeout time.Duration) int {
 	if s.frugal {
 		return 1

@@ -157,7 +157,7 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 		w = &waiter{session: r.Session, place: cmp.Or(r.Ticket.Place, q.places), joined: now}
 		q.waiters[r.Session] = w
 	}
-	// Reads go stale by turns, so those that did before stay claimed.
+	// A different input may be stale at each loss, so those of earlier losses stay claimed.
 	reads := slices.Clone(r.Reads)
 	for _, s := range w.reads {
 		reads = append(reads, s.name)
@@ -297,8 +297,8 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 	return hot
 }
 
-// reviewFrugal decides on which shards attempts count for more than accepts. Every node
-// is told of those, so only maxFrugal of them may have less than a crowd.
+// reviewFrugal decides which shards are frugal: there, saving attempts matters more than quick accepts.
+// Every node is told of those, so only maxFrugal of them may have fewer than crowdOn waiters.
 func (q *Queues) reviewFrugal(now time.Time) {
 	room := maxFrugal
 	for _, s := range q.shards {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A blind retry is answered at once freeRepeats times, and then ever more slowly.
+	// A commit that is sent again with no new read is answered at once freeRepeats times, and then ever more slowly.
 	freeRepeats = 2
 	minBackoff  = 20 * time.Millisecond
 	maxBackoff  = time.Second

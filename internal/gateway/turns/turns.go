@@ -1,11 +1,13 @@
 // Package turns makes the writers of a contended shard wait before they think,
 // and lets them through in turns, oldest first.
 //
-// Agents cannot be changed, so its only lever is when they are answered. A
-// session that loses joins a queue. Its rejection and its next read are held for
-// as long as its client waits, and when its turn comes the read is served. Most turns are heats,
-// which reserve nothing. A writer that would starve in those gets the shard to itself: other
-// commits wait until that turn is over.
+// Agents cannot be changed, so all that it controls is when they are answered. A session loses when its
+// commit is rejected, and wins when one is accepted. A session that loses joins a queue. Its rejection
+// and its next read are held for as long as its client waits, and when its turn comes the read is served.
+//
+// Most turns are heats: several waiters are served at once and race, and nothing is reserved. A
+// writer that would starve in those gets a turn alone, and other commits wait until that is over. A
+// turn may also guard the shards that its writer only reads, by making commits to those wait.
 //
 // All of this is soft state, which can delay or reject a commit but never let one through. Every
 // commit is validated as if turns did not exist, and whatever fails here lets the request go ahead.
@@ -59,7 +61,7 @@ type Request struct {
 	Ticket Ticket
 }
 
-// A Ticket is what a new keeper needs to put a waiter back in its place.
+// A Ticket is what a new keeper needs to put a waiter back in its place. It has nothing to do with the sequencer's tickets.
 type Ticket struct {
 	Place  uint64 // 0 if there is none
 	Writes []string

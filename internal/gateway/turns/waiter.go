@@ -66,12 +66,12 @@ type waiter struct {
 	joinedAt       int              // the accepts that the gauge would have had when it joined
 	patient        bool             // its client waits for longer than usual
 	away           bool             // its rejection has been answered, and it has not read since
-	timed          bool             // its latest attempt has been
-	overran        bool             // a turn alone, and committed afterwards
+	timed          bool             // the think time of its latest attempt has been measured
+	overran        bool             // it has overrun a turn alone, and committed afterwards
 	crossed        int              // its turns alone that a light write has ended
 	returned       bool             // it has tried again, so it is no passer-by
 	think          time.Duration    // the longest seen, as far as it is believed
-	longest        [2]time.Duration // of its attempts, in that order
+	longest        [2]time.Duration // its longest attempt, and its second longest
 	joined, seen   time.Time
 	answered       time.Time // when it could start to think; zero once it has committed
 
@@ -96,13 +96,13 @@ type shard struct {
 	// A frugal shard has turns however few its losers are, and spends no attempt on a quicker accept.
 	frugal    bool
 	frugalTil time.Time
-	patient   bool // one of its waiters is, as of the last review
+	patient   bool // one of its waiters is patient, as of the last review
 	due       int  // the waiters that have had their rejections, and are yet to read
 	announced bool // the gateways have had time to hear that it is hot
 
 	// What the present turn alone has cost others. See recoveryFactor.
 	disturbed   bool // it has held up a light write
-	outlasted   bool // another's hold
+	outlasted   bool // it has outlasted another session's hold
 	recoversTil time.Time
 	yieldsTil   time.Time // it has no firm turn until then
 
@@ -168,7 +168,7 @@ func (w *waiter) passed() int {
 	return w.gauge.accepts - w.joinedAt
 }
 
-// countFrom carries that number over to the waiter's new claims.
+// countFrom makes passed go on from a number, after the waiter's claims have changed.
 func (w *waiter) countFrom(passed int) {
 	if w.gauge = w.busiest(); w.gauge != nil {
 		w.joinedAt = w.gauge.accepts - passed
