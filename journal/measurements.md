@@ -717,3 +717,50 @@ These are the times of the other zones' agents, in ms, who made their 5,330 atte
 
 - Before [the rebuild was slowed](zones.md#a-lost-zone), one run had 247 / 447 ms with two zones. That build was not run again beside these.
 - The p99 over the absence is within the promised 100 / 250 ms, but the reads' is not in the rebuild's first two seconds. Nor was it in the second of the return in two runs: 136 and 110 ms.
+
+## `e0e26785` against `a33ee10` and `d6c2ca4a`
+
+    go run ./bench/compare --quick --rounds 3 --duration 7s --warmup 4s --loads 1,2,3.2 --systems first=PATH,before=PATH,readgate
+
+`a33ee10` is the first version. `d6c2ca4a` is the build before the record of commits, old versions kept by time, the version byte in frames, S3 and search.
+From here on every build is driven by the newest swarm, and "stolen CPU" is the rise of `steal` in `/proc/stat` over all 32 cores while the run was timed. 80 GB of memory were written once before the first run.
+The workload is `closed`, and each cell gives the three runs in order. No run had an error, a violation or a needless rejection.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms | busy cores | node MB | disk MB | stolen CPU, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `e0e26785` | 6,998 / 7,104 / 7,516 | 8,863 / 8,973 / 9,195 | 860 / 811 / 699 | 7.1 / 6.2 / 4.7 | 13.4 / 11.9 / 9.2 | 9.6 / 8.2 / 6.5 | 43.2 / 25.8 / 23.9 | 6.0 / 5.8 / 5.3 | 4,557 / 4,557 / 4,555 | 10,326 / 10,237 / 10,352 | 1.6 / 0.2 / 0.0 |
+| | `d6c2ca4a` | 6,777 / 6,724 / 7,607 | 9,088 / 9,086 / 9,216 | 832 / 800 / 666 | 5.3 / 5.4 / 4.6 | 11.9 / 10.8 / 10.0 | 7.1 / 7.1 / 6.5 | 23.9 / 16.1 / 15.1 | 5.6 / 5.4 / 5.1 | 4,451 / 4,495 / 4,521 | 10,196 / 10,184 / 10,226 | 0.4 / 0.1 / 0.0 |
+| | `a33ee10` | 6,840 / 7,037 / 7,158 | 8,392 / 8,839 / 8,879 | 1,415 / 1,291 / 1,216 | 10.0 / 7.4 / 7.1 | 27.9 / 14.8 / 14.0 | 11.7 / 8.2 / 7.7 | 61.7 / 35.4 / 29.7 | 9.7 / 9.1 / 8.7 | 4,905 / 4,900 / 4,909 | 11,185 / 11,201 / 11,214 | 8.3 / 0.1 / 0.0 |
+| 2 | `e0e26785` | 11,545 / 11,787 / 12,012 | 14,671 / 14,670 / 15,126 | 748 / 737 / 673 | 10.0 / 10.2 / 8.9 | 20.8 / 20.4 / 18.1 | 11.5 / 11.5 / 10.6 | 23.9 / 22.9 / 21.2 | 8.6 / 8.7 / 8.1 | 4,847 / 4,851 / 4,871 | 11,162 / 11,129 / 11,270 | 0.3 / 0.6 / 0.1 |
+| | `d6c2ca4a` | 12,017 / 12,065 / 12,592 | 14,810 / 15,224 / 15,299 | 699 / 669 / 628 | 9.6 / 8.7 / 8.3 | 19.2 / 17.0 / 16.7 | 11.2 / 10.6 / 10.4 | 22.0 / 20.0 / 20.0 | 8.4 / 8.1 / 7.9 | 4,687 / 4,731 / 4,702 | 11,035 / 11,063 / 11,129 | 1.0 / 0.1 / 0.1 |
+| | `a33ee10` | 8,466 / 10,110 / 10,388 | 10,345 / 12,626 / 12,898 | 1,237 / 1,067 / 1,040 | 23.9 / 15.1 / 13.7 | 62.9 / 39.9 / 44.9 | 34.1 / 19.6 / 17.4 | 116 / 68.1 / 68.1 | 10.5 / 10.8 / 10.8 | 4,985 / 4,978 / 4,999 | 12,233 / 12,507 / 12,549 | 11.1 / 0.1 / 0.0 |
+| 3.2 | `e0e26785` | 14,120 / 14,356 / 14,620 | 17,163 / 17,650 / 18,415 | 713 / 709 / 681 | 14.5 / 13.7 / 12.7 | 37.6 / 34.1 / 29.7 | 15.1 / 14.3 / 13.4 | 58.1 / 36.1 / 33.4 | 10.1 / 10.2 / 10.0 | 5,124 / 5,117 / 5,180 | 12,296 / 12,197 / 12,381 | 0.9 / 0.4 / 0.1 |
+| | `d6c2ca4a` | 14,090 / 14,484 / 14,865 | 16,809 / 18,021 / 18,574 | 715 / 703 / 665 | 15.7 / 13.2 / 12.4 | 34.1 / 32.1 / 27.9 | 16.4 / 13.7 / 13.2 | 36.9 / 33.4 / 28.5 | 10.1 / 10.2 / 9.9 | 4,929 / 5,060 / 4,917 | 11,961 / 12,085 / 12,261 | 13.6 / 0.2 / 0.1 |
+| | `a33ee10` | 10,135 / 10,825 / 10,784 | 11,985 / 13,502 / 13,031 | 1,055 / 1,015 / 1,010 | 26.9 / 22.5 / 22.9 | 72.3 / 54.8 / 73.7 | 40.7 / 34.1 / 34.1 | 121 / 105 / 103 | 10.7 / 11.0 / 10.9 | 4,995 / 5,028 / 5,017 | 13,407 / 13,831 / 13,870 | 2.6 / 0.1 / 0.1 |
+
+- The new features cost something. In eight pairs of nine an accept took more CPU than at `d6c2ca4a`: 3% in the median pair, 7 to 10% at load 2, and 0 to 2% at load 3.2. At load 2 there were 2 to 5% fewer accepts.
+  The disks hold 1% more, and the largest node 30 to 260 MB more memory. The new build always ran last in its round, so an effect of the order is not ruled out.
+- We looked for one cause and found none. In the difference of two builds' profiles (`cedda20e` against `d6c2ca4a`, 123 CPU-seconds, a quarter of the scale, on the development machine) no function's share rose by over 1%.
+  The largest rises were the members' `apply`, by 0.6% of all CPU, and the replicas', by 0.55%.
+
+## `caf1bc56` beside the alternatives
+
+    go run ./bench/compare --quick --rounds 3 --duration 7s --warmup 4s --loads 0.2,2 --systems postgres,valkey,etcd,readgate,floor
+
+PostgreSQL 18.6 and Valkey 9.1.0 are conda-forge's, and etcd 3.7.5 is built from its module. The floor ran only at load 2, and is not checked. No other history had a violation or a needless rejection, and no request was given up.
+
+| load | system | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms | busy cores | node MB | disk MB | stolen CPU, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.2 | Readgate | 1,599 / 1,602 / 1,602 | 1,991 / 1,995 / 1,995 | 1,882 / 1,671 / 1,715 | 2.6 / 2.4 / 2.4 | 8.7 / 6.2 / 6.5 | 3.9 / 3.5 / 3.6 | 26.3 / 27.9 / 34.1 | 3.0 / 2.7 / 2.7 | 4,405 / 4,454 / 4,402 | 9,752 / 9,758 / 9,754 | 0.1 / 0.0 / 0.0 |
+| | PostgreSQL 18 | 1,585 / 1,587 / 1,587 | 1,973 / 1,976 / 1,975 | 4,906 / 4,836 / 4,878 | 5.1 / 4.1 / 4.7 | 29.7 / 25.3 / 27.4 | 4.0 / 3.2 / 3.6 | 37.6 / 34.7 / 35.4 | 7.8 / 7.7 / 7.7 | 2,635 / 2,828 / 2,876 | 16,486 / 16,487 / 16,484 | 0.3 / 0.1 / 0.2 |
+| | Valkey 9 | 1,546 / 1,544 / 1,522 | 1,920 / 1,919 / 1,889 | 3,005 / 2,951 / 3,062 | 12.4 / 11.9 / 13.7 | 187 / 160 / 237 | 12.4 / 11.9 / 14.3 | 352 / 397 / 534 | 4.6 / 4.6 / 4.7 | 3,796 / 3,799 / 3,805 | 15,063 / 15,011 / 14,686 | 0.1 / 0.1 / 0.1 |
+| | etcd 3.7 | 1,091 / 1,293 / 1,087 | 1,349 / 1,584 / 1,302 | 6,971 / 6,126 / 6,810 | 101 / 61.7 / 103 | 405 / 456 / 503 | 307 / 202 / 326 | 1,134 / 1,302 / 1,556 | 7.6 / 7.9 / 7.4 | 3,965 / 3,963 / 3,938 | 14,428 / 13,954 / 15,043 | 0.1 / 0.0 / 0.0 |
+| 2 | Readgate | 11,574 / 11,684 / 11,733 | 14,306 / 14,375 / 14,804 | 781 / 764 / 724 | 10.8 / 10.6 / 9.8 | 23.4 / 25.3 / 20.0 | 12.2 / 11.9 / 11.2 | 25.8 / 27.9 / 23.9 | 9.0 / 8.9 / 8.5 | 4,658 / 4,684 / 4,644 | 10,649 / 10,797 / 10,686 | 0.7 / 0.5 / 0.2 |
+| | PostgreSQL 18 | 4,388 / 4,485 / 1,883 | 5,132 / 5,245 / 2,469 | 2,148 / 2,111 / 2,579 | 59.3 / 54.8 / 70.9 | 211 / 326 / 2,179 | 257 / 237 / 438 | 842 / 826 / 2,992 | 9.4 / 9.5 / 4.9 | 3,735 / 4,134 / 3,433 | 21,087 / 21,384 / 19,742 | 0.1 / 0.1 / 0.1 |
+| | Valkey 9 | 1,064 / 3,216 / 3,288 | 1,184 / 3,656 / 3,781 | 1,816 / 1,381 / 1,370 | 76.7 / 61.7 / 79.8 | 5,751 / 590 / 514 | 262 / 319 / 242 | 2,992 / 3,647 / 1,252 | 1.9 / 4.4 / 4.5 | 3,770 / 4,010 / 4,016 | 10,068 / 10,946 / 11,084 | 0.0 / 0.0 / 0.1 |
+| | etcd 3.7 | 1,598 / 1,700 / 1,914 | 1,825 / 1,935 / 2,184 | 4,955 / 4,445 / 4,161 | 215 / 211 / 191 | 567 / 638 / 602 | 567 / 590 / 614 | 1,355 / 1,382 / 1,382 | 7.9 / 7.6 / 8.0 | 4,821 / 5,079 / 4,994 | 16,572 / 16,118 / 14,163 | 0.1 / 0.0 / 0.0 |
+| | the floor | 19,622 / 19,740 / 19,642 | 19,622 / 19,740 / 19,642 | 373 / 355 / 365 | 0.3 / 0.3 / 0.3 | 4.0 / 2.4 / 4.9 | 0.4 / 0.4 / 0.4 | 7.1 / 3.7 / 8.9 | 7.3 / 7.0 / 7.2 | 6,795 / 6,303 / 7,165 | 0 / 0 / 0 | 0.4 / 0.2 / 0.1 |
+
+- This is their first comparison on `closed`. Their best rates are close to those on `peak`: 4,712, 3,347 and 1,446.
+- Valkey's first run at load 2 accepted nothing for 2.6 s, and 1,492 tries failed. PostgreSQL's third used half the cores of its others. The host took no CPU then. We suspect the one disk, and did not check.
+- PostgreSQL misses the limit for reads only narrowly at load 0.2, so it may keep it a little below.
