@@ -100,8 +100,8 @@ func (x *exchange) sendOverloaded() *api.Problem {
 	if x.overRate {
 		p, text = overRate, overRateJSON
 	}
-	if x.post.toolErrors != nil {
-		x.sendToolErrors(p)
+	if x.post.toolErrors != nil || x.target.s3 != nil { // each has its own form
+		x.refuse(p)
 		return nil
 	}
 	x.beginProblem(p)

@@ -114,3 +114,11 @@ func TestS3TokenWorksOnEveryNodeAndIsNeverTakenForNone(t *testing.T) {
 	there.issue(`"write": ["team/"]`)
 	there.as("new", tokens[0].Secret).do("GET", "/team/a", "").is(403, "AccessDenied", "revoked")
 }
+
+func TestS3OverTheRateIsToldToSlowDown(t *testing.T) {
+	s := serveS3(t, httpapi.Config{WithinRate: func(holder string) bool { return holder != "hasty" }})
+	ann := s.as("ann", strings.TrimPrefix(s.bearer(`{"holder": "hasty", "write": ["team/"]}`), "Authorization: Bearer "))
+	ann.do("PUT", "/team/a", "1").is(503, "SlowDown", "quota")
+	ann.do("GET", "/team?list-type=2", "").is(503, "SlowDown", "quota")
+	ann.do("HEAD", "/team/a", "").is(503, "")
+}
