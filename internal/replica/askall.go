@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"readgate"
 	"readgate/internal/base/timing"
@@ -18,28 +19,43 @@ const askWorkers = 64
 
 // askAll puts a question to every partition. It first calls as few nodes as hold them all, and each says which
 // partitions its answer covers. Whatever a node could not answer at once is asked of all that partition's replicas.
-func askAll[A any](ctx context.Context, s *Store,
+//
+// That second step costs a hundred times the first, just when nodes are slow. Callers whose number nothing else
+// bounds give turns for it. One that has had to wait for its turn first tries the nodes again.
+func askAll[A any](ctx context.Context, s *Store, turns *semaphore.Weighted,
 	ofNode func(source string, wanted *cluster.PartitionSet) (A, *cluster.PartitionSet),
 	ofPartition func(ctx context.Context, partition int) (A, error),
 ) (answers []A, _ error) {
 	partitions := len(s.Directory.Map().Partitions)
 	var mu sync.Mutex
 	var answered cluster.PartitionSet
-	var calls sync.WaitGroup
-	for source, wanted := range s.router.Cover(partitions) {
-		calls.Go(func() {
-			answer, covered := ofNode(source, wanted)
-			mu.Lock()
-			defer mu.Unlock()
-			answers = append(answers, answer)
-			for partition := range partitions {
-				if covered.Has(partition) {
-					answered.Add(partition)
+	askNodes := func() {
+		var calls sync.WaitGroup
+		answers, answered = nil, cluster.PartitionSet{}
+		for source, wanted := range s.router.Cover(partitions) {
+			calls.Go(func() {
+				answer, covered := ofNode(source, wanted)
+				mu.Lock()
+				defer mu.Unlock()
+				answers = append(answers, answer)
+				for partition := range partitions {
+					if covered.Has(partition) {
+						answered.Add(partition)
+					}
 				}
-			}
-		})
+			})
+		}
+		calls.Wait()
 	}
-	calls.Wait()
+	if askNodes(); answered.Len() < partitions && turns != nil {
+		if !turns.TryAcquire(1) {
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			askNodes()
+		}
+		defer turns.Release(1)
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(askWorkers)

@@ -42,7 +42,7 @@ func (s *Store) list(ctx context.Context, request listing, at readgate.Position)
 	query := namesQuery{target{atLeast: at}, request}
 	query.limit = min(request.limit, int(mean+4*math.Sqrt(mean))+4)
 
-	pages, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*namesPage, *cluster.PartitionSet) {
+	pages, err := askAll(ctx, s, nil, func(source string, wanted *cluster.PartitionSet) (*namesPage, *cluster.PartitionSet) {
 		answer := askNode(ctx, s, source, rpc.NodeNames, &nodeNamesQuery{query, *wanted, request.limit}, s.serveNodeNames)
 		return &answer.namesPage, &answer.partitions
 	}, func(ctx context.Context, partition int) (*namesPage, error) {

@@ -20,6 +20,9 @@ import (
 // recentPositions is about a second of a busy cluster. A search that goes back further may have to wait for a disk.
 const recentPositions = 100_000
 
+// recordTurns is how many searches of the record may be asking single partitions at a time. See askAll.
+const recordTurns = 2
+
 // SearchRecord carries out a search of all partitions' logbooks. If it is
 // gapless, it fails with ErrGone once no replica of some partition that answers goes back far enough.
 func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*record.Found, error) {
@@ -30,7 +33,7 @@ func (s *Store) SearchRecord(ctx context.Context, search *record.Search) (*recor
 	if s.held.Load() > 0 && !s.lagging() { // if it is only busy, a call for each of its partitions would make that worse
 		s.applied.Await(ctx, uint64(search.Through), timing.AskTimeout/2)
 	}
-	parts, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*record.Found, *cluster.PartitionSet) {
+	parts, err := askAll(ctx, s, s.recordTurns, func(source string, wanted *cluster.PartitionSet) (*record.Found, *cluster.PartitionSet) {
 		q := &nodeRecordQuery{*search, *wanted}
 		q.Bounds = q.Share(wanted.Len(), partitions)
 		answer := askNodeWithin(ctx, s, timeout, source, rpc.NodeRecord, q, s.serveNodeRecord)

@@ -115,11 +115,12 @@ type Store struct {
 	wakeKeepAt atomic.Int64
 	bells      bells
 
-	lastWrites lastWrites
-	unnamed    unnamedBlobs
-	router     *route.Router
-	listings   listings
-	scanCores  *semaphore.Weighted
+	lastWrites  lastWrites
+	unnamed     unnamedBlobs
+	router      *route.Router
+	listings    listings
+	recordTurns *semaphore.Weighted
+	scanCores   *semaphore.Weighted
 
 	stager   *staging.Stager
 	copies   recovery.Sender
@@ -208,6 +209,7 @@ func Open(cfg Config) (*Store, error) {
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.scanCores = semaphore.NewWeighted(allScanCores)
+	s.recordTurns = semaphore.NewWeighted(recordTurns)
 	s.cycle.Store(new(cycle))
 	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}

@@ -165,7 +165,7 @@ func (s *Store) serveNodeUsage(ctx context.Context, q *nodeUsageQuery) (*nodeUsa
 
 // FolderSize returns what a folder holds. Each partition answers as of a position or later.
 func (s *Store) FolderSize(ctx context.Context, folder string, atLeast readgate.Position) (total FolderSize, _ error) {
-	shares, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*FolderSize, *cluster.PartitionSet) {
+	shares, err := askAll(ctx, s, nil, func(source string, wanted *cluster.PartitionSet) (*FolderSize, *cluster.PartitionSet) {
 		answer := askNode(ctx, s, source, rpc.NodeUsage, &nodeUsageQuery{usageQuery{target{atLeast: atLeast}, folder}, *wanted}, s.serveNodeUsage)
 		return &answer.FolderSize, &answer.partitions
 	}, func(ctx context.Context, partition int) (*FolderSize, error) {
