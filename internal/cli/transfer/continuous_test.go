@@ -137,6 +137,7 @@ func TestAContinuousBackupRestoresAMoment(t *testing.T) {
 	equal(t, "the large shard", s.want("", "cy", "GET", "large", "").body == strings.ToUpper(long), true)
 	s.want(api.NotFound, "cy", "GET", "later", "")
 	equal(t, "the deleted name", strings.Contains(s.want(api.NotFound, "-", "GET", operator.ShardPath+"?name=gone", "").body, "was deleted"), true)
+	equal(t, "whether the shards' inputs count as not known", strings.Contains(s.want("", "-", "GET", operator.OutdatedPath, "").body, `"unknown":3`), true)
 	s.want(readgate.SessionPruned, "cy", "PUT", "plan", "in quarantine")
 	s.want("", "-", "DELETE", operator.QuarantinePath, "")
 	for key, session := range map[string]string{"before": "ann", "accepted": "ann", "rejected": "bob", "reset": "bob"} {

@@ -67,6 +67,7 @@ func (s *Stager) Keep(ctx context.Context, blobs []Blob) (err error) {
 	if s.LowDisk() {
 		return errLowDisk
 	}
+	defer s.Stored()
 	stored := make(chan error, len(blobs))
 	done := func(err error) { stored <- err }
 	for _, b := range blobs {

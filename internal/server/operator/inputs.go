@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/record"
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
 
@@ -104,7 +105,7 @@ func (o *routes) outdated(r *http.Request) (any, error) {
 				found.Shards = append(found.Shards, OutdatedShard{
 					origin.Shard, c.Position, readgate.ShowSession(c.Session), c.Time.UTC(), readsOf(origin.Changed[:shown]), len(origin.Changed) - shown,
 				})
-			case c == nil || c.ReadSet.Omitted > 0 || c.ReadSet.Unknown:
+			case c == nil || c.ReadSet.Omitted > 0 || c.ReadSet.Unknown || c.Session == gateway.RestoreSession:
 				found.Unknown++
 			}
 		}
