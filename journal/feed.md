@@ -58,6 +58,31 @@ Finding 61 changes under load took 0.06 to 0.19 s, where asking for 100,000 hist
 Each shard is reverted in a commit of its own. One commit for all would hide the states in between, but a single busy shard would fail it for ever, and a commit has at most 1,000 writes.
 A second run knows its earlier work by the content, and not by a note: a shard that is as it was needs nothing. That also covers a write whose answer was lost.
 
+## Ten minutes later
+
+One run of `bench/history --server-cores 7 --consumers 1 --sessions=false` at f83308ae, with default limits, the data on tmpfs, a continuous backup beside it, and the leader killed once.
+The rest of the host was overloaded, and an accept cost 1,345 µs. So the nodes carried 4,887 of the 8,000 attempts a second, and **ten minutes of the whole peak have not been run**.
+
+| | |
+|---|---|
+| finding the rogue's 61 changes, among 2.59 million commits | 0.30 s |
+| undoing 60, and leaving the one that a colleague had changed | 0.42 s |
+| old versions, the record, and the directory, on each node | 4,176 MiB, about 560 MB, and 8,509 MiB |
+| the largest process, of 5,632 MiB | 5,399 MB |
+| the consumer's lag, p99 | 97 ms in all. In the 3 s after the leader's death it was 205 ms, which misses the target |
+
+That is 1.7 KB of old versions for each accept, or 12 MB a second at the peak. The 19 MB that we size by is from a shorter trial, and leaves room.
+The backup's first base was cut short by the leader's death, so it began after the rogue's changes, and only later moments could be restored. Its latest gave 214,363 shards and 3.3 million keys to one node in 84 s, with the 60 undone.
+
+## Under faults
+
+Six writers noted every answer while the cluster was upgraded from format 6. Its three nodes were then wiped in turn, one was put back from an old copy and one paused, three were added, and the first three removed.
+In each run the feed on every node had exactly the accepted commits, `why` had their reads, sampled old versions were right, and restores to random positions matched the writers' notes.
+It showed that [`changes --follow` never learnt of new nodes](bugs/changes-never-learn-new-nodes.md).
+
+In one early run, 2 of 300 sampled keys ran after a restore to the last accept. That check did not note which, and wrongly took in rejections that came after that position, whose keys may run.
+That is the likely cause, but it is not proved. Twelve more runs tried every key from before the restored position, 71,527 times in all, and none ran again.
+
 ## Not done
 
 `outdated` judges each commit's reads as it would a session's, one commit at a time. For 200,000 shards that took 29 s on the busy host. Looking up each input once for a page would be the next step.
