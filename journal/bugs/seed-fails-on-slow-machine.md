@@ -17,4 +17,6 @@ Only the limit for one simulated second still goes by CPU, since a goroutine tha
 
 **Tried.** Making seeds cheaper. The profile of two seeds is flat: `memmove` has 4.6%, and no other function 2%.
 
+The count was also printed in each log, and two runs of a seed then differed by one wake-up in 500,000. It included goroutines outside the simulated world, which is the likely cause. Those no longer count, and only a run that fails prints it.
+
 **Test.** A loop that sleeps for a microsecond, put into a run by hand, fails it.

@@ -8,7 +8,7 @@ var runtimeEdits = []edit{
 	after("runtime", "\tbubble  *synctestBubble\n", "process *SimProcess\n"),
 	after("runtime", "newg.bubble = callergp.bubble\n", "newg.process = callergp.process\n"),
 	after("runtime", "\tgp.bubble = nil\n\tgp.fipsOnlyBypass = false\n", "gp.process = nil\n"),
-	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() { SimWakeups++; simHold(gp) }\n"),
+	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() && gp.bubble != nil { SimWakeups++; simHold(gp) }\n"),
 	{"runtime", "\t\treturn sec, nsec, 0\n", `
 		if p := getg().process; p != nil { sec += p.WallOffsetNanos / 1e9 }
 		return sec, nsec, bubble.now` + "\n"},

@@ -238,7 +238,7 @@ func (w *world) finish(failure string) {
 	}
 	report := w.check()
 	w.reached["requests"], w.reached["commits accepted"] = report.Ops, report.Accepted
-	w.reached["simulated seconds"], w.reached["wake-ups"] = int(time.Since(w.began).Seconds()), *wakeups
+	w.reached["simulated seconds"] = int(time.Since(w.began).Seconds())
 	for _, name := range slices.Sorted(maps.Keys(w.reached)) {
 		print("reached: ", name, " ×", w.reached[name], "\n")
 	}
