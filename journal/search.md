@@ -90,4 +90,4 @@ That was `readgate swarm --workload peak --scale 0.2 --load 2` for 7 s. Both bui
 - I had the record of commits keep only a hash of each answer, to save room. `readgate outdated` then took every search for changed, since it checks the answer again.
 - A pattern that takes a minute for one shard outlasted its calls, which were then put to every replica. Its refusal came after 3.8 s. One shard now has half a second.
 - `?regex=\d+`, pasted into a URL, searched for a digit and a space.
-- A simulation with five times the usual searchers failed its strict check on an `unread_target`. A trace showed the session evicted for lack of memory, which that check takes not to happen. The searchers now make fewer sessions.
+- A simulation with five times the usual searchers failed its strict check on an `unread_target`. A trace showed the session evicted for lack of memory, and the searchers were made to open fewer sessions. That hid [a bug](bugs/newest-sessions-evicted-first.md), which has since been fixed.

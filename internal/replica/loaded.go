@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"time"
+
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/session"
 )
 
@@ -37,6 +40,38 @@ func (r *replica) keepOrUnload(id readgate.ID, s *cachedSession) {
 	if s.inParts() {
 		s.State, s.parts.summary = session.Summary(s.Active()), true
 	}
+}
+
+// evictSessions drops idle sessions from memory, and others that are over the replica's share of the budget. None is dirty.
+//
+// A session that has just been active has the first claim. It may have a commit in flight, and only its state
+// in memory can show the reads at that commit's arrival. To evict any other costs only a read of the disk.
+func (r *replica) evictSessions() {
+	activeWithin := func(s *cachedSession, age time.Duration) bool {
+		return s != nil && r.at.stamp.Time-s.Active().Time <= age
+	}
+	take := func(room *int, s *cachedSession) bool {
+		bytes := s.MemoryBytes()
+		if bytes > *room {
+			return false
+		}
+		*room, s.charged = *room-bytes, s.loaded()
+		return true
+	}
+	forActive := int(r.store.share(r.store.MemoryBytes / sessionShare))
+	forOthers := forActive
+	for _, it := range r.sessions.items {
+		if activeWithin(it.value, timing.KeepEnded) {
+			take(&forOthers, it.value)
+		}
+	}
+	r.sessions.keep(func(_ readgate.ID, s **cachedSession) bool {
+		if activeWithin(*s, timing.KeepEnded) {
+			return take(&forActive, *s)
+		}
+		return activeWithin(*s, timing.IdleSessionAge) && take(&forOthers, *s)
+	})
+	r.releaseLoaded()
 }
 
 // releaseLoaded gives back the replica's part of the budget, once its sessions have been evicted.

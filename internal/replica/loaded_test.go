@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 )
@@ -113,4 +114,29 @@ func TestAnUnloadedSessionGivesNoWrongView(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestIdleSessionsAreEvictedBeforeOneWithACommitInFlight(t *testing.T) {
+	const memoryBytes, idle = 1 << 20, 1000
+	f, id := newFollower(t, memoryBytes, 100), readgate.SessionID("agent")
+	defer func() { f.must(f.Close()) }()
+	for i := range idle {
+		f.fetch(readgate.SessionID(fmt.Sprint(i)), "0")
+	}
+	f.audit()
+	f.header.Time += 2 * timing.KeepEnded
+	f.fetch(id, "0")
+	arrival := f.header.Position
+	f.decide(id, event.Accepted, arrival) // a parallel commit
+	f.audit()
+	if v, err := f.viewAt(id, arrival); err != nil || len(v.Reads) != 1 {
+		t.Errorf("the commit sees %+v: %v", v, err)
+	}
+	bytes := 0
+	for _, it := range f.replica().sessions.items {
+		bytes += it.value.MemoryBytes()
+	}
+	if budget := memoryBytes / sessionShare; bytes > budget || bytes < budget/2 {
+		t.Errorf("sessions take %d bytes of %d", bytes, budget)
+	}
 }

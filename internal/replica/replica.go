@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"readgate"
-	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/observe"
 	"readgate/internal/net/wire"
@@ -305,7 +304,8 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			r.emptyBatch()
 			index = r.at.index
 			r.checkpointed++
-			r.evict()
+			r.evictSessions()
+			r.evictHeads()
 			r.untidy.Store(true)
 			r.store.bells.collect.ring()
 			r.nameLog.trim(r.at.stamp.Time)
@@ -370,19 +370,8 @@ func (s *Store) headBudget() int64 {
 	return max(s.MemoryBytes/headShare-s.MemoryBytes/headFilterShare-s.blobs.MemoryBytes(), s.MemoryBytes/headShare/4)
 }
 
-// evict drops idle sessions from memory, and then whatever else is over the
-// replica's share of the budget. Nothing is dirty.
-func (r *replica) evict() {
-	left := int(r.store.share(r.store.MemoryBytes / sessionShare))
-	r.sessions.keep(func(_ readgate.ID, cached **cachedSession) bool {
-		s := *cached
-		if s == nil || r.at.stamp.Time-s.Active().Time > timing.IdleSessionAge || s.MemoryBytes() > left {
-			return false
-		}
-		left, s.charged = left-s.MemoryBytes(), s.loaded()
-		return true
-	})
-	r.releaseLoaded()
+// evictHeads drops from memory what is over the replica's share of their budget. None is dirty.
+func (r *replica) evictHeads() {
 	budget := int(r.store.share(r.store.headBudget()))
 	if r.headBytes() <= budget {
 		return

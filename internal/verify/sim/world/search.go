@@ -51,8 +51,11 @@ func (w *world) runSearchers() {
 // churn keeps the folder busy for a moment, mostly with writes that change no answer.
 func (s *searcher) churn() {
 	s.think()
-	s.forget()
-	for range pick(1, 2, 8) {
+	crowd := chance(0.5) // of sessions that write once, and fill the replicas' memory
+	for i := range pick(1, 2, 8) {
+		if i == 0 || crowd {
+			s.forget()
+		}
 		s.submit(s.planOf(s.change(0.2)))
 	}
 }
