@@ -2,6 +2,7 @@ package cores
 
 import (
 	"os"
+	"os/exec"
 	"runtime"
 	"syscall"
 	"time"
@@ -30,7 +31,8 @@ func LoosenTimers() {
 	}
 	// Without slack a node is only slower. A real-time thread gets none, and must not start again for ever.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
-	if program, err := os.Executable(); err == nil && hasSlack() {
+	// os.Executable would give a link's target, and so rename the process, or the dynamic loader if that started it.
+	if program, err := exec.LookPath(os.Args[0]); err == nil && isRunning(program) && hasSlack() {
 		_ = syscall.Exec(program, os.Args, os.Environ())
 	}
 }
@@ -38,4 +40,11 @@ func LoosenTimers() {
 func hasSlack() bool {
 	nanos, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	return err == nil && time.Duration(nanos) == timerSlack
+}
+
+// isRunning reports whether a file is this process's program.
+func isRunning(path string) bool {
+	named, _ := os.Stat(path) // SameFile is false for a nil
+	running, _ := os.Stat("/proc/self/exe")
+	return os.SameFile(named, running)
 }

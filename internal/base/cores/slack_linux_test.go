@@ -1,10 +1,13 @@
 package cores
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -36,4 +39,22 @@ func TestEveryThreadOfANodeHasSlack(t *testing.T) {
 		})
 	}
 	done.Wait()
+}
+
+func TestAProgramKeepsItsNameWhenItStartsAgain(t *testing.T) {
+	if filepath.Base(os.Args[0]) == "linked" {
+		LoosenTimers()
+		name, err := os.ReadFile("/proc/self/comm")
+		fmt.Println(strings.TrimSpace(string(name)), hasSlack(), err)
+		return
+	}
+	program, err := os.Executable()
+	link := filepath.Join(t.TempDir(), "linked")
+	if err != nil || os.Symlink(program, link) != nil {
+		t.Fatal("the link could not be made:", err)
+	}
+	out, err := exec.CommandContext(t.Context(), link, "-test.v", "-test.run="+t.Name()).CombinedOutput()
+	if starts := strings.Count(string(out), "=== RUN"); err != nil || starts != 2 || !strings.Contains(string(out), "linked true <nil>") {
+		t.Errorf("it started %d times, ended with %v, and printed:\n%s", starts, err, out)
+	}
 }
