@@ -15,6 +15,9 @@ import (
 	"readgate/internal/server/operator"
 )
 
+// backupReportTimeout bounds the wait to tell the cluster of a finished backup, which only its metrics need.
+const backupReportTimeout = 15 * time.Second
+
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE | --follow PLACE",
@@ -54,6 +57,8 @@ $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY.`,
 			return fmt.Errorf("no backup was made: %w", err)
 		}
 		fmt.Fprintf(messages, "Saved %s in %v.\n", describeBackup(contents), took)
+		ctx, cancel := context.WithTimeout(ctx, backupReportTimeout)
+		defer cancel()
 		report := backups.Report{Kind: backups.Whole, Time: time.UnixMilli(contents.WallMillis)}
 		if err := client.Call(ctx, http.MethodPost, operator.ReportPath, report, nil); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The backup is whole, but the cluster could not be told, so its metrics will not show it: %v\n", err)
