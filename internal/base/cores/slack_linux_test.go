@@ -18,7 +18,7 @@ import (
 // The test runs again in a process whose first argument is that of a node.
 func TestEveryThreadOfANodeHasSlack(t *testing.T) {
 	if !slices.Contains(os.Args, "node") {
-		if out, err := exec.CommandContext(t.Context(), os.Args[0], "node").CombinedOutput(); err != nil {
+		if out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name(), "node").CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
 		return
