@@ -19,6 +19,8 @@ import (
 const (
 	cutPointEvery      = time.Second
 	cutPointEveryBytes = 16 << 20
+	// A small budget has at least this many, or it could be used up between two.
+	cutPointsPerBudget = 8
 	// maxCutPoints bounds them while the log is kept for an absent node. Each holds a map.
 	maxCutPoints = 256
 )
@@ -39,14 +41,15 @@ type applied struct {
 
 	// cutPoints are snapshots at which the log could start, oldest first. A
 	// snapshot has no events, so the log must stay until partitions have saved them.
-	cutPoints  []*pb.Snapshot
-	pointTime  time.Duration
-	pointBytes int
+	cutPoints                 []*pb.Snapshot
+	pointTime                 time.Duration
+	pointBytes, maxPointBytes int
 }
 
-func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
+func restore(snapshot *pb.Snapshot, cfg *Config) (*applied, error) {
 	at := snapshot.GetMetadata()
-	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), confIndex: at.GetIndex(), windowSize: windowSize}
+	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), confIndex: at.GetIndex(), windowSize: cfg.WindowSize}
+	a.maxPointBytes = int(min(cutPointEveryBytes, cfg.LogBytes/cutPointsPerBudget))
 	if a.index > 0 {
 		if err := a.decode(snapshot.GetData()); err != nil {
 			return nil, err
@@ -87,7 +90,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 	if err := a.observe(batch); err != nil {
 		return err
 	}
-	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= cutPointEveryBytes {
+	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= a.maxPointBytes {
 		a.addCutPoint()
 		a.pointTime, a.pointBytes = a.stamp.Time, 0
 	}

@@ -54,7 +54,7 @@ func newMember(p *Peer) (*member, error) {
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
-	if m.applied, err = restore(snapshot, p.WindowSize); err != nil {
+	if m.applied, err = restore(snapshot, &p.Config); err != nil {
 		return nil, err
 	}
 	m.raft, err = raft.NewRawNode(&raft.Config{
@@ -234,7 +234,7 @@ func (m *member) store(msg *pb.Message) error {
 	})
 	if !raft.IsEmptySnap(msg.GetSnapshot()) {
 		var err error
-		if m.applied, err = restore(msg.GetSnapshot(), m.WindowSize); err != nil {
+		if m.applied, err = restore(msg.GetSnapshot(), &m.Config); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	// A cycle of checkpoints covers at most one position for each logBytesPerPosition of the log's budget.
 	// So a node that gets few of the log's events still checkpoints often enough for the log to be cut.
 	logBytesPerPosition = 512
+	// The log holds up to this many cycles before it is cut. A position with a large read set takes far more than
+	// logBytesPerPosition, so the bytes that this node applies in them must fit in the budget too.
+	cyclesInLog = 2
 	// memoryPerEventByte is roughly what applying a byte of events allocates.
 	memoryPerEventByte = 4
 	// A checkpoint is overdue once the log has taken overdueCycles of memory since it was due.
@@ -32,7 +35,8 @@ const wholeCycle = 1 << 20
 // cycleUsed returns how much the log has used up of what one cycle may take.
 func (s *Store) cycleUsed() int64 {
 	byPositions := float64(s.applied.Get()-s.cycle.Load().position) * logBytesPerPosition / float64(s.Peer.LogBytes)
-	return int64(wholeCycle * max(byPositions, s.cyclesInMemory()))
+	byBytes := float64(s.appliedBytes.Load()-s.cycle.Load().bytes) * cyclesInLog / float64(s.Peer.LogBytes)
+	return int64(wholeCycle * max(byPositions, byBytes, s.cyclesInMemory()))
 }
 
 // cyclesInMemory returns the memory that the log has taken since the cycle began, in units of what one cycle may take.
