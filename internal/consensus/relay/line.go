@@ -23,8 +23,9 @@ const (
 	// What arrives while maxStoring bundles are on their way to disks shares the next.
 	maxStoring = 2
 	// A leader slows down once claims wait long enough to leave its caches; see journal/members.md. So a line lets it have
-	// only so many parcels, and so many bytes of claims. That is 40 ms of what a relay is meant to carry. The rest waits here.
-	maxParcels, maxClaimBytes = 8, 400 << 10
+	// only so many parcels, and so many bytes of claims, and the rest waits here. That is 150 ms of what a relay is meant to carry.
+	// It must be far more than a busy cluster's round takes, or a round that slows down lowers the rate; see journal/many-servers.md.
+	maxParcels, maxClaimBytes = 16, 2 << 20
 	// A bundle takes submissions until both their halves make maxBundleBytes.
 	maxBundleBytes  = 512 << 10
 	maxWaitingBytes = 32 << 20
