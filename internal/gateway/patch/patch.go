@@ -15,6 +15,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"readgate/internal/gateway/syntax"
 )
 
 const (
@@ -46,7 +48,7 @@ func Parse(text []byte, isMerge bool) (*Patch, error) {
 	d := jsontext.NewDecoder(bytes.NewBuffer(text))
 	for ended := false; !ended; ended = d.StackDepth() == 0 {
 		if _, err := d.ReadToken(); err != nil {
-			return nil, fmt.Errorf("it is not JSON without repeated keys, at byte %d", d.InputOffset())
+			return nil, fmt.Errorf("it is not JSON, or has repeated keys (%w)", cmp.Or(syntax.JSON(text), err))
 		} else if d.StackDepth() > maxDepth {
 			return nil, fmt.Errorf("%w of %d levels", ErrTooLarge, maxDepth)
 		} else if _, length := d.StackIndex(min(1, d.StackDepth())); !isMerge && length > MaxOperations {

@@ -67,6 +67,7 @@ func TestAPatchThatDoesNotFitSaysWhy(t *testing.T) {
 	for patch, want := range map[string]string{
 		``:                                 "not JSON",
 		`{"a":1,"a":2}`:                    "repeated keys",
+		`{"a":NaN}`:                        "column 6: invalid character 'N'",
 		`{} {}`:                            "goes on after",
 		`[1]`:                              "not an array of objects",
 		op("inc", "/n", ""):                `needs an "op"`,
