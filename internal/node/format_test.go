@@ -3,44 +3,19 @@ package node_test
 import (
 	"archive/zip"
 	"errors"
-	"io"
-	"math/rand/v2"
-	"path"
 	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/node/nodetest"
 )
 
-// load replaces the disks with those in an archive, whose names start with a node's number.
+// load replaces the disks with those in an archive.
 func (s *stage) load(archive string) error {
 	z, err := zip.OpenReader(archive)
 	if err != nil {
 		return err
 	}
-	defer z.Close()
-	for i := range s.Disks {
-		s.Disks[i] = vfs.NewCrashableMem()
-	}
-	for _, entry := range z.File {
-		disk, name := s.Disks[entry.Name[0]-'0'], entry.Name[1:]
-		dirErr := disk.MkdirAll(path.Dir(name), 0o700)
-		from, openErr := entry.Open()
-		to, createErr := disk.Create(name, vfs.WriteCategoryUnspecified)
-		if err := errors.Join(dirErr, openErr, createErr); err != nil {
-			return err
-		}
-		_, copyErr := io.Copy(to, from)
-		if err := errors.Join(copyErr, to.Close(), from.Close()); err != nil {
-			return err
-		}
-	}
-	for i, disk := range s.Disks { // which makes all of it durable
-		s.Disks[i] = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
-	}
-	return nil
+	return errors.Join(s.LoadDisks(z), z.Close())
 }
 
 func (s *stage) hasSetAside(node int) bool {
@@ -63,6 +38,7 @@ func (s *stage) hasSetAside(node int) bool {
 // made that its habit, and for "tail" after the last checkpoint.
 // The disks in format 1 were then migrated by 3862369, where "fresh" got the plan again.
 // Such a directory is in format 4, but still holds records as format 1 wrote them.
+// From format 7 on, an archive also has tokens and backups, so it is tested in internal/cli/transfer.
 func TestDisksInEveryFormatOpenWhole(t *testing.T) {
 	for _, archive := range []string{"format6.zip", "format5.zip", "format4.zip", "format4-from-1.zip"} {
 		t.Run(archive, func(t *testing.T) {

@@ -34,7 +34,13 @@ type site struct {
 
 func newSite(t *testing.T, options nodetest.Options) *site {
 	t.Helper()
-	s := &site{Cluster: nodetest.Start(t, options), t: t}
+	return serve(t, nodetest.Start(t, options))
+}
+
+// serve returns a site that lasts until node 0 stops.
+func serve(t *testing.T, c *nodetest.Cluster) *site {
+	t.Helper()
+	s := &site{Cluster: c, t: t}
 	n := s.Nodes[0]
 	server := httpapi.New(httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
