@@ -14,26 +14,29 @@ import (
 // A slowLister lets something happen between a listing's names and its sizes.
 type slowLister struct {
 	*gateway.Gateway
-	meanwhile func()
+	meanwhile chan func()
+	done      chan struct{}
 }
 
 func (g *slowLister) Glance(ctx context.Context, request gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error) {
-	g.meanwhile()
+	(<-g.meanwhile)()
+	close(g.done)
 	return g.Gateway.Glance(ctx, request)
 }
 
 func TestS3ListingShowsOneMoment(t *testing.T) {
-	g := &slowLister{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()}
+	g := &slowLister{nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway(), make(chan func(), 1), make(chan struct{})}
 	s := serveS3On(t, httpapi.Config{Gateway: g})
 	ann, bob := s.as("ann", "none"), s.as("bob", "none")
 	ann.do("PUT", "/tasks/open", "1").ok()
 	ann.do("PUT", "/tasks/total", "1").ok()
-	g.meanwhile = func() {
+	g.meanwhile <- func() {
 		ann.do("PUT", "/tasks/done", "1").ok()
 		ann.do("DELETE", "/tasks/open", "").is(204, "")
 		ann.do("PUT", "/tasks/total", "22").ok()
 	}
 	page := bob.do("GET", "/tasks?list-type=2", "").ok()
+	<-g.done
 	equal(t, "the keys", page.listed(), "open total")
 	equal(t, "the objects of one byte", strings.Count(page.body, "<Size>1</Size>"), 2)
 	bob.do("PUT", "/plans/a", "x").is(409, "StaleRead", "'s3://tasks/open'", "'s3://tasks/total'")
