@@ -199,6 +199,6 @@ The check was then repeated once, at `f1de01b`, on 32 idle cores: ten scenarios,
 With one node down, accepts stopped for at most 0.32 s, and the worst p99s were 21 and 32 ms. That includes the 42 nodes with two groups, under their small load. **The checker flagged two things, and so the run counts as failed:**
 
 - A restore that was killed after 250 ms had opened the cluster already, so its repeat was refused. The check had assumed that it would not get so far. All that was restored was right.
-- A read outlived a reset that was sent 50 µs after the read's answer, to a node that was cut off. That cost one needless rejection. We take it for a node's doubt about when a request arrived, but have not traced it in the node.
+- A read outlived a reset that was sent 50 µs after the read's answer, to a node that was cut off. That cost one needless rejection. [The next check](promises.md#flags-that-were-left) traces both.
 
 Not checked: `cluster give-up-bundles`, zones, drains, quotas, parts, takes and TLS.

@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** On each node, only two queries at a time ask single partitions. The others wait, and then first try the few nodes again.
 
 **Test.** `TestQuestionsThatMeetASlowMomentDoNotAllAskEachPartition` in `internal/replica`.
+
+**After.** In one run on each side, asking took 28% of the nodes' CPU before and 5% after, and the cluster was ready after 23 s. The later build also [spares lagging replicas](../../internal/replica/route/ration.go), and the cores were shared, so this is not the fix's gain alone.

@@ -1,0 +1,69 @@
+# The independent check, with search, the record and S3
+
+The [black-box check](faults.md#the-independent-check-with-groups) records every request while real nodes are killed, paused, cut off and given old or empty disks. It then rebuilds the history from what clients sent, and holds each answer against it.
+It knew nothing of the new operations. Someone who had not written them added them, from the docs alone. The code was read only to trace flags.
+
+## What was added
+
+| promise | how it is checked |
+|---|---|
+| A search is true and linearizable. | Each page is computed again from the history, at its position. |
+| At an accept, a search has the same answer. | By a model of each session. Agents also claim jobs on the word of a search alone, and no job may have two claims. |
+| The feed has every accepted commit once, in order. | Each page must be exactly the commits between its `since` and its `next`, and must reach all that was answered. Followers take each page from any node. |
+| Searches, the feed and S3's listings count like a HEAD. | Sessions read in those ways, sleep through a fault, and commit at another node. |
+| A commit's recorded read set is the one that judged it. | It is compared with the model's, in both directions. |
+| Patches, inserts, copies, moves and compressed bodies store the right bytes. | Every later read is compared. Sums in JSON must hold, and moved shards must be neither lost nor doubled. |
+| S3 is the same session as HTTP and MCP. | A quarter of the sessions mix it in, with a signer that never retries by itself. |
+
+44 new ways to doctor a clean record cover each new check. Of 82 that were tried on one record, old ones included, all were noticed. Two had at first been aimed at lines that proved nothing, and were aimed anew.
+
+## Results
+
+These are single runs, each alone on ten cores of a busy host, with builds from `80866ccb` to `69864e36`.
+
+| nodes, groups | faults | requests | outcome |
+|---|---|---|---|
+| 3, none | 29, with power cuts, pruning and a restore | 1,028,000 | clean |
+| 6 or 7, none | 22 | 791,000 | clean |
+| 6 or 9, one or two | 31, aimed at relays and holders | 1,020,000 | no wrong answer; [two needless rejections](bugs/unread-target-in-a-slow-moment.md) that the docs do not allow |
+| 42, two | 7 | 145,000 | no wrong answer; 52 answers took 4.25 to 4.5 s as all restarted, on full cores |
+
+| with one node down | longest gap in accepts, s | worst p99 of reads, ms | of commits | slowest answer, s |
+|---|---|---|---|---|
+| promised | 0.7 | 100 | 250 | 4 |
+| 3 nodes, two runs | 0.31, 0.33 | 19, 25 | 18, 24 | 3.89 |
+| 6 nodes | 0.35, 0.36 | 42, 61 | 46, 64 | 3.93 |
+| 6 nodes with a group | 0.32, 0.35 | 29, 43 | 37, 52 | 3.93 |
+
+The first timed run had two clusters on those ten cores, and failed: p99s reached 370 and 400 ms, and answers 4.4 s. We had not measured that one cluster with its clients takes six cores.
+
+Two bugs were fixed before those runs: [an S3 listing that mixed two moments](bugs/s3-listing-of-two-moments.md), and [queries of the record that kept slow nodes slow](bugs/record-queries-swamp-slow-nodes.md).
+We nearly passed the second off as starved cores. A dump of one node's goroutines said otherwise.
+
+## Flags that were left
+
+All three were the check's fault.
+
+| flag | cause |
+|---|---|
+| The repeat of a killed restore was refused. | The cluster had opened, and the docs promise that refusal. The check now asks `/readyz` first, and wants a refusal exactly if it was open. |
+| A read outlived a reset. | The reset waited 411 ms at a node that was cut off, so its span may begin 14 ms early. The read was answered 49 µs before it. That is a documented case, which the check matched only for fetches. This read was a change in a rejection. |
+| 38 reads under overload had a version that no commit had made. | All were of one version. Its content is exactly what one commit would make, which got 503 just as the clients gave up. The check now repeats such commits before it judges. |
+
+## Our wrong assumptions
+
+| the check flagged | but |
+|---|---|
+| An accept after another session had undone the searcher's own blind append. | The search has its first answer again, which is what is promised. |
+| An accept after a ranged GetObject got 404. | That answer leaves nothing out, so it is a fetch. |
+| An insert at line 0 that created its shard. | An append does so too. |
+| An input shown as changed before its commit. | A parallel commit of the session had written it. |
+| Stale searches with version 0. | Their answers were lost or held up by the network, and so taken back. |
+| A second rejection after a commit had waited at a cut-off node. | Reads in that commit's span do not count as checked. |
+| `not_read` for a fork of a session that had been reset. | It had no reads, and had been forgotten. |
+| A rejection that left out a stale read. | Two copies of a commit had raced, and the model took the other one's receipt. |
+
+The docs were silent on the first four, and now have them. The records were judged again after these changes, and not made again. Nobody else has checked the changes.
+Runs on starved cores had late answers and five more needless rejections. Those fit stalls of their nodes, which we did not prove.
+
+Not checked: continuous backups, undo, rolling upgrades, `--valid`, parts, takes, zones, quotas, TLS, presigned URLs, and rule 12 for patches and inserts.
