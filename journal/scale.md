@@ -1,6 +1,6 @@
 # Scaling out, on separate machines
 
-The latest runs are [at the end](#up-to-99-servers). The first aims were the customer's peak on six 4-core servers within 25 and 50 ms; ten times it on about 60, keeping 70% of the accepts
+Later runs are in [few-servers](few-servers.md) and [many-servers](many-servers.md), and the last of these [at the end](#up-to-99-servers). The first aims were the customer's peak on six 4-core servers within 25 and 50 ms; ten times it on about 60, keeping 70% of the accepts
 per core; one run on close to 1,000 machines. **All three were missed.** No promise was found broken.
 [Sizing](../docs/sizing.md) describes the machines and has the current figures.
 
@@ -377,7 +377,7 @@ With no agents on the leader they made 6,412, at 32 / 64 ms. The leader was the 
 ## Up to 99 servers
 
 The aim was 80,000 attempts a second on at most 100 servers. **It was missed: 99 made 56,576, and 60 made 53,576**, where `3862369` had made 31,000 on other machines.
-[Sizing](../docs/sizing.md) has the final runs. Those on 99 servers are of `09eda08`, less one change to frames' memory, and the others add `a987bc2`.
+The final runs are [below](#the-final-runs). Those on 99 servers are of `09eda08`, less one change to frames' memory, and the others add `a987bc2`.
 
 Trials used a scratch build whose constants changed every 6 or 7 s within one run, and which timed each step. Their histories were not checked.
 The same constants gave 28,400 and 35,900 attempts/s within one run, and 40,300 and 56,300 within another, so small differences mean nothing. Waits are a read's p50 / p99 in ms.
@@ -442,3 +442,54 @@ On 99 the ordering goroutine was about 70% busy, and gateways had room. So the m
 
 The first try at losing one of 9 and of 12 servers was spoilt by the script, which ran only a fifth of the agents. The second began after the rebuild, so the moment of the loss was not measured at those sizes.
 The run of two minutes and that on 60 servers did not read their shards back. The CPU of 12 and 24 nodes on one machine was not measured again.
+
+### The final runs
+
+These stood in docs/sizing.md. The workload is `closed`, the model sends this design's messages with no logic, and the floor answers at once. On 60 and 99 servers the members had 8 cores.
+
+| servers | agents, shards | | attempts/s | accepts/s | CPU per attempt | packets per attempt | read p50 / p99, ms | commit p50 / p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 6 | 5,000, 200,000 | **Readgate** | 6,095 | 5,011 | 905 µs | 12.6 | 35 / 83 | 35 / 86 |
+| | | the model | 7,737 | | 660 µs | 11.0 | 16 / 38 | 17 / 43 |
+| | | the floor | 9,120 | | 408 µs | 8.5 | 4.5 / 21 | 4.6 / 22 |
+| 9 | 5,500, 200,000 | **Readgate** | 7,005 | 5,723 | 1,082 µs | 12.4 | 32 / 71 | 32 / 74 |
+| 12 | 5,100, 200,000 | **Readgate** | 7,775 | 5,902 | 1,192 µs | 12.7 | 17 / 44 | 16 / 46 |
+| 24 | 20,000, 800,000 | **Readgate** | 22,844 | 18,648 | 1,166 µs | 14.5 | 35 / 242 | 35 / 262 |
+| | | the model | 25,757 | | 722 µs | 12.5 | 21 / 278 | 23 / 295 |
+| | | the floor | 27,198 | | 398 µs | 8.9 | 15 / 313 | 16 / 326 |
+| 60 | 50,000, 2 million | **Readgate** | 53,576 | 42,355 | 1,345 µs | 18.5 | 46 / 126 | 46 / 123 |
+| | | the model | 57,224 | | 801 µs | 15.4 | 35 / 145 | 39 / 142 |
+| | | the floor | 76,964 | | 402 µs | 8.8 | 8.7 / 191 | 9.2 / 252 |
+| 99 | 66,000, 2 million | **Readgate** | 56,576 | 43,853 | 1,812 µs | 24.7 | 70 / 257 | 74 / 289 |
+
+The run on 99 servers made 425,000 reads a second. On 24 and 60 the floor's p99 is no better than Readgate's, so there the agents' machines or the network set the tail.
+
+Lighter loads have shorter waits. These are runs of 6 to 10 s, whose histories were not checked:
+
+| servers | agents | attempts/s | read p50 / p99, ms | commit p50 / p99, ms |
+|---|---|---|---|---|
+| 24 | 5,200 | 8,341 | 14 / 34 | 13 / 36 |
+| 99 | 10,000 | 14,755 | 20 / 35 | 21 / 40 |
+| 99 | 30,000 | 38,006 | 33 / 59 | 32 / 63 |
+| 99 | 30,000 that pick a random node for each request | 35,499 | 34 / 101 | 57 / 160 |
+
+Picking a random node costs 1.14 times the CPU for each attempt, on 12 servers as on 99. A commit then has to look up its session, and takes nearly twice as long.
+
+One run of 190 s, on 99 servers with 33,000 agents, whose machines each used nearly all gateways. Its 53 million requests were checked, with no violation.
+Each row is the ten seconds from the event, for the agents of the nodes that were not hit. The targets are 100 ms for reads, 250 ms for commits and a gap of 0.7 s.
+
+| event | attempts/s | read p99, ms | commit p99, ms | longest gap in accepts, ms |
+|---|---|---|---|---|
+| none | 38,633 | 75 | 81 | 10 |
+| the leader loses power | 24,764 | **278** | **763** | 240 |
+| a gateway is cut off for 8 s | 33,586 | **107** | 114 | 20 |
+| a gateway is destroyed | 32,164 | **114** | 116 | 20 |
+| its partitions are rebuilt on others | 31,923 | **126** | 136 | 30 |
+| a new host takes its number | 31,845 | **131** | 139 | 30 |
+| ten servers join | 30,051 | **128** | 139 | 30 |
+
+None of those agents' requests failed. The rate stayed near 33,000 for as long as the second leader led, also between the faults. The agents of a host that falls silent wait out their own timeout, here 5 s.
+
+All servers then lost power. The rate was back to 90% about 17 s after their processes started, against a target of 15. Their hosts did not reboot.
+
+Twelve servers with one gateway lost, and its partitions rebuilt, made 8,158 attempts a second with a p99 of 52 ms for reads and 57 ms for commits. Nine made 7,136, at 77 and 81 ms.

@@ -19,4 +19,8 @@ and that leader's machine was full. The election cost time, and no answer was wr
 
 **What is left to try.** No fix, short of seeing it again on such machines. To its followers, a leader that gets no CPU for 300 ms is the same as one that has been paused for good, and that one must be replaced within 0.7 s.
 
-There is no test of this part, since it has never been reproduced, and it was not tried again on 60 machines. Every row of `bench/overload`, and the soak, fail on an election.
+**Tried again on separate machines.** Over 40 minutes of load on 8 to 120 servers, some of it far past what they could serve, had [no such election](../many-servers.md).
+One did follow a fault. 20 s after a member had lost power, a busy gateway took its vote, and the leader stepped down 0.28 s later. For that moment there were four voters, one of them dead, so every entry needed the newcomer, whose machine was full.
+That is the likely cause. Accepts stopped for 160 ms.
+
+There is no test of this part, since it has never been reproduced. Every row of `bench/overload`, and the soak, fail on an election.

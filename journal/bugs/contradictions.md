@@ -14,7 +14,7 @@ Status: narrowed, still open. The pages agree. X8, X10 and X11 are places where 
 | X5 | Keys go only with a pruned session; their tombstones stay for ever. | The second is the stronger, and is what the code does. An old key is refused either way. | Nothing. |
 | X6 | A rejection names every stale shard, an absent shard has version 0, and the Basic user names the session; three pages have exceptions. | Each exception serves a stronger promise, and needs an operator's act: a token must not learn names that it may not read, versions must not go backward across a restore, and a shared login must not make one session of a fleet. | The glossary now has the second. The others were in place. |
 | X7 | Every answer comes within 4 s; `?wait` takes up to 300 s, and the proxies wait for 10 s or 2 minutes. | A client asks for the longer wait, and a plain `?wait` ends within 4 s. The proxies' times are how long they wait for a node that has frozen, or for an operator's route. The code did break the promise: see wait-unadmitted and slow-headers-503. | Those are fixed. The table of limits names the exceptions. |
-| X8 | With a server down the p99s are 100 and 250 ms; the sizing page shows misses. The gap of 0.7 s was promised nowhere. | The gap holds, by `TestLosingTheLeaderDelaysByAtMost700ms`. The p99s were met on twelve servers. On 99 busy ones reads took 107 to 131 ms, and 278 ms when the leader was lost, with commits at 763. | The page on faults states both. **The miss is open.** It needs those machines, so it has no test and was not measured again. |
+| X8 | With a server down the p99s are 100 and 250 ms; the sizing page shows misses. The gap of 0.7 s was promised nowhere. | The gap holds, by `TestLosingTheLeaderDelaysByAtMost700ms`. The p99s were met on twelve servers. On 99 busy ones reads took 107 to 131 ms, and 278 ms when the leader was lost, with commits at 763. | The page on faults states both. **The miss is open.** On [120 with groups](../many-servers.md), reads took 92 and 101 ms after the loss of a gateway and a relay, and 678 to 1,355 after the leader's. [Eight and eleven](../few-servers.md) missed by seconds at the peak. It needs those machines, so it has no test. |
 | X9 | Sessions are pruned only past the budget; also past `--max-reads`. | Both prune. | The guarantees are corrected. |
 | X10 | A majority serves, and a fault never costs a right answer; a pair may wait for a third, and two copies could elect two leaders. | The second leader was a bug (kb2-two-running-copies). **The waits are open** as KB21, and old copies on most disks as KB4. After a power cut every member that has a vote must return, which may be a pair. | The page on faults names these at its start. |
 | X11 | Observed agents are no worse off; they can get 503 on a busy shard. | The code falls short. **It is open** as KB17. | The rollout page names it. |
