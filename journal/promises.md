@@ -23,9 +23,9 @@ These are single runs, each alone on ten cores of a busy host, with builds from 
 
 | nodes, groups | faults | requests | outcome |
 |---|---|---|---|
-| 3, none | 29, with power cuts, pruning and a restore | 1,028,000 | clean |
+| 3 or 5, none | 44, with power cuts, pruning, a short record and a restore | 1,454,000 | no wrong answer; [one needless rejection](bugs/unread-target-in-a-slow-moment.md) that the docs do not allow |
 | 6 or 7, none | 22 | 791,000 | clean |
-| 6 or 9, one or two | 31, aimed at relays and holders | 1,020,000 | no wrong answer; [two needless rejections](bugs/unread-target-in-a-slow-moment.md) that the docs do not allow |
+| 6 or 9, one or two | 31, aimed at relays and holders | 1,020,000 | no wrong answer; two such rejections |
 | 42, two | 7 | 145,000 | no wrong answer; 52 answers took 4.25 to 4.5 s as all restarted, on full cores |
 
 | with one node down | longest gap in accepts, s | worst p99 of reads, ms | of commits | slowest answer, s |
@@ -58,6 +58,7 @@ All three were the check's fault.
 | An accept after a ranged GetObject got 404. | That answer leaves nothing out, so it is a fetch. |
 | An insert at line 0 that created its shard. | An append does so too. |
 | An input shown as changed before its commit. | A parallel commit of the session had written it. |
+| A recorded read set with versions that the session's own earlier commits had replaced. | The commit waited through a restart of all nodes, so its span took in those commits. The record has the oldest read in the span. |
 | Stale searches with version 0. | Their answers were lost or held up by the network, and so taken back. |
 | A second rejection after a commit had waited at a cut-off node. | Reads in that commit's span do not count as checked. |
 | `not_read` for a fork of a session that had been reset. | It had no reads, and had been forgotten. |

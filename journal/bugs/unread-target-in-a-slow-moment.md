@@ -11,6 +11,8 @@ Status: open.
 | 9 nodes, half a second after `--groups` went from 2 to 0 | 7 ms | 22 ms | 35 ms | up to 26 ms |
 | 6 nodes with a group, 2 s after the fetch's node had woken from a pause | 99 ms | 31 ms | 80 ms | 30 to 180 ms |
 
+On three nodes with no group, a search once failed to replace an older one, and the next commit got `stale_read`. It had been sent 0.5 ms after a rejection, to a node that took 50 ms over a copy of that commit. That may have the same cause.
+
 **Cause.** Not found. The node probably saw the fetch, and dated the commit's arrival before it, which could only reject. But the record does not show that it saw the fetch.
 One lead is `dating.hear` in package `submit`: when it starts afresh from one slow exchange, it dates positions late.
 
