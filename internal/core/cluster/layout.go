@@ -32,8 +32,9 @@ const (
 	Groups = "groups"
 	// AutoGroups lets the cluster's size decide.
 	AutoGroups = "auto"
-	// DefaultGroups is none. Groups take the payloads off the leader's link, which fills at about 60 nodes, and cost each request
-	// two more round trips and a sync. Make it AutoGroups once they have passed the fault tests at that size; see journal/groups-in-the-map.md.
+	// DefaultGroups is none. Groups take the payloads off the leader's link, and cost each request two more round trips and a sync.
+	// They gained 9% on 60 servers and doubled the rate on 120, so choose AutoGroups from 40 nodes on; see journal/many-servers.md.
+	// Make that the default once 10,000 seeds have passed with groups, and found each attack in journal/groups.md.
 	DefaultGroups = "0"
 
 	maxGroups = 64
