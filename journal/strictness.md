@@ -193,3 +193,57 @@ It too excuses no accept, and `TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite
 
 Another model found that none of them can pass a wrong accept, and that two passed a forbidden rejection. The allowance for a reset held in runs that prune nothing, and that for a retry took in accepts from before its first copy.
 Both were then narrowed as it proposed, each with a case in its test. The guarantees had also not said where a retry's span ends, and now do.
+
+## A fourth review
+
+A model that had written none of them read the changes to existing tests, the checker and the simulation from `a096ed25` to `24bfec26`. The machine was several times overloaded throughout.
+
+### The plants on one build
+
+Of the 164 plants of `17c0dad2`, **76 were found, 34 were not found, and 54 were not tried.** So they have still not all been run on one build.
+
+The plan was 40 seeds each, but all seeds together got only half an hour of CPU. So a plant got three seeds, or six for twins and groups. They were chosen from 1 to 300 for their faults, their cost and what they had found so far.
+"Not found" therefore says little: the twins once took until seed 272, and `holder-whole-at-once` until 22.
+Thirteen seeds made all the finds. Twelve of them were run without a plant too, and passed. Seed 118, which found `damaged-tombstones-forgotten`, was not.
+
+| | plants |
+|---|---|
+| not found in six seeds | `bundle-deleted-before-the-cut`, `bundle-acknowledged-unsynced`, `swap-beside-a-twin`, `unfenced-twin`, `holder-whole-at-once`, `group-dropped-early`, `overtaken-submission-placed` |
+| not found in two or three | `absent-node-passes-for-able`, `record-outruns-a-partition`, `search-of-several-positions`, `list-of-writes-cut-short`, `own-write-hides-match`, `own-match-rejects`, `retirement-by-position`, `ignored-withdrawal`, `parallel-rejects`, `pipelined-during-download`, `blank-line-hides-pipelining`, `paused-node-stale-write`, `get-with-body-hides-pipelining`, `stalled-answer-outlives-accept`, `late-verdict-backdates-fetch`, `kb10-node-dies-answering`, `kb9-lost-answer`, `lost-last-answer-stands`, `joined-packets-pass-for-one`, `doubted-reset-leaves-session-pruned`, `copy-is-newest`, `earlier-memory-excused`, `revival-outlasts-pruning`, `tombstones-deleted-early`, `lost-tombstones-read-as-absent`, `unwatched-session`, `silent-cutoff` |
+| not tried | `forgotten-news`, `blind-commit-decides`, `ignored-bound`, `unrecorded-fact`, `taken-twice`, `convoy-skips-a-seat`, `rider-trusts-its-parts`, `unchecked-part`, `oldest-part-trusted`, `part-permits-whole`, `part-edit-widens`, `leader-rejects-parts`, `line-left-open`, `ignored-version`, `unasked-version`, `kept-view-ignores-gaps`, `kept-view-ignores-keys`, `kept-view-outlives-prune`, `kept-view-ignores-tombstone`, `forgotten-keys`, `unsifted-read-set`, `unchecked-read-set`, `leader-rejects-parallel`, `kept-view-ignores-rejection`, `trusting-window`, `unchecked-key`, `unchecked-view`, `dropped-write-leaves-horizon`, `follower-misses-a-key`, `early-verdict`, `early-cut`, `vote-below-the-bound`, `second-founding`, `trusted-old-disk`, `vouch-without-quarantine`, `loss-spares-empty-session`, `any-peer-is-deputy`, `trusted-stop-note`, `released-before-the-answer`, `freed-under-a-reader`, `patched-under-a-reader`, `skipped-log-sync`, `skipped-blob-sync`, `one-copy-of-a-blob`, `swept-attachment`, `early-sweep`, `spool-drops-events`, `unlisted-blob-forgotten`, `copy-keeps-old-records`, `loaded-head-unfiltered`, `revision-dropped-with-page`, `session-dropped-with-page`, `repeat-unnoticed`, `outcome-dropped-early` |
+
+### The scripts of earlier bugs
+
+Of 121 scripts, 107 passed on `17c0dad2`. Two of the rest said that they could not tell, and each had met a new bug.
+
+| scripts | why they did not pass |
+|---|---|
+| `kb1-move-behind-cut` | [Read sets filled a small log.](bugs/read-sets-fill-small-log.md) It passes now. |
+| `backup-fails-far-under-budget` | [The backup waited on its report.](bugs/finished-backup-waits-on-its-report.md) It passes now. |
+| `kb11-lost-cancellation`, `kb12-late-parallel-create`, `one-notice-cancels-many` | They are open, and documented. |
+| two of HAProxy, four of nginx | They need an HTTP proxy's configuration, which [is no longer shipped](no-http-proxy.md). |
+| `kb6-one-copy-for-ever` | It asks for one replica, and then empties a disk. |
+| `kb3-second-vouch`, `kb25-removed-node-key` | They have not fitted the product since their fixes, and end as they did before. |
+
+On `24bfec26` the 39 scripts of disks, replicas, consensus, backups and the read rules were run again. All passed but `one-notice-cancels-many`.
+
+### Changed tests
+
+| change | finding |
+|---|---|
+| The searchers open fewer sessions | **It hid [a bug](bugs/newest-sessions-evicted-first.md).** The check was right. The earlier workload was not at hand, so one with more sessions was written anew. |
+| A seed may make 12 million wake-ups, where it had 90 s of CPU | **Stricter for tight loops, looser for costly ones.** Two plants reached the count after 35 and 39 s. But 175 runs that passed made 32,000 to 239,000 a second, with a median of 74,000, and at those rates it is 50 to 370 s. It stays: one of those runs made 3.9 million, and too few were measured to lower it safely. A run that never ends still fails. |
+| `TestLargeReadSetSendsTheLeaderLittle` | **Looser in all**: 11 bytes a read, where it was 5. The record of commits needs the other 6, and the rest is held to the old limit. |
+| `verify/ports` dials | It asserts nothing, and still sees every listener. |
+| `TestAPauseLeavesEmptySeconds` | As exact as before. The counts now go to a pause's first second on purpose. |
+| `go test` runs four seeds | CI still runs the others. |
+| The checker's searches, copies and feed | Each new allowance needs a new kind of request. |
+| The record's tests checkpoint every second | Their waits and limits shrank with it. Read only. |
+| The outline's test; examples of refused methods, encodings and formats; the count of tools; `FuzzReceive`; the backup's metrics | Each follows a change that was meant. Read only. |
+
+The adapted scripts for pods were not reviewed. By reading, `d73d0814` and `cebf5081` change no behaviour. `fa49ec12` [did](bugs/second-start-renames-node.md).
+
+### Rolling upgrades
+
+`finalize` met a full disk, a label that no node could write, a paused follower and leader, and old and empty disks under either build. Each ran on three processes, and on six with two groups.
+In all ten runs, two of them on `24bfec26`, every shard was read back and all nodes ended on one version. Nine had agents, whose histories passed the checker; in two of those the agents had stopped before the end. No times were measured.

@@ -10,7 +10,7 @@ Status: fixed.
 CPU time is not a property of a seed: it grows with a slower processor, and with a busy neighbour on the same core. The test made that worse, by running 64 seeds at once beside all other tests.
 The limit had already failed a sound seed once, and keeping it was the mistake.
 
-**Fix.** The limit is now a count that the seed alone decides: 12 million wake-ups of goroutines. Twenty seeds made 37,000 to 134,000 for each second of CPU on a busy machine, and a quiet one is about half as fast again. So that is about the old limit. Seed 15 makes 2.7 million.
+**Fix.** The limit is now a count that the seed alone decides: 12 million wake-ups of goroutines. Twenty seeds made 37,000 to 134,000 for each second of CPU on a busy machine, and a quiet one is about half as fast again. So that is about the old limit for a tight loop, and [more for a costly one](../strictness.md#changed-tests). Seed 15 makes 2.7 million.
 Only the limit for one simulated second still goes by CPU, since a goroutine that spins counts nothing.
 
 `go test` now runs four seeds twice, where it ran two for each core and those four twice more. CI's next step runs the same seeds among its 640, so it ran them twice for nothing.
