@@ -64,7 +64,8 @@ All three were the check's fault.
 | `not_read` for a fork of a session that had been reset. | It had no reads, and had been forgotten. |
 | A rejection that left out a stale read. | Two copies of a commit had raced, and the model took the other one's receipt. |
 
-The docs were silent on the first four, and now have them. The records were judged again after these changes, and not made again. Nobody else has checked the changes.
+The docs were silent on the first four, and now have them. The records were judged again after these changes, and not made again. A second reader went through the first three, which allow an accept. None lets in a plan that rests on something stale.
+The second is an exception to the rule that a ranged read counts like a HEAD. Nobody else has checked the others.
 Runs on starved cores had late answers and five more needless rejections. Those fit stalls of their nodes, which we did not prove.
 
 Not checked: continuous backups, undo, rolling upgrades, `--valid`, parts, takes, zones, quotas, TLS, presigned URLs, and rule 12 for patches and inserts.
