@@ -74,7 +74,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 	}
 	seen := c.room.seen.Make(len(c.subjects))[:0]
 	for i := range c.subjects {
-		if s := &c.subjects[i]; s.counted { // those come first
+		if s := &c.subjects[i]; s.counted && s.parts == nil { // counted ones come first
 			seen = append(seen, sequencer.Seen{Version: s.Version, Carried: s.Carried})
 		} else if s.parts != nil { // only a gateway can tell whether a write has changed them
 			seen = append(seen, sequencer.Seen{Version: math.MaxInt64})

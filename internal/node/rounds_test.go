@@ -38,6 +38,17 @@ func TestRejectionTakesOneRound(t *testing.T) {
 	})
 }
 
+func TestARejectionGivesAShardOneCurrentVersion(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, other int) {
+		s.on(other, "owner put plan a1 => accepted v1")
+		s.on(home, "agent get plan?lines:a => v1 a1")
+		s.on(other, "owner put plan a2 => accepted v2")
+		s.on(home, "agent get plan => v2 a2", think)
+		s.on(other, "owner put plan a3 => accepted v3")
+		s.on(home, "agent put out x key=k => stale_read plan:v2>v3")
+	})
+}
+
 func TestLargeReadSetSendsTheLeaderLittle(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		const reads = 1000

@@ -18,3 +18,6 @@ The elder's check now reads the refused commit's shard, and is waived only if th
 **Test.** Seed 317 plays as before up to that check, and then passes. A loop that was put into a run by hand was reported with its line.
 
 A third, seed 88 of `f6bd0ca`, gave up bundles while one node had applied them all. That node stopped and asked for an empty directory, [as designed](../lost-bundles.md), but neither the manual nor the simulated operator knew of that step. Both now do, and every node must be ready afterwards.
+
+Seeds 140 and 341 of `0b9d543c` found the log over its limit for an idle cluster. But the cluster was not idle: the simulation's consumers of the record went on sending barriers, about 18 a second in the seed that was traced.
+They now rest during that audit, whose limits are as they were.

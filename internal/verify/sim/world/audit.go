@@ -73,6 +73,8 @@ func (w *world) compareReplicas(session string) {
 
 // auditDisks waits until all garbage should have gone, and checks that it has.
 func (w *world) auditDisks() {
+	w.idle = true
+	defer func() { w.idle = false }()
 	time.Sleep(2*timing.CommitLifetime + 15*time.Second)
 	var liveBytes int64
 	latest := map[string]int{}

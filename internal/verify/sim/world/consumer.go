@@ -69,7 +69,7 @@ func (w *world) startConsumers() {
 				if c.crowds {
 					rest = 20 * time.Millisecond
 				}
-				if !c.step() {
+				if w.idle || !c.step() {
 					time.Sleep(spread(time.Millisecond, rest))
 				}
 			}

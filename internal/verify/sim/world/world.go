@@ -61,6 +61,7 @@ type world struct {
 	names      int
 	sharedPool *pool
 	consumers  []*consumer
+	idle       bool // while it is set they send nothing
 
 	clock     history.Clock
 	dialed    []*connection // with every request of the run
