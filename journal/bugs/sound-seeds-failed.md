@@ -21,3 +21,5 @@ A third, seed 88 of `f6bd0ca`, gave up bundles while one node had applied them a
 
 Seeds 140 and 341 of `0b9d543c` found the log over its limit for an idle cluster. But the cluster was not idle: the simulation's consumers of the record went on sending barriers, about 18 a second in the seed that was traced.
 They now rest during that audit, whose limits are as they were.
+
+Seed 538 of that build lost a site, and then waited for ever for a holder that had been gone for good since earlier. The status named it, and the manual says to start it on an empty directory. The simulated operator now does.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/feed"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 )
@@ -68,7 +70,13 @@ func (w *world) giveUpLostBundles() (losses int) {
 			}
 			var err error
 			quiet, w.gaveUp = time.Now(), true
-			h.call(serverDeadline, func(ctx context.Context, n *node.Node) { err = n.GiveUpBundles(ctx) })
+			var unreached *feed.Unreached
+			h.call(serverDeadline, func(ctx context.Context, n *node.Node) {
+				unreached, err = n.Gateway().Partitions.Peer.Feeds().Unreached(), n.GiveUpBundles(ctx)
+			})
+			if unreached != nil && tries > int(patience/time.Second) {
+				w.startEmpty(unreached.Awaited)
+			}
 			if w.logf("%v is asked to give up bundles: %v", h, err); err == nil {
 				losses++
 			}
@@ -85,4 +93,15 @@ func (w *world) giveUpLostBundles() (losses int) {
 		w.await("every node to be ready after bundles were given up", w.allReady)
 	}
 	return losses
+}
+
+// startEmpty starts those of some nodes that are gone for good, on empty disks. Only they can say that they lack a bundle.
+func (w *world) startEmpty(nodes []cluster.NodeID) {
+	for _, h := range w.gone {
+		if slices.Contains(nodes, h.id) && !slices.Contains(w.hosts, h) {
+			h.wipe()
+			w.hosts = append(w.hosts, h)
+			h.release()
+		}
+	}
 }

@@ -21,6 +21,7 @@ func (w *world) loseHost() {
 	}
 	w.logf("%v is gone for good", h)
 	w.retire(h)
+	w.gone = append(w.gone, h)
 	w.missing++
 	if len(w.hosts) < w.settings.Replicas || chance(0.5) {
 		w.addHost().start()

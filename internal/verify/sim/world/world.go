@@ -60,6 +60,7 @@ type world struct {
 	keyed      []plan // to send again, much later
 	names      int
 	sharedPool *pool
+	gone       []*host // for good
 	consumers  []*consumer
 	idle       bool // while it is set they send nothing
 
