@@ -2,7 +2,7 @@
 
 ## The problem
 After [one path](one-path.md) was built, only the plain GET and POST had been timed on it. The swarm could not list, fetch a diff or speak MCP.
-2344626 taught it those, and added a variant of `closed` for each shape. [The performance page](../docs/performance.md#other-shapes-of-load) has the table and the method.
+2344626 taught it those, and added a variant of `closed` for each shape. [The measurements](measurements.md#shapes-of-load-before-the-nodes-ticked-together) have the table and the method.
 
 The first survey ran while the host was taking cores. Per attempt, against 730 to 750 µs for `closed`, it gave:
 

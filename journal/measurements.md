@@ -552,6 +552,41 @@ The page had these figures until `82e9b8e`, for the build before the fixes again
 
 At load 2 this build kept the limits in all three runs, and the last release in one.
 
+## Shapes of load, before the nodes ticked together
+
+This section stood in docs/performance.md until `d6713b25`. Each row changes one thing about `closed` at load 1, on the same machine and cores. A run is 6 s after 3 s of warm-up, so it shows a cliff but not a difference of 10%.
+Ranges are over the runs. The rows were timed before the nodes ticked together, so compare them with the first row and not with the results above. Every history was checked, and none had a violation. [The swarm](../docs/swarm.md#shipped-workloads) describes the workloads.
+
+```sh
+go run ./bench/compare --quick --reuse --profile --warmup 3s --duration 6s --workloads closed,closed-listings,closed-diffs
+```
+
+| workload, and flags | runs | accepts/s | attempts/s | server CPU per accept, µs | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|
+| `closed` | 3 | 6,806 to 6,984 | 8,622 to 8,719 | 740 to 801 | 15 to 17 | 30 to 44 |
+| `closed-listings` | 3 | 6,459 to 6,878 | 8,497 to 8,522 | 900 to 911 | 21 to 23 | 21 to 24 |
+| `closed-diffs` | 3 | 6,519 to 7,087 | 8,637 to 8,673 | 805 to 921 | 23 to 24 | 20 to 22 |
+| `closed-edits` | 3 | 6,482 to 6,882 | 8,622 to 8,665 | 781 to 812 | 18 | 21 to 23 |
+| `closed-several`, three shards a commit | 1 | 4,999 | 8,309 | 1,432 | **27** | 44 |
+| `closed --server-flag=--memory=1GiB` | 1 | 7,048 | 8,770 | 690 | 14 | 18 |
+| `closed --kill-leader --duration 20s` | 1 | 6,723 | 8,607 | 822 | 18 | 27 |
+| `closed-tasks --read-scope session` | 1 | 6,519 | 8,664 | 830 | 17 | 32 |
+| `closed-working-set --read-scope session` | 1 | 5,578 | 8,642 | 1,029 | 16 | 20 |
+| `closed-long-names --read-scope session` | 1 | 4,060 | 8,451 | 1,470 | 18 | 21 |
+| `hot`, 300 writers on one shard and nothing else | 1 | 12 | 70 | 47,714 | 2,710 | 3,720 |
+| *While the host was taking cores:* `closed` | 2 | 6,568 to 6,738 | 8,384 to 8,577 | 902 to 969 | 22 to 30 | 29 to 41 |
+| `closed-append` | 1 | 6,498 | 8,302 | 816 | **29** | 35 |
+| `closed-content` | 1 | 6,304 | 8,280 | 1,000 | **39** | 42 |
+| `closed-no-keys` | 1 | 6,448 | 8,440 | 1,005 | 19 | 35 |
+| `closed-random-node` | 1 | 6,744 | 8,655 | 851 | 18 | 22 |
+| `closed-wide-reads`, 500 reads an attempt | 1 | 121 | 200 | 45,041 | 13 | 17 |
+| `closed-hot`, all agents together | 1 | 6,499 | 8,502 | 887 | **29** | 3,647 |
+
+- Where accepts fall but attempts do not, the cause is real conflicts: a commit of three shards, or a session that keeps its old reads, meets more of them.
+- A hot shard's writers wait for their [turns](../docs/hot-shards.md), which is what the seconds in those rows are.
+- With the leader killed, accepts stopped for 50 ms, and it was ready 2.6 s after its restart.
+- With 1 GiB a node, the 3 GB of shards exceed the node's memory but not the system's page cache. Reads that go to the disk have not been timed.
+
 ## `42c8c64` against `42a5c23`
 
 The performance page had these runs of 10 s, after 6 s of warm-up.
@@ -764,3 +799,62 @@ PostgreSQL 18.6 and Valkey 9.1.0 are conda-forge's, and etcd 3.7.5 is built from
 - This is their first comparison on `closed`. Their best rates are close to those on `peak`: 4,712, 3,347 and 1,446.
 - Valkey's first run at load 2 accepted nothing for 2.6 s, and 1,492 tries failed. PostgreSQL's third used half the cores of its others. The host took no CPU then. We suspect the one disk, and did not check.
 - PostgreSQL misses the limit for reads only narrowly at load 0.2, so it may keep it a little below.
+
+## `8ea087dd` against `42a5c23`, with the leader killed
+
+Three minutes of `closed` at load 1, with the release first in each pair. No violation in 82 million requests, and none given up.
+
+| build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms | busy cores | node MB | disk MB | stolen CPU, s | longest gap in accepts, ms | failed tries | needless rejections |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `8ea087dd` | 7,085 / 6,028 / 7,092 | 8,992 / 7,576 / 8,952 | 778 / 969 / 806 | 6.1 / 16.4 / 6.3 | 13.2 / 47.7 / 14.5 | 7.9 / 19.2 / 8.2 | 17.7 / 57.0 / 18.4 | 5.5 / 5.8 / 5.7 | 5,550 / 5,465 / 5,540 | 19,624 / 18,061 / 19,624 | 6.1 / 1,504 / 7.2 | 70 / 80 / 90 | 330 / 561 / 388 | 7 / 7 / 3 |
+| `42a5c23` | 6,889 / 6,931 / 6,543 | 8,692 / 8,707 / 8,235 | 761 / 739 / 903 | 8.3 / 8.2 / 11.2 | 18.8 / 18.4 / 34.7 | 8.5 / 8.3 / 11.7 | 20.8 / 20.4 / 35.4 | 5.2 / 5.1 / 5.9 | 3,759 / 3,672 / 3,519 | 18,587 / 18,566 / 18,381 | 2.1 / 1.5 / 439 | 60 / 70 / 60 | 364 / 345 / 442 | 5 / 1 / 5 |
+
+- The killed node was ready after 8.6 / 12.4 / 10.0 s, and the release's after 11.3 / 11.9 / 13.4 s.
+- The worst timed second's p99 for reads was 35 / 163 / 45 ms, against 61 / 103 / 105. In the new build's second run, seconds 46, 52 and 53 were over 100 ms while the node was down. We did not repeat that run.
+
+## `d6713b25` against `42a5c23`
+
+[The performance page](../docs/performance.md#method) has the commands. The release ran first in each pair, and only at the six loads. The first round had no time left for 4 cores. No run had an error or a violation.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms | busy cores | node MB | disk MB | stolen CPU, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.5 | `d6713b25` | 4,024 / 4,054 / 4,036 | 4,840 / 4,874 / 4,865 | 1,126 / 1,027 / 1,027 | 3.8 / 3.0 / 3.0 | 8.2 / 6.6 / 6.3 | 4.9 / 4.1 / 4.2 | 23.4 / 23.4 / 32.1 | 4.5 / 4.2 / 4.1 | 4,523 / 4,532 / 4,487 | 9,962 / 10,024 / 10,037 | 3.9 / 0.1 / 0.1 |
+| | `42a5c23` | 3,886 / 3,941 / 3,936 | 4,678 / 4,742 / 4,735 | 1,035 / 784 / 822 | 7.7 / 6.3 / 6.6 | 14.5 / 12.2 / 12.9 | 7.9 / 6.2 / 6.5 | 23.4 / 19.2 / 20.0 | 4.0 / 3.1 / 3.2 | 1,423 / 1,428 / 1,400 | 9,883 / 9,888 / 9,845 | 3.4 / 0.0 / 0.0 |
+| 2 | `d6713b25` | 10,810 / 11,638 / 11,795 | 13,904 / 14,804 / 14,891 | 802 / 726 / 695 | 12.2 / 9.6 / 9.4 | 27.9 / 21.2 / 20.0 | 13.4 / 11.2 / 11.0 | 32.1 / 22.5 / 22.9 | 8.7 / 8.5 / 8.2 | 4,749 / 4,723 / 4,756 | 10,754 / 10,793 / 10,845 | 13.8 / 0.3 / 0.1 |
+| | `42a5c23` | 9,515 / 11,727 / 11,487 | 12,031 / 14,232 / 13,982 | 877 / 713 / 749 | 18.4 / 11.5 / 12.2 | 40.7 / 22.9 / 25.8 | 17.7 / 10.8 / 11.5 | 42.4 / 24.8 / 25.8 | 8.3 / 8.4 / 8.6 | 1,853 / 1,865 / 1,940 | 10,626 / 10,809 / 10,761 | 35.6 / 0.1 / 0.6 |
+| 2.3 | `d6713b25` | 12,558 / 12,647 / 12,855 | 14,939 / 16,236 / 15,992 | 731 / 690 / 714 | 12.9 / 10.0 / 10.6 | 27.9 / 21.2 / 22.0 | 14.0 / 11.5 / 11.7 | 30.9 / 23.4 / 24.8 | 9.2 / 8.7 / 9.2 | 5,016 / 5,023 / 5,160 | 11,807 / 12,026 / 11,871 | 10.9 / 0.1 / 0.2 |
+| | `42a5c23` | 11,535 / 12,998 / 12,099 | 13,791 / 15,752 / 14,934 | 789 / 644 / 756 | 16.4 / 11.2 / 13.2 | 37.6 / 24.3 / 29.7 | 15.4 / 10.8 / 12.4 | 36.9 / 24.8 / 27.9 | 9.1 / 8.4 / 9.2 | 2,277 / 2,374 / 2,360 | 11,413 / 11,806 / 11,673 | 14.8 / 0.0 / 0.2 |
+| 2.6 | `d6713b25` | 12,645 / 13,728 / 13,653 | 15,861 / 16,791 / 16,696 | 767 / 688 / 714 | 12.9 / 11.2 / 11.7 | 35.4 / 29.7 / 26.3 | 14.0 / 12.4 / 12.7 | 59.3 / 48.7 / 29.1 | 9.7 / 9.4 / 9.7 | 5,175 / 5,168 / 5,259 | 12,457 / 12,705 / 12,724 | 1.4 / 0.2 / 0.2 |
+| | `42a5c23` | 11,730 / 13,414 / 12,748 | 14,044 / 16,505 / 15,384 | 824 / 693 / 795 | 18.4 / 12.4 / 14.8 | 43.2 / 25.8 / 32.7 | 17.4 / 11.7 / 13.7 | 48.7 / 25.3 / 32.1 | 9.7 / 9.3 / 10.1 | 2,566 / 2,716 / 2,631 | 12,109 / 12,602 / 12,294 | 13.7 / 0.0 / 0.7 |
+| 3.2 | `d6713b25` | 13,641 / 14,136 / 14,294 | 16,948 / 17,607 / 17,595 | 757 / 730 / 723 | 15.1 / 14.0 / 14.0 | 35.4 / 33.4 / 32.7 | 15.7 / 14.5 / 14.8 | 35.4 / 36.9 / 34.7 | 10.3 / 10.3 / 10.3 | 5,303 / 5,282 / 5,300 | 13,392 / 13,675 / 13,681 | 1.7 / 0.8 / 0.3 |
+| | `42a5c23` | 12,650 / 14,393 / 13,618 | 15,047 / 17,434 / 16,613 | 771 / 681 / 765 | 20.0 / 14.5 / 16.1 | 44.9 / 34.1 / 36.9 | 18.4 / 13.4 / 14.5 | 44.1 / 32.7 / 32.7 | 9.8 / 9.8 / 10.4 | 2,909 / 3,002 / 2,961 | 12,788 / 13,380 / 13,138 | 13.4 / 0.0 / 0.6 |
+| 5 | `d6713b25` | 14,955 / 15,322 / 16,281 | 18,176 / 18,320 / 19,335 | 722 / 707 / 664 | 19.2 / 18.8 / 17.4 | 46.8 / 46.8 / 42.4 | 19.6 / 19.2 / 18.1 | 50.6 / 70.9 / 43.2 | 10.8 / 10.8 / 10.8 | 5,310 / 5,184 / 5,278 | 14,400 / 14,634 / 14,896 | 0.5 / 0.9 / 0.1 |
+| | `42a5c23` | 13,191 / 14,916 / 14,765 | 15,402 / 18,161 / 17,507 | 779 / 724 / 737 | 25.3 / 19.6 / 20.4 | 53.7 / 46.8 / 51.6 | 23.4 / 17.4 / 18.4 | 53.7 / 47.7 / 57.0 | 10.3 / 10.8 / 10.9 | 3,095 / 3,212 / 3,224 | 13,551 / 14,355 / 14,063 | 23.0 / 0.2 / 0.6 |
+| 1, on twelve nodes | `d6713b25` | 7,172 / 7,238 / 7,272 | 8,754 / 8,898 / 8,813 | 1,193 / 1,130 / 1,172 | 7.7 / 6.8 / 7.4 | 16.7 / 12.2 / 13.4 | 11.2 / 10.4 / 10.8 | 22.5 / 18.1 / 19.6 | 8.6 / 8.2 / 8.5 | 2,072 / 2,060 / 2,096 | 10,212 / 10,236 / 10,232 | 0.2 / 0.1 / 0.3 |
+| 1, on 4 cores, two runs | `d6713b25` | 6,200 / 5,429 | 7,740 / 6,603 | 615 / 719 | 16.1 / 26.9 | 40.7 / 73.7 | 19.2 / 30.9 | 58.1 / 99.2 | 3.8 / 3.9 | 4,485 / 4,386 | 10,009 / 9,887 | 0.0 / 0.1 |
+
+| workload, at load 2 | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms | busy cores | node MB | disk MB | stolen CPU, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `closed` | 11,804 / 11,385 / 11,482 | 14,634 / 14,692 / 14,484 | 746 / 752 / 776 | 10.0 / 9.8 / 10.4 | 21.2 / 20.4 / 23.9 | 11.5 / 11.5 / 11.7 | 42.4 / 46.8 / 45.8 | 8.8 / 8.6 / 8.9 | 4,737 / 4,717 / 4,710 | 10,545 / 10,557 / 10,434 | 1.4 / 0.2 / 0.5 |
+| `closed-rewrites` | 11,046 / 11,390 / 11,212 | 13,442 / 14,238 / 13,669 | 905 / 851 / 917 | 12.7 / 10.6 / 12.2 | 29.1 / 24.3 / 26.9 | 20.8 / 17.7 / 20.0 | 42.4 / 37.6 / 42.4 | 10.0 / 9.7 / 10.3 | 5,213 / 5,276 / 5,215 | 15,211 / 15,715 / 15,413 | 2.4 / 0.1 / 0.6 |
+| `closed-mcp` | 8,388 / 10,048 / 9,100 | 9,960 / 12,262 / 11,747 | 1,040 / 967 / 1,079 | 25.3 / 15.7 / 18.1 | 88.1 / 52.7 / 57.0 | 26.3 / 16.7 / 18.8 | 91.7 / 52.7 / 58.1 | 8.7 / 9.7 / 9.8 | 4,984 / 5,175 / 5,090 | 10,801 / 11,076 / 11,037 | 28.3 / 1.3 / 2.9 |
+| `closed-tls` | 9,603 / 9,905 / 8,835 | 11,659 / 12,520 / 11,198 | 1,102 / 1,094 / 1,232 | 19.2 / 15.7 / 21.2 | 49.6 / 44.1 / 55.9 | 18.4 / 15.4 / 20.8 | 73.7 / 58.1 / 79.8 | 10.6 / 10.8 / 10.9 | 4,972 / 4,867 / 4,887 | 10,295 / 10,458 / 10,222 | 2.5 / 0.1 / 5.5 |
+| `closed-new-connections` | 4,121 / 5,272 / 5,312 | 6,698 / 7,525 / 7,182 | 2,139 / 1,667 / 1,646 | 52.7 / 44.1 / 47.7 | 93.5 / 75.2 / 88.1 | 89.9 / 76.7 / 83.0 | 153 / 119 / 136 | 8.8 / 8.8 / 8.7 | 5,096 / 5,204 / 5,137 | 11,020 / 11,395 / 11,364 | 11.9 / 0.3 / 1.6 |
+
+- Load 2.3 answers what `5586eb96` left open: the gain within 25 / 50 ms is not a fifth. The release kept the limits there once, at 12,998, and this build twice, at 12,647 and 12,855.
+  In the release's third round it missed them at load 2 by 0.8 ms.
+- `5586eb96` kept the limits at load 2.6 in two runs, and this build in none. That was another machine, but it fits the few percent that the new features cost.
+- `closed-new-connections` had 10,813 / 8,003 / 5,551 needless rejections, in about 60,000 attempts with the warm-up. All other runs had none. We did not look for the cause, or count them on the release.
+  Our guess is fetches whose delivery could not be proved in time.
+- On 4 cores the two runs differ by 17% with no stolen CPU. So `steal` does not show all that the host's other tenants do, or the nodes vary by themselves.
+
+## `cedda20e`: the team in real time
+
+100 agents for 11 minutes, with seeds 1, 2 and 3, on the development machine while other work shared its cores. Settings are the defaults, but for `--parts swarm/` in the second row. No violation, unsound accept or needless rejection.
+
+| workload | tasks a minute | model calls a task | attempts per accept |
+|---|---|---|---|
+| `team` | 2.4 / 2.6 / 2.2 | 239 / 214 / 257 | 20.05 / 19.82 / 20.40 |
+| `team-parts` | 141.2 / 143.4 / 142.1 | 5.7 / 5.7 / 5.7 | 1.07 / 1.06 / 1.07 |
+
+The README had 3 tasks a minute at 30 attempts, which was with `--turns=false` at `--load 10`, and 146 at 1.08, from one run.
