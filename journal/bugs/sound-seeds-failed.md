@@ -23,3 +23,5 @@ Seeds 140 and 341 of `0b9d543c` found the log over its limit for an idle cluster
 They now rest during that audit, whose limits are as they were.
 
 Seed 538 of that build lost a site, and then waited for ever for a holder that had been gone for good since earlier. The status named it, and the manual says to start it on an empty directory. The simulated operator now does.
+
+A second reader found the limits of both checks unchanged, and named what neither covers: that the log is cut while consumers poll, and that a holder which is gone for good is replaced in time.
