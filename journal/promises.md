@@ -69,3 +69,15 @@ The second is an exception to the rule that a ranged read counts like a HEAD. No
 Runs on starved cores had late answers and five more needless rejections. Those fit stalls of their nodes, which we did not prove.
 
 Not checked: continuous backups, undo, rolling upgrades, `--valid`, parts, takes, zones, quotas, TLS, presigned URLs, and rule 12 for patches and inserts.
+
+## On the released build
+
+The whole check ran on the code of `36f03184`, with several scenarios at once. It found no wrong accept and no loss in 2.2 million requests under 62 faults, and caught all 81 doctored records. **It did not pass.**
+
+| flag | what is known |
+|---|---|
+| One `stale_read` named a listing that only its own session had changed. | The commit waited through a restart of all nodes, and the session had been reset 150 ms before they were killed. That fits a span of doubt which reaches back past the reset. The next attempt was accepted. |
+| With groups on six nodes, 40 answers came after 4 s. The one that was looked at took 4.28 s. | That one came while one holder was paused and another had been emptied, with a tenth of the cores idle. No cause was found. |
+| Two scenarios of the new operations were cut off by the check's limit on time. | |
+
+With one node down, accepts stopped for at most 0.34 s, and the worst p99 was 82 ms for reads and 87 ms for commits.
