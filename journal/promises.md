@@ -78,6 +78,6 @@ The whole check ran on the code of `36f03184`, with several scenarios at once. I
 |---|---|
 | One `stale_read` named a listing that only its own session had changed. | The commit waited through a restart of all nodes, and the session had been reset 150 ms before they were killed. That fits a span of doubt which reaches back past the reset. The next attempt was accepted. |
 | With groups on six nodes, 40 answers came after 4 s. The one that was looked at took 4.28 s. | That one came while one holder was paused and another had been emptied, with a tenth of the cores idle. No cause was found. |
-| Two scenarios of the new operations were cut off by the check's limit on time. | |
+| Two scenarios of the new operations were cut off by the check's limit on time. | Run alone, they had no wrong accept and no loss in 460,000 requests. One had a rejection like the first, again with a reset just before all nodes were killed. |
 
 With one node down, accepts stopped for at most 0.34 s, and the worst p99 was 82 ms for reads and 87 ms for commits.
