@@ -16,10 +16,13 @@ On Kubernetes every pod can read that file.
 The steps are to trust both authorities, to show a certificate of the new one, and to trust only that. Each authority has a generation in its name, and a node takes only a later one.
 So two rotations at once cannot each win half of the nodes, and a pod ignores a Secret that its operator has not yet replaced.
 
-**Nodes keep their keys.** The cluster knows a host by the hash of its key, and a new key means a new host that must prove its disk. The secret never held those keys, so its leak does not expose them.
+**Nodes first kept their keys.** The cluster knows a host by the hash of its key, and a new key meant a new host that must prove its disk. The secret never held those keys, so its leak does not expose them.
+But a copy of a volume does, so they now [take new ones](bugs/node-keys-outlive-rotation.md) and stay the same hosts.
 
-**No connection between the nodes is broken.** The first plan was to end all that were made under the old authority. A broken link to the leader starts an election, so the last step lists the hosts that took part, and those keep theirs.
-Any other ends within 100 ms.
+**At first no connection between the nodes was broken.** A broken link to the leader can start an election, so the last step listed the hosts that took part, and those kept theirs.
+That would also keep a connection made with a stolen key. Now all end within 100 ms, and are made again.
+
+A node that misses only the last step [takes it from its first peer](bugs/left-out-node-trusts-old-secret.md).
 
 The admin token changes in the second step, and the old one is retired after the third. Retiring it at the first node would lock the command out of the others.
 

@@ -46,7 +46,8 @@ func clusterRotateCommand() *cobra.Command {
 		Long: `Replace the cluster's secret and its admin token, while it serves.
 
 It writes a new cluster.secret and admin.token into a new directory, and moves every
-node to them. The old ones then admit nobody. Issued tokens are not affected.
+node to them. The old ones then admit nobody, and nor do the keys that the nodes had.
+Issued tokens are not affected.
 
 It needs the first admin token. If it fails, run it again with the same directory and token.`,
 		Example: "  readgate cluster rotate secrets-2 --token-file secrets/admin.token",

@@ -199,6 +199,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	server := httpapi.New(config)
 	operator.Mount(server, n)
 	rotate.Mount(server, n, o.keys, logger)
+	go o.followSecret(ctx, server.ReplaceAdminToken, logger)
 	o.mountMonitoring(ctx, n, network.Traffic(), server, logger)
 	flushSpans, err := o.traceRequests(ctx, server, logger)
 	if err == nil {
@@ -288,7 +289,7 @@ func (o *nodeOptions) openNetwork(logger *slog.Logger) (*transport.TCP, error) {
 	}
 	config := transport.Config{ClusterID: o.clusterID, Address: o.address, Identify: keyOf, Logger: logger, Dial: o.dial}
 	if o.keys != nil && !o.insecurePeers {
-		config.TLS, config.Admits = o.keys.TLS, o.keys.Admits
+		config.TLS, config.Admits, config.Met = o.keys.TLS, o.keys.Admits, o.followPeers(logger)
 	}
 	if o.seedsFile != "" {
 		config.Places, _ = enroll.ReadSeeds(enroll.PlacesFile(string(o.seedsFile))) // without them it only waits for DNS

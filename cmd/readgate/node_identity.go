@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"syscall"
@@ -14,6 +16,9 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 )
+
+// secretPollInterval is how often --secret is read again. That works however the file is replaced.
+const secretPollInterval = 2 * time.Second
 
 // identify works out who the node is. With --secret it first enrols itself.
 func (o *nodeOptions) identify(hasID bool) (err error) {
@@ -40,6 +45,39 @@ func (o *nodeOptions) identify(hasID bool) (err error) {
 	own := o.keys.Identity()
 	o.id, o.clusterID, o.host = uint16(own.Node), own.ClusterID, own.Host
 	return nil
+}
+
+// followPeers has a node that missed the end of a rotation take it from the first peer that did not.
+func (o *nodeOptions) followPeers(logger *slog.Logger) func(tls.ConnectionState) {
+	return func(handshake tls.ConnectionState) {
+		if finished, err := o.keys.Meet(handshake); err != nil {
+			logger.Error("cannot store that the cluster's old secret is no longer trusted", "file", o.identityFile, "error", err)
+		} else if finished {
+			logger.Info("no longer trusting the cluster's old secret, since a peer does not")
+		}
+	}
+}
+
+// followSecret has a node that was left out of a rotation catch up once its --secret is the new one.
+func (o *nodeOptions) followSecret(ctx context.Context, replaceAdminToken func(string), logger *slog.Logger) {
+	var lastProblem string
+	for o.ordinal != nil && wait.For(ctx, secretPollInterval) {
+		changed, problem := false, ""
+		secret, err := enroll.ReadSecret(string(o.secretFile))
+		if err == nil {
+			changed, err = o.keys.CatchUp(secret)
+		}
+		if changed {
+			replaceAdminToken(secret.AdminToken)
+			logger.Info("moved to the cluster's new secret", "file", o.secretFile)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a running node does not need it
+			if problem = err.Error(); problem != lastProblem {
+				logger.Error("cannot use --secret, so the node keeps its credentials", "file", o.secretFile, "error", err)
+			}
+		}
+		lastProblem = problem
+	}
 }
 
 func (o *nodeOptions) isNewOrdinal() bool { return o.ordinal != nil && o.ordinal.IsNew() }

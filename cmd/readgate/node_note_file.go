@@ -15,9 +15,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"readgate/internal/base/textfile"
+	"readgate/internal/cli/enroll"
+	"readgate/internal/core/cluster"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
 )
+
+// noteOwnerFormat names a cluster and a node.
+const noteOwnerFormat = "readgate-note %s %d "
 
 // A noteFile holds a node's note from a clean stop until the next start, which may be on another host or in another boot.
 //
@@ -26,10 +31,12 @@ import (
 type noteFile struct {
 	path  string // "" if there is none
 	owner string // with which the line starts
+	// ordinal is set if the node enrols itself. Its file may then have the note of an earlier node with that ordinal.
+	ordinal *enroll.Ordinal
 }
 
 func (o *nodeOptions) noteFile() (noteFile, error) {
-	f := noteFile{string(o.noteFilePath), fmt.Sprintf("readgate-note %s %d ", o.clusterID, o.id)}
+	f := noteFile{string(o.noteFilePath), fmt.Sprintf(noteOwnerFormat, o.clusterID, o.id), o.ordinal}
 	if f.path == "" {
 		return f, nil
 	}
@@ -58,12 +65,25 @@ func (f noteFile) take() ([]byte, error) {
 	encoded, owned := strings.CutPrefix(line, f.owner)
 	note, err := base64.StdEncoding.DecodeString(encoded)
 	if !owned || err != nil || len(note) != raftlog.NoteBytes {
+		if f.isOfOrdinal(line) {
+			return nil, nil // it stays, since the node may yet take the number that it names
+		}
 		return nil, fmt.Errorf("--note-file: %s holds no note of this node: give each node a file of its own, or delete this one", f.path)
 	}
 	if err := os.Remove(f.path); err != nil { // of two processes that have read it, only one succeeds
 		return nil, fmt.Errorf("--note-file: %w", err)
 	}
 	return note, pebbledb.SyncDir(vfs.Default, filepath.Dir(f.path))
+}
+
+// isOfOrdinal reports whether a line was left under any number of the node's ordinal. To have no note is always safe.
+func (f noteFile) isOfOrdinal(line string) bool {
+	var (
+		clusterID string
+		id        cluster.NodeID
+	)
+	_, err := fmt.Sscanf(line, noteOwnerFormat, &clusterID, &id)
+	return err == nil && f.ordinal != nil && id%enroll.Ordinals == f.ordinal.Number
 }
 
 // leave moves a note, unless that is nil, into the file. The node must not be running.

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"readgate/internal/cli/enroll"
+	"readgate/internal/core/cluster"
 	"readgate/internal/storage/raftlog"
 	"readgate/internal/verify/ports"
 )
@@ -69,4 +71,27 @@ func TestANoteFileShowsAnOldDiskInAnotherBoot(t *testing.T) {
 		return strings.Contains(status, "empty or an older copy")
 	})
 	must(t, stop(syscall.SIGTERM))
+}
+
+func TestAnOrdinalStartsBesideTheNoteOfAnotherOfItsNumbers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "note")
+	fileOf := func(clusterID string, id uint16) noteFile {
+		ordinal := &enroll.Ordinal{Number: cluster.NodeID(id % enroll.Ordinals)}
+		f, err := (&nodeOptions{clusterID: clusterID, id: id, dir: "/data", noteFilePath: pathValue(path), ordinal: ordinal}).noteFile()
+		must(t, err)
+		return f
+	}
+	note := bytes.Repeat([]byte{7}, raftlog.NoteBytes)
+	must(t, fileOf("c", 1003).leave(note))
+	for _, f := range []noteFile{fileOf("c", 3), fileOf("c", 2003), fileOf("installed-anew", 3)} {
+		if got, err := f.take(); got != nil || err != nil {
+			t.Errorf("%s took %d bytes: %v", f.owner, len(got), err)
+		}
+	}
+	if _, err := fileOf("c", 4).take(); err == nil {
+		t.Error("another ordinal may share the file")
+	}
+	if got, err := fileOf("c", 1003).take(); err != nil || !bytes.Equal(got, note) {
+		t.Errorf("its owner took %d bytes: %v", len(got), err)
+	}
 }

@@ -32,6 +32,9 @@ const peerName = "node.readgate.internal"
 // recordedUnit is in the certificates that have been issued since format 6; see cluster.HostID.
 const recordedUnit = "format 6"
 
+// hostFormat names the host in a certificate whose key is not the one that the host joined with.
+const hostFormat = "host %d"
+
 // Certificates are valid for all time, since neither a wrong clock nor a
 // forgotten renewal may split a cluster. The end is RFC 5280's "no expiry".
 func validity() (notBefore, notAfter time.Time) {
@@ -82,9 +85,21 @@ func (a *Authority) Issue(node cluster.NodeID) ([]byte, error) {
 
 // Renew returns the authority's certificate for the node and the key of an earlier one.
 func (a *Authority) Renew(earlier *x509.Certificate) (*x509.Certificate, error) {
-	template := nodeTemplate(earlier.Subject)
+	return a.sign(earlier.Subject, earlier.PublicKey)
+}
+
+// Rekey returns its certificate for the same node and host, with another key. Only nodes of version 8 know that host again.
+func (a *Authority) Rekey(earlier *x509.Certificate, key ed25519.PublicKey) (*x509.Certificate, error) {
+	_, host := Holder(earlier)
+	subject := earlier.Subject
+	subject.OrganizationalUnit = []string{fmt.Sprintf(hostFormat, host)}
+	return a.sign(subject, key)
+}
+
+func (a *Authority) sign(subject pkix.Name, key any) (*x509.Certificate, error) {
+	template := nodeTemplate(subject)
 	template.NotBefore, template.NotAfter = validity()
-	der, err := x509.CreateCertificate(rand.Reader, template, a.pair.Leaf, earlier.PublicKey, a.pair.PrivateKey)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.pair.Leaf, key, a.pair.PrivateKey)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,9 @@ func Holder(certificate *x509.Certificate) (cluster.NodeID, cluster.HostID) {
 	if slices.Contains(certificate.Subject.OrganizationalUnit, recordedUnit) {
 		host = (host | 2) &^ 1
 	}
+	for _, unit := range certificate.Subject.OrganizationalUnit {
+		_, _ = fmt.Sscanf(unit, hostFormat, &host) // other units leave it as it is
+	}
 	node, err := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 16)
 	if err != nil {
 		return cluster.NoNode, host
@@ -81,6 +84,7 @@ func ParseIdentity(data []byte) (*Identity, error) {
 			MinVersion:                  tls.VersionTLS13,
 			Certificates:                []tls.Certificate{pair},
 			ServerName:                  peerName,
+			NextProtos:                  protocolsOf(trusted),
 			RootCAs:                     pool,
 			ClientCAs:                   pool,
 			ClientAuth:                  tls.RequireAndVerifyClientCert,

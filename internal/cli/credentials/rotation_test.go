@@ -64,3 +64,25 @@ func TestAStepOutOfTurnIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchingUpLeavesOnlyTheSecretsAuthority(t *testing.T) {
+	old, next, abandoned := authorityOf("blue", 0), authorityOf("blue", 1), authorityOf("blue", 1)
+	issued := sure(credentials.ParseIdentity(sure(old.Issue(1))))
+	trusting := sure(issued.Trust(next.Certificate()))
+	for missed, node := range map[string]*credentials.Identity{
+		"every step":                   issued,
+		"two steps":                    trusting,
+		"the last step":                sure(trusting.Renew(sure(next.Renew(issued.Certificate)))),
+		"that a rotation was given up": sure(issued.Trust(abandoned.Certificate())),
+	} {
+		for _, rekey := range []bool{false, true} {
+			after := sure(node.CatchUp(next, rekey))
+			if len(after.Trusted) != 1 || !after.Trusted[0].Equal(next.Certificate()) || !verifies(after, after) || after.Host != issued.Host {
+				t.Errorf("one that missed %s has %d authorities, or is another host", missed, len(after.Trusted))
+			}
+			if sure(after.CatchUp(next, rekey)) != nil || sure(after.CatchUp(old, rekey)) != nil {
+				t.Errorf("one that missed %s changes again", missed)
+			}
+		}
+	}
+}

@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +71,9 @@ func (s *Serving) reload() (changed bool, err error) {
 	if bytes.Equal(next.source, s.current.Load().source) {
 		return false, nil
 	}
+	if err := errors.Join(checkWhole(s.files.Certificate, certificate), checkWhole(s.files.Key, key), checkWhole(s.files.ClientAuthorities, authorities)); err != nil {
+		return false, err
+	}
 	if next.pair, err = tls.X509KeyPair(certificate, key); err != nil {
 		return false, err
 	}
@@ -87,6 +92,21 @@ func (s *Serving) reload() (changed bool, err error) {
 	}
 	s.current.Store(next)
 	return true, nil
+}
+
+// blockEdge matches a line that begins or ends a PEM block, or what a cut has left of the file's last.
+var blockEdge = regexp.MustCompile(`(?m)^-----(BEGIN|END) |^-{1,5}(B|BE|BEG|BEGI|BEGIN)?\x00*\z`)
+
+// checkWhole refuses a file with a block that is cut short or damaged, which the standard library skips in silence.
+func checkWhole(name string, text []byte) error {
+	blocks := 0
+	for b, rest := pem.Decode(text); b != nil; b, rest = pem.Decode(rest) {
+		blocks++
+	}
+	if len(blockEdge.FindAll(text, -1)) > 2*blocks {
+		return fmt.Errorf("%s has a PEM block that is cut short or damaged", name)
+	}
+	return nil
 }
 
 // Expiry returns when the certificate in use expires, or one in its chain if that is sooner.

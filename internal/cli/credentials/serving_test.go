@@ -1,6 +1,7 @@
 package credentials_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -146,6 +148,32 @@ func TestClientCertificateNamesTheSession(t *testing.T) {
 		}
 		if !strings.Contains(got, c.want) {
 			t.Errorf("%s %s: got %s, want %s", c.method, c.path, got, c.want)
+		}
+	}
+}
+
+func TestAFileThatIsCutWithinALaterBlockIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	_, first, key := selfSigned("node", time.Hour)
+	_, second, _ := selfSigned("intermediate", time.Hour)
+	whole := slices.Concat([]byte("Bag Attributes\n-----\n"), first, []byte("# the issuer\n"), second)
+	load := func(certificate, authorities []byte) error {
+		_, err := credentials.LoadServing(credentials.ServingFiles{
+			Certificate: write(t, filepath.Join(dir, "cert"), certificate), Key: write(t, filepath.Join(dir, "key"), key),
+			ClientAuthorities: write(t, filepath.Join(dir, "ca"), authorities),
+		})
+		return err
+	}
+	for _, sound := range [][]byte{whole, whole[:len(whole)-1], bytes.ReplaceAll(whole, []byte("\n"), []byte("\r\n"))} {
+		if err := load(sound, sound); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for end := len(whole) - len(second) + 1; end < len(whole)-1; end++ {
+		for _, cut := range [][]byte{whole[:end], slices.Concat(whole[:end], make([]byte, 100))} {
+			if load(cut, whole) == nil || load(whole, cut) == nil {
+				t.Fatalf("a file was taken that ends in %q", cut[end-20:])
+			}
 		}
 	}
 }

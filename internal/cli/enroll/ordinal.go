@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
 	"readgate/internal/storage/pebbledb"
 )
@@ -54,29 +53,9 @@ func (o *Ordinal) Keyring() (*Keyring, error) {
 			return nil, err
 		}
 		return o.Keyring()
-	case credentials.Generation(authority.Certificate()) <= credentials.Generation(own.Trusted[0]), credentials.Generation(authority.Certificate()) < own.Latest():
-		return k, nil
 	}
-	return k, o.catchUp(k, authority)
-}
-
-func (o *Ordinal) catchUp(k *Keyring, authority *credentials.Authority) error {
-	certificate, err := authority.Renew(k.Identity().Certificate)
-	if err != nil {
-		return err
-	}
-	return k.change(func(i *credentials.Identity) (_ *credentials.Identity, err error) {
-		if i, err = i.Trust(authority.Certificate()); err == nil {
-			i, err = i.Renew(certificate)
-		}
-		if err == nil {
-			err = saveAdminToken(o.AdminTokenFile, o.Secret.AdminToken)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return i.Finish(authority.Certificate())
-	})
+	_, err = k.CatchUp(o.Secret)
+	return k, err
 }
 
 func (o *Ordinal) enrol(id cluster.NodeID) error {

@@ -32,12 +32,14 @@ type Secret struct {
 	AdminToken string `json:"admin_token"`
 	// Seeds are where some of the cluster's nodes were when the secret was made.
 	Seeds []string `json:"seeds"`
+	// NewKeys is set if nodes take a new key when they move to this secret, which needs a cluster of version 8.
+	NewKeys bool `json:"new_keys,omitempty"`
 }
 
 // NewSecret returns a cluster's first secret, which is of generation 0, or a later one.
 func NewSecret(clusterID string, generation int, seeds ...string) (*Secret, error) {
 	authority, err := credentials.NewAuthority(clusterID, generation)
-	return &Secret{secretVersion, string(authority), access.SecretPrefix + rand.Text(), seeds}, err
+	return &Secret{Version: secretVersion, Authority: string(authority), AdminToken: access.SecretPrefix + rand.Text(), Seeds: seeds}, err
 }
 
 // ReadSecret reads what SaveSecret or SaveIn wrote.

@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
@@ -23,6 +25,10 @@ import (
 // maxSeeds is how many nodes' addresses a new secret has.
 const maxSeeds = 5
 
+// The last step ends every connection that was made under the old authority. Until they are made again a
+// request may get 503, so from that step on each is tried this often, with this pause.
+const settleTries, settlePause = 20, 250 * time.Millisecond
+
 // A Rotation is one run of the operator's command. A run that fails leaves the cluster serving, and another with the same Dir goes on from there.
 type Rotation struct {
 	Client  *admin.Client
@@ -33,6 +39,10 @@ type Rotation struct {
 	nodes  []node.Summary
 	states []state // of those
 	secret *enroll.Secret
+	// version is the one that the cluster speaks.
+	version cluster.Version
+	// finishing is set once nodes may be connecting anew.
+	finishing bool
 }
 
 // Run replaces the cluster's secret.
@@ -61,6 +71,7 @@ func (r *Rotation) members(ctx context.Context) ([]node.Summary, error) {
 	if len(status.Nodes) == 0 {
 		return nil, errors.New("that node has not found its cluster")
 	}
+	r.version = status.Version
 	return slices.DeleteFunc(status.Nodes, func(m node.Summary) bool { return slices.Contains(r.LeftOut, m.ID) }), nil
 }
 
@@ -84,6 +95,7 @@ func (r *Rotation) makeSecret(context.Context) (err error) {
 	if r.secret, err = enroll.NewSecret(r.states[0].ClusterID, latest+1, seeds[:min(len(seeds), maxSeeds)]...); err != nil {
 		return err
 	}
+	r.secret.NewKeys = r.version >= 8
 	return r.secret.SaveIn(r.Dir)
 }
 
@@ -92,20 +104,13 @@ func (r *Rotation) replace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var (
-		certificates [][]byte
-		hosts        []cluster.HostID
-	)
+	var certificates [][]byte
 	for _, s := range r.states {
-		certificate, err := x509.ParseCertificate(s.Certificate)
-		if err == nil {
-			certificate, err = authority.Renew(certificate)
-		}
+		certificate, err := r.certify(authority, s)
 		if err != nil {
 			return err
 		}
-		_, host := credentials.Holder(certificate)
-		certificates, hosts = append(certificates, certificate.Raw), append(hosts, host)
+		certificates = append(certificates, certificate.Raw)
 	}
 	next := authority.Certificate().Raw
 	for _, stage := range []struct {
@@ -116,21 +121,36 @@ func (r *Rotation) replace(ctx context.Context) error {
 		{func(i int) step {
 			return step{Action: renew, Certificate: certificates[i], AdminToken: r.secret.AdminToken}
 		}, "have its certificates, and the new admin token"},
-		{func(int) step { return step{Action: finish, Certificate: next, Renewed: hosts} }, "refuse the old authority"},
+		{func(int) step { return step{Action: finish, Certificate: next} }, "refuse the old authority"},
 	} {
 		if err := r.onEach(ctx, stage.stepOf); err != nil {
 			return err
 		}
 		fmt.Fprintf(r.Out, "%d nodes %s.\n", len(r.nodes), stage.done)
 	}
+	if !r.secret.NewKeys {
+		fmt.Fprintln(r.Out, "They have kept their own keys. A rotation that begins after readgate cluster upgrade finalize replaces those too.")
+	}
 	return nil
+}
+
+// certify returns a node's certificate from the new authority.
+func (r *Rotation) certify(authority *credentials.Authority, s state) (*x509.Certificate, error) {
+	present, err := x509.ParseCertificate(s.Certificate)
+	switch {
+	case err != nil, present.CheckSignatureFrom(authority.Certificate()) == nil:
+		return present, err
+	case r.secret.NewKeys:
+		return authority.Rekey(present, s.NextKey)
+	}
+	return authority.Renew(present)
 }
 
 // onEach has every node take a step. It fails if another has joined meanwhile, since the next step would cut that one off.
 func (r *Rotation) onEach(ctx context.Context, stepOf func(int) step) error {
 	for i, m := range r.nodes {
 		s := stepOf(i)
-		s.Node = m.ID
+		s.Node, r.finishing = m.ID, s.Action == finish
 		if err := r.call(ctx, http.MethodPost, path, s, &r.states[i]); err != nil {
 			return err
 		}
@@ -142,19 +162,41 @@ func (r *Rotation) onEach(ctx context.Context, stepOf func(int) step) error {
 	return err
 }
 
-// retireToken has a node that was left out refuse the old admin token too.
+// retireToken has every node refuse the earlier admin tokens, even if one is put back into its file.
 func (r *Rotation) retireToken(ctx context.Context) error {
-	if r.Client.Token() == r.secret.AdminToken {
-		return nil
+	earlier := []string{r.Client.Token()}
+	for _, s := range r.states {
+		earlier = append(earlier, s.Replaced...)
 	}
-	return r.Client.WithToken(r.secret.AdminToken).Call(ctx, http.MethodPost, "/v1/admin/tokens/retire", httpapi.Retirement{Secret: r.Client.Token()}, nil)
+	earlier = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(earlier))), func(token string) bool { return token == r.secret.AdminToken })
+	if len(earlier) == 0 {
+		return errors.New("no node knows the old admin token, so that has not been retired: run the same command with it")
+	}
+	r.Client = r.Client.WithToken(r.secret.AdminToken)
+	for _, token := range earlier {
+		if err := r.call(ctx, http.MethodPost, "/v1/admin/tokens/retire", httpapi.Retirement{Secret: token}, nil); err != nil {
+			return fmt.Errorf("an earlier admin token has not been retired: %w", err)
+		}
+	}
+	return nil
 }
 
 // call sends a request with the old admin token, or with the new one if the node has taken that.
 func (r *Rotation) call(ctx context.Context, method, path string, in, out any) error {
-	err := r.Client.Call(ctx, method, path, in, out)
-	if p, refused := errors.AsType[*api.Problem](err); refused && p.Status == http.StatusUnauthorized && r.secret != nil {
-		return r.Client.WithToken(r.secret.AdminToken).Call(ctx, method, path, in, out)
+	for tries := 1; ; tries++ {
+		err := r.Client.Call(ctx, method, path, in, out)
+		if statusOf(err) == http.StatusUnauthorized && r.secret != nil {
+			err = r.Client.WithToken(r.secret.AdminToken).Call(ctx, method, path, in, out)
+		}
+		if statusOf(err) != http.StatusServiceUnavailable || !r.finishing || tries == settleTries || !wait.For(ctx, settlePause) {
+			return err
+		}
 	}
-	return err
+}
+
+func statusOf(err error) int {
+	if p, refused := errors.AsType[*api.Problem](err); refused {
+		return p.Status
+	}
+	return 0
 }

@@ -1,10 +1,11 @@
-// Package rotate replaces a running cluster's secret: its authority, and its first admin token.
+// Package rotate replaces a running cluster's secret: its authority, its first admin token, and the nodes' keys.
 //
 // The operator's command takes all nodes through the steps of package credentials, by way of any one node.
 // The new authority's key never leaves the operator's machine.
 package rotate
 
 import (
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -39,9 +40,8 @@ type step struct {
 	Node   cluster.NodeID `json:"node"`
 	Action action         `json:"action"`
 	// Certificate is the node's new one for renew, and otherwise the new authority's.
-	Certificate []byte           `json:"certificate,omitempty"`
-	AdminToken  string           `json:"admin_token,omitempty"`
-	Renewed     []cluster.HostID `json:"renewed,omitempty"`
+	Certificate []byte `json:"certificate,omitempty"`
+	AdminToken  string `json:"admin_token,omitempty"`
 }
 
 // A state is a node's after a step.
@@ -50,6 +50,9 @@ type state struct {
 	Certificate []byte `json:"certificate"`
 	Latest      int    `json:"latest"` // generation that it trusts
 	Refusal     string `json:"refusal,omitempty"`
+	// A node of version 7 tells neither the key that it can take, nor the admin tokens that it has had.
+	NextKey  ed25519.PublicKey `json:"next_key,omitempty"`
+	Replaced []string          `json:"replaced,omitempty"`
 }
 
 // Mount has a node take steps, and pass them on to others. The keyring is nil if the node has no identity.
@@ -107,11 +110,15 @@ func (k *keeper) answer(question []byte) ([]byte, error) {
 	if err := k.take(s); err != nil {
 		return json.Marshal(state{Refusal: err.Error()})
 	}
+	replaced, err := k.keys.ReplacedTokens()
+	if err != nil {
+		return json.Marshal(state{Refusal: err.Error()})
+	}
 	own := k.keys.Identity()
 	if s.Action != show {
 		k.logger.Info("rotating the cluster's secret", "step", s.Action, "generation", credentials.Generation(own.Trusted[0]), "authorities", len(own.Trusted))
 	}
-	return json.Marshal(state{ClusterID: own.ClusterID, Certificate: own.Certificate.Raw, Latest: own.Latest()})
+	return json.Marshal(state{ClusterID: own.ClusterID, Certificate: own.Certificate.Raw, Latest: own.Latest(), NextKey: k.keys.NextKey(), Replaced: replaced})
 }
 
 func (k *keeper) take(s step) error {
@@ -127,7 +134,7 @@ func (k *keeper) take(s step) error {
 	case s.Action == trust:
 		return k.keys.Trust(certificate)
 	case s.Action == finish:
-		return k.keys.Finish(certificate, s.Renewed)
+		return k.keys.Finish(certificate)
 	case s.Action != renew || s.AdminToken == "":
 		return errors.New("that is no step of a rotation")
 	}

@@ -117,7 +117,11 @@ func (t *TCP) bars(c *connection) string {
 
 // identify notes whose key the peer has shown.
 func (t *TCP) identify(c *connection, secured *tls.Conn) {
-	if c.certificate = secured.ConnectionState().PeerCertificates[0]; t.config.Identify != nil {
+	handshake := secured.ConnectionState()
+	if t.config.Met != nil {
+		t.config.Met(handshake)
+	}
+	if c.certificate = handshake.PeerCertificates[0]; t.config.Identify != nil {
 		c.key = t.config.Identify(c.certificate)
 	}
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Address string
 	// TLS, if set, gives the settings for each new connection. They are used at both ends and must verify both.
 	TLS func() *tls.Config
+	// Met, if set, is told of each handshake that has verified a peer, before its connection is used.
+	Met func(tls.ConnectionState)
 	// Admits, if set, says whether a certificate that was verified when its connection began is still good.
 	Admits func(*x509.Certificate) bool
 	// Identify, if set, says whose a peer's certificate is, for the Guard.
