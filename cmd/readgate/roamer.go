@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
@@ -57,11 +58,31 @@ func withRoamer(cmd *cobra.Command, run func(ctx context.Context, nodes *roamer,
 	})
 }
 
-// call makes a request until it gets an answer that a repeat would not change, or has had none for timing.MaxSilence.
+// call makes a request that has no body.
 func (r *roamer) call(ctx context.Context, method, path string, out any) error {
+	return r.send(ctx, method, path, nil, out)
+}
+
+func (r *roamer) send(ctx context.Context, method, path string, in, out any) error {
+	return persist(ctx, func() error { return r.nodes.Call(ctx, method, path, in, out) })
+}
+
+// download returns the body of the answer to a GET.
+func (r *roamer) download(ctx context.Context, path string) (body []byte, err error) {
+	err = persist(ctx, func() error {
+		return r.nodes.Get(ctx, path, func(answer io.Reader) (err error) {
+			body, err = io.ReadAll(answer)
+			return err
+		})
+	})
+	return body, err
+}
+
+// persist makes a request until it gets an answer that a repeat would not change, or has had none for timing.MaxSilence.
+func persist(ctx context.Context, request func() error) error {
 	const pause = 200 * time.Millisecond
 	for began := time.Now(); ; {
-		err := r.nodes.Call(ctx, method, path, nil, out)
+		err := request()
 		p, answered := errors.AsType[*api.Problem](err)
 		if err == nil || answered && p.Status < http.StatusTooManyRequests || time.Since(began) > timing.MaxSilence || !wait.For(ctx, pause) {
 			return err

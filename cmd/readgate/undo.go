@@ -59,7 +59,8 @@ deletion, the shard is deleted.
 With --session and --since it shows what would undo that session's changes, and then
 does it. On a terminal it asks first. A shard that the session created is deleted, and one
 that it deleted comes back. A shard that anyone else has changed since the session first
-did is reported, and left alone. Stop the agent first. It is safe to run again.`,
+did is reported, and left alone. Shards between which the session moved text go back
+together, or stay. Stop the agent first. It is safe to run again.`,
 		Example: "  readgate revert budget\n  readgate revert budget 1041 --if-version 1187\n  readgate revert --session planners/task-17 --since 2h",
 	}
 	ofSession := newSessionRevert(cmd)

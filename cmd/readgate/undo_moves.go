@@ -1,10 +1,17 @@
 package main
 
-// A commit that deletes some shards and writes others may be a move, as a take is. To revert what it wrote
-// without bringing back what it deleted would erase the content, which is mostly someone else's work.
+// A session may have moved text from one shard, the source, to another. To revert that other without bringing
+// the source back would erase the text, which is mostly someone else's work. To bring back only the source of a
+// whole move would reopen a task that someone has gone on with. So such shards are linked.
 
 import (
+	"cmp"
+	"path"
 	"slices"
+
+	"gonum.org/v1/gonum/graph"
+	"gonum.org/v1/gonum/graph/simple"
+	"gonum.org/v1/gonum/graph/topo"
 
 	"readgate"
 	"readgate/internal/server/operator"
@@ -16,15 +23,22 @@ type jointCommit struct {
 	shards   []*shardRevert
 }
 
-// noteMoves is called while the commit is the last that has written its shards.
+// noteMoves takes a commit that deletes some shards and writes others for a move, whatever their text. It is called
+// while the commit is the last that has written its shards.
 func (c jointCommit) noteMoves() {
 	written := slices.DeleteFunc(slices.Clone(c.shards), func(s *shardRevert) bool { return s.last.Deleted })
-	for _, s := range c.shards {
-		if s.last.Deleted && len(written) > 0 {
-			s.movedTo = append(s.movedTo, written)
+	deleted := slices.DeleteFunc(slices.Clone(c.shards), func(s *shardRevert) bool { return !s.last.Deleted })
+	for _, source := range deleted {
+		source.movedTo = append(source.movedTo, written...)
+		for _, s := range written {
+			if s.last.Created && (len(c.shards) == 2 || endAlike(source, s)) {
+				s.origins = append(s.origins, source)
+			}
 		}
 	}
 }
+
+func endAlike(a, b *shardRevert) bool { return path.Base(a.first.Shard) == path.Base(b.first.Shard) }
 
 // split reports whether only some of the commit's writes are undone.
 func (c jointCommit) split() bool {
@@ -32,36 +46,53 @@ func (c jointCommit) split() bool {
 	return 0 < left && left < len(c.shards)
 }
 
-// movedFrom returns each shard that may have the content of one of some sources, after any number of moves, with such a source.
-func movedFrom(sources []*shardRevert) map[*shardRevert]*shardRevert {
-	found := map[*shardRevert]*shardRevert{}
-	for _, source := range sources {
-		for moves := slices.Clone(source.movedTo); len(moves) > 0; moves = moves[1:] {
-			for _, s := range moves[0] {
-				if found[s] == nil {
-					found[s], moves = source, append(moves, s.movedTo...)
+// dependents returns the shards that may go back only with this one, or after it.
+func (s *shardRevert) dependents() []*shardRevert { return slices.Concat(s.movedTo, s.origins) }
+
+// holdLinked gives up reverting the shards that depend, through any number of moves, on one that is left.
+func holdLinked(shards []*shardRevert) {
+	seen := map[*shardRevert]bool{}
+	for _, left := range inState(shards, leftStates...) {
+		for reached := []*shardRevert{left}; len(reached) > 0; reached = reached[1:] {
+			for _, s := range reached[0].dependents() {
+				if seen[s] {
+					continue
+				}
+				seen[s], reached = true, append(reached, s)
+				if s.State == operator.UndoPossible {
+					s.State, s.heldBy, s.isSource = undoHeld, cmp.Or(left.heldBy, left.first.Shard), !slices.Contains(reached[0].movedTo, s)
 				}
 			}
 		}
 	}
-	return found
 }
 
-// holdMoved gives up reverting the shards that may have the content of one that is left.
-func holdMoved(shards []*shardRevert) {
-	for s, source := range movedFrom(inState(shards, leftStates...)) {
-		if s.State == operator.UndoPossible {
-			s.State, s.source = undoHeld, source.first.Shard
+// commitsFor divides some shards among commits. Those that are linked to no other may go back in any order. The rest come in groups that
+// depend on each other, such as the two ends of a move. Each group is one commit, and follows all that it depends on.
+func commitsFor(shards []*shardRevert) (alone []*shardRevert, groups [][]*shardRevert) {
+	links, nodes := simple.NewDirectedGraph(), map[*shardRevert]simple.Node{}
+	for i, s := range shards {
+		nodes[s] = simple.Node(i)
+	}
+	for _, source := range shards {
+		for _, s := range source.dependents() {
+			if s != source {
+				links.SetEdge(links.NewEdge(nodes[source], nodes[s]))
+			}
 		}
 	}
-}
-
-// nextToRevert returns the shards that wait for no source to be brought back. If all do, as after a swap, it returns all.
-func nextToRevert(shards []*shardRevert) []*shardRevert {
-	all := inState(shards, operator.UndoPossible)
-	waiting := movedFrom(all)
-	if free := slices.DeleteFunc(slices.Clone(all), func(s *shardRevert) bool { return waiting[s] != nil }); len(free) > 0 {
-		return free
+	for _, s := range shards {
+		if links.Node(nodes[s].ID()) == nil {
+			alone = append(alone, s)
+		}
 	}
-	return all
+	for _, component := range slices.Backward(topo.TarjanSCC(links)) {
+		slices.SortFunc(component, func(a, b graph.Node) int { return cmp.Compare(a.ID(), b.ID()) })
+		var group []*shardRevert
+		for _, node := range component {
+			group = append(group, shards[node.ID()])
+		}
+		groups = append(groups, group)
+	}
+	return alone, groups
 }

@@ -1,23 +1,20 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/cli/admin"
+	"readgate/internal/cli/overlap"
 	"readgate/internal/server/operator"
 )
 
@@ -31,26 +28,38 @@ type sessionRevert struct {
 	nodes  *roamer
 	shards []*shardRevert
 	joint  []jointCommit
+	// outside are shards that someone else has deleted, and whose text the session may have copied.
+	outside []*shardRevert
 }
 
 // A shardRevert is what the session has done to one shard, and what becomes of that.
 type shardRevert struct {
 	first, last operator.Write
-	version     readgate.Position // that last made
-	changes     int
+	// began and version are the versions that first and last made.
+	began, version readgate.Position
+	changes        int
 	// intruder is the first version that someone else made between the session's own, or 0.
 	intruder readgate.Position
-	// movedTo has what else was written by each commit that deleted it.
-	movedTo [][]*shardRevert
+	// displaced are the versions of others that the session has replaced.
+	displaced []readgate.Position
 	operator.Undo
-	source string // if it is undoHeld
+
+	// lost is the text of the displaced versions that the shard no longer has, and gained is what the session has put in it.
+	lost, gained overlap.Text
+	lostUnknown  bool // a displaced version is no longer kept
+	// movedTo may have its lost text. origins are the deleted shards that it is the new name of.
+	movedTo, origins []*shardRevert
+	readers          []*shardRevert // of an outside shard: those that were created after a read of it
+
+	heldBy   string // the shard that is left, if this one is undoHeld
+	isSource bool   // it is held because it was moved, and not because it may have another's text
 }
 
-// undoHeld is the state of a shard that may have the only copy of another, its source, which cannot be brought back.
+// undoHeld is the state of a shard that is linked to one that is left.
 const undoHeld operator.UndoState = "held"
 
 // leftStates are those in which the session's changes stand.
-var leftStates = []operator.UndoState{operator.UndoOvertaken, operator.UndoGone, operator.UndoInvalid, undoHeld}
+var leftStates = []operator.UndoState{operator.UndoOvertaken, operator.UndoGone, operator.UndoInvalid, operator.UndoTooLarge, undoHeld}
 
 func newSessionRevert(cmd *cobra.Command) *sessionRevert {
 	r, f := &sessionRevert{cmd: cmd}, cmd.Flags()
@@ -89,7 +98,7 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 		_, err := fmt.Fprintf(out, "%s has changed nothing since then. If its agent uses a token, give the name as holder/name.\n", plain(r.session))
 		return err
 	}
-	if err := r.ask(ctx, http.MethodGet, r.shards); err != nil {
+	if err := r.plan(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if err := r.print(out, r.shards); err != nil {
@@ -103,10 +112,8 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 	if len(planned) > 0 && !r.confirmed(len(planned)) {
 		return errors.New("nothing was changed")
 	}
-	for next := nextToRevert(planned); len(next) > 0; next = nextToRevert(planned) {
-		if err := r.ask(ctx, http.MethodPost, next); err != nil {
-			return fmt.Errorf("it stopped after reverting %s; run it again for the rest: %w", count(len(inState(planned, operator.UndoDone)), "shard"), err)
-		}
+	if err := r.apply(ctx); err != nil {
+		return fmt.Errorf("it stopped after reverting %s; run it again for the rest: %w", count(len(inState(planned, operator.UndoDone)), "shard"), err)
 	}
 	return r.report(out, planned)
 }
@@ -120,10 +127,13 @@ func (r *sessionRevert) find(ctx context.Context) error {
 			for _, w := range c.Writes {
 				s := found[w.Shard]
 				if s == nil {
-					s = &shardRevert{first: w}
+					s = &shardRevert{first: w, began: c.Position}
 					found[w.Shard] = s
 				} else if w.Before != s.version && s.intruder == 0 {
 					s.intruder = w.Before
+				}
+				if w.Existed && w.Before != s.version {
+					s.displaced = append(s.displaced, w.Before)
 				}
 				s.last, s.version, s.changes = w, c.Position, s.changes+1
 				joint.shards = append(joint.shards, s)
@@ -141,25 +151,72 @@ func (r *sessionRevert) find(ctx context.Context) error {
 	return err
 }
 
-// ask sets the state of each shard: by a GET for what a revert would do, and by a POST for what it did.
-func (r *sessionRevert) ask(ctx context.Context, method string, shards []*shardRevert) error {
+// plan sets the state of each shard to what a revert would do.
+func (r *sessionRevert) plan(ctx context.Context) error {
+	err := inParallel(ctx, r.shards, func(ctx context.Context, s *shardRevert) error {
+		if s.intruder == 0 {
+			return r.nodes.call(ctx, http.MethodGet, fmt.Sprint(named(operator.UndoPath, s.first.Shard), "&from=", s.version, "&to=", s.target()), &s.Undo)
+		}
+		var other operator.Commit
+		err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", s.intruder), &other)
+		s.Undo = operator.Undo{State: operator.UndoOvertaken, Version: s.intruder, By: other.Session}
+		return err
+	})
+	if err == nil {
+		err = r.linkByText(ctx)
+	}
+	holdLinked(slices.Concat(r.shards, r.outside))
+	return err
+}
+
+// apply reverts the shards for which that is possible, and sets their states to what happened.
+func (r *sessionRevert) apply(ctx context.Context) error {
+	alone, groups := commitsFor(r.shards)
+	if err := inParallel(ctx, alone, func(ctx context.Context, s *shardRevert) error { return r.commit(ctx, s) }); err != nil {
+		return err
+	}
+	for _, group := range groups {
+		planned := inState(group, operator.UndoPossible)
+		if err := r.commit(ctx, planned...); err != nil {
+			return err
+		}
+		if len(inState(planned, leftStates...)) > 0 {
+			holdLinked(r.shards)
+		}
+	}
+	return nil
+}
+
+// commit reverts all of some shards for which that was possible, or none.
+func (r *sessionRevert) commit(ctx context.Context, shards ...*shardRevert) error {
+	if shards = inState(shards, operator.UndoPossible); len(shards) == 0 {
+		return nil
+	}
+	steps := make([]operator.UndoStep, len(shards))
+	for i, s := range shards {
+		steps[i] = operator.UndoStep{Shard: s.first.Shard, From: s.version, To: s.target()}
+	}
+	var undos []operator.Undo
+	if err := r.nodes.send(ctx, http.MethodPost, operator.UndoPath, steps, &undos); err != nil {
+		return err
+	}
+	if len(undos) != len(shards) {
+		return fmt.Errorf("the node answered for %s of %d", count(len(undos), "shard"), len(shards))
+	}
+	for i, s := range shards {
+		s.Undo = undos[i]
+	}
+	return nil
+}
+
+func inParallel(ctx context.Context, shards []*shardRevert, do func(context.Context, *shardRevert) error) error {
 	const parallel = 32
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for _, s := range shards {
-		group.Go(func() error {
-			if s.intruder == 0 {
-				return r.nodes.call(ctx, method, fmt.Sprint(named(operator.UndoPath, s.first.Shard), "&from=", s.version, "&to=", s.target()), &s.Undo)
-			}
-			var other operator.Commit
-			err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", s.intruder), &other)
-			s.Undo = operator.Undo{State: operator.UndoOvertaken, Version: s.intruder, By: other.Session}
-			return err
-		})
+		group.Go(func() error { return do(ctx, s) })
 	}
-	err := group.Wait()
-	holdMoved(r.shards)
-	return err
+	return group.Wait()
 }
 
 // target returns the version to go back to, or 0 if the shard did not exist.
@@ -172,72 +229,4 @@ func (s *shardRevert) target() readgate.Position {
 
 func inState(shards []*shardRevert, states ...operator.UndoState) []*shardRevert {
 	return slices.DeleteFunc(slices.Clone(shards), func(s *shardRevert) bool { return !slices.Contains(states, s.State) })
-}
-
-// confirmed asks whether to go on, if there is someone to ask.
-func (r *sessionRevert) confirmed(shards int) bool {
-	if in, isFile := r.cmd.InOrStdin().(io.Writer); r.yes || !isFile || !isTerminal(in) {
-		return true
-	}
-	fmt.Fprintf(r.cmd.ErrOrStderr(), "\nRevert %s? [y/N] ", count(shards, "shard"))
-	answer, _ := bufio.NewReader(r.cmd.InOrStdin()).ReadString('\n') // no answer is a no
-	return slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer)))
-}
-
-func (r *sessionRevert) print(out io.Writer, shards []*shardRevert) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SHARD\tCHANGES\tVERSION\tACTION")
-	for _, s := range shards {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), s.changes, s.version, s.action())
-	}
-	if split := slices.DeleteFunc(slices.Clone(r.joint), func(c jointCommit) bool { return !c.split() }); len(split) > 0 {
-		fmt.Fprintf(table, "\nThat undoes %s only in part. For the first, see readgate why --commit %d.\n", count(len(split), "commit"), split[0].position)
-	}
-	return table.Flush()
-}
-
-func (s *shardRevert) action() string {
-	switch {
-	case s.State == operator.UndoNeedless:
-		return "none: it is as it was"
-	case s.State == operator.UndoOvertaken:
-		return fmt.Sprintf("LEAVE: changed by %s at version %d", plain(s.By), s.Version)
-	case s.State == operator.UndoGone:
-		return fmt.Sprintf("LEAVE: version %d is no longer kept", s.target())
-	case s.State == operator.UndoInvalid:
-		return fmt.Sprintf("LEAVE: --valid does not allow version %d", s.target())
-	case s.State == undoHeld:
-		return fmt.Sprintf("LEAVE: it may have been moved from %s, which is left", plain(s.source))
-	case s.target() == 0:
-		return "delete it"
-	case s.last.Deleted:
-		return fmt.Sprintf("create it again from version %d", s.target())
-	}
-	return fmt.Sprintf("go back to version %d", s.target())
-}
-
-// report says how the planned reverts have ended. A change of the session's that stands, and that nobody has built on, is an error.
-func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
-	missed := inState(planned, leftStates...)
-	if len(missed) > 0 {
-		fmt.Fprint(out, "\nThese were left after all:\n")
-		if err := r.print(out, missed); err != nil {
-			return err
-		}
-	}
-	text := fmt.Sprintf("\nReverted %s.", count(len(planned)-len(missed), "shard"))
-	if left := inState(r.shards, operator.UndoOvertaken); len(left) > 0 {
-		text += fmt.Sprintf(" Left %s that someone else has changed: see readgate history and readgate diff.", count(len(left), "shard"))
-	}
-	if held := inState(r.shards, undoHeld); len(held) > 0 {
-		text += fmt.Sprintf(" Left %s that may have the only copy of another.", count(len(held), "shard"))
-	}
-	_, err := fmt.Fprintln(out, text)
-	if gone := inState(r.shards, operator.UndoGone); len(gone) > 0 {
-		return fmt.Errorf("%s could not be reverted, for want of the earlier version: take that from a backup", count(len(gone), "shard"))
-	}
-	if invalid := inState(r.shards, operator.UndoInvalid); len(invalid) > 0 {
-		return fmt.Errorf("%s could not be reverted to a version that is not valid: lift the rule with readgate cluster set --valid, and run this again", count(len(invalid), "shard"))
-	}
-	return err
 }

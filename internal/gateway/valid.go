@@ -77,13 +77,25 @@ func (c *commit) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 	return nil, nil
 }
 
+// Allows reports whether the cluster's rules let an operator write a document to a shard, as far as this node knows them.
+func (g *Gateway) Allows(shard string, doc *readgate.Document) bool {
+	format := g.rules().Valid.Of(shard)
+	return (format != cluster.YAML || len(doc.Content) <= maxYAMLBytes) && checkFormat(format, shard, doc.ContentType, doc.Content) == nil
+}
+
 func (c *commit) checkFormat(t *target) *readgate.Refusal {
-	format := c.format(t)
+	if format := c.format(t); format != "" {
+		return checkFormat(format, t.Shard, t.contentType(c.Forced), t.content)
+	}
+	return nil
+}
+
+func checkFormat(format cluster.Format, shard, contentType string, content []byte) *readgate.Refusal {
 	if format == "" {
 		return nil
 	}
 	var err error
-	switch text, isText := charset.Decode(t.contentType(c.Forced), t.content); {
+	switch text, isText := charset.Decode(contentType, content); {
 	case !isText:
 		err = errors.New("it is not text in the charset of its type")
 	case format == cluster.JSON:
@@ -96,5 +108,5 @@ func (c *commit) checkFormat(t *target) *readgate.Refusal {
 		return nil
 	}
 	return &readgate.Refusal{Code: readgate.WrongFormat, Detail: fmt.Sprintf(
-		"Nothing was written, because %q must be valid %s, and after this write it would not be (%v): correct the write, and send it again.", t.Shard, strings.ToUpper(string(format)), err)}
+		"Nothing was written, because %q must be valid %s, and after this write it would not be (%v): correct the write, and send it again.", shard, strings.ToUpper(string(format)), err)}
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 
 	"readgate"
+	"readgate/internal/server/api"
 )
 
 // An UndoState says what becomes of some changes to one shard that an operator wants undone.
@@ -19,7 +21,8 @@ const (
 	UndoNeedless  UndoState = "needless"  // the shard is as it was before them
 	UndoOvertaken UndoState = "overtaken" // it has been changed since
 	UndoGone      UndoState = "gone"      // the version before them is no longer kept
-	UndoInvalid   UndoState = "invalid"   // the cluster does not allow that version's format, which only a POST finds out
+	UndoInvalid   UndoState = "invalid"   // the cluster does not allow that version's format
+	UndoTooLarge  UndoState = "too_large" // the shards that go back together are too much for one commit, which only a POST finds out
 )
 
 // An Undo is the answer to a request to take a shard from one version back to an earlier one.
@@ -30,57 +33,127 @@ type Undo struct {
 	By      string            `json:"by,omitzero"`
 }
 
-// undo takes a shard back if the request is a POST, and otherwise says whether it could. To version 0 is to its absence.
-func (o *routes) undo(r *http.Request) (any, error) {
-	ctx := r.Context()
-	name, badName := shardOf(r)
-	from, badFrom := parseVersion(r.URL.Query().Get("from"))
-	to, badTo := parseVersion(r.URL.Query().Get("to"))
-	if err := cmp.Or(badName, badFrom, badTo, o.checkOpen(ctx)); err != nil {
-		return nil, err
-	}
-	undo, write, err := o.planUndo(ctx, name, from, to)
-	if err != nil || undo.State != UndoPossible || r.Method != http.MethodPost {
-		return undo, err
-	}
-	position, err := o.overwrite(ctx, authorOf(r, "revert"), []readgate.Write{write})
-	switch codeOf(err) {
-	case readgate.PreconditionFailed:
-		undo, _, err = o.planUndo(ctx, name, from, to)
-	case readgate.WrongFormat, readgate.TooLarge:
-		undo.State, err = UndoInvalid, nil
-	default:
-		undo = Undo{State: UndoDone, Version: position}
-	}
-	return undo, err
+// An UndoStep takes a shard from one version back to an earlier one. To version 0 is to its absence.
+type UndoStep struct {
+	Shard string            `json:"name"`
+	From  readgate.Position `json:"from"`
+	To    readgate.Position `json:"to"`
 }
 
-func (o *routes) planUndo(ctx context.Context, name string, from, to readgate.Position) (undo Undo, _ readgate.Write, _ error) {
-	now, err := o.Peek(ctx, name, 0)
+// undo takes a shard back if the request is a POST, and otherwise says whether it could. A POST that names no shard has a list of steps.
+func (o *routes) undo(r *http.Request) (any, error) {
+	ctx, query := r.Context(), r.URL.Query()
+	if err := o.checkOpen(ctx); err != nil {
+		return nil, err
+	}
+	if r.Method == http.MethodPost && len(query) == 0 {
+		var steps []UndoStep
+		if err := json.NewDecoder(r.Body).Decode(&steps); err != nil {
+			return nil, api.Problemf(api.BadRequest, `The body must be a list of {"name", "from", "to"} (%v).`, err)
+		}
+		return o.undoTogether(ctx, authorOf(r, "revert"), steps)
+	}
+	from, badFrom := parseVersion(query.Get("from"))
+	to, badTo := parseVersion(query.Get("to"))
+	if err := cmp.Or(badFrom, badTo); err != nil {
+		return nil, err
+	}
+	step := UndoStep{query.Get("name"), from, to}
+	if r.Method != http.MethodPost {
+		undo, _, err := o.planUndo(ctx, step)
+		return undo, err
+	}
+	undos, err := o.undoTogether(ctx, authorOf(r, "revert"), []UndoStep{step})
+	if err != nil {
+		return nil, err
+	}
+	return undos[0], nil
+}
+
+// undoTogether makes one commit of all the steps that are needed. If one of those is not possible, it makes none.
+func (o *routes) undoTogether(ctx context.Context, by author, steps []UndoStep) ([]Undo, error) {
+	undos, seen := make([]Undo, len(steps)), map[string]bool{}
+	for _, step := range steps {
+		if seen[step.Shard] {
+			return nil, api.Problemf(api.BadRequest, "%.80q is in the list twice: give each shard once.", step.Shard)
+		}
+		seen[step.Shard] = true
+	}
+	settle := func(result Undo) ([]Undo, error) {
+		for i := range undos {
+			if undos[i].State == UndoPossible {
+				undos[i] = Undo{State: result.State, Version: cmp.Or(result.Version, undos[i].Version)}
+			}
+		}
+		return undos, nil
+	}
+	for {
+		var writes []readgate.Write
+		blocked, size := false, 0
+		for i, step := range steps {
+			undo, write, err := o.planUndo(ctx, step)
+			if err != nil {
+				return nil, err
+			}
+			if undos[i] = undo; undo.State != UndoPossible {
+				blocked = blocked || undo.State != UndoNeedless
+			} else if size += len(write.Content); size <= readgate.MaxCommitBytes {
+				writes = append(writes, write)
+			}
+		}
+		if blocked || len(writes) == 0 {
+			return undos, nil
+		} else if size > readgate.MaxCommitBytes || len(writes) > readgate.MaxCommitWrites {
+			return settle(Undo{State: UndoTooLarge})
+		}
+		position, err := o.overwrite(ctx, by, writes)
+		switch code := codeOf(err); {
+		case err == nil:
+			return settle(Undo{State: UndoDone, Version: position})
+		case code == readgate.TooLarge:
+			return settle(Undo{State: UndoTooLarge})
+		case code != readgate.PreconditionFailed && code != readgate.WrongFormat:
+			return nil, err
+		} // a shard or a rule has changed since the plan
+	}
+}
+
+func (o *routes) planUndo(ctx context.Context, step UndoStep) (undo Undo, _ readgate.Write, _ error) {
+	if err := checkShard(step.Shard); err != nil {
+		return undo, readgate.Write{}, err
+	}
+	now, err := o.Peek(ctx, step.Shard, 0)
 	if err != nil {
 		return undo, readgate.Write{}, err
 	}
 	var earlier readgate.Document
-	if to != 0 {
-		earlier, err = o.Peek(ctx, name, to)
+	if step.To != 0 {
+		earlier, err = o.Peek(ctx, step.Shard, step.To)
 	}
 	gone := codeOf(err) == readgate.VersionGone
+	asItWas := !gone && alike(&now, &earlier)
 	switch undo.Version = now.Version; {
 	case err != nil && !gone:
-	case !gone && alike(&now, &earlier):
+	case asItWas && (now.Exists || now.Version == step.From):
 		undo.State = UndoNeedless
-	case now.Version != from:
+	case now.Version != step.From:
 		var latest []Change
-		if latest, err = o.changesAfter(ctx, name, 0, 1); len(latest) > 0 {
-			undo.Version, undo.By = latest[0].Version, latest[0].By
-		}
 		undo.State = UndoOvertaken
+		if latest, err = o.changesAfter(ctx, step.Shard, 0, 1); len(latest) > 0 {
+			undo.Version, undo.By = latest[0].Version, latest[0].By
+			// An agent that has deleted the shard may have moved it on, or finished it. An operator has cleaned up.
+			if asItWas && readgate.IsSystemSession(latest[0].session) {
+				undo = Undo{State: UndoNeedless, Version: now.Version}
+			}
+		}
 	case gone:
 		undo.State, err = UndoGone, nil
+	case earlier.Exists && !o.Allows(step.Shard, &earlier):
+		undo.State = UndoInvalid
 	default:
 		undo.State = UndoPossible
 	}
-	return undo, writeBack(name, &earlier, readgate.Unchanged(from, now.Exists)), err
+	return undo, writeBack(step.Shard, &earlier, readgate.Unchanged(step.From, now.Exists)), err
 }
 
 func alike(a, b *readgate.Document) bool {

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+)
+
+const undoneTask = "Book the hall for Friday.\n"
+
+var revertRogue = []string{"revert", "--session", "rogue", "--since", "1d"}
+
+// commitAs has a session fetch some shards, and then commit some writes.
+func commitAs(t *testing.T, session, writes string, fetched ...string) {
+	t.Helper()
+	base := os.Getenv("READGATE_URL") + "/s/" + session + "/v1/"
+	for _, shard := range fetched {
+		ask(http.MethodGet, base+"shards/"+shard, "")
+	}
+	expectAnswer(t, http.MethodPost, base+"commits", `{"writes": [`+writes+`]}`, http.StatusOK)
+}
+
+func moveAs(t *testing.T, session, from, to string) {
+	t.Helper()
+	commitAs(t, session, fmt.Sprintf(`{"shard": %q, "copy": %[2]q}, {"shard": %[2]q, "delete": true}`, to, from), from)
+}
+
+func expectShards(t *testing.T, want map[string]string) {
+	t.Helper()
+	for shard, pattern := range want {
+		typeIn(t, "", pattern, "get", shard)
+	}
+}
+
+func TestARevertKeepsTextWhoseSourceIsLeftHoweverItWasMoved(t *testing.T) {
+	for name, move := range map[string]func(*testing.T){
+		"a copy, and then a delete": func(t *testing.T) {
+			commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+			act(t, "rogue", "DELETE", "open", "")
+		},
+		"a delete, and then a changed text": func(t *testing.T) {
+			act(t, "rogue", "DELETE", "open", "")
+			act(t, "rogue", "PUT", "doing", "Mine: book the hall for Friday!")
+		},
+		"through another name": func(t *testing.T) {
+			commitAs(t, "rogue", `{"shard": "tmp", "copy": "open"}`, "open")
+			act(t, "rogue", "DELETE", "open", "")
+			commitAs(t, "rogue", `{"shard": "doing", "copy": "tmp"}`, "tmp")
+			act(t, "rogue", "DELETE", "tmp", "")
+		},
+		"a cut and a paste": func(t *testing.T) {
+			act(t, "rogue", "PUT", "open", "")
+			act(t, "rogue", "PUT", "doing", "# Doing\n- "+undoneTask)
+		},
+		"a copy, whose source another deletes": func(t *testing.T) {
+			commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+			act(t, "cleaner", "DELETE", "open", "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			serveInMemory(t, nil)
+			typeIn(t, undoneTask, "", "put", "open")
+			act(t, "rogue", "PUT", "early-junk", "Buy more paper clips.")
+			move(t)
+			if !strings.Contains(name, "another deletes") {
+				act(t, "rogue", "PUT", "junk", "Buy yet more of them.")
+				act(t, "bob", "PUT", "open", "Order the food.\n")
+			}
+			typeIn(t, "", `doing [^\n]*LEAVE: it may have been moved from open.*Left 1 shard that may have the only copy`, revertRogue...)
+			expectShards(t, map[string]string{"doing": "ook the hall", "early-junk": "was deleted", "junk": "was deleted|no shard"})
+		})
+	}
+}
+
+func TestARevertKeepsATaskThatWasTakenTwice(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, `{"task": "Find a venue",}`, "", "put", "open/venue.json")
+	typeIn(t, "", "", "cluster", "set", "--valid", "open/")
+	moveAs(t, "rogue", "open/venue.json", "doing/venue.json")
+	commitAs(t, "rogue", `{"shard": "open/venue.json", "content": "{}"}, {"shard": "doing/venue.json", "delete": true}`)
+	moveAs(t, "rogue", "open/venue.json", "doing/venue.json")
+	typeIn(t, "", "Reverted 0 shards.*error: 1 shard could not", revertRogue...)
+	expectShards(t, map[string]string{"doing/venue.json": `^\{\}$`})
+}
+
+func TestARevertReopensNoTaskThatAnotherHasGoneOnWith(t *testing.T) {
+	for name, goOn := range map[string]func(*testing.T){
+		"moved":   func(t *testing.T) { moveAs(t, "bob", "doing/pay", "done/pay") },
+		"deleted": func(t *testing.T) { act(t, "bob", "DELETE", "doing/pay", "") },
+		"changed": func(t *testing.T) { act(t, "bob", "PUT", "doing/pay", "Paid.") },
+	} {
+		for _, commits := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, commits), func(t *testing.T) {
+				serveInMemory(t, nil)
+				typeIn(t, undoneTask, "", "put", "open/pay")
+				if commits == 1 {
+					moveAs(t, "rogue", "open/pay", "doing/pay")
+				} else {
+					act(t, "rogue", "DELETE", "open/pay", "")
+					act(t, "rogue", "PUT", "doing/pay", undoneTask)
+				}
+				goOn(t)
+				typeIn(t, "", `changed by bob.*open/pay [^\n]*LEAVE: it was moved.*Reverted 0 shards`, revertRogue...)
+				expectShards(t, map[string]string{"open/pay": "was deleted"})
+			})
+		}
+	}
+}
+
+func TestARevertBringsBackATaskWhoseCopyTheOperatorHasRemoved(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open/pay")
+	moveAs(t, "rogue", "open/pay", "doing/pay")
+	typeIn(t, "", "", "rm", "doing/pay")
+	typeIn(t, "", "Reverted 1 shard", revertRogue...)
+	expectShards(t, map[string]string{"open/pay": "Book the hall"})
+}
+
+func TestSwappedShardsGoBackInOneCommitOrStay(t *testing.T) {
+	for _, raced := range []bool{false, true} {
+		t.Run(fmt.Sprint("raced=", raced), func(t *testing.T) {
+			serveInMemory(t, nil)
+			typeIn(t, "apples", "", "put", "x")
+			typeIn(t, "pears", "", "put", "y")
+			act(t, "rogue", "PUT", "x", "pears")
+			act(t, "rogue", "PUT", "y", "apples")
+			root := rootCommand()
+			root.SetArgs(revertRogue)
+			root.SetIn(strings.NewReader(""))
+			root.SetOut(&onWrite{first: func() {
+				if raced {
+					act(t, "bob", "PUT", "x", "plums")
+				}
+			}})
+			must(t, root.ExecuteContext(t.Context()))
+			if raced {
+				expectShards(t, map[string]string{"x": "^plums$", "y": "^apples$"})
+				return
+			}
+			expectShards(t, map[string]string{"x": "^apples$", "y": "^pears$"})
+			if listed := typeIn(t, "", "", "changes", "--session", "(revert)", "--json"); strings.Count(listed, "position") != 1 {
+				t.Errorf("the revert made these commits:\n%s", listed)
+			}
+		})
+	}
+}
+
+// Shards with one text must not all be linked, or one that is left would hold the rest.
+func TestEqualTasksAreLinkedInPairs(t *testing.T) {
+	serveInMemory(t, nil)
+	for _, task := range []string{"a", "b", "c"} {
+		typeIn(t, undoneTask, "", "put", "open/"+task)
+	}
+	for _, task := range []string{"a", "b", "c"} {
+		commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing/%s", "copy": "open/%[1]s"}`, task), "open/"+task)
+		act(t, "rogue", "DELETE", "open/"+task, "")
+	}
+	act(t, "bob", "PUT", "open/b", "Order the food.")
+	typeIn(t, "", "Reverted 4 shards", revertRogue...)
+	expectShards(t, map[string]string{"open/a": "Book", "open/c": "Book", "doing/a": "was deleted", "doing/b": "Book", "doing/c": "was deleted"})
+}
