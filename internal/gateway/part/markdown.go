@@ -9,6 +9,7 @@ import (
 	"github.com/yuin/goldmark/ast"
 	"github.com/yuin/goldmark/parser"
 	"github.com/yuin/goldmark/text"
+	"github.com/yuin/goldmark/util"
 )
 
 const (
@@ -38,7 +39,7 @@ var blocks = func() parser.Parser {
 			parsers[i].Value = shallow{p.Value.(parser.BlockParser)}
 		}
 	}
-	return parser.NewParser(parser.WithBlockParsers(parsers...))
+	return parser.NewParser(parser.WithBlockParsers(parsers...), parser.WithParagraphTransformers(util.Prioritized(dropDefinitions{}, 0)))
 }()
 
 // shallow opens no container below maxNesting.
@@ -65,7 +66,8 @@ func (t *Text) parse() bool {
 }
 
 // frontMatter matches YAML at the start of a text. CommonMark would take its comments and its last lines for headings.
-var frontMatter = regexp.MustCompile(`\A---[ \t]*\r?\n[\w-]+:(?s:.*?)\n---[ \t]*(\r?\n|\z)`)
+// It begins with a key, perhaps under some comments, and so differs from a text that begins with a rule.
+var frontMatter = regexp.MustCompile(`\A---[ \t]*\r?\n(#.*\n)*([\w-]+:|("[^"\n]*"|'[^'\n]*'|[\pL\pN_$.][^:\n]*)[ \t]*:)(?s:.*?)\n(---|\.\.\.)[ \t]*(\r?\n|\z)`)
 
 func parseHeadings(source []byte) (headings []heading) {
 	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {

@@ -1,0 +1,46 @@
+package part
+
+import (
+	"strings"
+	"testing"
+
+	"readgate"
+)
+
+func outlineOf(content string) string {
+	return string(Of(readgate.Document{Exists: true, Content: []byte(content)}).outline().Text)
+}
+
+func TestADefinitionOfALinkIsNoHeading(t *testing.T) {
+	const definition, titled = "[1]: https://example.com/hall\n", "[2]:\nhttps://example.com\n'The hall'\n"
+	for between, want := range map[string]string{
+		definition + "---\n":                              "",
+		definition + "===\n":                              "",
+		"  " + definition + titled + "---\n":              "",
+		strings.Repeat(definition, 500) + "---\n":         "",
+		strings.Repeat(titled, 500) + "---\n":             "",
+		strings.Repeat(definition, 500) + "Costs\n---\n":  "## Costs\n",
+		definition + "Costs\n===\n":                       "# Costs\n",
+		"[Costs] of May\n---\n":                           "## [Costs] of May\n",
+		"Costs\n" + definition + "---\n":                  "## Costs " + definition,
+		"- " + definition + "  ---\n> " + titled + "\n\n": "",
+	} {
+		if got := outlineOf("## Risks\n" + between + "The hall is free.\n"); got != "## Risks\n"+want {
+			t.Errorf("with %.80q the outline is %.200q", between, got)
+		}
+	}
+}
+
+func TestFrontMatterHasNoHeadingsAndHidesNone(t *testing.T) {
+	for _, front := range []string{
+		"---\ntitle: x\n---\n", "---\r\ntitle: x\r\n...\r\n", "---\n# owner\ntitle: x\n---\n", "---\n\"a b\": x\n---\n", "---\ndate created: x\n# Costs\n---\n",
+		"---\ntítulo:\n  - x\n---\n", "---\n---\n", "---\n\n",
+	} {
+		if got := outlineOf(front + "# Plan\n\nOwner: ann\n\n---\n## Costs\n"); got != "# Plan\n## Costs\n" {
+			t.Errorf("after %q the outline is %q", front, got)
+		}
+	}
+	if got := outlineOf("---\n# Plan\n\nOwner: ann\n\n---\n"); got != "# Plan\n" {
+		t.Errorf("between two rules the outline is %q", got)
+	}
+}
