@@ -72,20 +72,27 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		} else if t.failure != nil {
 			return nil, t.failure
 		}
-		if refusal := t.spoilsJSON(); refusal != nil && !c.isObserved() {
+		if refusal := t.judgeResult(c.Forced); refusal != nil {
 			return refusal, nil
 		}
-		total += len(t.content)
-		switch {
-		case len(t.content) > readgate.MaxShardBytes:
-			return shardTooLarge(t.Shard), nil
-		case t.labelOverflows(c.Forced):
-			return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes), nil
-		case total > readgate.MaxCommitBytes:
+		if total += len(t.content); total > readgate.MaxCommitBytes {
 			return commitTooLarge(), nil
 		}
 	}
 	return c.checkFormats(ctx)
+}
+
+// judgeResult refuses a composed write for what it would leave in its shard, whatever its verb, protocol or mode. A convoy's writes pass here too.
+func (t *target) judgeResult(forced bool) *readgate.Refusal {
+	switch refusal := t.spoilsJSON(); {
+	case refusal != nil:
+		return refusal
+	case len(t.content) > readgate.MaxShardBytes:
+		return shardTooLarge(t.Shard)
+	case t.labelOverflows(forced):
+		return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes)
+	}
+	return nil
 }
 
 // composeSlowest composes the writes that have many edits side by side, since each may take half a second.

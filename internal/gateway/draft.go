@@ -65,7 +65,7 @@ func (t *target) splice(s delta.Splice) {
 		t.content, d.changes = d.content, d.changes+1
 		return d.content
 	}
-	if d.series != nil && d.series.IsText() && utf8.Valid(s.Text) && !charset.Foreign(t.base.ContentType) && !charset.Foreign(t.ContentType) {
+	if d.series != nil && d.series.IsText() && utf8.Valid(s.Text) && !charset.Foreign(t.base.ContentType) && !charset.Foreign(t.givenType()) {
 		d.series.Splice(s, apply)
 	} else {
 		d.series = nil

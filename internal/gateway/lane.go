@@ -114,7 +114,7 @@ func (l *lane) write(ctx context.Context, t *target, room *room, by author, inde
 	if !t.base.Exists || t.settleDoubts() != nil {
 		return false
 	}
-	if t.compose(ctx); t.failure != nil || len(t.content) > readgate.MaxShardBytes || t.spoilsJSON() != nil || t.labelOverflows(false) {
+	if t.compose(ctx); t.failure != nil || t.judgeResult(false) != nil {
 		return false
 	}
 	rev := t.revise(room, by, maxDeltaBytes)

@@ -24,9 +24,9 @@ const (
 	maxRiddenCheck = 256 << 10
 )
 
-// format returns the one that the write's result must have. An add changes only digits, and a restore brings back whatever was there.
+// format returns the one that the write's result must have. A restore brings back whatever was there.
 func (c *commit) format(t *target) cluster.Format {
-	if c.judgedBy.Valid == "" || t.Kind == readgate.Delete || t.Kind == readgate.Add || readgate.IsSystemShard(t.Shard) || c.CommitRequest.Session == RestoreSession {
+	if c.judgedBy.Valid == "" || t.Kind == readgate.Delete || readgate.IsSystemShard(t.Shard) || c.CommitRequest.Session == RestoreSession {
 		return ""
 	}
 	return c.judgedBy.Valid.Of(t.Shard)

@@ -11,6 +11,7 @@ import (
 
 	vectored "github.com/segmentio/asm/utf8"
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
@@ -64,14 +65,20 @@ func DecodeUnlabelled(claimedType string, content []byte) (text []byte, ok bool)
 // looksUTF8 reports whether content is valid UTF-8, without the zero bytes that would suggest a wider charset.
 func looksUTF8(content []byte) bool { return utf8.Valid(content) && bytes.IndexByte(content, 0) < 0 }
 
-func decodeFrom(name string, content []byte) (text []byte, ok bool) {
+// named returns the charset with a name, or nil.
+func named(name string) encoding.Encoding {
 	if name == "ascii" {
 		name = "us-ascii" // browsers take it for Windows-1252, which would garble UTF-8
 	}
-	from, _ := ianaindex.IANA.Encoding(name)
-	if from == nil {
-		from, _ = htmlindex.Get(name) // it knows the unregistered names, such as cp1252
+	found, _ := ianaindex.IANA.Encoding(name)
+	if found == nil {
+		found, _ = htmlindex.Get(name) // it knows the unregistered names, such as cp1252
 	}
+	return found
+}
+
+func decodeFrom(name string, content []byte) (text []byte, ok bool) {
+	from := named(name)
 	switch marked := Marked(content); {
 	case marked == "utf-16":
 		from = unicode.UTF16(unicode.BigEndian, unicode.ExpectBOM)
@@ -124,15 +131,17 @@ func isUnlabelledWideText(contentType string, content []byte) bool {
 	return marked == "utf-32" || ok && looksUTF8(text)
 }
 
-// Refit returns a shard's type for new content from a file. Its charset changes only if the content shows another.
+// Refit returns a shard's type for new content that came without one. Its charset changes only if the content shows another.
 func Refit(contentType string, content []byte) string {
 	var fits bool
 	switch name, marked := of(contentType), Marked(content); {
+	case name == "utf-8":
+		fits = vectored.Valid(content)
 	case name == "" && !strings.HasPrefix(contentType, "text/"):
 		fits = !isUnlabelledWideText(contentType, content)
 	case marked != "", name == "utf-16", name == "utf-32": // these names say that a mark gives the byte order
 		fits = name == marked
-	case !utf8.Valid(content):
+	case !vectored.Valid(content):
 		fits = name == "" || Foreign(contentType)
 	case isASCII(content):
 		fits = bytes.Contains(content, []byte{0}) || !strings.HasPrefix(name, "utf-16") && !strings.HasPrefix(name, "utf-32")
@@ -143,6 +152,25 @@ func Refit(contentType string, content []byte) string {
 		return contentType
 	}
 	return Guess(unlabelled(contentType)+utf8Parameter, content)
+}
+
+// Correct returns the type that came with some content, unless its charset would misread what is plainly UTF-8. A client sends
+// that when it puts new text under the type that it fetched. A few characters of a charset with several bytes each may pass for UTF-8.
+func Correct(contentType string, content []byte) string {
+	const plainBytes = 8
+	if !Foreign(contentType) || !looksUTF8(content) {
+		return contentType
+	}
+	name := of(contentType)
+	misread := len(content) >= plainBytes && (strings.HasPrefix(name, "utf-16") || strings.HasPrefix(name, "utf-32"))
+	if _, oneByteEach := named(name).(*charmap.Charmap); oneByteEach {
+		text, _ := Decode(contentType, content)
+		misread = !isASCII(content) && !bytes.Equal(text, content)
+	}
+	if misread {
+		return unlabelled(contentType) + utf8Parameter
+	}
+	return contentType
 }
 
 // unlabelled returns a type without its charset.

@@ -120,7 +120,7 @@ func cannotAdd(code readgate.Code, shard string, a *readgate.Addition, why strin
 }
 
 // BreaksJSON reports whether some content is a JSON document, which would no longer be one with a text after it.
-// One record of JSON Lines looks the same, so without a JSON type another may follow on a line of its own.
+// One record of JSON Lines looks the same, so without a JSON type others may follow, each on a line of its own.
 func BreaksJSON(mediaType string, content, added []byte) bool {
 	value, record := bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))), bytes.TrimSpace(added)
 	if len(value) == 0 || len(record) == 0 {
@@ -130,9 +130,17 @@ func BreaksJSON(mediaType string, content, added []byte) bool {
 		return true
 	}
 	nests := func(text []byte) bool { return text[0] == '{' || text[0] == '[' }
-	if !nests(value) || !jsontext.Value(value).IsValid() {
+	isJSON := func(text []byte) bool { // as most parsers take it
+		return jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	}
+	if !nests(value) || !isJSON(value) {
 		return false
 	}
 	ownLine := bytes.HasSuffix(content, []byte("\n")) || added[0] == '\n' || added[0] == '\r'
-	return !ownLine || !nests(record) || bytes.ContainsRune(value, '\n')
+	for line := range bytes.Lines(record) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && (!nests(line) || !isJSON(line)) {
+			return true
+		}
+	}
+	return !ownLine || bytes.ContainsRune(value, '\n')
 }
