@@ -52,6 +52,7 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate
 			g.retract(r.Receipt, event.KindWithdrawn)
 		}
 		changes[i], receipts[i] = r.change, r.Receipt
+		changes[i].Version = g.shown(r.change.Version)
 	}
 	return changes, receipts, refusal(err)
 }

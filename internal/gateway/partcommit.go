@@ -197,11 +197,15 @@ func (s *subject) questions() (questions []readgate.Question) {
 // partsRestOn reports whether a confined write's parts are as they were in the version that it names.
 func (c *commit) partsRestOn(ctx context.Context, t *target) bool {
 	in := inquiry{g: c.Gateway, pay: func(context.Context, int) error { return nil }} // checkParts has paid for as much
-	return t.within != nil && *t.RestsOn < t.base.Version && !slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool {
+	if t.within == nil || *t.RestsOn >= t.base.Version {
+		return false
+	}
+	named, err := c.stored(ctx, t.Shard, *t.RestsOn)
+	return err == nil && !slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool {
 		if !slices.Contains(t.within, p.reads[0].Question) {
 			return false
 		}
-		then, _ := in.answerAt(ctx, p.reads[0].Subject, *t.RestsOn) // in doubt it has changed
+		then, _ := in.answerAt(ctx, p.reads[0].Subject, named) // in doubt it has changed
 		return then != p.answer
 	})
 }
