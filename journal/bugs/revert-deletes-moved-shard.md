@@ -14,6 +14,6 @@ A version that is not valid is now one more reason to leave a shard. The preview
 
 **Options that lost.** To undo each commit whole or not at all would revert nothing of an agent that appends to a shared log in every commit. To mark moves in the record would miss those that a client makes by sending the content.
 
-**What remains.** Shards that were swapped wait for each other, so they are reverted together. If one of them is written or refused after the preview, its old content is then only in the history.
+**What remained.** Swaps, and moves of several commits. See [revert-deletes-s3-moved-shard](revert-deletes-s3-moved-shard.md) and [revert-erases-task-taken-twice](revert-erases-task-taken-twice.md).
 
 **Test.** `TestRevertingAMoveNeverDeletesTheOnlyCopy` in `cmd/readgate`.
