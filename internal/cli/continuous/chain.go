@@ -68,6 +68,12 @@ func (p *Place) catalog(ctx context.Context) (c catalog, err error) {
 	return c, err
 }
 
+// without returns what is left if one object cannot be used.
+func (c catalog) without(lost piece) catalog {
+	is := func(p piece) bool { return p == lost }
+	return catalog{slices.DeleteFunc(slices.Clone(c.bases), is), slices.DeleteFunc(slices.Clone(c.segments), is)}
+}
+
 // end returns the latest point that any object reaches.
 func (c catalog) end() Point {
 	end := c.bases[len(c.bases)-1].Point
@@ -93,12 +99,12 @@ func (c catalog) stretches() (all []Stretch) {
 // ErrGap means that a backup lacks some commits.
 var ErrGap = errors.New("the backup has a gap")
 
-// gapAfter describes the gap that follows the end of a chain.
-func (c catalog) gapAfter(end Point) error {
+// gapAfter describes the gap that follows the end of a chain, in a place that reaches to last.
+func (c catalog) gapAfter(end, last Point) error {
 	if i := slices.IndexFunc(c.bases, func(base piece) bool { return base.Position > end.Position }); i >= 0 {
 		return fmt.Errorf("%w: nothing between %v and %v can be restored", ErrGap, end, c.bases[i].Point)
 	}
-	return fmt.Errorf("%w: it goes on to %v, but nothing after %v can be restored", ErrGap, c.end(), end)
+	return fmt.Errorf("%w: it goes on to %v, but nothing after %v can be restored", ErrGap, last, end)
 }
 
 // A Moment is what to restore: the cluster after all commits up to a position, or up to a time. If both are zero, it is the latest.
@@ -121,21 +127,21 @@ func (m Moment) exceeds(p Point) bool { return m.Position > p.Position || m.Time
 // Commits are dated by the leader's clock, and objects by that of the follower's node. So a time is looked for among the commits, this far to either side of where the names put it.
 const clockSkew = time.Minute
 
-// resolve returns a moment's point, and the chains that reach it, the shortest first.
-func (p *Place) resolve(ctx context.Context, c catalog, m Moment) (at Point, chains []chain, err error) {
+// resolve returns a moment's point, and the shortest chain to it. The place reaches to end, though perhaps only by objects that c leaves out.
+func (p *Place) resolve(ctx context.Context, c catalog, end Point, m Moment) (at Point, found chain, err error) {
 	if m == (Moment{}) {
-		m.Position = c.end().Position
+		m.Position = end.Position
 	}
 	bases := slices.DeleteFunc(slices.Clone(c.bases), func(base piece) bool { return !m.follows(base.Point) })
 	if len(bases) == 0 {
-		return at, nil, fmt.Errorf("%s goes back only to %v", p.Name, c.bases[0].Point)
+		return at, found, fmt.Errorf("%s goes back only to %v", p.Name, c.bases[0].Point)
 	}
 	shortest := chainFrom(bases[len(bases)-1], c.segments)
 	switch {
-	case m.exceeds(c.end()):
-		return at, nil, fmt.Errorf("%s reaches only to %v", p.Name, c.end())
+	case m.exceeds(end):
+		return at, found, fmt.Errorf("%s reaches only to %v", p.Name, end)
 	case m.exceeds(shortest.end()):
-		return at, nil, fmt.Errorf("%w; --position %d restores the last moment before it", c.gapAfter(shortest.end()), shortest.end().Position)
+		return at, found, fmt.Errorf("%w; --position %d restores the last moment before it", c.gapAfter(shortest.end(), end), shortest.end().Position)
 	}
 	searched := shortest
 	for i := len(bases) - 2; i >= 0 && m.Time.Sub(searched.base.Time).Abs() < clockSkew; i-- {
@@ -144,16 +150,10 @@ func (p *Place) resolve(ctx context.Context, c catalog, m Moment) (at Point, cha
 		}
 	}
 	if at, err = p.pointOf(ctx, searched, m); err != nil {
-		return at, nil, err
+		return at, found, err
 	}
 	bases = slices.DeleteFunc(bases, func(base piece) bool { return base.Position > at.Position })
-	const spareChains = 2 // for when a base is damaged
-	for _, base := range slices.Backward(bases[max(0, len(bases)-1-spareChains):]) {
-		if other := chainFrom(base, c.segments); other.end().Position >= at.Position {
-			chains = append(chains, other.upTo(at.Position))
-		}
-	}
-	return at, chains, nil
+	return at, chainFrom(bases[len(bases)-1], c.segments).upTo(at.Position), nil
 }
 
 // pointOf finds a moment in a chain that reaches it: just before the first commit that comes later.

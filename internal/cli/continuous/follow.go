@@ -16,6 +16,7 @@ import (
 	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/api"
+	"readgate/internal/server/backups"
 )
 
 // Config says what a follower copies, and where to.
@@ -28,37 +29,125 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// A follower is what its two goroutines share. The tail stores segments. The keeper takes bases,
-// checks what is stored and drops what is old, none of which holds the tail up.
+// A follower is what its three goroutines share. The tail stores segments. The checker reads them back, and tells
+// the cluster what can be restored. The keeper takes bases and drops what is old. None holds another up.
 type follower struct {
 	Config
-	cluster *nodes
-	lineage uint64
-	// recheck wakes the keeper.
-	recheck chan struct{}
+	cluster                 *nodes
+	lineage                 uint64
+	wakeChecker, wakeKeeper chan struct{}
 
 	mu sync.Mutex
-	// The place should have every commit after unbroken, up to saved. Its newest base is at base, which is 0 while that is of no use.
-	unbroken, saved, base readgate.Position
+	// The tail has come to saved. unchecked are the segments that it has stored since the checker last looked.
+	saved     Point
+	unchecked []piece
+	// base is the newest, once the keeper has read it back.
+	base piece
+	// No base up to broken leads to the latest moment. The cluster has been told so of those up to reported.
+	broken, reported readgate.Position
 }
 
 // Follow keeps the backup up to date until ctx ends, and then saves the last commits.
 // It rides out the faults of the cluster and the place, and returns an error only where trying again cannot help.
 func Follow(ctx context.Context, cfg Config) error {
-	f := &follower{Config: cfg, cluster: &nodes{Roaming: admin.NewRoaming(patience, cfg.Nodes...)}, recheck: make(chan struct{}, 1)}
-	t := &tail{follower: f}
+	f := &follower{
+		Config: cfg, cluster: &nodes{Roaming: admin.NewRoaming(patience, cfg.Nodes...)},
+		wakeChecker: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1),
+	}
+	t, k, c := &tail{follower: f}, f.newKeeper(), f.newChecker()
 	if err := t.resume(ctx); err != nil {
 		return err
 	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.repeat(running, "cannot save the latest commits", nil, t.step) })
-	group.Go(func() error {
-		return f.repeat(running, "cannot take a base, check the backup or drop what is old", f.recheck, (&keeper{follower: f}).step)
-	})
+	group.Go(func() error { return f.repeat(running, "cannot check the backup", f.wakeChecker, c.step) })
+	group.Go(func() error { return f.repeat(running, "cannot take or check a base", f.wakeKeeper, k.step) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return t.finish(context.WithoutCancel(ctx))
+	ctx = context.WithoutCancel(ctx)
+	if err := t.finish(ctx); err != nil {
+		return err
+	}
+	err := verify(ctx, k, c)
+	if err == nil { // damage that no list shows may have come since an object was read
+		rereading, cancel := context.WithTimeout(ctx, lastRereadFor)
+		defer cancel()
+		if failure := verify(rereading, f.newKeeper(), f.newChecker()); rereading.Err() == nil || errors.Is(failure, ErrGap) {
+			err = failure
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("stopped at %v, but cannot show that the latest commits can be restored: %w", t.end, err)
+	}
+	f.Logger.Info("stopped", "position", t.end.Position)
+	return nil
+}
+
+// lastRereadFor is how long a follower that stops spends on objects that it has read before.
+const lastRereadFor = 5 * time.Second
+
+func (f *follower) newKeeper() *keeper { return &keeper{follower: f, readings: map[piece]reading{}} }
+
+func (f *follower) newChecker() *checker { return &checker{follower: f, readings: map[piece]reading{}} }
+
+// verify lists the place, and reads back whatever the latest moment needs that is yet to be read.
+func verify(ctx context.Context, k *keeper, c *checker) error {
+	const mostTries = 5
+	for tries := 1; ; tries++ {
+		stored, _, err := k.survey(ctx)
+		if err == nil {
+			err = k.offerBase(ctx, stored)
+		}
+		if c.listedAt = (time.Time{}); err == nil {
+			_, err = c.check(ctx)
+		}
+		if !errors.Is(err, errDropped) || tries == mostTries { // by another follower, which has stored a later one
+			return err
+		}
+	}
+}
+
+// period is the time from one list of the place to the next.
+func (f *follower) period() time.Duration { return min(checkIntervals*f.Interval, time.Minute) }
+
+func wake(sleeper chan<- struct{}) {
+	select {
+	case sleeper <- struct{}{}:
+	default:
+	}
+}
+
+// reportGap is tellGap, unless the cause is only that the base has been dropped.
+func (f *follower) reportGap(ctx context.Context, base piece, cause error) error {
+	if err := f.Place.stillHas(ctx, base); err != nil {
+		return err
+	}
+	return f.tellGap(ctx, base, cause)
+}
+
+// tellGap has a new base taken, and tells the log and the cluster, once for each base. It then returns an ErrGap.
+func (f *follower) tellGap(ctx context.Context, base piece, cause error) error {
+	var known, told bool
+	f.locked(func() {
+		known, told = base.Position <= f.broken, base.Position <= f.reported
+		f.broken = max(f.broken, base.Position)
+	})
+	if !known {
+		f.Logger.Error("the backup has a gap, and nothing after it can be restored until a new base is finished", "cause", cause)
+		wake(f.wakeKeeper)
+	}
+	if !told {
+		now, err := f.cluster.lineage(ctx)
+		if err == nil {
+			err = f.cluster.report(ctx, backups.Report{Kind: backups.Gap, Time: now.Time})
+		}
+		if err != nil {
+			return fmt.Errorf("cannot report a gap (%v): %w", cause, err) //nolint:errorlint // what counts is that it must be tried again
+		}
+		f.locked(func() { f.reported = max(f.reported, base.Position) })
+	}
+	return fmt.Errorf("%w: %w", ErrGap, cause)
 }
 
 // repeat runs a step until ctx ends, with the pauses that it asks for. It logs failures, and tries again.
@@ -83,10 +172,12 @@ func (f *follower) repeat(ctx context.Context, failure string, wake <-chan struc
 	}
 }
 
+var errForked = errors.New("it has commits that this cluster never made, so one of two clusters is a copy of the other's disks: give each a place of its own")
+
 // isFinal reports whether only an operator can mend an error.
 func isFinal(err error) bool {
 	p, refused := errors.AsType[*api.Problem](err)
-	return errors.Is(err, errTwoClusters) || refused && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusPreconditionFailed}, p.Status)
+	return errors.Is(err, errTwoClusters) || errors.Is(err, errForked) || refused && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusPreconditionFailed}, p.Status)
 }
 
 // isGone reports whether an error says that the cluster no longer has some commits.

@@ -5,87 +5,124 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"readgate"
 	"readgate/internal/cli/transfer"
-	"readgate/internal/server/backups"
 	"readgate/internal/storage/archive"
 )
 
 const (
-	// checkIntervals is the number of segments from one look at the place to the next.
-	checkIntervals = 15
-	// Each object is read back soon after it was stored. Those that the latest moment needs are read again after rereadAfter.
-	rereadAfter = 6 * time.Hour
-
 	// A base is due once the segments since the last have baseRatio times its size, so that bases take a fifth
 	// of the storage and a restore reads five times a base at most. A segment's round trip counts as leastSegmentBytes.
 	baseRatio                         = 4
 	leastBaseBytes, leastSegmentBytes = 16 << 20, 32 << 10
 	maxBaseAge                        = 24 * time.Hour
-
-	objectsAtOnce = 8
+	// While one new base after the other cannot be read back, the time between them doubles up to maxBaseBackoff. None of them can be dropped.
+	maxBaseBackoff = time.Hour
 )
 
-// A keeper sees to it that the latest moment can be restored, and quickly, and that storage is bounded.
+// A keeper sees to it that there is a recent, sound base, and that storage is bounded.
 type keeper struct {
 	*follower
-	// read has the objects that have been read back since readSince.
-	read      map[string]bool
-	readSince time.Time
-	// reported is the position of the base whose chain was last reported to have a gap.
-	reported readgate.Position
+	readings map[piece]reading // of bases
+	// relied is the base on whose word older ones were last dropped.
+	relied piece
+	// taken is when it last stored a base, and backoff how long after that it may store the next.
+	taken   time.Time
+	backoff time.Duration
 }
 
 func (k *keeper) step(ctx context.Context) (pause time.Duration, err error) {
-	pause = min(checkIntervals*k.Interval, time.Minute)
-	due, err := k.inspect(ctx)
-	if due && err == nil {
-		err = k.takeBase(ctx)
-	}
-	if due || err != nil {
-		pause /= 4
-	}
-	return pause, err
-}
-
-// inspect checks the place and drops what is old. It reports whether a base is due.
-func (k *keeper) inspect(ctx context.Context) (due bool, err error) {
-	var saved, base readgate.Position
-	k.locked(func() { saved, base = k.saved, k.base }) // before the list, which may miss what is stored meanwhile
-	stored, err := k.newest(ctx)
+	pause = k.period()
+	stored, now, err := k.survey(ctx)
 	if err != nil {
-		return false, err
+		return pause / 4, err
 	}
-	k.noteFailedDrop(ctx, errors.Join(k.Place.Store.Sweep(ctx, basesDir), k.Place.Store.Sweep(ctx, segmentsDir)))
-	now, err := k.cluster.lineage(ctx)
-	switch {
-	case err != nil:
-		return false, err
-	case len(stored.bases) == 0 && base == 0:
-		return true, nil
-	case len(stored.bases) == 0:
-		return true, k.reportGap(ctx, base, errors.New("all bases have gone"), now.Time)
-	}
-	c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
-	gap, err := k.check(ctx, c, saved)
-	if gap != nil {
-		err = k.reportGap(ctx, c.base.Position, gap, now.Time)
-	}
-	if err != nil {
-		return false, err
+	k.noteFailedDrop(ctx, errors.Join(k.Place.Store.Sweep(ctx, basesDir, isOurs), k.Place.Store.Sweep(ctx, segmentsDir, isOurs)))
+	switch err = k.offerBase(ctx, stored); {
+	case err == nil:
+		k.backoff = pause / 4
+	case errors.Is(err, ErrGap), errors.Is(err, errNoBase), errors.Is(err, errDropped):
+		err = nil
 	}
 	// A gap may be that of a full place, which has no room for the next base until this is done.
-	if damaged, err := k.readBack(ctx, c.base); damaged == nil && err == nil {
-		k.noteFailedDrop(ctx, k.drop(ctx, stored.bases, now.Time))
+	k.noteFailedDrop(ctx, k.drop(ctx, stored.bases, now))
+	if !k.baseDue(stored, now) {
+		return pause, err
 	}
-	return gap != nil || c.outgrown() || now.Time.Sub(c.base.Time) >= min(k.Keep, maxBaseAge), nil
+	if time.Since(k.taken) >= k.backoff {
+		failure := k.takeBase(ctx)
+		if failure == nil {
+			k.taken, k.backoff = time.Now(), min(max(2*k.backoff, pause/4), maxBaseBackoff)
+			return 0, err
+		}
+		err = failure
+	}
+	return pause / 4, err
+}
+
+// survey returns the bases, the segments after the newest, and the cluster's time.
+func (k *keeper) survey(ctx context.Context) (stored catalog, now time.Time, err error) {
+	if stored, err = k.newest(ctx); err != nil {
+		return stored, now, err
+	}
+	maps.DeleteFunc(k.readings, func(base piece, _ reading) bool { return !slices.Contains(stored.bases, base) })
+	present, err := k.cluster.lineage(ctx)
+	if err == nil && len(stored.bases) > 0 && stored.end().Position > present.Position {
+		err = errForked
+	}
+	return stored, present.Time, err
+}
+
+// offerBase gives the checker the newest base, once that has been read back.
+func (k *keeper) offerBase(ctx context.Context, stored catalog) error {
+	var offered, newest piece
+	k.locked(func() { offered = k.base })
+	withdraw := func() { k.locked(func() { k.base = piece{} }) }
+	switch {
+	case len(stored.bases) > 0:
+		newest = stored.bases[len(stored.bases)-1]
+	case offered == piece{}:
+		return errNoBase
+	default: // the checker sees for itself that it is not there
+		return k.tellGap(ctx, offered, errors.New("all bases have gone"))
+	}
+	switch r, err := k.readBack(ctx, newest); {
+	case err != nil:
+		withdraw()
+		return err
+	case r.damage != nil:
+		withdraw()
+		return k.reportGap(ctx, newest, r.damage)
+	case newest != offered:
+		k.locked(func() { k.base = newest })
+		wake(k.wakeChecker)
+	}
+	return nil
+}
+
+// readBack reads a base, unless it has done so lately.
+func (k *keeper) readBack(ctx context.Context, base piece) (r reading, err error) {
+	if r = k.readings[base]; time.Since(r.at) > rereadAfter {
+		if r, err = k.Place.read(ctx, base); err == nil {
+			k.readings[base] = r
+		}
+	}
+	return r, err
+}
+
+func (k *keeper) baseDue(stored catalog, now time.Time) (due bool) {
+	if len(stored.bases) == 0 {
+		return true
+	}
+	c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
+	k.locked(func() { due = c.base.Position <= k.broken })
+	return due || c.outgrown() || now.Sub(c.base.Time) >= min(k.Keep, maxBaseAge)
 }
 
 // noteFailedDrop only logs an error, since bases must go on also where nothing may be deleted.
@@ -102,51 +139,6 @@ func (c chain) outgrown() bool {
 		cost += max(segment.bytes, leastSegmentBytes)
 	}
 	return cost >= baseRatio*max(c.base.bytes, leastBaseBytes)
-}
-
-// check returns what keeps a chain from being restored up to a position, or nil. It fails if it cannot tell.
-func (k *keeper) check(ctx context.Context, c chain, saved readgate.Position) (gap, err error) {
-	if c.end().Position < saved {
-		return fmt.Errorf("no segment follows %v", c.end()), nil
-	}
-	if k.reported != c.base.Position {
-		k.locked(func() { k.base = c.base.Position })
-	}
-	return k.readBack(ctx, append(c.segments, c.base)...)
-}
-
-// readBack returns the first damage in those of some objects that have not been read lately.
-func (k *keeper) readBack(ctx context.Context, pieces ...piece) (damaged, err error) {
-	if time.Since(k.readSince) > rereadAfter {
-		k.read, k.readSince = map[string]bool{}, time.Now()
-	}
-	for _, which := range pieces {
-		if k.read[which.name()] {
-			continue
-		}
-		err := cmp.Or(k.Place.readBack(ctx, which), ctx.Err())
-		if d, ok := errors.AsType[*damage](err); ok {
-			return d, nil
-		} else if err != nil {
-			return nil, err
-		}
-		k.read[which.name()] = true
-	}
-	return nil, nil
-}
-
-// reportGap tells the log and the cluster, once for each chain. The backup's age grows until there is a new base.
-func (k *keeper) reportGap(ctx context.Context, base readgate.Position, gap error, now time.Time) error {
-	k.locked(func() { k.base = 0 })
-	if k.reported == base {
-		return nil
-	}
-	k.Logger.Error("the backup has a gap, and nothing after it can be restored until a new base is finished", "cause", gap)
-	err := k.cluster.report(ctx, backups.Report{Kind: backups.Gap, Time: now})
-	if err == nil {
-		k.reported = base
-	}
-	return err
 }
 
 func (k *keeper) takeBase(ctx context.Context) error {
@@ -168,18 +160,37 @@ func (k *keeper) takeBase(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	k.locked(func() { k.base = base.Position })
 	k.Logger.Info("stored a base", "position", base.Position, "shards", in.Header.Shards, "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
 
-// drop deletes what no moment within Keep needs. Bases go first, so that being killed midway leaves no gap.
-func (k *keeper) drop(ctx context.Context, bases []piece, now time.Time) error {
-	young := slices.IndexFunc(bases, func(base piece) bool { return now.Sub(base.Time) < k.Keep })
+// oldestNeeded returns the index of the base that the oldest moment within Keep is restored from: the last sound one before it.
+func (k *keeper) oldestNeeded(ctx context.Context, bases []piece, now time.Time) (int, error) {
+	young := slices.IndexFunc(bases, func(base piece) bool { return min(now.Sub(base.Time), time.Since(base.Time)) < k.Keep }) // either clock may be ahead
 	if young < 0 {
 		young = len(bases)
 	}
-	oldest := max(0, young-1)
+	for i := young - 1; i > 0; i-- {
+		if bases[i] != k.relied && k.readings[bases[i]].damage == nil {
+			delete(k.readings, bases[i]) // it is about to lose its fallback
+		}
+		switch r, err := k.readBack(ctx, bases[i]); {
+		case err != nil:
+			return 0, err
+		case r.damage == nil:
+			k.relied = bases[i]
+			return i, nil
+		}
+	}
+	return 0, nil
+}
+
+// drop deletes what no moment within Keep needs. Bases go first, so that being killed midway leaves no gap.
+func (k *keeper) drop(ctx context.Context, bases []piece, now time.Time) error {
+	oldest, err := k.oldestNeeded(ctx, bases, now)
+	if err != nil || len(bases) == 0 {
+		return err
+	}
 	for _, base := range bases[:oldest] {
 		if err := k.Place.Store.Delete(ctx, base.name()); err != nil {
 			return err
@@ -188,7 +199,7 @@ func (k *keeper) drop(ctx context.Context, bases []piece, now time.Time) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(objectsAtOnce)
-	err := k.Place.each(running, segmentsDir, 0, func(segment piece) bool {
+	err = k.Place.each(running, segmentsDir, 0, func(segment piece) bool {
 		needed := segment.Position > bases[oldest].Position
 		if !needed && segment.lineage == k.lineage {
 			group.Go(func() error { return k.Place.Store.Delete(running, segment.name()) })

@@ -8,18 +8,21 @@
 //     lock or other state, so a follower may be killed at any point.
 //  2. A segment's commits depend only on its two positions. So segments may overlap, and two followers do no harm.
 //  3. A moment is restored only from a base and segments that leave no position out.
-//  4. Nothing is deleted until a later base has been read back.
+//  4. Nothing is deleted until the base that takes its place has been read back.
+//  5. The follower says that a moment is saved, to the cluster or by its exit, only once it has read back all that the moment needs.
 //
 // journal/continuous-backup.md has the reasons and the figures.
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,6 +56,12 @@ type piece struct {
 	after   readgate.Position
 	lineage uint64
 	bytes   int64
+	tag     string
+}
+
+// byName compares two pieces of one directory and lineage.
+func byName(a, b piece) int {
+	return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.after, b.after), a.Time.Compare(b.Time))
 }
 
 func (p piece) name() string {
@@ -71,8 +80,13 @@ func pieceOf(o objects.Object) (p piece, ok bool) {
 	after, _ := strconv.ParseUint(fields[1], 10, 64)
 	at, _ := time.Parse(timeForm, fields[2])
 	lineage, _ := strconv.ParseUint(fields[3], 16, 64)
-	p = piece{dir, Point{readgate.Position(position), at}, readgate.Position(after), lineage, o.Bytes}
+	p = piece{dir, Point{readgate.Position(position), at}, readgate.Position(after), lineage, o.Bytes, o.Tag}
 	return p, p.name() == o.Name
+}
+
+func isOurs(name string) bool {
+	_, ok := pieceOf(objects.Object{Name: name})
+	return ok
 }
 
 // A Place holds the continuous backup of one cluster.
@@ -115,6 +129,15 @@ func (p *Place) bases(ctx context.Context) (bases []piece, err error) {
 	return bases, err
 }
 
+// stillHas fails if a base has been dropped or written over. Its segments may then have gone too.
+func (p *Place) stillHas(ctx context.Context, base piece) error {
+	bases, err := p.bases(ctx)
+	if err == nil && !slices.Contains(bases, base) {
+		err = errDropped
+	}
+	return err
+}
+
 // segmentsAfter returns those of a base's cluster that end after it, in the order of their ends.
 func (p *Place) segmentsAfter(ctx context.Context, base piece) (segments []piece, err error) {
 	err = p.each(ctx, segmentsDir, base.Position, func(segment piece) bool {
@@ -126,7 +149,7 @@ func (p *Place) segmentsAfter(ctx context.Context, base piece) (segments []piece
 	return segments, err
 }
 
-// A damage is the error for an object that is missing or is not what was written. An error of the link is none.
+// A damage is the error for an object that is missing, unreadable or not what was written. An error of the link is none.
 type damage struct {
 	piece
 	cause error
@@ -155,13 +178,21 @@ func (b *watchedBody) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
+// failedRead tells whether an error of the store is one of the object, or of the link.
+func failedRead(which piece, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return &damage{which, fs.ErrNotExist}
+	case errors.Is(err, objects.ErrUnreadable):
+		return &damage{which, err}
+	}
+	return fmt.Errorf("cannot read %s: %w", which.name(), err)
+}
+
 func (p *Place) open(ctx context.Context, which piece) (*opened, error) {
 	body, err := p.Store.Open(ctx, which.name())
-	if errors.Is(err, fs.ErrNotExist) {
-		err = &damage{which, fs.ErrNotExist}
-	}
 	if err != nil {
-		return nil, err
+		return nil, failedRead(which, err)
 	}
 	o := &opened{piece: which, body: watchedBody{ReadCloser: body}}
 	o.Decoder, _ = zstd.NewReader(&o.body, zstd.WithDecoderConcurrency(1)) // only a bad option makes it fail
@@ -179,7 +210,7 @@ func (o *opened) explain(err error) error {
 	case err == nil:
 		return nil
 	case o.body.err != nil:
-		return fmt.Errorf("cannot read %s: %w", o.piece.name(), o.body.err)
+		return failedRead(o.piece, o.body.err)
 	}
 	return &damage{o.piece, err}
 }

@@ -182,10 +182,11 @@ func TestATimeIsFoundByTheCommitsWhateverTheNodesClockSaid(t *testing.T) {
 
 func TestAGapIsAnErrorForEveryMomentThatNeedsWhatIsMissing(t *testing.T) {
 	for name, spoil := range map[string]func(file, other string) error{
-		"deleted":   func(file, _ string) error { return os.Remove(file) },
-		"cut short": func(file, _ string) error { return os.Truncate(file, 100) },
-		"emptied":   func(file, _ string) error { return os.Truncate(file, 0) },
-		"replaced":  func(file, other string) error { return errors.Join(os.Remove(file), os.Link(other, file)) },
+		"deleted":    func(file, _ string) error { return os.Remove(file) },
+		"cut short":  func(file, _ string) error { return os.Truncate(file, 100) },
+		"emptied":    func(file, _ string) error { return os.Truncate(file, 0) },
+		"unreadable": func(file, _ string) error { return errors.Join(os.Remove(file), os.Mkdir(file, 0o700)) },
+		"replaced":   func(file, other string) error { return errors.Join(os.Remove(file), os.Link(other, file)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPast(t, 1)
@@ -215,6 +216,19 @@ func TestTheBaseBeforeStandsInForADamagedOne(t *testing.T) {
 	if p.faults() == nil {
 		t.Error("the whole backup passed its check")
 	}
+}
+
+func TestARestoreGoesRoundEveryObjectThatItCanDoWithout(t *testing.T) {
+	p := newPast(t, 1)
+	p.base(10)
+	p.segment(10, 30)
+	p.segment(30, 60)
+	p.segment(60, 80)
+	for _, file := range []string{p.base(20), p.base(30), p.base(50), p.segment(10, 40), p.segment(50, 80)} { // the last two are another follower's
+		must(t, errors.Join(os.Remove(file), os.Mkdir(file, 0o700)))
+	}
+	p.gives(Moment{}, 80)
+	p.gives(Moment{Time: time.Unix(36, 0)}, 36)
 }
 
 // These archives are whole, and only the checksums and versions that the cluster gave show the fault.

@@ -36,32 +36,32 @@ func (p *Place) Verify(ctx context.Context, m Moment, progress transfer.Progress
 	return p.use(ctx, m, func(s transfer.Source) (transfer.Contents, error) { return s.Check(ctx, "Verifying", progress) })
 }
 
-// use calls read with a moment's source. If its base turns out to be damaged, it starts again from an older one.
+// use calls read with a moment's source. If an object turns out to be damaged, it starts again without that: from an older base, or with another follower's segments.
 func (p *Place) use(ctx context.Context, m Moment, read func(transfer.Source) (transfer.Contents, error)) (contents transfer.Contents, err error) {
 	all, err := p.catalog(ctx)
 	if err != nil {
 		return contents, err
 	}
-	at, chains, err := p.resolve(ctx, all, m)
-	for _, c := range chains {
+	var damages []error
+	for sound := all; len(sound.bases) > 0; {
+		at, c, err := p.resolve(ctx, sound, all.end(), m)
 		var source transfer.Source
-		if source, err = p.source(ctx, c, at, all.end()); err == nil {
+		if err == nil {
+			source, err = p.source(ctx, c, at, all.end())
+		}
+		if err == nil {
 			contents, err = read(source)
 		}
-		if d, ok := errors.AsType[*damage](err); !ok || d.dir != basesDir {
-			break
+		d, damaged := errors.AsType[*damage](err)
+		switch {
+		case err == nil:
+			return contents, nil
+		case !damaged:
+			return contents, errors.Join(append(damages, err)...)
 		}
+		sound, damages = sound.without(d.piece), append(damages, d)
 	}
-	if d, ok := errors.AsType[*damage](err); ok && d.dir == segmentsDir {
-		last := d.after
-		for _, base := range all.bases {
-			if base.Position < d.Position {
-				last = max(last, base.Position)
-			}
-		}
-		err = fmt.Errorf("%w; --position %d restores the last moment before it", err, last)
-	}
-	return contents, err
+	return contents, errors.Join(damages...)
 }
 
 // source returns the backup at a point in the chain's last piece. The place as a whole reaches to end.
@@ -129,7 +129,7 @@ func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Surv
 			faults = append(faults, fmt.Errorf("the segments before %s do not lead to what it has", base.name()))
 		}
 		if replayed = nil; c.end().Position < next.Position {
-			faults, next = append(faults, all.gapAfter(c.end())), c.end()
+			faults, next = append(faults, all.gapAfter(c.end(), all.end())), c.end()
 		}
 		if whole && next.Position > base.Position {
 			if contents, ok := check(c, next); ok {

@@ -24,8 +24,6 @@ const (
 	// While nothing is committed, only one in idleIntervals has a segment. That shows how far the backup reaches.
 	idleIntervals = 10
 	retryAfter    = 250 * time.Millisecond
-	// putTimeout ends an upload whose connection has died silently.
-	putTimeout = 2 * time.Minute
 	// finishTimeout is for the last commits, once the follower has been told to stop.
 	finishTimeout = 30 * time.Second
 )
@@ -72,7 +70,7 @@ func (t *tail) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	t.saved = t.end.Position
+	t.saved = t.end
 	t.Logger.Info("following", "into", t.Place.Name, "from", t.end.Position, "bases", len(stored.bases))
 	t.packer, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	return err
@@ -101,14 +99,7 @@ func (t *tail) finish(ctx context.Context) (err error) {
 			return fmt.Errorf("stopped at %v, and cannot save any later commits: %w", t.end, err)
 		}
 	}
-	stored, err := t.newest(ctx)
-	if err == nil && (len(stored.bases) == 0 || chainFrom(stored.bases[len(stored.bases)-1], stored.segments).end().Position < t.end.Position) {
-		err = errors.New("stopped before the base was finished that the latest commits need, so they cannot be restored")
-	}
-	if err == nil {
-		t.Logger.Info("stopped", "position", t.end.Position)
-	}
-	return err
+	return nil
 }
 
 // advance stores the next segment, and reports whether the cluster has more. It leaves out one with no news, unless told otherwise.
@@ -120,20 +111,16 @@ func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err er
 	end := Point{header.Position, time.UnixMilli(cmp.Or(header.WallMillis, t.end.Time.UnixMilli()))}
 	news := records > 0 || header.Span.More || !maps.Equal(header.Settings, t.settings)
 	if end.Position > t.end.Position && (news || evenIfEmpty) {
-		putting, cancel := context.WithTimeout(ctx, putTimeout)
-		defer cancel()
-		// The store gets a copy, since net/http may read a body after its request has failed.
-		if err := t.Place.Store.Put(putting, piece{segmentsDir, end, t.end.Position, t.lineage, 0}.name(), bytes.Clone(t.packed.Bytes())); err != nil {
+		object, err := t.Place.Store.Put(ctx, piece{dir: segmentsDir, Point: end, after: t.end.Position, lineage: t.lineage}.name(), t.packed.Bytes())
+		if err != nil {
 			return false, err
 		}
+		stored, _ := pieceOf(object)
+		t.locked(func() { t.unchecked = append(t.unchecked, stored) })
 		t.end, t.last, t.settings, t.storedAt = end, header.Span.Last, header.Settings, time.Now()
 	}
-	var restorable bool
-	t.locked(func() { t.saved, restorable = t.end.Position, t.base != 0 && t.base >= t.unbroken })
-	if restorable {
-		// If this fails, the backup only seems older than it is, and the next segment will most likely tell why.
-		_ = t.cluster.report(ctx, backups.Report{Kind: backups.Continuous, Time: end.Time})
-	}
+	t.locked(func() { t.saved = Point{t.end.Position, end.Time} }) // nothing has happened between the two
+	wake(t.wakeChecker)
 	return header.Span.More, nil
 }
 
@@ -173,10 +160,7 @@ func (t *tail) skip(ctx context.Context, cause error) error {
 		return err
 	}
 	t.end, t.last, t.storedAt = next, archive.Anchor{}, time.Time{}
-	t.locked(func() { t.unbroken, t.saved = next.Position, next.Position })
-	select {
-	case t.recheck <- struct{}{}:
-	default:
-	}
+	t.locked(func() { t.saved = next })
+	wake(t.wakeChecker)
 	return nil
 }

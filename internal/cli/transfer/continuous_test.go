@@ -242,7 +242,7 @@ func TestAFullPlaceIsClearedForTheBaseThatEndsAGap(t *testing.T) {
 	s.follow(place, time.Hour)()
 	segments := files(place, "segments")
 	must(t, os.Truncate(segments[len(segments)-1], 20))
-	unfinished := filepath.Join(place.Name, "bases", ".0-of-a-killed-follower")
+	unfinished := filepath.Join(place.Name, "bases", "."+filepath.Base(files(place, "bases")[0])+"4711")
 	must(t, errors.Join(os.WriteFile(unfinished, nil, 0o600), os.Chtimes(unfinished, time.Time{}, time.Now().Add(-time.Hour))))
 	bases := files(place, "bases")
 	place.Store = fullStore{place.Store, []string{unfinished, bases[0]}}

@@ -1,13 +1,13 @@
 package objects
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -50,10 +50,31 @@ func newBucket(address string) (Store, error) {
 			return nil, errors.New("found no credentials for S3: set $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, or $AWS_PROFILE, or add ?" + roleQuery + " to the address")
 		}
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: keys, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Transport: progressTransport{transport},
 	})
-	return &bucket{client, u.Host, strings.Trim(u.Path, "/")}, err
+	return bounded{&bucket{client, u.Host, strings.Trim(u.Path, "/")}}, err
+}
+
+// A progressTransport counts as progress every byte of a body that is sent or received.
+type progressTransport struct{ http.RoundTripper }
+
+func (t progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	if body := request.Body; body != nil && body != http.NoBody {
+		request = request.WithContext(ctx)
+		request.Body = readCloser{progressReader{ctx, body}, body}
+	}
+	answer, err := t.RoundTripper.RoundTrip(request)
+	if err == nil {
+		answer.Body = readCloser{progressReader{ctx, answer.Body}, answer.Body}
+	}
+	return answer, err
 }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
@@ -61,59 +82,53 @@ func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 // checked has the server test what it gets against an MD5, which every kind of server knows. That makes signing the content needless.
 var checked = minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, PartSize: partBytes}
 
-func (b *bucket) Put(ctx context.Context, name string, content []byte) error {
-	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(content), int64(len(content)), checked)
-	return err
+func (b *bucket) put(ctx context.Context, name string, content io.Reader, size int64) (Object, error) {
+	info, err := b.client.PutObject(ctx, b.name, b.key(name), content, size, checked)
+	return Object{name, info.Size, info.ETag}, err
 }
 
-func (b *bucket) Stream(ctx context.Context, name string, write func(io.Writer) error) error {
-	from, to := io.Pipe()
-	stored := make(chan error)
-	go func() {
-		_, err := b.client.PutObject(ctx, b.name, b.key(name), from, -1, checked)
-		from.CloseWithError(err)
-		stored <- err
-	}()
-	err := write(to)
-	if err != nil { // not with err itself: the library takes io.ErrUnexpectedEOF for the end
-		to.CloseWithError(errors.New("the writer gave up"))
+func (b *bucket) open(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if offset > 0 {
+		_ = options.SetRange(offset, 0) // which is valid
 	}
-	to.Close()
-	return cmp.Or(err, <-stored)
-}
-
-func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
+	body, _, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), options)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return nil, fs.ErrNotExist
+	case code == minio.InvalidRange: // the download broke after its last byte
+		return http.NoBody, nil
+	case err != nil || header.Get("Content-Range") != "":
+		return body, err
 	}
-	return body, err
+	if _, err := io.CopyN(io.Discard, body, offset); err != nil { // HTTP lets a server ignore a range
+		return nil, errors.Join(err, body.Close())
+	}
+	return body, nil
 }
 
-func (b *bucket) List(ctx context.Context, dir, after string) iter.Seq2[Object, error] {
+func (b *bucket) list(ctx context.Context, dir, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		options := minio.ListObjectsOptions{Prefix: b.key(dir) + "/"}
 		if after != "" {
 			options.StartAfter = options.Prefix + after
 		}
 		for o := range b.client.ListObjectsIter(ctx, b.name, options) {
-			if !yield(Object{dir + "/" + strings.TrimPrefix(o.Key, options.Prefix), o.Size}, o.Err) || o.Err != nil {
+			if !yield(Object{dir + "/" + strings.TrimPrefix(o.Key, options.Prefix), o.Size, o.ETag}, o.Err) || o.Err != nil {
 				return
 			}
-		}
-		if err := ctx.Err(); err != nil { // the library then ends a list early
-			yield(Object{}, err)
 		}
 	}
 }
 
-func (b *bucket) Delete(ctx context.Context, name string) error {
+func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
 }
 
-func (b *bucket) Sweep(ctx context.Context, dir string) (err error) {
+func (b *bucket) sweep(ctx context.Context, dir string, ours func(name string) bool) (err error) {
 	for upload := range b.client.ListIncompleteUploads(ctx, b.name, b.key(dir)+"/", true) {
-		if err = cmp.Or(err, upload.Err); err == nil && !upload.Initiated.IsZero() && time.Since(upload.Initiated) > abandonedAfter {
+		abandoned := !upload.Initiated.IsZero() && time.Since(upload.Initiated) > abandonedAfter
+		if err = cmp.Or(err, upload.Err); err == nil && abandoned && ours(dir+strings.TrimPrefix(upload.Key, b.key(dir))) {
 			err = minio.Core{Client: b.client}.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,21 +18,27 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// A file that is being written has a name that starts with pendingPrefix. One that has not grown for deadAfter has no writer.
 const (
+	// A file that is being written has pendingPrefix before its name, and a number after it. One that has not grown for deadAfter has no writer.
 	pendingPrefix = "."
 	deadAfter     = 5 * time.Minute
+	// syncBytes keeps each sync short, since a long one cannot be told from a disk that hangs.
+	syncBytes = 16 << 20
 )
 
 // WriteFile makes or replaces a file that only its owner can read, and syncs it. If write fails, any file of that name stays as it was.
 func WriteFile(file string, write func(io.Writer) error) error {
+	return writeFile(file, func(pending *os.File) error { return write(pending) })
+}
+
+func writeFile(file string, write func(*os.File) error) error {
 	dir := filepath.Dir(file)
 	pending, err := renameio.NewPendingFile(file, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = pending.Cleanup() }()
-	if err := write(pending); err != nil {
+	if err := write(pending.File); err != nil {
 		return err
 	}
 	if err := pending.CloseAtomicallyReplace(); err != nil {
@@ -44,28 +51,47 @@ type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
-func (f folder) Put(ctx context.Context, name string, content []byte) error {
-	return f.Stream(ctx, name, func(w io.Writer) error {
-		_, err := w.Write(content)
+func (f folder) put(ctx context.Context, name string, content io.Reader, _ int64) (Object, error) {
+	if err := pebbledb.MakeDir(vfs.Default, filepath.Dir(f.path(name)), 0o700); err != nil {
+		return Object{}, err
+	}
+	var info fs.FileInfo
+	err := writeFile(f.path(name), func(file *os.File) (err error) {
+		for err == nil {
+			if _, err = io.CopyN(file, progressReader{ctx, content}, syncBytes); err == nil {
+				err = file.Sync()
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			info, err = file.Stat()
+		}
 		return err
 	})
-}
-
-func (f folder) Stream(_ context.Context, name string, write func(io.Writer) error) error {
-	if err := pebbledb.MakeDir(vfs.Default, filepath.Dir(f.path(name)), 0o700); err != nil {
-		return err
+	if err != nil {
+		return Object{}, err
 	}
-	return WriteFile(f.path(name), write)
+	return objectOf(name, info), nil
 }
 
-func (f folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
-	return os.Open(f.path(name))
+func objectOf(name string, info fs.FileInfo) Object {
+	return Object{name, info.Size(), strconv.FormatInt(info.ModTime().UnixNano(), 36)}
 }
 
-func (f folder) List(_ context.Context, dir, after string) iter.Seq2[Object, error] {
+func (f folder) open(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
+	file, err := os.Open(f.path(name))
+	if err != nil || offset == 0 {
+		return file, err
+	}
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (f folder) list(_ context.Context, dir, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		wanted := func(name string) bool { return name > after && !strings.HasPrefix(name, pendingPrefix) }
-		if err := f.each(dir, wanted, func(info fs.FileInfo) bool { return yield(Object{dir + "/" + info.Name(), info.Size()}, nil) }); err != nil {
+		if err := f.each(dir, wanted, func(info fs.FileInfo) bool { return yield(objectOf(dir+"/"+info.Name(), info), nil) }); err != nil {
 			yield(Object{}, err)
 		}
 	}
@@ -88,14 +114,23 @@ func (f folder) each(dir string, wanted func(name string) bool, visit func(fs.Fi
 	return nil
 }
 
-func (f folder) Delete(_ context.Context, name string) error {
+func (f folder) remove(_ context.Context, name string) error {
 	return unlessMissing(os.Remove(f.path(name)))
 }
 
-func (f folder) Sweep(ctx context.Context, dir string) (failed error) {
-	err := f.each(dir, func(name string) bool { return strings.HasPrefix(name, pendingPrefix) }, func(info fs.FileInfo) bool {
+func (f folder) sweep(ctx context.Context, dir string, ours func(name string) bool) (failed error) {
+	pending := func(file string) bool {
+		file, hidden := strings.CutPrefix(file, pendingPrefix)
+		for end := len(strings.TrimRight(file, "0123456789")); hidden && end < len(file); end++ {
+			if ours(dir + "/" + file[:end]) {
+				return true
+			}
+		}
+		return false
+	}
+	err := f.each(dir, pending, func(info fs.FileInfo) bool {
 		if info.Mode().IsRegular() && time.Since(info.ModTime()) > deadAfter {
-			failed = f.Delete(ctx, dir+"/"+info.Name())
+			failed = f.remove(ctx, dir+"/"+info.Name())
 		}
 		return failed == nil
 	})

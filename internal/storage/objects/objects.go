@@ -1,6 +1,7 @@
 // Package objects keeps files that never change, in a folder or an S3 bucket.
 //
 // An object's name is a directory, a slash and a file name. It appears only once it is whole and durable.
+// No call waits for ever: each fails once the storage has been silent for maxSilence. Its work may still be done later.
 package objects
 
 import (
@@ -15,23 +16,26 @@ import (
 // A Store is safe for concurrent use, also by several processes.
 type Store interface {
 	// Put stores an object that is in memory.
-	Put(ctx context.Context, name string, content []byte) error
+	Put(ctx context.Context, name string, content []byte) (Object, error)
 	// Stream stores what write writes, unless that fails.
 	Stream(ctx context.Context, name string, write func(io.Writer) error) error
-	// Open fails with fs.ErrNotExist if there is no such object.
+	// Open fails with fs.ErrNotExist if there is no such object. It and its reader ride out
+	// a broken or stalled download, and fail with ErrUnreadable if the object itself is at fault.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// List yields, in order, the objects of a directory whose file names come after one.
 	List(ctx context.Context, dir, after string) iter.Seq2[Object, error]
 	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, name string) error
-	// Sweep removes what writers that were killed have left in a directory.
-	Sweep(ctx context.Context, dir string) error
+	// Sweep removes what writers that were killed have left in a directory, of the objects whose names are ours.
+	Sweep(ctx context.Context, dir string, ours func(name string) bool) error
 }
 
 // An Object is an entry of a list.
 type Object struct {
 	Name  string
 	Bytes int64
+	// Tag changes if the object is written over.
+	Tag string
 }
 
 var schemePattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
@@ -47,5 +51,5 @@ func At(address string) (Store, error) {
 	case scheme != "" || address == "":
 		return nil, fmt.Errorf("%q is no place for files: name a folder, or s3://BUCKET/PREFIX", scheme)
 	}
-	return folder(address), nil
+	return bounded{folder(address)}, nil
 }
