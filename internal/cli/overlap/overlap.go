@@ -16,7 +16,7 @@ import (
 type piece uint64
 
 const (
-	pair piece = iota
+	pair piece = iota + 1
 	line
 	whole
 	kindMask = 3
