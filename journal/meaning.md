@@ -47,8 +47,8 @@ would be complete, but breaks `curl -d ''`. So we refuse it only where the head 
 
 **A form.** curl, urllib and axios give the form's type to any body. So a mount refuses only a body that has the type and a form's shape: `name=value` with no white space.
 
-**A second POST.** Agents that GET a shard and POST it back must go on working, so a POST at a mount may replace what its session has fetched, but not what it has only written.
-An agent that GETs a collection and then POSTs an item sends the same requests as those, and still replaces it.
+**A POST at a mount.** At first it could replace what its session had fetched, but not what it had only written. An agent that GETs a collection and then POSTs an item sends the same requests, and lost the collection.
+So it now replaces nothing unless the operator says so: see [the bug](bugs/posted-item-replaces-collection.md).
 
 **What `read` adds.** Stripping a heading would damage a document that starts with such a line, so it is refused, with a way to insist. A line about another shard counts
 only if the session holds that very version. Base64 is refused only over a shard that is not text, since keys and hashes look the same. A model that copies base64 to a new shard,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"readgate/internal/core/cluster"
@@ -12,7 +13,15 @@ import (
 
 // configureFixedURLs passes on the settings for agents whose URLs cannot be changed.
 func (o *nodeOptions) configureFixedURLs(c *httpapi.Config) error {
-	c.ShardMounts = o.mounts.parsed
+	c.ShardMounts = slices.Clone(o.mounts.parsed)
+	for _, text := range o.postReplaces {
+		named, err := httpapi.ParseShardMount(text)
+		i := slices.IndexFunc(c.ShardMounts, func(m httpapi.ShardMount) bool { return m.Host == named.Host && m.Path == named.Path })
+		if err != nil || i < 0 {
+			return fmt.Errorf("--post-replaces: %q is not the path of a --mount", text)
+		}
+		c.ShardMounts[i].PostReplaces = true
+	}
 	if o.rules[cluster.SessionFrom] == cluster.SourceNames[cluster.FromCertificate] && o.tlsClientCA == "" {
 		return errors.New("--session-from certificate needs --tls-client-ca")
 	}

@@ -25,6 +25,7 @@ type tuning struct {
 
 	tokens           choiceValue
 	allowedHosts     []string
+	postReplaces     []string
 	balancers        []string
 	adminTokenFile   pathValue
 	timeout, drain   time.Duration
@@ -56,9 +57,10 @@ func newTuning() *tuning {
 		logBytes:     node.DefaultLogBytes,
 	}
 	f.Var(&t.mounts, "mount", "serve shards at a path of your own, such as /docs=plans/ or wiki.internal/pages=wiki/; repeatable")
+	f.StringSliceVar(&t.postReplaces, "post-replaces", nil, "`mounts`, such as /docs, at which a POST has a shard's whole new content, and never one item to add")
 	f.Var(&t.tokens, "tokens", "whether requests need a token; auto requires one off loopback")
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
-	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request may use without a token, or through the node as its proxy")
+	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request may use without a token, for S3, or through the node as its proxy")
 	f.StringSliceVar(&t.balancers, "balancers", nil, "`networks` or addresses of the TCP balancers in front of the node, which may name their clients by the PROXY protocol")
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")

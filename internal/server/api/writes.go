@@ -167,7 +167,7 @@ func (j JSONWrite) WithoutPlaceholders() JSONWrite {
 	if kind != readgate.Insert && j.Line.value != nil && *j.Line.value == 0 {
 		bare.Line = integer{}
 	}
-	if kind != readgate.Put && kind != readgate.Delete && j.Version.Position == 0 {
+	if kind != readgate.Put && kind != readgate.Delete && kind != readgate.Insert && j.Version.Position == 0 {
 		bare.Version = Version{}
 	}
 	return bare

@@ -31,7 +31,7 @@ func (x *exchange) commitOne() *api.Problem {
 	if w.Shard, p = x.shardAfter(shardsPath); p != nil {
 		return p
 	}
-	request := meaning.Request{Header: x.req.Header, OneShard: true, Mounted: x.target.mounted}
+	request := meaning.Request{Header: x.req.Header, OneShard: true, Mounted: x.target.mounted, PostReplaces: x.target.postReplaces}
 	if p := x.checkHead(&request); p != nil {
 		return p
 	}

@@ -97,7 +97,7 @@ func TestEveryNameAndFormOfAKeyIsTheSameKey(t *testing.T) {
 }
 
 func TestASecondPostToACollectionDoesNotReplaceTheFirst(t *testing.T) {
-	s := serveNode(t, httpapi.Config{ShardMounts: mounts(t, "/api")})
+	s := serveNode(t, httpapi.Config{ShardMounts: append(mounts(t, "/api"), httpapi.ShardMount{Path: "/docs/", PostReplaces: true})})
 	const tasks = "/s/a/api/tasks"
 	s.do("POST", tasks, "1", "Idempotency-Key: k").ok()
 	s.do("POST", tasks, "1", "Idempotency-Key: k").ok()
@@ -106,8 +106,10 @@ func TestASecondPostToACollectionDoesNotReplaceTheFirst(t *testing.T) {
 	s.do("POST", tasks, "2").want(422, readgate.AmbiguousWrite)
 	equal(t, "content", s.do("GET", tasks, "").body, "1")
 
+	s.do("POST", tasks, "2").want(422, readgate.AmbiguousWrite)
+
 	// These all mean to replace it.
-	version := s.do("POST", tasks, "1 2").ok().version()
+	version := s.do("POST", "/s/a/docs/tasks", "1 2").ok().version()
 	s.do("POST", tasks, "3", "If-Match: "+version).ok()
 	s.do("POST", tasks, "4", "X-HTTP-Method-Override: PUT").ok()
 	s.do("PUT", tasks, "5").ok()

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"bytes"
+	"crypto/md5" //nolint:gosec // rclone's choice
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"readgate/internal/base/recent"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/s3api"
 )
@@ -25,6 +28,15 @@ func isRclone(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []by
 // alone it could not tell two versions apart that have one size and are from the same second.
 func rcloneTime(written time.Time) (name, value string) {
 	return "X-Amz-Meta-Mtime", fmt.Sprintf("%d.%09d", written.Unix(), written.Nanosecond())
+}
+
+// rcloneSum returns the header from which rclone takes an object's MD5, since the ETag is none. Without it --checksum would compare only sizes.
+func (x *exchange) rcloneSum(content []byte) (name, value string) {
+	if len(content) > admission.SmallBytes {
+		x.GoAlone()
+	}
+	sum := md5.Sum(content) //nolint:gosec // rclone's choice
+	return "X-Amz-Meta-Md5chksum", base64.StdEncoding.EncodeToString(sum[:])
 }
 
 // maxRejectedConns is how many of a session's are kept. One is enough while it stays open.

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"strings"
 
 	"readgate"
 	"readgate/internal/node"
@@ -63,97 +62,6 @@ func (c *conn) match(h *http1.Header, t *target) (kind Kind, handle handler, p *
 	}
 	kind, handle = handlerOf(h, t.path)
 	return kind, handle, nil
-}
-
-func handlerOf(h *http1.Header, path string) (Kind, handler) {
-	fetch := h.IsGet() || h.IsHead()
-	switch {
-	case path == "/v1/shards", path == "/v1/shards/" && fetch:
-		if fetch {
-			return KindList, (*exchange).list
-		}
-		return KindOther, allow("GET, HEAD")
-	case strings.HasPrefix(path, shardsPath):
-		switch {
-		case fetch:
-			return KindRead, (*exchange).read
-		case h.IsPut(), h.IsPost(), h.IsPatch(), h.IsDelete():
-			return KindCommit, (*exchange).commitOne
-		}
-		return KindOther, allow("GET, HEAD, PUT, POST, PATCH, DELETE")
-	case path == "/v1/commits":
-		if h.IsPost() {
-			return KindCommit, (*exchange).commitMany
-		}
-		return KindOther, allow("POST")
-	case strings.HasPrefix(path, partsPath):
-		if fetch {
-			return KindRead, (*exchange).readPart
-		}
-		return KindOther, allow("GET, HEAD")
-	case path == "/v1/search":
-		if fetch {
-			return KindList, (*exchange).search
-		}
-		return KindOther, allow("GET, HEAD")
-	case path == "/v1/takes":
-		if h.IsPost() {
-			return KindCommit, (*exchange).take
-		}
-		return KindOther, allow("POST")
-	case strings.HasPrefix(path, diffsPath):
-		if fetch {
-			return KindDiff, (*exchange).diff
-		}
-		return KindOther, allow("GET, HEAD")
-	case path == "/v1/changes":
-		if fetch {
-			return KindChanges, (*exchange).changes
-		}
-		return KindOther, allow("GET, HEAD")
-	case path == "/v1/session":
-		switch {
-		case fetch:
-			return KindSession, (*exchange).session
-		case h.IsDelete():
-			return KindReset, (*exchange).reset
-		}
-		return KindOther, allow("GET, HEAD") // no error may suggest a reset
-	case path == "/v1/session/reset":
-		if h.IsPost() {
-			return KindReset, (*exchange).compact
-		}
-		return KindOther, allow("POST")
-	case path == "/v1/session/fork", path == "/v1/session/join":
-		if h.IsPost() {
-			return KindSession, (*exchange).copyReads
-		}
-		return KindOther, allow("POST")
-	case path == "/mcp":
-		return KindMCP, (*exchange).serveMCP
-	case path == "/v1/openapi.json":
-		return KindPublic, unlessWrite(h, (*exchange).openAPI)
-	case path == "/healthz":
-		return KindPublic, unlessWrite(h, (*exchange).alive)
-	case path == "/readyz":
-		return KindPublic, unlessWrite(h, (*exchange).ready)
-	case path == "/routez":
-		return KindPublic, unlessWrite(h, (*exchange).routable)
-	case path == "/servez":
-		return KindPublic, unlessWrite(h, (*exchange).serving)
-	case h.IsConnect():
-		return KindOther, (*exchange).openTunnel
-	}
-	return KindAdmin, (*exchange).serveAdmin
-}
-
-// unlessWrite refuses a request whose client would take a 200 to mean that something was stored.
-// OPTIONS is served, since HAProxy checks health with it by default.
-func unlessWrite(h *http1.Header, handle handler) handler {
-	if h.IsGet() || h.IsHead() || h.IsOptions() {
-		return handle
-	}
-	return allow("GET, HEAD, OPTIONS")
 }
 
 func allow(methods string) handler {

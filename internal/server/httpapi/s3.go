@@ -6,6 +6,7 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -36,8 +37,13 @@ type s3Request struct {
 func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem) {
 	cfg, path := &c.server.cfg, t.path
 	r := &s3Request{host: t.host(h), fromRclone: isRclone(h)}
-	bucket := cfg.bucketIn(r.host)
-	if bucket == "" && (strings.HasPrefix(path, "/v1/") || path == "/mcp" && h.IsPost()) { // a bucket's name has three letters or more
+	bucket, known := cfg.bucketIn(r.host)
+	if !known {
+		t.s3 = r
+		return KindOther, nil, api.Problemf(api.BadRequest, "Nothing was done, because it is not clear whether the host %.80q starts with a bucket: "+
+			"have the operator give the endpoint's own name, without a bucket, in --allowed-hosts. A bucket with a dot also needs path-style addressing.", r.host)
+	}
+	if bucket == "" && (strings.HasPrefix(path, "/v1/") || strings.TrimSuffix(path, "/") == "/mcp" && h.IsPost()) { // a bucket's name has three letters or more
 		return KindOther, nil, nil
 	}
 	if t.s3 = r; bucket != "" {
@@ -57,24 +63,31 @@ func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem)
 	case s3api.PutObject, s3api.CopyObject, s3api.DeleteObject:
 		return KindCommit, (*exchange).writeObject, nil
 	case s3api.ListObjects:
+		for _, m := range mountsBeneath(cfg.ShardMounts, r.host, r.FolderPath(), r.Place) {
+			r.Inner = append(r.Inner, m.Path)
+		}
 		return KindList, (*exchange).listObjects, nil
 	}
 	return KindOther, (*exchange).serveBucket, nil
 }
 
-// bucketIn returns what comes before one of the node's own names in a host's. SDKs put the bucket there unless the endpoint is an address.
-func (c *Config) bucketIn(host string) string {
-	for rest, more := host, true; more; _, rest, more = strings.Cut(rest, ".") {
-		if rest == "localhost" || c.isNamed(rest) || rest != "" && rest == identity.HostOf(c.OwnHost) {
-			return strings.TrimSuffix(strings.TrimSuffix(host, rest), ".")
-		}
+// bucketIn returns the bucket that comes before one of the node's own names in a host's. Some SDKs put it there unless the
+// endpoint is an address, and nothing else in a request shows that. So known is false for any other name that has room for one.
+func (c *Config) bucketIn(host string) (bucket string, known bool) {
+	const minBucketBytes = 3 // so s3.gate.example is an endpoint
+	isOwn := func(name string) bool {
+		return name == "localhost" || c.isNamed(name) || name == identity.HostOf(c.OwnHost)
 	}
-	return ""
+	bucket, rest, dotted := strings.Cut(host, ".")
+	if _, notIP := netip.ParseAddr(host); notIP == nil || !dotted || isOwn(host) {
+		return "", true
+	}
+	return bucket, len(bucket) >= minBucketBytes && rest != "" && isOwn(rest)
 }
 
 func (c *Config) placeOf(host, path string) s3api.Place {
 	if m := mountOf(c.ShardMounts, host, path, false); m.Path != "" {
-		return s3api.Place{Path: m.Path, Folder: m.Folder}
+		return m.place()
 	}
 	return s3api.Unmounted
 }
@@ -101,7 +114,7 @@ func (x *exchange) readObject() (p *api.Problem) {
 	if since := h.Peek("If-Unmodified-Since"); len(since) > 0 && x.fetch.wanted.Match == nil {
 		r.unmodifiedSince, _ = http.ParseTime(string(since)) // RFC 9110 says to ignore a malformed one
 	}
-	r.wantsChecksum, x.fetch.glance = len(h.Peek("X-Amz-Checksum-Mode")) > 0, isGlance(h)
+	r.wantsChecksum, x.fetch.glance = len(h.Peek("X-Amz-Checksum-Mode")) > 0, h.IsHead() || isGlance(h) && !r.part.IsSuffix()
 	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
 }
 
@@ -140,6 +153,9 @@ func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
 	if r.fromRclone {
 		x.answer.Set(rcloneTime(written))
 	}
+	if r.fromRclone || x.req.IsHead { // it asks by a HEAD, also under another name
+		x.answer.Set(x.rcloneSum(doc.Content))
+	}
 	if r.wantsChecksum && contentRange == "" {
 		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
 	}
@@ -151,7 +167,7 @@ func (x *exchange) writeObject() *api.Problem {
 	r, w := x.target.s3, &x.change.write[0]
 	var upload s3api.Upload
 	x.event.Shard, x.conn.absent = r.Name(), ""
-	p := cmp.Or(x.caller.HasSession(), upload.CheckHead(x.req.Header))
+	p := cmp.Or(x.caller.HasSession(), upload.CheckHead(x.req.Header), upload.NoteQuery(&r.Request))
 	if p != nil {
 		return p
 	}

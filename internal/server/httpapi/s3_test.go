@@ -244,7 +244,7 @@ func s3Names(t *testing.T, ann, _ signer) {
 	fleet := ann.as("AKIA"+strings.Repeat("A", 16), "none")
 	fleet.do("GET", "/names/a", "").is(400, "NoSession", "access key")
 	fleet.do("PUT", "/s/dee/names/a", "1").ok()
-	ann.do("PUT", "/names/a", "2", "Agent-Session: dee").ok()
+	fleet.do("PUT", "/names/a", "2", "Agent-Session: dee").ok()
 	ann.as("dee", "other").do("PUT", "/names/a", "3").ok()
 	equal(t, "by the plain API", ann.do("GET", "/s/dee/v1/shards/names/a", "").ok().body, "3")
 	ann.as("run/7,a=é", "none").do("PUT", "/names/b", "").ok()

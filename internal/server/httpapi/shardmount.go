@@ -3,13 +3,13 @@ package httpapi
 import (
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/identity"
+	"readgate/internal/server/s3api"
 	"readgate/internal/server/urltext"
 )
 
@@ -19,22 +19,8 @@ type ShardMount struct {
 	Host   string // in lower case and without a port; empty for every host
 	Path   string // not percent-encoded, and with a slash at each end
 	Folder string // empty for the root
-}
-
-// agentsPaths are served on every host, since a rejection links to them. So are commandsPaths, since a
-// command would take a shard's answer for its own success. operatorsPaths yield to a mount that names a host.
-// An entry covers itself and all beneath it.
-var (
-	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/takes", "/v1/diffs", "/v1/parts", "/v1/session", "/mcp", "/s", "/t"}
-	commandsPaths  = []string{"/v1/admin", "/v1/cluster"}
-	operatorsPaths = []string{"/v1/openapi.json", "/healthz", "/readyz", "/routez", "/servez", metricsPath, "/dashboard", "/debug"}
-)
-
-func beneathAny(path string, parents []string) bool {
-	return slices.ContainsFunc(parents, func(parent string) bool {
-		rest, ok := strings.CutPrefix(path, parent)
-		return ok && (rest == "" || rest[0] == '/')
-	})
+	// PostReplaces is the operator's word that a POST here has a shard's whole content, and never an item to add to it.
+	PostReplaces bool
 }
 
 // ParseShardMount reads [HOST]/PATH[=FOLDER], such as /docs or http://wiki.internal/pages=wiki/.
@@ -51,10 +37,10 @@ func ParseShardMount(text string) (ShardMount, error) {
 	if m.Folder != "" {
 		m.Folder += "/"
 	}
-	switch {
+	switch own := routeOver(m.Path); {
 	case !readgate.ValidPrefix(m.Folder):
 		return m, fmt.Errorf("%q is not a folder: give one such as plans/, or none", folder)
-	case beneathAny(m.Path, agentsPaths), beneathAny(m.Path, commandsPaths), m.Host == "" && beneathAny(m.Path, operatorsPaths):
+	case own != nil && (!own.yields || m.Host == ""):
 		return m, fmt.Errorf("%s is one of Readgate's own paths: mount the shards elsewhere", m.Path)
 	}
 	return m, nil
@@ -72,30 +58,55 @@ func mountOf(mounts []ShardMount, host, path string, ours bool) (best ShardMount
 	return best
 }
 
+// mountsBeneath returns the mounts that show other shards beneath a path than its own mount does.
+func mountsBeneath(mounts []ShardMount, host, path string, outer s3api.Place) (inner []ShardMount) {
+	for _, m := range mounts {
+		if len(m.Path) > len(path) && strings.HasPrefix(m.Path, path) && mountOf(mounts, host, m.Path, false) == m && outer.Name(m.Path) != m.Folder {
+			inner = append(inner, m)
+		}
+	}
+	return inner
+}
+
 // followMount rewrites the target, if it lies in a mount, to the one under /v1/shards
 // that it stands for.
 func (t *target) followMount(h *http1.Header, mounts []ShardMount) *api.Problem {
-	if len(mounts) == 0 || beneathAny(t.path, agentsPaths) {
+	if len(mounts) == 0 {
+		return nil
+	}
+	own := routeOver(t.path)
+	if own != nil && !own.yields {
 		return nil
 	}
 	path, p := urltext.Unescape(t.path)
-	if p != nil || beneathAny(path, commandsPaths) {
+	if path != t.path {
+		own = routeOver(path) // the operators' routes are found by the decoded path
+	}
+	if p != nil || own != nil && !own.yields && strings.HasPrefix(path, "/v1/") {
 		return p
 	}
-	best := mountOf(mounts, t.host(h), path, beneathAny(path, operatorsPaths))
+	host := t.host(h)
+	best := mountOf(mounts, host, path, own != nil)
 	if best.Path == "" {
 		return nil
 	}
 	name := best.Folder + path[len(best.Path):]
-	isFetch := h.IsGet() || h.IsHead()
-	switch {
-	case isFetch && strings.HasSuffix(path, "/"):
-		t.path, t.query = "/v1/shards", "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query
-	default:
-		t.path, t.mounted = shardsPath+url.PathEscape(name), true
+	if !h.IsGet() && !h.IsHead() || !strings.HasSuffix(path, "/") {
+		t.path, t.mounted, t.postReplaces = shardsPath+url.PathEscape(name), true, best.PostReplaces
+		return nil
 	}
+	if inner := mountsBeneath(mounts, host, path, best.place()); inner != nil {
+		folders := []string{name}
+		for _, m := range inner {
+			folders = append(folders, m.Folder)
+		}
+		return api.Problemf(api.BadRequest, "This path has the shards of several folders beneath it: list each of %q with %s?prefix=.", folders, listPath)
+	}
+	t.path, t.query = listPath, "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query
 	return nil
 }
+
+func (m ShardMount) place() s3api.Place { return s3api.Place{Path: m.Path, Folder: m.Folder} }
 
 // refuseOwnQuery refuses a write at a mount whose query holds anything but the session's name.
 // The service that was here may have told /item?id=1 from /item?id=2.

@@ -26,6 +26,8 @@ type target struct {
 	query   string
 	mounted bool       // the path stands for one beneath a mount
 	s3      *s3Request // nil for a plain request
+
+	postReplaces bool // as in its mount
 }
 
 func parseTarget(uri string) (target, *api.Problem) {

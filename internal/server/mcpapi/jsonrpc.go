@@ -3,8 +3,11 @@ package mcpapi
 import (
 	"bytes"
 	"errors"
+	"math"
+	"math/big"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/goccy/go-json/jsontext"
@@ -124,9 +127,12 @@ func decodePost(room *[1]message, body []byte, isBatch bool, options json.Option
 
 // malformed is also true of a call that has no ID. Taken for a notification, it would get 202 and not be made.
 func malformed(m message) bool {
-	usableID := len(m.ID) <= readgate.MaxNameBytes && (m.ID.Kind() == '0' || m.ID.Kind() == '"' && m.ID.IsValid())
 	needsID := m.isRequest() || m.Method == "tools/call" || len(m.ID) > 0 && !strings.HasPrefix(m.Method, "notifications/")
-	return m.Method == "" || needsID && !usableID
+	return m.Method == "" || needsID && !usableID(m.ID)
+}
+
+func usableID(id jsontext.Value) bool {
+	return len(id) <= readgate.MaxNameBytes && (id.Kind() == '0' || id.Kind() == '"' && id.IsValid())
 }
 
 // A batch is decoded one message at a time, so that it can stop at the limit.
@@ -148,13 +154,25 @@ func (b *batch) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 }
 
 // callID returns the ID by which a request can be cancelled. A notice that gives 7
-// as "7" means the same call. A collision would only cancel one call too many.
+// as 7.0 or as "7" means the same call. A collision would only cancel one call too many.
 func callID(client []byte, id jsontext.Value) event.CallID {
 	name := []byte(id)
 	if id.Kind() == '"' {
-		name, _ = jsontext.AppendUnquote(nil, id) // one that is not valid text names no call
+		name, _ = jsontext.AppendUnquote(nil, id) // usableID has checked it
+	} else if bytes.ContainsAny(id, ".eE-") {
+		name = plainNumber(string(id))
 	}
 	return event.CallID(xxh3.HashSeed(name, xxh3.Hash(client)) | 1)
+}
+
+// plainNumber spells a JSON number in the one way that its value has. An integer has only its sign and digits.
+func plainNumber(text string) []byte {
+	if near, err := strconv.ParseFloat(text, 64); err != nil || near == 0 { // the exact value may have any length
+		return strconv.AppendFloat(nil, math.Abs(near), 'f', -1, 64)
+	}
+	exact, _ := new(big.Rat).SetString(text)
+	digits, _ := exact.FloatPrec()
+	return []byte(exact.FloatString(digits))
 }
 
 // marshal encodes one of our own values. That cannot fail, given that text is allowed to be anything.

@@ -256,7 +256,7 @@ func Commits(body []byte) bool {
 }
 
 func (x *exchange) cancel(m *message) *api.Problem {
-	if len(m.Params.RequestID) == 0 {
+	if !usableID(m.Params.RequestID) {
 		return api.Problemf(api.BadRequest, `The notice names no call: give its ID as "requestId".`)
 	}
 	return x.Caller.Cancel(x.ctx, callID(x.Client, m.Params.RequestID))
@@ -301,7 +301,7 @@ type invocation struct {
 }
 
 func (in *invocation) decode(into any) *api.Problem {
-	return api.DecodeJSON(in.message.arguments(), into, "The arguments cannot be used (%s) and nothing was done: send those of the tool's schema, with all text in valid Unicode.")
+	return api.DecodeJSON(withoutClientsOwn(in.message.arguments()), into, "The arguments cannot be used (%s) and nothing was done: send those of the tool's schema, with all text in valid Unicode.")
 }
 
 // conclude adds the tool's result to the answer.

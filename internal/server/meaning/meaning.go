@@ -29,6 +29,8 @@ type Request struct {
 	SessionParameter string
 	// OneShard is set if the URL names the shard to change, and Mounted if it does so beneath a mount.
 	OneShard, Mounted bool
+	// PostReplaces is set if the operator has said that a POST at that mount adds no item.
+	PostReplaces bool
 	// Uncompressed is set if the route takes no Content-Encoding.
 	Uncompressed bool
 
@@ -190,10 +192,15 @@ func (r *Request) CheckContent(body []byte) (doubts readgate.Doubts, _ *api.Prob
 			return 0, t.rule.refuse("Content-Type", t.name)
 		}
 	}
-	if r.Mounted && r.Header.IsPost() && r.standsFor == "" && len(r.Header.Peek("If-Match")) == 0 {
+	if r.Mounted && !r.PostReplaces && r.Header.IsPost() && r.standsFor == "" && !r.namesVersion() {
 		doubts |= readgate.MayAddItem
 	}
 	return doubts, nil
+}
+
+// namesVersion reports whether the request says which version it replaces. A star asks only that the shard exist, as a collection does.
+func (r *Request) namesVersion() bool {
+	return len(bytes.Trim(r.Header.Peek("If-Match"), "* ")) > 0
 }
 
 func (r *Request) mediaType() []byte {

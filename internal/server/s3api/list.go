@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -62,14 +63,25 @@ func (r *Request) List(ctx context.Context, caller *api.Caller) ([]byte, *api.Pr
 	if l.MaxKeys = request.Limit; l.MaxKeys == 0 || !mayStartName(r.Name()) {
 		return marshal(l), nil // which is so for ever, and needs no record
 	}
+	mounted, p := r.mountedFolders(request)
+	if p != nil {
+		return nil, p
+	}
+	request.Limit = max(1, request.Limit-len(mounted))
 	page, p := caller.Page(ctx, request)
 	if p != nil {
 		return nil, p
 	}
+	if l.IsTruncated = page.More && len(page.Shards) > 0; mounted != nil {
+		page.Shards = withFolders(page.Shards, mounted, l.IsTruncated)
+	}
+	if l.EncodingType == "" && slices.ContainsFunc(page.Shards, func(name string) bool { return strings.ContainsFunc(r.keyOf(name), notInXML) }) {
+		return nil, api.Problemf(api.BadRequest, "A key here has a character that XML cannot hold: list with EncodingType set to url, which for rclone is --s3-list-url-encode true.")
+	}
 	if p := r.describe(ctx, caller, page, &l); p != nil {
 		return nil, p
 	}
-	if l.IsTruncated = page.More && len(page.Shards) > 0; l.IsTruncated {
+	if l.IsTruncated {
 		if last := r.keyOf(page.Shards[len(page.Shards)-1]); r.query.Has("list-type") {
 			l.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(last))
 		} else {
@@ -78,6 +90,11 @@ func (r *Request) List(ctx context.Context, caller *api.Caller) ([]byte, *api.Pr
 	}
 	l.KeyCount = len(l.Contents) + len(l.CommonPrefixes)
 	return marshal(l), nil
+}
+
+// notInXML reports whether XML 1.0 lacks a character, even as a reference.
+func notInXML(c rune) bool {
+	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xFFFE || c == 0xFFFF
 }
 
 // BeginsListing reports whether the request is for a listing's first page.

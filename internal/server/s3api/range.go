@@ -31,6 +31,9 @@ func (r *Request) Range(h *http1.Header) (Range, *api.Problem) {
 	return nil, nil
 }
 
+// IsSuffix reports whether the range is of an object's last bytes, which may be all of them.
+func (r Range) IsSuffix() bool { return bytes.HasPrefix(r, []byte("bytes=-")) }
+
 // Of returns the part of some content, and its Content-Range unless the answer is to be a 200.
 func (r Range) Of(content []byte) (part []byte, contentRange string, _ *api.Problem) {
 	if len(r) == 0 || len(content) == 0 && bytes.HasPrefix(r, []byte("bytes=0-")) {

@@ -34,9 +34,13 @@ const (
 var parameters = map[Operation][]string{
 	GetObject:         {"partNumber"},
 	HeadObject:        {"partNumber"},
+	PutObject:         append([]string{"x-amz-sdk-checksum-algorithm"}, sumParameters...),
 	GetBucketLocation: {"location"},
 	ListObjects:       {"list-type", "prefix", "delimiter", "max-keys", "marker", "start-after", "continuation-token", "encoding-type", "fetch-owner"},
 }
+
+// sumParameters are the headers for checksums, which presigning moves to the query.
+var sumParameters = []string{"x-amz-checksum-crc32", "x-amz-checksum-crc32c", "x-amz-checksum-crc64nvme", "x-amz-checksum-sha1", "x-amz-checksum-sha256"}
 
 // ofAnyOperation are the parameters of a presigned URL, and the operation's name, which some SDKs add.
 var ofAnyOperation = []string{
@@ -69,11 +73,18 @@ type Request struct {
 	Operation   Operation
 	Bucket, Key string // a listing's key is its prefix
 	Place       Place
+	Inner       []string // the paths beneath a listing's folder at which other places begin
 	query       url.Values
 }
 
 // Path returns /bucket/key.
 func (r *Request) Path() string { return "/" + r.Bucket + "/" + r.Key }
+
+// FolderPath returns the path of the folder in which the key lies.
+func (r *Request) FolderPath() string {
+	path := r.Path()
+	return path[:strings.LastIndexByte(path, '/')+1]
+}
 
 // Name returns the shard that the request is for, once its place is set.
 func (r *Request) Name() string { return r.Place.Name(r.Path()) }

@@ -47,6 +47,24 @@ func (u *Upload) CheckHead(h *http1.Header) *api.Problem {
 	return nil
 }
 
+// NoteQuery takes the checksums in a PutObject's query. The SDK for JavaScript presigns that of no body when it is given none, and that says nothing.
+func (u *Upload) NoteQuery(r *Request) *api.Problem {
+	for _, name := range sumParameters {
+		var alone meaning.Request
+		value := r.query.Get(name)
+		if value == "" {
+			continue
+		}
+		if _, p := alone.NoteChecksum(name, value); p == nil && alone.CheckDigests(nil) == nil {
+			continue
+		}
+		if p := u.note(name, value); p != nil {
+			return p
+		}
+	}
+	return nil
+}
+
 func (u *Upload) note(name, value string) *api.Problem {
 	values, known := harmless[name]
 	switch {
@@ -176,6 +194,12 @@ func Source(h *http1.Header) (path string, retyped bool, _ *api.Problem) {
 	source, _, versioned := strings.Cut(string(h.Peek(copySource)), "?versionId=")
 	if versioned {
 		return "", false, notServed("A copy of an old version")
+	}
+	if strings.Contains(source, "+") && !strings.Contains(source, "%20") { // some SDKs leave the encoding to their callers
+		if !strings.Contains(strings.ToUpper(source), "%2B") {
+			return "", false, api.Problemf(api.BadRequest, "Nothing was written, because a + in CopySource may be a plus sign or a space: write it as %%2B or %%20.")
+		}
+		source = strings.ReplaceAll(source, "+", "%20")
 	}
 	source, err := url.PathUnescape(source)
 	source = strings.TrimPrefix(source, "/")

@@ -10,11 +10,12 @@ import (
 )
 
 var (
-	// pasted matches what no form encoder leaves, and escaped what only an encoder does.
-	pasted  = regexp.MustCompile(`%20|[\\|^{}]`)
-	escaped = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+	// pasted matches what no form encoder leaves.
+	pasted = regexp.MustCompile(`%20|[\\|^{}]`)
+	// formEncoded matches the escapes of $ ( ) * + , / : ; = ? and @. An HTTP library that is given a whole URL adds none of those by itself, as it does others.
+	formEncoded = regexp.MustCompile(`(?i)%(2[489abcf]|3[abdf]|40)`)
 	// repetition matches a plus that is as likely to be a regular expression's own as a space.
-	repetition = regexp.MustCompile(`[.\])]\+|\+$`)
+	repetition = regexp.MustCompile(`([.\])}]|\\.?)\+|\+([|)?$]|\\[bz]|$)`)
 )
 
 // Pattern is Parameter for a text to search for, or a regular expression. Those have many more spaces than plus
@@ -26,11 +27,11 @@ func Pattern(query, name string, isRegex bool) (string, *api.Problem) {
 	decode := func(plus string) string {
 		return string(fasthttp.AppendUnquotedArg(nil, []byte(strings.ReplaceAll(value, "+", plus))))
 	}
-	switch {
+	switch literal := decode("%2B"); {
 	case pasted.MatchString(value):
-		return decode("%2B"), nil
-	case !escaped.MatchString(value) && (strings.Contains(value, "++") || isRegex && repetition.MatchString(value)):
-		return "", Ambiguous(name, []string{decode("%2B"), decode(" ")})
+		return literal, nil
+	case !formEncoded.MatchString(value) && (strings.Contains(value, "++") || isRegex && repetition.MatchString(literal)):
+		return "", Ambiguous(name, []string{literal, decode(" ")})
 	}
 	return decode(" "), nil
 }
