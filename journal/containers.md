@@ -14,6 +14,7 @@ Neither probe suited readiness. With DNS 30 s stale, a rolling restart stopped c
 | Where is the note kept? | On a second, small claim | A ConfigMap needs a client of the API, a role that lets every pod write, and a live API server at each start and stop. Its gain is that snapshots of disks miss it. But the note exists only while its node is stopped, so it takes a snapshot of both claims in that time, and a restore of both, to do harm. |
 | How does an ordinal return? | As another number: 3, 1003, 2003 | Letting a number return would make the list of removed nodes shrink. Nodes merge those lists by union, also without a leader, and a removed host would be told from its successor only by its key. |
 | Which probe? | `/servez`: `/readyz` once, and then only whether the node serves | `/readyz` as the startup probe does nearly that, but a pod that restarts on a nearly full disk would never start. |
+| What keeps a rollout from stopping a majority? | An admission policy | [Its bug](bugs/rollout-stops-second-pod.md) has the options. |
 | Stale DNS | Nodes keep and pass on the IPs behind names | A ClusterIP Service for each pod needs no code, but helps only on Kubernetes, and puts the proxy's own delay in its place. Advertising the pod's IP makes every restart a move, and so meets [emptied-moved-member-blocks](bugs/emptied-moved-member-blocks.md). |
 
 A pod takes the next number only while no cluster has ever taken its key in. Otherwise a removed pod, which its kubelet restarts at once, would join again before the StatefulSet had shrunk.

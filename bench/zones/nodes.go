@@ -55,7 +55,9 @@ func (b *benchmark) readgate(ctx context.Context, z *zone, args ...string) ([]by
 }
 
 func (b *benchmark) execute(ctx context.Context, z *zone, program string, args ...string) ([]byte, error) {
-	output, err := rig.Pinned(ctx, b.AgentCPUs, z.inside(append([]string{program}, args...)...)...).CombinedOutput()
+	cmd := rig.Pinned(ctx, b.AgentCPUs, z.inside(append([]string{program}, args...)...)...)
+	cmd.Env = append(cmd.Environ(), "READGATE_INSECURE_AGENTS=true") // an earlier release would refuse the flag
+	output, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("readgate %s: %w\n%s", strings.Join(args, " "), err, output)
 	}

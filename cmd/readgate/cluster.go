@@ -30,6 +30,8 @@ type enrolment struct {
 	tuning    *tuning
 	home      pathValue
 	nodeFlags *pflag.FlagSet
+	// insecureAgents is no flag of a node, since homes from before it must go on working.
+	insecureAgents bool
 }
 
 func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
@@ -41,6 +43,7 @@ func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
 	cmd.Args, cmd.Flags().SortFlags = cobra.NoArgs, false
 	e.home = "/var/lib/readgate"
 	cmd.Flags().Var(&e.home, "home", "`directory` for the node's config, credentials and data")
+	cmd.Flags().BoolVar(&e.insecureAgents, "insecure-agents", false, "serve agents off loopback without TLS, so that tokens cross the network in the clear")
 	cmd.Flags().AddFlagSet(e.nodeFlags)
 	cobra.CheckErr(cmd.MarkFlagRequired("address"))
 	return configurable(cmd)
@@ -49,6 +52,10 @@ func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
 func (e *enrolment) newHome() (*enroll.Home, error) {
 	if err := e.resolve(); err != nil {
 		return nil, err
+	}
+	if e.tlsCert == "" && !e.insecureAgents && !e.listensOnLoopback() {
+		return nil, fmt.Errorf("agents would be served on %s without TLS, so tokens would cross the network in the clear: "+
+			"give --tls-cert and --tls-key, or --insecure-agents to allow that", e.listen)
 	}
 	return enroll.NewHome(string(e.home))
 }
@@ -84,7 +91,7 @@ as many nodes as replicas.
 The command to found it waits for node 0 in this host's memory, so that no copy of
 a disk can found it again. If the host reboots before all those nodes are up, or
 the node runs in another container, give the command with readgate cluster found.`,
-		Example: "  readgate cluster init --address 10.0.0.1 --zone a",
+		Example: "  readgate cluster init --address 10.0.0.1 --zone a --tls-cert cert.pem --tls-key key.pem",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := e.newHome()
 			if err != nil {
@@ -128,6 +135,7 @@ Take %s to each other host, and give each a number of its own:
 
   readgate cluster join --secret cluster.secret --id 1 --address HOST
 
+Off loopback each also needs --tls-cert and --tls-key, or --insecure-agents.
 Agents are served once %d nodes are up. If this host reboots before then, or the node
 runs in another container, also run readgate cluster found. The admin token is in %s.
 Keep the secret safe: it admits nodes and holds that token. No running node needs it.
@@ -148,7 +156,7 @@ func clusterJoinCommand() *cobra.Command {
 The node joins when it first runs, and takes its share of the partitions while
 agents are served. To replace a host that is lost, give its number to the new one.
 If node 0 may be down, name other nodes with --seeds.`,
-		Example: "  readgate cluster join --secret cluster.secret --id 1 --address 10.0.0.2 --zone b",
+		Example: "  readgate cluster join --secret cluster.secret --id 1 --address 10.0.0.2 --zone b --tls-cert cert.pem --tls-key key.pem",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if _, err := rules.choices(); err != nil {
 				return err

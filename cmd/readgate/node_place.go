@@ -69,6 +69,12 @@ func (p *place) resolve() error {
 	return nil
 }
 
+// listensOnLoopback reports whether only this machine can reach the node as an agent. Any name but localhost may come to mean another address.
+func (p *place) listensOnLoopback() bool {
+	host, _, _ := net.SplitHostPort(p.listen) // resolve has checked it
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
 // completePeerAddress checks a flag's host[:port], gives it the default port if it has none, and returns its host.
 func completePeerAddress(flag string, address *string) (host string, err error) {
 	given := strings.TrimSpace(*address)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -88,7 +89,7 @@ func (r *release) storeSecret(dir string) {
 
 // upgrade renders the chart, for the pods that start from now on.
 func (r *release) upgrade(nodes int) {
-	values := strings.Join(append(r.values, "image=readgate", "config.memory=256MiB", "config.procs=2", fmt.Sprint("nodes=", nodes)), ",")
+	values := strings.Join(append(r.values, "image=readgate", "insecureAgents=true", "config.memory=256MiB", "config.procs=2", fmt.Sprint("nodes=", nodes)), ",")
 	run(r.t, "helm", "lint", "--strict", chart, "--set", values)
 	for text := range strings.SplitSeq(run(r.t, "helm", "template", "rg", chart, "--namespace", "team", "--kube-version", "1.35.0", "--set", values), "\n---\n") {
 		var m manifest
@@ -201,9 +202,12 @@ func (r *release) deleteClaims(ordinal int) {
 // exec runs readgate in a pod, as kubectl exec would.
 func (r *release) exec(ordinal int, args ...string) string {
 	r.t.Helper()
-	command := append([]string{"env", "-i"}, r.environment(ordinal)...)
-	command = append(command, "nsenter", "--net", "--mount", "--root", "--wd", "--target", strconv.Itoa(r.pods[ordinal].cmd.Process.Pid), "/readgate")
-	return run(r.t, append(command, args...)...)
+	return run(r.t, r.command(ordinal, args...).Args...)
+}
+
+func (r *release) command(ordinal int, args ...string) *exec.Cmd {
+	enter := []string{"nsenter", "--net", "--mount", "--root", "--wd", "--target", strconv.Itoa(r.pods[ordinal].cmd.Process.Pid), "/readgate"}
+	return exec.Command("env", slices.Concat([]string{"-i"}, r.environment(ordinal), enter, args)...)
 }
 
 func (r *release) await(what string, holds func() bool) {

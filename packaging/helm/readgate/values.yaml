@@ -36,6 +36,12 @@ service:
 
 # A Secret with tls.crt, tls.key and ca.crt, to serve agents over TLS. For commands that run in a pod, the certificate must also name 127.0.0.1.
 tlsSecretName: ""
+# Whether a new release may go without one, so that tokens cross the network in the clear.
+insecureAgents: false
+
+# A rollout waits while any pod is down. That takes an admission policy, which belongs to no namespace.
+# If you may not make one, set this: no pod is then replaced until you delete it.
+manualRollout: false
 
 # Whether pods must be spread evenly over zones. Machines without a zone's label then get none.
 spreadOverZones: true

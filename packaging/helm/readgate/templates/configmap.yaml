@@ -1,3 +1,9 @@
+{{- if not (or .Values.tlsSecretName .Values.insecureAgents) }}
+{{- /* Only a release that already serves without TLS may go on so. */}}
+{{- if or .Release.IsInstall (lookup "v1" "ConfigMap" .Release.Namespace .Release.Name | dig "data" "node.toml" "" | contains "tls-cert") }}
+{{- fail "tokens would cross the network in the clear: set tlsSecretName, or insecureAgents=true to allow that" }}
+{{- end }}
+{{- end -}}
 apiVersion: v1
 kind: ConfigMap
 metadata:

@@ -9,6 +9,9 @@ spec:
   serviceName: {{ .Release.Name }}-peers
   # No pod is ever ready alone.
   podManagementPolicy: Parallel
+  {{- if .Values.manualRollout }}
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
+  {{- end }}
   selector:
     matchLabels: {{ include "readgate.labels" . }}
   template:
