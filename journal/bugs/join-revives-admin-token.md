@@ -1,6 +1,6 @@
 # join-revives-admin-token
 
-Status: fixed.
+Status: fixed, but open for a host that has never reached a quorum.
 
 **Found by** the independent test of the operator's tools, by a model.
 
@@ -16,6 +16,9 @@ and is then checked like an issued one: against a fresh table before anything is
 **What lost.** A node cannot take a token that differs from its peers' for a retired one: each node may be given its own, and they differ during every replacement.
 A token of its own for each new host would break every script that uses the first token at any node.
 
-**Cost.** A host that has never reached a quorum takes its file's token for a vouch and for its status. Whoever has an old `cluster.secret` can add nodes anyway.
+**What is left.** A host that has never reached a quorum takes its file's token for a vouch and for its status. That needs `token retire`, and a `cluster.secret` that still has the old token. After a rotation such a host is admitted by nobody, and [the old token is always retired](rerun-keeps-old-admin-token.md).
+While the host reaches no peer that has a copy of the table, no fix is possible. Its files are the same whether or not the token was retired, and if it was not, the host must take the vouch that brings an emptied cluster back.
+If it does reach such a peer, it could ask that for the retired hashes before it takes a vouch. That has not been tried.
 
 **Tests.** `TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken` in `cmd/readgate`, and `TestARetiredTokenDoesNothingOnANodeThatHasNoTable` in `internal/server/access`.
+`TestANewHostThatHasNoQuorumRefusesARetiredToken` in `cmd/readgate` is marked as a known bug.

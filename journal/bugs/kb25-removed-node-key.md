@@ -1,6 +1,6 @@
 # kb25-removed-node-key
 
-Status: fixed.
+Status: fixed, but open for a host that has heard from no peer.
 
 **Found by** the project, which documented it. The independent test of hosts, by a model, showed it on real processes.
 
@@ -13,10 +13,13 @@ The refused node is told why. It exits with 1, or with 0 if it was running when 
 
 **Siblings.** A replaced host's key. So `join` with a node's own number now also revokes its last key.
 
-**What is left.** A node on an empty disk admits a barred key until it has heard from a peer, which takes one heartbeat. It holds nothing until then. A host that was replaced before format 6 left no record of its key.
-Every host also has the admin token, which is not a node's key and has to be [changed by hand](../../docs/access.md).
+**What is left.** A host with neither data nor `seeds.barred` admits a barred key until it has heard from a peer, which takes one heartbeat if any is up. It holds nothing until then.
+No node can close that. In one history node 1 was removed, and in the other it is the only peer that is up, and has the data. A new host has the same secret in both, and hears the same from node 1. In the second it must listen.
+The operator can close it: after a rotation no host from the new secret admits an earlier key. A rotation used to sign the nodes' keys again, and [now replaces them](node-keys-outlive-rotation.md), with the admin token that every host has.
+A host that was replaced before format 6 left no record of its key.
 
 **Cost.** A removed node no longer serves agents as a gateway until it is stopped.
 
 **Tests.** `TestABarredHostIsRefusedAndExits` in `cmd/readgate`, `TestABarredKeyLosesItsConnectionsAndIsToldWhy` in `internal/net/transport`, and `TestARemovedNodeLeavesAndStaysOut` in `internal/node`.
 `TestAHostWithARemovedOrForeignKeyNeitherReadsNorWrites` in `cmd/readgate` sends the report's requests. They succeed while the key is admitted, and a host with another cluster's key must stay up and refuse them.
+`TestANewHostThatHasMetNoPeerRefusesARemovedKey` in `cmd/readgate` is marked as a known bug, and also shows the cure.

@@ -1,6 +1,6 @@
 # node-keys-outlive-rotation
 
-Status: fixed, for rotations that begin after `finalize`.
+Status: fixed.
 
 **Found by** the project, which documented it.
 

@@ -5,8 +5,12 @@ import (
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"strings"
 	"testing"
+
+	"readgate/internal/verify/knownbug"
 )
 
 func TestPodsRestartInTurnThoughDNSIsStale(t *testing.T) {
@@ -113,5 +117,16 @@ func TestTheSecretIsRotatedWhileTheClusterServes(t *testing.T) {
 				r.expect(status, i, r.read(dir, "admin.token"), "GET", "/v1/cluster", "")
 			}
 		}
+	})
+}
+
+func TestAPodThatServesAgentsCannotAdmitOtherNodes(t *testing.T) {
+	isolated(t, func() {
+		r := install(t)
+		r.found()
+		must(t, os.RemoveAll(r.path(nameOf(0), "etc/readgate/secret"))) // as if only an init container had it
+		out, err := r.command(0, "cluster", "rotate", "/var/lib/readgate/own").CombinedOutput()
+		mounted := slices.ContainsFunc(r.VolumeMounts, func(m struct{ Name, MountPath string }) bool { return m.Name == "secret" })
+		knownbug.Open(t, "pods-hold-the-secret", !mounted && err != nil, "the Secret is mounted: %t; without it, the pod made one of its own: %s", mounted, out)
 	})
 }
