@@ -15,6 +15,9 @@ type Speaker interface {
 // SetSpeaker is called before Start, and before anything is sent. An endpoint that has none speaks version 0.
 func (e *Endpoint) SetSpeaker(s Speaker) { e.speaker = s }
 
+// Speaks implements transport.Speaker.
+func (e *Endpoint) Speaks() uint8 { return e.speaker.Speaks() }
+
 type unversioned struct{}
 
 func (unversioned) Speaks() uint8              { return 0 }

@@ -64,7 +64,7 @@ func (t *TCP) greet(raw net.Conn, as role, lane Lane, wanted func(address string
 	}
 	c.r, c.w = bufio.NewReaderSize(stream, bufferBytes), bufio.NewWriterSize(stream, bufferBytes)
 	ours := hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}
-	err := c.tradeHellos(ours)
+	err := c.tradeHellos(ours, t.speaks())
 	if t.canvass.meet(&ours, &c.theirs) {
 		err = errCanvassing
 	}
@@ -90,7 +90,7 @@ func (t *TCP) greet(raw net.Conn, as role, lane Lane, wanted func(address string
 
 func anyone(string) bool { return true }
 
-func (c *connection) tradeHellos(ours hello) error {
+func (c *connection) tradeHellos(ours hello, spoken int) error {
 	if err := c.raw.SetDeadline(time.Now().Add(silenceTimeout)); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (c *connection) tradeHellos(ours hello) error {
 	if err := c.readGreeting(&c.theirs); err != nil {
 		return err
 	}
-	return ours.check(&c.theirs)
+	return ours.check(&c.theirs, spoken)
 }
 
 func (c *connection) readGreeting(m wire.Message) error {

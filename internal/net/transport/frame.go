@@ -135,12 +135,13 @@ func (h *hello) Fields(c *wire.Codec) {
 	wire.Int(c, &h.lane)
 }
 
-// check says why the sender of theirs is no peer of the sender of h, if so.
-func (h *hello) check(theirs *hello) error {
+// check says why the sender of theirs is no peer of the sender of h, if so. A later build's hello names the
+// oldest version that it speaks, so that is taken by a node which speaks that version.
+func (h *hello) check(theirs *hello, spoken int) error {
 	switch {
 	case theirs.magic != h.magic || theirs.lane >= laneCount:
 		return fmt.Errorf("%w: it does not speak Readgate's protocol", errStranger)
-	case theirs.version != h.version:
+	case theirs.version < h.version || theirs.version > max(h.version, spoken):
 		return fmt.Errorf("%w: it has wire format %d, and this node has %d", errStranger, theirs.version, h.version)
 	case theirs.clusterID != h.clusterID:
 		return fmt.Errorf("%w: it is in cluster %q, and this node is in %q", errStranger, theirs.clusterID, h.clusterID)

@@ -54,6 +54,7 @@ type TCP struct {
 	framing  framing
 	listener net.Listener
 	receiver Receiver
+	speaker  atomic.Value // the receiver, if it is a Speaker
 	guard    Guard
 	process  uint64         // see introduction
 	twins    rate.Sometimes // for the log
@@ -104,9 +105,23 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 // Listen implements Network.
 func (t *TCP) Listen(r Receiver) {
 	t.receiver = r
+	if speaker, ok := r.(Speaker); ok {
+		t.speaker.Store(speaker)
+	}
 	t.canvass.end()
 	t.startAccepting()
 	t.running.Go(t.patrol)
+}
+
+// A Speaker is a Receiver that knows which version its node speaks.
+type Speaker interface{ Speaks() uint8 }
+
+// speaks returns that version, or 0 before Listen.
+func (t *TCP) speaks() int {
+	if speaker, ok := t.speaker.Load().(Speaker); ok {
+		return int(speaker.Speaks())
+	}
+	return 0
 }
 
 // Send implements Network.

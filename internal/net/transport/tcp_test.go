@@ -133,8 +133,14 @@ func TestStrangersNeverExchangeAFrame(t *testing.T) {
 
 func TestAnotherWireVersionIsNamed(t *testing.T) {
 	ours, theirs := hello{magic: helloMagic, version: 1}, hello{magic: helloMagic, version: 2}
-	if err := ours.check(&theirs); !errors.Is(err, errStranger) || !strings.Contains(err.Error(), "wire format 2") {
+	if err := ours.check(&theirs, 1); !errors.Is(err, errStranger) || !strings.Contains(err.Error(), "wire format 2") {
 		t.Errorf("error %v", err)
+	}
+	if err := ours.check(&theirs, 2); err != nil {
+		t.Errorf("a node that speaks the version of a later build's hello refuses it: %v", err)
+	}
+	if err := theirs.check(&ours, 2); !errors.Is(err, errStranger) {
+		t.Errorf("an earlier hello got %v", err)
 	}
 }
 
@@ -377,7 +383,7 @@ func FuzzGreeting(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var theirs hello
 		frame, err := framing{}.read(bufio.NewReader(bytes.NewReader(stream)), maxHelloBytes)
-		if err == nil && wire.Unmarshal(frame, &theirs) == nil && ours.check(&theirs) == nil && (theirs.clusterID != "blue" || theirs.lane > Bulk) {
+		if err == nil && wire.Unmarshal(frame, &theirs) == nil && ours.check(&theirs, 0) == nil && (theirs.clusterID != "blue" || theirs.lane > Bulk) {
 			t.Errorf("admitted %+v", theirs)
 		}
 	})
