@@ -57,8 +57,7 @@ func (f ruleFlags) choices() (cluster.Choices, error) {
 		}
 		choices[name] = fmt.Sprint(value)
 	}
-	_, err := cluster.Settings{}.With(choices)
-	return choices, err
+	return choices, choices.Check()
 }
 
 func clusterSetCommand() *cobra.Command {

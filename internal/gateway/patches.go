@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/gateway/patch"
 	"readgate/internal/gateway/syntax"
 )
@@ -14,6 +15,11 @@ import (
 const searchesPerPatch = 8
 
 func (t *target) isPatch() bool { return t.Kind == readgate.Merge || t.Kind == readgate.Patch }
+
+// keepsCharset reports whether the write is a patch, which leaves the bytes that it does not touch, and asks for no other type.
+func (t *target) keepsCharset() bool {
+	return t.isPatch() && t.givenType() == "" && charset.Foreign(t.base.ContentType)
+}
 
 // patch composes a Merge or a Patch.
 func (t *target) patch(ctx context.Context) ([]byte, error) {
@@ -32,6 +38,12 @@ func (t *target) patch(ctx context.Context) ([]byte, error) {
 	p, err := patch.Parse(t.Content, t.Kind == readgate.Merge)
 	if err == nil {
 		text, err = p.Apply(ctx, text)
+	}
+	if err == nil && t.keepsCharset() {
+		var fits bool
+		if text, fits = charset.Encode(t.base.ContentType, t.base.Content, text); !fits {
+			return refuse(readgate.EditMismatch, "its charset lacks a character of the patch", "write its whole content in UTF-8")
+		}
 	}
 	switch {
 	case err == nil, errors.Is(err, ctx.Err()):

@@ -67,7 +67,7 @@ func (t *target) contentType(forced bool) string {
 		return charset.Refit(contentType, t.content)
 	case asBytes:
 		return charset.Correct(contentType, t.content)
-	case t.Kind == readgate.Add && !charset.Foreign(given):
+	case t.Kind == readgate.Add && !charset.Foreign(given), t.keepsCharset():
 		return contentType
 	case t.Kind == readgate.Append || t.Kind == readgate.TakeLine:
 		return t.draft.survey.Label(contentType, t.content)

@@ -77,17 +77,57 @@ func named(name string) encoding.Encoding {
 	return found
 }
 
-func decodeFrom(name string, content []byte) (text []byte, ok bool) {
+// encodingOf returns the charset in which to read some content that has a label, or nil if that is in doubt.
+func encodingOf(name string, content []byte) encoding.Encoding {
 	from := named(name)
 	switch marked := Marked(content); {
+	case marked == "utf-16" && content[0] == 0xff:
+		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM)
 	case marked == "utf-16":
-		from = unicode.UTF16(unicode.BigEndian, unicode.ExpectBOM)
+		return unicode.UTF16(unicode.BigEndian, unicode.ExpectBOM)
 	case marked != "", from == nil, len(content) > 0 && isUTF16(from) && !strings.HasSuffix(name, "16le") && !strings.HasSuffix(name, "16be"):
-		return nil, false // the standards disagree on the order of bytes where neither the name nor a mark gives it
+		return nil // the standards disagree on the order of bytes where neither the name nor a mark gives it
 	}
-	// A decoder puts U+FFFD in the place of what it cannot read.
+	return from
+}
+
+func decodeFrom(name string, content []byte) (text []byte, ok bool) {
+	from := encodingOf(name, content)
+	if from == nil {
+		return nil, false
+	}
 	text, err := from.NewDecoder().Bytes(content)
-	return text, err == nil && !bytes.Contains(text, []byte("\ufffd"))
+	if err != nil || !bytes.Contains(text, []byte("\ufffd")) {
+		return text, err == nil
+	}
+	// A decoder puts U+FFFD in the place of what it cannot read, but the text may have had one.
+	again, err := from.NewEncoder().Bytes(text)
+	return text, err == nil && bytes.Equal(again, content)
+}
+
+// Encode returns a changed text in the charset from which Decode has read some content. It reports false if that lacks one of its characters.
+func Encode(contentType string, content, text []byte) (encoded []byte, ok bool) {
+	if _, decoded := decodeFrom(of(contentType), content); !Foreign(contentType) || !decoded || bytes.HasPrefix(content, []byte("\ufeff")) {
+		return text, true
+	}
+	encoded, err := encodingOf(of(contentType), content).NewEncoder().Bytes(text)
+	return encoded, err == nil
+}
+
+// Salvage is Decode for a search, which must not pass over a text for one bad byte or an unknown charset.
+// What cannot be read becomes U+FFFD. It reports false only for content in no known charset that has a zero byte.
+func Salvage(contentType string, content []byte) (text []byte, ok bool) {
+	if text, ok := Decode(contentType, content); ok {
+		return text, true
+	}
+	if from := encodingOf(of(contentType), content); from != nil && (Marked(content) != "" || isUTF16(from)) {
+		text, err := from.NewDecoder().Bytes(content)
+		return text, err == nil
+	}
+	if bytes.IndexByte(content, 0) >= 0 {
+		return nil, false
+	}
+	return bytes.ToValidUTF8(content, []byte("\ufffd")), true
 }
 
 func isUTF16(e encoding.Encoding) bool {

@@ -19,7 +19,7 @@ func FuzzASearchMatchesAsItsRegexDoes(f *testing.F) {
 		}
 		s.Selects("p/" + content)
 		got, _ := s.Find(readgate.Document{Exists: true, Content: []byte(content)}, t.Context().Err)
-		text, isText := charset.Decode("", []byte(content))
+		text, isText := charset.Salvage("", []byte(content))
 		re, want := regexp.MustCompile(regex), false
 		for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
 			want = want || isText && re.MatchString(strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r"))

@@ -51,7 +51,12 @@ func TestLines(t *testing.T) {
 		{Query{Text: "МОСКВА", IgnoreCase: true}, "", "Минск\nМосква\n", "2:Москва"},
 		{Query{Text: "x", Context: 1}, "", "x\n1\n2\n3\nx\n4\nx\nx\n5\n6", "1:x|2-1|4-3|5:x|6-4|7:x|8:x|9-5"},
 		{Query{Text: "é"}, "text/plain; charset=latin1", "tea\ncaf\xe9\n", "2:café"},
-		{Query{Text: "tea"}, "", "tea\n\xff", ""},
+		{Query{Text: "tea"}, "", "tea\n\xff\x00", ""},
+		{Query{Text: "tea"}, "", "Ann\x92s tea\n\xff", "1:Ann\ufffds tea"},
+		{Query{Text: "tea", IgnoreCase: true}, "text/plain; charset=unheard-of", "\xe9\nTEA", "2:TEA"},
+		{Query{Text: "a"}, "text/plain", "\xff\xfea\x00", "1:a"},
+		{Query{Text: "a"}, "text/plain; charset=utf-16", "\xff\xfea\x00\xfd\xff", "1:a\ufffd"},
+		{Query{Text: "a"}, "text/plain; charset=utf-16le", "a\x00\n\x00\x00\xd8", "1:a"},
 	} {
 		if f := find(t, c.q, c.contentType, c.content); printed(f) != c.want || f.Matches != (c.want != "") {
 			t.Errorf("%+v in %q gives %q, want %q", c.q, c.content, printed(f), c.want)

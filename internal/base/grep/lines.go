@@ -57,7 +57,7 @@ func (f *Finding) Bytes() (bytes int) {
 	return bytes
 }
 
-// Find searches a version of a shard. Content that is not text never matches.
+// Find searches a version of a shard. Binary content never matches.
 // It calls goOn every few milliseconds, and fails only if that does. Once goOn has failed it must go on failing.
 func (s *Search) Find(doc readgate.Document, goOn func() error) (f Finding, _ error) {
 	if !doc.Exists || s.pattern == nil {
@@ -68,10 +68,10 @@ func (s *Search) Find(doc readgate.Document, goOn func() error) (f Finding, _ er
 		return Finding{}, err
 	}
 	// Most shards do not match, and then it does not matter whether they are text.
-	if !charset.Foreign(doc.ContentType) && p.likely(doc.Content) < 0 {
+	if !charset.Foreign(doc.ContentType) && charset.Marked(doc.Content) == "" && p.likely(doc.Content) < 0 {
 		return Finding{}, nil
 	}
-	text, isText := charset.Decode(doc.ContentType, doc.Content)
+	text, isText := charset.Salvage(doc.ContentType, doc.Content)
 	if !isText {
 		return Finding{}, nil
 	}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -50,4 +51,20 @@ func listOfPrefixes(text string) (prefixes []string, _ error) {
 
 func isPrefix(text string) bool {
 	return text == "*" || text != "" && !strings.HasSuffix(text, "*") && (readgate.ValidShard(text+"x") || readgate.ValidShard(text))
+}
+
+// Check refuses choices that an operator may not make. That is more than With does, which must load all that an earlier release has stored.
+func (c Choices) Check() error {
+	if _, err := (Settings{}).With(c); err != nil {
+		return err
+	}
+	for _, name := range []string{Parts, Valid} {
+		entries, _ := listOfPrefixes(c[name]) // With has taken them
+		for _, entry := range entries {
+			if prefix, _ := cutFormat(entry); prefix != "*" && strings.Contains(prefix, "*") {
+				return fmt.Errorf("--%s=%.40s: that is a pattern, and would match no shard: give the start of shards' names, such as specs/, or * alone for all", name, entry)
+			}
+		}
+	}
+	return nil
 }

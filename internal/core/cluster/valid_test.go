@@ -1,6 +1,22 @@
 package cluster
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
+
+func TestAGlobIsNoNewPrefix(t *testing.T) {
+	for text, good := range map[string]bool{"*.json": false, "a/,plans/*.json": false, "plans/**/x=json": false, "*": true, "*=json, plans/": true} {
+		for _, name := range []string{Valid, Parts} {
+			if text = map[string]string{Valid: text, Parts: strings.ReplaceAll(text, "=json", "")}[name]; (Choices{name: text}.Check() == nil) != good {
+				t.Errorf("--%s %s: taken is %v", name, text, !good)
+			}
+		}
+	}
+	if _, err := (Settings{}).With(Choices{Valid: "*.json"}); err != nil {
+		t.Errorf("one that is stored or backed up no longer loads: %v", err)
+	}
+}
 
 func TestTheLongestPrefixChoosesAFormat(t *testing.T) {
 	s, err := Settings{}.With(Choices{Valid: "plans/, plans/raw/=YAML,year=2027/,b=json,*"})

@@ -35,10 +35,16 @@ func JSON(text []byte) error {
 // longTagPrefix matches a directive that could take gigabytes, since the library copies its prefix into every tag that uses it.
 var longTagPrefix = regexp.MustCompile(`%TAG[ \t]+![\w!-]*[ \t]+\S{257}`)
 
+// newerDirective names YAML 1.2. The library reads that syntax, but takes only the directive for 1.1.
+var newerDirective = regexp.MustCompile(`(?m)(^\x{feff}?%YAML[ \t]+)1\.2(\s)`)
+
 // YAML checks that a text is any number of YAML documents. It expands no alias, and takes any tag.
 func YAML(text []byte) error {
 	if at := longTagPrefix.FindIndex(text); at != nil {
 		return fmt.Errorf("line %d: the prefix of a %%TAG is over 256 characters", 1+bytes.Count(text[:at[0]], []byte("\n")))
+	}
+	if bytes.Contains(text, []byte("%YAML")) {
+		text = newerDirective.ReplaceAll(text, []byte("${1}1.1$2"))
 	}
 	for d := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document yaml.Node
@@ -59,10 +65,9 @@ func uniqueKeys(n *yaml.Node) error {
 		lines = map[[2]string]int{}
 	}
 	for i, child := range n.Content {
-		if lines != nil && i%2 == 0 && child.Kind == yaml.ScalarNode && child.Value != "<<" {
-			key := [2]string{child.ShortTag(), child.Value}
+		if key, isScalar := keyOf(child, lines != nil && i%2 == 0); isScalar {
 			if first, repeated := lines[key]; repeated {
-				return fmt.Errorf("line %d: the key %.80q is already on line %d", child.Line, child.Value, first)
+				return fmt.Errorf("line %d: the key %.80q is already on line %d", child.Line, key[1], first)
 			}
 			lines[key] = child.Line
 		}
@@ -72,3 +77,22 @@ func uniqueKeys(n *yaml.Node) error {
 	}
 	return nil
 }
+
+// keyOf returns the tag and value by which a reader compares a node, if that is a key and a scalar. 1 and 01 are one key.
+func keyOf(n *yaml.Node, isKey bool) (key [2]string, isScalar bool) {
+	if isKey && n.Kind == yaml.AliasNode {
+		n = n.Alias
+	}
+	if !isKey || n.Kind != yaml.ScalarNode || n.Value == "<<" {
+		return key, false
+	}
+	key = [2]string{n.ShortTag(), n.Value}
+	var value any
+	if key[0] != "!!str" && len(n.Value) <= maxDecodedKeyBytes && n.Decode(&value) == nil {
+		key[1] = fmt.Sprint(value)
+	}
+	return key, true
+}
+
+// maxDecodedKeyBytes bounds the work for a key that many aliases name. No number or date is longer.
+const maxDecodedKeyBytes = 128

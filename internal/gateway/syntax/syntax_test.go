@@ -31,7 +31,10 @@ func TestYAML(t *testing.T) {
 	check(t, YAML, map[string]string{
 		"": "", "\ufeffa: 1\r\nb: !Ref c\r\n": "", "a: 1\n---\na: 2\n": "", "1: a\n'1': b\n? [c]\n: d\n": "", aliases: "",
 		"a: 1\nb:\n  c: 1\n  c: 2\n": `line 4: the key "c" is already on line 3`, "a: 1\n---\nb: [\n": "line 4", "a:\n\t- b\n": "line 2",
-		"a: *none\n": "none", "a: \xff": "UTF-8", strings.Repeat("[", 1<<20): "depth",
+		"%YAML 1.2\n---\na: 1\n...\n%YAML\t1.2 # new\r\n---\nb: 1\n": "", "\ufeff%YAML 1.2\n---\na: 1\n": "", "%YAML 2.0\n---\na: 1\n": "incompatible",
+		"1: a\n01: b\n": "already", "16: a\n0x10: b\n": "already", "true: a\nTrue: b\n": "already", "~: a\nnull: b\n": "already", "&k a: 1\n*k : 2\n": "line 2: the key",
+		"1: a\n1.0: b\n'01': c\n'1': d\n": "",
+		"a: *none\n":                      "none", "a: \xff": "UTF-8", strings.Repeat("[", 1<<20): "depth",
 		"%TAG !e! tag:example.com,2000:\n--- !e!a b\n": "", "#\n%TAG !e! " + strings.Repeat("x", 257) + "\n--- !e!a b\n": "line 2: the prefix",
 	})
 }

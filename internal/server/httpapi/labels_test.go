@@ -76,3 +76,22 @@ func TestOnlyRecordsAreBlindlyAppendedToALineOfJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatchKeepsItsShardsCharset(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	for i, c := range []struct{ charset, old, want string }{
+		{"utf-16", "\xff\xfe{\x00}\x00", "\xff\xfe{\x00\"\x00\xe9\x00\"\x00:\x001\x00}\x00"},
+		{"utf-16be", "\x00{\x00}", "\x00{\x00\"\x00\xe9\x00\"\x00:\x001\x00}"},
+		{"windows-1252", "{}", "{\"\xe9\":1}"},
+		{"koi8-r", "{}", ""},
+	} {
+		path, contentType := annsShards+strconv.Itoa(i), "application/json; charset="+c.charset
+		s.do("PUT", path, c.old, "Content-Type: "+contentType).ok()
+		if a := s.do("PATCH", path, `{"é":1}`); c.want == "" {
+			a.want(422, readgate.EditMismatch)
+			continue
+		}
+		a := s.do("GET", path, "").ok()
+		equal(t, c.charset, a.header.Get("Content-Type")+" "+a.body, contentType+" "+c.want)
+	}
+}

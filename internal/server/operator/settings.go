@@ -28,7 +28,7 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := before.With(choices); err != nil {
+	if err := choices.Check(); err != nil {
 		return nil, api.Problemf(api.BadRequest, "No setting was changed: %v.", err)
 	}
 	if zone := choices[cluster.LeaderZone]; zone != "" && !slices.ContainsFunc(o.node.Map().Nodes, func(n cluster.Node) bool { return n.Zone == zone }) {
