@@ -58,9 +58,7 @@ If its node fails it goes on with another, and misses or repeats nothing.`,
 
 // eachChange visits the pages of a query in turn, up to its end or the present, or for ever.
 func eachChange(ctx context.Context, nodes *roamer, query url.Values, follow bool, visit func([]operator.Commit) error) error {
-	if query.Set("limit", "10000"); follow {
-		query.Set("wait", "true")
-	}
+	query.Set("limit", "10000")
 	for {
 		var page operator.Changes
 		if err := nodes.call(ctx, http.MethodGet, operator.ChangesPath+"?"+query.Encode(), &page); err != nil {
@@ -69,7 +67,10 @@ func eachChange(ctx context.Context, nodes *roamer, query url.Values, follow boo
 		if err := visit(page.Commits); err != nil || !page.More && !follow {
 			return err
 		}
-		query.Set("since", fmt.Sprint(page.Next))
+		// The first request does not wait: if its node failed meanwhile, the next would take "now" for a later moment.
+		if query.Set("since", fmt.Sprint(page.Next)); follow {
+			query.Set("wait", "true")
+		}
 		_ = nodes.learn(ctx) // the next page shows whether any node is left
 	}
 }

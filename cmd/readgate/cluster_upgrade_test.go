@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -92,4 +93,20 @@ func TestADirectoryOfAnotherVersionIsLeftAsItIs(t *testing.T) {
 	})
 	must(t, stop(syscall.SIGTERM))
 	must(t, stopPeer(syscall.SIGTERM))
+}
+
+func TestANodeThatWaitsForItsPeersForbidsCaching(t *testing.T) {
+	o := nodeOptions{tuning: newTuning()}
+	o.listen = fmt.Sprint("127.0.0.1:", ports.Reserve(t))
+	stop, err := o.serveRefusals(nil, func() string { return "It waits." }, slog.New(slog.DiscardHandler))
+	must(t, err)
+	defer stop()
+	for _, path := range []string{"/healthz", "/s/ann/v1/shards/budget"} {
+		answer, err := http.Get("http://" + o.listen + path)
+		must(t, err)
+		must(t, answer.Body.Close())
+		if got := answer.Header.Get("Cache-Control"); got != "no-store, no-transform" {
+			t.Errorf("%s has Cache-Control %q", path, got)
+		}
+	}
 }

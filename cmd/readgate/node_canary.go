@@ -96,7 +96,11 @@ func (o *nodeOptions) serveRefusals(security *tls.Config, reason func() string, 
 	routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteProblem(w, api.Problemf(readgate.Unavailable, "%s", reason()))
 	})
-	server := &http.Server{Handler: routes, ReadTimeout: o.timeout, WriteTimeout: o.timeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	uncached := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store, no-transform")
+		routes.ServeHTTP(w, r)
+	})
+	server := &http.Server{Handler: uncached, ReadTimeout: o.timeout, WriteTimeout: o.timeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	server.SetKeepAlivesEnabled(false) // so that an agent's next request may reach another node
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(listener) }) // the log gives the reason too
