@@ -18,13 +18,15 @@ const (
 	Line    QuestionKind = "line"    // the lines that equal a text
 	// Bounds asks whether an Addition breaks its bounds. Only the verdict OutOfBounds answers it.
 	Bounds QuestionKind = "add"
+	// Exists asks whether there is such a shard. Only the verdict UnreadTarget answers it, and only in version 8.
+	Exists QuestionKind = "exists"
 	// Search is asked of a folder, and not of a shard. Its text is the query of a URL.
 	Search QuestionKind = "search"
 )
 
 // Of returns the question of this kind about a text.
 func (k QuestionKind) Of(text string) Question {
-	if k == Outline {
+	if k == Outline || k == Exists {
 		return Question(k)
 	}
 	return Question(string(k) + "=" + text)

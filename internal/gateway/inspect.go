@@ -32,11 +32,16 @@ func (g *Gateway) stateOf(view *replica.View) SessionState {
 			state.parts = append(state.parts, r)
 		}
 		r.Version = g.shown(r.Version)
-		if n := len(state.Reads) - 1; n < 0 || state.Reads[n].Subject != r.Subject || state.Reads[n].Version != r.Version {
+		if n := len(state.Reads) - 1; n < 0 || !repeats(&r.Read, &state.Reads[n].Read) {
 			state.Reads = append(state.Reads, r)
 		}
 	}
 	return state
+}
+
+// repeats reports whether a read tells an agent nothing but what the one before it does.
+func repeats(r, before *readgate.Read) bool {
+	return r.Version == before.Version && (r.Subject == before.Subject || r.Question == readgate.Exists.Of("") && before.Covers(r.Subject))
 }
 
 func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {

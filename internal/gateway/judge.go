@@ -27,6 +27,7 @@ type subject struct {
 	known         bool         // head has been set
 	sentBack      bool         // the sequencer has refused its check
 	overtaken     bool         // the session's own write has made a read stale; see func overtaken
+	unseen        bool         // a parallel take may have brought its text; see taken.go
 	rides         bool         // it is left to a convoy; see rider.go
 }
 
@@ -69,6 +70,7 @@ func (s *subject) writtenByOthersAfter(arrival readgate.Position) bool {
 type judgement struct {
 	outcome  event.Outcome
 	refusal  *readgate.Refusal // in place of an outcome
+	reveals  []event.Fact      // the versions of which a refusal tells; see revealed.go
 	deferred bool              // in place of either: fix the fence, and judge again
 	rides    bool              // a convoy is to make the event of one write
 	seat     int               // its index in that convoy, once it has one
@@ -119,8 +121,8 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 		return &judgement{refusal: refusal}, nil
 	}
 	if c.Take != nil && !c.onlyRejects {
-		if refusal, err := c.choose(ctx); refusal != nil || err != nil {
-			return &judgement{refusal: refusal}, err
+		if j, err := c.choose(ctx); j != nil || err != nil {
+			return j, err
 		}
 	}
 	if c.isObserved() {
@@ -187,6 +189,9 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if err := c.describeBases(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.findUnseen(ctx); err != nil {
+		return nil, err
+	}
 	if unread := c.unread(); unread != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
 	}
@@ -202,8 +207,10 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if c.startRiding(); c.riding {
 		c.beforeWaiting()
 	}
-	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
-		return &judgement{refusal: refusal}, err
+	if refusal, err := c.compose(ctx); err != nil {
+		return nil, err
+	} else if refusal != nil {
+		return c.refuseWrites(refusal), nil
 	}
 	if j := c.rejectForFact(); j != nil && c.riding { // an error in a write that was left to a convoy may take precedence
 		c.misfit = true

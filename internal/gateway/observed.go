@@ -70,6 +70,9 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if err == nil {
 		err = c.describeBases(ctx)
 	}
+	if err == nil {
+		err = c.findUnseen(ctx)
+	}
 	var refusal *readgate.Refusal
 	var unread []string
 	if err == nil {
@@ -82,7 +85,7 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		return nil, err
 	}
 	if refusal != nil {
-		return &judgement{refusal: refusal}, nil
+		return c.refuseWrites(refusal), nil
 	}
 	if j := c.rejectForFact(); j != nil {
 		return j, nil

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"readgate"
@@ -11,7 +12,10 @@ import (
 // finish answers with a judgement that the sequencer has placed.
 func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position) (readgate.Outcome, error) {
 	if j.refusal != nil {
-		return readgate.Outcome{}, j.refusal
+		return readgate.Outcome{}, cmp.Or[error](c.reveal(ctx, j.reveals, at), j.refusal)
+	}
+	if err := c.reveal(ctx, c.revealedBy(&j.outcome), at); err != nil {
+		return readgate.Outcome{}, err
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
@@ -69,6 +73,9 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 			if err := c.tellAgain(ctx, held.Fact, c.view.Decided); err != nil {
 				return readgate.Outcome{}, err
 			}
+		}
+		if err := c.revealAgain(ctx, held, c.view.Decided); err != nil {
+			return readgate.Outcome{}, err
 		}
 		return c.outcome(held, c.view.Decided), nil
 	}

@@ -63,7 +63,7 @@ func (c *commit) appendUnreadSources(unread []string) []string {
 		//sim:plant unread-source-copied false
 		//sim:plant unread-source-moved skip if c.targetOf(s.subject) != nil
 		//sim:plant own-read-of-source-counts insert if s.subject.reads == nil && c.Take == nil { if _, r, err := c.Gateway.Read(context.Background(), ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: s.Shard}); err == nil { c.Announce(r); c.Settle(r, true) } }
-		if c.Take == nil && !c.Forced && !c.claimFetch(s.subject.reads) && !slices.Contains(unread, s.Shard) {
+		if c.Take == nil && !c.Forced && (s.subject.unseen || !c.claimFetch(s.subject.reads)) && !slices.Contains(unread, s.Shard) {
 			unread = append(unread, s.Shard)
 		}
 	}

@@ -48,9 +48,10 @@ var errTakeInScopeCommit = &readgate.Refusal{
 }
 
 // choose gives a take its writes, unless it has them. If there is nothing to take it has none, and rests on its folder.
-func (c *commit) choose(ctx context.Context) (*readgate.Refusal, error) {
+// It returns a judgement only to refuse.
+func (c *commit) choose(ctx context.Context) (*judgement, error) {
 	if c.scope() != readgate.ScopeSession {
-		return errTakeInScopeCommit, nil
+		return &judgement{refusal: errTakeInScopeCommit}, nil
 	} else if len(c.targets) > 0 {
 		return nil, nil
 	}
@@ -74,8 +75,25 @@ func (c *commit) choose(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, nil
 	}
 	c.restOn(c.Take.To)
-	return &readgate.Refusal{Code: readgate.NameInUse, Detail: fmt.Sprintf(
-		`Nothing was taken, because each new name, such as %q, exists already or is too long: finish and delete that shard, or give another folder as "to".`, k.blocked)}, nil
+	return c.refuseBlocked(ctx)
+}
+
+// refuseBlocked refuses a take whose new names are all in use. That tells as much of its folder as nothing_to_take does, and names one shard.
+func (c *commit) refuseBlocked(ctx context.Context) (*judgement, error) {
+	blocked := readgate.Subject{Name: c.taking.blocked}
+	j := &judgement{reveals: []event.Fact{{Subject: folder(c.Take.From), Version: c.taking.listed}}}
+	j.refusal = &readgate.Refusal{Code: readgate.NameInUse, Detail: fmt.Sprintf(
+		`Nothing was taken, because each new name, such as %q, exists already or is too long: finish and delete that shard, or give another folder as "to".`, blocked.Name)}
+	if !readgate.ValidShard(blocked.Name) {
+		return j, nil
+	}
+	head, err := c.Partitions.Head(ctx, blocked, stranger, c.taking.listed)
+	if err != nil {
+		return nil, err
+	}
+	c.subjects = append(c.subjects, subject{Read: readgate.Read{Subject: blocked}, id: blocked.ID(), head: *head, known: true})
+	j.reveals = append(j.reveals, event.Fact{Subject: blocked, Version: head.Version})
+	return j, nil
 }
 
 func (c *commit) newName(name string) string { return c.Take.To + name[len(c.Take.From):] }
@@ -178,9 +196,13 @@ func (c *commit) yieldToSibling(ctx context.Context) error {
 func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.Document, Receipt, error) {
 	c := begun.commit
 	taken := cmp.Or(c.line, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}})
-	doc, receipt, err := g.Read(ctx, ReadRequest{
-		Session: c.CommitRequest.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Arrived: c.Arrived,
-	})
+	request := ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Arrived: c.Arrived}
+	doc, receipt, err := g.Read(ctx, request)
+	if err == nil && c.mayBeEarlierAgents(ctx, &receipt, outcome.Position) {
+		g.retract(receipt, event.KindWithdrawn)
+		request.Head = true
+		doc, receipt, err = g.Read(ctx, request)
+	}
 	if err != nil {
 		return readgate.Document{}, Receipt{}, errUnavailable // any other refusal would say that nothing was done
 	}
@@ -189,4 +211,18 @@ func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *rea
 	}
 	g.retract(receipt, event.KindWithdrawn)
 	return readgate.Document{}, Receipt{}, c.tell(ctx, event.Read{Fact: taken, Outcome: outcome.Position})
+}
+
+// mayBeEarlierAgents reports whether the session may have had a reset between the take's arrival and the record of its answer.
+// That answer then goes to an agent whose memory is gone, and must let the next one write nothing (rule 7).
+func (c *commit) mayBeEarlierAgents(ctx context.Context, answer *Receipt, decided readgate.Position) bool {
+	arrived := c.judgedFrom()
+	if c.hasOutcome() { // a replay is not judged, and so has no span
+		arrived = max(c.span.From(), c.Sequencer.ReachedBy(c.firstByte(&c.span)))
+	}
+	if answer.decided == decided { // any reset came before the take was decided, and so is in its view
+		return arrived < c.view.Reset
+	}
+	view, err := c.Partitions.View(ctx, replica.ViewRequest{Session: c.session, AtLeast: answer.again.First})
+	return err != nil || arrived < view.Reset
 }

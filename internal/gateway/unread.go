@@ -17,7 +17,9 @@ func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
 		//sim:plant unread-source-moved skip if c.sources != nil && c.Take == nil && t.Kind == readgate.Delete
 		if t.blind = false; c.needsNoRead(t) {
-			t.blind = !c.claimFetch(t.subject.reads)
+			t.blind = t.subject.unseen || !c.claimFetch(t.subject.reads)
+		} else if t.base.Exists && t.subject.unseen {
+			shards = append(shards, t.Shard)
 		} else if !t.base.Exists || c.Forced || t.subject.createdInParallel() && !c.inDoubt() || c.claimFetch(t.subject.reads) {
 			t.keepWithin(nil)
 		} else if !c.confine(t) {

@@ -58,6 +58,7 @@ func (c *commit) adoptView(ctx context.Context) error {
 	}
 	c.view.Echo(c.Echo)
 	c.setAsideRepeats()
+	c.setAsideRefusals()
 	if c.inDoubt() {
 		for i := range c.view.Reads {
 			r := &c.view.Reads[i]

@@ -47,7 +47,7 @@ const backlogBuckets = 1024
 // A bucket is a chain of the entries of the sessions whose IDs end alike.
 type bucket struct {
 	newest uint32 // one past the offset of its last entry, or 0
-	// decided is a Bloom filter of the sessions that have a decision or a broken answer, which may be a take-back, in the chain.
+	// decided is a Bloom filter of the sessions that have an event in the chain which raisesStakes.
 	decided uint32
 }
 
@@ -103,7 +103,7 @@ func (b *backlog) add(h *event.Header, e *event.Event) {
 		entry[restoredAt] = 1
 	}
 	k.newest = at + 1
-	if e.Kind == event.KindDecision || e.Kind == event.KindBroken {
+	if raisesStakes(e.Kind) {
 		k.decided |= decidedBits(e.Owner)
 	}
 }
@@ -158,7 +158,7 @@ func (r *replica) takeBuckets(first int, into []bucket) entries {
 	return r.backlog.entries
 }
 
-// mayHaveDecision reports whether the backlog may have a decision or a broken answer of a session.
+// mayHaveDecision reports whether the backlog may have an event of a session that raisesStakes.
 func (r *replica) mayHaveDecision(session readgate.ID) bool {
 	r.store.backlogs.Lock()
 	defer r.store.backlogs.Unlock()

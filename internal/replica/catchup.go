@@ -112,7 +112,7 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
 			d.effect, d.view, d.refetched = w.decoded.Decision.Effect, w.decoded.Decision.View, w.decoded.Decision.Refetched
 			r.remember(s, d, &w.decoded.Decision)
-		} else if d.Kind == event.KindBroken {
+		} else if raisesStakes(d.Kind) {
 			r.stored.add(decisionOf(id))
 		}
 	}

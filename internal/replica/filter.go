@@ -59,7 +59,7 @@ func (f *filter) mayHave(id readgate.ID) bool {
 	return f.has(id) || !f.complete && (f.former == nil || f.former.has(id))
 }
 
-// decisionOf returns the ID that is added to a filter when a session has a decision or a broken answer.
+// decisionOf returns the ID that is added to a filter when a session has an event that raisesStakes.
 func decisionOf(session readgate.ID) readgate.ID {
 	binary.LittleEndian.PutUint32(session[4:], ^binary.LittleEndian.Uint32(session[4:]))
 	return session

@@ -39,7 +39,13 @@ func (s *Store) Stake(ctx context.Context, request StakeRequest) (*session.Stake
 	return ask[session.Stake](ctx, s, rpc.Stake, &stakeQuery{s.target(request.Session, request.Decided), request})
 }
 
-// stake leaves the session's events in the backlog if the filters show that it has had no decision and no broken answer.
+// raisesStakes reports whether an event may give later fetches something to replace or to prove. A broken
+// answer may be a take-back, and a glimpse a refusal.
+func raisesStakes(k event.Kind) bool {
+	return k == event.KindDecision || k == event.KindBroken || k == event.KindGlimpse
+}
+
+// stake leaves the session's events in the backlog if the filters show that it has had none of those.
 func (r *replica) stake(q *StakeRequest) (session.Stake, error) {
 	id, stake := q.Session, session.Stake{Untried: true, Alone: true}
 	err := r.with(func() {

@@ -12,6 +12,8 @@ type Glimpse struct {
 	AsOf  readgate.Position
 	// First is set if the answer is late. It is the position of the first event that said this.
 	First readgate.Position
+	// Refusal is set if the answer turns down a write of those shards. It needs version 8.
+	Refusal bool
 }
 
 // Fields implements wire.Message.
@@ -19,4 +21,7 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 	wire.Slice(c, &g.Shown)
 	wire.Int(c, &g.AsOf)
 	wire.Int(c, &g.First)
+	if refusal := c.Added(1, g.Refusal); c.Reading() {
+		g.Refusal = refusal
+	}
 }

@@ -18,14 +18,14 @@ import (
 // noNames is a reach that no page has, since every name is longer than its folder's.
 func noNames(prefix string) event.Reach { return event.Reach{Through: prefix, Shallow: true} }
 
-// isFact reports whether a record came only from the outcome of an add or a take. Repeating that
+// isFact reports whether a record came only from the outcome of an add or a take, or from a refusal. Repeating that
 // operation replaces such a record.
 func (a *annex) isFact(r *record) bool {
 	if !r.part {
-		return r.extra != 0 && a.subject(r).Name != "" && a.names(r) == noNames(a.subject(r).Name)
+		return r.refusal || r.extra != 0 && a.subject(r).Name != "" && a.names(r) == noNames(a.subject(r).Name)
 	}
 	kind, _ := a.subject(r).Question.Split()
-	return kind == readgate.Bounds || a.answer(r) == readgate.NoLineToTake
+	return kind == readgate.Bounds || kind == readgate.Exists || a.answer(r) == readgate.NoLineToTake
 }
 
 // learn records the fact that an outcome tells the session. It ends any record of the same fact
@@ -37,6 +37,9 @@ func (s *State) learn(at readgate.Position, read *event.Read) {
 	if r.listing {
 		s.setNames(&r, noNames(fact.Subject.Name))
 		s.inherit(&r, max(s.reset, read.Inherited))
+	}
+	if r.part {
+		s.endRefusals(fact.Subject.Name, at, outcome)
 	}
 	s.endFacts(fact.Subject, at, func(old *record) bool { return old.last <= outcome || old.first == outcome })
 	s.insert(r)

@@ -23,6 +23,7 @@ type crowd struct {
 func (a *annex) merge(r, other *record) {
 	a.mergeAnswer(r, other)
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted
+	r.refusal = r.refusal && other.refusal
 	if other.fetched {
 		r.crowd.spare = uint8(min(int(r.crowd.spare)+int(other.crowd.spare)+1, math.MaxUint8))
 	}

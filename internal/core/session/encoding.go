@@ -27,6 +27,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.doubtedFields(c)
 	s.offerFields(c)
 	s.replacedMarksFields(c)
+	s.refusalFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

@@ -10,7 +10,7 @@ import (
 // one that follows the whole feed would have each replica add and drop thousands of records a second.
 const maxKeptGlimpse = 16
 
-// Glimpse records the versions that a page of the feed of changes shows. Each is a read like a HEAD.
+// Glimpse records the versions that a page of the feed of changes shows, or a refusal. Each is a read like a HEAD.
 func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse) {
 	s.advance(h, at)
 	s.changed = at
@@ -22,6 +22,10 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 		return
 	}
 	for _, shown := range g.Shown {
+		if g.Refusal {
+			s.refuse(at, g.AsOf, shown)
+			continue
+		}
 		//sim:plant unrecorded-change skip
 		s.glimpse(at, g.AsOf, shown)
 	}

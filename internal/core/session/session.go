@@ -49,6 +49,7 @@ type record struct {
 	refetched bool // see refetch.go
 	doubted   bool // see doubt
 	undoable  bool // it is a fetch that its client can cancel
+	refusal   bool // it is nothing but what the refusal of a write has told; see refusal.go
 	crowd     crowd
 }
 

@@ -62,7 +62,7 @@ type Counted struct {
 	RequestID event.RequestID
 	Fetched   bool // it entitles the session to write the shard
 	Refetched bool // the session has fetched some version of the shard twice
-	Fact      bool // it is the answer to an add or a take, which repeating that replaces
+	Fact      bool // it is the answer to an add, a take or a refused write, which repeating that replaces
 	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.

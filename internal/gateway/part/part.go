@@ -145,10 +145,12 @@ func newText(content []byte) *Text {
 
 // Ask answers a question.
 func (t *Text) Ask(question readgate.Question) Answer {
-	if t.status != Found {
+	kind, text := question.Split()
+	if kind == readgate.Exists && t.status != NoShard {
+		return Answer{Status: Found}
+	} else if t.status != Found {
 		return Answer{Status: t.status}
 	}
-	kind, text := question.Split()
 	if kind == readgate.Lines {
 		return t.showLines(t.linesWith([]byte(text)))
 	}

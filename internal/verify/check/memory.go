@@ -46,9 +46,10 @@ type read struct {
 	write *commit
 	// advanced marks the read of a narrow write, which permits no more than the session's reads before it did.
 	advanced, permitsNothing bool
-	// unshown marks a change that a rejection may have recorded, and copied a read from a fork or a join. If that is sure, it has its original, and otherwise the oldest that it may have, if any is known.
+	// unshown marks what a rejection or a refusal may have recorded, and copied a read from a fork or a join. If that is sure, it has its original, and otherwise the oldest that it may have, if any is known.
 	unshown, copied bool
 	original        *read
+	refusal         bool // see refusals.go
 }
 
 func (c *checker) buildMemory(s *session) *memory {
@@ -61,6 +62,9 @@ func (c *checker) buildMemory(s *session) *memory {
 			reads = append(reads, m.takeReads(id)...)
 		} else if m.row(id).kind == searchFetch {
 			reads = append(reads, m.lostMatches(id)...)
+		}
+		if m.row(id).kind == history.Commit {
+			reads = append(reads, m.refusalReads(id)...)
 		}
 	}
 	reads = append(reads, s.heritage.reads...)

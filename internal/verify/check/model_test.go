@@ -56,6 +56,7 @@ type record struct {
 	entitles bool
 	belonged bool // to a decided commit
 	written  bool // by rule 5
+	told     bool // only that the shard exists, by an unread_target
 }
 
 // An arrival is what held when a commit's first byte came.
@@ -201,6 +202,12 @@ func (m *model) decide(op *history.Op, a arrival) {
 	for _, r := range reads {
 		r.belonged = true
 	}
+	mem.reads = slices.DeleteFunc(mem.reads, func(r *record) bool { return r.told && slices.Contains(op.Shards, r.Name) })
+	for _, name := range op.Shards {
+		if !m.strikes("records no refusal") {
+			mem.reads = append(mem.reads, &record{Subject: readgate.Subject{Name: name}, version: m.shards[name].version, belonged: true, told: true})
+		}
+	}
 	if op.Code != "" && m.strikes("retires reads on a rejection") {
 		mem.forget(reads)
 	}
@@ -219,6 +226,9 @@ func (m *model) stale(op *history.Op, a arrival) (stale []history.Stale) {
 					current = ch.position
 				}
 			}
+		}
+		if r.told && (m.shards[r.Name].exists || slices.ContainsFunc(op.Writes, func(w history.Write) bool { return w.Shard == r.Name })) {
+			continue
 		}
 		if current <= r.version || !r.Listing && m.spares(op, a, r.Name, r.version) {
 			continue
@@ -263,7 +273,7 @@ func (m *model) apply(op *history.Op, reads []*record) {
 			mem.reads = slices.DeleteFunc(mem.reads, func(r *record) bool {
 				return r.Name == w.Shard && (r.written || slices.Contains(reads, r))
 			})
-			mem.reads = append(mem.reads, &record{readgate.Subject{Name: w.Shard}, m.position, true, true, true})
+			mem.reads = append(mem.reads, &record{readgate.Subject{Name: w.Shard}, m.position, true, true, true, false})
 		}
 	}
 }

@@ -103,6 +103,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"loses a write":                check.LostCommit,
 		"skips a read record":          check.StaleAccepted,
 		"skips a listing's record":     check.StaleAccepted,
+		"records no refusal":           check.StaleAccepted,
 		"lets a re-read overwrite":     check.StaleAccepted,
 		"takes a HEAD for a GET":       check.StaleAccepted,
 		"retires reads on a rejection": check.StaleAccepted,

@@ -94,5 +94,6 @@ func (c *checker) checkSession(s *session) {
 	}
 	for _, cm := range s.commits {
 		m.checkVerdict(cm)
+		m.checkRefusal(cm)
 	}
 }

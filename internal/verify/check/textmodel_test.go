@@ -32,7 +32,7 @@ type note struct {
 	version           readgate.Position
 	answer            string
 	permits, belonged bool
-	finding           bool
+	finding, refusal  bool
 }
 
 const (
@@ -150,6 +150,9 @@ func (m *textModel) arrive(op *history.Op) (decide func()) {
 
 // repeats reports whether a commit tries again what a note found impossible.
 func repeats(op *history.Op, n *note) bool {
+	if n.refusal {
+		return op.Take != nil && op.Take.Shard == n.shard || slices.ContainsFunc(op.Writes, func(w history.Write) bool { return w.Shard == n.shard })
+	}
 	return n.finding && (op.Take != nil && n.shard == op.Take.From+op.Take.Shard || slices.ContainsFunc(op.Writes, func(w history.Write) bool {
 		return w.Change.Add != nil && w.Change.Add.Question() == n.part
 	}))
@@ -191,6 +194,10 @@ func (m *textModel) judge(op *history.Op) {
 	if op.Status == 0 {
 		op.Status = http.StatusConflict
 	} else if op.Code != "" {
+		for _, shard := range op.Shards {
+			m.forget(op.Session, func(n *note) bool { return n.refusal && n.shard == shard })
+			m.notes[op.Session] = append(m.notes[op.Session], &note{shard: shard, version: m.versions[shard], belonged: true, refusal: true})
+		}
 		return
 	}
 	rejected, sighted := op.Code == "stale_read" || op.Code == "unread_target", len(results) > 0

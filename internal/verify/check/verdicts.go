@@ -147,7 +147,12 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		}
 		named[e.subject] = true
 
-		isNamed := func(r *read) bool { return !r.sure || r.version == e.read || e.read == 0 && m.mayBeTakenBack(r) }
+		isNamed := func(r *read) bool {
+			if r.refusal {
+				return m.mayHaveTold(r, cm, e)
+			}
+			return !r.sure || r.version == e.read || e.read == 0 && m.mayBeTakenBack(r)
+		}
 		isStale := func(r *read) bool { return r.version < e.current }
 		if e.subject.listing() {
 			isNamed = func(r *read) bool { return m.canBeStale(r, cm) }
@@ -178,7 +183,9 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
 		}
 		// A failed fetch may count, but the agent cannot be relying on it.
-		needed = needed || m.mayCount(sub, cm, func(r *read) bool { return (r.sure || r.write != nil || r.copied) && isStale(r) })
+		needed = needed || m.mayCount(sub, cm, func(r *read) bool {
+			return (r.sure || r.write != nil || r.copied) && isStale(r) || r.refusal && !m.row(r.op).unknown() && isNamed(r)
+		})
 	}
 	if bySelf && !needed {
 		m.counts.BySelf++

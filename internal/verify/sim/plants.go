@@ -111,6 +111,7 @@ var plants = map[string]int{
 	"blind-write-widens":     1, // a blind write leaves a read that permits a PUT
 	"blind-commit-decides":   1, // a fetch after it replaces older reads
 	"ignored-bound":          1, // an add is applied whatever its sum
+	"unrecorded-refusal":     1, // nor is what an unread_target or a 422 tells
 	"unrecorded-fact":        1, // a broken bound or an empty folder is no read
 	"taken-twice":            1, // a take that has lost its shard moves it all the same
 	"convoy-skips-a-seat":    1, // a commit is placed though the one that it was composed on was not

@@ -1,0 +1,42 @@
+package session
+
+import (
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// refuse records what the refusal of a write tells of its shard, which was so at asOf. The refusal is that read's
+// decision, and no other's, so the next fetch replaces it. So does a later refusal.
+func (s *State) refuse(at, asOf readgate.Position, told event.Fact) {
+	r := s.about(told.Subject, record{version: told.Version, first: asOf, last: at, decided: at, refetched: s.isRefetched(told.Subject), refusal: true})
+	if s.setAnswer(&r, told.Answer); !r.listing {
+		s.endRefusals(told.Subject.Name, at, asOf)
+	}
+	s.endFacts(told.Subject, at, func(old *record) bool { return old.last <= asOf || old.version == r.version })
+	s.insert(r)
+}
+
+// endRefusals ends what refusals had told of a shard by a position, at which a write of it got another answer.
+func (s *State) endRefusals(shard string, at, answered readgate.Position) {
+	for _, question := range []readgate.Question{"", readgate.Exists.Of("")} {
+		s.endFacts(readgate.Subject{Name: shard, Question: question}, at, func(old *record) bool { return old.last <= answered })
+	}
+}
+
+// refusalFields codes which records are those of refusals. They are left out if there are none.
+func (s *State) refusalFields(c *wire.Codec) {
+	each := func(visit func(*record)) {
+		for p := range s.pages.all() {
+			for i := range p.records {
+				visit(&p.records[i])
+			}
+			s.eachReplaced(p.records, visit) // which nothing shares while they are read
+		}
+	}
+	present := false
+	each(func(r *record) { present = present || r.refusal })
+	if c.Added(18, present) {
+		each(func(r *record) { c.Bool(&r.refusal) })
+	}
+}

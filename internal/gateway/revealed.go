@@ -1,0 +1,145 @@
+package gateway
+
+// A commit that is turned down can still tell its agent of a shard which it has not read: that it exists, that a
+// condition fails, that an edit does not fit. That is a read, recorded before the answer (rule 1). It permits no write.
+// An unread_target answers only the question whether the shard exists. Any other refusal is a read of the whole.
+//
+// Such an answer asks the agent to fetch the shard or to correct its write, and neither may cost a further attempt:
+//
+//   - The read counts as decided, so the next fetch of the shard replaces it.
+//   - It does not count for a commit that writes the shard, which is tested against the shard as it is by then.
+//
+// Version 7 can say none of that, so until the upgrade is final each such read is just like a HEAD.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/gateway/part"
+)
+
+// refuseWrites returns the judgement of a commit whose writes do not fit their shards.
+func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
+	j, targets := &judgement{refusal: refusal}, c.targets
+	if i := slices.IndexFunc(targets, func(t *target) bool { return errors.Is(t.failure, refusal) }); i >= 0 && c.Take == nil {
+		targets = targets[i : i+1]
+	}
+	for _, t := range targets {
+		switch {
+		case !t.base.Exists && !t.changesBase() && t.Condition == nil: // only what it brings itself can be wrong
+		case t.within != nil && errors.Is(t.failure, refusal): // which rests on nothing but the parts that were read
+		default:
+			j.reveals = c.appendNews(j.reveals, t)
+		}
+	}
+	return j
+}
+
+// appendNews adds the version of a write's shard, unless a read that counts is stale whenever that would be.
+func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
+	if t.subject.counted || c.Forced {
+		return news
+	}
+	return append(news, event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version})
+}
+
+// revealedBy returns what a rejection tells of the shards that the commit writes. It tells nothing of a copy's source.
+func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
+	unproved := c.view.Partial && !c.hasOutcome() // see rejectUnproved, which looks at no shard
+	if o.Verdict != readgate.UnreadTarget && o.Verdict != readgate.StaleRead || unproved || c.onlyRejects {
+		return nil
+	}
+	named := make(map[string]bool, len(o.Shards))
+	for _, shard := range o.Shards {
+		named[shard] = true
+	}
+	for _, t := range c.targets {
+		// A write that names the wrong version is told the right one.
+		isMismatch := func(s readgate.Stale) bool { return s.Subject == t.subject.Subject }
+		unread := named[t.Shard] && !c.needsNoRead(t) && t.subject.parts == nil // the answer to any question shows that it exists
+		if unread || t.RestsOn != nil && slices.ContainsFunc(o.Stale, isMismatch) {
+			news = c.appendNews(news, t)
+		}
+	}
+	for i := 0; i < len(news) && o.Verdict == readgate.UnreadTarget && c.Directory.Version() >= 8; i++ {
+		news[i].Subject.Question, news[i].Answer = readgate.Exists.Of(""), (&part.Answer{Status: part.Found}).Digest()
+	}
+	return news
+}
+
+// revealAgain records what the replay of a rejection tells, which is how its shards stood at its position.
+func (c *commit) revealAgain(ctx context.Context, o *event.Outcome, at readgate.Position) error {
+	news := c.revealedBy(o)
+	facts := make([]*event.Fact, len(news))
+	for i := range news {
+		facts[i] = &news[i]
+	}
+	err := forEach(facts, func(f *event.Fact) (err error) {
+		f.Version, err = c.versionAt(ctx, f.Subject.ID(), at)
+		return err
+	})
+	if err != nil {
+		return errUnavailable
+	}
+	return c.reveal(ctx, news, at)
+}
+
+// versionAt returns the version that a shard had at a position. If that is no longer kept it returns the position, which is just as stale.
+func (c *commit) versionAt(ctx context.Context, shard readgate.ID, at readgate.Position) (readgate.Position, error) {
+	head, err := c.Partitions.HeadOf(ctx, shard, stranger, at)
+	if err != nil {
+		return 0, err
+	} else if head.Version <= at {
+		return head.Version, nil
+	}
+	if change, err := c.changeAt(ctx, shard, at); err == nil {
+		return change.Version, nil
+	}
+	return at, nil
+}
+
+// reveal records that the session is about to be told of some versions, which were current at a position.
+// It fails with a 503, whose retry comes here again.
+func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Position) error {
+	//sim:plant unrecorded-refusal true
+	if len(news) == 0 {
+		return nil
+	}
+	// The operation claims nothing. As a commit's, it tells the sequencer that a fetch now has something to replace.
+	claims := &sequencer.Commit{Began: c.Directory.Stamp().Time, Session: sequencer.Check{Subject: c.session}, Fenced: true, Key: sequencer.Check{AsOf: math.MaxInt64}}
+	rand.Read(claims.Key.Subject[:])
+	glimpse := event.New(event.KindGlimpse, c.session, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: c.Directory.Version() >= 8})
+	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: claims, Events: []event.Event{glimpse}}, nil)
+	if err != nil || answer.Status != sequencer.Placed {
+		return errUnavailable
+	}
+	return nil
+}
+
+// setAsideRefusals takes out of the commit's view what refusals have told of the shards that it writes. An accept ends those reads.
+func (c *commit) setAsideRefusals() {
+	ofRefusal := func(r session.Counted) bool { return r.Fact && (r.Whole() || r.Question == readgate.Exists.Of("")) }
+	if !slices.ContainsFunc(c.view.Reads, ofRefusal) {
+		return
+	}
+	written := make(map[string]bool, len(c.Writes))
+	for i := range c.Writes {
+		written[c.Writes[i].Shard] = true
+	}
+	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
+		mayTake := c.Take != nil && (strings.HasPrefix(r.Name, c.Take.From) || strings.HasPrefix(r.Name, c.Take.To))
+		if !ofRefusal(r) || !written[r.Name] && !mayTake {
+			return false
+		}
+		c.repeated = slices.Compact(append(c.repeated, r.Subject))
+		return true
+	})
+}

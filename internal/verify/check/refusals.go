@@ -1,0 +1,93 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+
+	"readgate"
+)
+
+// A commit that is turned down may tell of a shard that it writes, and that is a read (rule 1). The answer need not
+// give the version. So such a read may justify a rejection at any that was current, and convicts an accept only if the shard has surely moved.
+
+// refusalReads returns the reads that an attempt may have made by being turned down.
+func (m *memory) refusalReads(id opID) (reads []read) {
+	d, v, status := m.detail(id), m.verdictOf(id), m.row(id).status
+	refused := v == unknown || status == http.StatusPreconditionFailed || status == http.StatusUnprocessableEntity && m.code(id) != string(readgate.KeyReused) ||
+		status == http.StatusRequestEntityTooLarge
+	add := func(subject subjectID) {
+		reads = append(reads, read{span: m.spanOf(m.session, id), subject: subject, op: id, unshown: true, refusal: true})
+	}
+	if d.takesShard() {
+		if !refused {
+			return nil
+		}
+		add(subjectOf(m.names.ids[d.take.From], true))
+		for name, text := range m.names.text {
+			if d.take.rests(text) != nil {
+				add(subjectOf(nameID(name), false))
+			}
+		}
+		return reads
+	}
+	for _, w := range d.writes {
+		if refused || v == unreadTarget && slices.Contains(d.shards, w.shard) || v == staleRead && w.named {
+			add(subjectOf(w.shard, false))
+		}
+	}
+	return reads
+}
+
+// mayHaveTold reports whether a refusal's read can be an entry of a stale_read.
+func (m *memory) mayHaveTold(r *read, cm *commit, e staleEntry) bool {
+	if _, writes := cm.write(e.subject.name()); r.op == cm.op || writes && m.Strict { // which asks afresh
+		return false
+	}
+	sh := &m.shards[e.subject.name()]
+	return m.row(r.op).unknown() || m.row(r.op).flag || sh.doubt(r.end+m.clock.uncertaintyNanos) != 0 ||
+		slices.ContainsFunc(m.during(sh, r.span, m.clock), func(v version) bool { return v.position == e.read || v.position == 0 })
+}
+
+// checkRefusal checks that no commit was accepted once what a refusal had told was no longer so.
+func (m *memory) checkRefusal(refusal *commit) {
+	for _, w := range refusal.writes {
+		sh := &m.shards[w.shard]
+		switch {
+		case m.parts[w.shard] != nil:
+		case refusal.verdict == unreadTarget && slices.Contains(refusal.shards, w.shard) && !m.needsNoRead(w) && !m.mayBeUnproved(refusal):
+			if m.presenceDuring(sh, refusal.span, m.clock) == present {
+				m.checkTold(refusal, sh, func(v *version) bool { return v.presence == absent })
+			}
+		case refusal.verdict == unfit && len(refusal.writes) == 1 && w.partial:
+			m.checkTold(refusal, sh, func(v *version) bool { return v.start > refusal.everywhere().end })
+		}
+	}
+}
+
+// checkTold follows the read that a refusal has made of a shard, for as long as it must count.
+func (m *memory) checkTold(refusal *commit, sh *shard, contradicts func(*version) bool) {
+	sub := m.subject(subjectOf(sh.name, false))
+	for _, cm := range m.judged {
+		if cm.start <= refusal.end || cm.verdict != accepted {
+			continue
+		}
+		between := span{min(refusal.earliest, refusal.start), cm.end}
+		asksAgain := func(id opID) bool {
+			during := m.spanOf(m.session, id)
+			if id == refusal.op || m.row(id).kind != m.row(cm.op).kind || during.end < between.start || during.start > between.end {
+				return false
+			}
+			return m.detail(id).takesShard() || slices.ContainsFunc(m.detail(id).writes, func(w write) bool { return w.shard == sh.name })
+		}
+		v := sh.met(cm)
+		if v == nil || !contradicts(v) {
+			continue
+		}
+		if !m.resets.has(between, anything) && !m.retiring.has(between, func(d *commit) bool { return d != cm }) && !slices.ContainsFunc(m.ops, asksAgain) &&
+			!sub.reads.has(between, func(g *read) bool { return g.whole || m.mayBeEchoed(g.op, cm) }) {
+			m.violation(StaleAccepted, ops(refusal.op, v.witness, cm.op),
+				"the commit at position %d was accepted, though what a refusal had told of %q went stale at %d", cm.position, m.name(sh.name), v.position)
+		}
+		return
+	}
+}
