@@ -28,10 +28,11 @@ type target struct {
 	edited *part.Edited
 	blind  bool // it needs no read, and its session has no whole fetch of the shard
 
-	content      []byte      // the shard's content after it
-	delta        []byte      // from the base to that, if it came about by a splice
-	failure      error       // in place of content
-	line         *event.Fact // the line that it takes, if any
+	content      []byte            // the shard's content after it
+	delta        []byte            // from the base to that, if it came about by a splice
+	failure      error             // in place of content
+	blamed       *readgate.Refusal // see blame
+	line         *event.Fact       // the line that it takes, if any
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
 }
@@ -45,7 +46,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	}
 	for _, t := range c.targets {
 		if refusal := c.unmet(t.Condition, t); refusal != nil {
-			return refusal, nil
+			return t.blame(refusal), nil
 		}
 	}
 	if refusal, err := c.carry(ctx); refusal != nil || err != nil {
@@ -61,11 +62,11 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 			continue
 		}
 		if refusal := t.settleDoubts(); refusal != nil {
-			return refusal, nil
+			return t.blame(refusal), nil
 		}
 		t.compose(ctx)
 		if refusal, ok := errors.AsType[*readgate.Refusal](t.failure); ok {
-			return refusal, nil
+			return t.blame(refusal), nil
 		}
 		if errors.Is(t.failure, errOutOfBounds) || errors.Is(t.failure, errNoLine) {
 			continue // a refusal of a later write outranks it
@@ -73,7 +74,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 			return nil, t.failure
 		}
 		if refusal := t.judgeResult(c.Forced); refusal != nil {
-			return refusal, nil
+			return t.blame(refusal), nil
 		}
 		if total += len(t.content); total > readgate.MaxCommitBytes {
 			return commitTooLarge(), nil

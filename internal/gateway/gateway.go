@@ -64,6 +64,7 @@ type Gateway struct {
 	lookouts       lookouts
 	texts          texts
 	unechoed       unechoed
+	answered       answeredInQuarantine
 
 	largeSearches, largeChecks *largeSearches // a commit does not wait behind searches
 	checkedSearches            checkedSearches

@@ -91,6 +91,9 @@ func (c *commit) judgeOrder(ctx context.Context) (*judgement, error) {
 	if o.source == nil {
 		c.beforeWaiting()
 		view, err := c.latestView(ctx, o.from)
+		if err == nil && view.Quarantined { // the answer will say that it is pruned
+			err = c.store(ctx, o.from)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"readgate"
+	"readgate/internal/base/recent"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -75,16 +77,53 @@ func (c *commit) quarantined() bool {
 	return c.view.Pruned && !c.Forced && c.Directory.Map().Settings.Restored
 }
 
-// keepPruned has a session that the quarantine refuses stay pruned once that is lifted. Replicas
-// store a session at its first event, and a receipt for no read is an event that changes nothing else.
+// keepPruned has a session that the quarantine refuses stay pruned once that is lifted.
 func (c *commit) keepPruned(ctx context.Context) error {
 	c.beforeWaiting()
-	receipt := event.New(event.KindDelivered, c.session, &event.Receipt{RequestID: newRequestID()})
-	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{receipt}}, nil)
+	return c.store(ctx, c.session)
+}
+
+// store has replicas store a session, which they do at its first event. A receipt for no read is one that changes nothing else.
+func (g *Gateway) store(ctx context.Context, session readgate.ID) error {
+	receipt := event.New(event.KindDelivered, session, &event.Receipt{RequestID: newRequestID()})
+	answer, err := g.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{receipt}}, nil)
 	if err == nil && answer.Status == sequencer.Shed {
 		return errShed
 	}
 	return err
+}
+
+// answeredInQuarantine has sessions that are known to be stored, with the version of the rules by then. Each quarantine has another.
+type answeredInQuarantine struct {
+	mu    sync.Mutex
+	under recent.Map[readgate.ID, uint64]
+}
+
+// A Waiter is a request that has to be told before it waits.
+type Waiter interface{ BeforeWait() }
+
+// Remember must come before any answer to a session. In a quarantine it has the session stay pruned once that is lifted, unless
+// it is reset: its agent is alive, and may have read what the cluster has lost.
+func (g *Gateway) Remember(ctx context.Context, name string, w Waiter) error {
+	m := g.Directory.Map()
+	if m == nil || !m.Settings.Restored || m.Settings.Awaits != 0 {
+		return nil
+	}
+	session, a := readgate.SessionID(name), &g.answered
+	a.mu.Lock()
+	version, known := a.under.Get(session)
+	a.mu.Unlock()
+	if known && version == m.Settings.Rules.Version {
+		return nil
+	}
+	w.BeforeWait()
+	if err := g.store(ctx, session); err != nil {
+		return refusal(err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.under.Put(session, m.Settings.Rules.Version)
+	return nil
 }
 
 // shown returns a version as agents are told it. A shard that has not been written since a restore or a loss may have

@@ -26,10 +26,16 @@ import (
 	"readgate/internal/gateway/part"
 )
 
+// blame notes that a refusal is of this write alone, and returns it. Any other is taken to tell of all the commit's shards.
+func (t *target) blame(refusal *readgate.Refusal) *readgate.Refusal {
+	t.blamed = refusal
+	return refusal
+}
+
 // refuseWrites returns the judgement of a commit whose writes do not fit their shards.
 func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 	j, targets := &judgement{refusal: refusal}, c.targets
-	if i := slices.IndexFunc(targets, func(t *target) bool { return errors.Is(t.failure, refusal) }); i >= 0 && c.Take == nil {
+	if i := slices.IndexFunc(targets, func(t *target) bool { return t.blamed == refusal }); i >= 0 && c.Take == nil {
 		targets = targets[i : i+1]
 	}
 	for _, t := range targets {

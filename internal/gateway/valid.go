@@ -71,7 +71,7 @@ func (c *commit) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 		if t.subject.rides || t.failure != nil {
 			continue
 		} else if refusal := c.checkFormat(t); refusal != nil || ctx.Err() != nil {
-			return refusal, ctx.Err()
+			return t.blame(refusal), ctx.Err()
 		}
 	}
 	return nil, nil
