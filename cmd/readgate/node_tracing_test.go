@@ -72,6 +72,7 @@ func TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName(t *testing.T) {
 	endless := strings.Repeat("y", 10_000)
 	for _, r := range [][3]string{
 		{"GET", "/t/" + token + "/s/" + token + "/v1/shards/t/" + token},
+		{"GET", "/t/" + token + "/s/one/v1/shards/t/" + token},
 		{"DELETE", "/v1/admin/tokens/" + token + "?access_token=" + token},
 		{"POST", "/s/one/v1/commits", `{"writes": [{"shard": "` + endless + `", "content": ""}]}`},
 	} {
@@ -91,7 +92,7 @@ func TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName(t *testing.T) {
 		spans += <-exported
 	}
 	for what, text := range map[string]string{"log": string(log), "spans": spans} {
-		if strings.Contains(text, token) || strings.Contains(text, endless) || !strings.Contains(text, "ann/rg_") {
+		if strings.Contains(text, token) || strings.Contains(text, endless) || !strings.Contains(text, "t/rg_") {
 			t.Errorf("the %s: %.3000q", what, text)
 		}
 	}

@@ -19,6 +19,12 @@ const firstHolder = "admin"
 func (s *Store) setFirst(secret string) {
 	s.first.Store(&Grant{Holder: firstHolder, Admin: true, source: source{s, digestOf(secret)}})
 	s.signers.first.Store(newSigner(secret))
+	s.firstBytes.Store(int64(len(secret)))
+}
+
+// Betrays is HasSecret, and also knows the node's first admin token, which an operator may have given any form.
+func (s *Store) Betrays(name string) bool {
+	return HasSecret(name) || int64(len(name)) == s.firstBytes.Load() && s.firstOf(digestOf(name)) != nil
 }
 
 // ReplaceFirst has the node honour another first admin token in place of its own, if it has one.

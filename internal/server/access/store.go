@@ -50,6 +50,8 @@ type Shards interface {
 type Store struct {
 	shards Shards
 	first  atomic.Pointer[Grant] // of the node's first admin token, if it has one; see first.go
+	// firstBytes is that token's length, so that few names need a hash to be told from it.
+	firstBytes atomic.Int64
 
 	cache    atomic.Pointer[snapshot]
 	saved    atomic.Pointer[snapshot] // from before the node started; see Follow

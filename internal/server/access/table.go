@@ -26,6 +26,11 @@ func Redact(text string) string {
 	return secretForm.ReplaceAllLiteralString(text, SecretPrefix+"[hidden]")
 }
 
+// HasSecret reports whether a name has a token in it. No such name is taken, since names are stored, and shown to other tokens.
+func HasSecret(name string) bool {
+	return strings.Contains(name, SecretPrefix) && secretForm.MatchString(name)
+}
+
 // A Token is the public record of an issued secret.
 type Token struct {
 	ID     string    `json:"id"`

@@ -141,7 +141,7 @@ func (c *Caller) mayReadFolder(prefix string) *Problem {
 	case !c.Grant.MayRead(prefix):
 		return c.unreadable(prefix)
 	}
-	return nil
+	return CheckSecret(prefix)
 }
 
 // Glance describes shards that Page has just returned, as of its position. Each then counts as read, like a HEAD.

@@ -97,6 +97,7 @@ func (d dashboard) overview(r *http.Request) (any, error) {
 
 // search returns the rejections and troubles in which a name contains some text, or that one shard has caused.
 func (d dashboard) search(r *http.Request) (any, error) {
+	httpapi.Routine(r)
 	filter := monitor.Filter{Text: r.URL.Query().Get("text"), Shard: r.URL.Query().Get("shard")}
 	if text := filter.Text + filter.Shard; !utf8.ValidString(text) {
 		return nil, api.Problemf(api.BadName, "%.80q is part of no name, since names are UTF-8.", text)

@@ -113,6 +113,9 @@ func (x *exchange) refuse(p *api.Problem) {
 		x.sendToolErrors(p)
 		return
 	}
+	if x.isPresigned() {
+		p = forBearer(p)
+	}
 	if x.target.s3 != nil {
 		x.send(s3api.ContentType, x.beginS3Error(p))
 		return

@@ -75,7 +75,7 @@ func TestTheFeedOfChanges(t *testing.T) {
 	s.do("GET", "/v1/changes", "", asAdmin).want(400, api.NoSession)
 	s.do("GET", "/v1/changes", "", indexer).want(403, api.Forbidden)
 	equal(t, "another holder's session", s.feed("", "prefix=a/", indexer).Commits[0].Session, "team/*")
-	equal(t, "a system shard", strings.Contains(s.do("GET", "/s/root/v1/changes", "", asAdmin).ok().body, `\u0000`), false)
+	equal(t, "a system shard", strings.Contains(s.do("GET", "/s/operator/v1/changes", "", asAdmin).ok().body, `\u0000`), false)
 
 	t.Log("it waits for the next commit under the prefix")
 	next := make(chan feedPage)

@@ -36,7 +36,11 @@ func (x *exchange) head() identity.Head { return x.conn.headOf(x.req.Header, &x.
 func (x *exchange) identify() (p *api.Problem) {
 	x.caller.Gateway, x.caller.HungUp = x.server.cfg.Gateway, x.conn.left
 	x.token, p = x.server.identity.Identify(x.ctx, new(x.head()), &x.caller, identifying{x})
-	return p
+	if p != nil {
+		return p
+	}
+	x.auditAsAgent()
+	return x.keepToSignature()
 }
 
 // rename is identity.Resolver.Rename.

@@ -153,6 +153,7 @@ func (w *responseWriter) Write(p []byte) (int, error) {
 func (w *responseWriter) begin() (contentType string) {
 	w.WriteHeader(http.StatusOK)
 	w.x.begin(w.status)
+	w.x.audit(w.request)
 	w.x.answer.SetAll(w.header, map[string]bool{
 		"Cache-Control": true, "Connection": true, "Content-Length": true, "Content-Type": true,
 		"Date": true, "Transfer-Encoding": true, "X-Content-Type-Options": true,

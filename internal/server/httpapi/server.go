@@ -104,6 +104,7 @@ type Server struct {
 	observers []func(*Event)
 
 	denials      denials
+	adminLines   sync.Map    // of *adminLines, by holder
 	forLaunchers []string    // patterns of admin
 	caughtUp     atomic.Bool // since the node started
 

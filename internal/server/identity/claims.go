@@ -34,17 +34,34 @@ func (c *claim) add(source, value string) {
 // claims are what a head says of its sender.
 type claims struct {
 	secret, session claim
-	linkQuery       string           // see api.Caller
-	signature       *sigv4.Signature // of an S3 request
+	// A client must have an access key, and may have a user name, also if it does not know that they name a session. So unlike
+	// the others they do not take the place of the connection's name. The key must agree with any name. A login must agree
+	// with the connection's, and names nothing itself.
+	key, login claim
+	linkQuery  string           // see api.Caller
+	signature  *sigv4.Signature // of an S3 request
+	signedName bool             // the signature covers a name of the session
+}
+
+// addName adds a name of the session that is in a header, or with none in the URL.
+func (c *claims) addName(source, header, name string) {
+	c.session.add(source, name)
+	c.signedName = c.signedName || name != "" && c.signature != nil && (header == "" || c.signature.Covers(header))
 }
 
 // readClaims gathers the token and the session's name from wherever they are.
 func (r *Resolver) readClaims(h *Head, c *claims, naming *cluster.Naming, tokenRequired bool) *api.Problem {
+	if h.URL.SignedPath != "" {
+		var err error
+		if c.signature, err = sigv4.Parse(h.Header, h.URL.Query); err != nil {
+			return badSignature(api.BadRequest, err)
+		}
+	}
 	name, p := urltext.Unescape(h.URL.Session)
 	if p != nil {
 		return p
 	}
-	c.session.add(inURL, name)
+	c.addName(inURL, "", name)
 	token, p := urltext.Unescape(h.URL.Token)
 	if p != nil {
 		return p
@@ -59,7 +76,7 @@ func (r *Resolver) readClaims(h *Head, c *claims, naming *cluster.Naming, tokenR
 			continue
 		}
 		for _, value := range h.Header.PeekAll(header) {
-			c.session.add(header, string(value))
+			c.addName(header, header, string(value))
 		}
 	}
 	if naming.Query != "" {
@@ -68,17 +85,17 @@ func (r *Resolver) readClaims(h *Head, c *claims, naming *cluster.Naming, tokenR
 			return api.Problemf(api.AmbiguousSession, "%s", p.Detail)
 		}
 		if name != "" {
-			c.session.add("the query", name)
+			c.addName("the query", "", name)
 			c.linkQuery = "&" + strings.ReplaceAll(url.Values{naming.Query: {name}}.Encode(), "+", "%20")
 		}
 	}
 	if naming.Cookie != "" {
 		for _, value := range h.cookies(naming.Cookie) {
-			c.session.add("the cookie", value)
+			c.addName("the cookie", "Cookie", value)
 		}
 	}
-	if h.URL.SignedPath != "" {
-		return r.readSignature(h, c, naming.From)
+	if c.signature != nil {
+		return r.readSignature(h, c)
 	}
 	return nil
 }
@@ -98,8 +115,8 @@ func (h *Head) cookies(name string) (values []string) {
 // Agents send keys and passwords that are meant for other services, or for none. Only
 // what looks like ours, or has to be, is judged. Likewise, where this node is the agent's proxy
 // or the connection names the session, the agent's own user name is the one that its whole
-// fleet had for the service that was here before. That holds also before the proxy's
-// credentials have come, since some clients send those only when they are asked.
+// fleet had for the service that was here before, if it comes with that service's password. That holds also
+// before the proxy's credentials have come, since some clients send those only when they are asked.
 func (r *Resolver) readCredentials(h *Head, c *claims, from cluster.SessionSource, tokenRequired bool) (p *api.Problem) {
 	addUser := func(source, user, password string) {
 		if user != "" && h.Route == ForAgents && strings.Contains(password, ":") && !r.Tokens.Resembles(password) { // it may be the rest of the name
@@ -123,6 +140,8 @@ func (r *Resolver) readCredentials(h *Head, c *claims, from cluster.SessionSourc
 		user, password := parseAuthorization(value)
 		if !proxied && from == cluster.FromRequest {
 			addUser("the Basic user name", user, password)
+		} else if password == "" || r.Tokens.Resembles(password) {
+			c.login.add("the Basic user name", user)
 		}
 		addSecret("the Authorization header", password, mustBeOurs)
 	}

@@ -90,7 +90,7 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p != nil {
 		return token, p
 	}
-	if p := h.nameSession(caller, &c.session, grant, &naming, signs); p != nil {
+	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
 		return token, p
 	}
 	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)
@@ -99,19 +99,21 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 }
 
 // nameSession gives a caller the one session that its request, its token and its connection agree on, or none.
-func (h *Head) nameSession(caller *api.Caller, session *claim, grant *access.Grant, naming *cluster.Naming, s signs) *api.Problem {
-	caller.Session, caller.Named = "", gateway.NamedBy(naming)
-	if session.add("the token", grant.Session); session.value == "" {
-		session.source = "the connection"
-		session.value, caller.Unnamed = h.connectionsSession(naming, s)
-	}
+func (r *Resolver) nameSession(h *Head, caller *api.Caller, c *claims, grant *access.Grant, naming *cluster.Naming, s signs) *api.Problem {
+	session := &c.session
+	session.add("the token", grant.Session)
+	caller.Session, caller.Named, caller.Unnamed = "", gateway.NamedBy(naming), c.settleName(h, naming, s)
 	if session.source == inURL || session.source == sessionHeader || grant.Session != "" {
 		caller.Named = 0 // these name the session under any naming
 	}
 	switch {
 	case session.contradicts != "":
-		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
+		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one, or the same in both.", session.source, session.contradicts)
 	case session.value == "":
+	case c.bySignatureAlone() && !c.signedName && grant.Session == "":
+		return api.Problemf(api.Unauthorized, "The session's name in %s is not signed: have the URL presigned with the session's name as the access key.", session.source)
+	case r.Tokens.Betrays(session.value):
+		return api.Problemf(api.BadName, "The session's name in %s has a token in it, which others would be shown: name the session after its task, and send the token only as the secret.", session.source)
 	case !access.ValidSession(session.value):
 		return api.Problemf(api.BadName, "The session's name in %s must be at most %d bytes of UTF-8 without control characters: use an ASCII name, or percent-encode it in /s/{session}.",
 			session.source, readgate.MaxNameBytes)
@@ -119,6 +121,19 @@ func (h *Head) nameSession(caller *api.Caller, session *claim, grant *access.Gra
 		caller.Session = grant.Qualify(session.value)
 	}
 	return nil
+}
+
+// settleName adds the names that count last. If there is then none, the advice may say why.
+func (c *claims) settleName(h *Head, naming *cluster.Naming, s signs) (advice string) {
+	if c.session.value == "" {
+		var name string
+		if name, advice = h.connectionsSession(naming, s); name != "" {
+			c.session.add("the connection", name)
+			c.session.add(c.login.source, c.login.value)
+		}
+	}
+	c.session.add(c.key.source, c.key.value)
+	return advice
 }
 
 // Rename identifies a caller again if the cluster's naming has changed, and reports whether it has.
@@ -144,9 +159,7 @@ func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
 	var c claims
 	signs := h.signs()
 	_ = r.readClaims(h, &c, &naming, r.requiresToken(h, signs)) // each copy fails alike
-	if c.session.value == "" {
-		c.session.value, _ = h.connectionsSession(&naming, signs)
-	}
+	c.settleName(h, &naming, signs)
 	return xxh3.HashStringSeed(c.session.value, xxh3.HashString(c.secret.value))
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/sigv4"
 )
@@ -28,20 +27,35 @@ func badSignature(code readgate.Code, err error) *api.Problem {
 	return p
 }
 
-// readSignature comes after all other claims. An SDK must have an access key, so that yields to any other name,
-// and like a user name it is ignored where a proxy's credentials or the connection name the session.
-func (r *Resolver) readSignature(h *Head, c *claims, from cluster.SessionSource) *api.Problem {
-	var err error
-	if c.signature, err = sigv4.Parse(h.Header, h.URL.Query); err != nil {
-		return badSignature(api.BadRequest, err)
+// readSignature comes after all other claims. Like a user name, an access key that comes through this node as a proxy may be a whole fleet's.
+func (r *Resolver) readSignature(h *Head, c *claims) *api.Problem {
+	s := c.signature
+	hasToken := r.Tokens.Resembles(s.SecurityToken)
+	if s.Presigned() {
+		if hasToken || h.URL.Token != "" {
+			return api.Problemf(api.Unauthorized, "This presigned URL has a token in it, and so gives the token away: hand it to nobody, and sign with a token as the secret access key alone, "+
+				"with no session token and no /t/ in the endpoint. A token from before a restore cannot do that, so have a new one issued.")
+		}
+		if err := s.CheckTime(time.Now()); err != nil {
+			return badSignature(api.Unauthorized, err)
+		}
+	} else if hasToken {
+		c.secret.add("the session token", s.SecurityToken)
 	}
-	if token := c.signature.SecurityToken; token != "" && r.Tokens.Resembles(token) {
-		c.secret.add("the session token", token)
-	}
-	if key := c.signature.AccessKey; c.session.value == "" && !h.URL.ForProxy && from == cluster.FromRequest && !fleetsKey.MatchString(key) {
-		c.session.add("the access key", key)
+	switch {
+	case fleetsKey.MatchString(s.AccessKey):
+	case h.URL.ForProxy && !c.bySignatureAlone():
+		c.login.add("the access key", s.AccessKey)
+	default:
+		c.key.add("the access key", s.AccessKey)
+		c.signedName = true
 	}
 	return nil
+}
+
+// bySignatureAlone reports whether the request has a presigned URL, and its sender no token of its own.
+func (c *claims) bySignatureAlone() bool {
+	return c.signature != nil && c.signature.Presigned() && c.secret.value == ""
 }
 
 // signerOf returns the token with which a request is signed. Where none is required, any other secret stands for none.
@@ -69,10 +83,13 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 		return Token{}, api.Problemf(api.Unauthorized, "The request is not signed with a token of this cluster: make your token the secret access key, "+
 			"and if it is from before a restore or an upgrade, the session token (AWS_SESSION_TOKEN) as well.")
 	case r.AnswersTo(h.URL.Endpoint):
-		return Token{}, nil
+		return Token{signature: signature}, nil
 	}
-	return Token{}, r.checkHost(h)
+	return Token{signature: signature}, r.checkHost(h)
 }
+
+// Signature returns that of an S3 request which has no token but the one that it is signed with, if any. Otherwise it returns nil.
+func (t *Token) Signature() *sigv4.Signature { return t.signature }
 
 // Chunks returns the checker of a streamed body's signatures, or nil unless a signature is what proves the token.
 func (t *Token) Chunks() *sigv4.Chain {

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
@@ -29,9 +27,7 @@ var backupAuthor = author{session: readgate.SystemSession("backup")}
 func (o *routes) mountBackups() {
 	o.server.MountJSONWithin("POST "+LineagePath, timeout, o.beginLineage)
 	o.server.MountJSONWithin("POST "+ReportPath, timeout, o.reportBackup)
-	logged := rate.Sometimes{Interval: time.Minute} // a follower asks every second
 	o.server.Mount("GET "+SegmentPath, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		logged.Do(func() { httpapi.Note(r, "shows", "content") })
 		if err := o.segment(w, r); err != nil {
 			httpapi.WriteProblem(w, err)
 		}

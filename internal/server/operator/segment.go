@@ -13,6 +13,7 @@ import (
 	"readgate/internal/core/record"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
+	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
@@ -57,6 +58,9 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 		return api.Problemf(readgate.ChangesGone, "Some versions after position %d have left the history: take a new base.", q.After)
 	} else if err != nil {
 		return err
+	}
+	if httpapi.Routine(r); slices.ContainsFunc(versions, func(v []archive.Version) bool { return len(v) > 0 }) { // a follower asks every second
+		httpapi.Note(r, "shows", "content")
 	}
 	commits := page.Commits[:len(versions)]
 	if len(commits) < len(page.Commits) {

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 )
 
@@ -56,6 +57,9 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	name, err := sessionOf(r, grant)
 	if err != nil {
 		return nil, err
+	}
+	if !grant.Admin { // a launcher may ask about each of its agents
+		httpapi.Routine(r)
 	}
 	ctx := r.Context()
 	standing, err := o.Standing(ctx, name)

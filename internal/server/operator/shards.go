@@ -53,6 +53,9 @@ type Written struct {
 
 func (o *routes) put(r *http.Request) (any, error) {
 	name, err := shardOf(r)
+	if p := api.CheckSecret(name); p != nil {
+		return nil, p
+	}
 	write := readgate.Write{Shard: name, ContentType: r.Header.Get("Content-Type")}
 	if err = cmp.Or(err, checkContentType(write.ContentType), o.checkOpen(r.Context())); err != nil {
 		return nil, err

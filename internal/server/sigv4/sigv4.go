@@ -92,6 +92,14 @@ func Parse(h *fasthttp.RequestHeader, query string) (*Signature, error) {
 	return s, nil
 }
 
+// Presigned reports whether the signature is in the URL.
+func (s *Signature) Presigned() bool { return s.expires != "" }
+
+// Covers reports whether a header is among the signed ones.
+func (s *Signature) Covers(header string) bool {
+	return slices.Contains(strings.Split(s.headers, ";"), strings.ToLower(header))
+}
+
 // ErrSkew is the error of a signature whose time is far from the node's. SDKs set their clocks by the answer.
 var ErrSkew = fmt.Errorf("its X-Amz-Date is over %.0f minutes from the node's time: set your clock", maxSkew.Minutes())
 
@@ -147,15 +155,17 @@ func appendQuery(text []byte, query string) []byte {
 
 // appendHeaders works on the lines as they came, since the parser rewrites or drops some, such as Transfer-Encoding.
 func appendHeaders(text []byte, lines string, signed []string) ([]byte, error) {
-	values := make([]string, len(signed))
+	values, met := make([]string, len(signed)), make([]bool, len(signed))
 	for line := range strings.Lines(lines) {
 		name, value, _ := strings.Cut(line, ":")
 		if value = strings.TrimSpace(value); strings.Contains(value, "  ") || strings.Contains(value, "\t") {
 			value = strings.Join(strings.Fields(value), " ")
 		}
 		switch i := slices.IndexFunc(signed, func(s string) bool { return len(s) == len(name) && strings.EqualFold(s, name) }); {
-		case i >= 0 && values[i] == "":
-			values[i] = value
+		case line[0] == ' ' || line[0] == '\t': // the parser adds it to the header before
+			return text, errors.New("a header of it goes on in a second line, which its signature does not cover: send each header in one line")
+		case i >= 0 && !met[i]:
+			values[i], met[i] = value, true
 		case i >= 0:
 			values[i] += "," + value
 		case strings.EqualFold(name, "host"), strings.EqualFold(name[:min(len(name), len("x-amz-"))], "x-amz-"):

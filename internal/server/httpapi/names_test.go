@@ -1,0 +1,60 @@
+package httpapi_test
+
+import (
+	"strings"
+	"testing"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
+)
+
+func TestATokenIsNoName(t *testing.T) {
+	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	secret := s.issue(`"write": [""], "reset": true`).Secret
+	own := "Authorization: Bearer " + secret
+	refused := func(a answer) {
+		t.Helper()
+		if a.status != 400 || !strings.Contains(a.body, "a token") || strings.Contains(a.body, secret) {
+			t.Errorf("got %d %s", a.status, a.body)
+		}
+	}
+	for _, name := range []string{secret, "task-" + secret + "-1", "root"} {
+		refused(s.as(name, secret).do("PUT", "/team/a", "").answer)
+		refused(s.do("PUT", "/s/"+name+"/v1/shards/a", "", own))
+		refused(s.do("GET", "/v1/shards/a", "", basic(name, secret)))
+	}
+	for _, path := range []string{"shards/", "shards?prefix=", "changes?prefix=", "search?text=a&prefix="} {
+		refused(s.do("GET", "/s/ann/v1/"+path+secret+map[bool]string{true: "/"}[path != "shards/"], "", own))
+	}
+	refused(s.do("PUT", "/s/ann/v1/shards/keys/"+secret, "", own))
+	refused(s.do("POST", "/s/ann/v1/takes", `{"from": "open/", "to": "`+secret+`/"}`, own, "Idempotency-Key: 1"))
+	refused(s.do("POST", "/s/ann/v1/session/fork", `{"from": "`+secret+`"}`, own))
+	refused(s.do("PUT", operator.ShardPath+"?name="+secret, "", asAdmin))
+	refused(s.do("POST", "/v1/admin/epochs", `{"holders": ["`+secret+`"]}`, asAdmin))
+	for _, grant := range []string{`"holder": "%", "admin": true`, `"holder": "a", "admin": true, "session": "%"`, `"holder": "a", "read": ["%/"]`} {
+		refused(s.do("POST", "/v1/admin/tokens", "{"+strings.ReplaceAll(grant, "%", secret)+"}", asAdmin))
+	}
+}
+
+func TestCredentialsThatNameAnotherSessionAreRefused(t *testing.T) {
+	s := serveS3(t, httpapi.Config{Naming: named(byAddress), AllowedHosts: []string{"gate.test"}})
+	task := s.as("task-17", "none")
+	task.do("GET", "/team/a", "").is(400, "AmbiguousSession", "the access key", "the connection")
+	task.do("GET", "/s/task-18/team/a", "").is(400, "AmbiguousSession", "the access key")
+	for _, password := range []string{"", "root"} {
+		s.do("GET", "/v1/shards/a", "", basic("task-17", password)).want(400, api.AmbiguousSession)
+		s.dial(head("GET http://gate.test/v1/shards/a", basic("task-17", password))).answer().want(400, api.AmbiguousSession)
+	}
+
+	task.do("PUT", "/s/task-17/team/a", "").ok()
+	s.do("PUT", "/s/task-17/v1/shards/team/a", "").ok()
+	s.as("127.0.0.1", "none").do("PUT", "/team/b", "").ok()
+	s.as("minioadmin", "none").do("PUT", "/team/b", "").ok()
+	s.do("PUT", "/v1/shards/team/b", "").ok()
+
+	elsewhere := serveS3(t, httpapi.Config{Naming: named(cluster.Naming{From: cluster.FromAddress, Networks: "10.0.0.0/8"})})
+	elsewhere.as("task-17", "none").do("PUT", "/team/a", "").ok()
+	elsewhere.do("PUT", "/s/task-17/v1/shards/team/a", "").ok()
+}
