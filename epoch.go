@@ -66,6 +66,16 @@ func EpochOf(session string) Epoch {
 	return Epoch(epoch)
 }
 
+// WithoutEpoch returns a session's name as holder/name, whichever epoch it is in.
+func WithoutEpoch(session string) string {
+	if EpochOf(session) == 0 {
+		return session
+	}
+	owner, name, _ := strings.Cut(session, "/")
+	holder, _, _ := strings.Cut(owner, ownerEpochPrefix)
+	return holder + "/" + name
+}
+
 // plainPrefix is no part of a name's hash. Agents cannot spell it.
 const plainPrefix = "\x01"
 

@@ -64,12 +64,14 @@ func epochListCommand(connect func() (*admin.Client, error)) *cobra.Command {
 }
 
 func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	return &cobra.Command{
+	var stopped bool
+	cmd := &cobra.Command{
 		Use:   "begin HOLDER...",
 		Short: "Give new holders an epoch of their own, and print its number",
 		Long: "Give new holders an epoch of their own, and print its number.\n\n" +
-			"They can then be retired while other agents run. Do this before you issue their first token:\n" +
-			"an agent that has read under the same holder before would lose those reads.",
+			"They can then be retired while other agents run. Do this before you issue their first token.\n" +
+			"An agent that has used an earlier one would lose its reads and keys. So a holder that has had a token,\n" +
+			"or of which the cluster cannot tell, as after an upgrade from version 7, needs --agents-have-stopped.",
 		Example: "  readgate epoch begin planners-even\n  readgate token issue planners-even --read / --write plans/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, holders []string) error {
@@ -77,7 +79,7 @@ func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			epoch := httpapi.NewEpoch{Holders: holders}
+			epoch := httpapi.NewEpoch{Holders: holders, AgentsHaveStopped: stopped}
 			if err := client.Call(cmd.Context(), http.MethodPost, epochsPath, epoch, &epoch); err != nil {
 				return err
 			}
@@ -85,6 +87,8 @@ func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&stopped, "agents-have-stopped", false, "your word that no agent is running which has used an earlier token of theirs")
+	return cmd
 }
 
 func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {

@@ -95,3 +95,45 @@ func TestEpochsOutliveARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestNoEpochIsBegunForAHolderThatIsBetweenTokens(t *testing.T) {
+	const begin, beginAnyway = `{"holders": ["team"]}`, `{"holders": ["team"], "agents_have_stopped": true}`
+	s := newSite(t, nodetest.Options{})
+	holders := func() string {
+		return fmt.Sprint(decode[httpapi.EpochList](t, s.want("", "-", "GET", epochsPath, "")).Epochs[0].Holders)
+	}
+	s.writer("team")
+	s.writer("others")
+	s.revokeAll()
+	s.want(readgate.PreconditionFailed, "-", "POST", epochsPath, begin)
+	equal(t, "the holders whose agents must stop before a retirement", holders(), "[others team]")
+	s.want("", "-", "POST", epochsPath, `{"holders": ["new"]}`)
+
+	s.writer("team")
+	s.want(readgate.PreconditionFailed, "-", "POST", epochsPath, beginAnyway) // its token would stay behind
+	s.revokeAll()
+	s.want("", "-", "POST", epochsPath, beginAnyway)
+	equal(t, "the holders", holders(), "[others]")
+	s.want("", "-", "DELETE", epochsPath+"/0", "")
+	s.want("", "-", "POST", epochsPath, `{"holders": ["others"]}`)
+}
+
+func TestAnOperatorFindsASessionInEveryEpoch(t *testing.T) {
+	s := newSite(t, nodetest.Options{})
+	for _, holder := range []string{"team", "team-b"} {
+		token := s.writer(holder)
+		s.want("", "a", "PUT", holder+"/0a", "", token)
+		s.want("", "b", "PUT", holder+"/0b", "", token)
+	}
+	s.want("", "-", "DELETE", epochsPath+"/0", "")
+	s.want("", "a", "PUT", "team/1a", "", s.issue(access.Grant{Holder: "team", Write: []string{""}, Observe: true}))
+	for session, want := range map[string]string{"team/a": "team/0a team/1a ", "team/*": "team/0a team/0b team/1a ", "team%20(epoch%201)/a": "team/1a "} {
+		var got string
+		for _, c := range decode[operator.Changes](t, s.want("", "-", "GET", operator.ChangesPath+"?session="+session, "")).Commits {
+			got += c.Writes[0].Shard + " "
+		}
+		equal(t, "the changes of "+session, got, want)
+	}
+	why := decode[operator.Session](t, s.want("", "-", "GET", operator.SessionPath+"?name=team/a", ""))
+	equal(t, "whether it is in observe mode", why.Observing, true)
+}

@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,16 +14,18 @@ import (
 	"time"
 
 	"readgate"
+	core "readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 )
 
 // A cluster holds one shard, and checks a commit's condition as the real one does.
 type cluster struct {
-	mu    sync.Mutex
-	doc   readgate.Document
-	peeks int
-	down  bool
+	mu     sync.Mutex
+	doc    readgate.Document
+	peeks  int
+	down   bool
+	speaks core.Version
 }
 
 func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
@@ -42,6 +45,8 @@ func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.O
 var errDown = errors.New("no quorum")
 
 func (*cluster) LostBefore() readgate.Position { return 0 }
+
+func (c *cluster) Speaks() core.Version { return cmp.Or(c.speaks, core.NewestVersion) }
 
 func (c *cluster) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
 	c.mu.Lock()

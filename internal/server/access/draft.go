@@ -7,28 +7,36 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/sequencer"
 )
 
 // A draft is the next version of the table. A method that returns an error has changed nothing.
 type draft struct {
 	*table
+	isNew     bool // the cluster has had no table
 	roomBytes int
 	ended     []sequencer.Token // the tokens that this version revokes or retires
 	signers   []*Signer         // of those that it issues
 }
 
 // newDraft starts from a version's content, less the tokens that expired long ago.
-func newDraft(content []byte) (*draft, error) {
+func newDraft(content []byte, speaks cluster.Version) (*draft, error) {
 	t, err := decodeTable(readgate.Document{Exists: content != nil, Content: content})
 	if err != nil {
 		return nil, err
 	}
+	isNew := content == nil
+	if speaks >= registerVersion {
+		t.openRegister(isNew)
+	}
 	longAgo := time.Now().Add(-expiredRetention)
 	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
-	content, err = t.encode()
+	needed := *t
+	needed.Register = nil // which gets only the room that is left over
+	content, err = needed.encode()
 	const keysBytes = 128 // for the lists and numbers that are empty so far
-	return &draft{table: t, roomBytes: readgate.MaxShardBytes - len(content) - keysBytes}, err
+	return &draft{table: t, isNew: isNew, roomBytes: readgate.MaxShardBytes - len(content) - keysBytes}, err
 }
 
 // sizeInList returns how many bytes an item takes in one of the table's lists.
@@ -57,10 +65,14 @@ func (d *draft) find(id string) int {
 
 func (d *draft) issue(e entry, signer *Signer) error {
 	err := d.makeRoomFor(e)
-	if err == nil {
-		d.Entries, d.signers = append(d.Entries, e), append(d.signers, signer)
+	if err != nil {
+		return err
 	}
-	return err
+	d.Entries, d.signers = append(d.Entries, e), append(d.signers, signer)
+	if d.Register != nil && e.Epoch == d.Epochs.Common {
+		d.Register.add(e.Holder)
+	}
+	return nil
 }
 
 func (d *draft) revoke(id string) error {

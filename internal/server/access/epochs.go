@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"readgate"
 )
@@ -13,8 +14,7 @@ import (
 // An agent must keep its epoch for as long as it remembers anything: in another its session would be empty.
 // So a holder's epoch changes only on an operator's word that its agents have stopped.
 //
-// The table cannot tell a new holder from one whose tokens have all gone, and whose agents wait for another.
-// So every holder is in the common epoch, which starts as 0, unless an operator has begun one for it.
+// Every holder is in the common epoch, which starts as 0, unless an operator has begun one for it. See register.go too.
 
 // epochs is the part of the table that says which holders are in which.
 type epochs struct {
@@ -64,13 +64,16 @@ type Epoch struct {
 	Number readgate.Epoch `json:"number"`
 	// Common is set for the epoch of every holder that has no other.
 	Common bool `json:"common,omitempty"`
-	// Holders are those that it was begun for, or those of the common epoch that have tokens.
+	// Holders are those that it was begun for, or those that are known to have had tokens in the common epoch.
 	Holders []string `json:"holders"`
 	Tokens  int      `json:"tokens"`
 }
 
 func (t *table) describeEpochs() []Epoch {
 	all := []Epoch{{Number: t.Epochs.Common, Common: true, Holders: []string{}}}
+	if t.Register != nil {
+		all[0].Holders = append(all[0].Holders, t.Register.Holders...)
+	}
 	for _, own := range t.Epochs.Own {
 		all = append(all, Epoch{Number: own.Number, Holders: own.Holders})
 	}
@@ -106,11 +109,12 @@ func cannot(format string, args ...any) error {
 var errNoEpochLeft = cannot("All %d epochs have been used, so nothing was changed: found a new cluster, and import the shards.", math.MaxUint16)
 
 // BeginEpoch gives some valid holders that have no token an epoch of their own. If they share one already, it returns that.
-func (s *Store) BeginEpoch(ctx context.Context, holders []string) (epoch readgate.Epoch, err error) {
+// Unless their agents have stopped, it takes only holders that are known to have had no token before.
+func (s *Store) BeginEpoch(ctx context.Context, holders []string, agentsHaveStopped bool) (epoch readgate.Epoch, err error) {
 	holders = slices.Compact(slices.Sorted(slices.Values(holders)))
 	var begun readgate.Epoch
 	if err := s.update(ctx, func(d *draft) (err error) {
-		begun, err = d.beginEpoch(holders)
+		begun, err = d.beginEpoch(holders, agentsHaveStopped)
 		return err
 	}); err != nil {
 		return 0, err
@@ -118,13 +122,16 @@ func (s *Store) BeginEpoch(ctx context.Context, holders []string) (epoch readgat
 	return begun, nil
 }
 
-func (d *draft) beginEpoch(holders []string) (readgate.Epoch, error) {
+func (d *draft) beginEpoch(holders []string, agentsHaveStopped bool) (readgate.Epoch, error) {
 	if own := d.Epochs.own(holders[0]); own != nil && slices.Equal(own.Holders, holders) {
 		return own.Number, nil
 	}
 	for _, holder := range holders {
 		if holder == firstHolder || d.Epochs.own(holder) != nil || slices.ContainsFunc(d.Entries, func(e entry) bool { return e.Holder == holder }) {
 			return 0, cannot("No epoch was begun, since %q is in epoch %d, and its agents would lose their reads: choose a new name for the holder.", holder, d.Epochs.of(holder))
+		}
+		if !agentsHaveStopped && !d.isNew && !d.Register.rulesOut(holder) {
+			return 0, cannot("No epoch was begun, since %q may have had a token, and its agents would lose their reads and keys: if none of them is running, or the name is new, add --agents-have-stopped.", holder)
 		}
 	}
 	if d.Epochs.Last == math.MaxUint16 {
@@ -135,6 +142,9 @@ func (d *draft) beginEpoch(holders []string) (readgate.Epoch, error) {
 		return 0, err
 	}
 	d.Epochs.Own, d.Epochs.Last = append(d.Epochs.Own, own), own.Number
+	if d.Register != nil {
+		d.Register.Holders = slices.DeleteFunc(d.Register.Holders, func(holder string) bool { return slices.Contains(holders, holder) })
+	}
 	return own.Number, nil
 }
 
@@ -164,6 +174,9 @@ func (d *draft) retireEpoch(epoch readgate.Epoch) error {
 	case d.Epochs.Last == math.MaxUint16:
 		return errNoEpochLeft
 	}
+	if epoch == d.Epochs.Common && d.Register != nil {
+		d.Register = &register{Whole: true}
+	}
 	d.Epochs.Last++
 	*number = d.Epochs.Last
 	d.Entries = slices.DeleteFunc(d.Entries, func(e entry) bool {
@@ -175,11 +188,26 @@ func (d *draft) retireEpoch(epoch readgate.Epoch) error {
 	return nil
 }
 
+// HolderIn returns the holder in a session's name that is spelt holder/name, with no epoch.
+func HolderIn(session string) (holder string, ok bool) {
+	holder, _, owned := strings.Cut(session, "/")
+	return holder, owned && holderPattern.MatchString(holder)
+}
+
 // FullName returns the cluster's name for a session that an admin calls holder/name: the one in the holder's present epoch.
-func (g *Grant) FullName(session string) string {
-	holder, name, owned := strings.Cut(session, "/")
-	if !owned || g.source.store == nil || !holderPattern.MatchString(holder) {
-		return session
+func (s *Store) FullName(ctx context.Context, session string) (string, error) {
+	holder, ok := HolderIn(session)
+	if !ok || holder == firstHolder {
+		return session, nil
 	}
-	return readgate.Owner(holder, g.source.store.cache.Load().epochs.of(holder)) + "/" + name
+	err := s.fetchFrom(ctx, time.Now())
+	return readgate.Owner(holder, s.cache.Load().epochs.of(holder)) + session[len(holder):], err
+}
+
+// HasHadEpochs reports whether any session can have been outside epoch 0 before the call.
+func (s *Store) HasHadEpochs(ctx context.Context) (_ bool, err error) {
+	if s.cache.Load().epochs.Last == 0 {
+		err = s.fetchFrom(ctx, time.Now())
+	}
+	return s.cache.Load().epochs.Last != 0, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 )
 
@@ -43,6 +44,7 @@ type Shards interface {
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
 	Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error)
 	LostBefore() readgate.Position
+	Speaks() cluster.Version
 }
 
 // A Store issues, revokes and recognises tokens. Its copy of the table is refreshed

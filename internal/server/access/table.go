@@ -67,6 +67,8 @@ type table struct {
 	// Retired has the hashes of first admin tokens that no node may honour again.
 	Retired [][]byte `json:"retired,omitempty"`
 	Epochs  epochs   `json:"epochs,omitzero"`
+	// Register is nil before registerVersion.
+	Register *register `json:"register,omitempty"`
 }
 
 // A storedTable keeps the suspended tokens in a list of their own. Its key is
@@ -77,7 +79,7 @@ type storedTable struct {
 }
 
 func (t *table) encode() ([]byte, error) {
-	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs}}
+	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register}}
 	for _, e := range t.Entries {
 		list := &stored.Entries
 		if e.Suspended {

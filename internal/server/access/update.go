@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 )
 
@@ -146,7 +147,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		}
 	}
 	base := s.cache.Load()
-	content, d, refusals, err := base.with(all)
+	content, d, refusals, err := base.with(all, s.shards.Speaks())
 	switch {
 	case err != nil:
 		return nil, err
@@ -203,8 +204,8 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 }
 
 // with returns the table's content after some changes, its draft, and why it left out any of them.
-func (s *snapshot) with(all []*change) (content []byte, d *draft, refusals map[*change]error, err error) {
-	d, err = newDraft(s.content)
+func (s *snapshot) with(all []*change, speaks cluster.Version) (content []byte, d *draft, refusals map[*change]error, err error) {
+	d, err = newDraft(s.content, speaks)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -20,7 +21,17 @@ type EpochList struct {
 type NewEpoch struct {
 	Number  readgate.Epoch `json:"number,omitempty"`
 	Holders []string       `json:"holders"`
+	// AgentsHaveStopped is the operator's word that no agent is running which has used an earlier token of these holders.
+	AgentsHaveStopped bool `json:"agents_have_stopped,omitempty"`
 }
+
+// FullName is access.Store.FullName.
+func (s *Server) FullName(ctx context.Context, session string) (string, error) {
+	return s.tokens.FullName(ctx, session)
+}
+
+// HasHadEpochs is access.Store.HasHadEpochs.
+func (s *Server) HasHadEpochs(ctx context.Context) (bool, error) { return s.tokens.HasHadEpochs(ctx) }
 
 func (s *Server) listEpochs(r *http.Request) (any, error) {
 	epochs, err := s.tokens.Epochs(r.Context())
@@ -39,7 +50,7 @@ func (s *Server) beginEpoch(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "No epoch was begun: %v.", err)
 	}
-	if asked.Number, err = s.tokens.BeginEpoch(r.Context(), asked.Holders); err == nil {
+	if asked.Number, err = s.tokens.BeginEpoch(r.Context(), asked.Holders, asked.AgentsHaveStopped); err == nil {
 		s.cfg.Logger.Info("epoch begun", "epoch", asked.Number, "holders", asked.Holders)
 	}
 	return asked, err

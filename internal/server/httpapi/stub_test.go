@@ -296,6 +296,8 @@ func (*stub) BehindHTTPProxy() bool { return false }
 
 func (*stub) LostBefore() readgate.Position { return 0 }
 
+func (*stub) Speaks() cluster.Version { return cluster.NewestVersion }
+
 func (*stub) InParts(string) bool { return false }
 func (*stub) HasParts() bool      { return false }
 

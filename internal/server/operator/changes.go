@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -67,7 +68,7 @@ func (o *routes) changes(r *http.Request) (any, error) {
 	if r.URL.Query().Get("until") != "" && q.Through <= q.After {
 		return changes, nil
 	}
-	page, err := o.Commits(r.Context(), q)
+	page, err := o.commitsInAnyEpoch(r.Context(), q)
 	if err != nil {
 		return nil, o.explainGone(r.Context(), q.After, err)
 	}
@@ -78,6 +79,36 @@ func (o *routes) changes(r *http.Request) (any, error) {
 	return changes, nil
 }
 
+// commitsInAnyEpoch is Commits, but a session that is spelt holder/name stands for that name in every epoch that the holder has been in.
+// Replicas compare whole names or their starts. So they are asked for all the holder's commits, unless there has been no epoch but 0.
+func (o *routes) commitsInAnyEpoch(ctx context.Context, q record.Query) (*record.Page, error) {
+	holder, owned := access.HolderIn(q.Session + q.SessionPrefix)
+	if !owned {
+		return o.Commits(ctx, q)
+	}
+	var page *record.Page
+	for { // the first epoch may begin while the page is awaited
+		several, err := o.server.HasHadEpochs(ctx)
+		if err != nil || page != nil && !several {
+			return page, err
+		} else if several {
+			break
+		}
+		if page, err = o.Commits(ctx, q); err != nil {
+			return nil, err
+		}
+	}
+	wanted := q.Filter
+	q.Session, q.SessionPrefix = "", holder
+	page, err := o.Commits(ctx, q)
+	if err == nil {
+		page.Commits = slices.DeleteFunc(page.Commits, func(c record.Commit) bool {
+			return !wanted.Takes(readgate.WithoutEpoch(c.Session), c.Writes[0].Shard)
+		})
+	}
+	return page, err
+}
+
 func (o *routes) queryOf(r *http.Request) (q record.Query, err error) {
 	ctx, query := r.Context(), r.URL.Query()
 	if q.Prefix, err = prefixOf(r); err != nil {
@@ -85,11 +116,11 @@ func (o *routes) queryOf(r *http.Request) (q record.Query, err error) {
 	}
 	switch name := query.Get("session"); {
 	case strings.HasSuffix(name, "/*"):
-		q.SessionPrefix = access.GrantOf(ctx).FullName(strings.TrimSuffix(name, "*"))
+		q.SessionPrefix = strings.TrimSuffix(name, "*")
 	case commandSessions[name] != "":
 		q.Session = commandSessions[name]
 	default:
-		q.Session = access.GrantOf(ctx).FullName(name)
+		q.Session = name
 	}
 	if q.Limit = api.DefaultPageCommits; query.Get("limit") != "" {
 		if q.Limit, err = strconv.Atoi(query.Get("limit")); err != nil || q.Limit < 1 {

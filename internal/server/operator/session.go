@@ -54,7 +54,7 @@ func readOf(s *readgate.Stale) Read {
 const maxChanges = 10
 
 func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
-	name, err := sessionOf(r, grant)
+	name, err := o.sessionOf(r, grant)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 		return nil, err
 	}
 	s := Session{Name: name, Reads: []Read{}, Pruned: standing.Pruned, Quarantine: o.Directory.Map().Settings.Restored, Room: standing.Room}
-	holder, _, _ := strings.Cut(name, "/")
+	holder, _, _ := strings.Cut(readgate.WithoutEpoch(name), "/")
 	s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
 	for _, counted := range standing.Reads {
 		if read := readOf(&counted); grant.MayRead(read.Name) {
@@ -104,13 +104,13 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 
 // sessionOf returns the full name of the session that a request asks about. An admin
 // gives that. A launcher gives the name of one of its own, with or without its holder.
-func sessionOf(r *http.Request, grant *access.Grant) (string, error) {
+func (o *routes) sessionOf(r *http.Request, grant *access.Grant) (string, error) {
 	name := r.URL.Query().Get("name")
 	if name == "" {
 		return "", api.Problemf(api.NoSession, "Name a session: as holder/name, if its agent uses a token.")
 	}
 	if grant.Admin {
-		return grant.FullName(name), nil
+		return o.server.FullName(r.Context(), name)
 	}
 	if rest, full := strings.CutPrefix(name, grant.Qualify("")); full {
 		name = rest
