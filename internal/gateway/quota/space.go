@@ -53,6 +53,16 @@ type folder struct {
 type count struct {
 	replica.FolderSize
 	began time.Time
+	// askedBytes and askedShards are what this gateway's commits have asked to add since. A few large ones can outrun the fastest rates.
+	askedBytes, askedShards atomic.Int64
+}
+
+// ask notes what a commit would add, and returns the sum of all that have.
+func (c *count) ask(m cluster.Measure, added int64) int64 {
+	if m == cluster.Shards {
+		return c.askedShards.Add(added)
+	}
+	return c.askedBytes.Add(added)
 }
 
 func (s *Space) foldersOf(quotas cluster.Quotas) []*folder {
@@ -103,7 +113,7 @@ func (s *Space) Check(ctx context.Context, quotas cluster.Quotas, changes []Chan
 			if err != nil {
 				return nil, err
 			}
-			if Used(c.FolderSize, q.Measure)+added > q.Limit {
+			if c.ask(q.Measure, added); Used(c.FolderSize, q.Measure)+added > q.Limit {
 				return &readgate.Refusal{Code: readgate.OverQuota, Detail: fmt.Sprintf(
 					"This commit would take %q over its quota of %s, and nothing was written: delete or shorten shards there, or stop and tell your operator.", f.name, q.Amount())}, nil
 			}
@@ -117,7 +127,7 @@ func (c *count) leavesRoom(q cluster.Quota, added int64, now time.Time) bool {
 		return false
 	}
 	age, fastest := max(0, now.Sub(c.began)), Used(replica.FolderSize{Bytes: fastestBytes, Shards: fastestShards}, q.Measure)
-	return age < maxCountAge && float64(q.Limit-Used(c.FolderSize, q.Measure)-added) >= age.Seconds()*float64(fastest)
+	return age < maxCountAge && float64(q.Limit-Used(c.FolderSize, q.Measure)-c.ask(q.Measure, added)) >= age.Seconds()*float64(fastest)
 }
 
 // countSince returns a count that began no earlier than some time. Commits that wait together share one.
@@ -138,7 +148,7 @@ func (s *Space) countSince(ctx context.Context, f *folder, since time.Time) (*co
 	if err != nil {
 		return nil, err
 	}
-	f.last.Store(&count{usage, began})
+	f.last.Store(&count{FolderSize: usage, began: began})
 	return f.last.Load(), nil
 }
 

@@ -17,6 +17,7 @@ import (
 	core "readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/verify/knownbug"
 )
 
 // A cluster holds one shard, and checks a commit's condition as the real one does.
@@ -235,5 +236,49 @@ func FuzzTable(f *testing.F) {
 				t.Errorf("admitted as %+v", grant)
 			}
 		})
+	})
+}
+
+func TestANodeThatIsCutOffEndsItsTrustInARevokedToken(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens.json")
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		s := access.NewStore(c, "root")
+		go s.Follow(t.Context(), file)
+		_, secret := issue(t, s, "a")
+		time.Sleep(3 * time.Hour)
+		c.mu.Lock()
+		c.down = true // while the others may revoke it
+		c.mu.Unlock()
+		for _, want := range []error{nil, errDown} {
+			time.Sleep(90 * time.Minute)
+			restarted := access.NewStore(c, "root")
+			go restarted.Follow(t.Context(), file)
+			synctest.Wait()
+			for _, s := range []*access.Store{s, restarted} {
+				_, err := s.LastKnown(t.Context(), secret, time.Now())
+				if _, ofFirst := s.LastKnown(t.Context(), "root", time.Now()); !errors.Is(err, want) || ofFirst != nil {
+					t.Errorf("got %v, want %v, and for the first admin token %v", err, want, ofFirst)
+				}
+			}
+		}
+	})
+}
+
+func TestARevokedTokenCannotWatchANodeThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		here := access.NewStore(c, "")
+		token, secret := issue(t, here, "a")
+		minority := &cluster{doc: c.doc}
+		there := access.NewStore(minority, "")
+		authenticate(t, there, secret, nil)
+		minority.down = true
+		if err := here.Revoke(t.Context(), token.ID); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(access.MaxTableAge)
+		_, err := there.LastKnown(t.Context(), secret, time.Now())
+		knownbug.Open(t, "revoked-token-watches-outage", err != nil, "a revoked token may watch the node")
 	})
 }

@@ -13,11 +13,14 @@ import (
 // cannot be fetched then. So a node keeps its last copy fresh, and in a file for its next start.
 // That copy may have a token that has since been revoked, so only LastKnown allows anything by it.
 
+// maxWatchedAge is the age up to which LastKnown trusts a copy. A node's first admin token works for longer outages.
+const maxWatchedAge = 2 * time.Hour
+
 // LastKnown is Authenticate for requests that only watch the node. After a short wait
-// for the table it trusts the last copy, however old.
+// for the table it trusts the last copy, unless that is older than maxWatchedAge.
 func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*Grant, error) {
 	sum := digestOf(secret)
-	if s.lastCopy().grants[sum] == nil {
+	if last := s.lastCopy(); last.grants[sum] == nil || now.Sub(last.asOf) > maxWatchedAge {
 		return s.Authenticate(ctx, secret, now)
 	}
 	if now.Sub(s.cache.Load().asOf) >= refreshAge {
@@ -46,17 +49,22 @@ func (s *Store) Follow(ctx context.Context, file string) {
 	// A file that is missing or damaged is as good as none: it will be written again.
 	if content, err := os.ReadFile(file); err == nil {
 		index, _ := indexOf(readgate.Document{Exists: true, Content: content})
-		s.saved.Store(&snapshot{index: index})
+		if info, err := os.Stat(file); err == nil {
+			s.saved.Store(&snapshot{asOf: info.ModTime(), index: index})
+		}
 	}
-	var written readgate.Position
+	var written snapshot // the file's time is its asOf
 	for {
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, MaxTableAge)
 		_ = s.refresh(attempt, began.Add(-refreshAge/2))
 		cancel()
-		if cached := s.cache.Load(); file != "" && cached.version != written {
-			if err := os.WriteFile(file, cached.content, 0o600); err == nil {
-				written = cached.version
+		if cached := s.cache.Load(); file != "" && cached.version != 0 {
+			if cached.version != written.version && os.WriteFile(file, cached.content, 0o600) == nil {
+				written = snapshot{version: cached.version}
+			}
+			if cached.version == written.version && cached.asOf.Sub(written.asOf) > time.Minute && os.Chtimes(file, cached.asOf, cached.asOf) == nil {
+				written.asOf = cached.asOf
 			}
 		}
 		select {

@@ -22,11 +22,8 @@ import (
 const (
 	// signerBytes is the size of an entry in the shard: a token's hash, and then its root.
 	signerBytes = 3 * len(digest{})
-	// keptEnded is how many roots outlast their tokens. A node that needs no token
-	// would otherwise take a revoked one for none, and serve its agent in another session.
+	// keptEnded is how many roots outlast their tokens. An agent is then told that its token is revoked, and not that it signs wrongly.
 	keptEnded = 4096
-	// quickSigners can be tried while other requests wait.
-	quickSigners = 16
 )
 
 // A Signer is a token that may have made an S3 signature.
@@ -87,6 +84,7 @@ type signers struct {
 	list      atomic.Pointer[signerList]
 	found     atomic.Pointer[Signer] // by the last search; a fleet's sessions mostly share a token
 	searching chan struct{}          // a lock, so that wrong signatures take one core at most
+	senders   lanes                  // of those who wait for that
 
 	mu    sync.RWMutex
 	byKey recent.Map[string, *Signer] // nil for an access key that has signed with no token
@@ -116,6 +114,17 @@ func signerAmong(signature *sigv4.Signature, signers ...*Signer) *Signer {
 	return nil
 }
 
+// NoSecret is the secret access key that stands for no token.
+const NoSecret = "none"
+
+var noSigner = newSigner(NoSecret)
+
+// StandsForNone reports whether a signature that no known token has made is surely not meant as a token's. Once the cluster has
+// had tokens, any other secret than NoSecret may be a mistyped one, or one whose root a restore has lost. Call it after FindSigner.
+func (s *Store) StandsForNone(signature *sigv4.Signature) bool {
+	return s.cache.Load().version == 0 || signature.By(&noSigner.Signer)
+}
+
 // KnownSigner is FindSigner, if that can be told at once. Unless a token is required, it
 // goes by a copy of the table for an access key that has already been found to sign with none.
 func (s *Store) KnownSigner(signature *sigv4.Signature, required bool, now time.Time) (_ *Signer, known bool) {
@@ -129,22 +138,36 @@ func (s *Store) KnownSigner(signature *sigv4.Signature, required bool, now time.
 		}
 		return signer, true
 	}
-	cached, list := s.cache.Load(), s.signers.list.Load()
-	current := now.Sub(cached.asOf) < refreshAge && list.table >= cached.version
-	return nil, !required && met && last == nil && current && len(list.all) <= quickSigners && signerAmong(signature, list.all...) == nil
+	cached := s.cache.Load()
+	return nil, !required && (met && cached.version == 0 && cached.age(now) < refreshAge || signature.By(&noSigner.Signer))
+}
+
+// outlastNoTable returns once no node goes by a copy from before the cluster had a table, by which it would take a new token for none.
+func (s *Store) outlastNoTable(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, s.cache.Load().firstMet.Add(refreshAge))
+	defer cancel()
+	if ctx.Err() == nil && s.peers != nil && s.peers.RefreshTokens(ctx) != nil {
+		<-ctx.Done()
+	}
 }
 
 // FindSigner returns the token that made a signature, be it in force or not.
 // It returns nil only from a table fetched after now, so a new token works on every node at once.
-func (s *Store) FindSigner(ctx context.Context, signature *sigv4.Signature, now time.Time) (*Signer, error) {
+// Senders take turns at searching, so one that sends a flood delays another by one search.
+func (s *Store) FindSigner(ctx context.Context, signature *sigv4.Signature, sender string, now time.Time) (signer *Signer, err error) {
+	search := func(table readgate.Position) error {
+		return s.signers.senders.within(ctx, sender, func() (err error) {
+			signer, err = s.search(ctx, signature, table)
+			return err
+		})
+	}
 	searched := s.cache.Load().version
-	signer, err := s.search(ctx, signature, searched)
-	if signer == nil && err == nil {
+	if err = search(searched); signer == nil && err == nil {
 		if err = s.refreshAtOnce(ctx, now); err == nil && s.cache.Load().version > searched {
-			signer, err = s.search(ctx, signature, s.cache.Load().version)
+			err = search(s.cache.Load().version)
 		}
 	}
-	if err == nil {
+	if err == nil && (signer != nil || s.cache.Load().version == 0) { // a wrong signature must not push out a right one's signer
 		s.signers.note(signature.AccessKey, signer)
 	}
 	return signer, err

@@ -74,6 +74,7 @@ type snapshot struct {
 	listedAsOf time.Time
 	upTo       readgate.Position
 	version    readgate.Position
+	firstMet   time.Time // when the node first had any version
 	content    []byte
 	index
 }
@@ -84,7 +85,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
-	s.signers.searching = make(chan struct{}, 1)
+	s.signers.searching, s.signers.senders.open = make(chan struct{}, 1), map[string]*lane{}
 	s.signers.list.Store(new(signerList))
 	if adminSecret != "" {
 		s.setFirst(adminSecret)
@@ -218,6 +219,9 @@ func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Tim
 		}
 		for sum, grant := range index.grants {
 			grant.source = source{s, sum}
+		}
+		if next.version == 0 {
+			next.firstMet = time.Now()
 		}
 		next.version, next.content, next.index = doc.Version, doc.Content, index
 	}

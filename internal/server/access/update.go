@@ -29,6 +29,7 @@ func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret str
 	}); err != nil {
 		return Token{}, "", err
 	}
+	s.outlastNoTable(ctx)
 	return e.Token, secret, nil
 }
 

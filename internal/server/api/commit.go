@@ -44,6 +44,9 @@ func (c *Caller) finish(ctx context.Context, committing gateway.Committing) (rea
 	}
 	c.Outcome = outcome
 	if outcome.Verdict != readgate.Accepted {
+		if err := c.Grant.Check(ctx); err != nil { // a rejection may have been held, and tells of others' commits
+			return 0, ProblemOf(err)
+		}
 		p := c.rejection(outcome)
 		c.addChanges(ctx, committing, p)
 		return 0, p

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"net"
+	"strings"
 
 	"readgate/internal/server/http1"
 )
@@ -51,6 +52,17 @@ type Conn interface {
 type Peer struct {
 	Conn
 	Tunnel *Tunnel // nil unless the client has sent a CONNECT
+
+	misSigned bool // the last signature that was searched for is by no token
+}
+
+// searcher returns under which name the peer waits its turn to have a signature searched for. All that have signed wrongly share one.
+func (p *Peer) searcher() string {
+	if p.misSigned {
+		return ""
+	}
+	address := p.RemoteAddr().String()
+	return address[:strings.LastIndexByte(address, ':')+1]
 }
 
 // A Tunnel is what a connection's CONNECT said. Some clients open one even for plain

@@ -21,13 +21,17 @@ func IsLocalhost(host string) bool {
 
 // checkHost stops a web page that has pointed its own name at loopback, and so
 // passes for the same origin. Such a page has no token.
+// It also asks for a token where a relay has brought the request from another address than loopback, as far as its Host shows that.
 func (r *Resolver) checkHost(h *Head) *api.Problem {
 	if checked := r.checkedHost.Load(); !h.Peer.OnLoopback() || len(h.Header.Host()) == 0 || checked != nil && string(h.Header.Host()) == *checked {
 		return nil
 	}
 	host := HostOf(string(h.Header.Host()))
-	_, notIP := netip.ParseAddr(host)
-	if notIP != nil && !IsLocalhost(host) && !r.AnswersTo(host) {
+	switch address, notIP := netip.ParseAddr(host); {
+	case IsLocalhost(host), r.AnswersTo(host), address.Unmap().IsLoopback(), address.IsUnspecified():
+	case notIP == nil && r.RequiresToken(false):
+		return api.Problemf(api.Unauthorized, "This request was sent to %s, and not to loopback, so it needs a token: send one, or have the operator list that address in --allowed-hosts.", address)
+	case notIP != nil:
 		return api.Problemf(api.Forbidden, "This cluster has no tokens and does not answer to the host %.80q: use 127.0.0.1 or localhost, or have the operator allow that name.", host)
 	}
 	r.checkedHost.Store(new(string(h.Header.Host())))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/sigv4"
 )
@@ -58,7 +59,7 @@ func (c *claims) bySignatureAlone() bool {
 	return c.signature != nil && c.signature.Presigned() && c.secret.value == ""
 }
 
-// signerOf returns the token with which a request is signed. Where none is required, any other secret stands for none.
+// signerOf returns the token with which a request is signed. Where none is required, another secret may stand for none.
 func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signature, required bool, w Waiter) (Token, *api.Problem) {
 	now := time.Now()
 	if err := signature.Cover(h.Header, h.URL.SignedPath, h.URL.Query); err != nil {
@@ -68,7 +69,8 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 	if !known {
 		var err error
 		w.BeforeWait()
-		signer, err = r.Tokens.FindSigner(ctx, signature, now)
+		signer, err = r.Tokens.FindSigner(ctx, signature, h.Peer.searcher(), now)
+		h.Peer.misSigned = signer == nil && (err == nil || h.Peer.misSigned)
 		if w.Waited(now); err != nil {
 			return Token{}, api.ProblemOf(err)
 		}
@@ -82,6 +84,9 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 	case required:
 		return Token{}, api.Problemf(api.Unauthorized, "The request is not signed with a token of this cluster: make your token the secret access key, "+
 			"and if it is from before a restore or an upgrade, the session token (AWS_SESSION_TOKEN) as well.")
+	case !r.Tokens.StandsForNone(signature):
+		return Token{}, api.Problemf(api.Unauthorized, "The request is not signed with a token of this cluster, which has tokens: make your token the secret access key, "+
+			"and if it is from before a restore or an upgrade, the session token (AWS_SESSION_TOKEN) as well. If you have no token, use the secret %s.", access.NoSecret)
 	case r.AnswersTo(h.URL.Endpoint):
 		return Token{signature: signature}, nil
 	}
