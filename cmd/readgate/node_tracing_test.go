@@ -71,8 +71,8 @@ func TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName(t *testing.T) {
 	token := regexp.MustCompile(`rg_\w+`).FindString(runProgram(t, "token", "issue", "ann", "--read", "a/", "--url", url))
 	endless := strings.Repeat("y", 10_000)
 	for _, r := range [][3]string{
-		{"GET", "/t/" + token + "/s/" + token + "/v1/shards/t/" + token},
 		{"GET", "/t/" + token + "/s/one/v1/shards/t/" + token},
+		{"GET", "/t/" + token + "/s/" + token + "/v1/shards/t/" + token},
 		{"DELETE", "/v1/admin/tokens/" + token + "?access_token=" + token},
 		{"POST", "/s/one/v1/commits", `{"writes": [{"shard": "` + endless + `", "content": ""}]}`},
 	} {

@@ -18,7 +18,6 @@ import (
 const (
 	refreshTimeout = time.Second
 
-	errNoServer rpc.Error = "the node has no server yet"
 	errNewerMap rpc.Error = "the node has a newer map, which may list nodes that were not asked"
 )
 
@@ -33,12 +32,11 @@ func (r *refreshCall) Fields(c *wire.Codec) { wire.Int(c, &r.epoch) }
 
 // answerRefresh fetches the table. The leader is among those asked, and so tells a caller whose map is out of date.
 func (n *Node) answerRefresh(ctx context.Context, call *refreshCall) (*rpc.None, error) {
-	refresh := n.tokens.refresh.Load()
-	if refresh == nil {
-		return nil, errNoServer
-	}
 	m := n.directory.Map()
-	err := (*refresh)(ctx)
+	var err error
+	if refresh := n.tokens.refresh.Load(); refresh != nil { // a node that has no server yet has no copy
+		err = (*refresh)(ctx)
+	}
 	if err == nil && m != nil && m.Epoch > call.epoch {
 		err = errNewerMap
 	}
