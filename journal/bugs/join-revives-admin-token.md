@@ -16,7 +16,7 @@ and is then checked like an issued one: against a fresh table before anything is
 **What lost.** A node cannot take a token that differs from its peers' for a retired one: each node may be given its own, and they differ during every replacement.
 A token of its own for each new host would break every script that uses the first token at any node.
 
-**What is left.** A host that has never reached a quorum takes its file's token for a vouch and for its status. That needs `token retire`, and a `cluster.secret` that still has the old token. After a rotation such a host is admitted by nobody, and [the old token is always retired](rerun-keeps-old-admin-token.md).
+**What is left.** A host that has never reached a quorum takes its file's token for a vouch and for its status. That needs `token retire`, and a `cluster.secret` that still has the old token. After a rotation such a host is admitted by nobody, and [the old token is always retired](rotate-rerun-keeps-old-token.md).
 While the host reaches no peer that has a copy of the table, no fix is possible. Its files are the same whether or not the token was retired, and if it was not, the host must take the vouch that brings an emptied cluster back.
 If it does reach such a peer, it could ask that for the retired hashes before it takes a vouch. That has not been tried.
 

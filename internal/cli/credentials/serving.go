@@ -23,6 +23,8 @@ const (
 	pollInterval = 2 * time.Second
 	// repeatInterval is how often a problem that lasts is logged again.
 	repeatInterval = time.Hour
+	// maxNamesBytes bounds the names of authorities in a handshake. Java takes no message over 32 KiB.
+	maxNamesBytes = 30 << 10
 )
 
 // ServingFiles names the PEM files with which a node serves agents over TLS.
@@ -43,6 +45,8 @@ type servingVersion struct {
 	source      []byte // the files, joined
 	pair        tls.Certificate
 	authorities *x509.CertPool
+	// named is the authorities again, by whose names a client picks its certificate, or nil if they are too many to send.
+	named *x509.CertPool
 	// The chain is valid only between these.
 	notBefore, notAfter time.Time
 }
@@ -80,6 +84,10 @@ func (s *Serving) reload() (changed bool, err error) {
 	if s.files.ClientAuthorities != "" && !next.authorities.AppendCertsFromPEM(authorities) {
 		return false, fmt.Errorf("%s holds no PEM certificate", s.files.ClientAuthorities)
 	}
+	//nolint:staticcheck // it is deprecated only for the system's pool
+	if len(bytes.Join(next.authorities.Subjects(), []byte{0, 0})) <= maxNamesBytes {
+		next.named = next.authorities
+	}
 	next.notBefore, next.notAfter = next.pair.Leaf.NotBefore, next.pair.Leaf.NotAfter
 	for _, der := range next.pair.Certificate[1:] {
 		issuer, err := x509.ParseCertificate(der)
@@ -116,8 +124,14 @@ func (s *Serving) Expiry() time.Time { return s.current.Load().notAfter }
 func (s *Serving) TLS() *tls.Config {
 	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.current.Load().pair, nil }}
 	if s.files.ClientAuthorities != "" {
-		// Not ClientCAs, which is fixed once the server has started.
+		// VerifyConnection also checks a resumed session against the present authorities.
 		config.ClientAuth, config.VerifyConnection = tls.RequestClientCert, s.verifyClient
+		plain := config.Clone()
+		config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			own := plain.Clone()
+			own.ClientCAs = s.current.Load().named
+			return own, nil
+		}
 	}
 	return config
 }

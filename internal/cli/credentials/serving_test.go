@@ -135,16 +135,19 @@ func TestClientCertificateNamesTheSession(t *testing.T) {
 	}{
 		{[]tls.Certificate{ann}, "PUT", "/v1/shards/a", "position"},
 		{[]tls.Certificate{bob}, "PUT", "/v1/shards/a", "unread_target"},
+		{[]tls.Certificate{server, ann}, "GET", "/v1/session", `"shard":"a"`}, // it picks by the authorities that it is told
 		{[]tls.Certificate{impostor}, "PUT", "/v1/shards/a", "no answer"},
 		{nil, "PUT", "/v1/shards/a", "no_session"},
 		{nil, "GET", "/s/ann/v1/session", `"shard":"a"`},
 	} {
-		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: c.as}, DisableKeepAlives: true}
+		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: c.as, NextProtos: []string{"h2", "http/1.1"}}, DisableKeepAlives: true}
 		got := "no answer"
 		resp, err := transport.RoundTrip(must(http.NewRequestWithContext(t.Context(), c.method, "https://"+listener.Addr().String()+c.path, nil)))
 		if err == nil {
 			got = string(must(io.ReadAll(resp.Body)))
-			resp.Body.Close()
+			if resp.Body.Close(); resp.TLS.NegotiatedProtocol != "http/1.1" {
+				t.Errorf("the protocol is %q", resp.TLS.NegotiatedProtocol)
+			}
 		}
 		if !strings.Contains(got, c.want) {
 			t.Errorf("%s %s: got %s, want %s", c.method, c.path, got, c.want)
