@@ -62,6 +62,8 @@ func (o *leaderState) cutIndex() uint64 {
 		return min(byMajority, byPresent)
 	case bytes > o.LogBytes/2:
 		return min(byMajority, byStoring)
+	case !o.current.Formed: // the founder may have the only copies, and makes them again from the log if it loses them
+		return 0
 	default:
 		return byAll
 	}

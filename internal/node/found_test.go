@@ -11,6 +11,7 @@ import (
 
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
 )
 
@@ -95,6 +96,32 @@ func TestAFoundingThatLosesPowerIsFinishedByTheSameCommand(t *testing.T) {
 				}
 				s.AwaitReady()
 				s.Run("owner put plan 1 => accepted v1")
+			})
+		})
+	}
+}
+
+// The votes are shared out before the partitions, which until then only the founder has.
+func TestAClusterFormsThoughItsFounderLosesTheOnlyCopies(t *testing.T) {
+	for _, after := range []time.Duration{3 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.empty(s.all()...)
+				for i := range s.Nodes {
+					s.Restart(i)
+				}
+				mend := s.lose(rpc.Copy, anyNode, anyNode)
+				s.must(s.found(0, 3))
+				time.Sleep(after)
+				if s.Nodes[1].Status().Formed {
+					t.Fatal("the cluster formed without copies")
+				}
+				s.empty(0)
+				mend()
+				s.Restart(0)
+				s.AwaitReady()
+				s.Run("owner put plan 1 => accepted v1")
+				s.on(2, "auditor get plan => v1 1")
 			})
 		})
 	}
