@@ -24,6 +24,10 @@ const (
 	Search QuestionKind = "search"
 )
 
+// Feed is asked of a folder by a page of the feed of changes that reaches the present: has anything more been written there?
+// It needs version 8.
+const Feed Question = "changes"
+
 // Of returns the question of this kind about a text.
 func (k QuestionKind) Of(text string) Question {
 	if k == Outline || k == Exists {

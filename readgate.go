@@ -62,7 +62,7 @@ type Subject struct {
 	Question Question // set for a part, and with Listing for a search
 }
 
-// IsSearch reports whether the subject is a search.
+// IsSearch reports whether the subject is a search, or the Feed of a folder.
 func (s Subject) IsSearch() bool { return s.Listing && s.Question != "" }
 
 // Whole reports whether the subject is all of a shard.

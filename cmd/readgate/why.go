@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/monitor"
 	"readgate/internal/server/operator"
@@ -148,6 +149,8 @@ func describeChange(of *operator.Read, c operator.Change) string {
 	switch search := of.Listing && of.Part != ""; {
 	case search && c.By == "":
 		return fmt.Sprintf("%d: its answer cannot be checked again", c.Version)
+	case of.Part == readgate.Feed:
+		return fmt.Sprintf("%d: %s wrote a shard beneath it", c.Version, plain(c.By))
 	case search:
 		return fmt.Sprintf("%d: %s wrote a shard that now changes its answer", c.Version, plain(c.By))
 	case of.Listing:

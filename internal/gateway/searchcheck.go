@@ -65,7 +65,9 @@ func (g *Gateway) searchesAmong(reads []session.Counted, at readgate.Position, a
 		r.key = checkedKey{readgate.KeyID(readgate.KeyID(r.ID(), r.own), string(r.Question)), r.Version}
 		r.through = g.checkedSearches.raise(r.key, r.Version)
 		var err error
-		if r.search, err = grep.Of(r.Subject); err == nil {
+		if r.Question == readgate.Feed {
+			r.search = &grep.Search{Folder: r.Name}
+		} else if r.search, err = grep.Of(r.Subject); err == nil {
 			c := wire.Reader([]byte(r.Answer))
 			r.answer.fields(&c, r.search)
 			err = c.Finish()
@@ -87,8 +89,13 @@ func (r *searchRead) giveUp(at readgate.Position) {
 // shard that has been written by then and that any of them has yet to be checked against.
 func (w *searchWork) check(ctx context.Context, searches []*searchRead, at readgate.Position, written []string) error {
 	searches = slices.DeleteFunc(slices.Clone(searches), func(r *searchRead) bool { return r.stale != nil || r.through >= at })
+	var feeds []*searchRead
 	byFolder := map[string][]*searchRead{}
 	for _, r := range searches {
+		if r.Question == readgate.Feed {
+			feeds = append(feeds, r)
+			continue
+		}
 		folder := r.search.Folder
 		if len(written) > 0 {
 			folder = "" // none is listed, so all go together
@@ -117,7 +124,7 @@ func (w *searchWork) check(ctx context.Context, searches []*searchRead, at readg
 			return err
 		}
 	}
-	return nil
+	return forEachOn(maxParallelChecks, feeds, func(r *searchRead) error { return r.checkFeed(ctx, w.g, at, written) })
 }
 
 const maxParallelChecks = 16

@@ -40,7 +40,7 @@ func (s *searching) folders() (claim *sequencer.Folders) {
 		} else if claim == nil {
 			claim = &sequencer.Folders{Quick: s.quickCheck}
 		}
-		claim.Add(sequencer.Folder{Prefix: r.search.Folder, Since: r.through, NamesOnly: !r.search.ReadsContent()})
+		claim.Add(sequencer.Folder{Prefix: r.search.Folder, Since: r.through, NamesOnly: !r.search.ReadsContent() && r.Question != readgate.Feed})
 	}
 	return claim
 }

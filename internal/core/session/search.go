@@ -6,8 +6,12 @@ package session
 //   - A search is recorded after it has run, since only then is it known which shards it shows.
 //     Each of those has a record like that of a HEAD.
 //   - If two records have the same answer, the later stands for both, since it excuses fewer of the session's own writes.
+//   - A read of a folder's feed of changes is a search without an answer, so the oldest of those stands for the rest.
 
-import "readgate/internal/core/event"
+import (
+	"readgate"
+	"readgate/internal/core/event"
+)
 
 func (r *record) isSearch() bool { return r.listing && r.part }
 
@@ -25,7 +29,7 @@ func (s *State) backdate(r *record, read *event.Read) {
 func (s *State) countSearches() (n int) {
 	for p := range s.pages.all() {
 		for i := range p.records {
-			if r := &p.records[i]; r.isSearch() && (i == 0 || !s.sameSubject(r, &p.records[i-1])) {
+			if r := &p.records[i]; r.isSearch() && s.subject(r).Question != readgate.Feed && (i == 0 || !s.sameSubject(r, &p.records[i-1])) {
 				n++
 			}
 		}

@@ -29,7 +29,7 @@ import (
 // text that is too long for the log, \n for a line break and \s for a space.
 // A part is named as in plan?outline or plan?section:Risks.
 //
-// The requests are get, head, list, search, reads, reset, and a commit of writes joined
+// The requests are get, head, list, search, feed, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT, insert SHARD LINE TEXT, duplicate FROM TO and delete.
 // "keep NAME..." is a reset that keeps reads, and "copy SESSION [NAME...]" a fork or a join.
 // "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
@@ -125,6 +125,8 @@ func (s *Script) Do(line string) string {
 		do = r.list
 	case "search":
 		do = r.search
+	case "feed":
+		do = r.feed
 	case "reads":
 		do = r.reads
 	case "reset", "keep":
@@ -264,8 +266,8 @@ func (r *request) reads(ctx context.Context) (answer []string, err error) {
 }
 
 func (r *request) describe(read readgate.Read) string {
-	if read.IsSearch() {
-		return read.Name + "?search"
+	if kind, _ := read.Question.Split(); read.IsSearch() {
+		return read.Name + "?" + string(kind)
 	} else if read.Listing {
 		return read.Name + "*"
 	}

@@ -39,6 +39,7 @@ type Gateway interface {
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
 	Restoring() error
+	Remember(ctx context.Context, session string, w gateway.Waiter) error
 	BehindHTTPProxy() bool
 	InParts(shard string) bool
 	HasParts() bool
@@ -51,7 +52,7 @@ type Gateway interface {
 	Search(context.Context, gateway.SearchRequest) (gateway.Matches, []gateway.Receipt, error)
 	Commits(context.Context, record.Query) (*record.Page, error)
 	RecordReach(context.Context) (record.Reach, error)
-	ReadChanges(ctx context.Context, session string, named gateway.Named, page *record.Page) (gateway.Receipt, error)
+	ReadChanges(context.Context, gateway.ChangesRequest) ([]gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)

@@ -2,12 +2,16 @@ package api
 
 import (
 	"context"
+	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/goccy/go-json/jsontext"
 
+	"readgate"
 	"readgate/internal/core/record"
+	"readgate/internal/gateway"
 )
 
 // DefaultPageCommits is the number of commits on a page of the feed of changes.
@@ -23,14 +27,29 @@ func (c *Caller) MayFollow(prefix string) *Problem {
 	return c.mayReadFolder(prefix)
 }
 
-// ShowChanges records a page of the feed for the session, and adds it to out as JSON.
-func (c *Caller) ShowChanges(ctx context.Context, page *record.Page, out []byte) ([]byte, *Problem) {
-	if c.Session != "" && len(page.Commits) > 0 {
-		receipt, err := c.Gateway.ReadChanges(ctx, c.Session, c.Named, page)
-		if p := c.took(ctx, receipt, err); p != nil {
-			return nil, p
+const staleFeedDetail = `Nothing was written, because %s changed after you read it: for each "feed" under "stale", get /v1/changes with exactly its "prefix" until "more" is false, ` +
+	`then read again all else that is named there and each shard on those pages, revise your plan, then send a new commit with a new idempotency key, if you use one.`
+
+func (c *Caller) feedLink(of readgate.Read) string {
+	prefix := strings.ReplaceAll(url.QueryEscape(of.Name), "+", "%20") // which has only one meaning
+	return c.LinkPrefix + "/v1/changes?prefix=" + prefix + "&since=" + strconv.FormatUint(uint64(of.Version), 10) + c.LinkQuery
+}
+
+// ShowChanges records a page of the feed, and adds it to out as JSON. It supplies the request's session.
+func (c *Caller) ShowChanges(ctx context.Context, request gateway.ChangesRequest, out []byte) ([]byte, *Problem) {
+	page := request.Page
+	if c.Session != "" {
+		request.Session, request.Named, request.Arrived = c.Session, c.Named, c.Arrived
+		receipts, err := c.Gateway.ReadChanges(ctx, request)
+		if err != nil {
+			return nil, ProblemOf(err)
 		}
-	} else if err := c.Grant.Check(ctx); err != nil {
+		for _, receipt := range receipts {
+			c.Delivery.Add(receipt)
+		}
+	}
+	if err := c.Grant.Check(ctx); err != nil {
+		c.Withhold()
 		return nil, ProblemOf(err)
 	}
 	out = append(out, `{"commits":[`...)

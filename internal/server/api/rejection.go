@@ -66,6 +66,11 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		}
 		s := Stale{Subject: subjectOf(r.Subject), Read: r.Version, Current: r.Current, By: c.Grant.Describe(r.By), Carried: r.Carried}
 		switch {
+		case s.Feed:
+			if !c.hasTokenInURL() {
+				s.Link = c.feedLink(r.Read)
+			}
+			names = append(names, "the feed of "+r.Name+"*")
 		case r.IsSearch():
 			if !c.hasTokenInURL() {
 				s.Link = c.searchLink(r.Subject)
@@ -94,13 +99,15 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
 	case undelivered:
 		p = Problemf(StaleRead, undeliveredDetail, some(names))
+	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Feed }):
+		p = Problemf(StaleRead, staleFeedDetail, some(names))
 	case slices.ContainsFunc(reads, func(r readgate.Stale) bool { return r.IsSearch() }):
 		p = Problemf(StaleRead, staleSearchDetail, some(names))
 	case len(reads) == 1 && reads[0].Whole() && slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil && s.Part.Add != nil }):
 		p = Problemf(StaleRead, `Nothing was written, because %s changed, and an "add" under "stale" that broke its bounds may now fit: read again all else that is named there, revise your plan, then send a new commit with a new idempotency key, and either repeat exactly that add in it or first read its whole shard.`, some(names))
-	case slices.ContainsFunc(reads, func(r readgate.Stale) bool { return r.Whole() && c.Gateway.InParts(r.Name) }):
+	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Shard != "" && s.Part == nil && c.Gateway.InParts(s.Shard) }):
 		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: read again all that is under "stale", exactly the "part" where one is named and otherwise the whole`+
 			wholeOverMCP+`, revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil }):

@@ -8,17 +8,20 @@ import (
 	"readgate/internal/gateway"
 )
 
-// A Subject names a shard, a part of one, a listing or a search. Prefix is a pointer because the
+// A Subject names a shard, a part of one, a listing, a search or a folder's feed. Prefix is a pointer because the
 // listing of everything has an empty one.
 type Subject struct {
 	Shard  string      `json:"shard,omitzero"`
 	Prefix *string     `json:"prefix,omitzero"`
 	Part   *Part       `json:"part,omitzero"`
 	Search *grep.Query `json:"search,omitzero"`
+	Feed   bool        `json:"feed,omitzero"`
 }
 
 func subjectOf(s readgate.Subject) Subject {
-	if s.IsSearch() {
+	if s.Question == readgate.Feed {
+		return Subject{Prefix: &s.Name, Feed: true}
+	} else if s.IsSearch() {
 		return Subject{Prefix: &s.Name, Search: new(grep.QueryOf(s.Question))}
 	} else if s.Listing {
 		return Subject{Prefix: &s.Name}

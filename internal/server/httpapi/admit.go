@@ -17,7 +17,11 @@ func (x *exchange) admit() *api.Problem {
 	if surplus && !x.mayBeNotice() {
 		return overloaded
 	}
-	if p := x.identify(); p != nil {
+	p := x.identify()
+	if p == nil {
+		p = x.remember()
+	}
+	if p != nil {
 		if retryable(p.Status) {
 			x.readUnidentified()
 		}
@@ -33,6 +37,17 @@ func (x *exchange) admit() *api.Problem {
 	if within, holder := x.server.cfg.WithinRate, x.caller.Grant.Holder; within != nil && holder != "" && x.needsSession() && !within(holder) {
 		x.overRate = true
 		return overRate
+	}
+	return nil
+}
+
+// remember tells a quarantine of the request's session, whatever the answer will be.
+func (x *exchange) remember() *api.Problem {
+	if !x.needsSession() || x.caller.Session == "" {
+		return nil
+	}
+	if err := x.caller.Gateway.Remember(x.ctx, x.caller.Session, identifying{x}); err != nil {
+		return api.ProblemOf(err)
 	}
 	return nil
 }

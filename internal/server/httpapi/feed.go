@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/record"
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/urltext"
@@ -26,7 +27,7 @@ const (
 
 // changes answers GET /v1/changes with the next page of commits.
 func (x *exchange) changes() *api.Problem {
-	q, p := x.feedQuery()
+	q, fromNow, p := x.feedQuery()
 	if p != nil {
 		return p
 	}
@@ -53,41 +54,46 @@ func (x *exchange) changes() *api.Problem {
 	if !page.More {
 		x.conn.nextPage = began.Add(pageGap)
 	}
+	// That nothing has happened between now and now is no news.
+	shown := gateway.ChangesRequest{Prefix: q.Prefix, Page: page, Complete: !page.More && (!fromNow || wait > 0)}
 	x.answer.page = pages.Get().(*[]byte)
-	if *x.answer.page, p = x.caller.ShowChanges(x.ctx, page, (*x.answer.page)[:0]); p != nil {
+	if *x.answer.page, p = x.caller.ShowChanges(x.ctx, shown, (*x.answer.page)[:0]); p != nil {
 		return p
+	}
+	if isGlance(x.req.Header) {
+		x.caller.Withhold()
 	}
 	x.begin(http.StatusOK)
 	x.send(jsonType, *x.answer.page)
 	return nil
 }
 
-func (x *exchange) feedQuery() (q record.Query, p *api.Problem) {
+func (x *exchange) feedQuery() (q record.Query, fromNow bool, p *api.Problem) {
 	if q.Prefix, p = urltext.Parameter(x.target.query, "prefix"); p != nil {
-		return q, p
+		return q, fromNow, p
 	}
 	if p := x.caller.MayFollow(q.Prefix); p != nil {
-		return q, p
+		return q, fromNow, p
 	}
 	if q.Limit, p = x.limit(api.DefaultPageCommits, record.MaxLimit); p != nil {
-		return q, p
+		return q, fromNow, p
 	}
 	since, p := urltext.Parameter(x.target.query, "since")
 	if since = strings.Trim(since, `"`); p != nil || since == "" { // an ETag is a position too
-		return q, p
+		return q, fromNow, p
 	}
-	if strings.EqualFold(since, "now") {
+	if fromNow = strings.EqualFold(since, "now"); fromNow {
 		reach, err := x.caller.Gateway.RecordReach(x.ctx)
 		if q.After = reach.Head; err != nil {
-			return q, api.ProblemOf(err)
+			return q, fromNow, api.ProblemOf(err)
 		}
-		return q, nil
+		return q, fromNow, nil
 	}
 	position, err := strconv.ParseUint(since, 10, 53)
 	if q.After = readgate.Position(position); err != nil {
-		return q, api.Problemf(api.BadRequest, `%.40q is not a position: send the last page's "next" as since, or since=now.`, since)
+		return q, fromNow, api.Problemf(api.BadRequest, `%.40q is not a position: send the last page's "next" as since, or since=now.`, since)
 	}
-	return q, nil
+	return q, fromNow, nil
 }
 
 // awaitChanges goes on from an empty page. It returns the first that has a commit, or an empty one once there is no reason to wait.
@@ -104,9 +110,10 @@ func (x *exchange) awaitChanges(q record.Query, page *record.Page, until time.Ti
 		q.After, q.Wait = page.Through, min(tokenInterval, time.Until(until))
 		next, err := x.caller.Gateway.Commits(ctx, q)
 		// After a failure, answer with the last empty page: it is still true, and the next request is told
-		// if the failure lasts. Do the same if the client has hung up. A page with commits would be
-		// recorded as reads, and count against the next agent that uses the session's name.
-		if err != nil || x.caller.HungUp() {
+		// if the failure lasts. If the client has hung up, that page must not say that it is the last. It would
+		// be recorded as a read, and count against the next agent that uses the session's name.
+		if left := x.caller.HungUp(); err != nil || left {
+			page.More = page.More || left
 			break
 		}
 		page = next

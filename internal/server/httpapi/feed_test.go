@@ -110,6 +110,6 @@ func (*stub) RecordReach(context.Context) (record.Reach, error) {
 	return record.Reach{}, errors.ErrUnsupported
 }
 
-func (*stub) ReadChanges(context.Context, string, gateway.Named, *record.Page) (gateway.Receipt, error) {
-	return gateway.Receipt{}, errors.ErrUnsupported
+func (*stub) ReadChanges(context.Context, gateway.ChangesRequest) ([]gateway.Receipt, error) {
+	return nil, errors.ErrUnsupported
 }

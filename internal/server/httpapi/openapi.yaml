@@ -239,7 +239,7 @@ paths:
   /v1/changes:
     get:
       operationId: listChanges
-      summary: List the accepted commits after a position, in order. Each shard that is shown counts as read, at its last version on the page.
+      summary: List the accepted commits after a position, in order. Each shard that is shown counts as read, at its last version on the page. So does the prefix, unless there is more.
       parameters:
         - $ref: "#/components/parameters/session"
         - {name: since, in: query, description: "A position, such as the next of the page before, or now. The default is 0.", schema: {type: string}}
@@ -914,8 +914,9 @@ components:
       additionalProperties: false
       properties:
         shard: {type: string}
-        prefix: &prefix {type: string, description: In place of shard for a listing or a search.}
+        prefix: &prefix {type: string, description: "In place of shard for a listing, a search or a feed."}
         search: &search {type: object, description: "The arguments of a search, but for its prefix."}
+        feed: &feed {type: boolean, description: A page of /v1/changes for the prefix reached the present. Any other session's write beneath it makes that stale.}
         part: {$ref: "#/components/schemas/Part"}
         version: {$ref: "#/components/schemas/Position"}
         carried: &carried {type: boolean, description: The read was made before the session's last accepted commit.}
@@ -930,13 +931,14 @@ components:
         shard: {type: string}
         prefix: *prefix
         search: *search
+        feed: *feed
         part: {$ref: "#/components/schemas/Part"}
         read: {$ref: "#/components/schemas/Position"}
         current: {$ref: "#/components/schemas/Position"}
         by: {type: string, description: The session that moved it.}
         carried: *carried
         diff: {type: string, description: A path on the same host. Fetching it shows the change and counts as a GET of the shard.}
-        link: {type: string, description: In place of diff for a part or a search. Fetching it reads that again.}
+        link: {type: string, description: "In place of diff for a part, a search or a feed. Fetching it reads that again."}
     Change:
       type: object
       description: The current state of something stale, with exactly one of diff, content and absent. It counts as a read, like a HEAD.

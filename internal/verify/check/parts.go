@@ -260,7 +260,7 @@ func (m *memory) permittedByPart(cm *commit, w write) bool {
 // checkStaleParts checks the entries of a stale_read that name parts. It reports whether any of those may have had another answer.
 func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 	for _, e := range cm.staleParts {
-		if e.Kind == history.Searched {
+		if e.OfFolder() {
 			needed = m.checkStaleSearch(cm, e) || needed
 			continue
 		}

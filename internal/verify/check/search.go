@@ -4,6 +4,7 @@ package check
 // names its position, and so can be held against each shard's text there. This file has what differs from a part.
 
 import (
+	"fmt"
 	"net/http"
 	"path"
 	"slices"
@@ -27,19 +28,28 @@ type searchPage struct {
 	position readgate.Position
 	matches  []history.Match
 	full     bool
+	follows  bool // it is a page of the feed, to which each version makes a difference
+}
+
+// Question returns what the page answers.
+func (p *searchPage) Question() history.Question {
+	if p.follows {
+		return history.Question{Kind: history.Followed}
+	}
+	return p.Search.Question()
 }
 
 func (p *searchPage) showsLines() bool { return p.Text != "" && !p.NamesOnly }
 
 // subjectAsked returns the shard or the folder that a question is about.
 func subjectAsked(name nameID, q history.Question) subjectID {
-	return subjectOf(name, q.Kind == history.Searched)
+	return subjectOf(name, q.OfFolder())
 }
 
 // addSearch makes the next row that of a search.
 func (t *table) addSearch(r *row, op *history.Op) {
 	r.kind, r.version, r.flag = searchFetch, op.Position, op.Unseen
-	t.searches[opID(t.rowCount)] = &searchPage{op.Part.Search(), r.shard, op.Cursor, op.Position, slices.Clone(op.Matches), op.More && !op.Unknown()}
+	t.searches[opID(t.rowCount)] = &searchPage{op.Part.Search(), r.shard, op.Cursor, op.Position, slices.Clone(op.Matches), op.More && !op.Unknown(), op.Part.Kind == history.Followed}
 }
 
 // addMatches gives each version that a search showed a row of its own, as a HEAD.
@@ -89,6 +99,8 @@ func (c *checker) shownOf(p *searchPage, sh *shard) (answer, readgate.Position) 
 // findIn returns what a version adds to the page.
 func (p *searchPage) findIn(v *version) answer {
 	switch {
+	case p.follows:
+		return answer{found, history.Sum(fmt.Append(nil, v.position))}
 	case v.presence == absent:
 		return answer{outcome: missing}
 	case v.presence == present && p.Text == "":
@@ -116,7 +128,7 @@ func (p *searchPage) findIn(v *version) answer {
 // checkSearch checks a search's answer, and that no commit was accepted for which it counted and had changed.
 func (m *memory) checkSearch(r *partRead) {
 	shards := m.covered(r.page)
-	if m.row(r.op).kind == searchFetch && !m.checkMatches(r, shards) {
+	if m.row(r.op).kind == searchFetch && !r.page.follows && !m.checkMatches(r, shards) {
 		return
 	}
 	for _, cm := range m.judged {

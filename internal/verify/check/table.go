@@ -233,7 +233,7 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 			r.kind, t.asked[opID(t.rowCount)] = partFetch, asked{op.Part, op.Kind}
 		}
 	case history.List:
-		if r.flag, r.extra = op.More, t.addDetail(op.Cursor, op); op.Part.Kind == history.Searched {
+		if r.flag, r.extra = op.More, t.addDetail(op.Cursor, op); op.Part.OfFolder() {
 			t.addSearch(&r, op)
 		}
 	default:

@@ -230,7 +230,7 @@ func (op *Op) Fields(c *wire.Codec) {
 			}
 		}
 	}
-	if c.Added(20, op.Part.Kind == Searched) {
+	if c.Added(20, op.Part.OfFolder()) {
 		wire.Int(c, &op.Position)
 		wire.Slice(c, &op.Matches)
 		c.Bool(&op.Unseen)

@@ -11,6 +11,13 @@ import (
 // Searched is the kind of question of a List that is a search. See Search.Question.
 const Searched QuestionKind = "search"
 
+// Followed is the kind of question of a List that stands for a page of GET /v1/changes which reaches the present.
+// Its Position is the page's "next", and it has no Matches.
+const Followed QuestionKind = "changes"
+
+// OfFolder reports whether the question is asked of a prefix.
+func (q Question) OfFolder() bool { return q.Kind == Searched || q.Kind == Followed }
+
 // A Search has the arguments of one that the checker can answer, as a rejection names them.
 type Search struct {
 	Text      string `json:"text,omitempty"`

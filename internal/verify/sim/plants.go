@@ -63,6 +63,7 @@ var plants = map[string]int{
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
 
 	// The feed of changes.
+	"unrecorded-quiet":             1, // that a page shows no more is no read
 	"unrecorded-change":            1, // what a page shows is no read
 	"change-current-when-recorded": 1, // an old version on it passes for a current one
 
@@ -111,7 +112,7 @@ var plants = map[string]int{
 	"blind-write-widens":     1, // a blind write leaves a read that permits a PUT
 	"blind-commit-decides":   1, // a fetch after it replaces older reads
 	"ignored-bound":          1, // an add is applied whatever its sum
-	"unrecorded-refusal":     1, // nor is what an unread_target or a 422 tells
+	"unrecorded-refusal":     1, // what an unread_target or a 422 tells is no read
 	"unrecorded-fact":        1, // a broken bound or an empty folder is no read
 	"taken-twice":            1, // a take that has lost its shard moves it all the same
 	"convoy-skips-a-seat":    1, // a commit is placed though the one that it was composed on was not

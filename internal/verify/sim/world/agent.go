@@ -314,11 +314,7 @@ func (a *agent) react(p plan, op history.Op) {
 		pick(a.forget, a.startAgain)()
 	case chance(0.85): // or else it tries again blindly
 		for _, s := range op.Stale {
-			if s.Listing {
-				a.list(s.Shard, 100)
-			} else {
-				a.fetch(s.Shard)
-			}
+			a.readAgain(s)
 		}
 	}
 }

@@ -107,11 +107,7 @@ func (k *worker) recover(op history.Op) {
 		return
 	}
 	for _, s := range op.Stale {
-		if s.Listing {
-			k.list(s.Shard, 100)
-		} else {
-			k.fetch(s.Shard)
-		}
+		k.readAgain(s)
 	}
 }
 

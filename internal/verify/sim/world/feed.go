@@ -19,6 +19,7 @@ type feedPage struct {
 		Shards, Deleted []string
 	}
 	Next readgate.Position
+	More bool
 	Code string
 }
 
@@ -28,12 +29,30 @@ func (a *agent) readChanges() {
 	if a.feedAt == 0 && chance(0.5) {
 		since = "now"
 	}
-	x := a.send(request{
-		op:     history.Op{Kind: history.Head, InFeed: true, Shard: prefix},
-		method: http.MethodGet, target: fmt.Sprintf("/v1/changes?prefix=%s&since=%s&limit=%d&wait=%s", prefix, since, pick(1, 3, 1000), pick("0", "0.3")),
-	})
-	if a.unsure = true; x.Status == http.StatusGone || x.Status == http.StatusOK && chance(0.8) {
+	if x := a.follow(prefix, since, pick(1, 3, 1000)); x.Status == http.StatusGone || x.Status == http.StatusOK && chance(0.8) {
 		a.feedAt = x.feed.Next
+	}
+}
+
+func (a *agent) follow(prefix, since string, limit int) *exchange {
+	a.unsure = true
+	return a.send(request{
+		op:     history.Op{Kind: history.Head, InFeed: true, Shard: prefix},
+		method: http.MethodGet, target: fmt.Sprintf("/v1/changes?prefix=%s&since=%s&limit=%d&wait=%s", prefix, since, limit, pick("0", "0.3")),
+	})
+}
+
+// readAgain reads what a rejection has named.
+func (a *agent) readAgain(s history.Stale) {
+	switch {
+	case s.Part.Kind == history.Followed:
+		if a.follow(s.Shard, fmt.Sprint(s.Read), 1000).Status == http.StatusGone {
+			a.follow(s.Shard, "now", 1000)
+		}
+	case s.Listing:
+		a.list(s.Shard, 100)
+	default:
+		a.fetch(s.Shard)
 	}
 }
 
@@ -51,6 +70,13 @@ func (w *world) spellOutFeeds(exchanges []*exchange) (all []*exchange) {
 		if !x.InFeed {
 			all = append(all, x)
 			continue
+		}
+		toldNothing := strings.Contains(x.target, "since=now") && strings.HasSuffix(x.target, "wait=0")
+		if !toldNothing && (x.Unknown() || x.Status == http.StatusOK && !x.feed.More) {
+			read := *x
+			read.Op = new(*x.Op)
+			read.Kind, read.InFeed, read.Part, read.Position = history.List, false, history.Question{Kind: history.Followed}, x.feed.Next
+			all = append(all, &read)
 		}
 		for i := range w.shards {
 			read := *x

@@ -127,6 +127,7 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 			Shard         string
 			Prefix        *string
 			Search        *history.Search
+			Feed          bool
 			Part          map[history.QuestionKind]any
 			Read, Current readgate.Position
 		}
@@ -146,6 +147,8 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 		var part history.Question
 		if s.Search != nil {
 			part = s.Search.Question()
+		} else if s.Feed {
+			part.Kind = history.Followed
 		}
 		for kind, value := range s.Part { // there is one at most
 			part.Kind = kind
