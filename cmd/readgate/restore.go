@@ -51,12 +51,19 @@ to its latest moment, or to that of --at or --position.`,
 		switch took := progress.end(); {
 		case err != nil:
 		case r.verifyOnly:
-			fmt.Fprintf(cmd.OutOrStdout(), "Verified %s in %v.\n", describeBackup(contents), took)
+			fmt.Fprintf(cmd.OutOrStdout(), "Verified %s in %v.\n%s", describeBackup(contents), took, doubtsOf(contents))
 		default:
-			fmt.Fprintf(cmd.OutOrStdout(), "Restored %s in %v.\n%s", describeBackup(contents), took, quarantineAdvice)
+			fmt.Fprintf(cmd.OutOrStdout(), "Restored %s in %v.\n%s%s", describeBackup(contents), took, doubtsOf(contents), quarantineAdvice)
 		}
 		return err
 	})
+}
+
+func doubtsOf(contents transfer.Contents) (paragraphs string) {
+	for _, doubt := range contents.Doubts {
+		paragraphs += "\n" + doubt + "\n"
+	}
+	return paragraphs
 }
 
 // restoring holds the flags of a restore.

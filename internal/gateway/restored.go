@@ -19,6 +19,12 @@ var RestoreSession = readgate.SystemSession("restore")
 // ErrRestored refuses a restore of a cluster that has opened.
 var ErrRestored = &readgate.Refusal{Code: readgate.PreconditionFailed, Detail: "This cluster has been restored already, and serves agents."}
 
+// ErrBegunAgain refuses what comes from a run of a restore after another has begun.
+var ErrBegunAgain = &readgate.Refusal{
+	Code:   readgate.PreconditionFailed,
+	Detail: "Another restore of this cluster has begun since this one did: let that finish, or run the restore again.",
+}
+
 var errRestoring = &readgate.Refusal{
 	Code:   readgate.Unavailable,
 	Detail: "The cluster is being restored from a backup and did nothing; send the same request again later.",
@@ -59,6 +65,8 @@ func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.CommitRequest.Session == RestoreSession && c.Directory.Map().Settings.Awaits == 0:
 		return &judgement{refusal: ErrRestored}, nil
+	case c.RestoreFloor != 0 && c.RestoreFloor < c.Directory.Map().Settings.Floor:
+		return &judgement{refusal: ErrBegunAgain}, nil
 	case c.quarantined() && !c.mends():
 		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
 	case c.view.Quarantined && !c.Forced && !c.mends():

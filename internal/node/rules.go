@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 )
 
 const (
@@ -53,13 +54,17 @@ func (n *Node) chooseUnstored(ctx context.Context, choices cluster.Choices) (clu
 
 // change proposes what choose makes of the current settings, until that changes nothing.
 func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster.Choices) (cluster.Settings, error) {
-	for {
+	for proposed := false; ; proposed = true {
 		current, err := n.gateway.Settings(ctx)
 		if err != nil {
 			return current, err
 		}
 		choices := choose(current)
 		next, err := current.With(choices)
+		if err == nil && next == current && proposed {
+			// This does nothing but take a position, so that a backup has one with the new settings. If it fails, the next request takes one.
+			_ = n.gateway.Partitions.Spend(ctx, 0, new(event.Spent))
+		}
 		if err != nil || next == current {
 			return current, err
 		}

@@ -126,6 +126,8 @@ func weight(err error) int {
 	case !refused || p.Status >= http.StatusTooManyRequests:
 		return 0
 	case p.Status == http.StatusGone:
+		return 3
+	case p.Status == http.StatusPreconditionFailed:
 		return 2
 	}
 	return 1

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 )
 
 // A chain is a base, and segments that follow it with no position left out. Each ends after the one before.
@@ -127,8 +128,15 @@ func (m Moment) exceeds(p Point) bool { return m.Position > p.Position || m.Time
 // Commits are dated by the leader's clock, and objects by that of the follower's node. So a time is looked for among the commits, this far to either side of where the names put it.
 const clockSkew = time.Minute
 
-// resolve returns a moment's point, and the shortest chain to it. The place reaches to end, though perhaps only by objects that c leaves out.
-func (p *Place) resolve(ctx context.Context, c catalog, end Point, m Moment) (at Point, found chain, err error) {
+// A target is the point that a moment stands for.
+type target struct {
+	Point
+	// settings are set for a time, if they are known. They may have been chosen since the position.
+	settings cluster.Choices
+}
+
+// resolve returns a moment's target, and the shortest chain to it. The place reaches to end, though perhaps only by objects that c leaves out.
+func (p *Place) resolve(ctx context.Context, c catalog, end Point, m Moment) (at target, found chain, err error) {
 	if m == (Moment{}) {
 		m.Position = end.Position
 	}
@@ -156,20 +164,26 @@ func (p *Place) resolve(ctx context.Context, c catalog, end Point, m Moment) (at
 	return at, chainFrom(bases[len(bases)-1], c.segments).upTo(at.Position), nil
 }
 
-// pointOf finds a moment in a chain that reaches it: just before the first commit that comes later.
-func (p *Place) pointOf(ctx context.Context, c chain, m Moment) (Point, error) {
+// pointOf finds a moment in a chain that reaches it: just before the first commit, or change of the settings, that comes later.
+func (p *Place) pointOf(ctx context.Context, c chain, m Moment) (target, error) {
 	first := slices.IndexFunc(c.segments, func(s piece) bool { return !m.follows(s.Point) })
 	if first < 0 {
-		return c.end(), nil
+		return target{Point: c.end()}, nil
 	}
-	at := c.before(first)
+	at := target{Point: c.before(first)}
 	for i, segment := range c.segments[first:] {
 		if at.Position == m.Position || i > 0 && c.before(first+i).Time.Sub(m.Time) > clockSkew {
 			break
 		}
-		commits, err := p.commits(ctx, segment, at.Position, segment.Position)
+		header, commits, err := p.commits(ctx, segment, at.Position, segment.Position)
 		if err != nil {
 			return at, err
+		}
+		if m.Position == 0 && header.SettingsSince != 0 {
+			if time.UnixMilli(header.SettingsSince).After(m.Time) {
+				break
+			}
+			at.settings = header.Settings
 		}
 		for _, commit := range commits {
 			switch made := (Point{commit.Position, time.UnixMilli(commit.WallMillis)}); {
@@ -177,12 +191,12 @@ func (p *Place) pointOf(ctx context.Context, c chain, m Moment) (Point, error) {
 			case m.follows(made):
 				at.Time = made.Time
 			default:
-				return m.or(Point{made.Position - 1, at.Time}), nil
+				return target{m.or(Point{made.Position - 1, at.Time}), at.settings}, nil
 			}
 		}
 		at.Position = segment.Position
 	}
-	return m.or(at), nil
+	return target{m.or(at.Point), at.settings}, nil
 }
 
 // or fills in from a point what the moment leaves open.

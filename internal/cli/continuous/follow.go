@@ -45,6 +45,10 @@ type follower struct {
 	base piece
 	// No base up to broken leads to the latest moment. The cluster has been told so of those up to reported.
 	broken, reported readgate.Position
+	// unclaimed is set while the tail has stored segments, but has never seen that no copy of the cluster does so too.
+	unclaimed bool
+	// A base after stuckAt is wanted, since the cluster cannot give the next segment.
+	stuckAt readgate.Position
 }
 
 // Follow keeps the backup up to date until ctx ends, and then saves the last commits.
@@ -57,6 +61,9 @@ func Follow(ctx context.Context, cfg Config) error {
 	t, k, c := &tail{follower: f}, f.newKeeper(), f.newChecker()
 	if err := t.resume(ctx); err != nil {
 		return err
+	}
+	if _, err := t.step(ctx); isFinal(err) { // before a copy's keeper can change anything
+		return fmt.Errorf("cannot follow into %s: %w", f.Place.Name, err)
 	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.repeat(running, "cannot save the latest commits", nil, t.step) })
@@ -171,8 +178,6 @@ func (f *follower) repeat(ctx context.Context, failure string, wake <-chan struc
 		}
 	}
 }
-
-var errForked = errors.New("it has commits that this cluster never made, so one of two clusters is a copy of the other's disks: give each a place of its own")
 
 // isFinal reports whether only an operator can mend an error.
 func isFinal(err error) bool {

@@ -39,10 +39,12 @@ type keeper struct {
 
 func (k *keeper) step(ctx context.Context) (pause time.Duration, err error) {
 	pause = k.period()
-	stored, now, err := k.survey(ctx)
+	stored, present, err := k.survey(ctx)
 	if err != nil {
 		return pause / 4, err
 	}
+	now := present.Time
+	maps.DeleteFunc(k.readings, func(base piece, _ reading) bool { return !slices.Contains(stored.bases, base) })
 	k.noteFailedDrop(ctx, errors.Join(k.Place.Store.Sweep(ctx, basesDir, isOurs), k.Place.Store.Sweep(ctx, segmentsDir, isOurs)))
 	switch err = k.offerBase(ctx, stored); {
 	case err == nil:
@@ -50,13 +52,18 @@ func (k *keeper) step(ctx context.Context) (pause time.Duration, err error) {
 	case errors.Is(err, ErrGap), errors.Is(err, errNoBase), errors.Is(err, errDropped):
 		err = nil
 	}
+	var unclaimed bool
+	if k.locked(func() { unclaimed = k.unclaimed }); unclaimed && len(stored.bases) > 0 { // they may be another cluster's
+		return pause / 4, err
+	}
 	// A gap may be that of a full place, which has no room for the next base until this is done.
 	k.noteFailedDrop(ctx, k.drop(ctx, stored.bases, now))
 	if !k.baseDue(stored, now) {
 		return pause, err
 	}
 	if time.Since(k.taken) >= k.backoff {
-		failure := k.takeBase(ctx)
+		began := time.Now()
+		failure := k.cluster.base(ctx, func(body io.Reader) error { return k.storeBase(ctx, body, began) })
 		if failure == nil {
 			k.taken, k.backoff = time.Now(), min(max(2*k.backoff, pause/4), maxBaseBackoff)
 			return 0, err
@@ -64,19 +71,6 @@ func (k *keeper) step(ctx context.Context) (pause time.Duration, err error) {
 		err = failure
 	}
 	return pause / 4, err
-}
-
-// survey returns the bases, the segments after the newest, and the cluster's time.
-func (k *keeper) survey(ctx context.Context) (stored catalog, now time.Time, err error) {
-	if stored, err = k.newest(ctx); err != nil {
-		return stored, now, err
-	}
-	maps.DeleteFunc(k.readings, func(base piece, _ reading) bool { return !slices.Contains(stored.bases, base) })
-	present, err := k.cluster.lineage(ctx)
-	if err == nil && len(stored.bases) > 0 && stored.end().Position > present.Position {
-		err = errForked
-	}
-	return stored, present.Time, err
 }
 
 // offerBase gives the checker the newest base, once that has been read back.
@@ -121,7 +115,7 @@ func (k *keeper) baseDue(stored catalog, now time.Time) (due bool) {
 		return true
 	}
 	c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
-	k.locked(func() { due = c.base.Position <= k.broken })
+	k.locked(func() { due = c.base.Position <= max(k.broken, k.stuckAt) })
 	return due || c.outgrown() || now.Sub(c.base.Time) >= min(k.Keep, maxBaseAge)
 }
 
@@ -141,21 +135,16 @@ func (c chain) outgrown() bool {
 	return cost >= baseRatio*max(c.base.bytes, leastBaseBytes)
 }
 
-func (k *keeper) takeBase(ctx context.Context) error {
-	began := time.Now()
-	answer, err := k.cluster.base(ctx)
-	if err != nil {
-		return err
-	}
-	defer answer.Body.Close()
+// storeBase stores the archive of a whole backup.
+func (k *keeper) storeBase(ctx context.Context, body io.Reader, began time.Time) error {
 	var start bytes.Buffer // the name comes from the header
-	in, err := archive.NewReader(io.TeeReader(answer.Body, &start))
+	in, err := archive.NewReader(io.TeeReader(body, &start))
 	if err != nil {
 		return err
 	}
 	base := piece{dir: basesDir, Point: Point{in.Header.Position, time.UnixMilli(in.Header.WallMillis)}, lineage: k.lineage}
 	if err := k.Place.Store.Stream(ctx, base.name(), func(out io.Writer) error {
-		_, err := transfer.Pack(ctx, io.MultiReader(&start, answer.Body), out, transfer.Unseen{})
+		_, err := transfer.Pack(ctx, io.MultiReader(&start, body), out, transfer.Unseen{})
 		return err
 	}); err != nil {
 		return err

@@ -2,10 +2,13 @@ package continuous
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/backups"
 	"readgate/internal/server/operator"
@@ -34,10 +37,44 @@ func (n *nodes) report(ctx context.Context, report backups.Report) error {
 }
 
 func (n *nodes) segment(ctx context.Context, query operator.SegmentQuery, read func(io.Reader) error) error {
-	return n.Get(ctx, query.Path()+"&"+n.only, read)
+	return n.Get(ctx, query.Path()+"&dated&"+n.only, read)
 }
 
-// base asks only the node in use, since its answer goes straight into the place.
-func (n *nodes) base(ctx context.Context) (*http.Response, error) {
-	return n.Current().Open(ctx, http.MethodGet, operator.BackupPath+"?"+n.only, nil, nil)
+var errLeft = errors.New("the node is silent, and another serves")
+
+// base calls read with a whole backup. A node may well pause in that, for its work or for the cluster's. So it is
+// given up only if it has been silent for the patience, and has been left for another in other requests too.
+func (n *nodes) base(ctx context.Context, read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	node, body := n.Current(), new(awaitedReader)
+	body.since.Store(new(time.Now()))
+	go func() {
+		for wait.For(ctx, patience/4) {
+			if since := body.since.Load(); since != nil && time.Since(*since) > patience {
+				if _, err := n.lineage(ctx); err == nil && n.Current() != node && body.since.Load() == since {
+					cancel(errLeft)
+				}
+			}
+		}
+	}()
+	answer, err := node.Open(ctx, http.MethodGet, operator.BackupPath+"?"+n.only, nil, nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	body.Reader = answer.Body
+	return read(body)
+}
+
+// An awaitedReader shows since when a read has been waiting, if one is.
+type awaitedReader struct {
+	io.Reader
+	since atomic.Pointer[time.Time]
+}
+
+func (r *awaitedReader) Read(p []byte) (int, error) {
+	r.since.Store(new(time.Now()))
+	defer r.since.Store(nil)
+	return r.Reader.Read(p)
 }

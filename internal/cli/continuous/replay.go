@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/server/access"
 	"readgate/internal/storage/archive"
 	"readgate/internal/storage/delta"
 )
@@ -22,11 +21,10 @@ import (
 // meets whole content. So each shard is built once, and only deltas are held. To go forward would take
 // room for every shard's content, and would build every version that there ever was.
 type replay struct {
-	visit      func(archive.Record) error
-	partitions int
-	done       map[readgate.ID]bool
-	pending    map[readgate.ID]*pendingShard
-	keys       map[int][]readgate.ID // by partition
+	visit   func(archive.Record) error
+	done    map[readgate.ID]bool
+	pending map[readgate.ID]*pendingShard
+	keys    map[int][]readgate.ID // by partition
 }
 
 // A pendingShard is one whose wanted version still lacks its base.
@@ -44,8 +42,8 @@ const (
 )
 
 // replay visits the records of the backup at a position, which lies in the chain's last segment or is its base's.
-func (p *Place) replay(ctx context.Context, c chain, at readgate.Position, partitions int, visit func(archive.Record) error) error {
-	r := replay{visit, partitions, map[readgate.ID]bool{}, map[readgate.ID]*pendingShard{}, map[int][]readgate.ID{}}
+func (p *Place) replay(ctx context.Context, c chain, at readgate.Position, visit func(archive.Record) error) error {
+	r := replay{visit, map[readgate.ID]bool{}, map[readgate.ID]*pendingShard{}, map[int][]readgate.ID{}}
 	if err := p.eachCommitBackward(ctx, c, at, r.commit); err != nil {
 		return err
 	}
@@ -93,7 +91,7 @@ func (p *Place) eachCommitBackward(ctx context.Context, c chain, at readgate.Pos
 			next := make(chan loaded, 1)
 			ahead <- next
 			go func() {
-				commits, err := p.commits(ctx, segment, c.before(i).Position, at)
+				_, commits, err := p.commits(ctx, segment, c.before(i).Position, at)
 				next <- loaded{commits, err, weight}
 			}()
 		}
@@ -160,13 +158,6 @@ func (r *replay) whole(id readgate.ID, shard *archive.Shard) error {
 		if shard, err = s.build(shard.Content); err != nil {
 			return fmt.Errorf("version %d of %.80q is not what was committed: %w", s.version, s.name, err)
 		}
-	}
-	retired, err := access.RetiredEpochs(shard.Name, shard.Content)
-	for partition := 0; partition < r.partitions && len(retired) > 0 && err == nil; partition++ {
-		err = r.visit(&archive.Keys{Partition: partition, Spent: event.Spent{Retired: retired, FromBackup: true}})
-	}
-	if err != nil {
-		return err
 	}
 	return r.visit(shard)
 }

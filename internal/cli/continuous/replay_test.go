@@ -32,6 +32,9 @@ type past struct {
 	skew    time.Duration // of the clock that dates the objects
 	commits []commit
 	states  []map[string]archive.Shard // by half the position
+	// settings go in the next object, and more in its span.
+	settings cluster.Choices
+	more     bool
 }
 
 const pastLineage, pastEnd = 7, 80
@@ -48,7 +51,7 @@ func newPast(t *testing.T, seed uint64) *past {
 	must(t, err)
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	must(t, err)
-	p, rng := &past{place, t, packer, 0, nil, []map[string]archive.Shard{{}}}, rand.New(rand.NewPCG(seed, 0))
+	p, rng := &past{place, t, packer, 0, nil, []map[string]archive.Shard{{}}, cluster.Choices{}, false}, rand.New(rand.NewPCG(seed, 0))
 	versions := map[string]readgate.Position{}
 	for position := readgate.Position(2); position <= pastEnd; position += 2 {
 		c := commit{Commit: archive.Commit{Position: position, WallMillis: int64(position) * 1000, Key: readgate.ID{byte(position)}}}
@@ -81,7 +84,7 @@ func (p *past) store(dir string, span *archive.Span, position readgate.Position,
 		which.after = span.After
 	}
 	var plain bytes.Buffer
-	out := archive.NewWriter(&plain, archive.Header{ID: pastLineage, Position: position, Partitions: 1, Settings: cluster.Choices{}, Span: span})
+	out := archive.NewWriter(&plain, archive.Header{ID: pastLineage, Position: position, Partitions: 1, Settings: p.settings, Span: span})
 	for _, r := range records {
 		must(p.t, out.Write(r))
 	}
@@ -111,7 +114,7 @@ func (p *past) segment(after, through readgate.Position) string {
 			records = append(records, v)
 		}
 	}
-	return p.store(segmentsDir, &archive.Span{After: after}, through, records)
+	return p.store(segmentsDir, &archive.Span{After: after, More: p.more}, through, records)
 }
 
 // gives wants a moment to have the shards and the keys of a position.
@@ -229,6 +232,34 @@ func TestARestoreGoesRoundEveryObjectThatItCanDoWithout(t *testing.T) {
 	}
 	p.gives(Moment{}, 80)
 	p.gives(Moment{Time: time.Unix(36, 0)}, 36)
+}
+
+// These segments are as version 7 made them: each has the settings of the time when it was asked for.
+func TestWhereTheBackupCannotSayTheRestoreEnforcesAndSaysSo(t *testing.T) {
+	p := newPast(t, 1)
+	p.settings = cluster.Choices{"observe": "true", "read-scope": "commit", "turns": "true"}
+	p.base(10)
+	p.segment(10, 20)
+	p.settings, p.more = cluster.Choices{"observe": "true", "read-scope": "session", "turns": "false"}, true
+	p.segment(20, 40)
+	p.more = false
+	p.segment(40, 60)
+	p.segment(60, 80)
+	for position, want := range map[readgate.Position]string{
+		10: "--observe=true --read-scope=commit --turns=true",
+		14: "--observe=false --read-scope=commit --turns=true",
+		20: "--observe=true --read-scope=commit --turns=true",
+		40: "--observe=false --read-scope=session --turns=true",
+		50: "--observe=false --read-scope=session --turns=true",
+		70: "--observe=false --read-scope=session --turns=false",
+		80: "--observe=true --read-scope=session --turns=false",
+	} {
+		got, err := p.Verify(t.Context(), Moment{Position: position}, transfer.Unseen{})
+		said := strings.Contains(fmt.Sprint(got.Doubts), want)
+		if err != nil || strings.Join(got.Settings.Flags(), " ") != want || said != strings.Contains(want, "observe=false") {
+			t.Errorf("position %d has %v, with %q, %v; want %s", position, got.Settings, got.Doubts, err, want)
+		}
+	}
 }
 
 // These archives are whole, and only the checksums and versions that the cluster gave show the fault.

@@ -65,22 +65,17 @@ func (p *Place) use(ctx context.Context, m Moment, read func(transfer.Source) (t
 }
 
 // source returns the backup at a point in the chain's last piece. The place as a whole reaches to end.
-func (p *Place) source(ctx context.Context, c chain, at, end Point) (transfer.Source, error) {
+func (p *Place) source(ctx context.Context, c chain, at target, end Point) (transfer.Source, error) {
 	header, err := p.header(ctx, c.base)
-	// A segment has the settings of its end.
-	for i := len(c.segments) - 1; i >= 0 && err == nil; i-- {
-		if c.segments[i].Position <= at.Position {
-			var last archive.Header
-			last, err = p.header(ctx, c.segments[i])
-			header.Settings = last.Settings
-			break
-		}
+	var doubt string
+	if err == nil {
+		header.Settings, doubt, err = p.settingsAt(ctx, c, at, header.Settings)
 	}
 	header.ID, header.Position, header.WallMillis = c.base.lineage, at.Position, at.Time.UnixMilli()
 	latest := header
 	latest.Position, latest.WallMillis = end.Position, end.Time.UnixMilli()
-	return transfer.Source{Name: p.Name, Header: header, Latest: &latest, Each: func(visit func(archive.Record) error) error {
-		return p.replay(ctx, c, at.Position, header.Partitions, visit)
+	return transfer.Source{Name: p.Name, Header: header, Latest: &latest, Doubt: doubt, Each: func(visit func(archive.Record) error) error {
+		return p.replay(ctx, c, at.Position, visit)
 	}}, err
 }
 
@@ -106,7 +101,7 @@ func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Surv
 	}
 	var faults []error
 	check := func(c chain, at Point) (contents transfer.Contents, ok bool) {
-		source, err := p.source(ctx, c.upTo(at.Position), at, at)
+		source, err := p.source(ctx, c.upTo(at.Position), target{Point: at}, at)
 		if err == nil {
 			contents, err = source.Check(ctx, fmt.Sprint("Verifying position ", at.Position), progress)
 		}

@@ -86,9 +86,10 @@ func (p *Place) eachInBase(ctx context.Context, base piece, visit func(archive.R
 }
 
 // commits returns those of a segment that come after one position, up to another.
-func (p *Place) commits(ctx context.Context, segment piece, after, through readgate.Position) (commits []commit, err error) {
+func (p *Place) commits(ctx context.Context, segment piece, after, through readgate.Position) (header archive.Header, commits []commit, err error) {
 	wanted := false
 	err = p.withArchive(ctx, segment, func(in *archive.Reader) error {
+		header = in.Header
 		return eachInSegment(in, func(record archive.Record) {
 			switch r := record.(type) {
 			case *archive.Commit:
@@ -103,7 +104,7 @@ func (p *Place) commits(ctx context.Context, segment piece, after, through readg
 			}
 		})
 	})
-	return commits, err
+	return header, commits, err
 }
 
 // readBack reads all of an object.

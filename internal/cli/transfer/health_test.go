@@ -1,20 +1,32 @@
 package transfer_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"log"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/backups"
+	"readgate/internal/server/operator"
 	"readgate/internal/storage/objects"
 )
 
@@ -100,11 +112,20 @@ func TestAnObjectThatIsWrittenOverIsReadAgain(t *testing.T) {
 	for _, dir := range []string{"segments", "bases"} {
 		t.Run(dir, func(t *testing.T) {
 			s, place := newSite(t, nodetest.Options{}), newPlace(t)
+			var opened sync.Map
+			place.Store = faultyStore{Store: place.Store, opening: func(_ context.Context, name string) error {
+				opened.Store(filepath.Join(place.Name, name), true)
+				return nil
+			}}
 			stop := s.follow(place, time.Hour)
-			s.want("", "ann", "PUT", "plan", "one")
-			s.awaitReport(backups.Continuous, time.Now())
-			file := newest(place, dir)
-			s.awaitReport(backups.Continuous, time.Now())
+			var file string
+			for _, dir := range []string{dir, "segments"} { // the second is opened once the first has been read
+				s.want("", "ann", "PUT", "plan", dir)
+				s.awaitReport(backups.Continuous, time.Now())
+				last := newest(place, dir)
+				file = cmp.Or(file, last)
+				eventually(t, "its reading", func() bool { _, ok := opened.Load(last); return ok })
+			}
 			must(t, errors.Join(scramble(file), os.Chtimes(file, time.Time{}, time.Now().Add(time.Hour))))
 			s.awaitReport(backups.Gap, time.Time{})
 			s.awaitReport(backups.Continuous, time.Now())
@@ -166,6 +187,7 @@ func TestTheBaseBeforeADamagedOneIsNotDropped(t *testing.T) {
 	damaged := newest(place, "bases")
 	must(t, scramble(damaged))
 	kept := s.want("", "ann", "PUT", "plan", "within --keep").version
+	s.want("", "ann", "PUT", "plan", "later")
 	s.addBase(place)
 	// The newest base stays within --keep, and the damaged one lies outside, however slow this is.
 	for i, base := range files(place, "bases") {
@@ -188,15 +210,70 @@ func TestTheBaseBeforeADamagedOneIsNotDropped(t *testing.T) {
 	must(t, err)
 }
 
-func TestAFollowerLeavesAPlaceThatIsAheadOfItsCluster(t *testing.T) {
-	s, place := newSite(t, nodetest.Options{}), newPlace(t)
-	ended, _ := s.start(s.follower(place, time.Hour))
+// through returns a client whose requests go through a proxy, which forwards those that pass.
+func (s *site) through(pass func(http.ResponseWriter, *http.Request) bool) *admin.Client {
+	target, err := url.Parse(s.url)
+	must(s.t, err)
+	forward := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }, ErrorLog: log.New(io.Discard, "", 0)}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if pass(w, r) {
+			forward.ServeHTTP(w, r)
+		}
+	}))
+	s.t.Cleanup(proxy.Close)
+	client, _ := s.admin.Beside(proxy.URL)
+	return client
+}
+
+// A listener notes whether it has been written some words.
+type listener struct {
+	words string
+	heard atomic.Bool
+}
+
+func (l *listener) Write(p []byte) (int, error) {
+	l.heard.CompareAndSwap(false, strings.Contains(string(p), l.words))
+	return len(p), nil
+}
+
+func TestAFollowerLeavesANodeThatFallsSilentDuringABase(t *testing.T) {
+	s, place, left := newSite(t, nodetest.Options{}), newPlace(t), &listener{words: "another serves"}
+	var paused atomic.Bool
+	cfg := s.follower(place, time.Hour)
+	cfg.Logger = slog.New(slog.NewTextHandler(left, nil))
+	cfg.Nodes[0] = s.through(func(_ http.ResponseWriter, r *http.Request) bool {
+		if paused.CompareAndSwap(false, r.URL.Path == operator.BackupPath); !paused.Load() {
+			return true
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+		return false
+	})
+	_, stop := s.start(cfg)
 	s.awaitReport(backups.Continuous, time.Now())
-	// This is how the base of a copy looks that has had a lossy vouch.
-	base := newest(place, "bases")
-	must(t, os.Link(base, filepath.Join(filepath.Dir(base), "09"+filepath.Base(base)[2:])))
-	eventually(t, "the follower's end", func() bool { return len(ended) > 0 })
-	if err := <-ended; err == nil || !strings.Contains(err.Error(), "a copy") {
-		t.Errorf("the follower ended with %v", err)
-	}
+	equal(t, "whether it left the node, and did not wait for the connection's own limit", left.heard.Load(), paused.Load())
+	must(t, stop())
+}
+
+func TestAFollowerGetsPastAVersionThatTheClusterCannotGive(t *testing.T) {
+	s, place := newSite(t, nodetest.Options{}), newPlace(t)
+	s.follow(place, time.Hour)()
+	lost := s.want("", "ann", "PUT", "plan", "every copy of this is damaged").version
+	s.want("", "ann", "PUT", "plan", "written again")
+	cfg := s.follower(place, time.Hour)
+	cfg.Nodes = []*admin.Client{s.through(func(w http.ResponseWriter, r *http.Request) bool {
+		var after readgate.Position
+		if _, err := fmt.Sscanf(r.URL.Query().Get("cursor"), "%d-", &after); err != nil || after >= lost {
+			return true
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return false
+	})}
+	began := time.Now()
+	_, stop := s.start(cfg)
+	s.awaitReport(backups.Gap, began)
+	s.want("", "ann", "PUT", "plan", "and again")
+	s.awaitReport(backups.Continuous, time.Now())
+	must(t, stop())
+	s.wantLatest(place)
 }

@@ -31,11 +31,12 @@ func (s Source) Load(ctx context.Context, client *admin.Client, trustClock bool,
 	var begun operator.Begun
 	over := &link{client: client}
 	begin := func() string {
-		return fmt.Sprintf("%s?now=%d&trust-clock=%t", operator.BeginPath, time.Now().UnixMilli(), trustClock)
+		return fmt.Sprintf("%s?now=%d&trust-clock=%t&moment=%d", operator.BeginPath, time.Now().UnixMilli(), trustClock, s.Position)
 	}
 	if err := new(batch).sendTo(ctx, over, begin, *cmp.Or(s.Latest, &s.Header), &begun); err != nil {
 		return Contents{}, err
 	}
+	over.floor = begun.Floor
 	progress.Begin("Restoring", s.Shards, s.Bytes)
 	contents, err := s.send(ctx, over, progress)
 	if err != nil {

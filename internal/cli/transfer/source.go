@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/server/access"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
@@ -21,12 +25,16 @@ type Source struct {
 	// Latest is set for a moment of a continuous backup, and is the header of its latest moment. The counts
 	// are then only estimates. And the cluster has been founded for any moment, so the restore brings the settings.
 	Latest *archive.Header
+	// Doubt, unless it is empty, tells the operator what is not known to be of that position.
+	Doubt string
 }
 
 // Contents is what a backup was found to hold.
 type Contents struct {
 	archive.Header
 	Keys int
+	// Doubts are as in a Source.
+	Doubts []string
 	// Fingerprints has every shard's, also the system's and the deleted ones'.
 	Fingerprints map[readgate.ID]uint64
 }
@@ -62,6 +70,11 @@ func (s Source) Check(ctx context.Context, stage string, progress Progress) (Con
 func (s Source) eachRecord(visit func(archive.Record) error) (Contents, error) {
 	found := Contents{Header: s.Header, Fingerprints: map[readgate.ID]uint64{}}
 	found.Shards, found.Bytes = 0, 0
+	if s.Doubt != "" {
+		found.Doubts = []string{s.Doubt}
+	}
+	var tokens archive.Shard
+	dropped := map[readgate.Epoch]bool{}
 	err := s.Each(func(record archive.Record) error {
 		if err := operator.CheckRecord(s.Header, record); err != nil {
 			return err
@@ -69,12 +82,19 @@ func (s Source) eachRecord(visit func(archive.Record) error) (Contents, error) {
 		switch r := record.(type) {
 		case *archive.Keys:
 			found.Keys += r.Count()
+			for _, epoch := range r.Retired {
+				dropped[epoch] = true
+			}
 		case *archive.Shard:
 			id := readgate.ShardID(r.Name)
 			if _, twice := found.Fingerprints[id]; twice {
 				return fmt.Errorf("it has %.80q twice", r.Name)
 			}
 			found.Fingerprints[id] = r.Fingerprint()
+			if access.IsTable(r.Name) && !r.Deleted {
+				tokens = *r
+				return nil
+			}
 		}
 		shards, bytes := measure(record)
 		found.Shards, found.Bytes = found.Shards+shards, found.Bytes+bytes
@@ -83,7 +103,27 @@ func (s Source) eachRecord(visit func(archive.Record) error) (Contents, error) {
 	if err == nil && s.Latest == nil && (found.Shards != s.Shards || found.Bytes != s.Bytes) {
 		err = fmt.Errorf("%w: it has %d of %d shards", archive.ErrDamaged, found.Shards, s.Shards)
 	}
+	if err == nil {
+		err = found.visitTokens(tokens, slices.Collect(maps.Keys(dropped)), visit)
+	}
 	return found, err
+}
+
+// visitTokens ends a backup with its table of tokens, and the retirements in all partitions that go with that.
+func (c *Contents) visitTokens(tokens archive.Shard, dropped []readgate.Epoch, visit func(archive.Record) error) error {
+	table, err := access.Reconcile(tokens.Content, dropped)
+	if err != nil || table.Content == nil {
+		return err
+	}
+	if len(table.Late) > 0 {
+		c.Doubts = append(c.Doubts, fmt.Sprintf("Epochs %v were retired while the backup was taken, so it lacks their keys. The restore retires them too: their holders need new tokens.", table.Late))
+	}
+	for partition := 0; partition < c.Partitions && len(table.Retired) > 0; partition++ {
+		if err := visit(&archive.Keys{Partition: partition, Spent: event.Spent{Retired: table.Retired, FromBackup: true}}); err != nil {
+			return err
+		}
+	}
+	return visit(&archive.Shard{Name: table.Shard, ContentType: tokens.ContentType, Content: table.Content})
 }
 
 // measure returns what a record adds to its header's counts.

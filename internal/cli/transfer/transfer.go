@@ -11,11 +11,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/api"
@@ -65,6 +67,8 @@ type batch struct {
 type link struct {
 	client *admin.Client
 	use    sync.RWMutex
+	// floor is set once a run of a restore has begun.
+	floor readgate.Position
 }
 
 // send posts a batch until it is taken, and returns what came of it.
@@ -82,9 +86,12 @@ func (b *batch) sendTo(ctx context.Context, over *link, path func() string, head
 		_ = out.Write(r) // a buffer does not fail
 	}
 	_ = out.End(nil)
-	client := over.client.Once()
+	client, head := over.client.Once(), http.Header{"Content-Type": {archive.ContentType}}
+	if over.floor != 0 {
+		head.Set(operator.FloorHeader, fmt.Sprint(over.floor))
+	}
 	attempt := func() (again bool, err error) {
-		err = post(ctx, client, path(), body.Bytes(), result)
+		err = post(ctx, client, path(), head, body.Bytes(), result)
 		p, refused := errors.AsType[*api.Problem](err)
 		return refused && slices.Contains(passingStatuses, p.Status), err
 	}
@@ -104,8 +111,8 @@ func (b *batch) sendTo(ctx context.Context, over *link, path func() string, head
 	return err
 }
 
-func post(ctx context.Context, client *admin.Client, path string, body []byte, result any) error {
-	answer, err := client.Open(ctx, http.MethodPost, path, http.Header{"Content-Type": {archive.ContentType}}, bytes.NewReader(body))
+func post(ctx context.Context, client *admin.Client, path string, head http.Header, body []byte, result any) error {
+	answer, err := client.Open(ctx, http.MethodPost, path, head, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -137,6 +137,8 @@ type Map struct {
 	LastGroup GroupID
 	// Version is the one at which the cluster was founded or last finalized. It is 0 if that was before version 7.
 	Version Version
+	// Periods has the latest last. It is empty before version 8.
+	Periods []Period
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -189,7 +191,7 @@ func (m *Map) Clone() *Map {
 	for i := range c.Partitions {
 		c.Partitions[i].Replicas = slices.Clone(c.Partitions[i].Replicas)
 	}
-	c.Groups = slices.Clone(m.Groups)
+	c.Groups, c.Periods = slices.Clone(m.Groups), slices.Clone(m.Periods)
 	for i := range c.Groups {
 		c.Groups[i].Replicas = slices.Clone(c.Groups[i].Replicas)
 	}
@@ -284,6 +286,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 		for i := range m.Nodes {
 			wire.Int(c, &m.Nodes[i].Version)
 		}
+	}
+	if c.Added(50, len(m.Periods) > 0) {
+		wire.Slice(c, &m.Periods)
 	}
 }
 

@@ -19,6 +19,9 @@ var prefix = readgate.SystemShard("backup/")
 // any other. Its ID would not do, since all clusters that are founded from one secret share that.
 var LineageShard = prefix + "lineage"
 
+// MomentShard has, in a restored cluster, the latest position of its backup of which anything has been loaded.
+var MomentShard = prefix + "moment"
+
 // Owns reports whether a shard is one of this package's.
 func Owns(shard string) bool { return strings.HasPrefix(shard, prefix) }
 

@@ -40,6 +40,8 @@ type Lineage struct {
 	// Position covers every commit that was answered before Time.
 	Position readgate.Position `json:"position"`
 	Time     time.Time         `json:"time"`
+	// LostBefore is the floor of the latest vouch that may have lost commits, or 0.
+	LostBefore readgate.Position `json:"lost_before,omitempty"`
 	// URLs are those of its nodes.
 	URLs []string `json:"urls"`
 }
@@ -56,7 +58,7 @@ func (o *routes) lineage(r *http.Request) (l Lineage, err error) {
 	if wanted := r.URL.Query().Get("lineage"); err == nil && wanted != "" && wanted != string(doc.Content) {
 		return l, api.Problemf(readgate.PreconditionFailed, "The backup is of another cluster: give each cluster a place of its own.")
 	}
-	if l.Position = at; doc.Exists {
+	if l.Position, l.LostBefore = at, o.LostBefore(); doc.Exists {
 		l.ID, err = strconv.ParseUint(string(doc.Content), 16, 64)
 	}
 	return l, err

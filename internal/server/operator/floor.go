@@ -76,9 +76,18 @@ func (o *routes) begin(r *http.Request) (any, error) {
 	if err := checkClock(now, b.Header, r.URL.Query().Get("trust-clock") == "true"); err != nil {
 		return nil, err
 	}
+	floor := FloorAt(now, b.Header)
+	if moment, err := parseVersion(r.URL.Query().Get("moment")); err == nil {
+		loaded, err := o.checkMoment(r.Context(), moment)
+		if err != nil {
+			return nil, err
+		} else if loaded != 0 && loaded != moment { // a run for that moment may be alive, and its clock may be ahead
+			floor = max(floor, o.Directory.Map().Settings.Floor+1)
+		}
+	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
-	if err := o.node.Advance(ctx, consensus.Begin(FloorAt(now, b.Header))); err != nil {
+	if err := o.node.Advance(ctx, consensus.Begin(floor)); err != nil {
 		return nil, err
 	}
 	return Begun{o.Directory.Map().Settings.Floor}, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -14,12 +15,16 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/backups"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
 // A cluster is founded for its restore, so there is no moment at which an
 // earlier agent could find it empty, unguarded or at a low position.
+
+// FloorHeader names the run that a batch belongs to, by the floor that BeginPath answered with.
+const FloorHeader = "Restore-Floor"
 
 // Await makes settings those of a cluster that is to be loaded from a backup. The restore raises its floor.
 func Await(settings *cluster.Settings, backup archive.Header) {
@@ -66,8 +71,32 @@ func (o *routes) awaitedBatch(r *http.Request) (*batch, error) {
 	return b, nil
 }
 
+// checkMoment returns the latest position of which a restore has loaded anything, or 0, and refuses an earlier one.
+// A later moment writes over all that an earlier one has. But nothing takes back a later one's shards, keys or retired epochs.
+func (o *routes) checkMoment(ctx context.Context, moment readgate.Position) (loaded readgate.Position, err error) {
+	doc, _, err := o.Latest(ctx, backups.MomentShard)
+	if err == nil && doc.Exists {
+		loaded, err = parseVersion(string(doc.Content))
+	}
+	if err == nil && loaded > moment {
+		err = api.Problemf(readgate.PreconditionFailed, "This cluster has part of a restore to position %d: restore that moment or a later one, or found a new cluster for this one.", loaded)
+	}
+	return loaded, err
+}
+
 func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	b, err := o.awaitedBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	run := author{session: gateway.RestoreSession, floor: o.Directory.Map().Settings.Floor}
+	if floor, err := parseVersion(r.Header.Get(FloorHeader)); err == nil {
+		run.floor = floor
+	}
+	loaded, err := o.checkMoment(r.Context(), b.Position)
+	if err == nil && loaded != b.Position {
+		_, err = o.overwrite(r.Context(), run, []readgate.Write{{Shard: backups.MomentShard, Content: fmt.Append(nil, uint64(b.Position))}})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +111,7 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if len(b.writes) > 0 { // also those that an earlier run has loaded, since their versions are below the floor
-		_, err = o.overwrite(r.Context(), author{session: gateway.RestoreSession}, b.writes)
+		_, err = o.overwrite(r.Context(), run, b.writes)
 	}
 	return Loaded{Written: len(b.writes)}, err
 }
@@ -127,6 +156,12 @@ func (o *routes) open(r *http.Request) (any, error) {
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
+	switch settings, err := o.Settings(ctx); { // so that a run which has been overtaken leaves no settings
+	case err != nil:
+		return nil, err
+	case settings.Floor > floor:
+		return nil, gateway.ErrBegunAgain
+	}
 	if r.URL.Query().Get("settings") == "true" && len(b.Settings) > 0 {
 		if _, err := o.node.Choose(ctx, b.Settings); err != nil {
 			return nil, err
@@ -134,7 +169,7 @@ func (o *routes) open(r *http.Request) (any, error) {
 	}
 	err = o.node.Advance(ctx, consensus.Open(floor))
 	if errors.Is(err, consensus.ErrBegunAgain) {
-		err = api.Problemf(readgate.PreconditionFailed, "Another restore of this cluster has begun since this one did: let that finish, or run the restore again.")
+		err = gateway.ErrBegunAgain
 	}
 	return nil, err
 }

@@ -53,6 +53,10 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	began := o.dateSettings(&header, page)
+	if r.URL.Query().Has("dated") { // an earlier release's follower cannot read that
+		header.SettingsSince = began
+	}
 	versions, err := o.VersionsOf(ctx, page.Commits, segmentBytes)
 	if codeOf(err) == readgate.VersionGone {
 		return api.Problemf(readgate.ChangesGone, "Some versions after position %d have left the history: take a new base.", q.After)
@@ -67,7 +71,7 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 		header.Position, header.Span.More = page.Commits[len(commits)].Position-1, true
 	}
 	if header.Span.More {
-		header.WallMillis = 0
+		header.WallMillis = began
 	}
 	if n := len(commits); n > 0 {
 		header.WallMillis, header.Span.Last = max(header.WallMillis, commits[n-1].Time.UnixMilli()), anchorOf(commits[n-1])
@@ -79,14 +83,13 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 
 // pageAfter returns the record's next page less the shards that no backup has, and the header of a segment that has all of it.
 func (o *routes) pageAfter(ctx context.Context, q SegmentQuery, now Lineage) (header archive.Header, page *record.Page, err error) {
-	settings, err := o.Settings(ctx)
+	settings, err := o.underOneSettings(ctx, func() (err error) {
+		if err = o.checkPast(ctx, q, now.Position, o.Directory.Map().Settings.Floor); err == nil {
+			page, err = o.Commits(ctx, record.Query{After: q.After, Filter: record.Filter{System: true}, Keys: true})
+		}
+		return err
+	})
 	if err != nil {
-		return header, nil, err
-	}
-	if err := o.checkPast(ctx, q, now.Position, settings.Floor); err != nil {
-		return header, nil, err
-	}
-	if page, err = o.Commits(ctx, record.Query{After: q.After, Filter: record.Filter{System: true}, Keys: true}); err != nil {
 		return header, nil, err
 	}
 	for i, c := range page.Commits {
@@ -96,6 +99,20 @@ func (o *routes) pageAfter(ctx context.Context, q SegmentQuery, now Lineage) (he
 		ID: now.ID, Position: page.Through, WallMillis: now.Time.UnixMilli(), Partitions: len(o.Directory.Map().Partitions),
 		Settings: settings.Stored(), Span: &archive.Span{After: q.After, Last: q.Last, More: page.More},
 	}, page, nil
+}
+
+// dateSettings cuts a segment where the settings next changed, and gives it those of its positions. It returns when they began, or 0 if the map does not know them.
+func (o *routes) dateSettings(header *archive.Header, page *record.Page) (wallMillis int64) {
+	period, next := o.Directory.Map().PeriodAfter(header.Span.After)
+	if next != 0 && next < header.Position {
+		header.Position, header.Span.More = next, true
+		page.Commits = slices.DeleteFunc(page.Commits, func(c record.Commit) bool { return c.Position > next })
+	}
+	if period == nil {
+		return 0
+	}
+	header.Settings = period.Choices
+	return period.WallMillis
 }
 
 // checkPast refuses to go on from a backup's end unless that is in this cluster's past.

@@ -91,11 +91,13 @@ type author struct {
 	session string // which history shows
 	// A repeat of the request is known by these, unless they are empty; see gateway.CommitRequest.
 	key, commandKey string
+	// floor is that of a restore's run.
+	floor readgate.Position
 }
 
 // authorOf returns the author of what a request writes for a command.
 func authorOf(r *http.Request, command string) author {
-	return author{readgate.SystemSession(command), r.Header.Get("Idempotency-Key"), r.Header.Get(CommandKeyHeader)}
+	return author{session: readgate.SystemSession(command), key: r.Header.Get("Idempotency-Key"), commandKey: r.Header.Get(CommandKeyHeader)}
 }
 
 // codeOf returns the code of the gateway's refusal, or nothing.
@@ -110,7 +112,7 @@ func codeOf(err error) readgate.Code {
 func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
 		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: httpapi.HungUp(ctx), Right: access.GrantOf(ctx),
-		Scope: readgate.ScopeCommit, Forced: true, Writes: writes,
+		Scope: readgate.ScopeCommit, Forced: true, Writes: writes, RestoreFloor: by.floor,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {
 		err = fmt.Errorf("a forced commit got verdict %d", outcome.Verdict)

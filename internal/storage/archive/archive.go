@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -31,8 +32,8 @@ const (
 	// Version 2 added the header's settings, 3 deleted shards, and 4 short tombstones. Only a backup has
 	// any of those, and it always has settings. Any other archive is still written as version 1.
 	firstVersion, secondVersion, thirdVersion, version = "1\n", "2\n", "3\n", "4\n"
-	// Only a segment has version 5.
-	segmentVersion = "5\n"
+	// Only a segment has version 5, or 6 if its header has SettingsSince.
+	segmentVersion, datedVersion = "5\n", "6\n"
 
 	maxBodyBytes = readgate.MaxShardBytes + 4<<10
 	frameBytes   = 1 + 4
@@ -67,6 +68,8 @@ type Header struct {
 	Settings cluster.Choices
 	// Span is set only in a segment.
 	Span *Span `json:"-"`
+	// SettingsSince is set in a segment whose Settings are those of all its positions. It is when they began, in the milliseconds of a Commit.
+	SettingsSince int64 `json:"-"`
 }
 
 // Fields implements wire.Message.
@@ -82,6 +85,9 @@ func (h *Header) Fields(c *wire.Codec) {
 	}
 	if c.Added(2, h.Span != nil) {
 		wire.Optional(c, &h.Span)
+	}
+	if c.Added(3, h.SettingsSince != 0) {
+		wire.Int(c, &h.SettingsSince)
 	}
 }
 
@@ -167,7 +173,9 @@ type Writer struct {
 func NewWriter(out io.Writer, header Header) *Writer {
 	w := &Writer{out: out}
 	line := magic + version
-	if header.Span != nil {
+	if header.SettingsSince != 0 {
+		line = magic + datedVersion
+	} else if header.Span != nil {
 		line = magic + segmentVersion
 	} else if header.Settings == nil {
 		line = magic + firstVersion
@@ -229,8 +237,8 @@ func NewReader(in io.Reader) (*Reader, error) {
 		return nil, err
 	case !ok:
 		return nil, ErrFormat
-	case got != firstVersion && got != secondVersion && got != thirdVersion && got != version && got != segmentVersion:
-		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(segmentVersion))
+	case !slices.Contains([]string{firstVersion, secondVersion, thirdVersion, version, segmentVersion, datedVersion}, got):
+		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(datedVersion))
 	}
 	r.sum = firstSum(string(line))
 	k, body, err := r.read()

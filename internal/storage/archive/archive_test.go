@@ -74,7 +74,7 @@ func TestNoDamageGoesUnseenOrYieldsAWrongRecord(t *testing.T) {
 func TestAReaderSaysWhy(t *testing.T) {
 	for want, file := range map[string][]byte{
 		"no quorum":              write(errors.New("no quorum")),
-		`is in format "6"`:       bytes.Replace(write(nil), []byte("4\n"), []byte("6\n"), 1),
+		`is in format "7"`:       bytes.Replace(write(nil), []byte("4\n"), []byte("7\n"), 1),
 		"not a Readgate archive": []byte("hello\n"),
 	} {
 		if _, _, err := read(file); err == nil || !strings.Contains(err.Error(), want) {

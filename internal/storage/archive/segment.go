@@ -13,7 +13,7 @@ type Span struct {
 	After readgate.Position
 	// Last is the last commit of the cluster's record up to the header's position, unless that is not known.
 	Last Anchor
-	// More is set if the segment was cut for its size, before it had reached the present.
+	// More is set if the segment was cut, for its size or at a change of the settings, before it had reached the present.
 	More bool
 }
 

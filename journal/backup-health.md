@@ -1,0 +1,21 @@
+# Who says that a backup is healthy
+
+## The problem
+Three bugs had one shape: [an unreadable object](bugs/unreadable-object-stops-bases.md), [a stalled download](bugs/stalled-download-blinds-backup.md) and [a stop after damage](bugs/follower-exits-0-on-damage.md).
+The tail reported the age after each upload, unless the keeper had told it not to. So whatever silenced the keeper passed for health.
+
+## The options
+| option | verdict |
+|---|---|
+| the tail reports while the keeper's last check is recent | Not built. A base can keep the keeper busy for minutes, so the limit would be either a false alarm or that long a lie. |
+| the keeper reports after each check | Not built. The age would swing up to 15 s, and to minutes during a base. |
+| **a checker of its own reads each segment at once, and reports** | Built. It makes no more downloads than before. |
+
+The keeper reads bases, and offers the newest sound one. The checker finds a chain from that to the tail's end, reads what it has not read, and reports the time at which the tail had come so far.
+So a report is of a moment whose every object has been read. If anything hangs or fails, there is no report, and the age grows. The exit status is one more run of the same code.
+
+An object counts as read while its name, size and tag stay the same, and for 6 hours. An upload returns the tag, so a new segment is not read again when it is first listed.
+Old segments are read again sixteen at a time between new ones, so that this raises no alert.
+
+## Limits
+A deleted or rewritten object passes for up to 15 s, and silent rot for up to 6 hours. Reading back tests each object's checksums, and not that deltas lead from one to the next: `restore --verify` does that.
