@@ -31,7 +31,7 @@ The tag stays the version. An MD5 would cost a pass over each write and a stored
 We traced 1.60.1 and 1.73.3, which send the same operations.
 
 - **It runs a failed command again, twice.** Its HEADs replace nothing. But for a folder it lists again, which would replace the stale listing, and the same write would pass. Without the guard below, the test shows just that.
-  A pause after a rejection cannot tell that from a quick agent. But the retry comes from the process that still holds the rejected connection, and a model's next command from a new one. So the node looks at that socket.
+  A pause after a rejection cannot tell that from a quick agent. But the retry comes from the process that still holds the rejected connection, and a model's next command from a new one. So the node looked at that socket. It now [follows each run](tool-runs.md), and does that only where it cannot.
 - **It never gets an object that is gone.** See [the bug](bugs/rclone-cannot-read-absence.md).
 - **`cat` lists the object's folder.** We thought of answering a listing that follows a HEAD with that one object, which would spare many conflicts. The second attempt of a `sync` looks the same, and would delete the local files. So we did not.
 

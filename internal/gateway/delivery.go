@@ -27,6 +27,7 @@ type DeliveryLog interface {
 	AnnounceProof(Receipt)
 	Settle(r Receipt, delivered bool)
 	TakeBack(Receipt)
+	SettleUnlessDecided([]Receipt)
 }
 
 // A Delivery is the reads that one answer shows, until they are settled. The zero value has none.

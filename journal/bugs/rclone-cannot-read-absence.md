@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** That HEAD and that listing, on one connection, record a fetch of the absence. Counting every 404 of a HEAD would be wrong: rclone begins each write with one, so a blind retry would bring the object back.
 
-**Cost.** Copying files into a folder that has the deleted object's name looks the same, and clears that read too.
+**Cost.** Copying files into a folder that has the deleted object's name looks the same, and clears that read too. So did a move or a delete: see [rclone-move-forgives-deleted](rclone-move-forgives-deleted.md), which changed this fix.
 
 **Test.** `TestRclonesOwnRetryClearsNoStaleRead` in `internal/server/httpapi`.

@@ -1,6 +1,6 @@
 # rclone-retry-at-another-node
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** a tester who ran rclone 1.60.1 through a TCP relay that gave each connection to the next of three nodes.
 
@@ -16,7 +16,8 @@ That was rejected, but rclone's own second or third attempt stored the file, in 
 
 We took the second. It also keeps the listing that `rclone cat` makes, and shows nobody, from replacing a stale one.
 
-**What is left.** A retry looks like a new command on a new connection, or on one whose last request lay elsewhere. That can be so if only a subfolder's listing is stale, or in a copy between two folders.
-Asking every node for its rejected connections would close that, but only while all answer. `RCLONE_RETRIES=1` closes it.
+That left a retry on a new connection, or on one whose last request lay elsewhere. We had meant to ask every node for its rejected connections, which works only while all answer.
+
+**Fix.** [A run's listing replaces a stale one only once the run has ended with no commit decided.](../tool-runs.md) The leader knows that for all nodes. Through such a relay, none of 12 agents got a stale write through in two runs each, and all 12 got through after copying the folder down.
 
 **Test.** `TestRclonesRetryAtAnotherNodeReplacesNothing` in `internal/server/httpapi`.

@@ -1,14 +1,28 @@
 package api
 
-import "context"
+import (
+	"context"
+	"slices"
 
-// ConfirmAbsent records a fetch of a shard whose client has just been told that it does not exist. It must be the
-// request's first read. If the shard exists by now, or the read fails, nothing is replaced.
-func (c *Caller) ConfirmAbsent(ctx context.Context, shard string) {
+	"readgate"
+)
+
+// FetchDeletion reports whether a shard is gone, and the session's read of it is stale. If so it has recorded a fetch,
+// and the answer must give the news. It must be the request's first read.
+func (c *Caller) FetchDeletion(ctx context.Context, shard string) (news bool, _ *Problem) {
 	if c.mayRead(shard) != nil {
-		return
+		return false, nil
 	}
-	if doc, _ := c.read(ctx, shard); doc.Exists {
+	standing, err := c.Gateway.Standing(ctx, c.Session)
+	if err != nil {
+		return false, ProblemOf(err)
+	}
+	if !slices.ContainsFunc(standing.Reads, func(r readgate.Stale) bool { return !r.Listing && r.Name == shard && r.Current > r.Version }) {
+		return false, nil
+	}
+	doc, p := c.read(ctx, shard)
+	if doc.Exists {
 		c.Withhold()
 	}
+	return p == nil && !doc.Exists, p
 }

@@ -59,8 +59,8 @@ func (a *Answer) SetAll(headers http.Header, excluded map[string]bool) {
 
 // AskToClose comes before EndHead, for an answer that will be watched. The answer says "Connection: close", so that
 // the way in which the client closes shows its Fate. The node sends nothing more that could turn that close into a
-// reset. If the client keeps the connection all the same, its later requests are served.
-func (a *Answer) AskToClose() { a.request.conn.watch.asked = true }
+// reset. If the client keeps the connection all the same, its later requests are served. See Conn.OnEnd for the exception.
+func (a *Answer) AskToClose() { a.request.conn.watch.asked = a.request.conn.onEnd == nil }
 
 // EndHead decides whether the connection ends with this answer, and tells the client.
 // It returns the head, which is to be sent ahead of the body.

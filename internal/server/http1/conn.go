@@ -70,6 +70,9 @@ type Conn struct {
 	ending  bool // it takes no more requests, and is only being watched
 	watch   watch
 
+	onEnd     func(byClient bool) // see OnEnd
+	dismissed bool                // an answer has said that it is the last
+
 	pending  []byte   // has been taken from the stream, and not yet used
 	ended    bool     // the stream has nothing after pending
 	searched bool     // no input has come since Request.Followers
@@ -143,6 +146,7 @@ func (c *Conn) Next(keep bool) {
 	assert.That(c.serving, "a request ends once")
 	switch c.serving = false; {
 	case !keep:
+		c.dismissed = true
 		c.endAfterAnswer()
 	case c.mayLeavePipeline():
 		go c.awaitLeaving()
@@ -201,6 +205,9 @@ func (c *Conn) rest() bool {
 
 func (c *Conn) end() {
 	c.report(Unknown)
+	if c.onEnd != nil {
+		c.onEnd(!c.dismissed && c.HungUp())
+	}
 	c.owner.Idle()
 	finish := func(closed net.Conn) {
 		_ = closed.Close()
@@ -212,6 +219,10 @@ func (c *Conn) end() {
 		go finish(c.stream) // TLS's farewell may have to wait
 	}
 }
+
+// OnEnd has f told whether the client ended the connection of its own accord, after the last call of Owner.Learn.
+// From now on the client is never asked to close. f must not block.
+func (c *Conn) OnEnd(f func(byClient bool)) { c.onEnd = f }
 
 // closeIfIdle spares a connection whose request has arrived, and is yet to be read.
 func (c *Conn) closeIfIdle() {

@@ -80,21 +80,25 @@ func (x *exchange) readPatch(request *meaning.Request, w *readgate.Write) *api.P
 
 // readContent makes the body the content of a write.
 func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *api.Problem) {
-	spent, streamed := &x.server.spent, x.req.Length == http1.Chunked
-	switch {
-	case streamed:
-		spent.add(x.stream())
-	case x.req.Length == 0 && (request.HidesSpentStream() || spent.mayHave(x.stream())):
+	if x.noteStream() {
 		return meaning.SpentStream()
 	}
 	w.ContentType = string(x.req.Header.ContentType())
 	if w.Content, p = x.readChecked(request, readgate.MaxShardBytes); p != nil {
 		return p
 	}
-	if w.Doubts, p = request.CheckContent(w.Content); p != nil && streamed {
-		spent.remove(x.stream())
+	if w.Doubts, p = request.CheckContent(w.Content); p != nil {
+		x.forgetStream(p)
 	}
 	return p
+}
+
+// noteStream comes before a shard's content is read. It reports whether that is empty, and may be so because a stream is used up.
+func (x *exchange) noteStream() (mayBeSpent bool) {
+	if x.req.Length == http1.Chunked {
+		x.server.spent.add(x.stream())
+	}
+	return x.req.Length == 0 && (new(meaning.Request{Header: x.req.Header}).HidesSpentStream() || x.server.spent.mayHave(x.stream()))
 }
 
 func (x *exchange) stream() stream { return stream{x.caller.Session, x.target.path} }

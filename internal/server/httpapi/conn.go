@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"sync/atomic"
 	"time"
 
 	"readgate/internal/base/prefetch"
@@ -26,9 +27,10 @@ type conn struct {
 	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
 	hidden  *arrival.Hidden // see filing.go
 
-	peer   identity.Peer
-	absent string // see fetchAbsence
-	last   string // see startsOver
+	peer    identity.Peer
+	command atomic.Pointer[gateway.Command] // set if the connection is a tool's; see s3tools.go
+	absent  string                          // see reportDeleted
+	last    string                          // see startsOver
 
 	nextPage time.Time // see pageGap
 }

@@ -59,4 +59,10 @@ func (c *conn) settle(caller *api.Caller) {
 }
 
 // Learn implements http1.Owner.
-func (c *conn) Learn(fate http1.Fate) { c.watched.End(c.server.cfg.Gateway, fate) }
+func (c *conn) Learn(fate http1.Fate) {
+	if command := c.command.Load(); command != nil {
+		c.watched.End(command, fate)
+	} else {
+		c.watched.End(c.server.cfg.Gateway, fate)
+	}
+}

@@ -7,11 +7,15 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestNoBucketIsGuessed(t *testing.T) {
@@ -177,4 +181,59 @@ func TestAPutTakesAChecksumInItsQuery(t *testing.T) {
 	ann.do("PUT", put+"AAAAAA%3D%3D", "fly").ok() // the SDK for JavaScript presigns the sum of no body
 	ann.do("PUT", put+"y%2FQ5Jg%3D%3D", "123456789").ok()
 	ann.do("PUT", put+"y%2FQ5Jg%3D%3D", "other").is(400, "BadDigest")
+}
+
+func TestAnS3RetryWhoseStreamIsSpentEmptiesNothing(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	bob := s.as("bob", "none")
+	bob.do("PUT", "/team/plan", "the old plan").ok()
+	signed, _, err := v4.NewSigner(asS3Does).PresignHTTP(t.Context(), bob.Credentials, bob.request("PUT", "/team/plan?X-Amz-Expires=900", "", "Host: localhost"), "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now())
+	equal(t, "the error of signing", err, nil)
+	put := "PUT " + signed[strings.Index(signed, "/team/"):]
+	status := func(headers ...string) string { return fmt.Sprint(s.dial(head(put, headers...)).answer().status) }
+	equal(t, "as Node sends it, at a node that saw no first copy", status("Connection: keep-alive", "Content-Length: 0"), "400")
+	line, _ := s.dial(head(put, asChunks, "Expect: 100-continue")).in.ReadString('\n')
+	equal(t, "the first copy, which stalls", line, "HTTP/1.1 100 Continue\r\n")
+	equal(t, "its retry", status("Content-Length: 0"), "400")
+	equal(t, "the object", bob.do("GET", "/team/plan", "").ok().body, "the old plan")
+	equal(t, "a body that is meant to be empty", status("Content-Length: 0", "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg=="), "200")
+}
+
+func TestS3KeepsToItsReferenceAtTheEdges(t *testing.T) {
+	ann := serveS3(t, httpapi.Config{}).as("ann", "none")
+	for _, key := range []string{"a/1", "a/2", "b"} {
+		ann.do("PUT", "/team/"+key, "text").ok()
+	}
+	equal(t, "the level", ann.do("GET", "/team?list-type=2&delimiter=%2F&start-after=a%2F1", "").ok().listed(), "b")
+	for _, wanted := range []string{"0-18446744073709551615", "-18446744073709551615"} {
+		equal(t, wanted, ann.do("GET", "/team/b", "", "Range: bytes="+wanted).is(206, "").body, "text")
+	}
+	ann.do("GET", "/team/b", "", "Range: bytes=18446744073709551615-").is(416, "InvalidRange")
+}
+
+func TestMCPKeepsToItsSpecificationAtTheEdges(t *testing.T) {
+	s := serveNodes(t)[0]
+	has := func(a answer, status int, part string) {
+		t.Helper()
+		equal(t, fmt.Sprint(a.status, a.body), a.status == status && strings.Contains(a.body, part), true)
+	}
+	const call = `{"jsonrpc": "2.0", "method": "tools/call", "params": {%s}, "id": 7}`
+	has(s.postMCP(fmt.Sprintf(call, `"arguments": {"shard": "x", "shard": "x"}, "name": "read", "name": "write", "arguments": `+writePlan)), 400, "-32700")
+	has(s.postMCP(fmt.Sprintf(call, `"name": 5`)), 200, `"id":7,"error":{"code":-32602`)
+	has(s.postMCP(`{"jsonrpc": "2.0", "method": "notifications/initialized"}`, "Mcp-Protocol-Version: 1999-01-01"), 400, "1999")
+}
+
+func TestAMoveByS3InScopeCommit(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	bob := s.as("bob", s.issue(`"write": [""], "scope": "commit"`).Secret)
+	bob.do("PUT", "/team/open", "task").ok()
+	bob.do("GET", "/team/open", "").ok()
+	bob.do("PUT", "/team/doing", "", "X-Amz-Copy-Source: team/open").ok()
+	end := bob.do("DELETE", "/team/open", "")
+	t.Run("ends", func(t *testing.T) {
+		knownbug.Open(t, "s3-move-impossible-in-scope-commit", end.status == 204, "its delete got %d", end.status)
+	})
+	end.is(409, "UnreadTarget", "do not repeat")
+	bob.do("GET", "/team/open", "").ok()
+	bob.do("DELETE", "/team/open", "").is(204, "")
 }

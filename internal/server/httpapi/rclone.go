@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"crypto/md5" //nolint:gosec // rclone's choice
-	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,38 +9,26 @@ import (
 	"time"
 
 	"readgate/internal/base/recent"
-	"readgate/internal/gateway/admission"
+	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/s3api"
 )
 
-// When a write fails, rclone runs its whole command again, twice, with no model in between. For a folder that begins
-// with a listing, which would replace the stale one (rule 4), and the old plan would be accepted at the second attempt.
-//
-// A listing that a model asks for looks the same, but comes from a new process. So rclone's listings
-// replace nothing while the process that was rejected still has its connection open.
-
 func isRclone(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("rclone/")) }
+
+const rcloneTimeHeader = "X-Amz-Meta-Mtime"
 
 // rcloneTime returns the header from which rclone takes an object's date. With Last-Modified
 // alone it could not tell two versions apart that have one size and are from the same second.
 func rcloneTime(written time.Time) (name, value string) {
-	return "X-Amz-Meta-Mtime", fmt.Sprintf("%d.%09d", written.Unix(), written.Nanosecond())
-}
-
-// rcloneSum returns the header from which rclone takes an object's MD5, since the ETag is none. Without it --checksum would compare only sizes.
-func (x *exchange) rcloneSum(content []byte) (name, value string) {
-	if len(content) > admission.SmallBytes {
-		x.GoAlone()
-	}
-	sum := md5.Sum(content) //nolint:gosec // rclone's choice
-	return "X-Amz-Meta-Md5chksum", base64.StdEncoding.EncodeToString(sum[:])
+	return rcloneTimeHeader, fmt.Sprintf("%d.%09d", written.Unix(), written.Nanosecond())
 }
 
 // maxRejectedConns is how many of a session's are kept. One is enough while it stays open.
 const maxRejectedConns = 8
 
-// rejectedRclones has, by session, the connections on which rclone has been sent a rejection.
+// rejectedRclones has, by session, the connections on which rclone has been sent a rejection. It is for those that
+// followCommand cannot follow. rclone runs a failed command again by itself, so the session's listings replace nothing while one is open.
 type rejectedRclones struct {
 	mu    sync.Mutex
 	conns recent.Map[string, []*http1.Conn]
@@ -69,20 +55,24 @@ func (r *rejectedRclones) retrying(session string) bool {
 }
 
 // startsOver notes a request of rclone's, and reports whether it begins to list a folder in which the connection's last request lay.
-// One attempt at a command goes from a folder to what is in it. So this shows a retry also at a node that knows nothing
-// of the rejection, to which a balancer has given another of the process's connections.
+// A listing that is to be shown goes from a folder to what is in it. So this one is a retry's, or that by which cat or delete finds one object.
 func (c *conn) startsOver(r *s3api.Request) bool {
 	last := c.last
 	c.last = r.Path()
 	return r.BeginsListing() && strings.HasPrefix(last, c.last)
 }
 
-// fetchAbsence comes before a listing. rclone never sends a GET for an object that is gone, so no command could replace a stale
-// read of one. Asked to get it, rclone sends a HEAD, and then lists the folder of that name. The two together count as the fetch.
-// The HEAD with which it begins a write is followed by no such listing.
-func (x *exchange) fetchAbsence() {
-	shard := x.conn.absent
-	if x.conn.absent = ""; shard != "" && shard+"/" == x.target.s3.Name() {
-		x.caller.ConfirmAbsent(x.ctx, shard)
+// reportDeleted comes before a listing. rclone never sends a GET for an object that is gone. It sends a HEAD, lists the folder
+// of that name, and succeeds with nothing to do. If the session's read of the object is stale, that listing fails
+// with the news instead. The model then sees it, so it counts as a fetch.
+func (x *exchange) reportDeleted() *api.Problem {
+	r, shard := x.target.s3, x.conn.absent
+	if shard == "" || shard+"/" != r.Name() {
+		x.conn.absent = ""
+		return nil
 	}
+	if news, p := x.caller.FetchDeletion(x.ctx, shard); !news {
+		return p
+	}
+	return r.Deleted()
 }

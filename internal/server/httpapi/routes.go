@@ -19,6 +19,7 @@ func (x *exchange) route() *api.Problem {
 	x.event.Kind, x.event.TraceParent = kind, string(x.req.Header.Peek("Traceparent"))
 	if x.filing.noteHead(x); x.target.s3 != nil {
 		x.closeIfNothingToContinue()
+		x.followCommand()
 	}
 	if kind == KindCommit && x.target.mounted && x.target.query != "" {
 		p = x.refuseOwnQuery()

@@ -5,6 +5,8 @@ package httpapi
 
 import (
 	"cmp"
+	"encoding/base64"
+	"encoding/hex"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -30,13 +32,15 @@ type s3Request struct {
 	unmodifiedSince time.Time
 	wantsChecksum   bool
 	fromRclone      bool
+	mayBeRclone     bool // also under another name
+	fromS3cmd       bool
 	startsOver      bool
 }
 
 // matchS3 is match for a request that is signed for S3. It leaves t.s3 nil if that is for the plain API.
 func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem) {
 	cfg, path := &c.server.cfg, t.path
-	r := &s3Request{host: t.host(h), fromRclone: isRclone(h)}
+	r := &s3Request{host: t.host(h), fromRclone: isRclone(h), fromS3cmd: isS3cmd(h)}
 	bucket, known := cfg.bucketIn(r.host)
 	if !known {
 		t.s3 = r
@@ -52,6 +56,7 @@ func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem)
 		}
 		path, r.host = "/"+bucket+t.whole, r.host[len(bucket)+1:]
 	}
+	r.mayBeRclone, r.NeedsKeepAlives = r.fromRclone || len(h.Peek(rcloneTimeHeader)) > 0, r.fromRclone && h.ConnectionClose() && !cfg.Gateway.BehindHTTPProxy()
 	if p := r.Parse(h, path, t.query, c.server.namingSoFar().Query); p != nil {
 		return KindOther, nil, p
 	}
@@ -122,7 +127,7 @@ func (x *exchange) readObject() (p *api.Problem) {
 func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
 	r := x.target.s3
 	if x.conn.absent = ""; !doc.Exists {
-		if r.fromRclone {
+		if r.fromRclone && doc.Version != 0 {
 			x.conn.absent = x.event.Shard
 		}
 		body := x.beginS3Error(api.Absent(x.event.Shard))
@@ -153,8 +158,10 @@ func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
 	if r.fromRclone {
 		x.answer.Set(rcloneTime(written))
 	}
-	if r.fromRclone || x.req.IsHead { // it asks by a HEAD, also under another name
-		x.answer.Set(x.rcloneSum(doc.Content))
+	if r.fromS3cmd {
+		x.answer.Set("X-Amz-Meta-S3cmd-Attrs", "md5:"+hex.EncodeToString(x.md5Of(doc.Content)))
+	} else if r.fromRclone || x.req.IsHead { // it asks by a HEAD, also under another name. With no sum, --checksum compares only sizes
+		x.answer.Set("X-Amz-Meta-Md5chksum", base64.StdEncoding.EncodeToString(x.md5Of(doc.Content)))
 	}
 	if r.wantsChecksum && contentRange == "" {
 		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
@@ -208,6 +215,9 @@ func (x *exchange) readSource(w *readgate.Write) *api.Problem {
 }
 
 func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Problem {
+	if x.noteStream() && !upload.HasDigests() {
+		return meaning.SpentStream()
+	}
 	body, p := x.readBody(upload.LimitBytes())
 	if p != nil && p.Code == readgate.TooLarge {
 		return tooLarge(readgate.MaxShardBytes) // the client knows nothing of its library's framing
@@ -222,7 +232,9 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 		x.filing.noteWait(x)
 	}
 	w.ContentType = string(x.req.Header.ContentType())
-	w.Content, p = upload.Content(body, x.token.Chunks())
+	if w.Content, p = upload.Content(body, x.token.Chunks()); p != nil {
+		x.forgetStream(p)
+	}
 	return p
 }
 
@@ -235,14 +247,20 @@ func (x *exchange) sendWritten(position readgate.Position) {
 	case s3api.CopyObject:
 		body = s3api.Copied(position, time.Now())
 	}
-	x.beginAccepted(status, position)
+	if r := x.target.s3; r.fromS3cmd && r.Operation == s3api.PutObject { // it uploads again unless the tag is the MD5
+		x.begin(status)
+		x.answer.setVersion(position)
+		x.answer.Set("ETag", `"`+hex.EncodeToString(x.md5Of(x.change.write[0].Content))+`"`)
+	} else {
+		x.beginAccepted(status, position)
+	}
 	x.send(contentType, body)
 }
 
 func (x *exchange) listObjects() *api.Problem {
-	unseen := x.target.s3.startsOver || x.target.s3.fromRclone && x.server.rclones.retrying(x.caller.Session)
-	if !unseen {
-		x.fetchAbsence()
+	unseen := x.isUnseenListing()
+	if p := x.reportDeleted(); p != nil {
+		return p
 	}
 	body, p := x.target.s3.List(x.ctx, &x.caller)
 	if p != nil || unseen {
@@ -274,7 +292,7 @@ func (x *exchange) serveBucket() *api.Problem {
 
 // beginS3Error is beginProblem for S3, and returns the body. Observers are shown the plain API's status.
 func (x *exchange) beginS3Error(p *api.Problem) (body []byte) {
-	if x.target.s3.fromRclone && p.Status == http.StatusConflict {
+	if x.target.s3.mayBeRclone && x.conn.command.Load() == nil && p.Status == http.StatusConflict {
 		x.server.rclones.noteRejection(x.caller.Session, x.conn.Conn)
 	}
 	shown := *p

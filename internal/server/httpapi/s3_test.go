@@ -135,8 +135,7 @@ func TestRclonesRetryAtAnotherNodeReplacesNothing(t *testing.T) {
 	there.do("PUT", "/team/plan", "fly", rclone).is(409, "StaleRead")
 	here.client.CloseIdleConnections()
 	here.do("GET", "/team", "", rclone).ok()
-	status := there.do("PUT", "/team/plan", "fly", rclone).status
-	knownbug.Open(t, "rclone-retry-at-another-node", status == 409, "after a listing on a new connection, the same process got %d", status)
+	there.do("PUT", "/team/plan", "fly", rclone).is(409, "StaleRead")
 }
 
 func s3Pages(t *testing.T, ann, bob signer) {

@@ -13,3 +13,5 @@ func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change
 }
 
 func (*stub) Written(context.Context, *gateway.Reading) time.Time { return time.Now() }
+
+func (*stub) SettleUnlessDecided([]gateway.Receipt) {}

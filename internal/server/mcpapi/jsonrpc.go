@@ -98,7 +98,18 @@ func parseInto(room *[1]message, body []byte) (messages batch, isBatch bool, _ *
 	isBatch = jsontext.Value(body).Kind() == '['
 	messages, err := decodePost(room, body, isBatch, anyText)
 	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) && strings.Contains(string(e.JSONPointer), "/params/arguments/") {
-		messages, err = decodePost(room, body, isBatch, envelope)
+		if messages, err = decodePost(room, body, isBatch, envelope); err == nil {
+			_, err = decodePost(new([1]message), withoutArguments(body, messages), isBatch, anyText)
+		}
+	}
+	if e, ok := errors.AsType[*json.SemanticError](err); ok && strings.HasPrefix(string(e.JSONPointer), "/params") {
+		var request struct {
+			ID jsontext.Value `json:"id"`
+		}
+		if api.Unmarshal(body, &request, anyText) == nil && usableID(request.ID) {
+			room[0].ID = request.ID
+			return nil, false, &failure{invalidParams, api.Problemf(api.BadRequest, "Nothing was done, because %s: send the method's own parameters.", api.Cause(err))}
+		}
 	}
 	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return nil, false, &failure{invalidRequest, p}
@@ -110,6 +121,16 @@ func parseInto(room *[1]message, body []byte) (messages batch, isBatch bool, _ *
 		return nil, false, &failure{invalidRequest, api.Problemf(api.BadRequest, `Nothing was done: give each message a "method", and each request an "id" that is a number or a string of at most %d bytes.`, readgate.MaxNameBytes)}
 	}
 	return messages, isBatch, nil
+}
+
+// withoutArguments returns a post with each call's arguments left empty. Only they may have a name twice.
+func withoutArguments(body []byte, messages batch) (rest []byte) {
+	for _, m := range messages {
+		if before, after, found := bytes.Cut(body, m.Params.Arguments); found && m.Params.Arguments.Kind() == '{' {
+			rest, body = append(append(rest, before...), "{}"...), after
+		}
+	}
+	return append(rest, body...)
 }
 
 func decodePost(room *[1]message, body []byte, isBatch bool, options json.Options) (messages batch, err error) {

@@ -138,7 +138,11 @@ func Serve(ctx context.Context, post Post) *Answer {
 	messages, isBatch, failed := parseInto(&a.message, post.Body)
 	if failed != nil {
 		a.Status, a.Calls = failed.problem.Status, append(a.Calls, Call{Problem: failed.problem})
-		a.Body = appendError(a.Body, new(message), failed)
+		about := new(message)
+		if failed.code == invalidParams { // the request is sound but for those
+			about, a.Status = &a.message[0], http.StatusOK
+		}
+		a.Body = appendError(a.Body, about, failed)
 		return a
 	}
 	if isBatch {
@@ -216,6 +220,9 @@ func (x *exchange) serve(m *message) {
 		x.Caller.GoAlone()
 		call.Problem = x.cancel(m)
 	case !m.isRequest(): // no other notification matters to a server without state
+		if f := checkHeaders(x.Headers, m); f != nil && f.code == unsupportedVersion {
+			call.Problem = f.problem
+		}
 	default:
 		failed = x.serveRequest(m, call)
 	}

@@ -22,6 +22,7 @@ const (
 	badRange       readgate.Code = "invalid_range"
 	badDigest      readgate.Code = "bad_digest"
 	incompleteBody readgate.Code = "incomplete_body"
+	objectDeleted  readgate.Code = "object_deleted"
 )
 
 func problem(code readgate.Code, status int, format string, args ...any) *api.Problem {
@@ -35,6 +36,11 @@ func notImplemented(format string, args ...any) *api.Problem {
 func notServed(what string) *api.Problem {
 	return notImplemented("%.80s is not served here, and nothing was done: use GetObject, HeadObject, PutObject (in one part, of up to %d bytes), CopyObject, DeleteObject or ListObjectsV2.",
 		what, readgate.MaxShardBytes)
+}
+
+// Deleted answers a listing of a folder that has the name of an object which is gone. rclone would take a 404 for an empty folder.
+func (r *Request) Deleted() *api.Problem {
+	return problem(objectDeleted, http.StatusGone, "The object 's3:/%.600s' has been deleted since you read it, and this command did nothing: revise your plan.", strings.TrimSuffix(r.Path(), "/"))
 }
 
 // inS3 has the errors that S3 has its own name or status for. SDKs go by those to decide on a retry.
@@ -92,6 +98,9 @@ func (r *Request) message(p *api.Problem, outcome *readgate.Outcome) string {
 		return fmt.Sprintf("There is no object %.600q: check the key in a listing, or write to it to create it.", "s3:/"+r.Path())
 	case p.Code == api.StaleRead && p.Hidden == 0:
 		return "Nothing was written, because what you read has changed since: " + r.toReadAgain(p.Stale) + howToRead(outcome) + again
+	case p.Code == api.UnreadTarget && len(outcome.ToRead) > 0 && r.Operation == DeleteObject:
+		return "Nothing was deleted, because you have not read it, or your last write has ended that read: " + r.toGet(outcome.ToRead) + howToRead(outcome) +
+			"and then delete it. If this was the end of a move, do not repeat the move, whose copy has been made."
 	case p.Code == api.UnreadTarget && len(outcome.ToRead) > 0:
 		return "Nothing was written, because you have not read what you would replace, delete or copy: " + r.toGet(outcome.ToRead) + howToRead(outcome) + again
 	case p.Code == api.NotYourTurn:
@@ -121,6 +130,9 @@ func (r *Request) toReadAgain(stale []api.Stale) (advice string) {
 	}
 	if folders != nil { // with no delimiter it would read all that is beneath them, which may prune the session
 		advice = "list all of " + r.urls(folders) + " again (with exactly that prefix, to the last page, and with a delimiter only if all your listings of it had one), "
+		if r.NeedsKeepAlives {
+			advice += "giving rclone --disable-http-keep-alives=false for that, "
+		}
 	}
 	if searched != nil {
 		advice += "repeat your searches of " + r.urls(slices.Compact(searched)) + " with the same arguments, "

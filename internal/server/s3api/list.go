@@ -133,7 +133,11 @@ func (r *Request) listRequest() (request gateway.ListRequest, _ *api.Problem) {
 	case len(after) > 2*readgate.MaxNameBytes:
 		return request, api.Problemf(api.BadRequest, "The key to start after is longer than any here: give a key from a listing.")
 	case request.Shallow:
-		request.After = gateway.Beyond(start + after[len(r.Key):])
+		rest := after[len(r.Key):]
+		if slash := strings.IndexByte(rest, '/'); slash >= 0 { // its subfolder comes before it
+			rest = rest[:slash+1]
+		}
+		request.After = gateway.Beyond(start + rest)
 	default:
 		request.After = start + after[len(r.Key):]
 	}

@@ -15,6 +15,9 @@ import (
 // oneRange matches the only kind that S3 obeys. It ignores any other.
 var oneRange = regexp.MustCompile(`^bytes=(\d+-\d*|-\d+)$`)
 
+// vast matches a number that is beyond the end of any object, and may be too large to parse.
+var vast = regexp.MustCompile(`[1-9]\d{9,}`)
+
 // A Range is the part of an object that a read asks for. It is empty for the whole.
 type Range []byte
 
@@ -26,7 +29,7 @@ func (r *Request) Range(h *http1.Header) (Range, *api.Problem) {
 		return nil, problem(badRange, http.StatusRequestedRangeNotSatisfiable, "Every object here has one part: leave out PartNumber.")
 	}
 	if value := h.Peek("Range"); len(value) > 0 && oneRange.Match(value) {
-		return bytes.Clone(value), nil
+		return vast.ReplaceAll(value, []byte("999999999")), nil
 	}
 	return nil, nil
 }

@@ -74,7 +74,9 @@ type Request struct {
 	Bucket, Key string // a listing's key is its prefix
 	Place       Place
 	Inner       []string // the paths beneath a listing's folder at which other places begin
-	query       url.Values
+	// NeedsKeepAlives is set if the client is an rclone that keeps no connection, so that its listings replace nothing.
+	NeedsKeepAlives bool
+	query           url.Values
 }
 
 // Path returns /bucket/key.

@@ -26,6 +26,7 @@ var harmless = map[string][]string{
 	"x-amz-acl":           {"private", "bucket-owner-full-control"},
 	"x-amz-storage-class": {"STANDARD"},
 	"x-amz-meta-mtime":    nil, "x-amz-meta-md5chksum": nil, // rclone adds these by itself, and does without them
+	"x-amz-meta-s3cmd-attrs": nil, // and s3cmd this
 }
 
 // An Upload is the head of a PutObject, a CopyObject or a DeleteObject, and says what its body must be.
@@ -89,6 +90,9 @@ func (u *Upload) note(name, value string) *api.Problem {
 	}
 	return nil
 }
+
+// HasDigests reports whether the head says what the body must be.
+func (u *Upload) HasDigests() bool { return u.digests.HasDigests() }
 
 // LimitBytes returns the size of the longest body. Signed chunks of 8 KiB, the shortest that S3 allows, add about a hundredth.
 func (u *Upload) LimitBytes() int {

@@ -1,0 +1,40 @@
+# When may a tool's own request replace a stale read?
+
+`aws s3 sync`, `rclone copy` and `s3cmd sync` list their destination before they upload, and show nothing of it. That listing replaced the agent's stale one, and [the stale write passed](bugs/sync-replaces-stale-listing.md).
+But `rclone lsf` sends the very same request, and is how an honest agent reads again.
+
+| option | result |
+|---|---|
+| A tool's listing never replaces. | An agent that has only rclone is rejected for ever. |
+| Go by the command in `User-Agent`. | Only version 2 of the AWS CLI names it. `sync` down and `sync` up have one name. We use it for `rm` and `mv`. |
+| It replaces only after a rejection has named it. | Sessions keep only each read's first decision, so it needs a new format. The same command again would pass, against rule 3. |
+| It replaces nothing while the rejected connection is open. | The first design. It missed a run's first attempt, a second run, and a retry [at another node](bugs/rclone-retry-at-another-node.md) or [after a pause](bugs/rclone-retry-passes-at-one-node.md). |
+| **It replaces once its run has ended, if no commit of the session was decided meanwhile.** | Chosen. |
+
+A model sees nothing of a run until it ends. So no write in the run can rest on what the run read, and a run that writes was not made to show things. Its own rejection voids its listing, so a blind retry is rejected for ever.
+
+## How
+
+A run's end is the end of its connection, if the client ends it unasked. So a tool is never sent `Connection: close`; its next request or its close is the proof of delivery, as before.
+Only a read that needs that proof is held back, so a run with nothing stale costs nothing more. A fetch permits a write as soon as it is proved, so the sent set has no gap.
+
+The leader gives every read a position after which its session has had no decision. At the connection's end the node repeats the read like a HEAD, compares that position, and withdraws it.
+That covers commits at all nodes, needs no new message, and works under a leader of version 7. In doubt, as after an election, the read replaces nothing.
+The agent's next commit waits up to 250 ms for this, as it does for any proof.
+
+rclone closes a connection that has been idle for a minute, and carries on. So a read that is over 50 s old at the end replaces nothing.
+
+## What was tried
+
+We ran rclone 1.60.1, the AWS CLI 2.9.19 and s3cmd 2.3.0 through a relay that gave each connection to the next of three nodes. Nine commands of the CLI and five of s3cmd each met a task that had been changed, and one that had been deleted.
+None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a deleted object, which is only a HEAD. The tests also pass with rclone 1.73.3 and the CLI 1.45.11.
+
+## What is left
+
+- A run that writes nothing, such as a `sync` with nothing to upload, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must.
+- A write that is refused with no decision, as for its size, leaves such a run too.
+- A run that is killed while its write is waiting those 250 ms has ended with no decision. If that write has a key, it can pass.
+- s3cmd closes a connection that has been idle for 5 s, which looks like its end.
+- A long-lived rclone, as under `mount`, never ends its run. Its stale reads are cleared by a separate `rclone cat` or `lsf`.
+- Behind an HTTP proxy a connection's end means nothing, so the first design is kept there, for rclone alone.
+- A program of one's own that lists and does not look is a model that lists and does look, as far as a node can tell.
