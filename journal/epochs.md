@@ -9,6 +9,7 @@ An agent that came to a new epoch with its memory would find an empty read set. 
 
 Our first design had a current epoch, which each new holder got. But the table of tokens cannot tell a new holder from one whose tokens have all been revoked or have expired, and whose agents wait for the next.
 It would have to keep every holder that it had ever seen, and could not know those from before the upgrade. So all holders are in one common epoch, unless an operator has begun another for them.
+That command took such a holder for a new one all the same, so the table now has [a register](bugs/epoch-begin-forgets-reads.md) that may say that it does not know.
 An epoch for each holder would need no command, but a fleet with a holder for each agent would have a million shelves.
 
 A watermark would retire epochs in order, and one long-lived holder would then keep all later ones. Each partition keeps a list, of 3 bytes an epoch.

@@ -26,3 +26,5 @@ An ID in the access key would avoid the search, but a launcher would have to com
 **A wrong guess.** We meant to ignore signatures where no token is required. An agent with a token would then be `bob` by S3 and `planners/bob` by HTTP, with two read sets.
 So such a node searches too, and fetches the table before it takes a new access key's secret for none. For a key that has already signed with none it goes by a copy of up to a second's age.
 For the same reason the last 4,096 ended tokens stay in the shard: a revoked one must be refused, and not served in an empty session.
+
+That was not enough: see [unchecked-s3-secret](bugs/unchecked-s3-secret.md) and [new-token-taken-for-none](bugs/new-token-taken-for-none.md).

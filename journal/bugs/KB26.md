@@ -1,6 +1,6 @@
 # KB26
 
-Status: fixed.
+Status: fixed, but open for a relay's client that calls the node `localhost`.
 
 **Found by** reading the caveats in the docs, by a model.
 
@@ -15,9 +15,13 @@ Status: fixed.
 
 **A wrong turn.** `auto` was once tried as the default of `up`, and taken out because a forwarded request from 10.0.0.7 got 401. That 401 is the purpose: `up` promises to need no token only on its own machine.
 
-**What remains is a limit of `up`.** A relay on the same machine that names no client sends the same bytes, from the same address, as a local client, who must be served without a token. The page on access says so.
+**A later fix.** A relay that only passes bytes on keeps its client's `Host`. A name there was already refused, but any IP address passed. Under `auto`, an address off loopback now needs a token, so such a relay fails at its first trial.
+
+**What is left.** A client of that relay that writes `Host: localhost` sends the same bytes, from the same address, as a local client, who must be served without a token.
+Asking for a token on the operators' routes alone would not do: the agents' routes read and write every shard, and every command against `up` would need a token.
 
 **Cost.** A cluster that is meant to serve the network without tokens needs `--tokens optional`. One that is made with `cluster init` needs its admin token on loopback too.
 
 **Tests.** `TestUpRequiresTokensUntilItIsToldOtherwise` and `TestAProxyDoesNotOpenUpToTheNetwork` in `cmd/readgate`, and `TestAProxyDoesNotBringTheNetworkToLoopback` in `internal/server/httpapi`.
 `TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken` in `cmd/readgate` checks that both kinds of host refuse a request without a token.
+`TestARelayDoesNotBringTheNetworkToLoopback` in `internal/server/httpapi` has the later fix, and marks what is left as a known bug.

@@ -153,7 +153,8 @@ func TestIdleNodeKnowsTheTokensWhenItIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := new(cluster)
 		here, idle := access.NewStore(c, ""), access.NewStore(c, "")
-		go idle.Follow(t.Context(), file)
+		idle.KeepIn(file)
+		go idle.Follow(t.Context())
 		_, kept := issue(t, here, "a")
 		token, revoked := issue(t, here, "b")
 		time.Sleep(access.MaxTableAge)
@@ -166,7 +167,8 @@ func TestIdleNodeKnowsTheTokensWhenItIsCutOff(t *testing.T) {
 		c.mu.Unlock()
 		time.Sleep(time.Hour)
 		restarted := access.NewStore(c, "")
-		go restarted.Follow(t.Context(), file)
+		restarted.KeepIn(file)
+		go restarted.Follow(t.Context())
 		synctest.Wait()
 		for _, s := range []*access.Store{idle, restarted} {
 			for secret, want := range map[string]error{kept: nil, revoked: errDown} {
@@ -244,7 +246,8 @@ func TestANodeThatIsCutOffEndsItsTrustInARevokedToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := new(cluster)
 		s := access.NewStore(c, "root")
-		go s.Follow(t.Context(), file)
+		s.KeepIn(file)
+		go s.Follow(t.Context())
 		_, secret := issue(t, s, "a")
 		time.Sleep(3 * time.Hour)
 		c.mu.Lock()
@@ -253,7 +256,8 @@ func TestANodeThatIsCutOffEndsItsTrustInARevokedToken(t *testing.T) {
 		for _, want := range []error{nil, errDown} {
 			time.Sleep(90 * time.Minute)
 			restarted := access.NewStore(c, "root")
-			go restarted.Follow(t.Context(), file)
+			restarted.KeepIn(file)
+			go restarted.Follow(t.Context())
 			synctest.Wait()
 			for _, s := range []*access.Store{s, restarted} {
 				_, err := s.LastKnown(t.Context(), secret, time.Now())

@@ -2,10 +2,8 @@ package access
 
 import (
 	"context"
-	"os"
 	"time"
 
-	"readgate"
 	"readgate/internal/base/wait"
 )
 
@@ -44,29 +42,13 @@ func (s *Store) lastCopy() *snapshot {
 }
 
 // Follow keeps the copy of the table fresh until ctx ends, even if no request uses it.
-// It also keeps it in a file, unless that name is empty.
-func (s *Store) Follow(ctx context.Context, file string) {
-	// A file that is missing or damaged is as good as none: it will be written again.
-	if content, err := os.ReadFile(file); err == nil {
-		index, _ := indexOf(readgate.Document{Exists: true, Content: content})
-		if info, err := os.Stat(file); err == nil {
-			s.saved.Store(&snapshot{asOf: info.ModTime(), index: index})
-		}
-	}
-	var written snapshot // the file's time is its asOf
+func (s *Store) Follow(ctx context.Context) {
 	for {
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, MaxTableAge)
 		_ = s.refresh(attempt, began.Add(-refreshAge/2))
 		cancel()
-		if cached := s.cache.Load(); file != "" && cached.version != 0 {
-			if cached.version != written.version && os.WriteFile(file, cached.content, 0o600) == nil {
-				written = snapshot{version: cached.version}
-			}
-			if cached.version == written.version && cached.asOf.Sub(written.asOf) > time.Minute && os.Chtimes(file, cached.asOf, cached.asOf) == nil {
-				written.asOf = cached.asOf
-			}
-		}
+		_ = s.save() // it is tried again in a second
 		select {
 		case <-ctx.Done():
 			return
@@ -83,5 +65,5 @@ func (s *Store) FollowOnceUsed(ctx context.Context) {
 			return
 		}
 	}
-	s.Follow(ctx, "")
+	s.Follow(ctx)
 }

@@ -56,10 +56,11 @@ type Store struct {
 	firstBytes atomic.Int64
 
 	cache    atomic.Pointer[snapshot]
-	saved    atomic.Pointer[snapshot] // from before the node started; see Follow
-	adopting sync.Mutex               // held while replacing the cache
-	fetching chan struct{}            // a lock, held while fetching; it guards fetched
-	fetched  time.Time                // when the last fetch began, whatever came of it
+	saved    atomic.Pointer[snapshot] // from before the node started; see KeepIn
+	file     tableFile
+	adopting sync.Mutex    // held while replacing the cache
+	fetching chan struct{} // a lock, held while fetching; it guards fetched
+	fetched  time.Time     // when the last fetch began, whatever came of it
 	flights  flights
 
 	signers signers

@@ -39,6 +39,10 @@ func (x *exchange) identify() (p *api.Problem) {
 	if p != nil {
 		return p
 	}
+	// The feed serves some tokens with no session, and records nothing then. But some clients name theirs to a proxy only when asked.
+	if x.event.Kind == KindChanges && x.caller.Session == "" && x.target.authority != "" && x.conn.peer.Tunnel == nil && len(new(x.head()).ProxyAuthorization()) == 0 {
+		return x.caller.HasSession()
+	}
 	x.auditAsAgent()
 	return x.keepToSignature()
 }

@@ -137,6 +137,7 @@ func New(cfg Config) *Server {
 		clock:     schedule.Clock{Timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
 		admission: admission.New(cfg.Admission),
 	}
+	s.tokens.KeepIn(cfg.TokensFile)
 	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
 	s.sleepers.server = s
 	s.woken = schedule.Lobby[*exchange]{Delay: gatherDelay, Open: s.serveLobby}
@@ -168,7 +169,7 @@ func (s *Server) Serve(ln net.Listener) error { return s.http1.Serve(ln) }
 // followTokens keeps the table of tokens up to date for a listener.
 func (s *Server) followTokens(onLoopback bool) {
 	if s.cfg.Tokens.requiresToken(onLoopback) {
-		s.http1.Go(func() { s.tokens.Follow(s.streams, s.cfg.TokensFile) })
+		s.http1.Go(func() { s.tokens.Follow(s.streams) })
 	} else {
 		s.http1.Go(func() { s.tokens.FollowOnceUsed(s.streams) })
 	}

@@ -70,3 +70,10 @@ func TestARejectionThatIsHeldDoesNotOutliveItsToken(t *testing.T) {
 		answerOn(t, c).want(401, api.Unauthorized)
 	})
 }
+
+func TestTheFeedAsksForTheProxysCredentials(t *testing.T) {
+	s := serveNode(t, httpapi.Config{AdminToken: "root"})
+	follower := s.bearer(`{"holder": "indexer", "read": [""]}`)
+	s.dial(head("GET "+s.url+"/v1/changes", follower)).answer().want(407, api.NoSession)
+	s.dial(head("GET "+s.url+"/v1/changes", follower, "Proxy-"+basic("", "none"))).answer().ok()
+}

@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -16,6 +17,10 @@ const LostBundlesPath = "/v1/admin/lost-bundles"
 func (o *routes) giveUpBundles(r *http.Request) (any, error) {
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
+	// The table of tokens may be in what is lost. So the first admin token is taken on the node's word, as for a vouch.
+	if access.GrantOf(ctx).IsFirst() {
+		ctx = consensus.WithRight(ctx, new(access.Grant))
+	}
 	switch err := o.node.GiveUpBundles(ctx); {
 	case errors.Is(err, consensus.ErrNoneLost):
 		return nil, api.Problemf(readgate.PreconditionFailed, "Nothing was given up, since %v. Start each node that readgate cluster status awaits, on an empty directory if its disk is gone.", err)

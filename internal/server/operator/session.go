@@ -26,7 +26,7 @@ type Session struct {
 	// Quarantine is set if the cluster treats every session that it has not seen reset as pruned.
 	Quarantine bool         `json:"quarantine"`
 	Room       gateway.Room `json:"distinct_reads"`
-	// Observing is set if observe mode is on for the cluster, or for a token of the session's holder.
+	// Observing is set if observe mode is on for the cluster, or for a token of the session's holder. The quarantine holds even then.
 	Observing bool `json:"observing,omitzero"`
 	monitor.Findings
 }
@@ -68,7 +68,9 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	}
 	s := Session{Name: name, Reads: []Read{}, Pruned: standing.Pruned, Quarantine: o.Directory.Map().Settings.Restored, Room: standing.Room}
 	holder, _, _ := strings.Cut(readgate.WithoutEpoch(name), "/")
-	s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
+	if !s.Pruned || !s.Quarantine {
+		s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
+	}
 	for _, counted := range standing.Reads {
 		if read := readOf(&counted); grant.MayRead(read.Name) {
 			s.Reads = append(s.Reads, read)

@@ -110,7 +110,7 @@ function describeReads(s) {
 /** @type {(s: Session, stale: number) => HTMLElement} */
 function verdict(s, stale) {
   if (s.pruned && s.quarantine) {
-    const refused = `Its commits get 410${s.observing ? ", unless they are made in observe mode," : ""} until it is reset or the quarantine is lifted.`;
+    const refused = "Its commits get 410, also in observe mode. A reset ends that. Lifting the quarantine does so only for a name that has not been used.";
     return el("p", "notice", `The cluster is in quarantine since a restore or a vouch, and cannot tell whether this session exists or what it has read. ${refused}`);
   }
   if (s.observing && (s.pruned || stale > 0)) {

@@ -1,0 +1,18 @@
+# revoked-token-watches-outage
+
+Status: bounded, and open for the first two hours.
+
+**Found by** reading the caveats in the docs, by a model.
+
+**How it showed.** A node without a quorum showed its metrics, status and overview to a token that had been revoked since, for as long as it stayed cut off, and after restarts.
+
+**Cause.** So that an outage can be watched, those three go by the node's last copy of the table, which could have any age.
+
+**Fix.** The copy serves for two hours. Its file's time says how old it is after a restart. The first admin token works however long the outage is.
+
+**What is left.** Within those hours two histories are the same to the node. In one it is cut off, and the others have revoked the token. In the other the whole cluster is down, and the token is that of the monitoring, which must be served.
+A revocation could wait out the bound, as it does for other requests, but would then take hours whenever a node is down.
+
+**Cost.** After two hours without a quorum, issued tokens get 503 for metrics too.
+
+**Tests.** `TestANodeThatIsCutOffEndsItsTrustInARevokedToken` in `internal/server/access`. `TestARevokedTokenCannotWatchANodeThatIsCutOff` there is marked as a known bug.
