@@ -3,9 +3,18 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
 )
 
 const undoneTask = "Book the hall for Friday.\n"
@@ -160,4 +169,105 @@ func TestEqualTasksAreLinkedInPairs(t *testing.T) {
 	act(t, "bob", "PUT", "open/b", "Order the food.")
 	typeIn(t, "", "Reverted 4 shards", revertRogue...)
 	expectShards(t, map[string]string{"open/a": "Book", "open/c": "Book", "doing/a": "was deleted", "doing/b": "Book", "doing/c": "was deleted"})
+}
+
+func TestTasksOfOneFormAreToldApart(t *testing.T) {
+	serveInMemory(t, nil)
+	const tasks = 70
+	task := func(i int, status string) string {
+		return fmt.Sprintf("kind: invoice\nstatus: %s\nnumber: %d\nReport to the planning lead when done.\n", status, 70000+i)
+	}
+	for i := range tasks {
+		typeIn(t, task(i, "open"), "", "put", fmt.Sprint("open/", i))
+		act(t, "rogue", "DELETE", fmt.Sprint("open/", i), "")
+		act(t, "rogue", "PUT", fmt.Sprint("doing/t", i), task(i, "taken"))
+	}
+	act(t, "bob", "PUT", "open/9", "Something else.")
+	act(t, "bob", "PUT", "doing/t7", "Done.")
+	typeIn(t, "", fmt.Sprintf("Reverted %d shards", 2*(tasks-2)), revertRogue...)
+	expectShards(t, map[string]string{"doing/t9": "70009", "open/7": "was deleted", "open/8": "70008"})
+}
+
+func TestARevertKeepsAShortLineThatWasCutAndPasted(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, "- Book band\n- T17\n- Hire chairs\n- Print the menus today\n", "", "put", "todo")
+	typeIn(t, "- Order cake\n- Send cards\n", "", "put", "doing")
+	act(t, "rogue", "PUT", "todo", "- Book band\n")
+	act(t, "rogue", "PUT", "doing", "- Order cake\n- T17\n- Send cards\nI will begin with this one.\n")
+	act(t, "bob", "PUT", "todo", "- Book band\n- Find a florist\n")
+	typeIn(t, "", "Reverted 0 shards", revertRogue...)
+}
+
+func TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	typeIn(t, "owner: ann\nstatus: open\ndue: May\nsize: large\nteam: finance\n", "", "put", "other")
+	typeIn(t, "status: done\n", "", "put", "state")
+	act(t, "rogue", "PUT", "doing", "# Doing\n")
+	commitAs(t, "rogue", `{"shard": "doing", "append": "Book the hall for Friday.\n"}`, "open", "other")
+	act(t, "rogue", "PUT", "state", "status: open\n")
+	act(t, "bob", "PUT", "open", "Something else.")
+	act(t, "bob", "PUT", "other", "owner: ann\nstatus: done\ndue: May\nsize: large\nteam: finance\n")
+	typeIn(t, "", "Reverted 1 shard", revertRogue...)
+	expectShards(t, map[string]string{"doing": "Book the hall", "state": "done"})
+}
+
+func TestARevertThatBeginsWithinAMoveKeepsItsText(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	deleted := act(t, "rogue", "DELETE", "open", "")
+	act(t, "rogue", "PUT", "doing", undoneTask)
+	typeIn(t, "", "moved from open.*Reverted 0 shards", "revert", "--session", "rogue", "--since", deleted)
+}
+
+func TestEveryCopyOfATaskIsLinkedToIt(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}, {"shard": "backup", "copy": "open"}`, "open")
+	act(t, "rogue", "DELETE", "open", "")
+	act(t, "bob", "PUT", "open", "Something else.")
+	act(t, "bob", "DELETE", "backup", "")
+	typeIn(t, "", "Reverted 0 shards", revertRogue...)
+}
+
+// during has the commands reach their node through a proxy, which calls a function before it passes each request on. That may answer it.
+// It returns the arguments of a revert through it.
+func during(t *testing.T, before func(w http.ResponseWriter, r *http.Request) (answered bool)) []string {
+	node, err := url.Parse(os.Getenv("READGATE_URL"))
+	must(t, err)
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(node) }}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !before(w, r) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return slices.Concat(revertRogue, []string{"--url", server.URL})
+}
+
+func TestARevertReopensNoTaskThatIsFinishedWhileItPlans(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	act(t, "rogue", "DELETE", "open", "")
+	act(t, "rogue", "PUT", "doing", undoneTask)
+	finish := sync.OnceFunc(func() { moveAs(t, "bob", "doing", "done") })
+	typeIn(t, "", "Reverted 0 shards", during(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == operator.ShardPath {
+			finish()
+		}
+		return false
+	})...)
+	expectShards(t, map[string]string{"open": "was deleted"})
+}
+
+func TestARevertAsksNoPlanOfANodeThatCannotLinkShards(t *testing.T) {
+	serveInMemory(t, nil)
+	act(t, "rogue", "PUT", "junk", "x")
+	typeIn(t, "", "^error: nothing was changed.*upgrade", during(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != operator.UndoPath || r.URL.Query().Has("name") {
+			return false
+		}
+		httpapi.WriteProblem(w, api.Problemf(api.BadName, `"" is not a shard name`)) // as version 7 does
+		return true
+	})...)
 }

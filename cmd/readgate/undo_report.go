@@ -27,7 +27,7 @@ func (r *sessionRevert) print(out io.Writer, shards []*shardRevert) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tCHANGES\tVERSION\tACTION")
 	for _, s := range shards {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), s.changes, s.version, s.action())
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), len(s.made), s.version, s.action())
 	}
 	if split := slices.DeleteFunc(slices.Clone(r.joint), func(c jointCommit) bool { return !c.split() }); len(split) > 0 {
 		fmt.Fprintf(table, "\nThat undoes %s only in part. For the first, see readgate why --commit %d.\n", count(len(split), "commit"), split[0].position)

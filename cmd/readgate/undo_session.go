@@ -15,6 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/overlap"
+	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
 
@@ -28,16 +29,16 @@ type sessionRevert struct {
 	nodes  *roamer
 	shards []*shardRevert
 	joint  []jointCommit
-	// outside are shards that someone else has deleted, and whose text the session may have copied.
+	// outside are sources of text that the revert does not cover.
 	outside []*shardRevert
 }
 
 // A shardRevert is what the session has done to one shard, and what becomes of that.
 type shardRevert struct {
 	first, last operator.Write
-	// began and version are the versions that first and last made.
-	began, version readgate.Position
-	changes        int
+	// made are the versions that its writes made, and version is the last of them.
+	made    []readgate.Position
+	version readgate.Position
 	// intruder is the first version that someone else made between the session's own, or 0.
 	intruder readgate.Position
 	// displaced are the versions of others that the session has replaced.
@@ -45,11 +46,12 @@ type shardRevert struct {
 	operator.Undo
 
 	// lost is the text of the displaced versions that the shard no longer has, and gained is what the session has put in it.
-	lost, gained overlap.Text
-	lostUnknown  bool // a displaced version is no longer kept
+	lost        overlap.Loss
+	gained      overlap.Text
+	lostUnknown bool // a displaced version is no longer kept
 	// movedTo may have its lost text. origins are the deleted shards that it is the new name of.
 	movedTo, origins []*shardRevert
-	readers          []*shardRevert // of an outside shard: those that were created after a read of it
+	readers          []*shardRevert // of an outside shard: those that were written after a read of it
 
 	heldBy   string // the shard that is left, if this one is undoHeld
 	isSource bool   // it is held because it was moved, and not because it may have another's text
@@ -127,7 +129,7 @@ func (r *sessionRevert) find(ctx context.Context) error {
 			for _, w := range c.Writes {
 				s := found[w.Shard]
 				if s == nil {
-					s = &shardRevert{first: w, began: c.Position}
+					s = &shardRevert{first: w}
 					found[w.Shard] = s
 				} else if w.Before != s.version && s.intruder == 0 {
 					s.intruder = w.Before
@@ -135,7 +137,7 @@ func (r *sessionRevert) find(ctx context.Context) error {
 				if w.Existed && w.Before != s.version {
 					s.displaced = append(s.displaced, w.Before)
 				}
-				s.last, s.version, s.changes = w, c.Position, s.changes+1
+				s.last, s.version, s.made = w, c.Position, append(s.made, c.Position)
 				joint.shards = append(joint.shards, s)
 			}
 			if len(joint.shards) > 1 {
@@ -155,7 +157,7 @@ func (r *sessionRevert) find(ctx context.Context) error {
 func (r *sessionRevert) plan(ctx context.Context) error {
 	err := inParallel(ctx, r.shards, func(ctx context.Context, s *shardRevert) error {
 		if s.intruder == 0 {
-			return r.nodes.call(ctx, http.MethodGet, fmt.Sprint(named(operator.UndoPath, s.first.Shard), "&from=", s.version, "&to=", s.target()), &s.Undo)
+			return r.ask(ctx, "?dry-run", s)
 		}
 		var other operator.Commit
 		err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", s.intruder), &other)
@@ -192,12 +194,20 @@ func (r *sessionRevert) commit(ctx context.Context, shards ...*shardRevert) erro
 	if shards = inState(shards, operator.UndoPossible); len(shards) == 0 {
 		return nil
 	}
+	return r.ask(ctx, "", shards...)
+}
+
+// ask sends the steps that take some shards back, and sets their states.
+func (r *sessionRevert) ask(ctx context.Context, query string, shards ...*shardRevert) error {
 	steps := make([]operator.UndoStep, len(shards))
 	for i, s := range shards {
 		steps[i] = operator.UndoStep{Shard: s.first.Shard, From: s.version, To: s.target()}
 	}
 	var undos []operator.Undo
-	if err := r.nodes.send(ctx, http.MethodPost, operator.UndoPath, steps, &undos); err != nil {
+	err := r.nodes.send(ctx, http.MethodPost, operator.UndoPath+query, steps, &undos)
+	if p, ok := errors.AsType[*api.Problem](err); ok && p.Code == api.BadName { // version 7 looks for a name in the query
+		return errors.New("no node can take linked shards back together: upgrade one node at least, and run this again")
+	} else if err != nil {
 		return err
 	}
 	if len(undos) != len(shards) {
@@ -209,12 +219,12 @@ func (r *sessionRevert) commit(ctx context.Context, shards ...*shardRevert) erro
 	return nil
 }
 
-func inParallel(ctx context.Context, shards []*shardRevert, do func(context.Context, *shardRevert) error) error {
+func inParallel[T any](ctx context.Context, all []T, do func(context.Context, T) error) error {
 	const parallel = 32
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
-	for _, s := range shards {
-		group.Go(func() error { return do(ctx, s) })
+	for _, one := range all {
+		group.Go(func() error { return do(ctx, one) })
 	}
 	return group.Wait()
 }

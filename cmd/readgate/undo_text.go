@@ -7,10 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"net/http"
 	"slices"
-	"sync"
 
 	"readgate"
 	"readgate/internal/base/charset"
@@ -19,83 +16,58 @@ import (
 	"readgate/internal/server/operator"
 )
 
-// linkByText links each shard that has lost text to those in which the session has put it. The shards' states must be known.
+// linkByText links each shard in which the session has put text to the sources of that text. The shards' states must be known.
+// So whatever a revert takes out of a shard was the session's own, or comes back in a source.
 func (r *sessionRevert) linkByText(ctx context.Context) error {
-	if err := r.findOutsideSources(ctx); err != nil {
+	if err := inParallel(ctx, r.shards, r.compare); err != nil {
 		return err
 	}
-	sources := slices.Concat(r.shards, r.outside)
-	if err := inParallel(ctx, sources, r.compare); err != nil {
-		return err
+	link(r.shards, r.shards)
+	unexplained := slices.DeleteFunc(inState(r.shards, operator.UndoPossible), func(s *shardRevert) bool { return len(s.gained) == 0 })
+	var err error
+	if r.outside, err = r.outsideSources(ctx, unexplained); err == nil {
+		err = inParallel(ctx, r.outside, r.compare)
 	}
+	link(r.outside, unexplained)
+	return err
+}
+
+// link finds the sources of what some holders have gained, and leaves them with what those do not explain.
+func link(sources, holders []*shardRevert) {
 	index := overlap.NewIndex[*shardRevert]()
-	var created []*shardRevert
-	for _, s := range r.shards {
-		if index.Add(s, s.gained); s.target() == 0 {
-			created = append(created, s)
-		}
-	}
-	origins, paired := map[*shardRevert]candidate{}, map[*shardRevert]bool{}
+	created := slices.DeleteFunc(slices.Clone(holders), func(s *shardRevert) bool { return s.target() != 0 })
 	for _, source := range sources {
-		if source.lostUnknown && source.readers != nil {
-			source.movedTo = source.readers
-		} else if source.lostUnknown {
+		if index.Add(source, source.lost); source.lostUnknown && source.readers == nil {
 			source.movedTo = append(source.movedTo, created...)
+		} else if source.lostUnknown && source.State == operator.UndoGone {
+			source.movedTo = slices.DeleteFunc(source.readers, func(s *shardRevert) bool { return s.target() != 0 })
 		}
-		for _, c := range holdersOf(source, index, paired) {
-			s := c.holder
-			if source.movedTo = append(source.movedTo, s); source.last.Deleted && s.target() == 0 && s.origins == nil && c.beats(origins[s]) {
-				origins[s] = c
+	}
+	paired := map[*shardRevert]int{}
+	for _, s := range holders {
+		distance := func(source *shardRevert) readgate.Position {
+			return max(source.version, s.made[0]) - min(source.version, s.made[0])
+		}
+		unlike := func(source *shardRevert) int {
+			if slices.Contains(s.origins, source) {
+				return 0
+			} else if endAlike(source, s) {
+				return 1
 			}
+			return 2
+		}
+		var found []overlap.Source[*shardRevert]
+		found, s.gained = index.Sources(s.gained, func(a, b *shardRevert) int {
+			return cmp.Or(unlike(a)-unlike(b), paired[a]-paired[b], cmp.Compare(distance(a), distance(b)), cmp.Compare(a.first.Shard, b.first.Shard))
+		})
+		for _, source := range found {
+			source.Doc.movedTo = append(source.Doc.movedTo, s)
+			if source.Mostly && source.Doc.last.Deleted && s.target() == 0 && s.origins == nil {
+				s.origins = append(s.origins, source.Doc)
+			}
+			paired[source.Doc]++
 		}
 	}
-	for s, c := range origins {
-		s.origins = append(s.origins, c.source)
-	}
-	return nil
-}
-
-// holdersOf returns the shards that have a source's lost text. Of whole copies it takes one, if possible one that
-// no other source is paired with. Otherwise equal shards would all be linked, and one that is left would hold the rest.
-func holdersOf(source *shardRevert, index *overlap.Index[*shardRevert], paired map[*shardRevert]bool) (holders []candidate) {
-	var free, taken candidate
-	for s, likeness := range index.Holders(source.lost) {
-		switch c := (candidate{source, s, likeness}); {
-		case likeness < 1:
-			holders = append(holders, c)
-		case paired[s] && c.beats(taken):
-			taken = c
-		case !paired[s] && c.beats(free):
-			free = c
-		}
-	}
-	whole := cmp.Or(free, taken)
-	if whole.holder == nil {
-		return holders
-	}
-	paired[whole.holder] = true
-	return append(holders, whole)
-}
-
-// A candidate is a shard that has gained text which a source has lost.
-type candidate struct {
-	source, holder *shardRevert
-	likeness       float64
-}
-
-// beats prefers the closer text, then a name that ends alike, and then the closer commits.
-func (c candidate) beats(other candidate) bool {
-	if c.likeness != other.likeness {
-		return c.likeness > other.likeness
-	}
-	if alike := endAlike(c.source, c.holder); alike != endAlike(other.source, other.holder) {
-		return alike
-	}
-	return cmp.Or(cmp.Compare(c.distance(), other.distance()), cmp.Compare(c.holder.first.Shard, other.holder.first.Shard)) < 0
-}
-
-func (c candidate) distance() readgate.Position {
-	return max(c.source.version, c.holder.began) - min(c.source.version, c.holder.began)
 }
 
 // compare works out what text the session has put in a shard, and what text of others the shard no longer has.
@@ -112,17 +84,21 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 		failed = errors.Join(failed, err)
 		return text, true
 	}
-	var before []overlap.Text
+	var before, now overlap.Text
 	for _, version := range s.displaced {
 		displaced, known := text(version)
-		before, s.lostUnknown = append(before, displaced), s.lostUnknown || !known
+		before, s.lostUnknown = overlap.Union(before, displaced), s.lostUnknown || !known
 	}
-	now, _ := text(0)
-	s.lost = overlap.Union(before...).Without(now)
-	if s.State == operator.UndoOvertaken && s.version != 0 {
+	if s.readers != nil {
+		s.lost.Of = len(before)
+	} else { // by its version, since another agent may be changing it
 		now, _ = text(s.version)
+		s.gained = now.Without(before)
 	}
-	s.gained = now.Without(overlap.Union(before...))
+	if s.readers != nil || s.State == operator.UndoOvertaken {
+		now, _ = text(0)
+	}
+	s.lost.Text = before.Without(now)
 	return failed
 }
 
@@ -134,56 +110,4 @@ func (r *sessionRevert) textOf(ctx context.Context, shard string, version readga
 		}
 	}
 	return overlap.Of(content), err
-}
-
-// findOutsideSources finds the shards that the session had read when it created one, and that someone else has deleted
-// since. That may have ended a move which the session began. They are not the session's, so they are left.
-func (r *sessionRevert) findOutsideSources(ctx context.Context) error {
-	var mu sync.Mutex
-	found, own := map[string]*shardRevert{}, map[string]bool{}
-	for _, s := range r.shards {
-		own[s.first.Shard] = true
-	}
-	err := inParallel(ctx, inState(r.shards, operator.UndoPossible), func(ctx context.Context, s *shardRevert) error {
-		if s.target() != 0 {
-			return nil
-		}
-		var grounds operator.Grounds
-		err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", s.began), &grounds)
-		mu.Lock()
-		defer mu.Unlock()
-		for _, read := range grounds.Reads {
-			if read.Listing || read.Read == 0 || read.Changes == nil || own[read.Name] {
-				continue
-			}
-			if found[read.Name] == nil {
-				found[read.Name] = &shardRevert{first: operator.Write{Shard: read.Name}}
-			}
-			source := found[read.Name]
-			if source.readers = append(source.readers, s); !slices.Contains(source.displaced, read.Read) {
-				source.displaced = append(source.displaced, read.Read)
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	var changed []*shardRevert
-	for _, name := range slices.Sorted(maps.Keys(found)) {
-		changed = append(changed, found[name])
-	}
-	err = inParallel(ctx, changed, func(ctx context.Context, s *shardRevert) error {
-		var history operator.History
-		err := r.nodes.call(ctx, http.MethodGet, named(operator.HistoryPath, s.first.Shard), &history)
-		if p, ok := errors.AsType[*api.Problem](err); ok && p.Code == api.NotFound { // its deletion is no longer kept
-			s.State = operator.UndoGone
-			return nil
-		} else if err == nil && history.Versions[0].Deleted {
-			s.State = operator.UndoOvertaken
-		}
-		return err
-	})
-	r.outside = inState(changed, leftStates...)
-	return err
 }

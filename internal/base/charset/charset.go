@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"mime"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -120,7 +121,7 @@ func Salvage(contentType string, content []byte) (text []byte, ok bool) {
 	if text, ok := Decode(contentType, content); ok {
 		return text, true
 	}
-	if from := encodingOf(of(contentType), content); from != nil && (Marked(content) != "" || isUTF16(from)) {
+	if from := encodingOf(of(contentType), content); from != nil && (Marked(content) != "" || Foreign(contentType)) {
 		text, err := from.NewDecoder().Bytes(content)
 		return text, err == nil
 	}
@@ -181,10 +182,12 @@ func Refit(contentType string, content []byte) string {
 		fits = !isUnlabelledWideText(contentType, content)
 	case marked != "", name == "utf-16", name == "utf-32": // these names say that a mark gives the byte order
 		fits = name == marked
+	case isWide(name): // UTF-16 without a mark has zero bytes, or else controls: the high bytes of one alphabet
+		fits = hasControls(content)
 	case !vectored.Valid(content):
 		fits = name == "" || Foreign(contentType)
 	case isASCII(content):
-		fits = bytes.Contains(content, []byte{0}) || !strings.HasPrefix(name, "utf-16") && !strings.HasPrefix(name, "utf-32")
+		fits = true
 	default:
 		fits = name != "" && !Foreign(contentType)
 	}
@@ -202,7 +205,7 @@ func Correct(contentType string, content []byte) string {
 		return contentType
 	}
 	name := of(contentType)
-	misread := len(content) >= plainBytes && (strings.HasPrefix(name, "utf-16") || strings.HasPrefix(name, "utf-32"))
+	misread := len(content) >= plainBytes && isWide(name) && !hasControls(content)
 	if _, oneByteEach := named(name).(*charmap.Charmap); oneByteEach {
 		text, _ := Decode(contentType, content)
 		misread = !isASCII(content) && !bytes.Equal(text, content)
@@ -211,6 +214,15 @@ func Correct(contentType string, content []byte) string {
 		return unlabelled(contentType) + utf8Parameter
 	}
 	return contentType
+}
+
+func isWide(name string) bool {
+	return strings.HasPrefix(name, "utf-16") || strings.HasPrefix(name, "utf-32")
+}
+
+// hasControls reports whether content has a byte that no text in a narrow charset has.
+func hasControls(content []byte) bool {
+	return slices.ContainsFunc(content, func(b byte) bool { return b < ' ' && b != '\t' && b != '\n' && b != '\r' })
 }
 
 // unlabelled returns a type without its charset.

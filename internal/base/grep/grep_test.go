@@ -54,6 +54,7 @@ func TestLines(t *testing.T) {
 		{Query{Text: "tea"}, "", "tea\n\xff\x00", ""},
 		{Query{Text: "tea"}, "", "Ann\x92s tea\n\xff", "1:Ann\ufffds tea"},
 		{Query{Text: "tea", IgnoreCase: true}, "text/plain; charset=unheard-of", "\xe9\nTEA", "2:TEA"},
+		{Query{Text: "東京"}, "text/plain; charset=shift_jis", "\x93\x8c\x8b\x9e\n\x93", "1:東京"},
 		{Query{Text: "a"}, "text/plain", "\xff\xfea\x00", "1:a"},
 		{Query{Text: "a"}, "text/plain; charset=utf-16", "\xff\xfea\x00\xfd\xff", "1:a\ufffd"},
 		{Query{Text: "a"}, "text/plain; charset=utf-16le", "a\x00\n\x00\x00\xd8", "1:a"},

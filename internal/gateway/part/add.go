@@ -122,7 +122,8 @@ func cannotAdd(code readgate.Code, shard string, a *readgate.Addition, why strin
 // BreaksJSON reports whether some content is a JSON document, which would no longer be one with a text after it.
 // One record of JSON Lines looks the same, so without a JSON type others may follow, each on a line of its own.
 func BreaksJSON(mediaType string, content, added []byte) bool {
-	value, record := bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))), bytes.TrimSpace(added)
+	const space = " \t\r\n" // JSON allows no other
+	value, record := bytes.Trim(bytes.TrimPrefix(content, []byte("\ufeff")), space), bytes.Trim(added, space)
 	if len(value) == 0 || len(record) == 0 {
 		return false
 	}
@@ -138,7 +139,7 @@ func BreaksJSON(mediaType string, content, added []byte) bool {
 	}
 	ownLine := bytes.HasSuffix(content, []byte("\n")) || added[0] == '\n' || added[0] == '\r'
 	for line := range bytes.Lines(record) {
-		if line = bytes.TrimSpace(line); len(line) > 0 && (!nests(line) || !isJSON(line)) {
+		if line = bytes.Trim(line, space); len(line) > 0 && (!nests(line) || !isJSON(line)) {
 			return true
 		}
 	}

@@ -66,8 +66,14 @@ func (t *Text) parse() bool {
 }
 
 // frontMatter matches YAML at the start of a text. CommonMark would take its comments and its last lines for headings.
-// It begins with a key, perhaps under some comments, and so differs from a text that begins with a rule.
-var frontMatter = regexp.MustCompile(`\A---[ \t]*\r?\n(#.*\n)*([\w-]+:|("[^"\n]*"|'[^'\n]*'|[\pL\pN_$.][^:\n]*)[ \t]*:)(?s:.*?)\n(---|\.\.\.)[ \t]*(\r?\n|\z)`)
+// A text may also begin with a rule. So the block must open with a plain key, or else with comments and a key, and then have no line of prose.
+var frontMatter = func() *regexp.Regexp {
+	const (
+		key   = `("[^"\n]*"|'[^'\n]*'|[\pL\pN_$.][^:\n]*)[ \t]*:([ \t\r].*)?\n`
+		other = `([ \t\r#\]}].*|- .*|-\r?|)\n`
+	)
+	return regexp.MustCompile(`\A---[ \t]*\r?\n([\w-]+:(?s:.*?)\n|(#.*\n)*` + key + `(` + key + `|` + other + `)*?)(---|\.\.\.)[ \t]*(\r?\n|\z)`)
+}()
 
 func parseHeadings(source []byte) (headings []heading) {
 	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {

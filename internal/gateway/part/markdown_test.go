@@ -40,7 +40,9 @@ func TestFrontMatterHasNoHeadingsAndHidesNone(t *testing.T) {
 			t.Errorf("after %q the outline is %q", front, got)
 		}
 	}
-	if got := outlineOf("---\n# Plan\n\nOwner: ann\n\n---\n"); got != "# Plan\n" {
-		t.Errorf("between two rules the outline is %q", got)
+	for _, opening := range []string{"# Plan\n\nOwner: ann\n", "See https://example.com for more.\n# Plan\n", "# Plan\nOwner: ann\n\nIt may rain.\n"} {
+		if got := outlineOf("---\n" + opening + "\n---\n"); got != "# Plan\n" {
+			t.Errorf("with %q between two rules the outline is %q", opening, got)
+		}
 	}
 }

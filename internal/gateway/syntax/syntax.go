@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v4"
@@ -83,13 +84,15 @@ func keyOf(n *yaml.Node, isKey bool) (key [2]string, isScalar bool) {
 	if isKey && n.Kind == yaml.AliasNode {
 		n = n.Alias
 	}
-	if !isKey || n.Kind != yaml.ScalarNode || n.Value == "<<" {
+	if !isKey || n.Kind != yaml.ScalarNode || n.ShortTag() == "!!merge" {
 		return key, false
 	}
 	key = [2]string{n.ShortTag(), n.Value}
 	var value any
 	if key[0] != "!!str" && len(n.Value) <= maxDecodedKeyBytes && n.Decode(&value) == nil {
-		key[1] = fmt.Sprint(value)
+		if _, rounded := value.(float64); !rounded || strings.ContainsAny(n.Value, ".eE") { // an integer beyond 64 bits is decoded as a float
+			key[1] = fmt.Sprint(value)
+		}
 	}
 	return key, true
 }

@@ -33,6 +33,7 @@ func TestYAML(t *testing.T) {
 		"a: 1\nb:\n  c: 1\n  c: 2\n": `line 4: the key "c" is already on line 3`, "a: 1\n---\nb: [\n": "line 4", "a:\n\t- b\n": "line 2",
 		"%YAML 1.2\n---\na: 1\n...\n%YAML\t1.2 # new\r\n---\nb: 1\n": "", "\ufeff%YAML 1.2\n---\na: 1\n": "", "%YAML 2.0\n---\na: 1\n": "incompatible",
 		"1: a\n01: b\n": "already", "16: a\n0x10: b\n": "already", "true: a\nTrue: b\n": "already", "~: a\nnull: b\n": "already", "&k a: 1\n*k : 2\n": "line 2: the key",
+		"9400111899223197428490: a\n9400111899223197428491: b\n": "", "'<<': a\n'<<': b\n": "already",
 		"1: a\n1.0: b\n'01': c\n'1': d\n": "",
 		"a: *none\n":                      "none", "a: \xff": "UTF-8", strings.Repeat("[", 1<<20): "depth",
 		"%TAG !e! tag:example.com,2000:\n--- !e!a b\n": "", "#\n%TAG !e! " + strings.Repeat("x", 257) + "\n--- !e!a b\n": "line 2: the prefix",

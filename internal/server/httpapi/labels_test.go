@@ -15,6 +15,9 @@ func TestAPutLeavesNoCharsetThatItsBytesContradict(t *testing.T) {
 		{wide, "\xff\xfea\x00", "", "Go to Lisbon.", plain},
 		{wide, "\xff\xfea\x00", wide, "Go to Lisbon.", plain},
 		{wide, "\xff\xfea\x00", wide, "G\x00o\x00 \x00o\x00n\x00", wide},
+		{wide + "le", "a\x00", wide + "le", "\x1c\x04>\x04A\x04:\x04", wide + "le"},
+		{wide + "le", "a\x00", "", "\x1c\x04>\x04A\x04:\x04", wide + "le"},
+		{wide + "le", "a\x00", "", "caf\xe9 at 9 pm", "text/markdown"},
 		{latin, "caf\xe9", "", "café", plain},
 		{latin, "caf\xe9", latin, "café", plain},
 		{latin, "caf\xe9", "", "th\xe9", latin},
@@ -66,10 +69,10 @@ func TestAnAddGivesItsDigitsNoOtherCharset(t *testing.T) {
 
 func TestOnlyRecordsAreBlindlyAppendedToALineOfJSON(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
-	for i, added := range []string{`[bob] spent 100\n`, `{bob} spent 100`, `{\"a\": 1}\nspent\n`, `{\"a\":\n1}\n`, `[1] [2]\n`, `{\"a\": 1}\r\n\n[2]\n`} {
+	for i, added := range []string{`[bob] spent 100\n`, `{bob} spent 100`, `{\"a\": 1}\nspent\n`, `{\"a\":\n1}\n`, `[1] [2]\n`, `\u00a0`, `{\"a\": 1}\r\n\n[2]\n`} {
 		shard := strconv.Itoa(i)
 		s.do("PUT", "/s/ann"+shard+"/v1/shards/"+shard, `{"travel": 900}`+"\n").ok()
-		if a := s.do("POST", "/s/bob/v1/commits", `{"writes": [{"shard": "`+shard+`", "append": "`+added+`"}]}`); i == 5 {
+		if a := s.do("POST", "/s/bob/v1/commits", `{"writes": [{"shard": "`+shard+`", "append": "`+added+`"}]}`); i == 6 {
 			a.ok()
 		} else if a.problem.Code != readgate.WrongFormat {
 			t.Errorf("%s got %s", added, a.body)

@@ -40,30 +40,25 @@ type UndoStep struct {
 	To    readgate.Position `json:"to"`
 }
 
-// undo takes a shard back if the request is a POST, and otherwise says whether it could. A POST that names no shard has a list of steps.
+// undo takes a shard back if the request is a POST, and otherwise says whether it could. A POST that names no shard has a list of steps, and may be a dry run.
 func (o *routes) undo(r *http.Request) (any, error) {
 	ctx, query := r.Context(), r.URL.Query()
 	if err := o.checkOpen(ctx); err != nil {
 		return nil, err
 	}
-	if r.Method == http.MethodPost && len(query) == 0 {
+	if r.Method == http.MethodPost && !query.Has("name") {
 		var steps []UndoStep
 		if err := json.NewDecoder(r.Body).Decode(&steps); err != nil {
 			return nil, api.Problemf(api.BadRequest, `The body must be a list of {"name", "from", "to"} (%v).`, err)
 		}
-		return o.undoTogether(ctx, authorOf(r, "revert"), steps)
+		return o.undoTogether(ctx, authorOf(r, "revert"), steps, query.Has("dry-run"))
 	}
 	from, badFrom := parseVersion(query.Get("from"))
 	to, badTo := parseVersion(query.Get("to"))
 	if err := cmp.Or(badFrom, badTo); err != nil {
 		return nil, err
 	}
-	step := UndoStep{query.Get("name"), from, to}
-	if r.Method != http.MethodPost {
-		undo, _, err := o.planUndo(ctx, step)
-		return undo, err
-	}
-	undos, err := o.undoTogether(ctx, authorOf(r, "revert"), []UndoStep{step})
+	undos, err := o.undoTogether(ctx, authorOf(r, "revert"), []UndoStep{{query.Get("name"), from, to}}, r.Method != http.MethodPost)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +66,7 @@ func (o *routes) undo(r *http.Request) (any, error) {
 }
 
 // undoTogether makes one commit of all the steps that are needed. If one of those is not possible, it makes none.
-func (o *routes) undoTogether(ctx context.Context, by author, steps []UndoStep) ([]Undo, error) {
+func (o *routes) undoTogether(ctx context.Context, by author, steps []UndoStep, dryRun bool) ([]Undo, error) {
 	undos, seen := make([]Undo, len(steps)), map[string]bool{}
 	for _, step := range steps {
 		if seen[step.Shard] {
@@ -101,7 +96,7 @@ func (o *routes) undoTogether(ctx context.Context, by author, steps []UndoStep) 
 				writes = append(writes, write)
 			}
 		}
-		if blocked || len(writes) == 0 {
+		if dryRun || blocked || len(writes) == 0 {
 			return undos, nil
 		} else if size > readgate.MaxCommitBytes || len(writes) > readgate.MaxCommitWrites {
 			return settle(Undo{State: UndoTooLarge})

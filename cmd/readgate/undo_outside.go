@@ -1,0 +1,91 @@
+package main
+
+// A move may have an end that the revert does not cover: another agent has since taken the text out of its
+// source, or the session did so before --since. Such a source is outside, and so always left.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"readgate"
+	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
+)
+
+// maxCommitsAsked is how many of a shard's last commits have their reads looked at, beside its first. In scope session the last has all.
+const maxCommitsAsked = 64
+
+// outsideSources returns the shards that the session had read when it wrote some holders, and that may have lost text for good.
+func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardRevert) ([]*shardRevert, error) {
+	writers := map[readgate.Position][]*shardRevert{}
+	for _, s := range holders {
+		for _, position := range append([]readgate.Position{s.made[0]}, s.made[max(1, len(s.made)-maxCommitsAsked):]...) {
+			writers[position] = append(writers[position], s)
+		}
+	}
+	own := map[string]bool{}
+	for _, s := range r.shards {
+		own[s.first.Shard] = true
+	}
+	var mu sync.Mutex
+	read, sessions := map[string]*shardRevert{}, map[string]bool{}
+	err := inParallel(ctx, slices.Collect(maps.Keys(writers)), func(ctx context.Context, position readgate.Position) error {
+		var grounds operator.Grounds
+		err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", position), &grounds)
+		mu.Lock()
+		defer mu.Unlock()
+		sessions[grounds.Session] = true
+		for _, input := range grounds.Reads {
+			if input.Listing || input.Read == 0 || own[input.Name] {
+				continue
+			}
+			if read[input.Name] == nil {
+				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}}
+			}
+			source := read[input.Name]
+			if source.readers = append(source.readers, writers[position]...); !slices.Contains(source.displaced, input.Read) {
+				source.displaced = append(source.displaced, input.Read)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var sources []*shardRevert
+	for _, name := range slices.Sorted(maps.Keys(read)) {
+		sources = append(sources, read[name])
+	}
+	err = inParallel(ctx, sources, func(ctx context.Context, s *shardRevert) error { return r.trace(ctx, s, sessions) })
+	return inState(sources, leftStates...), err
+}
+
+// trace keeps those versions of a shard that was read which it no longer has, with any that one of some sessions replaced.
+// If there is one, the shard's state is UndoOvertaken, or UndoGone if it has been deleted.
+func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[string]bool) error {
+	var history operator.History
+	err := r.nodes.call(ctx, http.MethodGet, named(operator.HistoryPath, s.first.Shard), &history)
+	if p, ok := errors.AsType[*api.Problem](err); ok && p.Code == api.NotFound { // the floor was shown for its absence
+		return nil
+	} else if err != nil {
+		return err
+	}
+	versions := history.Versions
+	for i, v := range versions[:len(versions)-1] {
+		if sessions[v.By] && slices.Contains(s.displaced, v.Version) {
+			s.displaced = append(s.displaced, versions[i+1].Version)
+		}
+	}
+	s.displaced = slices.DeleteFunc(s.displaced, func(v readgate.Position) bool { return v >= versions[0].Version })
+	if len(s.displaced) > 0 && versions[0].Deleted {
+		s.State = operator.UndoGone
+	} else if len(s.displaced) > 0 {
+		s.State = operator.UndoOvertaken
+	}
+	return nil
+}
