@@ -1,0 +1,15 @@
+# revert-misses-outside-sources
+
+Status: fixed.
+
+**Found by** the independent test of the fixes to undo and to writes, by a model.
+
+**How it showed.** The session had copied a shard that another agent then emptied, or deleted and used again. The revert erased the copy. So it did if the copy was added to a shard that existed.
+
+**Cause.** Only the reads of a shard's creating commit were looked at, and only sources that were deleted now.
+
+**Fix.** Any shard with unexplained text has the reads of its first and its last 64 commits looked at. Any of those that has changed may be a source.
+
+**Cost.** A call for each such commit, and for each shard read. In scope `commit`, a copy in an earlier commit of a shard with over 65 is missed.
+
+**Test.** `TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource` in `cmd/readgate`.
