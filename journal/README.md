@@ -17,6 +17,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [merged-feed](merged-feed.md) | How does a replica see one log, when its bundles are on several groups? |
 | | [members](members.md) | How many attempts can three members order, if they get only claims? |
 | The read rules | [fetches](fetches.md) | When does a fetch let its session write? |
+| | [answers](answers.md) | What does each answer tell an agent, and which read records that? |
 | | [delivery](delivery.md) | How does a node know that an agent took its answer? |
 | | [arrival](arrival.md) | Which reads judge a slow, pipelined or parallel commit? |
 | | [dating](dating.md) | Where does a request stand in the order, if its node looks at it late? It replaces part of the two above. |
