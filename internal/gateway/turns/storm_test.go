@@ -49,8 +49,7 @@ func TestPatientSlowThinkers(t *testing.T) {
 			t.Parallel()
 			c.warmup, c.length = 30*time.Second, 5*time.Minute
 			got, longest := c.run(t), time.Duration(c.agents)*round*5/2
-			starved := got.longest > longest && c.givesUp == 0 // one who hangs up is seldom on hold when its turn comes
-			if got.attempts > c.attempts*got.accepts || starved || got.accepts < float64(c.length/round)*3/4 {
+			if got.attempts > c.attempts*got.accepts || got.longest > longest || got.accepts < float64(c.length/round)*3/4 {
 				t.Errorf("want at most %v attempts an accept, no task over %v, and no idle shard", c.attempts, longest)
 			}
 		})
