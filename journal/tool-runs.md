@@ -19,7 +19,7 @@ A run's end is the end of its connection, if the client ends it unasked. So a to
 Only a read that needs that proof is held back, so a run with nothing stale costs nothing more. A fetch permits a write as soon as it is proved, so the sent set has no gap.
 
 The leader gives every read a position after which its session has had no decision. At the connection's end the node repeats the read like a HEAD, compares that position, and withdraws it.
-That covers commits at all nodes, needs no new message, and works under a leader of version 7. In doubt, as after an election, the read replaces nothing.
+That covers commits at all nodes, and needs no new message or format. In doubt, as after an election, the read replaces nothing.
 The agent's next commit waits up to 250 ms for this, as it does for any proof.
 
 rclone closes a connection that has been idle for a minute, and carries on. So a read that is over 50 s old at the end replaces nothing.
@@ -27,7 +27,7 @@ rclone closes a connection that has been idle for a minute, and carries on. So a
 ## What was tried
 
 We ran rclone 1.60.1, the AWS CLI 2.9.19 and s3cmd 2.3.0 through a relay that gave each connection to the next of three nodes. Nine commands of the CLI and five of s3cmd each met a task that had been changed, and one that had been deleted.
-None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a deleted object, which is only a HEAD. The tests also pass with rclone 1.73.3 and the CLI 1.45.11.
+None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a deleted object, which is only a HEAD. rclone 1.73.3 and the CLI 2.36.47 gave the same.
 
 ## What is left
 
