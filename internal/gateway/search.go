@@ -50,6 +50,8 @@ func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, [
 	call := g.call(request.Call, request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Matches{}, nil, refusal(err)
+	} else if err := g.compile(ctx, request.Search); err != nil {
+		return Matches{}, nil, refusal(err)
 	}
 	page, failure := g.findPage(ctx, &request)
 	if failure != nil && page.answer != answerRefused {
@@ -60,6 +62,22 @@ func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, [
 		return Matches{}, nil, refusal(err)
 	}
 	return page.Matches, receipts, failure
+}
+
+// compile makes a search's patterns, once the request has been given the work and the memory for them.
+func (g *Gateway) compile(ctx context.Context, search *grep.Search) error {
+	bytes, work := search.Cost()
+	if err := charge(ctx, listingWork+work); err != nil {
+		return err
+	} else if err := admission.From(ctx).Keep(bytes); err != nil { // a large search gives its work back while it waits
+		return err
+	}
+	return g.Partitions.InTurn(ctx, func() error {
+		if err := search.Compile(); err != nil {
+			return &readgate.Refusal{Code: readgate.BadRequest, Detail: fmt.Sprintf("Nothing was searched: %v.", err)}
+		}
+		return nil
+	})
 }
 
 // A searchPage is what a search shows, and what its session keeps of that.

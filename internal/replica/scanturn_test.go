@@ -13,7 +13,7 @@ import (
 
 func TestAGlobEndsWithItsRequestOrItsTime(t *testing.T) {
 	s, names := &Store{scanCores: semaphore.NewWeighted(allScanCores)}, []string{"a.md", "b.txt", "c.md", "d.md"}
-	search, _ := grep.Compile("", grep.Query{Glob: "*.md"})
+	search, _ := grep.Prepare("", grep.Query{Glob: "*.md"})
 	ctx, cancel := context.WithCancel(t.Context())
 	if got, _, err := s.Select(ctx, search, names, 2, time.Hour); len(got) != 2 || got[1] != "c.md" || err != nil {
 		t.Errorf("got %q, %v", got, err)

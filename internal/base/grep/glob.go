@@ -49,7 +49,7 @@ func compileGlob(text, expression string) (*regexp.Regexp, error) {
 	if tree, err := syntax.Parse(expression, syntax.Perl); err != nil || sizeOf(tree) > maxInstructions { // misplaced brackets can let a count through
 		return nil, fmt.Errorf(`%.80q is no glob, so write one like "*.md" or "specs/**/*.{md,txt}", with a backslash before a bracket or a brace that is part of a name`, text)
 	}
-	return regexp.Compile(expression)
+	return compile(expression)
 }
 
 // globToken matches each piece of a glob.

@@ -47,9 +47,13 @@ func compilePattern(q *Query) (*pattern, error) {
 		return nil, errors.New(`"regex" repeats too much, so use smaller counts in its braces`)
 	}
 	p := &pattern{instructions: sizeOf(tree), sieve: sieveFor(tree.Simplify())}
-	p.regexp, err = regexp.Compile(expression)
+	p.regexp, err = compile(expression)
 	return p, err
 }
+
+// compile puts an empty group first, which changes no match. For an expression that begins with ^, package regexp
+// would otherwise make a second program, with a copy of a class's ranges for each time that it is repeated: megabytes.
+func compile(expression string) (*regexp.Regexp, error) { return regexp.Compile("()" + expression) }
 
 // hasLineBreak reports whether every match would have one.
 func hasLineBreak(re *syntax.Regexp) bool {

@@ -110,20 +110,19 @@ type Search struct {
 	pattern func() (*pattern, error) // nil unless it reads content
 }
 
-// Compile returns the search, or an error that tells a model how to mend the query.
-func Compile(prefix string, q Query) (*Search, error) {
-	s, err := prepare(prefix, q)
-	if err == nil && s.glob != nil {
+// Compile makes the search's patterns now, or returns an error that tells a model how to mend them. See Cost.
+func (s *Search) Compile() (err error) {
+	if s.glob != nil {
 		_, err = s.glob.regexp()
 	}
 	if err == nil && s.pattern != nil {
 		_, err = s.pattern()
 	}
-	return s, err
+	return err
 }
 
-// prepare leaves the patterns to be compiled when they are first used.
-func prepare(prefix string, q Query) (s *Search, _ error) {
+// Prepare returns the search, or an error that tells a model how to mend the query. It is quick, since it compiles nothing.
+func Prepare(prefix string, q Query) (s *Search, _ error) {
 	if err := q.check(); err != nil {
 		return nil, err
 	}
@@ -144,7 +143,7 @@ func prepare(prefix string, q Query) (s *Search, _ error) {
 
 // Of returns the search that a session has recorded. Each commit calls it for all of them, and mostly needs only their folders, so it compiles nothing.
 func Of(subject readgate.Subject) (*Search, error) {
-	return prepare(subject.Name, QueryOf(subject.Question))
+	return Prepare(subject.Name, QueryOf(subject.Question))
 }
 
 // wideRange matches what may be the end of a range beyond ASCII. To ignore case, package regexp goes through each character of one, for up to 8 ms.

@@ -15,7 +15,7 @@ func (r *request) search(ctx context.Context) (answer []string, _ error) {
 		Text: r.options["text"], Glob: r.options["glob"], NamesOnly: r.options["names"] != "",
 		Cursor: grep.CursorAfter(r.options["after"]), Limit: must(strconv.Atoi(r.options["limit"])),
 	}
-	matches, receipts, err := r.gateway.Search(ctx, gateway.SearchRequest{Session: r.session, Search: must(grep.Compile(strings.Join(r.words[1:], ""), query))})
+	matches, receipts, err := r.gateway.Search(ctx, gateway.SearchRequest{Session: r.session, Search: must(grep.Prepare(strings.Join(r.words[1:], ""), query))})
 	if err != nil {
 		return nil, err
 	}

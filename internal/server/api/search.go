@@ -16,7 +16,7 @@ func (c *Caller) Search(ctx context.Context, prefix string, query grep.Query) (g
 	if p := c.mayList(prefix); p != nil {
 		return gateway.Matches{}, p
 	}
-	search, err := grep.Compile(prefix, query)
+	search, err := grep.Prepare(prefix, query)
 	if err != nil {
 		return gateway.Matches{}, Problemf(BadRequest, "Nothing was searched: %v.", err)
 	}
