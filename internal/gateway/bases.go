@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"readgate"
 	"readgate/internal/gateway/admission"
@@ -25,8 +26,11 @@ var errOvertaken = errors.New("the version to write over has been replaced")
 // changesBase reports whether the write is made from its base's content.
 func (t *target) changesBase() bool { return t.Kind != readgate.Put && t.Kind != readgate.Delete }
 
-// needsBase reports whether the write cannot be judged without its base's content.
+// needsBase reports whether the write cannot be judged without a look at its base's content.
 func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.MayBeBase64 != 0 }
+
+// A Put needs that only to know whether it is text. So few such bases are held at once, and their sum is bounded only for the sake of time.
+const maxProbedAtOnce, maxProbedBytes = 2, 256 << 20
 
 // maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
 func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
@@ -67,19 +71,22 @@ func (c *commit) unchargedBytes(t *target) int {
 // completeBases is the second step: it charges the commit for the large bases that it needs, and loads
 // them. It refuses a commit whose result would be too large, or whose edits would search too much text.
 func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
-	var withheld []*target
-	loaded, kept, searched := 0, 0, 0
+	var withheld, probed []*target
+	loaded, kept, searched, probedBytes := 0, 0, 0, 0
 	for _, t := range c.targets {
 		if !t.needsBase() {
+			continue
+		}
+		if !t.changesBase() {
+			if t.base.Exists && !t.probed {
+				probed, probedBytes = append(probed, t), probedBytes+t.base.Size()
+			}
 			continue
 		}
 		if t.base.Withheld() && !t.subject.rides {
 			withheld = append(withheld, t)
 		}
 		size := t.base.Size()
-		if t.Kind == readgate.Put {
-			size = 0 // none of it is kept
-		}
 		inEdits, _ := edit.SearchedBytes(size, t.Edits)
 		if t.isPatch() {
 			inEdits = searchesPerPatch * (size + len(t.Content))
@@ -98,13 +105,36 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 	case searched > edit.MaxSearchedBytes:
 		return tooLarge("The edits would have to search %d MiB of text, and the limit is %d; send fewer or shorter edits in one commit, or each shard's whole content.",
 			searched>>20, edit.MaxSearchedBytes>>20), nil
+	case probedBytes > maxProbedBytes:
+		return tooLarge(`Nothing was written, because these texts could be base64, and the shards that they replace are over %d MiB together: give each write "encoding": "literal", or "base64".`,
+			maxProbedBytes>>20), nil
 	}
-	c.bill.bases = loaded + searched/searchesPerWork
-	if err := c.pay(ctx); err != nil || withheld == nil {
+	c.bill.bases = loaded + probedBytes + searched/searchesPerWork
+	if err := c.pay(ctx); err != nil || withheld == nil && probed == nil {
 		return nil, err
 	}
-	c.beforeWaiting()
+	if withheld != nil || slices.ContainsFunc(probed, func(t *target) bool { return t.base.Withheld() }) {
+		c.beforeWaiting()
+	}
+	if err := forEachOn(maxProbedAtOnce, probed, func(t *target) error { return c.probeBase(ctx, t) }); err != nil {
+		return nil, err
+	}
 	return nil, forEach(withheld, func(t *target) error { return c.loadBase(ctx, t, content.AnySize) })
+}
+
+// probeBase notes whether a Put's base is text, and keeps the content only if that is worth comparing with the new one.
+func (c *commit) probeBase(ctx context.Context, t *target) error {
+	err := ctx.Err()
+	if err == nil && t.base.Withheld() {
+		err = c.loadBase(ctx, t, content.AnySize)
+	}
+	if err != nil {
+		return err
+	}
+	if t.baseIsText(); t.base.Size() > maxDiffedBytes(len(t.Content)) {
+		t.base.Withhold()
+	}
+	return nil
 }
 
 // loadBase finds a write's base, and forgets what was worked out from any other.

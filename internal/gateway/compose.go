@@ -27,6 +27,8 @@ type target struct {
 	within []readgate.Question
 	edited *part.Edited
 	blind  bool // it needs no read, and its session has no whole fetch of the shard
+	// probed is set once it is known whether the base is text, which outlasts its content.
+	probed, isText bool
 
 	content      []byte            // the shard's content after it
 	delta        []byte            // from the base to that, if it came about by a splice

@@ -28,8 +28,11 @@ func ambiguous(format, shard string) *readgate.Refusal {
 }
 
 func (t *target) baseIsText() bool {
-	_, isText := charset.Decode(t.base.ContentType, t.base.Content)
-	return isText
+	if !t.probed {
+		_, t.isText = charset.Decode(t.base.ContentType, t.base.Content)
+		t.probed = true
+	}
+	return t.isText
 }
 
 func mediaType(contentType string) string {

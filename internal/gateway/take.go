@@ -109,6 +109,9 @@ func (c *commit) search(ctx context.Context) (string, error) {
 	k := c.taking
 	for fresh := false; ; {
 		for len(k.candidates) > 0 {
+			if err := ctx.Err(); err != nil { // a local replica would answer all the same
+				return "", err
+			}
 			name := k.candidates[0]
 			k.candidates = k.candidates[1:]
 			if free, err := c.isFree(ctx, c.newName(name)); free || err != nil {
