@@ -12,7 +12,7 @@ Seeds 140 and 538 failed as they first had. Seeds 88, 317 and 341 passed: a seed
 | `1517a64c`: a node that has diverged after a give-up is wiped and excused | No seed failed, in 8 give-ups. | **Not shown either way.** The manual has that step. Eight are too few to say that the excuse hides nothing, and it is not limited to nodes that had saved a lost entry. |
 | `c5d7725c`: a give-up that is refused as uneven ends the run | Seeds 300, 1010, 1011 and 1152 fail. | **It hides an outage for good**, and a common one: 4 of the 12 lost sites that needed a give-up were left with only a restore. The manual says so. See below. |
 | `739144a2`: a second of log may take 1 s to fetch, and not 0.5 s | It fails every time, with 555 ms of simulated time. | **The product is sound**, and the limit mixed two things. Backlogs of 0.5, 1, 2 and 4 s take 429, 555, 883 and 1,489 ms: about 0.27 s of round trips, and then 0.3 s for each second. The node gains on the log at over three times its rate. The present limit would miss a fall to 1.4 times. |
-| `e1fe51ef`: no bound on the longest task where agents hang up | It passes in all 10 runs, with 153 s against 250 s. | **The waiver is not needed**, and is gone. The same commit's other change, from calls for each task to calls in all, passes in its earlier form too (6 of 6). The two do not imply each other, and it was left. |
+| `e1fe51ef`: no bound on the longest task where agents hang up | It passes in all 26 runs, with about 153 s against 250 s. | **The waiver is not needed**, and is gone. The same commit's other change, from calls for each task to calls in all, passes in its earlier form too (20 of 20). The two do not imply each other, and it was left. |
 
 ## Uneven stops
 
