@@ -18,7 +18,7 @@ A stored version carries the checksum that its gateway made. A restore therefore
 In one profile at 0.6 of the peak, making segments took 3% of one node's CPU, and the follower 0.18 cores.
 
 Retired epochs are not taken from the record, though it has them. A retirement is 256 events, and a restore to a position among them would retire half an epoch. The table of tokens changes in one commit, and says the same.
-Settings have no position, so each segment carries them.
+Settings have no position, so each segment carries them. That [was not enough](bugs/restore-brings-old-settings.md).
 
 ## No index and no lock
 We did not build a manifest or a lease. Both need conditional writes, which S3 servers support unevenly, and both add states in which a follower can be killed.
@@ -27,7 +27,7 @@ The price is a listing. Three days are 260,000 names, or 260 requests to S3, bef
 
 The cluster's ID cannot say whose place it is: all clusters that are founded from one secret share it. So the first follower has the cluster draw a lineage, which no backup contains.
 A copy of the disks shares even that. So each request for a segment names the last commit, with a hash of its session and time, and a cluster that made no such commit refuses.
-Two copies whose followers start at the same instant, from the same segment, would still both be let in.
+Two copies whose followers start at the same instant, from the same segment, were both let in [at first](bugs/two-followers-one-place.md).
 
 ## The restore reads backward
 | option | needs | verdict |

@@ -47,8 +47,6 @@ type follower struct {
 	broken, reported readgate.Position
 	// unclaimed is set while the tail has stored segments, but has never seen that no copy of the cluster does so too.
 	unclaimed bool
-	// A base after stuckAt is wanted, since the cluster cannot give the next segment.
-	stuckAt readgate.Position
 }
 
 // Follow keeps the backup up to date until ctx ends, and then saves the last commits.

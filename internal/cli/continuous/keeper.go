@@ -115,7 +115,7 @@ func (k *keeper) baseDue(stored catalog, now time.Time) (due bool) {
 		return true
 	}
 	c := chainFrom(stored.bases[len(stored.bases)-1], stored.segments)
-	k.locked(func() { due = c.base.Position <= max(k.broken, k.stuckAt) })
+	k.locked(func() { due = c.base.Position <= k.broken })
 	return due || c.outgrown() || now.Sub(c.base.Time) >= min(k.Keep, maxBaseAge)
 }
 

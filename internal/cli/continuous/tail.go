@@ -13,7 +13,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/backups"
@@ -37,10 +36,7 @@ type tail struct {
 	last     archive.Anchor
 	settings cluster.Choices
 	storedAt time.Time
-
-	claim claim
-	// refusal is set while the cluster serves, but not the next segment.
-	refusal *refusal
+	claim    claim
 
 	packer *zstd.Encoder
 	packed bytes.Buffer
@@ -85,7 +81,7 @@ func (t *tail) step(ctx context.Context) (pause time.Duration, err error) {
 	began := time.Now()
 	more, err := t.advance(ctx, time.Since(t.storedAt) >= idleIntervals*t.Interval)
 	switch {
-	case isGone(err) || t.givesUp(ctx, err):
+	case isGone(err):
 		return t.Interval, t.skip(ctx, err)
 	case err != nil:
 		return min(t.Interval, retryAfter), err
@@ -93,39 +89,6 @@ func (t *tail) step(ctx context.Context) (pause time.Duration, err error) {
 		return 0, nil
 	}
 	return t.Interval - time.Since(began), nil
-}
-
-var errUnserved = errors.New("the cluster did not give the next segment")
-
-// A refusal began when the cluster was at a position. It has lasted since a time, which starts again once there is a later base.
-type refusal struct {
-	at      readgate.Position
-	since   time.Time
-	rebased bool
-}
-
-// givesUp is told how each try at a segment has ended. A cluster that has lost every copy of a version can never give
-// that one. So if it fails for long while it serves otherwise, a base is taken. If it fails as long after that, the tail leaves a gap.
-func (t *tail) givesUp(ctx context.Context, failure error) bool {
-	if !errors.Is(failure, errUnserved) || isFinal(failure) {
-		t.refusal = nil
-		return false
-	}
-	now, err := t.cluster.lineage(ctx)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch r := t.refusal; {
-	case err != nil:
-		t.refusal = nil
-	case r == nil:
-		t.refusal = &refusal{at: now.Position, since: time.Now()}
-	case !r.rebased && t.base.Position > r.at:
-		r.rebased, r.since = true, time.Now()
-	case time.Since(r.since) >= 2*t.period():
-		t.stuckAt = r.at
-		return r.rebased
-	}
-	return false
 }
 
 // finish saves every commit that has been answered.
@@ -144,7 +107,7 @@ func (t *tail) finish(ctx context.Context) (err error) {
 func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err error) {
 	header, records, err := t.fetch(ctx)
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", errUnserved, err)
+		return false, err
 	}
 	end := Point{header.Position, time.UnixMilli(cmp.Or(header.WallMillis, t.end.Time.UnixMilli()))}
 	news := records > 0 || header.Span.More || !maps.Equal(header.Settings, t.settings)
@@ -200,7 +163,7 @@ func (t *tail) skip(ctx context.Context, cause error) error {
 	if err := t.cluster.report(ctx, backups.Report{Kind: backups.Gap, Time: now.Time}); err != nil {
 		return err
 	}
-	t.end, t.last, t.storedAt, t.refusal, t.claim.listed = next, archive.Anchor{}, time.Time{}, nil, next.Position
+	t.end, t.last, t.storedAt, t.claim.listed = next, archive.Anchor{}, time.Time{}, next.Position
 	t.locked(func() { t.saved = next })
 	wake(t.wakeChecker)
 	return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -21,7 +20,6 @@ import (
 	"testing"
 	"time"
 
-	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
 	"readgate/internal/node/nodetest"
@@ -253,27 +251,4 @@ func TestAFollowerLeavesANodeThatFallsSilentDuringABase(t *testing.T) {
 	s.awaitReport(backups.Continuous, time.Now())
 	equal(t, "whether it left the node, and did not wait for the connection's own limit", left.heard.Load(), paused.Load())
 	must(t, stop())
-}
-
-func TestAFollowerGetsPastAVersionThatTheClusterCannotGive(t *testing.T) {
-	s, place := newSite(t, nodetest.Options{}), newPlace(t)
-	s.follow(place, time.Hour)()
-	lost := s.want("", "ann", "PUT", "plan", "every copy of this is damaged").version
-	s.want("", "ann", "PUT", "plan", "written again")
-	cfg := s.follower(place, time.Hour)
-	cfg.Nodes = []*admin.Client{s.through(func(w http.ResponseWriter, r *http.Request) bool {
-		var after readgate.Position
-		if _, err := fmt.Sscanf(r.URL.Query().Get("cursor"), "%d-", &after); err != nil || after >= lost {
-			return true
-		}
-		w.WriteHeader(http.StatusServiceUnavailable)
-		return false
-	})}
-	began := time.Now()
-	_, stop := s.start(cfg)
-	s.awaitReport(backups.Gap, began)
-	s.want("", "ann", "PUT", "plan", "and again")
-	s.awaitReport(backups.Continuous, time.Now())
-	must(t, stop())
-	s.wantLatest(place)
 }

@@ -627,6 +627,7 @@ paths:
       summary: Get the commits and keys that follow the end of a continuous backup, or 410 if they are no longer kept.
       parameters:
         - {name: cursor, in: query, required: true, description: "Where the backup ends, as readgate backup --follow sends it.", schema: {type: string}}
+        - {name: dated, in: query, description: "Say since when the segment's settings have held, which takes version 6 of the archive.", schema: {type: string}}
         - *lineage
       responses: *archived
   /v1/admin/backup/report:
@@ -651,6 +652,8 @@ paths:
       operationId: restoreBatch
       tags: *operators
       summary: Load one batch of a backup into the cluster that was founded for it.
+      parameters:
+        - {name: Restore-Floor, in: header, description: "What the run's beginning answered. The batch gets 412 once another run has begun.", schema: {type: integer}}
       requestBody: *archive
       responses:
         "200": {description: What became of the shards., content: {application/json: {schema: {type: object}}}}
@@ -662,6 +665,7 @@ paths:
       summary: Begin a run of a restore, so that its versions are above those of every earlier cluster.
       parameters:
         - {name: now, in: query, required: true, description: "The time, in milliseconds since 1970.", schema: {type: integer}}
+        - {name: moment, in: query, description: "The position to restore. It gets 412 if a later one has been loaded in part.", schema: {type: integer}}
         - {name: trust-clock, in: query, description: Take that time even if the node's clock or the backup's date disagrees., schema: {type: boolean}}
       requestBody: *archive
       responses:
