@@ -64,6 +64,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [record](record.md) | Where is every commit kept, with what it rested on, and what does that cost? |
 | | [feed](feed.md) | How does a page of changes count as a read, and how is a session undone? |
 | | [moves](moves.md) | How does an undo know that text has moved? |
+| | [backup-health](backup-health.md) | Who may say that a backup can be restored? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
