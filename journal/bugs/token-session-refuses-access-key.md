@@ -1,6 +1,6 @@
 # token-session-refuses-access-key
 
-Status: the docs were wrong, and are fixed.
+Status: fixed in the docs, which were wrong.
 
 **Found by** the independent test of clients and connectors, by a model.
 

@@ -515,7 +515,12 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [holders], properties: {holders: {type: array, items: {type: string}}}}
+            schema:
+              type: object
+              required: [holders]
+              properties:
+                holders: {type: array, items: {type: string}}
+                agents_have_stopped: {type: boolean, description: Needed for a holder that may have had a token before. Its agents would lose their reads and keys.}
       responses:
         "200": {description: The epoch., content: {application/json: {schema: {type: object, required: [number], properties: {number: {type: integer}}}}}}
         default: *refusal
