@@ -6,7 +6,7 @@ But `rclone lsf` sends the very same request, and is how an honest agent reads a
 | option | result |
 |---|---|
 | A tool's listing never replaces. | An agent that has only rclone is rejected for ever. |
-| Go by the command in `User-Agent`. | Only version 2 of the AWS CLI names it. `sync` down and `sync` up have one name. We use it for `rm` and `mv`. |
+| Go by the command in `User-Agent`. | Only version 2 of the AWS CLI names it. `sync` down and `sync` up have one name. We add it: the listing of its `sync`, `cp`, `mv` or `rm` also needs a fetch from that folder to follow it. |
 | It replaces only after a rejection has named it. | Sessions keep only each read's first decision, so it needs a new format. The same command again would pass, against rule 3. |
 | It replaces nothing while the rejected connection is open. | The first design. It missed a run's first attempt, a second run, and a retry [at another node](bugs/rclone-retry-at-another-node.md) or [after a pause](bugs/rclone-retry-passes-at-one-node.md). |
 | **It replaces once its run has ended, if no commit of the session was decided meanwhile.** | Chosen. |
@@ -31,7 +31,7 @@ None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a
 
 ## What is left
 
-- A run that writes nothing, such as a `sync` with nothing to upload, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must.
+- A run that writes nothing, such as a `sync` with nothing to upload, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must. Only version 2 of the AWS CLI tells them apart.
 - A write that is refused with no decision, as for its size, leaves such a run too.
 - A run that is killed while its write is waiting those 250 ms has ended with no decision. If that write has a key, it can pass.
 - s3cmd closes a connection that has been idle for 5 s, which looks like its end.

@@ -3,10 +3,13 @@ package gateway
 import (
 	"context"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
@@ -26,6 +29,9 @@ const (
 // that only once the run has ended, and only if no commit of its session has been decided meanwhile, at any node.
 type Command struct {
 	DeliveryLog
+	// Transfers is set if the run shows only what it copies. Its listing then replaces nothing unless it downloads from that folder.
+	Transfers bool
+
 	proved []Receipt
 }
 
@@ -49,26 +55,38 @@ func (c *Command) End(ended bool) {
 		}
 	}
 	if c.proved = nil; shown != nil {
-		go c.SettleUnlessDecided(shown)
+		go c.SettleUnlessDecided(shown, c.Transfers)
 	}
 }
 
 // SettleUnlessDecided settles each read as delivered if its session is sure to have had no decision since, and else as failed.
-func (g *Gateway) SettleUnlessDecided(receipts []Receipt) {
-	decided := map[readgate.ID]readgate.Position{}
+// With needsFetch a listing also fails unless the session has since fetched a shard beneath it.
+func (g *Gateway) SettleUnlessDecided(receipts []Receipt, needsFetch bool) {
+	ctx, cancel := context.WithTimeout(g.Sequencer.Running(), maxDecidedWait)
+	defer cancel()
+	type past struct{ decided, asOf readgate.Position }
+	pasts := map[readgate.ID]past{}
 	for _, r := range receipts {
-		if _, known := decided[r.session]; !known {
-			decided[r.session] = g.lastDecided(r)
+		p, known := pasts[r.session]
+		if !known {
+			p.decided, p.asOf = g.lastDecided(ctx, r)
+			pasts[r.session] = p
 		}
-		g.Settle(r, decided[r.session] < r.again.First)
+		g.Settle(r, p.decided < r.again.First && (!needsFetch || !r.read.Subject.Listing || g.fetchedBeneath(ctx, r, p.asOf)))
 	}
 }
 
-// lastDecided returns a position after which a read's session has had no decision. The
+// fetchedBeneath reports whether a listing's session is known to have fetched one of its shards since, by some position.
+func (g *Gateway) fetchedBeneath(ctx context.Context, listing Receipt, by readgate.Position) bool {
+	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: listing.session, AtLeast: by})
+	return err == nil && slices.ContainsFunc(view.Reads, func(r session.Counted) bool {
+		return r.Fetched && !r.Listing && r.AsOf > listing.again.First && strings.HasPrefix(r.Name, listing.read.Subject.Name)
+	})
+}
+
+// lastDecided returns a position after which a read's session has had no decision, and the position as of which that is so. The
 // sequencer tells that with every read, so this repeats the read like a HEAD, and withdraws it.
-func (g *Gateway) lastDecided(read Receipt) readgate.Position {
-	ctx, cancel := context.WithTimeout(g.Sequencer.Running(), maxDecidedWait)
-	defer cancel()
+func (g *Gateway) lastDecided(ctx context.Context, read Receipt) (decided, asOf readgate.Position) {
 	r := Reading{g: g, Receipt: Receipt{session: read.session, read: event.Receipt{Subject: read.read.Subject}}}
 	if !r.read.Subject.Listing {
 		r.found = &replica.Head{Version: read.again.Version, AsOf: read.again.First}
@@ -76,7 +94,7 @@ func (g *Gateway) lastDecided(read Receipt) readgate.Position {
 	r.takeRequestID()
 	r.record(ctx, nil)
 	if g.retract(r.Receipt, event.KindWithdrawn); r.err != nil {
-		return math.MaxInt64
+		return math.MaxInt64, 0
 	}
-	return r.decided
+	return r.decided, r.result.Position
 }

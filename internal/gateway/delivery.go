@@ -27,7 +27,7 @@ type DeliveryLog interface {
 	AnnounceProof(Receipt)
 	Settle(r Receipt, delivered bool)
 	TakeBack(Receipt)
-	SettleUnlessDecided([]Receipt)
+	SettleUnlessDecided(receipts []Receipt, needsFetch bool)
 }
 
 // A Delivery is the reads that one answer shows, until they are settled. The zero value has none.

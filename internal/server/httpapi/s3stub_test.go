@@ -14,4 +14,4 @@ func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change
 
 func (*stub) Written(context.Context, *gateway.Reading) time.Time { return time.Now() }
 
-func (*stub) SettleUnlessDecided([]gateway.Receipt) {}
+func (*stub) SettleUnlessDecided([]gateway.Receipt, bool) {}

@@ -25,14 +25,13 @@ func isS3cmd(h *http1.Header) bool {
 	return len(h.UserAgent()) == 0 && bytes.Contains(h.Peek("Authorization"), []byte(",SignedHeaders="))
 }
 
-// showsNoListing matches the User-Agent of the AWS CLI's commands that list only to find what to remove.
-var showsNoListing = regexp.MustCompile(`command[/#]s3\.(rm|mv)\b`)
+// transfers matches the User-Agent of the AWS CLI's commands that list only to find what to copy or remove.
+var transfers = regexp.MustCompile(`command[/#]s3\.(sync|cp|mv|rm)\b`)
 
 // isUnseenListing reports whether a listing is known to be a tool's own, or may be one whose run cannot be followed.
 func (x *exchange) isUnseenListing() bool {
 	r := x.target.s3
-	return r.startsOver || r.NeedsKeepAlives || showsNoListing.Match(x.req.Header.UserAgent()) ||
-		x.conn.command.Load() == nil && x.server.rclones.retrying(x.caller.Session)
+	return r.startsOver || r.NeedsKeepAlives || x.conn.command.Load() == nil && x.server.rclones.retrying(x.caller.Session)
 }
 
 // followCommand takes the end of a tool's connection for that of its run. That
@@ -40,7 +39,7 @@ func (x *exchange) isUnseenListing() bool {
 func (x *exchange) followCommand() {
 	log, h := x.server.cfg.Gateway, x.req.Header
 	if x.conn.command.Load() == nil && isTool(h) && !h.ConnectionClose() && !log.BehindHTTPProxy() {
-		command := &gateway.Command{DeliveryLog: log}
+		command := &gateway.Command{DeliveryLog: log, Transfers: transfers.Match(h.UserAgent())}
 		x.conn.command.Store(command)
 		x.conn.OnEnd(command.End)
 	}

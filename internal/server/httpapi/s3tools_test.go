@@ -195,11 +195,19 @@ func TestTheListingOfACommandThatShowsNoneReplacesNothing(t *testing.T) {
 	s := serveS3(t, httpapi.Config{})
 	bob := s.as("bob", "none")
 	bob.do("GET", "/team", "").ok()
-	for i, command := range []string{"prompt/off command/s3.rm", "md/command#s3.mv"} {
+	for i, command := range []string{"prompt/off command/s3.rm", "md/command#s3.mv", "command/s3.sync", "md/command#s3.cp"} {
 		s.do("PUT", fmt.Sprint(annsShards, "team/", i), "").ok()
 		bob.do("PUT", "/team/plan", "").is(409, "StaleRead")
+		bob.client.CloseIdleConnections()
 		bob.do("GET", "/team", "", "User-Agent: aws-cli/2.9.19 "+command).ok()
 		bob.client.CloseIdleConnections()
 		bob.do("PUT", "/team/plan", "").is(409, "StaleRead")
 	}
+
+	const download = "User-Agent: aws-cli/2.9.19 command/s3.sync" // which shows what is new
+	bob.client.CloseIdleConnections()
+	bob.do("GET", "/team", "", download).ok()
+	bob.do("GET", "/team/3", "", download).ok()
+	bob.client.CloseIdleConnections()
+	s.awaitNothingStale("bob")
 }
