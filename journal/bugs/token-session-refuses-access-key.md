@@ -1,6 +1,6 @@
 # token-session-refuses-access-key
 
-Status: fixed in the docs, which were wrong.
+Status: fixed. The docs were wrong, and the refusal stays.
 
 **Found by** the independent test of clients and connectors, by a model.
 
