@@ -14,6 +14,6 @@ That also ends two other guesses: under `--allowed-hosts gate.example`, `s3.gate
 A sibling was a bare `+` in CopySource. It was always a plus sign, though those SDKs leave the encoding to their callers, whose form encoders mean a space. It is now refused unless `%20` or `%2B` shows which.
 We first meant to use the rule for queries, but that takes `%2F` for a form encoder's, and Go's `PathEscape` writes it beside a literal plus.
 
-**Cost.** Path-style clients of a name with a dot need the flag, though their requests were read rightly. An endpoint directly beneath a listed name, such as `api.gate.example`, must be listed itself: its requests are byte for byte those for a bucket `api`.
+**Cost.** Path-style clients of a name with a dot need the flag, though their requests were read rightly. The chart gives it the Service's names. An endpoint directly beneath a listed name, such as `api.gate.example`, must be listed itself: its requests are byte for byte those for a bucket `api`.
 
 **Test.** `TestNoBucketIsGuessed` and `TestAPlusInACopysSourceIsNotGuessed` in `internal/server/httpapi`.

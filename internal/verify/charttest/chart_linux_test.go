@@ -130,3 +130,18 @@ func TestAPodThatServesAgentsCannotAdmitOtherNodes(t *testing.T) {
 		knownbug.Open(t, "pods-hold-the-secret", !mounted && err != nil, "the Secret is mounted: %t; without it, the pod made one of its own: %s", mounted, out)
 	})
 }
+
+// A node refuses S3 requests to a name with a dot that it has not been given.
+func TestPodsAreGivenTheServicesNames(t *testing.T) {
+	isolated(t, func() {
+		r := install(t)
+		const service = `"rg.team","rg.team.svc","rg.team.svc.cluster.local"`
+		for value, want := range map[string]string{"config.log-level=info": service, "config.allowed-hosts={gate.example}": service + `,"gate.example"`, "config.allowed-hosts=gate.example": service + `,"gate.example"`} {
+			r.values = []string{value}
+			r.upgrade(3)
+			if config := r.volumes["config"]["node.toml"]; strings.Count(config, "allowed-hosts") != 1 || !strings.Contains(config, "allowed-hosts = ["+want+"]") {
+				t.Errorf("with %s the config is:\n%s", value, config)
+			}
+		}
+	})
+}

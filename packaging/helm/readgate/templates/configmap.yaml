@@ -31,6 +31,10 @@ data:
     tls-cert = "/etc/readgate/tls/tls.crt"
     tls-key = "/etc/readgate/tls/tls.key"
     {{- end }}
-    {{- range $flag, $value := .Values.config }}
+    {{- $service := printf "%s.%s" .Release.Name .Release.Namespace }}
+    {{- $hosts := index .Values.config "allowed-hosts" | default list }}
+    {{- if kindIs "string" $hosts }}{{ $hosts = splitList "," $hosts }}{{ end }}
+    allowed-hosts = {{ concat (list $service (print $service ".svc") (print $service ".svc.cluster.local")) $hosts | toRawJson }}
+    {{- range $flag, $value := omit .Values.config "allowed-hosts" }}
     {{ $flag }} = {{ toRawJson $value }}
     {{- end }}
