@@ -129,7 +129,7 @@ Hosts and pods had one bad disk at a time, and `up` as many as three. A cluster 
 - **A node that has a deputy does not run without it.** Say that C is down, B is restarted on a running host, and A fails just then. B and C used to serve on their notes, and now wait for A or a vouch. The first history shows that this cannot be had together with event 2.
   Likewise, if three hosts are stopped a second apart, the last two name each other, and neither goes on with the first.
   The nodes of `up` share one host, so their notes last as long as any peer does, and they name no deputy.
-- **A pair is dissolved by a clean stop**, and forms again after a minute. If either of the two loses power in between, it needs the third or a vouch.
+- **A pair is dissolved by a clean stop**, and at first formed again only after a minute. It [now does so before the stopped node is ready](bugs/pair-needs-absent-member.md). If the other loses power in between, it needs the third or a vouch.
 - **A vouch goes around the deputy.** Until the deputy has heard of it, a copy that is put back could get the deputy's word. The status says so before the vouch.
 - A voter's stop takes at least 0.3 s, which the drain usually covers.
 

@@ -33,6 +33,9 @@ type applied struct {
 	confIndex   uint64 // from which conf is known to hold
 	cut         uint64
 	timeline    protocol.Timeline // in log time
+	// recalled is the voter that was last given its vote back in its absence, until a map shows that it has started again.
+	// No snapshot has it, so a member may not know.
+	recalled cluster.MemberID
 
 	// windows have observed every committed entry. They are nil while the leaderState has them.
 	windows    *sequencer.Windows
@@ -79,10 +82,12 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 	a.stamp, a.cut = batch.Header.Stamp, max(a.cut, batch.Header.Cut)
 	a.timeline.Add(cluster.Stamp{Position: a.stamp.Position, Time: max(a.stamp.Time, notBefore)})
 	if len(batch.Header.Map) > 0 {
+		before := a.cluster
 		a.cluster = new(cluster.Map)
 		if err := wire.Unmarshal(batch.Header.Map, a.cluster); err != nil {
 			return err
 		}
+		a.noteReturn(before)
 		if batch.Header.Barrier < a.cluster.LostBefore() { // a gateway may know versions that the log has lost
 			a.reclaimWindows()
 		}

@@ -280,9 +280,15 @@ func resize(kind pb.ConfChangeType, member cluster.MemberID, voters int) pb.Conf
 // Only an odd number of voters shrinks, so a commit is on as many disks as before: two of three
 // become two of two. The price is that the absent node, once back, cannot stand in for one of
 // the rest until they have made it a voter again.
+//
+// A voter that got its vote back at a clean stop had been silent for that long already, under an earlier leader.
 func (o *leaderState) shouldExcuse(voter cluster.MemberID) bool {
-	silent := o.healthOf(voter.Node()).Silent >= cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter)
+	silent := o.healthOf(voter.Node()).Silent >= o.excuseAfter() || voter == o.recalledInVain()
 	return silent && !o.aVoterStops() && o.mayExcuse() && o.majorityRunsWithout(voter)
+}
+
+func (p *Peer) excuseAfter() time.Duration {
+	return cmp.Or(p.Placement.ExcuseAfter, placement.DefaultExcuseAfter)
 }
 
 func (o *leaderState) mayExcuse() bool {

@@ -245,7 +245,8 @@ func (p *Peer) discardLog() {
 
 // countable is false while the node has a voter that it does not run, whatever the map
 // says. It is also false until the node has caught up with what it may have promised, has
-// the vote that the map gives it, and has relieved the voter whose place it takes.
+// the vote that the map gives it, and has relieved the voter whose place it takes,
+// and while its pair has yet to form again.
 func (p *Peer) countable() bool {
 	set, m, known := p.rejoin.Voters(), p.member, p.Directory.Map()
 	voter := rejoin.MemberOf(p.Self.ID, set.Members)
@@ -256,7 +257,7 @@ func (p *Peer) countable() bool {
 		return false
 	}
 	m.relieved = m.relieved || len(set.Members) <= known.Settings.Replicas
-	return m.relieved
+	return m.relieved && !m.awaitsPair()
 }
 
 // missesVoters reports whether the member has no leader to tell it that the voters

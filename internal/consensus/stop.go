@@ -18,6 +18,7 @@ import (
 //     the third member its vote back, since the pair can commit nothing more anyway.
 //  2. HandOver waits for that, and for the peers to say whether they are stopping too.
 //  3. Stop ends Raft, stores the stop note, and bids the deputy farewell.
+//  4. If the third member is still silent when the node is back, the pair forms again before the node is ready.
 
 // stopReplicas is the only number of replicas with which a voter leaves a stop note. Of five, two can be away without one.
 const stopReplicas = 3
@@ -71,11 +72,29 @@ func (p *Peer) hearDuringStop(e heard) {
 // stopsToo reports whether a node's stop has overlapped with that of this process.
 func (p *Peer) stopsToo(node cluster.NodeID) bool { return !p.stops.heard[node].Before(p.stops.began) }
 
-// aVoterStops reports whether the leader is about to lose a voter, or has just lost one.
-func (o *leaderState) aVoterStops() bool {
-	return slices.ContainsFunc(o.applied.voters(), func(voter cluster.MemberID) bool {
-		return time.Since(o.stops.heard[voter.Node()]) < timing.LiveWithin
+// aVoterStops reports whether the sequencer is about to lose a voter, or has just lost one.
+func (m *member) aVoterStops() bool {
+	return slices.ContainsFunc(m.applied.voters(), func(voter cluster.MemberID) bool {
+		return time.Since(m.stops.heard[voter.Node()]) < timing.LiveWithin
 	})
+}
+
+// recalledInVain returns the member that got its vote back at a stop and has stayed silent, or 0.
+func (m *member) recalledInVain() cluster.MemberID {
+	if id := m.applied.recalled; id != 0 && time.Since(m.hosts.Last(id.Node()).At) >= m.excuseAfter() {
+		return id
+	}
+	return 0
+}
+
+// awaitsPair reports whether a stop has dissolved a pair, which has yet to form again. Until then neither of the two may lose power.
+func (m *member) awaitsPair() bool {
+	id := m.recalledInVain()
+	if id == 0 || m.aVoterStops() {
+		return false
+	}
+	voters := m.applied.voterSet()
+	return slices.Contains(voters.Outgoing, id) || len(voters.Members) == stopReplicas && slices.Contains(voters.Members, id)
 }
 
 // excusedThird returns the member ID of a third member that has no vote while the other two go on

@@ -28,8 +28,13 @@ func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 	if err := proto.Unmarshal(e.GetData(), change); err != nil {
 		return err
 	}
-	before := a.voters()
+	before, learners := a.voters(), a.conf.GetLearners()
 	a.conf, a.confIndex = node.ApplyConfChange(change), e.GetIndex()
+	for _, voter := range a.voters() {
+		if !slices.Contains(before, voter) && !slices.Contains(learners, uint64(voter)) { // one that is present is a learner first
+			a.recalled = voter
+		}
+	}
 	if single, ok := change.AsV1(); ok && single.GetType() == pb.ConfChangeAddNode {
 		promoted := cluster.MemberID(single.GetNodeId())
 		if old := rejoin.MemberOf(promoted.Node(), before); old != 0 && old != promoted {
@@ -37,6 +42,17 @@ func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 		}
 	}
 	return nil
+}
+
+// noteReturn forgets the recalled voter, if the map has just taken in a new process of its node.
+func (a *applied) noteReturn(before *cluster.Map) {
+	if a.recalled == 0 || before == nil {
+		return
+	}
+	was, now := before.Node(a.recalled.Node()), a.cluster.Node(a.recalled.Node())
+	if was == nil || now == nil || was.Incarnation != now.Incarnation {
+		a.recalled = 0
+	}
 }
 
 // voters returns the voters as they will be once any joint swap is over.

@@ -51,6 +51,19 @@ func TestAMajorityServesWhenOneOfAPairStopsAndTheThirdReturns(t *testing.T) {
 	})
 }
 
+func TestAMajorityServesWhenOneOfAPairLosesPowerWhileTheOtherIsStopped(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.Kill(2)
+		time.Sleep(longEnoughForAPair)
+		s.evict(0)
+		s.Crash(1)
+		s.Restart(0)
+		s.Restart(1)
+		s.soundMajorityServes(1, 2)
+	})
+}
+
 func TestAMajorityOfFiveServesWhenAThirdRebootsWhileTwoAreDown(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")

@@ -12,6 +12,7 @@ Status: narrowed, still open.
 | One of a pair crashes, and the third returns. | A and B are the pair, and C has no vote. To A, a B that has crashed looks like one that is cut off. If either could leave the pair on its own word and go on with C, the other, after a reboot, could not take a reply from an old copy of it as proof. |
 | With five replicas, a third reboots while two are down. | C, D and E commit while A and B are cut off. D and E stop, and C comes back on an older disk. |
 | A second member is lost while an emptied one is being swapped for its new ID. | The old ID is gone, and the lost member may have committed the change or not. Of the old voters, only one of three is left. |
+| One of a pair loses power while the other is stopped cleanly. | A's stop gives C its vote back. C returns, commits with B and is cut off. B's disk is put back to before that, and A and B start. See [its own record](pair-needs-absent-member.md). |
 
 **What is fixed.** The second case no longer shows after a clean stop, and with `--note-file` nor does the first: see [clean stops](../clean-stops.md).
 
@@ -47,8 +48,8 @@ The second case is the price of forming a pair. If A could go on with C while B 
 
 We looked at whether [tenures](../hosts.md) end the fourth case, since with them an empty disk could be swapped in one entry too. That would only move the window. Until the swap has committed the old voters decide, and two of those three are gone.
 
-**What is left to try.** No fix that is known to be safe. The first two cases, and the third in its first minute, cannot have one.
+**What is left to try.** No fix that is known to be safe. The first two cases, the last, and the third in its first minute, cannot have one.
 
 **What a user can do.** Start the node that `cluster status` names. If it cannot start, vouch as the status says, or join a new host with its number.
 
-**Tests.** The four in `internal/node/waits_test.go`, which are marked as expected to fail.
+**Tests.** The five in `internal/node/waits_test.go`, which are marked as expected to fail.
