@@ -68,7 +68,7 @@ func labelOf(version cluster.Version, clusterID string, id cluster.NodeID) label
 // Format makes dir the directory of a founding node of a new cluster. Only this
 // founds one: a node that starts on an empty directory looks for its peers.
 func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *cluster.Map) error {
-	if _, err := files.Stat(files.PathJoin(dir, labelFile)); err == nil {
+	if _, err := files.Stat(files.PathJoin(homeOf(files, dir), labelFile)); err == nil {
 		return fmt.Errorf("%s already belongs to a node", dir)
 	}
 	if err := labelOf(genesis.Version, clusterID, id).write(files, dir); err != nil {
@@ -118,7 +118,7 @@ var ErrUnknownFormat = errors.New("an unknown format")
 // CheckFormat fails if dir holds a node's data in an unknown format. It changes nothing.
 // Start checks this too, so it is for callers that write to the directory before that.
 func CheckFormat(files vfs.FS, dir string) error {
-	if _, err := readLabel(files, dir, cluster.NewestVersion); errors.Is(err, ErrUnknownFormat) {
+	if _, err := readLabel(files, homeOf(files, dir), cluster.NewestVersion); errors.Is(err, ErrUnknownFormat) {
 		return err
 	}
 	return nil // any other fault is Start's to deal with
@@ -133,8 +133,9 @@ type Inspection struct {
 
 // Inspect looks at a directory, and changes nothing. Any fault is Start's to deal with.
 func Inspect(files vfs.FS, dir string) Inspection {
+	dir = homeOf(files, dir)
 	got, err := readLabel(files, dir, cluster.NewestVersion)
-	return Inspection{errors.Is(err, fs.ErrNotExist), err == nil && got.Format < int(cluster.OldestVersion), exists(files, files.PathJoin(dir, replicatedFile))}
+	return Inspection{errors.Is(err, fs.ErrNotExist), err == nil && got.Format < int(cluster.OldestVersion), isReplicated(files, dir)}
 }
 
 // claim labels a directory that has no label, or one of a version that the build cannot speak. It refuses one that

@@ -75,7 +75,7 @@ func TestSettingAsideAgainKeepsAllThatWasMovedBefore(t *testing.T) {
 	disk := vfs.NewMem()
 	err := errors.Join(
 		writeFile(disk, "/data/damaged/raft", "moved", nil), writeFile(disk, "/data/damaged/partitions", "earlier", nil),
-		writeFile(disk, "/data/partitions", "next", nil), setAside(disk, "/data", []string{logDir, "partitions"}),
+		writeFile(disk, "/data/partitions", "next", nil), setAside(disk, "/data", []string{logDir, "partitions"}, nil),
 	)
 	for _, path := range []string{"raft/moved", "partitions/earlier", "partitions.2/next"} {
 		if !exists(disk, "/data/damaged/"+path) || err != nil {

@@ -11,7 +11,7 @@ import (
 
 // CheckIdle fails if a node is running on dir. It changes none of the data.
 func CheckIdle(files vfs.FS, dir string) error {
-	switch lock, err := pebble.LockDirectory(files.PathJoin(dir, logDir), files); {
+	switch lock, err := pebble.LockDirectory(files.PathJoin(homeOf(files, dir), logDir), files); {
 	case err == nil:
 		return lock.Close()
 	case errors.Is(err, syscall.EAGAIN):

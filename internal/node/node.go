@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"readgate"
@@ -71,13 +70,10 @@ type Node struct {
 // have their data, they are set aside.
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
-	written := meter.New(cfg.FS, cfg.Dir)
-	cfg.FS = written
 	n, err := openOrSetAside(cfg)
 	if err != nil {
 		return nil, err
 	}
-	n.written = written
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Ping, answerPing)
 	rpc.OnCall(n.endpoint, rpc.Ability, n.answerAbility)
@@ -107,6 +103,9 @@ func Start(cfg Config) (*Node, error) {
 // open gives up on a disk that fails, where Pebble would wait for it or for
 // Close. The process should then exit, as after Failed.
 func open(cfg Config) (*Node, error) {
+	cfg.Dir = homeOf(cfg.FS, cfg.Dir)
+	written := meter.New(cfg.FS, cfg.Dir)
+	cfg.FS = written
 	var opened struct {
 		node *Node
 		err  error
@@ -118,7 +117,11 @@ func open(cfg Config) (*Node, error) {
 	}()
 	select {
 	case <-done:
-		return opened.node, noteUnreadable(cfg.FS, cfg.Dir, opened.err)
+		if opened.err != nil {
+			return nil, noteUnreadable(cfg.FS, cfg.Dir, opened.err)
+		}
+		opened.node.written = written
+		return opened.node, nil
 	case err := <-broken:
 		return nil, err
 	}
@@ -136,7 +139,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		env.Stopped = nil
 	}
 	version, err := claim(&cfg)
-	if err == nil || errors.Is(err, syscall.EIO) { // or it may be another's
+	if err == nil || pebbledb.Unreadable(err) { // or it may be another's
 		err = cmp.Or(checkReadable(env), err)
 	}
 	if err != nil {

@@ -30,8 +30,8 @@ import (
 const (
 	copyWorkers = 4
 	copyIdle    = time.Minute
-	// copiesDir holds the tables that are being copied.
-	copiesDir = "copies"
+	// CopiesDir holds the tables that are being copied.
+	CopiesDir = "copies"
 	// copiesPerFlush is how many new replicas wait for one flush.
 	copiesPerFlush = 64
 )
@@ -164,7 +164,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	var events *spool
 	var reached int64
 	into := recovery.Target{
-		Partition: number, Files: s.tombstones, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(), Stride: &s.stride,
+		Partition: number, Files: s.tombstones, DB: s.db, Scratch: s.Env.In(CopiesDir), Tables: s.tableOptions(), Stride: &s.stride,
 		Began: func(index uint64) {
 			//sim:plant copy-keeps-old-records skip
 			s.erase(number)
@@ -247,7 +247,7 @@ func (s *Store) catchUpCopy(ctx context.Context, r *replica, stretch *feed.Stret
 
 // prepareCopies deletes what an earlier process left of its copies.
 func (s *Store) prepareCopies() error {
-	dir := s.Env.In(copiesDir).Dir
+	dir := s.Env.In(CopiesDir).Dir
 	return errors.Join(s.Env.FS.RemoveAll(dir), s.Env.FS.MkdirAll(dir, 0o700))
 }
 

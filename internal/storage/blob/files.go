@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +22,9 @@ const (
 	segmentSuffix = ".segment"
 	indexSuffix   = ".index"
 )
+
+// IsIndex reports whether a file of a store is one that the store makes again if it is missing.
+func IsIndex(file string) bool { return strings.HasSuffix(file, indexSuffix) }
 
 type name struct {
 	number uint32
@@ -110,7 +112,7 @@ func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, er
 	}
 	seg := &segment{name: n, fileBytes: info.Size()}
 	entries, seg.indexBytes, err = d.readIndex(n)
-	if errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, errDamaged) || pebbledb.Unreadable(err) {
 		entries, err = d.rebuildIndex(seg, newest)
 	}
 	return seg, slices.DeleteFunc(entries, func(e entry) bool { return e.end() > seg.fileBytes }), err

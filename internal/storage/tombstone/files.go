@@ -200,6 +200,9 @@ func (s *Store) Holds(partition int, f File) bool {
 	s.park(partition, f)
 	s.naming.Unlock()
 	info, err := s.FS.Stat(s.path(f.Name))
+	if pebbledb.Unreadable(err) { // no copy could take that name either
+		s.Fatal(err)
+	}
 	return err == nil && info.Size() == f.Bytes
 }
 

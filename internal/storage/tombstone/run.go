@@ -8,11 +8,11 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/pebbledb"
 )
 
 // A run is an immutable file of sorted marks. It has no index: marks are hashes, so the pages share the
@@ -86,7 +86,7 @@ func (s *Store) open(partition int, r *run, options ...vfs.OpenOption) (reader, 
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || pebbledb.Unreadable(err)
 }
 
 func (r reader) close() {

@@ -1,0 +1,163 @@
+package node_test
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+)
+
+// badInodes makes some names of node 0 fail as ext4 does: they are listed, but cannot be opened, removed,
+// renamed or replaced. They move with their directory.
+type badInodes struct {
+	errno syscall.Errno
+	mu    sync.Mutex
+	paths []string
+}
+
+type diskWithBadInodes struct {
+	vfs.FS
+	bad *badInodes
+}
+
+func within(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
+
+func (b *badInodes) any(test func(bad string) bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.paths, test)
+}
+
+func (b *badInodes) configure(cfg *node.Config) {
+	if cfg.ID != 0 {
+		return
+	}
+	cfg.FS = diskWithBadInodes{errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if b.any(func(bad string) bool {
+			return within(op.Path, bad) || op.Kind == errorfs.OpRemoveAll && within(bad, op.Path)
+		}) {
+			return &fs.PathError{Op: "open", Path: op.Path, Err: b.errno}
+		}
+		return nil
+	})), b}
+}
+
+func (d diskWithBadInodes) Rename(from, to string) error {
+	if d.bad.any(func(bad string) bool { return within(from, bad) || within(to, bad) }) {
+		return &os.LinkError{Op: "rename", Old: from, New: to, Err: d.bad.errno}
+	}
+	d.bad.mu.Lock()
+	for i, bad := range d.bad.paths {
+		if within(bad, from) {
+			d.bad.paths[i] = to + bad[len(from):]
+		}
+	}
+	d.bad.mu.Unlock()
+	return d.FS.Rename(from, to)
+}
+
+// strike damages the last file that matches each pattern, or the directory that it names.
+func (b *badInodes) strike(s *stage, patterns ...string) {
+	files := slices.Sorted(maps.Keys(s.filesIn(0, "/data")))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, pattern := range patterns {
+		path := "/data/" + pattern
+		for _, file := range files {
+			if matches("/data/"+pattern, file) {
+				path = file
+			}
+		}
+		if _, err := s.Disks[0].Stat(path); err != nil {
+			s.t.Fatal(err)
+		}
+		b.paths = append(b.paths, path)
+	}
+}
+
+// stopsOnceAtMost starts node 0 until it stays up.
+func (s *stage) stopsOnceAtMost() {
+	s.t.Helper()
+	for stops := 1; ; stops++ {
+		err := s.TryRestart(0)
+		if err == nil {
+			select {
+			case err = <-s.Nodes[0].Failed():
+				_ = s.Nodes[0].Close() // its disk has failed
+				s.Nodes[0] = nil
+			case <-time.After(3 * time.Minute):
+				return
+			}
+		}
+		if s.t.Log("it stopped with", err); stops == 2 {
+			s.t.Fatal("it stopped twice")
+		}
+	}
+}
+
+func TestADamagedInodeStopsANodeOnceAtMost(t *testing.T) {
+	t.Parallel()
+	for _, patterns := range []string{
+		"tombstones/*.run", "blobs/*.segment", "blobs/*.index", "partitions/*.sst", "partitions/MANIFEST-*", "partitions/LOCK", "raft/*.segment", "raft/tally",
+		"node.json", "partitions.flushes", "REPLICATED", "raft", "partitions", "blobs", "tombstones", "copies",
+		"partitions/*.sst tombstones/*.run", "node.json raft/tally blobs/*.segment blobs/*.index REPLICATED",
+	} {
+		for name, errno := range map[string]syscall.Errno{"checksum": syscall.EBADMSG, "sector": syscall.EIO} {
+			t.Run(patterns+" "+name, func(t *testing.T) {
+				bad := &badInodes{errno: errno}
+				play(t, nodetest.Options{Nodes: 3, Configure: bad.configure}, func(s *stage) {
+					s.Run("owner put plan " + marked("plan") + " => accepted v1")
+					spendKeys(s.t, s.Nodes[1].Gateway(), "a")
+					s.Stop(0)
+					bad.strike(s, strings.Fields(patterns)...)
+					s.stopsOnceAtMost()
+					s.AwaitReady()
+					s.Kill(0)
+					s.restart(0)
+					if u := s.Nodes[0].Tombstones(); u.Holes > 0 || u.Marks < 2000 {
+						s.t.Errorf("it has the tombstones %+v", u)
+					}
+					s.Stop(1)
+					s.on(0, "auditor get plan => v1 "+marked("plan"), "auditor put plan 2 => accepted v2")
+					expectExpired(s.t, s.Nodes[0].Gateway(), "a")
+				})
+			})
+		}
+	}
+}
+
+// A node with no peers gives up only what it can do without, or reports as lost.
+func TestADamagedInodeCostsASingleNodeNoOtherFile(t *testing.T) {
+	for pattern, serves := range map[string]bool{"tombstones/*.run": true, "blobs/*.index": true, "copies": true, "blobs/*.segment": false, "node.json": false, "raft/tally": false} {
+		t.Run(pattern, func(t *testing.T) {
+			bad := &badInodes{errno: syscall.EBADMSG}
+			play(t, nodetest.Options{Nodes: 1, Configure: bad.configure}, func(s *stage) {
+				s.Run("owner put plan " + marked("plan") + " => accepted v1")
+				spendKeys(s.t, s.Nodes[0].Gateway(), "a")
+				s.Stop(0)
+				if bad.strike(s, pattern); !serves {
+					for range 3 {
+						s.fails(s.TryRestart(0), syscall.EBADMSG.Error())
+					}
+					if s.hasSetAside(0) {
+						s.t.Error("it set files aside")
+					}
+					bad.paths = nil // as a repair of the file system may
+				}
+				s.stopsOnceAtMost()
+				s.on(0, "auditor get plan => v1 "+marked("plan"))
+			})
+		})
+	}
+}

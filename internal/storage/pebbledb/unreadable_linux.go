@@ -1,0 +1,5 @@
+package pebbledb
+
+import "syscall"
+
+const errUnclean = syscall.EUCLEAN
