@@ -28,7 +28,12 @@ func (m *memory) footing(cm *commit, shard nameID) (mayRead, mayFetch, fetched b
 	r, fetched := sub.reads.lastBefore(cm.firstSent, func(r *read) bool { return r.sure && entitles(r) })
 	fetched = fetched && m.scope != readgate.ScopeCommit && !m.resets.has(span{min(r.start, cm.earliest), cm.end}, anything)
 	prior := func(r *read) bool { return !m.byTake(r) || m.detail(r.op).key != cm.key } // a take's own answer comes after it
-	return sub.reads.has(counted, prior), sub.reads.has(counted, func(r *read) bool { return prior(r) && m.mayEntitle(r, cm) }), fetched
+	// An accept is not held to a read that a reset may have spared, and gets no right from it, but does move it on.
+	spared := counted
+	if x, ok := m.resets.lastBefore(cm.start, ends(sub.id)); ok {
+		spared.start = min(spared.start, x.earliest)
+	}
+	return sub.reads.has(spared, prior), sub.reads.has(counted, func(r *read) bool { return prior(r) && m.mayEntitle(r, cm) }), fetched
 }
 
 // mayCarryOver reports whether a commit within a span may have carried a read across a reset, by rule 5.

@@ -272,3 +272,20 @@ func TestAStaleReadThatEndedAfterAFirstCopyMayBeForgotten(t *testing.T) {
 		"a fetch of another":        {options: faulty, script: between(get("ann", "w", 0))},
 	})
 }
+
+// A reset spares a read that lies within its span of doubt. Rule 5 then moves that read on like any other.
+func TestAReadThatAResetMayHaveSparedIsMovedOnButPermitsNothing(t *testing.T) {
+	appended := edit("ann", 2, "x").changing(history.Change{Append: "more"}).sent(6000, 1).notBefore(5900)
+	script := func(resetNotBeforeMs int64, last ...op) []op {
+		return append([]op{put("ann", 1, "x").sent(2000, 1), reset("ann").sent(5000, 1).notBefore(resetNotBeforeMs), appended}, last...)
+	}
+	moved := []op{get("cy", "x", 2).sent(7000, 1), put("cy", 3, "x").sent(7100, 1), put("ann", 4, "y").stale("x", 2, 3).sent(9000, 10).notBefore(8000)}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"the read is in the reset's span": {options: faulty, fine: true, script: script(1500, moved...)},
+		"it is before that":               {options: faulty, script: script(4000, moved...)},
+		"there were no faults":            {options: calm, script: script(1500, moved...)},
+	})
+	checkTimed(t, check.UnreadAccepted, map[string]timedCase{
+		"a write on its strength": {options: faulty, script: script(1500, put("ann", 3, "x").sent(9000, 10).notBefore(8000))},
+	})
+}
