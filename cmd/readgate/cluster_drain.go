@@ -58,7 +58,7 @@ A quick restart needs no drain: see --stop-grace of readgate cluster set.`,
 
 // awaitDrain waits until a node has given up all the work that it can, and returns the end of a sentence about it.
 func awaitDrain(ctx context.Context, client *admin.Client, id cluster.NodeID, progress io.Writer) (string, error) {
-	for shown := ""; ; time.Sleep(removalPollInterval) {
+	for lines := (progressLines{out: progress}); ; time.Sleep(removalPollInterval) {
 		s, err := fetchStatus(ctx, client)
 		if err != nil {
 			return "", fmt.Errorf("the drain goes on, but cannot be followed: %w", err)
@@ -75,15 +75,15 @@ func awaitDrain(ctx context.Context, client *admin.Client, id cluster.NodeID, pr
 		work := workOf(&s, own)
 		switch {
 		case s.Leader == cluster.NoNode:
+			lines.show("The cluster has no leader.", time.Now())
 		case !own.Drained:
 			return "", fmt.Errorf("node %d has been removed, or its drain has been undone", id)
 		case work == "":
 			return "is drained, and can be stopped.", nil
 		case others == 0, others < s.Replicas && s.Leader != id:
 			return fmt.Sprintf("keeps %s, since too few other nodes are up and undrained. While it is stopped, the cluster has one copy fewer.", work), nil
-		case work != shown:
-			shown = work
-			fmt.Fprintf(progress, "Node %d has %s.\n", id, work)
+		default:
+			lines.show(fmt.Sprintf("Node %d has %s.", id, work), time.Now())
 		}
 	}
 }

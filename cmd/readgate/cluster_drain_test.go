@@ -24,6 +24,7 @@ func TestAnOperatorDrainsNodesAndMovesTheLead(t *testing.T) {
 		{"set --leader-zone north", `No node is in zone "north"`, true},
 		{"set --stop-grace 1s", "give a time from 20s", true},
 		{"drain 3", "Node 3 is drained, and can be stopped.", false},
+		{"remove 2 --no-wait", "readgate cluster drain 3 --undo", true},
 		{"drain 2", "Node 2 keeps a vote and 256 partitions", false},
 		{"status", "up, drained", false},
 		{"lead 2", "it is drained", true},

@@ -243,7 +243,7 @@ func parseNodeID(arg string) (cluster.NodeID, error) {
 }
 
 func awaitRemoval(ctx context.Context, client *admin.Client, id cluster.NodeID, progress io.Writer) error {
-	for shown := -1; ; time.Sleep(removalPollInterval) {
+	for lines := (progressLines{out: progress}); ; time.Sleep(removalPollInterval) {
 		s, err := fetchStatus(ctx, client)
 		if err != nil {
 			return err
@@ -251,9 +251,8 @@ func awaitRemoval(ctx context.Context, client *admin.Client, id cluster.NodeID, 
 		switch i := slices.IndexFunc(s.Nodes, func(m node.Summary) bool { return m.ID == id }); {
 		case i < 0 && len(s.Nodes) > 0:
 			return nil
-		case i >= 0 && s.Nodes[i].Partitions != shown:
-			shown = s.Nodes[i].Partitions
-			fmt.Fprintf(progress, "Node %d holds %d partitions.\n", id, shown)
+		case i >= 0:
+			lines.show(strings.TrimSpace(fmt.Sprintf("Node %d holds %d partitions. %s", id, s.Nodes[i].Partitions, obstacleToRemoval(&s))), time.Now())
 		}
 	}
 }

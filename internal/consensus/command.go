@@ -3,6 +3,8 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -56,7 +58,7 @@ func (o *leaderState) onCommand(r *command) error {
 	case n == nil:
 		return ErrNoSuchNode
 	case r.verb == remove:
-		if staying := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.Leaving || n.ID == r.node }); len(staying) < m.Settings.Replicas {
+		if !canDoWithout(m, n) {
 			return ErrTooFew
 		}
 		o.amend().Node(r.node).Leaving = true
@@ -66,6 +68,14 @@ func (o *leaderState) onCommand(r *command) error {
 		o.passLead(n.MemberID, "an operator has asked")
 	}
 	return nil
+}
+
+// canDoWithout reports whether enough nodes would be left. Those that are drained take over no work.
+func canDoWithout(m *cluster.Map, leaving *cluster.Node) bool {
+	works := leaving.MemberID != 0 || len(m.GroupsOf(leaving.ID)) > 0 ||
+		slices.ContainsFunc(m.Partitions, func(p cluster.Partition) bool { return p.Holds(leaving.ID) })
+	left := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.Leaving || n.ID == leaving.ID || works && n.Drained() })
+	return len(left) >= m.Settings.Replicas
 }
 
 // command sends the leader what next makes of each map, until that is nil.
@@ -88,12 +98,18 @@ func (p *Peer) command(ctx context.Context, next func(*cluster.Map) (*command, e
 
 // Remove marks a node as leaving. The cluster then moves what it holds, and forgets it.
 func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
-	return p.command(ctx, func(m *cluster.Map) (*command, error) {
+	err := p.command(ctx, func(m *cluster.Map) (*command, error) {
 		if n := m.Node(id); n != nil && n.Leaving || slices.Contains(m.Removed, id) {
 			return nil, nil
 		}
 		return &command{nodeRequest: nodeRequest{id}, verb: remove}, nil
 	})
+	for _, n := range p.Directory.Map().AllNodes() {
+		if errors.Is(err, ErrTooFew) && n.Drained() && !n.Leaving && n.ID != id {
+			err = fmt.Errorf("%w, or run readgate cluster drain %d --undo", err, n.ID)
+		}
+	}
+	return err
 }
 
 // SetDrained marks a node as drained, or takes that back. It asks the leader even if its own map, which may be old, says so already.
