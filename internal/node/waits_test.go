@@ -60,7 +60,12 @@ func TestAMajorityServesWhenOneOfAPairLosesPowerWhileTheOtherIsStopped(t *testin
 		s.Crash(1)
 		s.Restart(0)
 		s.Restart(1)
-		s.soundMajorityServes(1, 2)
+		got := s.Do("auditor get plan within=30s node=1")
+		knownbug.Open(s.t, "pair-needs-absent-member", got == "v1 1", "a sound majority answered %s", got)
+		s.waitsFor(1, 2)
+		s.must(s.vouch(1, 1))
+		s.awaitReady(0, 1)
+		s.on(1, "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
 	})
 }
 

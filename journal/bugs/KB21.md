@@ -52,4 +52,4 @@ We looked at whether [tenures](../hosts.md) end the fourth case, since with them
 
 **What a user can do.** Start the node that `cluster status` names. If it cannot start, vouch as the status says, or join a new host with its number.
 
-**Tests.** The five in `internal/node/waits_test.go`, which are marked as expected to fail.
+**Tests.** The four in `internal/node/waits_test.go`, which are marked as expected to fail.

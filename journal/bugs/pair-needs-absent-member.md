@@ -1,6 +1,6 @@
 # pair-needs-absent-member
 
-Status: fixed once the stopped node is back. While it is away, the wait stays, as a case of [KB21](KB21.md).
+Status: narrowed, still open. It is fixed once the stopped node is back. While that is away, the wait stays, as a case of [KB21](KB21.md).
 
 **Found by** the independent test of upgrades, by a model. `42a5c23` does not have it.
 
