@@ -45,3 +45,12 @@ func TestAPatternTakesNoMoreMemoryThanItCosts(t *testing.T) {
 		runtime.KeepAlive(s)
 	}
 }
+
+func TestALongRepeatIsNotGoneThroughForItsSieve(t *testing.T) {
+	allocations := func(regex string) float64 {
+		return testing.AllocsPerRun(3, func() { _, _ = Compile("", Query{Regex: regex}) })
+	}
+	if long, short := allocations(`\pL{1000}`), allocations(`\pL{10}`); long > 2*short {
+		t.Errorf("a long one takes %v allocations, and a short one %v", long, short)
+	}
+}

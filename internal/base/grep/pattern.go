@@ -46,7 +46,8 @@ func compilePattern(q *Query) (*pattern, error) {
 	case sizeOf(tree) > maxInstructions:
 		return nil, errors.New(`"regex" repeats too much, so use smaller counts in its braces`)
 	}
-	p := &pattern{instructions: sizeOf(tree), sieve: sieveFor(tree.Simplify())}
+	p := &pattern{instructions: sizeOf(tree)}
+	p.sieve = sieveFor(loosen(tree).Simplify())
 	p.regexp, err = compile(expression)
 	return p, err
 }

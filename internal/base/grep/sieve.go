@@ -1,6 +1,7 @@
 package grep
 
 import (
+	"math"
 	"math/bits"
 	"regexp/syntax"
 	"slices"
@@ -65,6 +66,17 @@ func sieveFor(re *syntax.Regexp) *sieve {
 		}
 	}
 	return s
+}
+
+// loosen changes each long repeat to an endless one. That only adds matches, and spares sieveFor its copies, of which a run has room for few.
+func loosen(re *syntax.Regexp) *syntax.Regexp {
+	if re.Op == syntax.OpRepeat && max(re.Min, re.Max) > maxRunLength {
+		re.Min, re.Max = min(re.Min, maxRunLength), -1
+	}
+	for _, sub := range re.Sub {
+		loosen(sub)
+	}
+	return re
 }
 
 // A codeSet is a set of characters, by their codes.
@@ -213,6 +225,9 @@ func literalRun(re *syntax.Regexp) []codeSet {
 // setOf takes the first and the last character of each of some ranges.
 func setOf(ranges []rune) (set codeSet) {
 	for r := range slices.Chunk(ranges, 2) {
+		if set[2] == math.MaxUint64 { // it has every code beyond ASCII, and the ranges are in order
+			break
+		}
 		for c := r[0]; c <= min(r[1], max(r[0], utf8.RuneSelf)+0x3f); c++ { // further ones have the same codes
 			set.add(code(c))
 		}
