@@ -37,6 +37,8 @@ var blocks = func() parser.Parser {
 	for i, p := range parsers {
 		if p.Value == parser.NewListParser() || p.Value == parser.NewBlockquoteParser() {
 			parsers[i].Value = shallow{p.Value.(parser.BlockParser)}
+		} else if p.Value == parser.NewHTMLBlockParser() {
+			parsers[i].Value = quickHTML{parser.NewHTMLBlockParser()}
 		}
 	}
 	return parser.NewParser(parser.WithBlockParsers(parsers...), parser.WithParagraphTransformers(util.Prioritized(dropDefinitions{}, 0)))
