@@ -90,14 +90,13 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		inEdits, _ := edit.SearchedBytes(size, t.Edits)
 		if t.isPatch() {
 			inEdits = searchesPerPatch * (size + len(t.Content))
-		}
-		for _, e := range t.Edits {
-			size -= len(e.Old)
+		} else if t.within != nil {
+			inEdits = t.searchedInParts()
 		}
 		if !t.subject.rides { // a convoy's writes share one base
 			loaded += t.base.Bytes()
 		}
-		kept, searched = kept+max(0, size), searched+inEdits
+		kept, searched = kept+leftBy(t.Edits, size), searched+inEdits
 	}
 	switch {
 	case kept > readgate.MaxCommitBytes:
@@ -120,6 +119,14 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, err
 	}
 	return nil, forEach(withheld, func(t *target) error { return c.loadBase(ctx, t, content.AnySize) })
+}
+
+// leftBy returns the least that some edits leave of a text.
+func leftBy(edits []readgate.Replacement, size int) int {
+	for _, e := range edits {
+		size -= len(e.Old)
+	}
+	return max(0, size)
 }
 
 // probeBase notes whether a Put's base is text, and keeps the content only if that is worth comparing with the new one.

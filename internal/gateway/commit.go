@@ -216,7 +216,7 @@ func (c *commit) prepare(ctx context.Context) error {
 	}
 	if err == nil {
 		c.insists = c.checked && !j.rides
-		c.attempt = c.newAttempt(j)
+		c.attempt = c.newAttempt(ctx, j)
 	}
 	return err
 }

@@ -82,6 +82,9 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 			return commitTooLarge(), nil
 		}
 	}
+	if err := c.payForAdvances(ctx); err != nil {
+		return nil, err
+	}
 	return c.checkFormats(ctx)
 }
 

@@ -99,6 +99,9 @@ func (l *lane) hasPartsOf(s *subject) bool {
 	}
 	//sim:probe rider's parts asked again
 	text, questions := l.draft.text(l.tip.Document, l.shared), s.questions()
+	if part.WorkOn(l.draft.content, questions...) > maxRiddenWork { // the shard may have grown since the rider was judged
+		return false
+	}
 	if s.parts.checked != nil && s.parts.version == s.head.Version {
 		return !slices.ContainsFunc(s.parts.checked, func(p checkedPart) bool { return text.Digest(p.reads[0].Question, questions) != p.answer })
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // newAttempt makes the operation that orders a judgement, if all that it rests on holds.
-func (c *commit) newAttempt(j *judgement) *attempt {
+func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 	a := c.room.attempts.New()
 	evidence, decision := &a.evidence, &a.decision
 	a.judgement, a.op.Commit = j, evidence
@@ -27,7 +28,7 @@ func (c *commit) newAttempt(j *judgement) *attempt {
 	} else {
 		assert.That(len(j.events) == 0, "a rejected commit writes nothing")
 	}
-	c.decide(j, decision)
+	c.decide(ctx, j, decision)
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
 	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
@@ -85,7 +86,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 }
 
 // decide marks the judgement's outcome as this request's, and says what it does to the session.
-func (c *commit) decide(j *judgement, decision *event.Decision) {
+func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decision) {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Hash, j.outcome.Undelivered = event.Highway, c.lacksDelivery(j.outcome.Verdict)
 	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
@@ -104,11 +105,12 @@ func (c *commit) decide(j *judgement, decision *event.Decision) {
 		}
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
+		spent := 0
 		for _, t := range c.targets {
 			//sim:plant blind-write-widens false 3
 			//sim:plant part-edit-widens false 2
 			if slices.Contains(j.unseen, t) || t.within != nil || t.blind || t.Shard == j.outcome.Taken {
-				decision.Advanced = append(decision.Advanced, c.advances(t)...)
+				decision.Advanced = append(decision.Advanced, c.advances(ctx, t, &spent)...)
 				continue
 			}
 			decision.Written = append(decision.Written, t.Shard)

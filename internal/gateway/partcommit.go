@@ -12,6 +12,7 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
 )
@@ -21,10 +22,11 @@ type partReads struct {
 	reads  []session.Counted
 	oldest readgate.Position // of their versions
 
-	// These are set once the questions have been asked of a version. The text is kept only for a shard that is written.
+	// These are set once the questions have been asked of a version. The text is kept only for a shard that is edited; see keepText.
 	version readgate.Position
 	checked []checkedPart
 	text    *part.Text
+	dropped bool // the text, by a judgement that was too large; the next may need it
 }
 
 // addParts gives a subject the reads of its parts.
@@ -75,11 +77,13 @@ func (c *commit) checkParts(ctx context.Context) error {
 		c.bill.parts = work
 		return c.pay(ctx)
 	}}
+	kept := 0
 	for _, t := range c.targets { // first, since the inquiry may not afford all
 		if t.subject.parts != nil && (t.changesBase() || c.Take != nil) {
 			if err := c.checkPartsOf(ctx, &in, t.subject, t); err != nil {
 				return err
 			}
+			kept = t.keepText(kept)
 		}
 	}
 	for i := range c.subjects {
@@ -92,14 +96,28 @@ func (c *commit) checkParts(ctx context.Context) error {
 	return nil
 }
 
+// keepText lets go of the text of the write's base if the write has no use for it, or if the commit is sure to be too large.
+// It is given the least that the earlier writes leave in their shards, and returns that with its own added.
+func (t *target) keepText(kept int) int {
+	parts := t.subject.parts
+	if parts.text == nil || t.Kind != readgate.Edit && t.Kind != readgate.TakeLine {
+		parts.text = nil
+		return kept
+	}
+	if kept += leftBy(t.Edits, len(parts.text.Content())); kept > readgate.MaxCommitBytes {
+		parts.text, parts.dropped = nil, true
+	}
+	return kept
+}
+
 // checkPartsOf asks the questions about one shard again. t is the write that changes the shard, or nil.
 func (c *commit) checkPartsOf(ctx context.Context, in *inquiry, s *subject, t *target) (err error) {
 	parts := s.parts
-	if parts.checked != nil && parts.version == s.head.Version {
+	if parts.checked != nil && parts.version == s.head.Version && (t == nil || !parts.dropped) {
 		return nil
 	}
 	c.beforeAsking()
-	parts.version = s.head.Version
+	parts.version, parts.dropped = s.head.Version, false
 	if parts.checked, parts.text, err = in.check(ctx, parts.reads, parts.version); errors.Is(err, replica.ErrGone) {
 		parts.checked = nil
 		return c.overtake(ctx, s)
@@ -128,14 +146,17 @@ func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p 
 	}
 	answer := earlier.Ask(question)
 	before := answer.Digest()
-	replacesAll := func(e readgate.Replacement) bool { return (&part.Answer{Text: []byte(e.Old)}).Digest() == before }
+	replacesAll := func(e readgate.Replacement) bool { return answer.Status == part.Found && e.Old == string(answer.Text) }
 	if t != nil && slices.ContainsFunc(t.Edits, replacesAll) || overtaken(p.reads, &s.head, c.view.At) {
 		return nil
 	}
 	stale, err := in.firstChanged(ctx, p.reads, s.head.Before, before)
 	if err == nil && stale == nil {
 		p.stale = nil
-		p.editable = p.editable && t != nil && t.Kind == readgate.Edit && !s.parts.text.TookIn(earlier, question)
+		if p.editable = p.editable && t != nil && t.Kind == readgate.Edit; p.editable {
+			p.editable, err = in.spend(ctx, s.parts.text.TookInWork(earlier))
+			p.editable = p.editable && !s.parts.text.TookIn(earlier, question)
+		}
 	}
 	return err
 }
@@ -161,11 +182,27 @@ func (t *target) keepWithin(parts []readgate.Question) {
 	}
 }
 
+// searchedInParts returns about how much text a confined write goes through: each edit searches all of its
+// parts, which may overlap, and their questions are then asked of what the edits have added.
+func (t *target) searchedInParts() (searched int) {
+	for _, p := range t.subject.checkedParts() {
+		searched += p.searched * len(t.Edits)
+	}
+	passes := part.Work(t.within...)
+	for _, e := range t.Edits {
+		searched += passes * len(e.New)
+	}
+	return searched
+}
+
 // editParts composes a write that is confined.
 func (t *target) editParts(ctx context.Context) {
 	text := t.sharedText()
 	if t.subject.rides {
 		text = t.draft.text(t.base.Document, text).Now().Expect(t.subject.questions())
+	} else if text == nil {
+		t.failure = commitTooLarge() // see keepText
+		return
 	}
 	if t.edited, t.failure = text.Edit(ctx, t.Shard, t.within, t.Edits); t.failure != nil {
 		return
@@ -210,15 +247,45 @@ func (c *commit) partsRestOn(ctx context.Context, t *target) bool {
 	})
 }
 
-// advances applies rule 5 to the parts of a shard whose new content the session has not seen whole.
-func (c *commit) advances(t *target) (advances []event.Advance) {
+// resultWork returns that of asking the session's questions of a composed write's result.
+func (t *target) resultWork() int {
+	if t.subject.parts == nil || !t.changesBase() && t.From == "" {
+		return 0
+	}
+	return part.WorkOn(t.content, t.subject.questions()...)
+}
+
+// payForAdvances charges a composed commit for what advances may do.
+func (c *commit) payForAdvances(ctx context.Context) error {
+	work := 0
+	for _, t := range c.targets {
+		if more := t.resultWork(); work+more <= maxInquiryWork {
+			work += more
+		}
+	}
+	if work <= max(c.bill.parts, admission.SmallBytes) {
+		return nil
+	}
+	c.beforeWaiting()
+	c.bill.parts = work
+	return c.pay(ctx)
+}
+
+// advances applies rule 5 to the parts of a shard whose new content the session has not seen whole. It adds to
+// the work that the commit has spent on that. A part that it cannot afford to ask, or has no time for, keeps its old answer.
+func (c *commit) advances(ctx context.Context, t *target, spent *int) (advances []event.Advance) {
 	if (t.within != nil || c.needsNoRead(t)) && t.subject.counted && !t.subject.stale() { // a HEAD moves on too, and still permits nothing
 		advances = append(advances, event.Advance{Subject: t.subject.Subject})
 	}
+	work := t.resultWork()
+	if *spent+work > maxInquiryWork {
+		return advances
+	}
+	*spent += work
 	questions := t.subject.questions()
 	var after *part.Series
 	for _, p := range t.subject.checkedParts() {
-		if p.stale != nil || p.answer == "" {
+		if p.stale != nil || p.answer == "" || ctx.Err() != nil {
 			continue
 		}
 		if after == nil {

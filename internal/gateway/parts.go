@@ -36,7 +36,7 @@ const (
 
 // answer finds the read's part in the version that was recorded, and puts its digest in the receipt.
 func (r *Reading) answer(ctx context.Context) ([]byte, error) {
-	if work := part.Work(r.read.Subject.Question) * r.doc.Size(); work > admission.SmallBytes {
+	if work := part.WorkOn(r.doc.Content, r.read.Subject.Question); work > admission.SmallBytes {
 		r.goAlone()
 		if err := charge(ctx, work); err != nil {
 			return nil, err
@@ -72,23 +72,34 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 		size = doc.Size()
 	}
 	work := part.Work(questions...) * size
-	if in.counted+work > maxInquiryWork {
-		return nil, ctx.Err()
-	}
-	in.work, in.counted = in.work+work, in.counted+max(work, minInquiryWork)
-	if in.work > admission.SmallBytes {
-		err = in.pay(ctx, in.work)
-	}
-	if err == nil && doc.Withheld() {
-		doc, err = in.g.cache.Version(ctx, shard, version, content.AnySize)
-	}
-	if err != nil {
+	before := in.counted
+	if affords, err := in.spend(ctx, work); !affords {
 		return nil, err
+	}
+	defer func() { in.counted = max(in.counted, before+minInquiryWork) }()
+	if doc.Withheld() {
+		if doc, err = in.g.cache.Version(ctx, shard, version, content.AnySize); err != nil {
+			return nil, err
+		}
 	}
 	if text == nil {
 		text = in.g.texts.of(shard, doc.Document)
 	}
-	return text.Expect(questions), ctx.Err()
+	if affords, err := in.spend(ctx, max(0, part.WorkOn(text.Content(), questions...)-work)); !affords {
+		return nil, err
+	}
+	return text.Expect(questions), nil
+}
+
+// spend reports whether the inquiry may do some more work, which it then has paid for.
+func (in *inquiry) spend(ctx context.Context, work int) (affords bool, err error) {
+	if err = ctx.Err(); err != nil || in.counted+work > maxInquiryWork {
+		return false, err
+	}
+	if in.work, in.counted = in.work+work, in.counted+work; work > 0 && in.work > admission.SmallBytes {
+		err = in.pay(ctx, in.work)
+	}
+	return err == nil, err
 }
 
 // answerAt returns the digest of a part in some version, or none if that version is out of reach.
@@ -134,6 +145,7 @@ type checkedPart struct {
 	// answer is the current one, or empty if it is not known. editable is set if it has text to edit.
 	answer   readgate.Digest
 	editable bool
+	searched int              // what an edit goes through in it
 	stale    *session.Counted // the oldest read that had another answer
 }
 
@@ -147,8 +159,11 @@ func (in *inquiry) check(ctx context.Context, reads []session.Counted, version r
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := &parts[i]
 		if text != nil {
+			if err = ctx.Err(); err != nil {
+				break
+			}
 			answer := text.Ask(p.reads[0].Question)
-			p.answer, p.editable = answer.Digest(), answer.Editable()
+			p.answer, p.editable, p.searched = answer.Digest(), answer.Editable(), answer.SearchedBytes()
 		}
 		p.stale, err = in.firstChanged(ctx, p.reads, version, p.answer)
 	}

@@ -226,6 +226,6 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, index
 		}
 		total += len(t.content)
 	}
-	r.attempt = c.newAttempt(&j)
+	r.attempt = c.newAttempt(ctx, &j)
 	return total <= readgate.MaxCommitBytes
 }

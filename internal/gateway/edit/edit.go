@@ -45,6 +45,8 @@ type Draft interface {
 	Find(passage []byte) []int
 	Replace(from, to int, text []byte)
 	Bytes() []byte
+	// Searched returns how much text Find has gone through, where that may be more than could be told beforehand.
+	Searched() int
 }
 
 // Apply returns the result of some edits, and may change content. It fails with a *readgate.Refusal, or when ctx ends.
@@ -70,6 +72,10 @@ func ApplyTo(ctx context.Context, where string, d Draft, edits []readgate.Replac
 	for i, e := range edits {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if d.Searched() > MaxSearchedBytes {
+			return &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
+				"The edits would have to search over %d MiB of text in %s; send fewer in one commit, or the shard's whole content.", MaxSearchedBytes>>20, where)}
 		}
 		if e.Old == "" {
 			return mismatch(i, "is empty, and so marks no place")
@@ -108,12 +114,16 @@ type plainDraft []byte
 func (d *plainDraft) Find(passage []byte) []int         { return Search(nil, *d, passage, 0) }
 func (d *plainDraft) Replace(from, to int, text []byte) { *d = slices.Replace(*d, from, to, text...) }
 func (d *plainDraft) Bytes() []byte                     { return *d }
+func (d *plainDraft) Searched() int                     { return 0 }
 
 type indexedDraft struct {
-	index  *suffixarray.Index
-	pieces []piece
-	seam   []byte // room for find
+	index    *suffixarray.Index
+	pieces   []piece
+	seam     []byte // room for find
+	searched int    // without the index
 }
+
+func (d *indexedDraft) Searched() int { return d.searched }
 
 type piece struct {
 	text   []byte
@@ -157,7 +167,9 @@ func (d *indexedDraft) Find(passage []byte) (places []int) {
 		at += len(p.text)
 		seam, seamAt = append(seam[:0], p.text[len(p.text)-margin:]...), at-margin
 	}
-	d.seam = seam
+	if d.seam = seam; !useIndex {
+		d.searched += len(seam)
+	}
 	return Search(places, seam, passage, seamAt)
 }
 

@@ -86,3 +86,19 @@ func BenchmarkManyEdits(b *testing.B) {
 		_, _ = Apply(b.Context(), "a", text, edits)
 	}
 }
+
+// The first edit removes the many places of each later passage, which the index then cannot find.
+func TestEditsThatDefeatTheIndexAreBounded(t *testing.T) {
+	var passages string
+	var edits []readgate.Replacement
+	for i := range 900 {
+		passages += fmt.Sprintf("<%03d>", i)
+		edits = append(edits, readgate.Replacement{Old: fmt.Sprintf("<%03d>", i), New: "x"})
+	}
+	copies := "[" + strings.Repeat(passages, 256) + "]"
+	text := copies + strings.Repeat("a", 2<<20) + passages
+	_, err := Apply(t.Context(), "a", []byte(text), append([]readgate.Replacement{{Old: copies}}, edits...))
+	if r, _ := errors.AsType[*readgate.Refusal](err); r == nil || r.Code != readgate.TooLarge {
+		t.Errorf("got %v", err)
+	}
+}

@@ -26,14 +26,19 @@ const regionBytes = 64
 
 // A confined draft has passages only within its regions.
 type confined struct {
-	content []byte
-	regions []region
-	crossed []int // the parts whose border an edit has crossed
+	content  []byte
+	regions  []region
+	crossed  []bool // by part, whether an edit has crossed its border
+	searched int
 }
+
+// Searched implements edit.Draft. An edit may add its text to many regions.
+func (d *confined) Searched() int { return d.searched }
 
 // Find implements edit.Draft. Regions may overlap, and a place counts once.
 func (d *confined) Find(passage []byte) (places []int) {
 	for _, r := range d.regions {
+		d.searched += r.to - r.from
 		for _, place := range edit.Search(nil, d.content[r.from:r.to], passage, r.from) {
 			if places = slices.Compact(append(places, place)); len(places) > 1 {
 				return places
@@ -57,7 +62,7 @@ func (d *confined) Replace(from, to int, text []byte) {
 				largest = len(kept)
 			}
 		default:
-			d.crossed = append(d.crossed, r.part)
+			d.crossed[r.part] = true
 			continue
 		}
 		kept = append(kept, r)
@@ -90,13 +95,16 @@ func (t *Text) Content() []byte { return t.content }
 // Edit makes edits within the answers to some questions. Text outside them neither matches
 // nor is quoted. It fails with a *readgate.Refusal, or when ctx ends.
 func (t *Text) Edit(ctx context.Context, shard string, within []readgate.Question, edits []readgate.Replacement) (*Edited, error) {
-	d, searched := &confined{content: bytes.Clone(t.content)}, 0
+	d, searched := &confined{content: bytes.Clone(t.content), crossed: make([]bool, len(within))}, 0
 	for i, question := range within {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		answer := t.Ask(question)
 		for _, s := range answer.spans {
 			d.regions = append(d.regions, region{span: s, part: i})
 		}
-		if searched += len(answer.Text) + regionBytes*len(answer.spans); searched > edit.MaxSearchedBytes/max(16, len(edits)) {
+		if searched += answer.SearchedBytes(); searched > edit.MaxSearchedBytes/max(16, len(edits)) {
 			return nil, &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
 				"The parts of %q that you have read are too many to search for these edits; send fewer edits in one commit, or read the whole shard.", shard)}
 		}
@@ -104,7 +112,7 @@ func (t *Text) Edit(ctx context.Context, shard string, within []readgate.Questio
 	if err := edit.ApplyTo(ctx, fmt.Sprintf("any one stretch of %q that you have read", shard), d, edits); err != nil {
 		return nil, err
 	}
-	result, expected := &Edited{Text: newText(d.content).Expect(t.expected)}, make([][]byte, len(within))
+	result, expected := &Edited{Text: newText(d.content).Expect(t.expected)}, make([][]span, len(within))
 	for _, r := range d.regions {
 		if r.outermost {
 			if advice := result.breach(within[r.part], r.span); advice != "" {
@@ -112,14 +120,27 @@ func (t *Text) Edit(ctx context.Context, shard string, within []readgate.Questio
 					"The edits would reach beyond the part %.200q of %q; %s.", within[r.part], shard, advice)}
 			}
 		}
-		expected[r.part] = append(expected[r.part], d.content[r.from:r.to]...)
+		expected[r.part] = append(expected[r.part], r.span)
 	}
 	for i, question := range within {
-		if answer := result.Ask(question); answer.Editable() && bytes.Equal(answer.Text, expected[i]) && !slices.Contains(d.crossed, i) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if answer := result.Ask(question); answer.Editable() && result.spells(expected[i], answer.Text) && !d.crossed[i] {
 			result.Intact = append(result.Intact, question)
 		}
 	}
 	return result, nil
+}
+
+// spells reports whether some spans, one after another, are a text.
+func (t *Text) spells(spans []span, text []byte) (same bool) {
+	for _, s := range spans {
+		if text, same = bytes.CutPrefix(text, t.content[s.from:s.to]); !same {
+			return false
+		}
+	}
+	return len(text) == 0
 }
 
 // breach returns what to do about an edited span that changes the meaning of the text after it, or else "".
@@ -135,6 +156,12 @@ func (t *Text) breach(question readgate.Question, s span) (advice string) {
 		return "close any code fence or HTML that you open, and end with a blank line, so that the next heading stays one"
 	}
 	return ""
+}
+
+// TookInWork returns the most that TookIn costs for two texts, beyond the questions, in the units of WorkOn.
+func (t *Text) TookInWork(earlier *Text) int {
+	const passes, lineWork = 2, 64
+	return passes*(len(t.content)+len(earlier.content)) + lineWork*(bytes.Count(t.content, []byte("\n"))+bytes.Count(earlier.content, []byte("\n")))
 }
 
 // TookIn reports whether a part may have text that stood outside it in an earlier version,

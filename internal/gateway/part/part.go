@@ -63,6 +63,21 @@ func Work(questions ...readgate.Question) int {
 	return parse + walk + passes
 }
 
+// WorkOn returns the work of asking some content the questions, in bytes passed over. Short lines cost more than their bytes do.
+func WorkOn(content []byte, questions ...readgate.Question) int {
+	const parsedLineWork, shownLineWork = 512, 16
+	lines, parse, show := bytes.Count(content, []byte("\n")), 0, 0
+	for _, question := range questions {
+		switch kind, _ := question.Split(); {
+		case kind == readgate.Lines || kind == readgate.Line:
+			show += shownLineWork
+		case (kind == readgate.Outline || kind == readgate.Section) && lines <= MaxMarkdownLines:
+			parse = parsedLineWork
+		}
+	}
+	return max(Work(questions...)*len(content), (parse+show)*lines)
+}
+
 // A Status says whether a question found its part. It belongs to the answer, like the text.
 type Status uint8
 
@@ -91,6 +106,14 @@ type Answer struct {
 
 // Editable reports whether the answer shows some of the shard as it is.
 func (a *Answer) Editable() bool { return len(a.spans) > 0 }
+
+// SearchedBytes returns what one edit goes through in the answer.
+func (a *Answer) SearchedBytes() int {
+	if !a.Editable() {
+		return 0
+	}
+	return len(a.Text) + regionBytes*len(a.spans)
+}
 
 // Digest returns what tells the answer from any other to its question.
 func (a *Answer) Digest() readgate.Digest {
