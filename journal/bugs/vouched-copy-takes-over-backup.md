@@ -18,4 +18,4 @@ Both have the same disks and see the same place, and the first must be let in. S
 
 **Cost.** The base after a real vouch comes up to 15 s later. If a node's clock is ahead of the leader's by more than the outage lasted, the follower is refused wrongly, and needs a new place.
 
-**Test.** `TestAFollowerLeavesAPlaceThatIsAheadOfItsCluster` and `TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses` in `internal/cli/transfer` failed before.
+**Test.** `TestAFollowerLeavesAPlaceThatIsAheadOfItsCluster` and `TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses` in `internal/cli/transfer` failed before. `TestACopyThatHasHadAVouchIsRefusedAPlaceWhoseFollowerIsDown` is marked for what is left.

@@ -20,6 +20,7 @@ import (
 	"readgate/internal/server/backups"
 	"readgate/internal/storage/archive"
 	"readgate/internal/storage/objects"
+	"readgate/internal/verify/knownbug"
 )
 
 // addRival stores the segment that would follow a place's last in a cluster that had gone its own way.
@@ -73,6 +74,20 @@ func TestOfTwoCopiesThatStartAtOnceTheSecondToStoreChangesNothing(t *testing.T) 
 }
 
 func TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses(t *testing.T) {
+	s, place := vouchedCopy(t)
+	// With this interval it waits a minute for a sign of the original.
+	cfg := s.follower(place, time.Nanosecond)
+	cfg.Interval = 4 * time.Second
+	before := len(files(place, "*"))
+	ended, _ := s.start(cfg)
+	instant()
+	addRival(t, place)
+	wantRefusedAsACopy(t, ended)
+	equal(t, "the number of files", len(files(place, "*")), before+1)
+}
+
+// vouchedCopy returns a cluster that has gone on from one disk of another, and that other's place.
+func vouchedCopy(t *testing.T) (*site, *continuous.Place) {
 	if testing.Short() {
 		t.Skip("it waits for real elections")
 	}
@@ -87,13 +102,13 @@ func TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses(t *testing
 		_ = s.Nodes[1].Vouch(t.Context(), 1) // which is refused until the node asks for one
 		return s.Nodes[0].Gateway().LostBefore() != 0
 	})
-	// With this interval it waits a minute for a sign of the original.
-	cfg := s.follower(place, time.Nanosecond)
-	cfg.Interval = 4 * time.Second
-	before := len(files(place, "*"))
-	ended, _ := s.start(cfg)
-	instant()
-	addRival(t, place)
-	wantRefusedAsACopy(t, ended)
-	equal(t, "the number of files", len(files(place, "*")), before+1)
+	return s, place
+}
+
+func TestACopyThatHasHadAVouchIsRefusedAPlaceWhoseFollowerIsDown(t *testing.T) {
+	s, place := vouchedCopy(t)
+	before := len(files(place, "bases"))
+	ended, _ := s.start(s.follower(place, time.Hour))
+	eventually(t, "a refusal or a base", func() bool { return len(ended) > 0 || len(files(place, "bases")) > before })
+	knownbug.Open(t, "vouched-copy-takes-over-backup", len(ended) > 0, "the copy has stored a base in its original's place")
 }

@@ -210,7 +210,7 @@ func (c *Conn) awaitEnd() {
 		_ = c.paced.CloseWrite() // it fails if the connection is over
 		c.setReadDeadline(time.Now().Add(closedWithin))
 		c.awaitEnd()
-	case errors.Is(err, syscall.ENOTCONN), c.ended && errors.Is(err, os.ErrDeadlineExceeded):
+	case errors.Is(err, syscall.ENOTCONN):
 		c.judgeEnd(nil)
 	default:
 		c.judgeEnd(err)
@@ -219,6 +219,9 @@ func (c *Conn) awaitEnd() {
 
 // judgeEnd reports the fate that the end of a connection shows. err is nil if the client has ended it.
 func (c *Conn) judgeEnd(err error) {
+	if c.ended && errors.Is(err, os.ErrDeadlineExceeded) { // that was only the wait for a reset
+		err = nil
+	}
 	switch unacknowledged, reset := socket.Ending(c.socket); {
 	case reset || errors.Is(err, syscall.ECONNRESET):
 		c.report(Reset)

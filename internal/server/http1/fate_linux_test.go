@@ -52,7 +52,44 @@ type client struct {
 // An unpaced listener's connections are like those of a system that has no epoll.
 type unpaced struct{ net.Listener }
 
+// A stalling listener is unpaced too. Its connections run again only once the wait for a reset has passed, as on a busy host.
+type stalling struct{ net.Listener }
+
+type stallingConn struct{ *net.TCPConn }
+
+func (l stalling) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return stallingConn{conn.(*net.TCPConn)}, nil
+}
+
+func (c stallingConn) SetReadDeadline(deadline time.Time) error {
+	if !deadline.IsZero() && time.Until(deadline) <= resetWithin {
+		time.Sleep(time.Until(deadline))
+	}
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+func TestACloseInGoodOrderCountsHoweverLateTheNodeLooks(t *testing.T) {
+	c := connectBy(t, nil, func(ln net.Listener) net.Listener { return stalling{ln} })
+	c.send("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+	c.read(false)
+	_ = c.stream.Close()
+	c.want(Taken)
+}
+
 func connect(t *testing.T, secure *tls.Config, paced bool) *client {
+	return connectBy(t, secure, func(ln net.Listener) net.Listener {
+		if paced {
+			return ln
+		}
+		return unpaced{ln}
+	})
+}
+
+func connectBy(t *testing.T, secure *tls.Config, wrap func(net.Listener) net.Listener) *client {
 	c := &client{T: t, watched: make(chan struct{}, 8), fates: make(chan Fate, 8)}
 	c.server = New(Config{
 		Own: func(conn *Conn) Owner { return &owner{conn, c.fates} },
@@ -70,10 +107,7 @@ func connect(t *testing.T, secure *tls.Config, paced bool) *client {
 	if c.socket, err = net.Dial("tcp", ln.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
-	if !paced {
-		ln = unpaced{ln}
-	}
-	go func() { _ = c.server.Serve(ln) }()
+	go func() { _ = c.server.Serve(wrap(ln)) }()
 	if c.stream = c.socket; secure != nil {
 		c.stream = tls.Client(c.socket, &tls.Config{InsecureSkipVerify: true})
 	}
