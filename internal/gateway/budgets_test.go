@@ -120,3 +120,27 @@ func TestATakeStopsLookingForAFreeNameAtItsDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestACommitKeepsNoPatternsOfTheSearchesThatItHasChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t)
+		for i := range 30 {
+			search, _ := grep.Prepare("notes/", grep.Query{Regex: strings.Repeat(`\pL`, 200+i)})
+			_, receipts, err := r.Search(t.Context(), gateway.SearchRequest{Session: "ann", Search: search})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.Settle(receipts[0], true)
+		}
+		r.put("notes/a", "text")
+		var round gateway.Round
+		before := liveBytes()
+		begun := r.BeginCommit(t.Context(), &round, gateway.CommitRequest{Session: "ann", Writes: []readgate.Write{{Shard: "plan"}}})
+		defer begun.Release()
+		round.Submit(t.Context(), false)
+		outcome, err := r.FinishCommit(t.Context(), begun)
+		if held := liveBytes() - before; held > 16<<20 || err != nil || outcome.Verdict != readgate.Accepted {
+			t.Errorf("it got %v, %v, and holds %d MiB", outcome.Verdict, err, held>>20)
+		}
+	})
+}

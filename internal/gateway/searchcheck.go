@@ -154,6 +154,7 @@ func (w *searchWork) listWritten(ctx context.Context, searches []*searchRead, at
 
 // check looks at the shards that have been written. If those were listed, they lack any that has been deleted.
 func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Position, written []string, listed bool) error {
+	defer func() { r.search, _ = grep.Of(r.Subject) }() // without its patterns, which may take megabytes
 	written, err := w.pick(ctx, r.search, written, len(written))
 	if err != nil {
 		return err
