@@ -22,6 +22,7 @@ const (
 	ChangesGone        Code = "changes_gone" // no longer in the record of commits
 	Cancelled          Code = "cancelled"    // by its client, with a notice
 	Overloaded         Code = "overloaded"
+	InternalError      Code = "internal_error" // a bug that the node has survived
 	// Unavailable is the one refusal after which a commit may still be applied.
 	Unavailable Code = "unavailable"
 )

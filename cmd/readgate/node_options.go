@@ -13,6 +13,7 @@ import (
 
 	"readgate/internal/base/logqueue"
 	"readgate/internal/base/networks"
+	"readgate/internal/base/pure"
 	"readgate/internal/node"
 	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
@@ -92,6 +93,7 @@ func (t *tuning) logger(out io.Writer) (logger *slog.Logger, flush func()) {
 	if logger = slog.New(slog.NewTextHandler(queue, options)); t.logFormat.String() == "json" {
 		logger = slog.New(slog.NewJSONHandler(queue, options))
 	}
+	pure.Logger.Store(logger)
 	return logger, queue.Close
 }
 

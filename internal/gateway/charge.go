@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 )
@@ -121,7 +122,7 @@ func (c *commit) payForReads(ctx context.Context) error {
 
 // refusal keeps a commit that may have been applied from being told that nothing was done.
 func (b *bill) refusal(err error) error {
-	if b.resent && errors.Is(err, admission.ErrOverloaded) {
+	if b.resent && (errors.Is(err, admission.ErrOverloaded) || errors.Is(err, pure.ErrPanicked)) {
 		return errUnavailable
 	}
 	return err

@@ -52,7 +52,7 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.Outcome, error) {
 	c := begun.commit
 	outcome, err := c.run(ctx)
-	err = refusal(err)
+	err = refusal(c.bill.refusal(err))
 	if c.noteEnd(err); c.Echo != 0 {
 		c.unechoed.noteEcho(c.allowedBy)
 	}

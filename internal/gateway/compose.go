@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
@@ -89,13 +90,16 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 }
 
 // judgeResult refuses a composed write for what it would leave in its shard, whatever its verb, protocol or mode. A convoy's writes pass here too.
-func (t *target) judgeResult(forced bool) *readgate.Refusal {
-	switch refusal := t.spoilsJSON(); {
+func (t *target) judgeResult(forced bool) (refusal *readgate.Refusal) {
+	overflows := false
+	switch err := pure.Do(func() { refusal, overflows = t.spoilsJSON(), t.labelOverflows(forced) }); {
+	case err != nil:
+		return pure.ErrPanicked
 	case refusal != nil:
 		return refusal
 	case len(t.content) > readgate.MaxShardBytes:
 		return shardTooLarge(t.Shard)
-	case t.labelOverflows(forced):
+	case overflows:
 		return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes)
 	}
 	return nil
@@ -125,6 +129,15 @@ func (t *target) compose(ctx context.Context) {
 	if t.content != nil || t.failure != nil || !t.changesBase() {
 		return
 	}
+	if err := pure.Do(func() { t.change(ctx) }); err != nil {
+		if t.content, t.failure = nil, err; t.draft != nil {
+			t.draft.changes++ // it may be half changed, so a convoy must drop it
+		}
+	}
+}
+
+// change makes the write on its base.
+func (t *target) change(ctx context.Context) {
 	switch {
 	case t.within != nil:
 		t.editParts(ctx)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -84,8 +85,10 @@ func (l *lane) load(ctx context.Context, g *Gateway) (moved bool, err error) {
 // share gives an unchanged draft the gateway's shared part.Text of its version, so that it need not be parsed again.
 func (l *lane) share(g *Gateway) {
 	if l.wants.asks && l.shared == nil && l.draft != nil && l.draft.changes == 0 {
-		l.shared, l.draft.series = g.texts.of(l.id, l.tip.Document), nil
-		l.draft.text(l.tip.Document, l.shared)
+		_ = pure.Do(func() { // each rider then meets the same bug, and goes back to its commit
+			l.shared, l.draft.series = g.texts.of(l.id, l.tip.Document), nil
+			l.draft.text(l.tip.Document, l.shared)
+		})
 	}
 }
 
@@ -93,10 +96,14 @@ func (l *lane) share(g *Gateway) {
 func (l *lane) changed() bool { return l.draft != nil && l.draft.changes > 0 }
 
 // hasPartsOf reports whether each part that a rider has read of the shard is as it was when the rider was judged.
-func (l *lane) hasPartsOf(s *subject) bool {
+func (l *lane) hasPartsOf(s *subject) (same bool) {
 	if s.parts == nil || !l.changed() && l.version == s.head.Version {
 		return true
 	}
+	return pure.Do(func() { same = l.answersAsBefore(s) }) == nil && same
+}
+
+func (l *lane) answersAsBefore(s *subject) bool {
 	//sim:probe rider's parts asked again
 	text, questions := l.draft.text(l.tip.Document, l.shared), s.questions()
 	if part.WorkOn(l.draft.content, questions...) > maxRiddenWork { // the shard may have grown since the rider was judged

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
@@ -144,7 +145,10 @@ func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p 
 	} else if earlier == nil || err != nil {
 		return err
 	}
-	answer := earlier.Ask(question)
+	answer, err := ask(ctx, earlier, question)
+	if err != nil {
+		return err
+	}
 	before := answer.Digest()
 	replacesAll := func(e readgate.Replacement) bool { return answer.Status == part.Found && e.Old == string(answer.Text) }
 	if t != nil && slices.ContainsFunc(t.Edits, replacesAll) || overtaken(p.reads, &s.head, c.view.At) {
@@ -155,7 +159,9 @@ func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p 
 		p.stale = nil
 		if p.editable = p.editable && t != nil && t.Kind == readgate.Edit; p.editable {
 			p.editable, err = in.spend(ctx, s.parts.text.TookInWork(earlier))
-			p.editable = p.editable && !s.parts.text.TookIn(earlier, question)
+		}
+		if p.editable {
+			err = pure.Do(func() { p.editable = !s.parts.text.TookIn(earlier, question) })
 		}
 	}
 	return err
@@ -282,6 +288,11 @@ func (c *commit) advances(ctx context.Context, t *target, spent *int) (advances 
 		return advances
 	}
 	*spent += work
+	_ = pure.Do(func() { advances = t.appendChangedParts(ctx, advances) }) // after a panic they keep their old answers too
+	return advances
+}
+
+func (t *target) appendChangedParts(ctx context.Context, advances []event.Advance) []event.Advance {
 	questions := t.subject.questions()
 	var after *part.Series
 	for _, p := range t.subject.checkedParts() {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
@@ -42,9 +43,21 @@ func (r *Reading) answer(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 	}
-	answer := r.g.texts.of(r.shard, r.doc.Document).Ask(r.read.Subject.Question)
+	var answer part.Answer
+	if err := pure.Do(func() { answer = r.g.texts.of(r.shard, r.doc.Document).Ask(r.read.Subject.Question) }); err != nil {
+		return nil, err
+	}
 	r.Part, r.read.Answer = answer.Status, answer.Digest()
 	return answer.Text, nil
+}
+
+// ask answers a question, unless the request has ended.
+func ask(ctx context.Context, text *part.Text, question readgate.Question) (_ part.Answer, err error) {
+	if err := ctx.Err(); err != nil {
+		return part.Answer{}, err
+	}
+	defer pure.Recover(&err)
+	return text.Ask(question), nil
 }
 
 // An inquiry asks the questions of one session again. Its work is bounded: a part
@@ -61,9 +74,13 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	if in.counted >= maxInquiryWork {
 		return nil, ctx.Err()
 	}
-	text, size := in.g.texts.find(shard, version)
+	var text *part.Text
+	var size int
+	err := pure.Do(func() { text, size = in.g.texts.find(shard, version) })
+	if err != nil {
+		return nil, err
+	}
 	var doc content.Document
-	var err error
 	defer doc.Release()
 	if text == nil {
 		if doc, err = in.g.cache.Version(ctx, shard, version, admission.SmallBytes); err != nil {
@@ -83,7 +100,9 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 		}
 	}
 	if text == nil {
-		text = in.g.texts.of(shard, doc.Document)
+		if err := pure.Do(func() { text = in.g.texts.of(shard, doc.Document) }); err != nil {
+			return nil, err
+		}
 	}
 	if affords, err := in.spend(ctx, max(0, part.WorkOn(text.Content(), questions...)-work)); !affords {
 		return nil, err
@@ -110,8 +129,11 @@ func (in *inquiry) answerAt(ctx context.Context, of readgate.Subject, version re
 	} else if text == nil {
 		return "", err
 	}
-	answer := text.Ask(of.Question)
-	return answer.Digest(), err
+	answer, err := ask(ctx, text, of.Question)
+	if err != nil {
+		return "", err
+	}
+	return answer.Digest(), nil
 }
 
 // firstChanged returns the oldest of one part's reads that may differ from its answer in a version, or nil.
@@ -159,10 +181,10 @@ func (in *inquiry) check(ctx context.Context, reads []session.Counted, version r
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := &parts[i]
 		if text != nil {
-			if err = ctx.Err(); err != nil {
+			var answer part.Answer
+			if answer, err = ask(ctx, text, p.reads[0].Question); err != nil {
 				break
 			}
-			answer := text.Ask(p.reads[0].Question)
 			p.answer, p.editable, p.searched = answer.Digest(), answer.Editable(), answer.SearchedBytes()
 		}
 		p.stale, err = in.firstChanged(ctx, p.reads, version, p.answer)

@@ -48,7 +48,7 @@ func (c *commit) noteEnd(err error) {
 	r, _ := errors.AsType[*readgate.Refusal](err)
 	switch {
 	case !c.hasCopies():
-	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded):
+	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError):
 		if c.arrivals.Refuse(c.keyHash, c.digest, c.span, r.Code == readgate.Unavailable) {
 			c.pursue()
 		}

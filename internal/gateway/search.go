@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/grep"
+	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
@@ -73,10 +74,11 @@ func (g *Gateway) compile(ctx context.Context, search *grep.Search) error {
 		return err
 	}
 	return g.Partitions.InTurn(ctx, func() error {
-		if err := search.Compile(); err != nil {
+		err := search.Compile()
+		if err != nil && !errors.Is(err, pure.ErrPanicked) {
 			return &readgate.Refusal{Code: readgate.BadRequest, Detail: fmt.Sprintf("Nothing was searched: %v.", err)}
 		}
-		return nil
+		return err
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/base/pure"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/syntax"
 )
@@ -95,13 +96,8 @@ func checkFormat(format cluster.Format, shard, contentType string, content []byt
 		return nil
 	}
 	var err error
-	switch text, isText := charset.Decode(contentType, content); {
-	case !isText:
-		err = errors.New("it is not text in the charset of its type")
-	case format == cluster.JSON:
-		err = syntax.JSON(text)
-	default:
-		err = syntax.YAML(text)
+	if pure.Do(func() { err = checkSyntax(format, contentType, content) }) != nil {
+		return pure.ErrPanicked
 	}
 	//sim:plant invalid-accepted true
 	if err == nil {
@@ -109,4 +105,15 @@ func checkFormat(format cluster.Format, shard, contentType string, content []byt
 	}
 	return &readgate.Refusal{Code: readgate.WrongFormat, Detail: fmt.Sprintf(
 		"Nothing was written, because %q must be valid %s, and after this write it would not be (%v): correct the write, and send it again.", shard, strings.ToUpper(string(format)), err)}
+}
+
+func checkSyntax(format cluster.Format, contentType string, content []byte) error {
+	switch text, isText := charset.Decode(contentType, content); {
+	case !isText:
+		return errors.New("it is not text in the charset of its type")
+	case format == cluster.JSON:
+		return syntax.JSON(text)
+	default:
+		return syntax.YAML(text)
+	}
 }

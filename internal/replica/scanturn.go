@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"readgate/internal/base/grep"
+	"readgate/internal/base/pure"
 )
 
 // A scan may want a core for seconds, and Go would let it keep one for 10 ms at a time. So all of a node's scans
@@ -70,12 +71,14 @@ func (t *scanTurn) end() time.Duration {
 // A long glob takes milliseconds for each name, so it is paced like a scan.
 func (s *Store) Select(ctx context.Context, search *grep.Search, names []string, limit int, maxWork time.Duration) (selected []string, work time.Duration, err error) {
 	turn := scanTurn{ctx: ctx, cores: s.scanCores, maxWork: maxWork}
-	for i := 0; i < len(names) && len(selected) < limit && (search.Glob == "" || turn.goOn() == nil); i++ {
-		if search.Selects(names[i]) {
-			selected = append(selected, names[i])
+	err = pure.Do(func() {
+		for i := 0; i < len(names) && len(selected) < limit && (search.Glob == "" || turn.goOn() == nil); i++ {
+			if search.Selects(names[i]) {
+				selected = append(selected, names[i])
+			}
 		}
-	}
-	if !errors.Is(turn.err, errTooMuchWork) {
+	})
+	if err == nil && !errors.Is(turn.err, errTooMuchWork) {
 		err = turn.err
 	}
 	return selected, turn.end(), err

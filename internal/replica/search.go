@@ -16,6 +16,7 @@ import (
 	"readgate"
 	"readgate/internal/base/cores"
 	"readgate/internal/base/grep"
+	"readgate/internal/base/pure"
 	"readgate/internal/base/timing"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -112,7 +113,7 @@ func (s *Store) Scan(ctx context.Context, scan Scan) (all Scanned, _ error) {
 	for _, sh := range s.router.ShareOut(len(scan.Shards), func(i int) readgate.ID { return scan.Shards[i] }) {
 		group.Go(func() error {
 			err := put(sh, func(q *scanQuery) (*Scanned, error) { return s.scanOn(ctx, sh.Source, q) })
-			if err == nil || errors.Is(err, errTooMuchWork) || ctx.Err() != nil {
+			if err == nil || errors.Is(err, errTooMuchWork) || errors.Is(err, pure.ErrPanicked) || ctx.Err() != nil {
 				return err
 			}
 			//sim:probe search asked of other replicas

@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/base/pure"
 )
 
 // A search shows at most so many lines of a shard, and so much of a line.
@@ -58,8 +59,9 @@ func (f *Finding) Bytes() (bytes int) {
 }
 
 // Find searches a version of a shard. Binary content never matches.
-// It calls goOn every few milliseconds, and fails only if that does. Once goOn has failed it must go on failing.
-func (s *Search) Find(doc readgate.Document, goOn func() error) (f Finding, _ error) {
+// It calls goOn every few milliseconds, and fails only if that does, or if it panics. Once goOn has failed it must go on failing.
+func (s *Search) Find(doc readgate.Document, goOn func() error) (f Finding, err error) {
+	defer pure.Recover(&err)
 	if !doc.Exists || s.pattern == nil {
 		return Finding{Matches: doc.Exists}, nil
 	}

@@ -17,6 +17,7 @@ import (
 	"unicode/utf8"
 
 	"readgate"
+	"readgate/internal/base/pure"
 )
 
 // Limits on a query, which each search puts in the log, and on its answer.
@@ -112,6 +113,7 @@ type Search struct {
 
 // Compile makes the search's patterns now, or returns an error that tells a model how to mend them. See Cost.
 func (s *Search) Compile() (err error) {
+	defer pure.Recover(&err)
 	if s.glob != nil {
 		_, err = s.glob.regexp()
 	}

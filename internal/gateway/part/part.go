@@ -179,6 +179,19 @@ func (t *Text) Ask(question readgate.Question) Answer {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	answered := false
+	defer func() {
+		if !answered { // a panic has left the findings half made, and other requests share them
+			t.parsed, t.isJSON, t.notJSON, t.values, t.lineIndex = false, false, false, values{}, lineIndex{}
+		}
+	}()
+	answer := t.find(kind, text)
+	answered = true
+	return answer
+}
+
+// find answers a question that uses the findings, and adds to them.
+func (t *Text) find(kind readgate.QuestionKind, text string) Answer {
 	switch kind {
 	case readgate.Section:
 		return t.section(text)

@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/base/pure"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 )
@@ -59,8 +60,11 @@ func Unified(shard string, from, to readgate.Document) (diff string, ok bool) {
 		return "", false
 	}
 	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
-	unified, err := diffLines(label(from), label(to), from.Content, to.Content)
-	return unified.String(), err == nil
+	_ = pure.Do(func() { // there is then no diff
+		unified, err := diffLines(label(from), label(to), from.Content, to.Content)
+		diff, ok = unified.String(), err == nil
+	})
+	return diff, ok
 }
 
 // diffLines gives the library only the lines that differ, and their context. Most changes

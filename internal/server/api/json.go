@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"readgate"
+	"readgate/internal/base/pure"
 )
 
 // WithoutBOM returns a body as UTF-8 with no byte-order mark.
@@ -36,6 +37,8 @@ func DecodeJSON(body []byte, into any, advice string) *Problem {
 	}
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p
+	} else if errors.Is(err, pure.ErrPanicked) {
+		return ProblemOf(err)
 	}
 	if e, ok := errors.AsType[*json.SemanticError](err); ok && e.GoType == reflect.TypeFor[text]() {
 		return Problemf(BadRequest, "The value at %.200q must be a string: to store JSON, encode it as one.", e.JSONPointer)
@@ -53,7 +56,8 @@ var strictly = json.RejectUnknownMembers(true)
 const maxCopiedBytes = 1 << 20
 
 // Unmarshal is json.Unmarshal for an agent's text, which may be long.
-func Unmarshal(text []byte, into any, options json.Options) error {
+func Unmarshal(text []byte, into any, options json.Options) (err error) {
+	defer pure.Recover(&err)
 	if len(text) > maxCopiedBytes {
 		return json.UnmarshalRead(bytes.NewReader(text), into, options)
 	}

@@ -22,7 +22,8 @@ func PatchKindOf(text []byte) (readgate.WriteKind, *Problem) {
 }
 
 // checkPatch refuses a Merge or a Patch that could fit no document. It sets the write's Whole.
-func checkPatch(w *readgate.Write) *Problem {
+func checkPatch(w *readgate.Write) (p *Problem) {
+	defer Recover(&p)
 	parsed, err := patch.Parse(w.Content, w.Kind == readgate.Merge)
 	if errors.Is(err, patch.ErrTooLarge) {
 		return Problemf(readgate.TooLarge, "Nothing was written, because the patch of %.80q cannot be used: %v; send the shard's whole content.", w.Shard, err)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/server/access"
 )
 
@@ -64,6 +65,8 @@ func statusOf(code readgate.Code) int {
 		return http.StatusUnprocessableEntity
 	case readgate.Overloaded:
 		return http.StatusTooManyRequests
+	case readgate.InternalError:
+		return http.StatusInternalServerError
 	case HeadersTooLarge:
 		return http.StatusRequestHeaderFieldsTooLarge
 	}
@@ -102,6 +105,13 @@ func ProblemOf(err error) *Problem {
 		return Problemf(r.Code, "%s", r.Detail)
 	}
 	return Problemf(readgate.Unavailable, "The cluster could not answer (%v): send the same request again, with the same Idempotency-Key if it had one.", err)
+}
+
+// Recover is pure.Recover for a function that returns a problem.
+func Recover(p **Problem) {
+	if cause := recover(); cause != nil {
+		*p = ProblemOf(pure.Report(cause))
+	}
 }
 
 func (p *Problem) Error() string { return string(p.Code) + ": " + p.Detail }

@@ -1005,7 +1005,7 @@ components:
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, changes_gone, key_reused, precondition_failed,
             edit_mismatch, version_needed, ambiguous_write, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
-            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format, out_of_bounds, nothing_to_take, name_in_use, not_read, over_quota]
+            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format, out_of_bounds, nothing_to_take, name_in_use, not_read, internal_error, over_quota]
         detail: {type: string, description: What to do next.}
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names

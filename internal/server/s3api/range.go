@@ -22,7 +22,8 @@ var vast = regexp.MustCompile(`[1-9]\d{9,}`)
 type Range []byte
 
 // Range returns that of a GetObject or a HeadObject. Every object has one part.
-func (r *Request) Range(h *http1.Header) (Range, *api.Problem) {
+func (r *Request) Range(h *http1.Header) (_ Range, p *api.Problem) {
+	defer api.Recover(&p)
 	if part := r.query.Get("partNumber"); part == "1" {
 		return Range("bytes=0-"), nil
 	} else if part != "" {
@@ -38,7 +39,8 @@ func (r *Request) Range(h *http1.Header) (Range, *api.Problem) {
 func (r Range) IsSuffix() bool { return bytes.HasPrefix(r, []byte("bytes=-")) }
 
 // Of returns the part of some content, and its Content-Range unless the answer is to be a 200.
-func (r Range) Of(content []byte) (part []byte, contentRange string, _ *api.Problem) {
+func (r Range) Of(content []byte) (part []byte, contentRange string, p *api.Problem) {
+	defer api.Recover(&p)
 	if len(r) == 0 || len(content) == 0 && bytes.HasPrefix(r, []byte("bytes=0-")) {
 		return content, "", nil
 	}

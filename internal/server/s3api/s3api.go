@@ -93,7 +93,8 @@ func (r *Request) Name() string { return r.Place.Name(r.Path()) }
 
 // Parse fills in all but the place. The path starts with the bucket, and is percent-encoded.
 // sessionParameter is the query's parameter that names the session, if any does.
-func (r *Request) Parse(h *http1.Header, path, query, sessionParameter string) *api.Problem {
+func (r *Request) Parse(h *http1.Header, path, query, sessionParameter string) (p *api.Problem) {
+	defer api.Recover(&p)
 	path, err := url.PathUnescape(path)
 	if err == nil && query != "" {
 		r.query, err = url.ParseQuery(query)
@@ -152,7 +153,8 @@ func errBucketInHost() *api.Problem {
 }
 
 // CheckCreateBucket refuses a body that shows the request to be a PutObject whose bucket is in an unknown host's name.
-func CheckCreateBucket(body []byte) *api.Problem {
+func CheckCreateBucket(body []byte) (p *api.Problem) {
+	defer api.Recover(&p)
 	if len(body) > 0 && !strings.Contains(string(body), "<CreateBucketConfiguration") {
 		return errBucketInHost()
 	}

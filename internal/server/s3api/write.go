@@ -39,7 +39,8 @@ type Upload struct {
 }
 
 // CheckHead refuses a write whose headers ask for what would not be done.
-func (u *Upload) CheckHead(h *http1.Header) *api.Problem {
+func (u *Upload) CheckHead(h *http1.Header) (p *api.Problem) {
+	defer api.Recover(&p)
 	for name, value := range h.All() {
 		if p := u.note(strings.ToLower(string(name)), string(value)); p != nil {
 			return p
@@ -49,7 +50,8 @@ func (u *Upload) CheckHead(h *http1.Header) *api.Problem {
 }
 
 // NoteQuery takes the checksums in a PutObject's query. The SDK for JavaScript presigns that of no body when it is given none, and that says nothing.
-func (u *Upload) NoteQuery(r *Request) *api.Problem {
+func (u *Upload) NoteQuery(r *Request) (p *api.Problem) {
+	defer api.Recover(&p)
 	for _, name := range sumParameters {
 		var alone meaning.Request
 		value := r.query.Get(name)
@@ -105,6 +107,7 @@ func (u *Upload) LimitBytes() int {
 // Content returns what a body holds, if that has every checksum which the request gives. It uses the body's memory.
 // chain is nil unless the request's signature is what proves its token.
 func (u *Upload) Content(body []byte, chain *sigv4.Chain) (content []byte, p *api.Problem) {
+	defer api.Recover(&p)
 	if !u.signedChunks {
 		chain = nil
 	}
@@ -194,7 +197,8 @@ func (r *Request) CheckKey() *api.Problem {
 }
 
 // Source returns the path of the object that a CopyObject copies, and whether the copy gets the request's Content-Type in place of that one's.
-func Source(h *http1.Header) (path string, retyped bool, _ *api.Problem) {
+func Source(h *http1.Header) (path string, retyped bool, p *api.Problem) {
+	defer api.Recover(&p)
 	source, _, versioned := strings.Cut(string(h.Peek(copySource)), "?versionId=")
 	if versioned {
 		return "", false, notServed("A copy of an old version")

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/gateway/edit"
 	"readgate/internal/gateway/patch"
 	"readgate/internal/gateway/syntax"
@@ -51,7 +52,7 @@ func newSample(s *readgate.Stale, w *readgate.Write, counts [2]*Counts) *sample 
 }
 
 // compare returns the counts of one sample, which are zero if it cannot be judged, and how many bytes it went through.
-func (s *sample) compare(ctx context.Context, versions Versions) (_ Counts, size int) {
+func (s *sample) compare(ctx context.Context, versions Versions) (found Counts, size int) {
 	overlapped := Counts{Sampled: 1, Overlapped: 1}
 	if s.Question != "" || s.Version == 0 { // it read only what has changed, or found no shard
 		return overlapped, 0
@@ -67,11 +68,12 @@ func (s *sample) compare(ctx context.Context, versions Versions) (_ Counts, size
 	if !read.Exists || !current.Exists {
 		return overlapped, size
 	}
-	wanted, ok := s.wanted(ctx, read.Content)
-	if !ok {
-		return Counts{}, size
-	}
-	return s.judge(read.Content, wanted, current.Content), size
+	_ = pure.Do(func() {
+		if wanted, ok := s.wanted(ctx, read.Content); ok {
+			found = s.judge(read.Content, wanted, current.Content)
+		}
+	})
+	return found, size
 }
 
 // wanted returns what the loser would have made of the text that it read. It reports false if its write does not fit that.
