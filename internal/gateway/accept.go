@@ -145,7 +145,7 @@ func (t *target) revise(r *room, by author, maxBytes int) *event.Revision {
 		}
 	}
 	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(t.content)
-	rev.Blob = blob.ID{Shard: t.subject.id, Born: by.born, Nonce: rand.Uint64()}
+	rev.Blob = blob.ID{Shard: t.subject.id, Born: by.born, Nonce: event.NewNonce(rand.Uint64(), readgate.IsSystemShard(t.Shard))}
 	return rev
 }
 

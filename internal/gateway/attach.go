@@ -31,7 +31,7 @@ func (c *commit) attachIfLong(ctx context.Context, j *judgement) error {
 		return nil
 	}
 	lists := wire.Marshal(&event.Outcome{Stale: j.outcome.Stale, Shards: j.outcome.Shards})
-	attachment := event.Attachment{Blob: event.BlobID{Shard: c.session, Born: c.born, Nonce: rand.Uint64()}, Bytes: int64(len(lists))}
+	attachment := event.Attachment{Blob: event.BlobID{Shard: c.session, Born: c.born, Nonce: event.NewNonce(rand.Uint64(), false)}, Bytes: int64(len(lists))}
 	c.beforeWaiting()
 	incarnations, err := c.Partitions.Stage(ctx, attachment.Blob, lists)
 	j.attached = attachment

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -86,5 +89,20 @@ func TestANodeThatJoinsNearlyFullIsMadeNoMember(t *testing.T) {
 		}
 		full.Store(false)
 		s.eventually("it to be a member, now that it has room", isMember)
+	})
+}
+
+// Revoking a runaway agent's token is the first remedy for disks that fill, and it writes the table of tokens.
+func TestSystemShardsAreWrittenThoughEveryDiskIsNearlyFull(t *testing.T) {
+	var full atomic.Bool
+	full.Store(true)
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = filling{cfg.FS, &full} }}, func(s *stage) {
+		time.Sleep(2 * time.Second)
+		s.Run("ann put plan LONG => unavailable")
+		ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+		defer cancel()
+		table := readgate.Write{Shard: readgate.SystemShard("table"), Content: make([]byte, 100<<10)}
+		_, err := s.Nodes[0].Gateway().Commit(ctx, gateway.CommitRequest{Session: readgate.SystemSession("test"), Forced: true, Writes: []readgate.Write{table}})
+		s.must(err)
 	})
 }

@@ -14,6 +14,20 @@ type BlobID struct {
 	Nonce uint64
 }
 
+// vitalBits are all set in the nonce of a vital blob, and of no other. Version 7 takes them for random.
+const vitalBits = 0xff << 56
+
+// NewNonce makes a nonce of a random number.
+func NewNonce(random uint64, vital bool) uint64 {
+	if vital {
+		return random | vitalBits
+	}
+	return random >> 1
+}
+
+// Vital reports whether the blob is a system shard's, such as the table of tokens. It may use the room that a disk keeps in reserve.
+func (id *BlobID) Vital() bool { return id.Nonce&vitalBits == vitalBits }
+
 // Fields implements wire.Message.
 func (id *BlobID) Fields(c *wire.Codec) {
 	c.Array(id.Shard[:])

@@ -111,7 +111,7 @@ func New(cfg Config) *Stager {
 
 // put stores a blob on this node, as an orphan until a revision names it.
 func (s *Stager) put(b *Blob, done func(error)) {
-	if s.LowDisk() {
+	if s.LowDisk() && !b.id.Vital() {
 		done(errLowDisk)
 		return
 	}
