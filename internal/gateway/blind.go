@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -114,8 +115,8 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	someBlind, allCouldBe := j.outcome.Verdict == readgate.NothingToTake, true
 	for _, t := range c.targets {
 		someBlind, allCouldBe = someBlind || t.blind, allCouldBe && c.needsNoRead(t)
-		if accepted && !t.subject.rides && t.blind && t.changesBase() && t.subject.head.Own {
-			b.Sequels = append(b.Sequels, event.Sequel{Shard: t.Shard, Base: t.base.Version})
+		if base := c.sequelTo(t, j.seat); accepted && base != 0 {
+			b.Sequels = append(b.Sequels, event.Sequel{Shard: t.Shard, Base: base})
 		}
 	}
 	//sim:plant blind-commit-decides false
@@ -136,6 +137,24 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 		return nil
 	}
 	return new(b)
+}
+
+// sequelTo returns the base of a blind write as an event.Sequel has it, if a parallel commit of its session may have made that.
+// Otherwise it returns 0. A convoy does not know who made its bases, but the session's replicas do.
+func (c *commit) sequelTo(t *target, seat int) readgate.Position {
+	switch base := t.base.Version; {
+	case !t.blind || !t.changesBase():
+	case !t.subject.rides:
+		if t.subject.head.Own {
+			return base
+		}
+	case c.precedesReset() || base <= max(c.judgedFrom(), c.view.Inherited):
+	case base < bundle.ByRider(0):
+		return base
+	case c.Directory.Version() >= 8:
+		return event.Behind(bundle.ByRider(seat) - base)
+	}
+	return 0
 }
 
 // tell records that the session is about to learn the fact of an outcome.

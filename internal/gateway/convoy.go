@@ -42,6 +42,11 @@ func (cs *convoys) running(shard readgate.ID) bool {
 	return cs.byShard[shard] != nil
 }
 
+// joinsConvoy reports whether the commit is about to ride with others.
+func (c *commit) joinsConvoy() bool {
+	return c.riding && slices.ContainsFunc(c.subjects, func(s subject) bool { return s.rides && c.convoys.running(s.id) })
+}
+
 // join adds a rider to the convoy of the first of its shards that has one, or starts a convoy.
 func (cs *convoys) join(g *Gateway, r *rider) {
 	cs.mu.Lock()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -128,11 +129,6 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if c.isObserved() {
 		return c.judgeObserved(ctx)
 	}
-	if c.queues() {
-		if err := c.queueIfOvertaken(ctx); err != nil {
-			return nil, err
-		}
-	}
 	j, err := c.judgeReads(ctx)
 	if errors.Is(err, errOvertaken) {
 		return c.judge(ctx)
@@ -204,7 +200,15 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if c.onlyRejects {
 		return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
 	}
-	if c.startRiding(); c.riding {
+	if c.leaveQueue == nil && c.queues() { // which depends on the bases: one that was absent may exist by now
+		if err := c.queueIfOvertaken(ctx); err != nil || c.leaveQueue != nil {
+			return nil, cmp.Or(err, errOvertaken)
+		}
+	}
+	if c.startRiding(); c.joinsConvoy() && !c.span.Closed() {
+		// If the leader found its view out of date, it would send back all the riders behind it too.
+		return &judgement{deferred: true}, nil
+	} else if c.riding {
 		c.beforeWaiting()
 	}
 	if refusal, err := c.compose(ctx); err != nil {

@@ -2,11 +2,15 @@ package node_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
 )
@@ -76,6 +80,77 @@ func TestATeamSharesItsBoardThoughRoundsAreSlow(t *testing.T) {
 			if strings.Count(board, ":done") != 80 || strings.Count(board, ":by") != 10 || !strings.HasSuffix(log, " LONG"+strings.Repeat("x", 80)) {
 				t.Fatal(board, log)
 			}
+		}
+	})
+}
+
+// Each gateway's copy of such a session is out of date. A rider that is sent back for that takes all behind it along.
+func TestBlindWritersThatChangeNodesShareConvoys(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		const agents, commits = 300, 14
+		s.Run(`owner put n {"n":0} => accepted v1`)
+		s.Net.SetConditions(memnet.Conditions{Delay: 5 * time.Millisecond})
+		var failed atomic.Int64
+		var team sync.WaitGroup
+		for i := range agents {
+			team.Go(func() {
+				nodes := rand.New(rand.NewPCG(1, uint64(i)))
+				for n := range commits {
+					if got := s.Do(fmt.Sprintf("agent%d add n /n 1 key=%d node=%d", i, n, nodes.IntN(6))); !strings.HasPrefix(got, "accepted") {
+						failed.Add(1)
+					}
+				}
+			})
+		}
+		team.Wait()
+		if got := s.Do("eye get n"); failed.Load() > 0 || !strings.HasSuffix(got, fmt.Sprintf(` {"n":%d}`, agents*commits)) {
+			t.Fatalf("%d commits failed, and the shard is %s", failed.Load(), got)
+		}
+	})
+}
+
+func TestAReadMovesOnWithItsSessionsAppendToALargeShard(t *testing.T) {
+	playOn(t, []int{1, 3, 6}, nil, func(s *stage) {
+		s.Run("owner put log " + strings.Repeat("x", 2*admission.SmallBytes) + ` => accepted v1
+			bob arrive early`)
+		s.Do("bob get log")
+		s.Run(`bob append log second           => accepted v2
+			bob append log first arrival=early => accepted v3
+			bob reads                          => log:v3
+			bob put notes x                    => accepted v4
+			ann arrive slow`)
+		// The name's next agent has not seen what the last one appends.
+		s.Run("ann reset => done")
+		s.Do("ann get log")
+		s.Run(`ann append log new           => accepted v5
+			ann append log old arrival=slow => accepted v6
+			ann put plan x                  => stale_read log:v5>v6`)
+	})
+}
+
+// All but the first of them follow a version that has no position until their convoy is placed.
+func TestAReadMovesOnWithItsSessionsAppendsInOneConvoy(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const appends = 8
+		s.Run("owner put log " + strings.Repeat("x", 2*admission.SmallBytes) + " => accepted v1")
+		for i := range appends {
+			s.on(0, fmt.Sprint("bob arrive early", i))
+		}
+		s.Do("bob get log")
+		s.Run("bob append log seen => accepted v2")
+		if got := s.together(appends, "bob append log x arrival=early%d node=0"); got["accepted"] != appends {
+			t.Fatal(got)
+		}
+		s.mustAccept("bob put notes x")
+	})
+}
+
+// Each is judged first on a log that does not exist, which no convoy can write.
+func TestWritersThatBeginALogTogetherShareConvoys(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		s.Net.SetConditions(memnet.Conditions{Delay: 10 * time.Millisecond})
+		if got := s.together(300, "agent%d append log x key=k"); got["accepted"] != 300 {
+			t.Fatal(got)
 		}
 	})
 }

@@ -25,14 +25,27 @@ type Blind struct {
 	Undecided bool
 	// Ends are the facts that an accepted commit has overtaken.
 	Ends []readgate.Subject
-	// Sequels are its unread shards whose version before was the session's own.
+	// Sequels are its unread shards whose version before may be the session's own.
 	Sequels []Sequel
 }
 
 // A Sequel is a blind write that follows a version.
 type Sequel struct {
 	Shard string
-	Base  readgate.Position
+	Base  readgate.Position // or, from version 8, the result of Behind
+}
+
+const beyondPositions = 1 << 53
+
+// Behind stands for the position that is some places before a commit's own, which is all that a convoy's rider knows of its base.
+func Behind(places readgate.Position) readgate.Position { return beyondPositions + places }
+
+// BaseFor returns the version that the write follows, if its commit has a position.
+func (s Sequel) BaseFor(at readgate.Position) readgate.Position {
+	if s.Base < beyondPositions {
+		return s.Base
+	}
+	return at - (s.Base - beyondPositions)
 }
 
 // Fields implements wire.Message.

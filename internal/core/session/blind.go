@@ -60,7 +60,7 @@ func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(
 	// The session then knows the result too, so its read moves on to the new version.
 	for _, sequel := range b.Sequels {
 		subject := readgate.Subject{Name: sequel.Shard}
-		isBase := func(r *record) bool { return r.written() && r.version == sequel.Base }
+		isBase := func(r *record) bool { return r.written() && r.version == sequel.BaseFor(at) }
 		records := s.recordsOf(subject)
 		if i := slices.IndexFunc(records, func(r record) bool { return isBase(&r) }); i >= 0 {
 			next := records[i]
