@@ -39,14 +39,14 @@ const (
 // accept stores the blobs that the writes need, and returns a judgement with the events that apply the writes.
 func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	if refusal, err := c.overQuota(ctx); refusal != nil || err != nil {
-		return &judgement{refusal: refusal}, err
+		return &judgement{refusal: refusal, unfit: true}, err
 	}
 	folders, touch := c.touched(), event.Event{}
 	if folders != nil {
 		touch = event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})
 	}
 	if len(folders) > maxFolders && !c.Forced || len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
-		return &judgement{refusal: tooLarge("The commit creates or deletes shards in more than %d folders, counting those above them; write fewer in one commit.", maxFolders)}, nil
+		return &judgement{unfit: true, refusal: tooLarge("The commit creates or deletes shards in more than %d folders, counting those above them; write fewer in one commit.", maxFolders)}, nil
 	}
 	c.bill.folders = len(folders) * admission.EventWork
 	if err := c.pay(ctx); err != nil {

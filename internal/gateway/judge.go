@@ -72,6 +72,7 @@ type judgement struct {
 	outcome  event.Outcome
 	refusal  *readgate.Refusal // in place of an outcome
 	reveals  []event.Fact      // the versions of which a refusal tells; see revealed.go
+	unfit    bool              // the refusal is of the writes, and others might pass
 	deferred bool              // in place of either: fix the fence, and judge again
 	rides    bool              // a convoy is to make the event of one write
 	seat     int               // its index in that convoy, once it has one
@@ -126,10 +127,14 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 			return j, err
 		}
 	}
+	judge := (*commit).judgeReads
 	if c.isObserved() {
-		return c.judgeObserved(ctx)
+		judge = (*commit).judgeObserved
 	}
-	j, err := c.judgeReads(ctx)
+	j, err := judge(c, ctx)
+	if err == nil && j.unfit && c.Take != nil {
+		j, err = c.passOver(ctx, j)
+	}
 	if errors.Is(err, errOvertaken) {
 		return c.judge(ctx)
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -79,9 +78,7 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		unread = append(c.unread(), c.straying(ctx)...)
 		refusal, err = c.compose(ctx)
 	}
-	if errors.Is(err, errOvertaken) {
-		return c.judge(ctx)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if refusal != nil {
@@ -91,8 +88,8 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		return j, nil
 	}
 	j, err := c.accept(ctx)
-	if err != nil {
-		return nil, err
+	if err != nil || j.refusal != nil {
+		return j, err
 	}
 	for _, t := range c.targets {
 		if t.changesBase() && (t.subject.stale() || slices.Contains(unread, t.Shard)) {

@@ -229,12 +229,20 @@ func (o *offering) held(ctx context.Context, oldest *session.Counted) readgate.D
 	return doc
 }
 
+// repeatsOpenOffer reports whether the session's open offer shows just the same versions. It then keeps its ID,
+// or the calls of one turn would each withdraw the offer that the other is about to echo.
+func (o *offering) repeatsOpenOffer() bool {
+	return o.view.Offer != 0 && o.view.Offer != o.Echo && o.view.Offers(o.offer.Shown)
+}
+
 // op returns the operation that records the offer. It is placed only if the versions are still current, the fetches that the
 // diffs rest on were sent, and the session has had no reset, cancelled call or take-back since the view.
 func (o *offering) op() *sequencer.Op {
-	var secret [8]byte
-	rand.Read(secret[:])
-	o.offer.ID = event.OfferID(binary.LittleEndian.Uint64(secret[:]) | 1)
+	if o.offer.ID = o.view.Offer; !o.repeatsOpenOffer() {
+		var secret [8]byte
+		rand.Read(secret[:])
+		o.offer.ID = event.OfferID(binary.LittleEndian.Uint64(secret[:]) | 1)
+	}
 	claims := o.claims
 	claims.Began, claims.Session, claims.Fenced = o.Directory.Stamp().Time, sequencer.Check{Subject: o.session}, true
 	// With a key of its own it is not placed twice.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -48,7 +49,16 @@ func (c *commit) overQuota(ctx context.Context) (*readgate.Refusal, error) {
 		}
 		changes = append(changes, change)
 	}
-	return c.Space.Check(ctx, c.judgedBy.Quotas, changes, c.beforeWaiting)
+	return c.checkQuotas(ctx, changes)
+}
+
+// checkQuotas is quota.Space.Check. One count serves a take for all the shards that it tries.
+func (c *commit) checkQuotas(ctx context.Context, changes []quota.Change) (*readgate.Refusal, error) {
+	since := time.Now()
+	if c.taking != nil {
+		since = c.taking.passing.began
+	}
+	return c.Space.Check(ctx, c.judgedBy.Quotas, changes, since, c.beforeWaiting)
 }
 
 // mostAdded returns the bytes that a blind write adds. An add's few digits are left out.

@@ -34,7 +34,7 @@ func (t *target) blame(refusal *readgate.Refusal) *readgate.Refusal {
 
 // refuseWrites returns the judgement of a commit whose writes do not fit their shards.
 func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
-	j, targets := &judgement{refusal: refusal}, c.targets
+	j, targets := &judgement{refusal: refusal, unfit: true}, c.targets
 	if i := slices.IndexFunc(targets, func(t *target) bool { return t.blamed == refusal }); i >= 0 && c.Take == nil {
 		targets = targets[i : i+1]
 	}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -40,6 +41,7 @@ type taking struct {
 	blocked string
 	// answered is the position of the sequencer's last answer.
 	answered readgate.Position
+	passing  passing
 }
 
 var errTakeInScopeCommit = &readgate.Refusal{
@@ -61,6 +63,9 @@ func (c *commit) choose(ctx context.Context) (*judgement, error) {
 		return nil, err
 	}
 	k := c.taking
+	if k.passing.count == 0 {
+		k.passing.began = time.Now()
+	}
 	name, err := c.search(ctx)
 	if err != nil {
 		return nil, err
@@ -71,10 +76,13 @@ func (c *commit) choose(ctx context.Context) (*judgement, error) {
 	if err := c.gatherAsOf(ctx, k.listed); name != "" || err != nil {
 		return nil, err
 	}
-	if c.restOn(c.Take.From); k.blocked == "" {
-		return nil, nil
+	c.subjects = append(c.subjects, k.passing.listed...)
+	if c.restOn(c.Take.From); k.blocked != "" {
+		c.restOn(c.Take.To)
 	}
-	c.restOn(c.Take.To)
+	if k.blocked == "" || k.passing.listed != nil {
+		return nil, nil // see rejectForFact
+	}
 	return c.refuseBlocked(ctx)
 }
 
@@ -114,6 +122,11 @@ func (c *commit) search(ctx context.Context) (string, error) {
 			}
 			name := k.candidates[0]
 			k.candidates = k.candidates[1:]
+			if passed, err := c.wasPassedOver(ctx, name); err != nil {
+				return "", err
+			} else if passed {
+				continue
+			}
 			if free, err := c.isFree(ctx, c.newName(name)); free || err != nil {
 				return name, err
 			}
@@ -122,7 +135,7 @@ func (c *commit) search(ctx context.Context) (string, error) {
 		if fresh && k.next == "" {
 			return "", nil
 		} else if !fresh {
-			k.listed, k.next, k.blocked = max(k.answered, c.Directory.Stamp().Position), "", ""
+			k.listed, k.next, k.blocked, k.passing.listed = max(k.answered, c.Directory.Stamp().Position), "", "", nil
 		}
 		err := c.listCandidates(ctx)
 		if fresh = err == nil; errors.Is(err, replica.ErrGone) {

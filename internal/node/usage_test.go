@@ -3,10 +3,13 @@ package node_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/replica"
@@ -55,6 +58,43 @@ func TestAFolderIsCountedExactlyWhileItIsWritten(t *testing.T) {
 			s.Stop(0)
 			s.Restart(0)
 			s.AwaitReady()
+		}
+	})
+}
+
+func TestAQuotaNeedsNoPartitionThatItsCommitDoesNot(t *testing.T) {
+	quota := func(s *cluster.Settings) { s.Rules.Quotas = "plans/=200shards" }
+	play(t, nodetest.Options{Nodes: 7, Found: quota}, func(s *stage) {
+		leader, a, b := s.roles()
+		lost := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })[:3]
+		m := s.Nodes[leader].Gateway().Directory.Map()
+		n := 0
+		survives := func(id readgate.ID) bool {
+			p := &m.Partitions[m.PartitionOf(id)]
+			return len(slices.DeleteFunc(slices.Clone(lost), func(i int) bool { return !p.Holds(cluster.NodeID(i)) })) < 2
+		}
+		create := func() string {
+			for n++; !survives(readgate.SessionID(fmt.Sprint("agent", n))) || !survives(readgate.ShardID(fmt.Sprint("plans/", n))); {
+				n++
+			}
+			return strings.Fields(s.Do(fmt.Sprintf("agent%d put plans/%[1]d x node=%d", n, leader)))[0]
+		}
+		for i := range 190 {
+			s.mustAccept(fmt.Sprintf("early%d put plans/early%[1]d x node=%d", i, leader))
+		}
+		time.Sleep(time.Second)
+		answers := map[string]int{create(): 1} // which counts them all
+		s.Crash(lost...)
+		for _, pause := range []time.Duration{0, 30 * time.Second} {
+			time.Sleep(pause)
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				answers[create()]++
+			}
+		}
+		// The count cannot tell the one shard that came with the outage from one that it hides.
+		if accepted := answers["accepted"]; accepted < 10 || accepted > 11 || accepted+answers["over_quota"] != 21 {
+			t.Fatal(answers)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"readgate"
@@ -21,6 +22,8 @@ const (
 	countInterval = 100 * time.Millisecond
 	// maxTallies leaves room for the folders of quotas that have since been dropped.
 	maxTallies = 512
+	// countPatience is how long a count waits for a partition whose replicas are not known to be down.
+	countPatience = time.Second
 )
 
 // A FolderSize is what the current shards under a folder come to.
@@ -29,6 +32,8 @@ type FolderSize struct {
 	Shards int64 `json:"shards"`
 	// Partial is set while some are yet to be counted.
 	Partial bool `json:"partial,omitempty"`
+	// Missing is how many partitions have been left out, since none of their replicas answers. It is never sent.
+	Missing int `json:"-"`
 }
 
 // Fields implements wire.Message.
@@ -41,6 +46,7 @@ func (u *FolderSize) Fields(c *wire.Codec) {
 // Add adds another, which may be negative.
 func (u *FolderSize) Add(more FolderSize) {
 	u.Bytes, u.Shards, u.Partial = u.Bytes+more.Bytes, u.Shards+more.Shards, u.Partial || more.Partial
+	u.Missing += more.Missing
 }
 
 // A folderTally is one partition's share of a folder's usage.
@@ -164,15 +170,28 @@ func (s *Store) serveNodeUsage(ctx context.Context, q *nodeUsageQuery) (*nodeUsa
 }
 
 // FolderSize returns what a folder holds. Each partition answers as of a position or later.
+// It leaves out those that cannot, unless they are most of them.
 func (s *Store) FolderSize(ctx context.Context, folder string, atLeast readgate.Position) (total FolderSize, _ error) {
+	patient, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	startWaiting := sync.OnceFunc(func() { time.AfterFunc(countPatience, giveUp) }) // a request's context has no child with a timer
 	shares, err := askAll(ctx, s, nil, func(source string, wanted *cluster.PartitionSet) (*FolderSize, *cluster.PartitionSet) {
 		answer := askNode(ctx, s, source, rpc.NodeUsage, &nodeUsageQuery{usageQuery{target{atLeast: atLeast}, folder}, *wanted}, s.serveNodeUsage)
 		return &answer.FolderSize, &answer.partitions
 	}, func(ctx context.Context, partition int) (*FolderSize, error) {
-		return ask[FolderSize](ctx, s, rpc.Usage, &usageQuery{target{partition, atLeast}, folder})
+		if s.Directory.Map().Partitions[partition].Holds(s.Self.ID) || len(s.router.Sources(partition, true)) > 0 {
+			startWaiting()
+			if share, err := ask[FolderSize](patient, s, rpc.Usage, &usageQuery{target{partition, atLeast}, folder}); err == nil {
+				return share, nil
+			}
+		}
+		return &FolderSize{Partial: true, Missing: 1}, ctx.Err()
 	})
 	for _, share := range shares {
 		total.Add(*share)
+	}
+	if 2*total.Missing > len(s.Directory.Map().Partitions) {
+		return FolderSize{}, context.DeadlineExceeded
 	}
 	return total, err
 }

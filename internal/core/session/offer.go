@@ -86,6 +86,20 @@ func (v *View) Echo(id event.OfferID) {
 	}
 }
 
+// Offers reports whether the view's offer shows just these subjects, at these versions.
+func (v *View) Offers(shown []event.Fact) bool {
+	matched := 0
+	for i := range v.Reads {
+		if r := &v.Reads[i]; r.Echo == confirmed {
+			if !slices.ContainsFunc(shown, func(f event.Fact) bool { return f.Subject == r.Subject && f.Version == r.Version }) {
+				return false
+			}
+			matched++
+		}
+	}
+	return matched == len(shown)
+}
+
 // redeem applies the echo of a commit that is decided at a position.
 func (s *State) redeem(at readgate.Position, id event.OfferID) {
 	o := s.offerFor(at, at)

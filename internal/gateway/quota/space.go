@@ -52,7 +52,9 @@ type folder struct {
 
 type count struct {
 	replica.FolderSize
-	began time.Time
+	// hidden is the part of that which is taken to lie in the partitions that are missing.
+	hidden replica.FolderSize
+	began  time.Time
 	// askedBytes and askedShards are what this gateway's commits have asked to add since. A few large ones can outrun the fastest rates.
 	askedBytes, askedShards atomic.Int64
 }
@@ -93,8 +95,9 @@ func Used(u replica.FolderSize, m cluster.Measure) int64 {
 	return u.Bytes
 }
 
-// Check returns the refusal of a commit that would add to a folder and leave it over a limit. It calls beforeWaiting if it has to count.
-func (s *Space) Check(ctx context.Context, quotas cluster.Quotas, changes []Change, beforeWaiting func()) (*readgate.Refusal, error) {
+// Check returns the refusal of a commit that would add to a folder and leave it over a limit. If it needs
+// a count, one that began after since will do, and it calls beforeWaiting.
+func (s *Space) Check(ctx context.Context, quotas cluster.Quotas, changes []Change, since time.Time, beforeWaiting func()) (*readgate.Refusal, error) {
 	now := time.Now()
 	for _, f := range s.foldersOf(quotas) {
 		var growth replica.FolderSize
@@ -109,7 +112,7 @@ func (s *Space) Check(ctx context.Context, quotas cluster.Quotas, changes []Chan
 				continue
 			}
 			beforeWaiting()
-			c, err := s.countSince(ctx, f, now)
+			c, err := s.countSince(ctx, f, since)
 			if err != nil {
 				return nil, err
 			}
@@ -148,8 +151,22 @@ func (s *Space) countSince(ctx context.Context, f *folder, since time.Time) (*co
 	if err != nil {
 		return nil, err
 	}
-	f.last.Store(&count{FolderSize: usage, began: began})
-	return f.last.Load(), nil
+	next := &count{FolderSize: usage, hidden: f.last.Load().hiddenFrom(usage), began: began}
+	next.Add(next.hidden)
+	f.last.Store(next)
+	return next, nil
+}
+
+// hiddenFrom returns what a later count leaves out. Whatever a folder seems to lose when partitions go missing is taken
+// to be in those, and nothing changes there until they are back. So an outage makes no room.
+func (c *count) hiddenFrom(later replica.FolderSize) replica.FolderSize {
+	switch {
+	case c == nil || later.Missing == 0:
+		return replica.FolderSize{}
+	case later.Missing == c.Missing:
+		return c.hidden
+	}
+	return replica.FolderSize{Bytes: max(0, c.Bytes-later.Bytes), Shards: max(0, c.Shards-later.Shards)}
 }
 
 // EachCounted visits the limits of the folders that this gateway has counted, with what it last found.

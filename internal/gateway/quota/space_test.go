@@ -16,7 +16,7 @@ func TestLargeCommitsInQuickSuccessionDoNotPassALimit(t *testing.T) {
 		space := quota.Space{Count: func(context.Context, string) (replica.FolderSize, error) { return used, nil }}
 		large := quota.Change{Shard: "a/b", FolderSize: replica.FolderSize{Shards: 900}}
 		for range 3 {
-			if refusal, err := space.Check(t.Context(), "a/=1500shards", []quota.Change{large}, func() {}); refusal == nil && err == nil {
+			if refusal, err := space.Check(t.Context(), "a/=1500shards", []quota.Change{large}, time.Now(), func() {}); refusal == nil && err == nil {
 				used.Add(large.FolderSize)
 			}
 			time.Sleep(time.Millisecond)
