@@ -27,7 +27,8 @@ func TestATakePassesOverInvalidTasks(t *testing.T) {
 			t.Fatal(got)
 		}
 		s.wantTakeToName(readgate.WrongFormat, `"open/a`)
-		s.mustAccept("boss put open/a.json {}")
+		s.Do("mender get open/a.json")
+		s.mustAccept("mender put open/a.json {}")
 		s.mustAccept("last take open/ doing/last/ key=k observe=yes")
 	})
 }
@@ -41,7 +42,8 @@ func TestATakePassesOverATaskThatIsOverAQuota(t *testing.T) {
 			cat take open/ doing/cat/ key=1             => over_quota`)
 		s.wantTakeToName(readgate.OverQuota, `"open/a"`)
 		// The refusal is a read, and yields to a stale one.
-		s.Run(`boss put open/a z                => accepted v4
+		s.Run(`mender get open/a                 => v1 LONG
+			mender put open/a z               => accepted v4
 			cat put report stuck              => stale_read open/a:v1>v4
 			cat take open/ doing/cat/ key=1   => accepted v5 doing/cat/a z
 			dan get memo                      => v0 absent
