@@ -7,6 +7,7 @@ package gateway
 // being spared another, and each version that it is shown counts against it until a later decision.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/pure"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -183,8 +185,13 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 		if read.Whole() {
 			change.Held = o.held(ctx, read)
 		} else {
-			answer := part.Of(now).Ask(read.Question)
-			if answer.Status != part.Found && answer.Status != part.Absent && answer.Status != part.NoShard {
+			var answer part.Answer
+			o.work += part.WorkOn(now.Content, read.Question)
+			if err := cmp.Or(ctx.Err(), charge(ctx, o.work)); err != nil {
+				return err
+			}
+			err := pure.Do(func() { answer = part.Of(now).Ask(read.Question) })
+			if err != nil || answer.Status != part.Found && answer.Status != part.Absent && answer.Status != part.NoShard {
 				return errNotShown
 			}
 			change.Now = readgate.Document{Version: now.Version, Exists: answer.Status == part.Found, Content: answer.Text}
