@@ -17,8 +17,8 @@ Status: fixed.
 | Record the read under both names. | A read costs two records, and the fleet's shared session is soon pruned. A write would have to be judged in both. |
 | Refuse. | Neither is split. Each is told at its first request, and its launcher can mend that. |
 
-**Fix.** We refuse. The key must agree with every other name, also the URL's or a header's, and names the session if nothing else does. Keys of AWS's form still name none.
-The sibling was a Basic user name, which was ignored under `--session-from` and through the node as a proxy. It must now agree with the connection's name, if it comes with a token or with no password. With another service's password it is that service's login, and is ignored as before.
+**Fix.** We refuse. The key must agree with every other name, also the URL's or a header's, and names the session if nothing else does, [except under `--session-from`](unnamed-connections-share-access-key.md). Keys of AWS's form still name none.
+We took a Basic user name for a sibling, and refused that too. That [locked out a documented set-up](password-only-fleet-locked-out.md), and is undone.
 
 **Cost.** An S3 client that has a placeholder as its key, and its name elsewhere, gets 400 until the two agree.
 

@@ -41,20 +41,31 @@ func TestATokenIsNoName(t *testing.T) {
 func TestCredentialsThatNameAnotherSessionAreRefused(t *testing.T) {
 	s := serveS3(t, httpapi.Config{Naming: named(byAddress), AllowedHosts: []string{"gate.test"}})
 	task := s.as("task-17", "none")
-	task.do("GET", "/team/a", "").is(400, "AmbiguousSession", "the access key", "the connection")
+	task.do("GET", "/team/a", "").is(400, "AmbiguousSession", "the access key", "the connection", "AKIAAAAAAAAAAAAAAAAA", "no other agent has")
 	task.do("GET", "/s/task-18/team/a", "").is(400, "AmbiguousSession", "the access key")
-	for _, password := range []string{"", "root"} {
-		s.do("GET", "/v1/shards/a", "", basic("task-17", password)).want(400, api.AmbiguousSession)
-		s.dial(head("GET http://gate.test/v1/shards/a", basic("task-17", password))).answer().want(400, api.AmbiguousSession)
-	}
 
 	task.do("PUT", "/s/task-17/team/a", "").ok()
 	s.do("PUT", "/s/task-17/v1/shards/team/a", "").ok()
 	s.as("127.0.0.1", "none").do("PUT", "/team/b", "").ok()
 	s.as("minioadmin", "none").do("PUT", "/team/b", "").ok()
+	s.as("AKIAAAAAAAAAAAAAAAAA", "none").do("PUT", "/team/b", "").ok()
 	s.do("PUT", "/v1/shards/team/b", "").ok()
+}
 
-	elsewhere := serveS3(t, httpapi.Config{Naming: named(cluster.Naming{From: cluster.FromAddress, Networks: "10.0.0.0/8"})})
-	elsewhere.as("task-17", "none").do("PUT", "/team/a", "").ok()
-	elsewhere.do("PUT", "/s/task-17/v1/shards/team/a", "").ok()
+func TestAFleetsKeyDoesNotStandInForTheConnection(t *testing.T) {
+	for _, naming := range []cluster.Naming{{From: cluster.FromAddress, Networks: "10.0.0.0/8"}, {From: cluster.FromCertificate}} {
+		s := serveS3(t, httpapi.Config{Naming: named(naming)})
+		s.as("fleet", "none").do("PUT", "/team/a", "").is(400, "NoSession", "/s/{session}")
+		s.as("task-17", "none").do("PUT", "/s/task-17/team/a", "").ok()
+		s.do("PUT", "/s/task-17/v1/shards/team/a", "").ok()
+	}
+}
+
+func TestAFleetsUserNameIsIgnoredWhereTheConnectionNamesTheSession(t *testing.T) {
+	s := serveS3(t, httpapi.Config{Naming: named(byAddress), AllowedHosts: []string{"gate.test"}})
+	for password, session := range map[string]string{"": "127.0.0.1", "root": "admin/127.0.0.1"} {
+		s.do("GET", "/v1/shards/a", "", basic("fleet", password)).want(404, api.NotFound)
+		s.dial(head("GET http://gate.test/v1/shards/b", basic("fleet", password))).answer().want(404, api.NotFound)
+		equal(t, "the reads of "+session, len(decode[operator.Session](s.do("GET", operator.SessionPath+"?name="+session, "").ok()).Reads), 2)
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"readgate/internal/server/identity"
 	"readgate/internal/server/meaning"
 	"readgate/internal/server/s3api"
+	"readgate/internal/server/sigv4"
 )
 
 // An s3Request is what an S3 request has beyond a plain one.
@@ -58,6 +59,9 @@ func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem)
 	}
 	r.mayBeRclone, r.NeedsKeepAlives = r.fromRclone || len(h.Peek(rcloneTimeHeader)) > 0, r.fromRclone && h.ConnectionClose() && !cfg.Gateway.BehindHTTPProxy()
 	if p := r.Parse(h, path, t.query, c.server.namingSoFar().Query); p != nil {
+		if _, err := sigv4.Parse(h, t.query); err != nil { // the parameters of another version of the signature look like operations
+			p = api.Problemf(api.BadRequest, "The request was refused, because %v.", err)
+		}
 		return KindOther, nil, p
 	}
 	r.Place = cfg.placeOf(r.host, r.Path())

@@ -27,7 +27,7 @@ func TestS3(t *testing.T) {
 		"bodies":                                 s3Bodies,
 		"what is not served":                     s3NotServed,
 		"buckets":                                s3Buckets,
-		"the access key yields to any real name": s3Names,
+		"the access key names the session":       s3Names,
 	} {
 		t.Run(name, func(t *testing.T) {
 			site := *s.site
@@ -237,6 +237,13 @@ func s3Buckets(t *testing.T, ann, bob signer) {
 	// These are what a client sends that has put the bucket in a name which the node does not know.
 	ann.do("PUT", "/budget", "900").is(400, "InvalidRequest", "path-style")
 	ann.do("PUT", "/budget?x-id=PutObject", "").is(400, "InvalidRequest", "path-style")
+}
+
+func TestAPresignedURLOfVersion2IsToldWhichVersionToUse(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	for _, more := range []string{"", "&content-type=text%2Fplain&x-amz-security-token=a"} {
+		s.visit("PUT", "/team/a?AWSAccessKeyId=ann&Signature=a%3D&Expires=4102444800"+more, "").is(400, "InvalidRequest", "s3v4")
+	}
 }
 
 func s3Names(t *testing.T, ann, _ signer) {

@@ -12,7 +12,7 @@ import (
 	"readgate/internal/server/urltext"
 )
 
-const inURL, sessionHeader = "the URL", "Agent-Session"
+const inURL, inKey, sessionHeader = "the URL", "the access key", "Agent-Session"
 
 // A claim is a value that a request may state in several places, which must agree.
 type claim struct {
@@ -34,10 +34,9 @@ func (c *claim) add(source, value string) {
 // claims are what a head says of its sender.
 type claims struct {
 	secret, session claim
-	// A client must have an access key, and may have a user name, also if it does not know that they name a session. So unlike
-	// the others they do not take the place of the connection's name. The key must agree with any name. A login must agree
-	// with the connection's, and names nothing itself.
-	key, login claim
+	// A client must have an access key, also if it does not know that it names a session. So unlike
+	// the others it does not take the place of the connection's name; see settleName.
+	key        string
 	linkQuery  string           // see api.Caller
 	signature  *sigv4.Signature // of an S3 request
 	signedName bool             // the signature covers a name of the session
@@ -115,8 +114,8 @@ func (h *Head) cookies(name string) (values []string) {
 // Agents send keys and passwords that are meant for other services, or for none. Only
 // what looks like ours, or has to be, is judged. Likewise, where this node is the agent's proxy
 // or the connection names the session, the agent's own user name is the one that its whole
-// fleet had for the service that was here before, if it comes with that service's password. That holds also
-// before the proxy's credentials have come, since some clients send those only when they are asked.
+// fleet had for the service that was here before. That holds also before the proxy's
+// credentials have come, since some clients send those only when they are asked.
 func (r *Resolver) readCredentials(h *Head, c *claims, from cluster.SessionSource, tokenRequired bool) (p *api.Problem) {
 	addUser := func(source, user, password string) {
 		if user != "" && h.Route == ForAgents && strings.Contains(password, ":") && !r.Tokens.Resembles(password) { // it may be the rest of the name
@@ -140,8 +139,6 @@ func (r *Resolver) readCredentials(h *Head, c *claims, from cluster.SessionSourc
 		user, password := parseAuthorization(value)
 		if !proxied && from == cluster.FromRequest {
 			addUser("the Basic user name", user, password)
-		} else if password == "" || r.Tokens.Resembles(password) {
-			c.login.add("the Basic user name", user)
 		}
 		addSecret("the Authorization header", password, mustBeOurs)
 	}

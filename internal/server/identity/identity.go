@@ -5,6 +5,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -107,6 +108,8 @@ func (r *Resolver) nameSession(h *Head, caller *api.Caller, c *claims, grant *ac
 		caller.Named = 0 // these name the session under any naming
 	}
 	switch {
+	case session.contradicts == inKey:
+		return api.Problemf(api.AmbiguousSession, twoNamesAdvice, session.source)
 	case session.contradicts != "":
 		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one, or the same in both.", session.source, session.contradicts)
 	case session.value == "":
@@ -124,15 +127,24 @@ func (r *Resolver) nameSession(h *Head, caller *api.Caller, c *claims, grant *ac
 }
 
 // settleName adds the names that count last. If there is then none, the advice may say why.
+//
+// An access key must agree with any name. It is a name by itself only where nothing else is meant to be one: under
+// --session-from, or through this node as a proxy, it may be a whole fleet's. It yields to a name that comes through the proxy.
 func (c *claims) settleName(h *Head, naming *cluster.Naming, s signs) (advice string) {
-	if c.session.value == "" {
+	named := c.session.value != ""
+	if !named {
 		var name string
-		if name, advice = h.connectionsSession(naming, s); name != "" {
-			c.session.add("the connection", name)
-			c.session.add(c.login.source, c.login.value)
-		}
+		name, advice = h.connectionsSession(naming, s)
+		c.session.add("the connection", name)
 	}
-	c.session.add(c.key.source, c.key.value)
+	switch proxied := h.URL.ForProxy && !c.bySignatureAlone(); {
+	case c.signature == nil, proxied && named:
+	case c.session.value == "" && (proxied || naming.From != cluster.FromRequest):
+		return cmp.Or(advice, keyAloneAdvice)
+	default:
+		c.session.add(inKey, c.key)
+		return noKeyAdvice
+	}
 	return advice
 }
 

@@ -20,6 +20,15 @@ const ClockSkew readgate.Code = "clock_skew"
 // fleetsKey matches the access keys of AWS, and MinIO's default. A fleet that was moved here with one would share a session.
 var fleetsKey = regexp.MustCompile(`^(A[KS]IA[A-Z0-9]{16}|minioadmin)$`)
 
+const (
+	// Either step by itself would split some agents over two sessions, or put a fleet in one, so each comes with its condition.
+	twoNamesAdvice = "The request names different sessions in %s and in the access key. If the first is this agent's name in all its requests, use the access key AKIAAAAAAAAAAAAAAAAA, which names none. " +
+		"Name the session after the key, by /s/{session} in the endpoint, only if no other agent has that key and this one has that name by HTTP and MCP too."
+	noKeyAdvice = "The request names no session: set the access key ID to a name that only this agent uses, such as its task's. A key from AWS or MinIO does not count, since a fleet shares it."
+	// Where connections name sessions, a fleet is likely to have one key.
+	keyAloneAdvice = "Neither the connection nor an access key alone names a session here: put /s/{session} in the endpoint, with a name that only this agent uses, and make that the access key too."
+)
+
 func badSignature(code readgate.Code, err error) *api.Problem {
 	p := api.Problemf(code, "The request was refused, because %v.", err)
 	if errors.Is(err, sigv4.ErrSkew) {
@@ -28,7 +37,7 @@ func badSignature(code readgate.Code, err error) *api.Problem {
 	return p
 }
 
-// readSignature comes after all other claims. Like a user name, an access key that comes through this node as a proxy may be a whole fleet's.
+// readSignature comes after all other claims.
 func (r *Resolver) readSignature(h *Head, c *claims) *api.Problem {
 	s := c.signature
 	hasToken := r.Tokens.Resembles(s.SecurityToken)
@@ -43,13 +52,8 @@ func (r *Resolver) readSignature(h *Head, c *claims) *api.Problem {
 	} else if hasToken {
 		c.secret.add("the session token", s.SecurityToken)
 	}
-	switch {
-	case fleetsKey.MatchString(s.AccessKey):
-	case h.URL.ForProxy && !c.bySignatureAlone():
-		c.login.add("the access key", s.AccessKey)
-	default:
-		c.key.add("the access key", s.AccessKey)
-		c.signedName = true
+	if !fleetsKey.MatchString(s.AccessKey) {
+		c.key, c.signedName = s.AccessKey, true
 	}
 	return nil
 }

@@ -92,8 +92,6 @@ const maxNamed = 100
 func (r *Request) message(p *api.Problem, outcome *readgate.Outcome) string {
 	const again = "revise your plan, then write again."
 	switch {
-	case p.Code == api.NoSession:
-		return "The request names no session: set the access key ID to a name that only this agent uses, such as its task's. A key from AWS or MinIO does not count, since a fleet shares it."
 	case p.Code == api.NotFound:
 		return fmt.Sprintf("There is no object %.600q: check the key in a listing, or write to it to create it.", "s3:/"+r.Path())
 	case p.Code == api.StaleRead && p.Hidden == 0:
