@@ -120,10 +120,10 @@ func (v Verdict) Code() Code { return verdictCodes[v] }
 type Outcome struct {
 	Verdict  Verdict
 	Position Position
-	Stale    []Stale  // for StaleRead
-	Shards   []string // for UnreadTarget, NotYourTurn and OutOfBounds
-	ToRead   []string // for UnreadTarget: those of Shards whose writes need a read
-	Taken    string   // for an accepted take: the shard's new name, or the new line
+	Stale    []ShownRead // for StaleRead
+	Shards   []string    // for UnreadTarget, NotYourTurn and OutOfBounds
+	ToRead   []string    // for UnreadTarget: those of Shards whose writes need a read
+	Taken    string      // for an accepted take: the shard's new name, or the new line
 	Replayed bool
 	// Undelivered is set in a rejection if the session has fetched something that it names, and its client did not show that it took the answer.
 	Undelivered bool

@@ -190,12 +190,12 @@ func (c *commit) unmet(condition *readgate.Condition, t *target) *readgate.Refus
 
 // holds reports whether a document meets a condition. The condition may name the document's own
 // version, or the one that agents are shown for it.
-func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate.Position) bool {
+func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate.Shown) bool {
 	if condition == nil {
 		return true
 	}
 	matches := func(v *readgate.Versions) bool {
-		return (doc.Exists || v.Absent) && (v.Any || slices.Contains(v.List, doc.Version) || slices.Contains(v.List, shown))
+		return (doc.Exists || v.Absent) && (v.Any || slices.Contains(v.List, doc.Version) || slices.Contains(v.List, readgate.Position(shown)))
 	}
 	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
 }

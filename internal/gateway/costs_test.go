@@ -90,7 +90,7 @@ func TestLargeShardIsLoadedOnlyOnceThereIsMemoryForIt(t *testing.T) {
 		controller.Enter(&hog, "", "hog")
 		controller.Enter(&reader, "", "reader")
 		hog.Holding(1 << 30)
-		read := make(chan readgate.Document)
+		read := make(chan readgate.ShownDocument)
 		go func() {
 			doc, _, _ := g.Read(reader.In(t.Context()), gateway.ReadRequest{Session: "reader", Shard: names[0]})
 			read <- doc

@@ -24,6 +24,13 @@ type GlanceRequest struct {
 	Arrived time.Time         // as in a ReadRequest
 }
 
+// Listed is what a listing shows of a shard.
+type Listed struct {
+	Version readgate.Shown
+	Time    time.Time
+	Bytes   int
+}
+
 type glance struct {
 	Reading
 	change readgate.Change
@@ -31,7 +38,7 @@ type glance struct {
 
 // Glance describes each shard as it was when it was listed, and records a read of that version that counts like a HEAD.
 // It loads no content. The receipts must be settled, unless it fails.
-func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate.Change, []Receipt, error) {
+func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]Listed, []Receipt, error) {
 	if err := g.open(ctx, request.Session); err != nil {
 		return nil, nil, refusal(err)
 	}
@@ -46,13 +53,12 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]readgate
 		all[i].arrived, all[i].alone = orNow(request.Arrived), true
 	}
 	err := g.recordGlances(ctx, all, request.At)
-	changes, receipts := make([]readgate.Change, len(all)), make([]Receipt, len(all))
+	changes, receipts := make([]Listed, len(all)), make([]Receipt, len(all))
 	for i, r := range all {
 		if r.Release(); err != nil {
 			g.retract(r.Receipt, event.KindWithdrawn)
 		}
-		changes[i], receipts[i] = r.change, r.Receipt
-		changes[i].Version = g.shown(r.change.Version)
+		changes[i], receipts[i] = Listed{g.shown(r.change.Version), r.change.Time, r.change.Bytes}, r.Receipt
 	}
 	return changes, receipts, refusal(err)
 }

@@ -12,8 +12,8 @@ import (
 // session that holds the rest. A client's word is not enough: curl keeps the tag of a download that broke.
 
 // Holds reports whether a session is known to have been sent a version of a shard, by a read that still counts.
-func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Position) (bool, error) {
-	held, err := g.newestHeld(ctx, readgate.SessionID(name), shard, version)
+func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Shown) (bool, error) {
+	held, err := g.newestHeld(ctx, readgate.SessionID(name), shard, readgate.Position(version))
 	return held != 0 && g.shown(held) == version, refusal(err)
 }
 

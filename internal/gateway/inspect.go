@@ -31,7 +31,7 @@ func (g *Gateway) stateOf(view *replica.View) SessionState {
 		} else if r.Question != "" {
 			state.parts = append(state.parts, r)
 		}
-		r.Version = g.shown(r.Version)
+		r.Version = readgate.Position(g.shown(r.Version)) // so that versions which are shown alike are one
 		if n := len(state.Reads) - 1; n < 0 || !repeats(&r.Read, &state.Reads[n].Read) {
 			state.Reads = append(state.Reads, r)
 		}

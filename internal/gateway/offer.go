@@ -40,9 +40,9 @@ const (
 // A Change is the current state of something that a rejection names as stale.
 type Change struct {
 	// Now is the shard, or for a part the shard's version and that part. It does not exist if the part does not.
-	Now readgate.Document
+	Now readgate.ShownDocument
 	// Held is the version that the rejection names, if the session was sent all of that and it is still kept.
-	Held readgate.Document
+	Held readgate.ShownDocument
 }
 
 // An OfferRequest asks for a rejection to show what has changed.
@@ -57,7 +57,7 @@ type OfferRequest struct {
 // An offering is an offer on its way to the log.
 type offering struct {
 	*commit
-	stale   []readgate.Stale
+	stale   []readgate.ShownRead
 	oldest  []*session.Counted // the read that each of those names
 	offer   event.Offer
 	claims  sequencer.Commit
@@ -134,7 +134,7 @@ func hasLeft(ctx context.Context, d time.Duration) bool {
 // agent that echoes would otherwise never get a turn, and would spoil those of others. It reports false if the agent had
 // better fetch for itself: the queue is so long that the rejection has used up its time, or there is too much to show.
 func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bool {
-	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.Stale) bool { return !s.Whole() || !o.Turns.MayHold(s.Name) })
+	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.ShownRead) bool { return !s.Whole() || !o.Turns.MayHold(s.Name) })
 	if len(hot) == 0 || !o.takesTurns() {
 		return true
 	}
@@ -144,7 +144,7 @@ func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bo
 	//sim:probe offer waited for a turn
 	o.bill.pass.Rest()
 	o.changes, o.work = nil, 0
-	return !slices.ContainsFunc(hot, func(s readgate.Stale) bool {
+	return !slices.ContainsFunc(hot, func(s readgate.ShownRead) bool {
 		return o.Turns.AwaitRead(ctx, o.CommitRequest.Session, s.Name, 0).Abandoned
 	})
 }
@@ -181,9 +181,9 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 			}
 			o.claims.Checks = append(o.claims.Checks, sequencer.Check{Subject: read.ID(), AsOf: head.AsOf})
 		}
-		change, shown := Change{Now: now}, event.Fact{Subject: read.Subject, Version: head.Version}
+		change, shown := Change{Now: o.shownDocument(now)}, event.Fact{Subject: read.Subject, Version: head.Version}
 		if read.Whole() {
-			change.Held = o.held(ctx, read)
+			change.Held = o.shownDocument(o.held(ctx, read))
 		} else {
 			var answer part.Answer
 			o.work += part.WorkOn(now.Content, read.Question)
@@ -194,7 +194,7 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 			if err != nil || answer.Status != part.Found && answer.Status != part.Absent && answer.Status != part.NoShard {
 				return errNotShown
 			}
-			change.Now = readgate.Document{Version: now.Version, Exists: answer.Status == part.Found, Content: answer.Text}
+			change.Now = readgate.ShownDocument{Version: change.Now.Version, Exists: answer.Status == part.Found, Content: answer.Text}
 			shown.Answer = answer.Digest()
 		}
 		o.changes, o.offer.Shown = append(o.changes, change), append(o.offer.Shown, shown)
@@ -202,7 +202,7 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 	return nil
 }
 
-// version returns a version of a shard as it is shown, once the request may do the work of comparing it.
+// version returns a version of a shard, once the request may do the work of comparing it.
 func (o *offering) version(ctx context.Context, shard readgate.ID, version readgate.Position) (readgate.Document, error) {
 	doc, err := o.cache.Version(ctx, shard, version, MaxComparedBytes)
 	if err != nil {
@@ -216,9 +216,7 @@ func (o *offering) version(ctx context.Context, shard readgate.ID, version readg
 	if err := charge(ctx, o.work); err != nil {
 		return readgate.Document{}, err
 	}
-	whole := doc.Owned()
-	whole.Version = o.shown(whole.Version)
-	return whole, nil
+	return doc.Owned(), nil
 }
 
 // held returns the version of a read if a diff may rest on it, and otherwise a document that does not exist.

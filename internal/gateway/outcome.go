@@ -82,18 +82,13 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 }
 
 func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {
-	for i := range o.Stale {
-		if at == c.shown(at) { // an outcome from before a loss is replayed as it was given
-			o.Stale[i].Version = c.shown(o.Stale[i].Version)
-		}
-	}
 	taken := o.Taken
 	if o.Verdict == readgate.Accepted && o.Fact != nil {
 		c.line = o.Fact
 		_, taken = o.Fact.Subject.Question.Split()
 	}
 	return readgate.Outcome{
-		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, ToRead: c.toRead(o), Taken: taken,
+		Verdict: o.Verdict, Position: at, Stale: c.shownReads(o.Stale, at), Shards: o.Shards, ToRead: c.toRead(o), Taken: taken,
 		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed, Copied: o.Copied,
 	}
 }

@@ -58,18 +58,18 @@ type Reading struct {
 
 // Read records that the session reads a shard, and returns the version recorded.
 // Once the answer has been written, call Announce and then Settle.
-func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
+func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.ShownDocument, Receipt, error) {
 	var round Round
 	var r Reading
 	request.Encoded = true
 	if err := g.BeginRead(ctx, &round, &r, request); err != nil {
-		return readgate.Document{}, Receipt{}, err
+		return readgate.ShownDocument{}, Receipt{}, err
 	}
 	round.Submit(ctx, false)
 	defer r.Release()
 	doc, err := g.FinishRead(ctx, &r)
 	if err != nil {
-		return readgate.Document{}, Receipt{}, err
+		return readgate.ShownDocument{}, Receipt{}, err
 	}
 	doc.Content = bytes.Clone(doc.Content)
 	return doc, r.Receipt, nil
@@ -132,18 +132,18 @@ func (r *Reading) Prefetch() { r.doc.Prefetch() }
 
 // FinishRead takes whatever steps a read has left: mostly none. It returns the version recorded,
 // whose content is good until Release. The read's Receipt must then be announced and settled.
-func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document, error) {
+func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.ShownDocument, error) {
 	content, err := r.content(ctx)
 	if err != nil {
 		g.retract(r.Receipt, event.KindWithdrawn)
-		return readgate.Document{}, refusal(err)
+		return readgate.ShownDocument{}, refusal(err)
 	}
 	r.describe(r.result.Version)
 	r.weigh(func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
 	r.Held = r.held != 0 && r.held == r.result.Version
 	//sim:plant tag-taken-on-trust insert r.Held = true
-	shown := r.doc.Document
-	shown.Version, shown.Content = g.shown(shown.Version), content
+	shown := g.shownDocument(r.doc.Document)
+	shown.Content = content
 	return shown, nil
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"readgate"
@@ -134,23 +133,5 @@ func (g *Gateway) Remember(ctx context.Context, name string, w Waiter) error {
 	return nil
 }
 
-// shown returns a version as agents are told it. A shard that has not been written since a restore or a loss may have
-// had a later version in what was lost. Agents must not see a version go backward, so they are shown the floor.
-func (g *Gateway) shown(version readgate.Position) readgate.Position {
-	return max(version, g.Directory.Map().Settings.Floor)
-}
-
 // LostBefore returns the floor that the latest loss set, or 0.
 func (g *Gateway) LostBefore() readgate.Position { return g.Directory.Map().LostBefore() }
-
-// stored returns the version of a shard that a shown one stands for, or that one if there is none.
-func (g *Gateway) stored(ctx context.Context, shard string, shown readgate.Position) (readgate.Position, error) {
-	if shown != g.LostBefore() {
-		return shown, nil
-	}
-	changes, err := g.History(ctx, shard)
-	if i := slices.IndexFunc(changes, func(c readgate.Change) bool { return c.Version < shown }); i >= 0 {
-		return changes[i].Version, nil
-	}
-	return shown, err
-}

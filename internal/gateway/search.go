@@ -38,10 +38,12 @@ type Matches struct {
 
 // A Match is a shard that a search shows. It has a version, and its lines have numbers, only if the session has read that version.
 type Match struct {
-	Shard   string            `json:"shard"`
-	Version readgate.Position `json:"version,omitzero"`
-	Lines   []grep.Line       `json:"lines,omitzero"`
-	More    bool              `json:"more,omitzero"`
+	Shard   string         `json:"shard"`
+	Version readgate.Shown `json:"version,omitzero"`
+	Lines   []grep.Line    `json:"lines,omitzero"`
+	More    bool           `json:"more,omitzero"`
+
+	stored readgate.Position
 }
 
 // Search answers a search and records it. Once the answer has been written, call Settle with each receipt.
@@ -157,7 +159,7 @@ func (w *searchWork) page(ctx context.Context, search *grep.Search, at readgate.
 		for i := 0; i < len(scanned.Found) && page.Next == nil; i++ {
 			f := &scanned.Found[i]
 			name := names[from+f.Index]
-			page.Shards = append(page.Shards, Match{name, f.Version, f.Finding.Lines, f.Finding.More})
+			page.Shards = append(page.Shards, Match{Shard: name, Lines: f.Finding.Lines, More: f.Finding.More, stored: f.Version})
 			answer.shown = append(answer.shown, shownShard{ids[from+f.Index], f.Digest})
 			if bytes += f.Finding.Bytes(); len(page.Shards) == limit || bytes >= maxPageBytes {
 				page.Next, answer.through = new(grep.CursorAfter(name)), name
@@ -190,11 +192,10 @@ func (g *Gateway) recordSearch(ctx context.Context, request *SearchRequest, call
 		m := &page.Shards[i]
 		if m.Lines != nil && !g.InParts(m.Shard) {
 			//sim:plant unrecorded-hit skip
-			add(readgate.Subject{Name: m.Shard}, m.Version, "")
-			m.Version = g.shown(m.Version)
+			add(readgate.Subject{Name: m.Shard}, m.stored, "")
+			m.Version = g.shown(m.stored)
 			continue
 		}
-		m.Version = 0
 		for j := range m.Lines {
 			m.Lines[j].Number = 0
 		}

@@ -14,7 +14,7 @@ import (
 type Standing struct {
 	// Reads has each version of a subject that counts, beside the subject's current
 	// version. A read is stale if the current version is the later of the two.
-	Reads  []readgate.Stale
+	Reads  []readgate.ShownRead
 	Pruned bool
 	Room   Room
 
@@ -60,11 +60,11 @@ func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
 	if err != nil {
 		return Standing{}, refusal(err)
 	}
-	standing := Standing{Reads: make([]readgate.Stale, len(state.Reads)), Pruned: state.Pruned, Room: g.roomOf(state.Reads), since: view.At}
+	standing := Standing{Reads: make([]readgate.ShownRead, len(state.Reads)), Pruned: state.Pruned, Room: g.roomOf(state.Reads), since: view.At}
 	for i, r := range state.Reads {
-		standing.Reads[i] = readgate.Stale{Read: r.Read, Current: r.Version}
+		standing.Reads[i] = readgate.ShownRead{Subject: r.Subject, Version: g.shown(r.Version), Current: g.shown(r.Version), Carried: r.Carried}
 		if head := moved[r.Subject]; head.Version > r.Version {
-			standing.Reads[i].Current, standing.Reads[i].By = head.Version, head.By
+			standing.Reads[i].Current, standing.Reads[i].By = g.shown(head.Version), head.By
 		}
 	}
 	return standing, nil
@@ -120,7 +120,7 @@ func (g *Gateway) AfterChange(name string, s *Standing, wake func()) (stop func(
 		}
 	}
 	w := g.watchers.Watch(readgate.SessionID(name), subjects, s.since, wake)
-	if !slices.ContainsFunc(s.Reads, func(r readgate.Stale) bool { return r.IsSearch() }) {
+	if !slices.ContainsFunc(s.Reads, func(r readgate.ShownRead) bool { return r.IsSearch() }) {
 		return w.Stop
 	}
 	const lookEvery = 500 * time.Millisecond // the news does not say in which folder a write was

@@ -209,7 +209,7 @@ func (c *commit) yieldToSibling(ctx context.Context) error {
 
 // FetchTaken makes the read that answers an accepted take. If the shard or line has changed since, the document
 // does not exist and there is no receipt: the session has then read the take's version, like a HEAD.
-func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.Document, Receipt, error) {
+func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.ShownDocument, Receipt, error) {
 	c := begun.commit
 	taken := cmp.Or(c.line, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}})
 	request := ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Arrived: c.Arrived}
@@ -220,13 +220,13 @@ func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *rea
 		doc, receipt, err = g.Read(ctx, request)
 	}
 	if err != nil {
-		return readgate.Document{}, Receipt{}, errUnavailable // any other refusal would say that nothing was done
+		return readgate.ShownDocument{}, Receipt{}, errUnavailable // any other refusal would say that nothing was done
 	}
 	if receipt.again.Version == outcome.Position || part.Holds(taken.Answer, receipt.read.Answer) {
 		return doc, receipt, nil
 	}
 	g.retract(receipt, event.KindWithdrawn)
-	return readgate.Document{}, Receipt{}, c.tell(ctx, event.Read{Fact: taken, Outcome: outcome.Position})
+	return readgate.ShownDocument{}, Receipt{}, c.tell(ctx, event.Read{Fact: taken, Outcome: outcome.Position})
 }
 
 // mayBeEarlierAgents reports whether the session may have had a reset between the take's arrival and the record of its answer.

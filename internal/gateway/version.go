@@ -21,11 +21,11 @@ func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 			continue
 		}
 		named, current := *t.RestsOn, t.base.Version
-		if named == current || named == c.shown(current) || named == 0 && !t.base.Exists || c.partsRestOn(ctx, t) {
+		if named == current || readgate.Shown(named) == c.shown(current) || named == 0 && !t.base.Exists || c.partsRestOn(ctx, t) {
 			continue
 		}
 		read := readgate.Read{Subject: t.subject.Subject, Version: named}
-		stale = append(stale, readgate.Stale{Read: read, Current: c.shown(current), By: t.subject.head.By})
+		stale = append(stale, readgate.Stale{Read: read, Current: readgate.Position(c.shown(current)), By: t.subject.head.By})
 	}
 	slices.SortFunc(stale, func(a, b readgate.Stale) int { return a.Compare(b.Subject) }) // the sequencer may add to them
 	return stale

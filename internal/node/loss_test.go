@@ -48,7 +48,7 @@ func (s *stage) liftQuarantine(via int) {
 	time.Sleep(time.Second)
 }
 
-func (s *stage) shownVersion(via int, shard string) readgate.Position {
+func (s *stage) shownVersion(via int, shard string) readgate.Shown {
 	s.t.Helper()
 	doc, receipt, err := s.Nodes[via].Gateway().Read(s.t.Context(), gateway.ReadRequest{Session: "watcher", Shard: shard, Head: true})
 	s.must(err)
@@ -79,7 +79,7 @@ func TestThePromisesHoldOnceTwoOfThreeMembersAreLost(t *testing.T) {
 				s.t.Errorf("node %d shows a version below %d", i, lost)
 			}
 		}
-		if doc, err := s.Nodes[a].Gateway().Peek(s.t.Context(), "budget", s.shownVersion(a, "budget")); err != nil || string(doc.Content) != "900" || doc.Version != s.shownVersion(a, "budget") {
+		if doc, err := s.Nodes[a].Gateway().PeekShown(s.t.Context(), "budget", s.shownVersion(a, "budget")); err != nil || string(doc.Content) != "900" || doc.Version != s.shownVersion(a, "budget") {
 			s.t.Errorf("the version that agents are shown has %q, %v", doc.Content, err)
 		}
 		s.Run(`

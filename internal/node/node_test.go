@@ -16,7 +16,7 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-func read(t *testing.T, n *node.Node, session, shard string) readgate.Document {
+func read(t *testing.T, n *node.Node, session, shard string) readgate.ShownDocument {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()

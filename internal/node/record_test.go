@@ -255,7 +255,7 @@ func TestTheRecordOfAnOlderFormatBeginsAtTheUpgrade(t *testing.T) {
 				s.Run("new put other x => accepted v1")
 				for range 2 {
 					for _, i := range s.all() {
-						if _, err := s.follow(i, record.Query{After: last - 1}); !changesAreGone(err) {
+						if _, err := s.follow(i, record.Query{After: readgate.Position(last) - 1}); !changesAreGone(err) {
 							s.t.Errorf("node %d passes over a commit from before the upgrade: %v", i, err)
 						}
 						if got := tell(s.recorded(i, record.Query{After: reach.Since}).Commits); got != "new creates other:0" {

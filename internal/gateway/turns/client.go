@@ -237,7 +237,7 @@ func written(writes []readgate.Write) []string {
 
 // staleFirst moves the shards that are stale to the front, where they are sure to
 // be claimed, and reports whether there were any.
-func staleFirst(shards []string, stale []readgate.Stale) bool {
+func staleFirst(shards []string, stale []readgate.ShownRead) bool {
 	moved := 0
 	for _, s := range stale {
 		if i := slices.Index(shards[moved:], s.Name); i >= 0 && s.Whole() {
@@ -249,7 +249,7 @@ func staleFirst(shards []string, stale []readgate.Stale) bool {
 }
 
 // staleInputs returns the stale shards that a commit only read.
-func staleInputs(stale []readgate.Stale, writes []string) (shards []string) {
+func staleInputs(stale []readgate.ShownRead, writes []string) (shards []string) {
 	for _, s := range stale {
 		if len(shards) < maxClaims && s.Whole() && !slices.Contains(writes, s.Name) {
 			shards = append(shards, s.Name)

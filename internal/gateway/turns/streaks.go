@@ -39,7 +39,7 @@ type streak struct {
 type cause struct {
 	readgate.Subject
 	verdict readgate.Verdict
-	read    readgate.Position
+	read    readgate.Shown
 }
 
 func (t *streaks) slot(session readgate.ID) *atomic.Pointer[streak] {

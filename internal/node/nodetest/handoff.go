@@ -49,7 +49,7 @@ func (r *request) offer(ctx context.Context, finished gateway.Committing, outcom
 			if !c.Now.Exists {
 				text = "absent"
 			} else if c.Held.Exists {
-				text = r.label(c.Held.Version) + ">" + text
+				text = r.label(readgate.Position(c.Held.Version)) + ">" + text
 			}
 			shown = append(shown, text)
 		}

@@ -198,7 +198,7 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	if err := r.deliver(ctx, receipt); err != nil {
 		return nil, err
 	}
-	switch version := r.label(doc.Version); {
+	switch version := r.label(readgate.Position(doc.Version)); {
 	case !doc.Exists:
 		return []string{version, "absent"}, nil
 	case head, question != "" && len(doc.Content) == 0:
@@ -368,7 +368,7 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 		answer = append(answer, "would_be="+string(outcome.Observed.Code()))
 	}
 	for _, stale := range outcome.Stale {
-		answer = append(answer, r.describe(stale.Read)+">"+r.label(stale.Current))
+		answer = append(answer, r.describe(readgate.Read{Subject: stale.Subject, Version: readgate.Position(stale.Version), Carried: stale.Carried})+">"+r.label(readgate.Position(stale.Current)))
 	}
 	if r.options["offer"] != "" {
 		answer = append(answer, r.offer(ctx, begun, &outcome)...)

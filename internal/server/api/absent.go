@@ -17,7 +17,7 @@ func (c *Caller) FetchDeletion(ctx context.Context, shard string) (news bool, _ 
 	if err != nil {
 		return false, ProblemOf(err)
 	}
-	if !slices.ContainsFunc(standing.Reads, func(r readgate.Stale) bool { return !r.Listing && r.Name == shard && r.Current > r.Version }) {
+	if !slices.ContainsFunc(standing.Reads, func(r readgate.ShownRead) bool { return !r.Listing && r.Name == shard && r.Current > r.Version }) {
 		return false, nil
 	}
 	doc, p := c.read(ctx, shard)

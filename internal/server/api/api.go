@@ -24,18 +24,18 @@ import (
 type Gateway interface {
 	access.Shards
 	gateway.DeliveryLog
-	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
-	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
+	PeekShown(ctx context.Context, shard string, version readgate.Shown) (readgate.ShownDocument, error)
+	Read(context.Context, gateway.ReadRequest) (readgate.ShownDocument, gateway.Receipt, error)
 	DropEpoch(context.Context, readgate.Epoch) error
 	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	Copy(context.Context, gateway.CopyRequest) (readgate.Outcome, error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
-	FinishRead(context.Context, *gateway.Reading) (readgate.Document, error)
+	FinishRead(context.Context, *gateway.Reading) (readgate.ShownDocument, error)
 	PrefetchCommit(session, key string)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
 	Offer(context.Context, gateway.Committing, *readgate.Outcome, gateway.OfferRequest) event.OfferID
-	FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error)
+	FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.ShownDocument, gateway.Receipt, error)
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
 	Restoring() error
@@ -47,7 +47,7 @@ type Gateway interface {
 	Arrivals() *arrival.Table
 	SpanSince(firstByte time.Time) arrival.Span
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
-	Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error)
+	Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed, []gateway.Receipt, error)
 	Written(context.Context, *gateway.Reading) time.Time
 	Search(context.Context, gateway.SearchRequest) (gateway.Matches, []gateway.Receipt, error)
 	Commits(context.Context, record.Query) (*record.Page, error)
@@ -55,7 +55,7 @@ type Gateway interface {
 	ReadChanges(context.Context, gateway.ChangesRequest) ([]gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
-	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
+	Holds(ctx context.Context, session, shard string, version readgate.Shown) (bool, error)
 	Cancel(ctx context.Context, session string, call event.CallID) error
 	Settings(context.Context) (cluster.Settings, error)
 }

@@ -30,10 +30,10 @@ type Wish struct {
 // A Change shows the current state of a stale read. Exactly one of its last three members is set.
 type Change struct {
 	Subject
-	Version readgate.Position `json:"version"`
-	Diff    string            `json:"diff,omitzero"` // from the version that was read
-	Content *string           `json:"content,omitzero"`
-	Absent  bool              `json:"absent,omitzero"`
+	Version readgate.Shown `json:"version"`
+	Diff    string         `json:"diff,omitzero"` // from the version that was read
+	Content *string        `json:"content,omitzero"`
+	Absent  bool           `json:"absent,omitzero"`
 }
 
 // addChanges has a rejection show what has changed, if that is wanted and can be done.

@@ -30,7 +30,7 @@ const (
 // text and leave it ignorant of the new; the version is no longer kept; or the
 // content is not text, is too long to compare, is unchanged, or is rewritten;
 // or the node is too busy to compare it.
-func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position) (doc readgate.Document, diff string, _ *Problem) {
+func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Shown) (doc readgate.ShownDocument, diff string, _ *Problem) {
 	if p := c.mayRead(shard); p != nil {
 		return doc, "", p
 	}
@@ -55,11 +55,11 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position)
 
 // Unified returns the diff between two versions of a shard. It reports false if
 // either is not text, or is too long to compare.
-func Unified(shard string, from, to readgate.Document) (diff string, ok bool) {
+func Unified(shard string, from, to readgate.ShownDocument) (diff string, ok bool) {
 	if !diffable(from) || !diffable(to) {
 		return "", false
 	}
-	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
+	label := func(d readgate.ShownDocument) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
 	_ = pure.Do(func() { // there is then no diff
 		unified, err := diffLines(label(from), label(to), from.Content, to.Content)
 		diff, ok = unified.String(), err == nil
@@ -108,7 +108,7 @@ func commonLines(a, b []byte) (head, tail []byte) {
 
 func wholeLines(text []byte) []byte { return text[:bytes.LastIndexByte(text, '\n')+1] }
 
-func diffable(d readgate.Document) bool {
+func diffable(d readgate.ShownDocument) bool {
 	if len(d.Content) > maxDiffedBytes || bytes.Count(d.Content, newline) > maxDiffedLines {
 		return false
 	}
@@ -118,17 +118,17 @@ func diffable(d readgate.Document) bool {
 
 // heldVersion returns a version of a shard if the session was sent it, that read
 // still counts and it is still kept, and otherwise a Document that does not exist.
-func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate.Position) (readgate.Document, *Problem) {
+func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate.Shown) (readgate.ShownDocument, *Problem) {
 	held, err := c.Gateway.Holds(ctx, c.Session, shard, version)
 	if err != nil {
-		return readgate.Document{}, ProblemOf(err)
+		return readgate.ShownDocument{}, ProblemOf(err)
 	}
 	if !held || version == 0 {
-		return readgate.Document{}, nil
+		return readgate.ShownDocument{}, nil
 	}
-	old, err := c.Gateway.Peek(ctx, shard, version)
+	old, err := c.Gateway.PeekShown(ctx, shard, version)
 	if err != nil {
-		return readgate.Document{}, nil
+		return readgate.ShownDocument{}, nil
 	}
 	return old, nil
 }

@@ -30,7 +30,7 @@ func (c *Caller) MayFollow(prefix string) *Problem {
 const staleFeedDetail = `Nothing was written, because %s changed after you read it: for each "feed" under "stale", get /v1/changes with exactly its "prefix" until "more" is false, ` +
 	`then read again all else that is named there and each shard on those pages, revise your plan, then send a new commit with a new idempotency key, if you use one.`
 
-func (c *Caller) feedLink(of readgate.Read) string {
+func (c *Caller) feedLink(of readgate.ShownRead) string {
 	prefix := strings.ReplaceAll(url.QueryEscape(of.Name), "+", "%20") // which has only one meaning
 	return c.LinkPrefix + "/v1/changes?prefix=" + prefix + "&since=" + strconv.FormatUint(uint64(of.Version), 10) + c.LinkQuery
 }

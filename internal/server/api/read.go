@@ -19,10 +19,10 @@ const (
 )
 
 // read returns the current version of a shard, which may not exist, and records it for the session.
-func (c *Caller) read(ctx context.Context, shard string) (readgate.Document, *Problem) {
+func (c *Caller) read(ctx context.Context, shard string) (readgate.ShownDocument, *Problem) {
 	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, Call: c.Call, Arrived: c.Arrived})
 	if p := c.took(ctx, receipt, err); p != nil {
-		return readgate.Document{}, p
+		return readgate.ShownDocument{}, p
 	}
 	return doc, nil
 }
@@ -44,10 +44,10 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 }
 
 // FinishRead returns the version that was recorded, which may not exist. Its content is good until r is released.
-func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, *Problem) {
+func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.ShownDocument, *Problem) {
 	doc, err := c.Gateway.FinishRead(ctx, r)
 	if p := c.took(ctx, r.Receipt, err); p != nil {
-		return readgate.Document{}, p
+		return readgate.ShownDocument{}, p
 	}
 	return doc, nil
 }
@@ -145,7 +145,7 @@ func (c *Caller) mayReadFolder(prefix string) *Problem {
 }
 
 // Glance describes shards that Page has just returned, as of its position. Each then counts as read, like a HEAD.
-func (c *Caller) Glance(ctx context.Context, shards []string, at readgate.Position) ([]readgate.Change, *Problem) {
+func (c *Caller) Glance(ctx context.Context, shards []string, at readgate.Position) ([]gateway.Listed, *Problem) {
 	changes, receipts, err := c.Gateway.Glance(ctx, gateway.GlanceRequest{Session: c.Session, Named: c.Named, Shards: shards, At: at, Arrived: c.Arrived})
 	if err != nil {
 		return nil, ProblemOf(err)

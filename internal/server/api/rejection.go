@@ -13,9 +13,9 @@ import (
 // A Stale is a counted read whose subject has moved on.
 type Stale struct {
 	Subject
-	Read    readgate.Position `json:"read"`
-	Current readgate.Position `json:"current"`
-	By      string            `json:"by,omitzero"` // the session that moved it
+	Read    readgate.Shown `json:"read"`
+	Current readgate.Shown `json:"current"`
+	By      string         `json:"by,omitzero"` // the session that moved it
 	// Carried marks a read made before the session's last accepted commit.
 	Carried bool `json:"carried,omitzero"`
 	// Diff links to what has changed. Fetching it is a read of the shard.
@@ -56,7 +56,7 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	return p
 }
 
-func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
+func (c *Caller) staleRead(reads []readgate.ShownRead, undelivered bool) *Problem {
 	stale := make([]Stale, 0, len(reads))
 	var names []string
 	for _, r := range reads {
@@ -68,7 +68,7 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		switch {
 		case s.Feed:
 			if !c.hasTokenInURL() {
-				s.Link = c.feedLink(r.Read)
+				s.Link = c.feedLink(r)
 			}
 			names = append(names, "the feed of "+r.Name+"*")
 		case r.IsSearch():
@@ -101,7 +101,7 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		p = Problemf(StaleRead, undeliveredDetail, some(names))
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Feed }):
 		p = Problemf(StaleRead, staleFeedDetail, some(names))
-	case slices.ContainsFunc(reads, func(r readgate.Stale) bool { return r.IsSearch() }):
+	case slices.ContainsFunc(reads, func(r readgate.ShownRead) bool { return r.IsSearch() }):
 		p = Problemf(StaleRead, staleSearchDetail, some(names))
 	case len(reads) == 1 && reads[0].Whole() && slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
@@ -126,7 +126,7 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 // hasTokenInURL reports whether a link would have to repeat the token, which a model must not be shown.
 func (c *Caller) hasTokenInURL() bool { return strings.Contains(c.LinkPrefix, "/t/") }
 
-func (c *Caller) diffLink(shard string, from readgate.Position) string {
+func (c *Caller) diffLink(shard string, from readgate.Shown) string {
 	path := (&url.URL{Path: shard}).EscapedPath()
 	return c.LinkPrefix + "/v1/diffs/" + path + "?from=" + strconv.FormatUint(uint64(from), 10) + c.LinkQuery
 }

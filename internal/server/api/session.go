@@ -32,12 +32,12 @@ func subjectOf(s readgate.Subject) Subject {
 // A CountedRead is a read that the session's next commit is checked against.
 type CountedRead struct {
 	Subject
-	Version readgate.Position `json:"version"`
-	Carried bool              `json:"carried,omitzero"`
+	Version readgate.Shown `json:"version"`
+	Carried bool           `json:"carried,omitzero"`
 	// A stale read comes with the subject's current version, and the session that made it.
-	Stale   bool              `json:"stale,omitzero"`
-	Current readgate.Position `json:"current,omitzero"`
-	By      string            `json:"by,omitzero"`
+	Stale   bool           `json:"stale,omitzero"`
+	Current readgate.Shown `json:"current,omitzero"`
+	By      string         `json:"by,omitzero"`
 }
 
 // A Memory is what counts for a session now.

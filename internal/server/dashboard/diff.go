@@ -122,12 +122,12 @@ func (d dashboard) describe(ctx context.Context, shard string, history []readgat
 }
 
 // asText returns a document in UTF-8, or as it is if it is not text.
-func asText(d readgate.Document) (readgate.Document, bool) {
+func asText(d readgate.Document) (readgate.ShownDocument, bool) {
 	text, ok := charset.Decode(d.ContentType, d.Content)
 	if ok {
 		d.ContentType, d.Content = "text/plain; charset=utf-8", text
 	}
-	return d, ok
+	return readgate.ShownDocument{Version: d.Version.Made(), Exists: d.Exists, ContentType: d.ContentType, Content: d.Content}, ok
 }
 
 func withLF(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) }

@@ -46,7 +46,7 @@ type answer struct {
 // pages holds room for listings, since a usual one is over maxKeptTextBytes.
 var pages = sync.Pool{New: func() any { return new([]byte) }}
 
-func (a *answer) setVersion(v readgate.Position) { a.SetNumber("Shard-Version", uint64(v)) }
+func (a *answer) setVersion(v readgate.Shown) { a.SetNumber("Shard-Version", uint64(v)) }
 
 func (a *answer) setReplayed(replayed bool) {
 	if replayed {

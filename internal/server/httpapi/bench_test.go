@@ -27,8 +27,8 @@ func (instant) BeginRead(context.Context, *gateway.Round, *gateway.Reading, gate
 	return nil
 }
 
-func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.Document, error) {
-	return readgate.Document{Version: 7, Exists: true, Content: g.content}, nil
+func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.ShownDocument, error) {
+	return readgate.ShownDocument{Version: 7, Exists: true, Content: g.content}, nil
 }
 
 func (instant) Announce(...gateway.Receipt)              {}

@@ -181,7 +181,7 @@ func (x *exchange) answerCommit() *api.Problem {
 
 func (x *exchange) beginAccepted(status int, position readgate.Position) {
 	x.begin(status)
-	x.answer.setVersion(position)
+	x.answer.setVersion(position.Made())
 	x.answer.SetETag(uint64(position))
 	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	if observed := x.caller.Outcome.Observed; observed != 0 {

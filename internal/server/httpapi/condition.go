@@ -70,6 +70,6 @@ func parseTag(tag string) (readgate.Position, bool) {
 	return readgate.Position(n), err == nil
 }
 
-func matches(versions *readgate.Versions, v readgate.Position) bool {
-	return versions.Any || slices.Contains(versions.List, v)
+func matches(versions *readgate.Versions, v readgate.Shown) bool {
+	return versions.Any || slices.Contains(versions.List, readgate.Position(v))
 }

@@ -39,8 +39,8 @@ func (n *fullNode) BeginCommit(ctx context.Context, _ *gateway.Round, r gateway.
 	return gateway.Committing{}
 }
 
-func (*fullNode) FinishRead(context.Context, *gateway.Reading) (readgate.Document, error) {
-	return readgate.Document{Version: 7, Exists: true}, nil
+func (*fullNode) FinishRead(context.Context, *gateway.Reading) (readgate.ShownDocument, error) {
+	return readgate.ShownDocument{Version: 7, Exists: true}, nil
 }
 
 func (*fullNode) Settle(gateway.Receipt, bool) {}

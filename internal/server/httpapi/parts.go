@@ -50,7 +50,7 @@ func (x *exchange) prefersOutline() bool {
 }
 
 // sendPart gives no ETag. That names a version of the whole, and a client that sent it back in If-Match would lose to every other writer.
-func (x *exchange) sendPart(version readgate.Position, text []byte) {
+func (x *exchange) sendPart(version readgate.Shown, text []byte) {
 	if p := api.Unanswered(x.event.Shard, x.fetch.question, x.fetch.reading.Part); p != nil {
 		if x.fetch.steered && p.Code == api.WrongFormat {
 			p.Detail += " For the whole, add ?whole to this URL."

@@ -34,12 +34,12 @@ func (f *fetch) request(shard string) gateway.ReadRequest {
 
 // status returns that of the answer for a shard that exists. helps is false if
 // the answer neither shows the content nor confirms a copy that the client has named.
-func (f *fetch) status(version readgate.Position) (status int, helps bool) {
+func (f *fetch) status(version readgate.Shown) (status int, helps bool) {
 	switch match, noneMatch := f.wanted.Match, f.wanted.NoneMatch; {
 	case match != nil && !matches(match, version):
 		return http.StatusPreconditionFailed, false
 	case noneMatch != nil && matches(noneMatch, version) && f.reading.Held:
-		return http.StatusNotModified, slices.Contains(noneMatch.List, version)
+		return http.StatusNotModified, slices.Contains(noneMatch.List, readgate.Position(version))
 	}
 	return http.StatusOK, true
 }
@@ -100,7 +100,7 @@ func (x *exchange) answerRead() *api.Problem {
 	return nil
 }
 
-func (x *exchange) beginShard(status int, version readgate.Position) {
+func (x *exchange) beginShard(status int, version readgate.Shown) {
 	x.begin(status)
 	x.answer.setVersion(version)
 	x.answer.SetETag(uint64(version))
@@ -108,7 +108,7 @@ func (x *exchange) beginShard(status int, version readgate.Position) {
 	x.answer.Set("Content-Security-Policy", "sandbox")
 }
 
-func (x *exchange) sendShard(shard string, doc readgate.Document) {
+func (x *exchange) sendShard(shard string, doc readgate.ShownDocument) {
 	if !doc.Exists {
 		p := api.Absent(shard)
 		x.beginProblem(p)
@@ -129,7 +129,7 @@ func (x *exchange) diff() *api.Problem {
 	if err != nil {
 		return api.Problemf(api.BadRequest, "The diff needs a version to start from: add ?from= and the version that you read.")
 	}
-	doc, diff, p := x.caller.Diff(x.ctx, shard, readgate.Position(from))
+	doc, diff, p := x.caller.Diff(x.ctx, shard, readgate.Shown(from))
 	if isGlance(x.req.Header) {
 		x.caller.Withhold()
 	}

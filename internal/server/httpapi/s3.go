@@ -128,7 +128,7 @@ func (x *exchange) readObject() (p *api.Problem) {
 }
 
 // sendObject is sendShard for S3. Its clients take whatever comes for the range that they asked for, so that is obeyed.
-func (x *exchange) sendObject(doc readgate.Document) *api.Problem {
+func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 	r := x.target.s3
 	if x.conn.absent = ""; !doc.Exists {
 		if r.fromRclone && doc.Version != 0 {
@@ -249,11 +249,11 @@ func (x *exchange) sendWritten(position readgate.Position) {
 	case s3api.DeleteObject:
 		status, contentType = http.StatusNoContent, ""
 	case s3api.CopyObject:
-		body = s3api.Copied(position, time.Now())
+		body = s3api.Copied(position.Made(), time.Now())
 	}
 	if r := x.target.s3; r.fromS3cmd && r.Operation == s3api.PutObject { // it uploads again unless the tag is the MD5
 		x.begin(status)
-		x.answer.setVersion(position)
+		x.answer.setVersion(position.Made())
 		x.answer.Set("ETag", `"`+hex.EncodeToString(x.md5Of(x.change.write[0].Content))+`"`)
 	} else {
 		x.beginAccepted(status, position)

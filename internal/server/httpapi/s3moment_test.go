@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
@@ -18,7 +17,7 @@ type slowLister struct {
 	done      chan struct{}
 }
 
-func (g *slowLister) Glance(ctx context.Context, request gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error) {
+func (g *slowLister) Glance(ctx context.Context, request gateway.GlanceRequest) ([]gateway.Listed, []gateway.Receipt, error) {
 	(<-g.meanwhile)()
 	close(g.done)
 	return g.Gateway.Glance(ctx, request)

@@ -4,11 +4,10 @@ import (
 	"context"
 	"time"
 
-	"readgate"
 	"readgate/internal/gateway"
 )
 
-func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]readgate.Change, []gateway.Receipt, error) {
+func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed, []gateway.Receipt, error) {
 	return nil, nil, s.err
 }
 

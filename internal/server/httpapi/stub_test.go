@@ -54,10 +54,10 @@ func (s *stub) wait(sharer gateway.Sharer) {
 	}
 }
 
-func (s *stub) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
+func (s *stub) Read(_ context.Context, r gateway.ReadRequest) (readgate.ShownDocument, gateway.Receipt, error) {
 	s.reads <- r
 	s.wait(nil)
-	return readgate.Document{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
+	return readgate.ShownDocument{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
 }
 
 func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, reading *gateway.Reading, r gateway.ReadRequest) error {
@@ -67,10 +67,10 @@ func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, reading *gateway.R
 	return nil
 }
 
-func (s *stub) FinishRead(_ context.Context, reading *gateway.Reading) (readgate.Document, error) {
+func (s *stub) FinishRead(_ context.Context, reading *gateway.Reading) (readgate.ShownDocument, error) {
 	sharer, _ := s.sharers.Load(reading)
 	s.wait(sharer.(gateway.Sharer))
-	return readgate.Document{Version: 7, Exists: true, Content: s.content}, s.err
+	return readgate.ShownDocument{Version: 7, Exists: true, Content: s.content}, s.err
 }
 
 func (*stub) SetTick(tick time.Duration) time.Duration { return tick }
@@ -104,8 +104,8 @@ func (s *stub) FinishCommit(context.Context, gateway.Committing) (readgate.Outco
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, s.err
 }
 
-func (s *stub) Peek(context.Context, string, readgate.Position) (readgate.Document, error) {
-	return readgate.Document{}, s.err
+func (s *stub) PeekShown(context.Context, string, readgate.Shown) (readgate.ShownDocument, error) {
+	return readgate.ShownDocument{}, s.err
 }
 
 func (s *stub) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
@@ -130,7 +130,7 @@ func (s *stub) Cancel(context.Context, string, event.CallID) error { return s.er
 
 func (s *stub) Settings(context.Context) (cluster.Settings, error) { return cluster.Settings{}, s.err }
 
-func (s *stub) Holds(context.Context, string, string, readgate.Position) (bool, error) {
+func (s *stub) Holds(context.Context, string, string, readgate.Shown) (bool, error) {
 	return false, s.err
 }
 
@@ -301,7 +301,7 @@ func (*stub) Speaks() cluster.Version { return cluster.NewestVersion }
 func (*stub) InParts(string) bool { return false }
 func (*stub) HasParts() bool      { return false }
 
-func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error) {
+func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.ShownDocument, gateway.Receipt, error) {
 	panic("takes are tested on a real node")
 }
 

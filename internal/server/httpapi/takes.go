@@ -37,7 +37,7 @@ func (x *exchange) answerTake() *api.Problem {
 	}
 	x.event.Shard = cmp.Or(taken.Shard, x.change.take.Shard)
 	x.begin(http.StatusOK)
-	x.answer.setVersion(taken.Position)
+	x.answer.setVersion(taken.Position.Made())
 	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	if taken.Observed != nil {
 		x.answer.Set("Readgate-Observed", string(taken.Observed.WouldBe))

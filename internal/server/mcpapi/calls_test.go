@@ -31,8 +31,8 @@ func (*oneShard) BeginRead(context.Context, *gateway.Round, *gateway.Reading, ga
 	return nil
 }
 
-func (g *oneShard) FinishRead(context.Context, *gateway.Reading) (readgate.Document, error) {
-	doc := readgate.Document{}
+func (g *oneShard) FinishRead(context.Context, *gateway.Reading) (readgate.ShownDocument, error) {
+	doc := readgate.ShownDocument{}
 	doc.Exists, doc.Version, doc.ContentType, doc.Content = true, 123456, "text/markdown", g.text
 	return doc, nil
 }

@@ -253,7 +253,7 @@ type output struct {
 	about   any    // which is shown as one line of JSON
 	content []byte // UTF-8 text to follow that line, or nil
 	// unchecked, if it exists, is the version whose content that is, and may not be text after all.
-	unchecked readgate.Document
+	unchecked readgate.ShownDocument
 	// several, if set, stand in place of all that. Each is followed by a line break.
 	several []output
 }

@@ -83,7 +83,7 @@ func finishPart(question readgate.Question, hint string) func(*invocation) (outp
 	}
 }
 
-func showPart(asked *gateway.ReadRequest, r *gateway.Reading, doc readgate.Document, hint string) (output, *api.Problem) {
+func showPart(asked *gateway.ReadRequest, r *gateway.Reading, doc readgate.ShownDocument, hint string) (output, *api.Problem) {
 	if p := api.Unanswered(asked.Shard, asked.Question, r.Part); p != nil {
 		if p.Code == api.WrongFormat {
 			p.Detail += ` For the whole, set "whole" to true.`

@@ -122,11 +122,11 @@ func (m *message) commits() bool {
 
 // A heading is the first line of what read shows.
 type heading struct {
-	Shard    string            `json:"shard"`
-	Version  readgate.Position `json:"version"`
-	DiffFrom readgate.Position `json:"diff_from,omitzero"`
-	Part     *api.Part         `json:"part,omitzero"`
-	Hint     string            `json:"hint,omitzero"`
+	Shard    string         `json:"shard"`
+	Version  readgate.Shown `json:"version"`
+	DiffFrom readgate.Shown `json:"diff_from,omitzero"`
+	Part     *api.Part      `json:"part,omitzero"`
+	Hint     string         `json:"hint,omitzero"`
 	// These are set for content that is not text.
 	Encoding    string `json:"encoding,omitzero"`
 	ContentType string `json:"content_type,omitzero"`
@@ -168,7 +168,7 @@ func read(in *invocation) (output, *api.Problem) {
 		question = readgate.Outline.Of("")
 		rest = finishPart(question, outlineHint)
 	case args.Since.Position != 0:
-		return in.diff(args.Since.Position)
+		return in.diff(readgate.Shown(args.Since.Position))
 	}
 	if p = in.Caller.BeginRead(in.ctx, in.Round, in.Reading, gateway.ReadRequest{Shard: in.call.Shard, Question: question, Encoded: true}); p == nil {
 		in.rest = rest
@@ -190,13 +190,13 @@ func (in *invocation) finishRead() (output, *api.Problem) {
 }
 
 // isLikelyText bounds what is escaped in vain, since other bytes can grow sixfold. Most binary formats have a zero early on.
-func isLikelyText(doc *readgate.Document) bool {
+func isLikelyText(doc *readgate.ShownDocument) bool {
 	const maxBytes, startBytes = 64 << 10, 256
 	size := len(doc.Content)
 	return size > 0 && size <= maxBytes && !charset.Foreign(doc.ContentType) && bytes.IndexByte(doc.Content[:min(size, startBytes)], 0) < 0
 }
 
-func (in *invocation) diff(since readgate.Position) (output, *api.Problem) {
+func (in *invocation) diff(since readgate.Shown) (output, *api.Problem) {
 	in.Caller.GoAlone()
 	in.call.Action = Diff
 	doc, diff, p := in.Caller.Diff(in.ctx, in.call.Shard, since)
@@ -210,7 +210,7 @@ func (in *invocation) diff(since readgate.Position) (output, *api.Problem) {
 }
 
 // show returns the output for a whole version.
-func show(shard string, doc readgate.Document) (output, *api.Problem) {
+func show(shard string, doc readgate.ShownDocument) (output, *api.Problem) {
 	if !doc.Exists {
 		return output{}, api.Absent(shard)
 	}

@@ -75,7 +75,7 @@ func readFile(t *testing.T, path string) string {
 func TestFigures(t *testing.T) {
 	rejected := httpapi.Event{
 		Kind: httpapi.KindCommit, Code: api.StaleRead, Session: "s",
-		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.Stale{{Read: readgate.Read{Subject: readgate.Subject{Name: "a\"} 1\n"}, Carried: true}}}},
+		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.ShownRead{{Subject: readgate.Subject{Name: "a\"} 1\n"}, Carried: true}}},
 	}
 	text := scrape(t,
 		httpapi.Event{Kind: httpapi.KindRead, Duration: 25 * time.Millisecond, SentBytes: 7},

@@ -97,7 +97,7 @@ func (m *Monitor) noteSharing(e *httpapi.Event) {
 	// One agent seldom gets in its own way, but agents that share a name often do.
 	for i := range e.Outcome.Stale {
 		if s := &e.Outcome.Stale[i]; s.By == e.Session {
-			m.troubles.looksShared(e.Session, s.Name, s.Current, false)
+			m.troubles.looksShared(e.Session, s.Name, readgate.Position(s.Current), false)
 			return
 		}
 	}

@@ -41,11 +41,11 @@ func accept(session string) *httpapi.Event {
 	}
 }
 
-func stale(session string, version readgate.Position, carried bool) *httpapi.Event {
-	r := readgate.Read{Subject: readgate.Subject{Name: "plan"}, Version: version, Carried: carried}
+func stale(session string, version readgate.Shown, carried bool) *httpapi.Event {
+	r := readgate.ShownRead{Subject: readgate.Subject{Name: "plan"}, Version: version, Current: version + 1, Carried: carried}
 	return &httpapi.Event{
 		Kind: httpapi.KindCommit, Code: api.StaleRead, Began: time.Now(), Session: session,
-		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.Stale{{Read: r, Current: version + 1}}},
+		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.ShownRead{r}},
 	}
 }
 
@@ -135,7 +135,7 @@ func TestWhenASessionKeepsFailing(t *testing.T) {
 				if letter == 'n' {
 					version++
 				}
-				e := stale("agent", version, true)
+				e := stale("agent", version.Made(), true)
 				switch letter {
 				case 'u':
 					e = &httpapi.Event{Kind: httpapi.KindCommit, Session: "agent", Code: readgate.Unavailable}

@@ -73,7 +73,7 @@ func rejectionOf(e *httpapi.Event, known readgate.Position) Rejection {
 	}
 	for i := range min(len(o.Stale), maxCauses) {
 		s := &o.Stale[(oldest+i)%len(o.Stale)]
-		keep(Cause{s.Name, s.Listing, s.Version, s.Current, readgate.ShowSession(s.By), s.Carried, readgate.IsSystemSession(s.By)})
+		keep(Cause{s.Name, s.Listing, readgate.Position(s.Version), readgate.Position(s.Current), readgate.ShowSession(s.By), s.Carried, readgate.IsSystemSession(s.By)})
 	}
 	for _, shard := range o.Shards[:min(len(o.Shards), maxCauses)] {
 		keep(Cause{Name: shard})

@@ -13,7 +13,7 @@ func TestWhichLosersCouldNotWaitForTheirTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := quietMonitor(t)
 		lose := func(session string, version readgate.Position, held, patience time.Duration) *httpapi.Event {
-			e := stale(session, version, false)
+			e := stale(session, version.Made(), false)
 			e.Writes, e.Duration, e.Patience = []readgate.Write{{Shard: "plan"}}, held, patience
 			time.Sleep(held)
 			return e

@@ -72,7 +72,8 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 		s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
 	}
 	for _, counted := range standing.Reads {
-		if read := readOf(&counted); grant.MayRead(read.Name) {
+		stale := readgate.Stale{Read: readgate.Read{Subject: counted.Subject, Version: readgate.Position(counted.Version), Carried: counted.Carried}, Current: readgate.Position(counted.Current), By: counted.By}
+		if read := readOf(&stale); grant.MayRead(read.Name) {
 			s.Reads = append(s.Reads, read)
 		} else {
 			s.Hidden++

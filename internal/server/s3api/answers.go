@@ -23,7 +23,7 @@ func marshal(value any) []byte {
 }
 
 // etag returns the same tag as the plain API does. Clients take only 32 hexadecimal digits for an MD5.
-func etag(version readgate.Position) string {
+func etag(version readgate.Shown) string {
 	return `"` + strconv.FormatUint(uint64(version), 10) + `"`
 }
 
@@ -35,7 +35,7 @@ func Checksum(content []byte) string {
 }
 
 // Copied returns the answer to a CopyObject.
-func Copied(version readgate.Position, at time.Time) []byte {
+func Copied(version readgate.Shown, at time.Time) []byte {
 	return marshal(struct {
 		XMLName            xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
 		ETag, LastModified string

@@ -26,12 +26,12 @@ const (
 
 // A sample is one stale read of a losing commit, to be compared with what has become of its shard.
 type sample struct {
-	readgate.Stale
+	readgate.ShownRead
 	write  *readgate.Write // the loser's own, of that shard
 	counts [2]*Counts      // to add the finding to
 }
 
-func canCompare(s *readgate.Stale, w *readgate.Write) bool {
+func canCompare(s *readgate.ShownRead, w *readgate.Write) bool {
 	if s.Listing || s.Current == 0 || w == nil {
 		return !s.Listing && s.Current != 0
 	}
@@ -42,8 +42,8 @@ func canCompare(s *readgate.Stale, w *readgate.Write) bool {
 	return size <= maxWriteBytes
 }
 
-func newSample(s *readgate.Stale, w *readgate.Write, counts [2]*Counts) *sample {
-	kept := &sample{Stale: *s, counts: counts}
+func newSample(s *readgate.ShownRead, w *readgate.Write, counts [2]*Counts) *sample {
+	kept := &sample{ShownRead: *s, counts: counts}
 	kept.Name, kept.Question, kept.By = strings.Clone(s.Name), readgate.Question(strings.Clone(string(s.Question))), ""
 	if w != nil {
 		kept.write = &readgate.Write{Kind: w.Kind, Line: w.Line, Content: bytes.Clone(w.Content), Edits: slices.Clone(w.Edits)}
@@ -57,11 +57,11 @@ func (s *sample) compare(ctx context.Context, versions Versions) (found Counts, 
 	if s.Question != "" || s.Version == 0 { // it read only what has changed, or found no shard
 		return overlapped, 0
 	}
-	read, err := versions.Peek(ctx, s.Name, s.Version)
+	read, err := versions.PeekShown(ctx, s.Name, s.Version)
 	if err != nil {
 		return Counts{}, 0
 	}
-	current, err := versions.Peek(ctx, s.Name, s.Current)
+	current, err := versions.PeekShown(ctx, s.Name, s.Current)
 	if size = len(read.Content) + len(current.Content); err != nil {
 		return Counts{}, size
 	}

@@ -36,8 +36,8 @@ const (
 
 // A Loss is a commit that was rejected because of other sessions' work, or would have been but for observe mode.
 type Loss struct {
-	Stale    []readgate.Stale // by subject
-	Reserved []string         // for other writers
+	Stale    []readgate.ShownRead // by subject
+	Reserved []string             // for other writers
 	Writes   []readgate.Write
 	// NoTurn is set if a longer hold could have given its session a turn: that has lost twice running, or its hold ran out.
 	NoTurn bool
@@ -48,7 +48,7 @@ type Loss struct {
 
 // Versions is the part of a gateway that has shards' old content.
 type Versions interface {
-	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
+	PeekShown(ctx context.Context, shard string, version readgate.Shown) (readgate.ShownDocument, error)
 }
 
 // A Ledger is one node's. It is safe for concurrent use.
@@ -101,21 +101,21 @@ func (t *table) counts(s Subject) *Counts {
 func minuteOf(t time.Time) uint64 { return uint64(t.Unix() / 60) }
 
 // causes returns the loss's first stale read of each shard or listing. A reserved shard's has no versions.
-func (l *Loss) causes(room []readgate.Stale) []readgate.Stale {
+func (l *Loss) causes(room []readgate.ShownRead) []readgate.ShownRead {
 	for i, s := range l.Stale {
 		if len(room) < maxCauses && (i == 0 || s.Name != l.Stale[i-1].Name || s.Listing != l.Stale[i-1].Listing) {
 			room = append(room, s)
 		}
 	}
 	for _, shard := range l.Reserved[:min(len(l.Reserved), maxCauses-len(room))] {
-		room = append(room, readgate.Stale{Read: readgate.Read{Subject: readgate.Subject{Name: shard}}})
+		room = append(room, readgate.ShownRead{Subject: readgate.Subject{Name: shard}})
 	}
 	return room
 }
 
 // Add counts a loss. It keeps none of its memory.
 func (l *Ledger) Add(loss *Loss) {
-	causes, now := loss.causes(make([]readgate.Stale, 0, 4)), time.Now()
+	causes, now := loss.causes(make([]readgate.ShownRead, 0, 4)), time.Now()
 	if len(causes) == 0 {
 		return
 	}

@@ -16,16 +16,16 @@ import (
 // texts are the versions of any shard, from 1 on.
 type texts []string
 
-func (t texts) Peek(_ context.Context, _ string, version readgate.Position) (readgate.Document, error) {
+func (t texts) PeekShown(_ context.Context, _ string, version readgate.Shown) (readgate.ShownDocument, error) {
 	if int(version) > len(t) {
-		return readgate.Document{}, errors.New("it is no longer kept")
+		return readgate.ShownDocument{}, errors.New("it is no longer kept")
 	}
-	return readgate.Document{Exists: true, Version: version, Content: []byte(t[version-1])}, nil
+	return readgate.ShownDocument{Exists: true, Version: version, Content: []byte(t[version-1])}, nil
 }
 
-func stale(names ...string) (list []readgate.Stale) {
+func stale(names ...string) (list []readgate.ShownRead) {
 	for _, name := range names {
-		list = append(list, readgate.Stale{Read: readgate.Read{Subject: readgate.Subject{Name: name}, Version: 1}, Current: 2})
+		list = append(list, readgate.ShownRead{Subject: readgate.Subject{Name: name}, Version: 1, Current: 2})
 	}
 	return list
 }

@@ -20,7 +20,7 @@ func TestEveryDiffOfTheServersGivesItsVersion(t *testing.T) {
 	}
 	for range 5000 {
 		old, next := text(), text()
-		diff, _ := api.Unified("s", readgate.Document{Content: []byte(old)}, readgate.Document{Content: []byte(next)})
+		diff, _ := api.Unified("s", readgate.ShownDocument{Content: []byte(old)}, readgate.ShownDocument{Content: []byte(next)})
 		if got := (&history.JSONChange{Diff: diff}).On(old); diff != "" && got != next {
 			t.Fatalf("%q on %q makes %q, and not %q", diff, old, got, next)
 		}

@@ -149,7 +149,7 @@ func (c caller) insist(request func(context.Context, *gateway.Gateway) error) (c
 func (c caller) fetch(session, shard string) (version readgate.Position) {
 	c.insist(func(ctx context.Context, g *gateway.Gateway) error {
 		doc, _, err := g.Read(ctx, gateway.ReadRequest{Session: session, Shard: shard, Head: true})
-		version = doc.Version
+		version = readgate.Position(doc.Version)
 		return err
 	})
 	return version

@@ -104,7 +104,7 @@ func (l *launcher) awaitAnswer() {
 func (l *launcher) isDoomed() (doomed bool) {
 	pick(l.hosts...).call(serverDeadline, func(ctx context.Context, n *node.Node) {
 		standing, _ := n.Gateway().Standing(ctx, l.session)
-		doomed = standing.Pruned || slices.ContainsFunc(standing.Reads, func(r readgate.Stale) bool { return r.Current > r.Version })
+		doomed = standing.Pruned || slices.ContainsFunc(standing.Reads, func(r readgate.ShownRead) bool { return r.Current > r.Version })
 	})
 	return doomed
 }
