@@ -51,8 +51,7 @@ func TestContractBeforeAnUpgradeIsFinal(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		c := nodetest.Start(t, nodetest.Options{})
-		c.Nodes[0].Gateway().Directory.Speak(7)
+		c := nodetest.Start(t, nodetest.Options{Version: 7})
 		c.Script().Run(string(lines))
 	})
 }

@@ -3,6 +3,7 @@
 package nodetest
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -25,6 +26,8 @@ import (
 type Options struct {
 	Nodes, Replicas int // Replicas defaults to 3, or to Nodes if that is less
 	MaxReads        int
+	// Version is the one that the cluster speaks, as before an upgrade is finalized. The default is the newest.
+	Version cluster.Version
 	// Found, if set, may change the cluster's settings before it is founded.
 	Found func(*cluster.Settings)
 	// Configure, if set, may change each node's configuration before it starts.
@@ -77,6 +80,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		options.Found(&settings)
 	}
 	genesis := placement.Genesis(founders, 16, settings)
+	genesis.Version = cmp.Or(options.Version, genesis.Version)
 	for i, founder := range founders {
 		c.Disks, c.notes = append(c.Disks, vfs.NewCrashableMem()), append(c.notes, make([]byte, raftlog.NoteBytes))
 		if err := node.Format(c.Disks[i], "/data", "test", founder.ID, genesis); err != nil {
