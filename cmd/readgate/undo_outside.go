@@ -17,20 +17,17 @@ import (
 	"readgate/internal/server/operator"
 )
 
-// maxCommitsAsked is how many of a shard's last commits have their reads looked at, beside its first. In scope session the last has all.
-const maxCommitsAsked = 64
-
 // outsideSources returns the shards that the session had read when it wrote some holders, and that may have lost text for good.
 func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardRevert) ([]*shardRevert, error) {
 	writers := map[readgate.Position][]*shardRevert{}
 	for _, s := range holders {
-		for _, position := range append([]readgate.Position{s.made[0]}, s.made[max(1, len(s.made)-maxCommitsAsked):]...) {
+		for _, position := range s.made {
 			writers[position] = append(writers[position], s)
 		}
 	}
-	own := map[string]bool{}
+	own := map[string]*shardRevert{}
 	for _, s := range r.shards {
-		own[s.first.Shard] = true
+		own[s.first.Shard] = s
 	}
 	var mu sync.Mutex
 	read, sessions := map[string]*shardRevert{}, map[string]bool{}
@@ -41,11 +38,11 @@ func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardReve
 		defer mu.Unlock()
 		sessions[grounds.Session] = true
 		for _, input := range grounds.Reads {
-			if input.Listing || input.Read == 0 || own[input.Name] {
+			if input.Listing || input.Read == 0 {
 				continue
 			}
 			if read[input.Name] == nil {
-				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}}
+				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}, inside: own[input.Name]}
 			}
 			source := read[input.Name]
 			if source.readers = append(source.readers, writers[position]...); !slices.Contains(source.displaced, input.Read) {
@@ -77,15 +74,20 @@ func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[
 	}
 	versions := history.Versions
 	for i, v := range versions[:len(versions)-1] {
-		if sessions[v.By] && slices.Contains(s.displaced, v.Version) {
+		if sessions[v.By] && !slices.Contains(s.displaced, versions[i+1].Version) {
 			s.displaced = append(s.displaced, versions[i+1].Version)
 		}
 	}
-	s.displaced = slices.DeleteFunc(s.displaced, func(v readgate.Position) bool { return v >= versions[0].Version })
+	s.displaced = slices.DeleteFunc(s.displaced, func(v readgate.Position) bool { return v >= versions[0].Version || s.inside.covers(v) })
 	if len(s.displaced) > 0 && versions[0].Deleted {
 		s.State = operator.UndoGone
 	} else if len(s.displaced) > 0 {
 		s.State = operator.UndoOvertaken
 	}
 	return nil
+}
+
+// covers reports whether the changes to a shard that are being reverted, if any, made or replaced a version.
+func (s *shardRevert) covers(version readgate.Position) bool {
+	return s != nil && (slices.Contains(s.made, version) || slices.Contains(s.displaced, version))
 }

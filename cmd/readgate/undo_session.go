@@ -52,6 +52,7 @@ type shardRevert struct {
 	// movedTo may have its lost text. origins are the deleted shards that it is the new name of.
 	movedTo, origins []*shardRevert
 	readers          []*shardRevert // of an outside shard: those that were written after a read of it
+	inside           *shardRevert   // of an outside shard: the session's changes to it that the revert covers, if any
 
 	heldBy   string // the shard that is left, if this one is undoHeld
 	isSource bool   // it is held because it was moved, and not because it may have another's text
@@ -114,6 +115,9 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 	if len(planned) > 0 && !r.confirmed(len(planned)) {
 		return errors.New("nothing was changed")
 	}
+	if err := r.linkOutside(ctx); err != nil { // a source may have lost its text while the operator read the plan
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
 	if err := r.apply(ctx); err != nil {
 		return fmt.Errorf("it stopped after reverting %s; run it again for the rest: %w", count(len(inState(planned, operator.UndoDone)), "shard"), err)
 	}
@@ -164,11 +168,10 @@ func (r *sessionRevert) plan(ctx context.Context) error {
 		s.Undo = operator.Undo{State: operator.UndoOvertaken, Version: s.intruder, By: other.Session}
 		return err
 	})
-	if err == nil {
-		err = r.linkByText(ctx)
+	if err != nil {
+		return err
 	}
-	holdLinked(slices.Concat(r.shards, r.outside))
-	return err
+	return r.linkByText(ctx)
 }
 
 // apply reverts the shards for which that is possible, and sets their states to what happened.

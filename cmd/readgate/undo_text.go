@@ -23,12 +23,19 @@ func (r *sessionRevert) linkByText(ctx context.Context) error {
 		return err
 	}
 	link(r.shards, r.shards)
+	return r.linkOutside(ctx)
+}
+
+// linkOutside looks among the shards that the session had read for the sources of the text that is still unexplained.
+// It then holds all that depends on a shard that is left.
+func (r *sessionRevert) linkOutside(ctx context.Context) error {
 	unexplained := slices.DeleteFunc(inState(r.shards, operator.UndoPossible), func(s *shardRevert) bool { return len(s.gained) == 0 })
 	var err error
 	if r.outside, err = r.outsideSources(ctx, unexplained); err == nil {
 		err = inParallel(ctx, r.outside, r.compare)
 	}
 	link(r.outside, unexplained)
+	holdLinked(slices.Concat(r.shards, r.outside))
 	return err
 }
 
@@ -62,7 +69,8 @@ func link(sources, holders []*shardRevert) {
 		})
 		for _, source := range found {
 			source.Doc.movedTo = append(source.Doc.movedTo, s)
-			if source.Mostly && source.Doc.last.Deleted && s.target() == 0 && s.origins == nil {
+			// A shard that goes back has one origin, or an archive of many tasks would be too much for one commit.
+			if source.Mostly && source.Doc.last.Deleted && s.target() == 0 && (s.origins == nil || slices.Contains(leftStates, s.State)) {
 				s.origins = append(s.origins, source.Doc)
 			}
 			paired[source.Doc]++
@@ -95,7 +103,10 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 		now, _ = text(s.version)
 		s.gained = now.Without(before)
 	}
-	if s.readers != nil || s.State == operator.UndoOvertaken {
+	switch goesBack := s.inside != nil && s.inside.State == operator.UndoPossible; {
+	case goesBack && s.inside.target() != 0:
+		now, _ = text(s.inside.target())
+	case !goesBack && (s.readers != nil || s.State == operator.UndoOvertaken):
 		now, _ = text(0)
 	}
 	s.lost.Text = before.Without(now)

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Only the reads of a shard's creating commit were looked at, and only sources that were deleted now.
 
-**Fix.** Any shard with unexplained text has the reads of its first and its last 64 commits looked at. Any of those that has changed may be a source.
+**Fix.** Any shard with unexplained text has the reads of its commits looked at. Any of those that has changed may be a source.
 
-**Cost.** A call for each such commit, and for each shard read. In scope `commit`, a copy in an earlier commit of a shard with over 65 is missed.
+**Cost.** A call for each such commit, and for each shard read. A first form looked at 65 commits at most, and [missed a paste](revert-misses-paste-in-busy-shard.md).
 
 **Test.** `TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource` in `cmd/readgate`.

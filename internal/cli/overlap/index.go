@@ -9,7 +9,7 @@ import (
 const (
 	// maxRare is the most documents that may have lost a piece which is to tell them apart. A piece that more have lost is boilerplate.
 	maxRare = 64
-	// alwaysCompared is how many of the likeliest sources are compared in full, however few rare pieces they share.
+	// alwaysCompared is how many of the likeliest sources may be compared in vain, however few rare pieces they share.
 	alwaysCompared = 8
 )
 
@@ -49,14 +49,16 @@ func (x *Index[D]) Sources(gained Text, prefer func(a, b D) int) (sources []Sour
 	rest = gained
 	try := func(doc D) {
 		loss := x.losses[doc]
-		shared, needed, certain := 0, cmp.Or(loss.Of, min(len(loss.Text), len(gained))), false
+		shared, explained, certain := 0, 0, false
 		for _, p := range loss.Text {
 			if rest.has(p) {
 				shared, certain = shared+1, certain || p&kindMask > shortLine || p&kindMask == shortLine && loss.Of == 0
+			} else if gained.has(p) {
+				explained++ // by an earlier source, so it speaks neither for this one nor against it
 			}
 		}
-		if certain || shared > 0 && 3*shared >= needed {
-			sources, rest = append(sources, Source[D]{doc, 3*shared >= len(loss.Text)}), rest.Without(loss.Text)
+		if certain || shared > 0 && 3*shared >= cmp.Or(loss.Of, min(len(loss.Text), len(gained)))-explained {
+			sources, rest = append(sources, Source[D]{doc, 3*shared >= len(loss.Text)-explained}), rest.Without(loss.Text)
 		}
 	}
 	counts, sharesLine := map[D]int{}, map[D]bool{}
@@ -70,7 +72,7 @@ func (x *Index[D]) Sources(gained Text, prefer func(a, b D) int) (sources []Sour
 	}
 	likeliest := slices.SortedFunc(maps.Keys(counts), func(a, b D) int { return cmp.Or(counts[b]-counts[a], prefer(a, b)) })
 	for i, doc := range likeliest {
-		if i < alwaysCompared || sharesLine[doc] || 3*counts[doc] >= min(len(x.losses[doc].Text), len(gained)) {
+		if i < len(sources)+alwaysCompared || sharesLine[doc] || 3*counts[doc] >= min(len(x.losses[doc].Text), len(gained)) {
 			try(doc)
 		}
 	}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+)
+
+func formTask(id int) string {
+	return fmt.Sprintf(`{"kind": "invoice", "team": "finance", "state": "open", "note": "pay this by the end of the month", "id": "%d"}`, id)
+}
+
+// mergeTasks has the rogue replace two tasks of one form with a batch on one line.
+func mergeTasks(t *testing.T) {
+	t.Helper()
+	serveInMemory(t, nil)
+	for _, id := range []int{71, 72} {
+		typeIn(t, formTask(id), "", "put", fmt.Sprint("open/", id))
+		act(t, "rogue", "DELETE", fmt.Sprint("open/", id), "")
+	}
+	act(t, "rogue", "PUT", "batch", "["+formTask(71)+", "+formTask(72)+"]")
+}
+
+func TestARevertKeepsEachOfSomeMergedTasks(t *testing.T) {
+	for _, reused := range []string{"open/71", "open/72"} {
+		t.Run(reused, func(t *testing.T) {
+			mergeTasks(t)
+			act(t, "bob", "PUT", reused, "Something else.")
+			typeIn(t, "", "batch [^\n]*LEAVE: it may have been moved", revertRogue...)
+			expectShards(t, map[string]string{"batch": "71.*72"})
+		})
+	}
+}
+
+func TestARevertReopensNoTaskOfAFinishedBatch(t *testing.T) {
+	mergeTasks(t)
+	moveAs(t, "bob", "batch", "done")
+	typeIn(t, "", "Reverted 0 shards", revertRogue...)
+}
+
+func TestARevertKeepsACopyFromASourceThatTheSessionAlsoWrote(t *testing.T) {
+	for _, wroteFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("first=", wroteFirst), func(t *testing.T) {
+			serveInMemory(t, nil)
+			if wroteFirst {
+				act(t, "rogue", "PUT", "open", "Hello.\n")
+				resetRogue(t)
+			}
+			act(t, "bob", "PUT", "open", undoneTask)
+			commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+			act(t, "bob", "PUT", "open", "Order the food.\n")
+			if resetRogue(t); !wroteFirst {
+				act(t, "rogue", "PUT", "open", "Order no food.\n")
+			}
+			typeIn(t, "", "doing [^\n]*LEAVE: it may have been moved from open", revertRogue...)
+			expectShards(t, map[string]string{"doing": "Book the hall", "open": "Order the food"})
+		})
+	}
+}
+
+func resetRogue(t *testing.T) {
+	t.Helper()
+	expectAnswer(t, http.MethodDelete, os.Getenv("READGATE_URL")+"/s/rogue/v1/session", "", http.StatusNoContent)
+}
+
+func TestARevertKeepsAPasteThatManyCommitsFollowed(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	act(t, "rogue", "PUT", "log", "# Log\n")
+	commitAs(t, "rogue", fmt.Sprintf(`{"shard": "log", "append": %q}`, undoneTask), "open")
+	resetRogue(t)
+	for range 70 {
+		commitAs(t, "rogue", `{"shard": "log", "append": "tick\n"}`, "log")
+	}
+	act(t, "bob", "DELETE", "open", "")
+	typeIn(t, "", "moved from open.*Reverted 0 shards", revertRogue...)
+}
+
+func TestARevertKeepsACopyWhoseSourceGoesAfterItsPlan(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+	root := rootCommand()
+	root.SetArgs(revertRogue)
+	root.SetIn(strings.NewReader(""))
+	root.SetOut(&onWrite{first: func() { act(t, "bob", "DELETE", "open", "") }})
+	must(t, root.ExecuteContext(t.Context()))
+	expectShards(t, map[string]string{"doing": "Book the hall"})
+}
+
+func TestARevertKeepsTextThatWasCutBeforeAnothersChange(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	act(t, "rogue", "PUT", "open", "")
+	changed := act(t, "bob", "PUT", "open", "Order the food.\n")
+	resetRogue(t)
+	commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, undoneTask), "open")
+	typeIn(t, "", "moved from open.*Reverted 0 shards", "revert", "--session", "rogue", "--since", changed)
+}
