@@ -66,8 +66,12 @@ func cannotMove(shard string, of *readgate.Refusal) *readgate.Refusal {
 	if advice := strings.LastIndex(cause, ": "); advice > 0 {
 		cause = cause[:advice]
 	}
+	remedy := "correct, shorten or delete that shard"
+	if of.Code == readgate.OverQuota { // the shard may be sound, and the folder just full
+		remedy = "finish the work that is in that folder"
+	}
 	return &readgate.Refusal{Code: of.Code, Detail: fmt.Sprintf(
-		"Nothing was taken, because %q cannot be moved [%s]: correct, shorten or delete that shard, or stop and tell your operator.", shard, cause)}
+		"Nothing was taken, because %q cannot be moved [%s]: %s, or stop and tell your operator.", shard, cause, remedy)}
 }
 
 // wasPassedOver reports whether a candidate has been refused, and is unchanged.

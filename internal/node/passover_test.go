@@ -54,3 +54,11 @@ func TestATakePassesOverATaskThatIsOverAQuota(t *testing.T) {
 		s.wantTakeToName(readgate.OverQuota, `: This commit would take "doing/"`)
 	})
 }
+
+func TestATakeIntoAFullFolderAdvisesNoHarmToATask(t *testing.T) {
+	playOn(t, []int{1}, nil, func(s *stage) {
+		s.set("quota", "doing/=5B")
+		s.Run(`boss put open/a book + put doing/b cook => accepted v1`)
+		s.wantTakeToName(readgate.OverQuota, `]: finish the work that is in that folder,`)
+	})
+}
