@@ -24,6 +24,16 @@ The agent's next commit waits up to 250 ms for this, as it does for any proof.
 
 rclone closes a connection that has been idle for a minute, and carries on. So a read that is over 50 s old at the end replaces nothing.
 
+## A listing that may be hidden
+
+Following runs was not enough. A dry run, a run [whose upload is refused](bugs/refused-upload-forgives-listing.md) and one that [closes its connection midway](bugs/closed-connection-taken-for-runs-end.md) all look like `lsf`, and the agent never heard of the change.
+So the third option above is used as well, in a form that needs no new format. A commit that was decided after the folder's last change was rejected for it, and the leader gives each read the position of the last decision.
+A listing that may be hidden replaces a stale one only if that is so, or if a download from the folder follows it. That is every listing of rclone's, and those with no delimiter of s3cmd and version 1 of the AWS CLI.
+
+An honest `rclone lsf` then costs one rejection if the folder has changed since the session's last commit. In a busy folder the window for a conflict starts at the rejection, and not at the listing.
+
+A commit at the node that is settling an ended run waits for that, however long it takes, so the next command needs no pause.
+
 ## What was tried
 
 We ran rclone 1.60.1, the AWS CLI 2.9.19 and s3cmd 2.3.0 through a relay that gave each connection to the next of three nodes. Nine commands of the CLI and five of s3cmd each met a task that had been changed, and one that had been deleted.
@@ -31,10 +41,10 @@ None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a
 
 ## What is left
 
-- A run that writes nothing, such as a `sync` with nothing to upload, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must. Only version 2 of the AWS CLI tells them apart.
-- A write that is refused with no decision, as for its size, leaves such a run too.
-- A run that is killed while its write is waiting those 250 ms has ended with no decision. If that write has a key, it can pass.
-- s3cmd closes a connection that has been idle for 5 s, which looks like its end.
+- After a rejection, a run that writes nothing, such as a dry run, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must. Only version 2 of the AWS CLI tells them apart.
+- With `--no-connection-pooling`, s3cmd's `sync` after a rejection sends what `ls --recursive` and then `put` do, on as many connections. Its `get --delete-after-fetch` sends what `get` and then `del` do. The two commands must pass.
+- After a rejection, a run whose only write is refused with no decision, at another node than it listed at, counts as one that writes nothing.
+- A run that is killed while its write is waiting those 250 ms on another connection has ended with no decision. If that write has a key, it can pass.
 - A long-lived rclone, as under `mount`, never ends its run. Its stale reads are cleared by a separate `rclone cat` or `lsf`.
 - Behind an HTTP proxy a connection's end means nothing, so the first design is kept there, for rclone alone.
 - A program of one's own that lists and does not look is a model that lists and does look, as far as a node can tell.

@@ -5,9 +5,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/recent"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -29,11 +31,20 @@ const (
 // that only once the run has ended, and only if no commit of its session has been decided meanwhile, at any node.
 type Command struct {
 	DeliveryLog
-	// Transfers is set if the run shows only what it copies. Its listing then replaces nothing unless it downloads from that folder.
-	Transfers bool
+	// MaxExit, if set, is how soon after its last answer a run closes its connection as it ends.
+	// It is for tools that also close one that has been idle, and carry on.
+	MaxExit time.Duration
 
-	proved []Receipt
+	proved   []Receipt
+	wrote    bool
+	answered time.Time
 }
+
+// NoteWrite says that the run has tried to write. That voids its reads even if the write is refused with no decision.
+func (c *Command) NoteWrite() { c.wrote = true }
+
+// NoteAnswer says that an answer has been written.
+func (c *Command) NoteAnswer() { c.answered = time.Now() }
 
 // Settle implements DeliveryLog.
 func (c *Command) Settle(r Receipt, delivered bool) {
@@ -47,33 +58,88 @@ func (c *Command) Settle(r Receipt, delivered bool) {
 // End settles the reads. ended is false if the run may be going on without this connection. It does not block.
 func (c *Command) End(ended bool) {
 	var shown []Receipt
+	lingered := c.MaxExit > 0 && time.Since(c.answered) > c.MaxExit
 	for _, r := range c.proved {
-		if ended && time.Since(r.placedAt) < maxCommandTime {
+		if lingered && r.sight == MaybeSeen {
+			r.sight = Unseen
+		}
+		if ended && !c.wrote && time.Since(r.placedAt) < maxCommandTime {
 			shown = append(shown, r)
 		} else {
 			c.DeliveryLog.Settle(r, false)
 		}
 	}
 	if c.proved = nil; shown != nil {
-		go c.SettleUnlessDecided(shown, c.Transfers)
+		c.SettleUnlessDecided(shown)
 	}
 }
 
-// SettleUnlessDecided settles each read as delivered if its session is sure to have had no decision since, and else as failed.
-// With needsFetch a listing also fails unless the session has since fetched a shard beneath it.
-func (g *Gateway) SettleUnlessDecided(receipts []Receipt, needsFetch bool) {
-	ctx, cancel := context.WithTimeout(g.Sequencer.Running(), maxDecidedWait)
-	defer cancel()
-	type past struct{ decided, asOf readgate.Position }
-	pasts := map[readgate.ID]past{}
-	for _, r := range receipts {
-		p, known := pasts[r.session]
-		if !known {
-			p.decided, p.asOf = g.lastDecided(ctx, r)
-			pasts[r.session] = p
-		}
-		g.Settle(r, p.decided < r.again.First && (!needsFetch || !r.read.Subject.Listing || g.fetchedBeneath(ctx, r, p.asOf)))
+// toolRuns is what a node knows of each session's tools, over all their connections.
+type toolRuns struct {
+	mu       sync.Mutex
+	settling map[readgate.ID]int // counts the reads that SettleUnlessDecided is at work on. A commit waits for those
+	wrote    recent.Map[readgate.ID, time.Time]
+}
+
+func (r *toolRuns) addSettling(receipts []Receipt, n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.settling == nil {
+		r.settling = map[readgate.ID]int{}
 	}
+	for i := range receipts {
+		id := receipts[i].session
+		if r.settling[id] += n; r.settling[id] == 0 {
+			delete(r.settling, id)
+		}
+	}
+}
+
+func (r *toolRuns) isSettling(session readgate.ID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.settling[session] > 0
+}
+
+func (r *toolRuns) wroteAfter(read *Receipt) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	wrote, _ := r.wrote.Get(read.session)
+	return wrote.After(read.arrived)
+}
+
+// NoteToolWrite is Command.NoteWrite for the run's other connections to this node.
+func (g *Gateway) NoteToolWrite(session string) {
+	g.runs.mu.Lock()
+	defer g.runs.mu.Unlock()
+	g.runs.wrote.Put(readgate.SessionID(session), time.Now())
+}
+
+// SettleUnlessDecided settles each read as delivered if its session is sure to have had no decision since, and else as failed.
+// A listing that is Unseen also needs a later fetch from its folder, by which a download shows what is new. It does not block.
+func (g *Gateway) SettleUnlessDecided(receipts []Receipt) {
+	g.runs.addSettling(receipts, 1)
+	go func() {
+		defer g.runs.addSettling(receipts, -1)
+		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), maxDecidedWait)
+		defer cancel()
+		type past struct{ decided, asOf readgate.Position }
+		pasts := map[readgate.ID]past{}
+		for _, r := range receipts {
+			p, known := pasts[r.session]
+			if !known {
+				p.decided, p.asOf = g.lastDecided(ctx, r)
+				pasts[r.session] = p
+			}
+			if r.sight == Unseen && g.fetchedBeneath(ctx, r, p.asOf) {
+				r.sight = Seen
+			}
+			g.Settle(r, p.decided < r.again.First && !g.runs.wroteAfter(&r))
+		}
+		for id := range pasts {
+			_, _ = g.latestView(ctx, id) // which comes after that news. If it fails, commits just wait no longer
+		}
+	}()
 }
 
 // fetchedBeneath reports whether a listing's session is known to have fetched one of its shards since, by some position.

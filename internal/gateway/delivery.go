@@ -27,7 +27,8 @@ type DeliveryLog interface {
 	AnnounceProof(Receipt)
 	Settle(r Receipt, delivered bool)
 	TakeBack(Receipt)
-	SettleUnlessDecided(receipts []Receipt, needsFetch bool)
+	SettleUnlessDecided([]Receipt)
+	NoteToolWrite(session string)
 }
 
 // A Delivery is the reads that one answer shows, until they are settled. The zero value has none.

@@ -64,6 +64,7 @@ type Gateway struct {
 	lookouts       lookouts
 	texts          texts
 	unechoed       unechoed
+	runs           toolRuns
 	answered       answeredInQuarantine
 
 	largeSearches, largeChecks *largeSearches // a commit does not wait behind searches

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 
 	"readgate"
 	"readgate/internal/base/timing"
@@ -49,7 +50,15 @@ func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
 // folderChanged reports whether the oldest listing that this one may replace is stale.
 // A listing's version is when it was read, so only its folder can tell.
 func (r *Reading) folderChanged(ctx context.Context, sessionName string, stake session.Stake) bool {
+	return r.folderVersion(ctx, sessionName, stake) > stake.Oldest
+}
+
+// folderVersion returns the position of the last change that counts against the oldest listing. In doubt that is later than any.
+func (r *Reading) folderVersion(ctx context.Context, sessionName string, stake session.Stake) readgate.Position {
 	asker := askerOf(sessionName, stake.Inherited, readgate.Read{Subject: r.read.Subject, Version: stake.Oldest}, r.again.First)
 	head, err := r.g.Partitions.Head(ctx, r.read.Subject, asker, r.again.First)
-	return err != nil || head.Version > stake.Oldest
+	if err != nil {
+		return math.MaxInt64
+	}
+	return head.Version
 }

@@ -376,5 +376,6 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	page.Position, r.read.Reach = r.result.Position, request.reach(page)
 	r.describe(r.result.Position) // a listing's version is when it was read
 	r.weigh(func(stake session.Stake) bool { return r.folderChanged(ctx, request.Session, stake) })
+	r.sight = r.judgeSight(ctx, &request)
 	return page, r.Receipt, nil
 }

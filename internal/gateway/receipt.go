@@ -26,6 +26,8 @@ type Receipt struct {
 	alone           bool              // the read is known to replace nothing
 	// needsProof is set if the read may help only once its client has shown that it took the answer.
 	needsProof bool
+	// sight is set for a tool's listing that would replace a stale one. It replaces nothing while that is Unseen.
+	sight Sight
 	// The request came no earlier than arrived, and its latest record counts from placedAt. round is how long its first record took.
 	arrived, placedAt time.Time
 	round             time.Duration
@@ -115,7 +117,7 @@ func (g *Gateway) AnnounceProof(r Receipt) {
 // Most reads have nothing to replace, and then the log need not hear of it.
 func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
-	case !delivered:
+	case !delivered, receipt.sight == Unseen:
 		g.retract(receipt, event.KindBroken)
 	case receipt.read.Reach != nil, receipt.read.Answer != "", !receipt.alone:
 		// It replaces only what was decided before the request came (rule 4), however long that then waited.

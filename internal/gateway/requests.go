@@ -45,6 +45,8 @@ type ListRequest struct {
 	Stem string
 	// Shallow is set if the session will be shown each subfolder as one name, and go on after all that is in it.
 	Shallow bool
+	// Sight says whether a model will see the names.
+	Sight Sight
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 	// Arrived is as in a ReadRequest.

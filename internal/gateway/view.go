@@ -92,7 +92,12 @@ func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeW
 	if err != nil || !view.Unsettled {
 		return view, err
 	}
-	for p := g.newTimeout(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
+	for p := g.newTimeout(); err == nil && view.Unsettled && view.Outcome == nil; {
+		if g.runs.isSettling(request.Session) { // the delay is this node's own, and not the client's
+			p = g.newTimeout()
+		} else if !g.lasts(p) {
+			break
+		}
 		beforeWaiting()
 		if err = pause(ctx); err == nil {
 			again := request

@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** It is spelled by its exact value first. A `requestId` that no call can have, such as `null`, gets 400 in place of 202.
 
+That first fix missed the string `"12.0"`, as the independent test of it found. A notice now cancels by its text and by its value, where those differ. To hash such a string by its value would have lost its cancellations while builds are mixed.
+
 **Cost.** Plain integers and strings hash as before. While builds are mixed, a call whose own ID is spelled like `12.0` can be cancelled only at a node of the build that served it.
 
 **Test.** `TestACancellationNamesItsCallByValue` in `internal/server/httpapi`.

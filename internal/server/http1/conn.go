@@ -71,6 +71,7 @@ type Conn struct {
 	watch   watch
 
 	onEnd     func(byClient bool) // see OnEnd
+	cut       atomic.Bool         // this side has closed the socket, which HungUp cannot tell from the other
 	dismissed bool                // an answer has said that it is the last
 
 	pending  []byte   // has been taken from the stream, and not yet used
@@ -206,7 +207,7 @@ func (c *Conn) rest() bool {
 func (c *Conn) end() {
 	c.report(Unknown)
 	if c.onEnd != nil {
-		c.onEnd(!c.dismissed && c.HungUp())
+		c.onEnd(!c.dismissed && c.HungUp() && !c.cut.Load())
 	}
 	c.owner.Idle()
 	finish := func(closed net.Conn) {
@@ -227,7 +228,7 @@ func (c *Conn) OnEnd(f func(byClient bool)) { c.onEnd = f }
 // closeIfIdle spares a connection whose request has arrived, and is yet to be read.
 func (c *Conn) closeIfIdle() {
 	if !socket.Readable(c.socket) && c.state.CompareAndSwap(idle, closed) {
-		_ = c.socket.Close()
+		_ = c.Close()
 	}
 }
 
@@ -243,7 +244,10 @@ func (c *Conn) Prefetch() {
 }
 
 // Close cuts the connection, so that its request fails. It may be called from any goroutine.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	c.cut.Store(true)
+	return c.socket.Close()
+}
 
 // SetUnhurried lifts the limit on the time for a whole request, and lengthens that for its answer, or undoes that.
 func (c *Conn) SetUnhurried(unhurried bool) { c.unhurried = unhurried }

@@ -27,10 +27,11 @@ type conn struct {
 	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
 	hidden  *arrival.Hidden // see filing.go
 
-	peer    identity.Peer
-	command atomic.Pointer[gateway.Command] // set if the connection is a tool's; see s3tools.go
-	absent  string                          // see reportDeleted
-	last    string                          // see startsOver
+	peer     identity.Peer
+	command  atomic.Pointer[gateway.Command] // set if the connection is a tool's; see s3tools.go
+	notS3cmd bool                            // see noteRejection
+	absent   string                          // see reportDeleted
+	last     string                          // see startsOver
 
 	nextPage time.Time // see pageGap
 }

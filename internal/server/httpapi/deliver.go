@@ -54,6 +54,9 @@ func (x *exchange) writeLast() delivery.Write {
 // settle settles an answer's reads, and leaves them with the connection until that shows whether the client took the answer.
 func (c *conn) settle(caller *api.Caller) {
 	if caller.Delivery.Pending() {
+		if command := c.command.Load(); command != nil {
+			command.NoteAnswer()
+		}
 		c.Watch(func() { caller.Delivery.Settle(caller.Gateway, &c.watched) })
 	}
 }

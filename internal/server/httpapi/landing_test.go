@@ -54,6 +54,8 @@ func TestAPostAtAMountReplacesNoCollection(t *testing.T) {
 	s.do("GET", "/s/bob/api/tasks", "").ok()
 	s.do("POST", "/s/bob/api/tasks", "3").want(422, readgate.AmbiguousWrite)
 	s.do("POST", "/s/bob/api/tasks", "3", "If-Match: *").want(422, readgate.AmbiguousWrite)
+	s.do("POST", "/s/bob/api/tasks", "3", "If-Match: *, *").want(422, readgate.AmbiguousWrite)
+	s.do("POST", "/s/bob/api/tasks", "3", `If-Match: "1"`, "If-Match: *").want(422, readgate.AmbiguousWrite)
 	equal(t, "the list", s.do("GET", annsShards+"tasks", "").body, "[1, 2]")
 }
 
@@ -122,7 +124,7 @@ func TestACancellationNamesItsCallByValue(t *testing.T) {
 	s := serveNodes(t)[0]
 	s.makeStale()
 	for id, spelling := range map[string]string{
-		"12": "12.0", "13.0": "13", "1400": "1.4E+3", "0": "-0.0", "1.5": "15e-1", "16": `"16"`, `"é"`: `"\u00e9"`, "9007199254740993": "9007199254740993.0",
+		"12": "12.0", "17": `"17.0"`, `"18.0"`: "18.0", "19.0": `"19.0"`, "13.0": "13", "1400": "1.4E+3", "0": "-0.0", "1.5": "15e-1", "16": `"16"`, `"é"`: `"\u00e9"`, "9007199254740993": "9007199254740993.0",
 	} {
 		s.postMCP(`{"jsonrpc": "2.0", "id": ` + id + `, "method": "tools/call", "params": {"name": "read", "arguments": ` + readBudget + `}}`).ok()
 		s.postMCP(fmt.Sprintf(notice, spelling)).want(202, "")

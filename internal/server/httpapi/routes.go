@@ -27,11 +27,15 @@ func (x *exchange) route() *api.Problem {
 	if x.event.Kind != KindRead && x.event.Kind != KindCommit && x.event.Kind != KindMCP {
 		x.GoAlone() // the others have no use for the round, and some take long
 	}
-	if p == nil && x.event.Kind != KindPublic {
+	matched := p == nil
+	if matched && x.event.Kind != KindPublic {
 		p = x.admit()
 	}
 	if p == nil {
 		p = handle(x)
+	}
+	if p != nil && x.target.s3 != nil {
+		x.noteRefusedWrite(matched)
 	}
 	if p != nil && p.Code == readgate.Overloaded && x.mayBeNotice() {
 		p = x.takeNotice(p)

@@ -35,13 +35,15 @@ type s3Request struct {
 	fromRclone      bool
 	mayBeRclone     bool // also under another name
 	fromS3cmd       bool
+	nameless        bool
+	toolWrites      bool
 	startsOver      bool
 }
 
 // matchS3 is match for a request that is signed for S3. It leaves t.s3 nil if that is for the plain API.
 func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem) {
 	cfg, path := &c.server.cfg, t.path
-	r := &s3Request{host: t.host(h), fromRclone: isRclone(h), fromS3cmd: isS3cmd(h)}
+	r := &s3Request{host: t.host(h), fromRclone: isRclone(h), fromS3cmd: isS3cmd(h), nameless: len(h.UserAgent()) == 0}
 	bucket, known := cfg.bucketIn(r.host)
 	if !known {
 		t.s3 = r
@@ -296,8 +298,8 @@ func (x *exchange) serveBucket() *api.Problem {
 
 // beginS3Error is beginProblem for S3, and returns the body. Observers are shown the plain API's status.
 func (x *exchange) beginS3Error(p *api.Problem) (body []byte) {
-	if x.target.s3.mayBeRclone && x.conn.command.Load() == nil && p.Status == http.StatusConflict {
-		x.server.rclones.noteRejection(x.caller.Session, x.conn.Conn)
+	if p.Status == http.StatusConflict {
+		x.noteRejection()
 	}
 	shown := *p
 	shown.Status, body = x.target.s3.Error(p, &x.caller.Outcome, x.event.ID)

@@ -263,7 +263,6 @@ func TestRclonesOwnRetryClearsNoStaleRead(t *testing.T) {
 		equal(t, "the status of the plan", s.do("HEAD", "/s/cy/v1/shards/team/"+plan, "").status, 404)
 
 		bob("", "copy", "gate:team", local)
-		s.awaitNothingStale("bob")
 		content, _ := os.ReadFile(filepath.Join(local, change))
 		equal(t, "bob's copy", string(content), "300")
 		bob("", "sync", local, "gate:team")
@@ -277,6 +276,5 @@ func TestRclonesOwnRetryClearsNoStaleRead(t *testing.T) {
 	bob("s3://team/budget", "copyto", filepath.Join(local, "budget"), "gate:team/budget")
 	bob("s3://team/budget", "copy", local, "gate:team")
 	bob("has been deleted", "cat", "gate:team/budget")
-	s.awaitNothingStale("bob")
 	bob("", "copyto", filepath.Join(local, "budget"), "gate:team/budget")
 }

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
@@ -31,7 +32,7 @@ func serveS3(t *testing.T, cfg httpapi.Config) *s3Site {
 }
 
 func serveS3On(t *testing.T, cfg httpapi.Config, prepare ...func(*httpapi.Server)) *s3Site {
-	cfg.Timeout, cfg.AdminToken = time.Minute, "root"
+	cfg.Timeout, cfg.AdminToken, cfg.ToolExit = time.Minute, "root", cmp.Or(cfg.ToolExit, time.Minute)
 	s := serve(t, cfg, prepare...)
 	if cfg.TLS != nil {
 		_, client := testTLS()

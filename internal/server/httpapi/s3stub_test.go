@@ -13,4 +13,6 @@ func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed,
 
 func (*stub) Written(context.Context, *gateway.Reading) time.Time { return time.Now() }
 
-func (*stub) SettleUnlessDecided([]gateway.Receipt, bool) {}
+func (*stub) SettleUnlessDecided([]gateway.Receipt) {}
+
+func (*stub) NoteToolWrite(string) {}

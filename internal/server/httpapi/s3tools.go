@@ -4,29 +4,61 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5" //nolint:gosec // the tools' choice
 	"regexp"
 	"slices"
+	"strings"
+	"time"
 
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/s3api"
 )
 
-// toolNames begin the User-Agent of a program whose every run is one command.
-var toolNames = []string{"rclone/", "aws-cli/"}
+// defaultToolExit is less than the shortest idleness after which rclone or s3cmd is likely to be set to close a connection.
+const defaultToolExit = 750 * time.Millisecond
 
-func isTool(h *http1.Header) bool {
-	return isS3cmd(h) || slices.ContainsFunc(toolNames, func(name string) bool { return bytes.HasPrefix(h.UserAgent(), []byte(name)) })
-}
+func isAWSCLI(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("aws-cli/")) }
 
-// isS3cmd goes by how it spells its signature, since it gives no name.
+// isS3cmd goes by its habits, since it gives no name. A program that signs by hand
+// may spell its signature alike, but seldom puts that before a header which it covers.
 func isS3cmd(h *http1.Header) bool {
-	return len(h.UserAgent()) == 0 && bytes.Contains(h.Peek("Authorization"), []byte(",SignedHeaders="))
+	if len(h.UserAgent()) > 0 || !bytes.Contains(h.Peek("Authorization"), []byte(",SignedHeaders=")) {
+		return false
+	} else if len(h.Peek("X-Amz-Meta-S3cmd-Attrs")) > 0 {
+		return true
+	} else if string(h.Peek("Accept-Encoding")) != "identity" || h.IsPut() && len(h.Peek("X-Amz-Storage-Class")) == 0 {
+		return false
+	}
+	var names []string
+	for name := range h.All() {
+		if name := strings.ToLower(string(name)); name == "authorization" || strings.HasPrefix(name, "x-amz-") {
+			names = append(names, name)
+		}
+	}
+	// It sorts them when it transfers a file.
+	return slices.IsSorted(names) || strings.HasSuffix(strings.Join(names, " "), "x-amz-date authorization x-amz-content-sha256")
 }
 
-// transfers matches the User-Agent of the AWS CLI's commands that list only to find what to copy or remove.
-var transfers = regexp.MustCompile(`command[/#]s3\.(sync|cp|mv|rm)\b`)
+// Version 2 of the AWS CLI names its command. Some list only to find what to copy or remove.
+var (
+	namesCommand = regexp.MustCompile(`\bcommand[/#]`)
+	transfers    = regexp.MustCompile(`command[/#]s3\.(sync|cp|mv|rm)\b`)
+)
+
+// sightOf says whether a tool shows a listing. rclone's are all alike. The others' transfers list with no delimiter.
+func sightOf(r *s3Request, h *http1.Header) gateway.Sight {
+	switch {
+	case transfers.Match(h.UserAgent()):
+		return gateway.Unseen
+	case namesCommand.Match(h.UserAgent()), r.IsShallow() && !r.fromRclone:
+		return gateway.Seen
+	}
+	return gateway.MaybeSeen
+}
 
 // isUnseenListing reports whether a listing is known to be a tool's own, or may be one whose run cannot be followed.
 func (x *exchange) isUnseenListing() bool {
@@ -37,11 +69,53 @@ func (x *exchange) isUnseenListing() bool {
 // followCommand takes the end of a tool's connection for that of its run. That
 // is not so if a proxy owns the connection, or if the tool opens one for each request.
 func (x *exchange) followCommand() {
-	log, h := x.server.cfg.Gateway, x.req.Header
-	if x.conn.command.Load() == nil && isTool(h) && !h.ConnectionClose() && !log.BehindHTTPProxy() {
-		command := &gateway.Command{DeliveryLog: log, Transfers: transfers.Match(h.UserAgent())}
+	r, log, h := x.target.s3, x.server.cfg.Gateway, x.req.Header
+	if !r.fromRclone && !isAWSCLI(h) && (!r.fromS3cmd || x.conn.notS3cmd) {
+		return
+	}
+	r.toolWrites = !h.IsGet() && !h.IsHead()
+	if r.Operation == s3api.ListObjects {
+		r.Sight = sightOf(r, h)
+	}
+	if x.conn.command.Load() == nil && !h.ConnectionClose() && !log.BehindHTTPProxy() {
+		command := &gateway.Command{DeliveryLog: log}
+		if !isAWSCLI(h) {
+			command.MaxExit = cmp.Or(x.server.cfg.ToolExit, defaultToolExit)
+		}
 		x.conn.command.Store(command)
 		x.conn.OnEnd(command.End)
+	}
+	if command := x.conn.command.Load(); command != nil && r.toolWrites {
+		command.NoteWrite()
+	}
+}
+
+// noteRefusedWrite comes before an S3 client is told of any problem. A write that is refused has no decision, by which
+// the run's other connections would know of it. identified is false if the head alone was refused.
+func (x *exchange) noteRefusedWrite(identified bool) {
+	if !x.target.s3.toolWrites {
+		return
+	}
+	session := x.caller.Session
+	if !identified {
+		caller, head := api.Caller{Gateway: x.server.cfg.Gateway}, x.conn.headOf(x.req.Header, &x.target, KindCommit)
+		if _, p := x.server.identity.Identify(x.ctx, &head, &caller, identifying{x}); p == nil {
+			session = caller.Session
+		}
+	}
+	if session != "" {
+		x.server.cfg.Gateway.NoteToolWrite(session)
+	}
+}
+
+// noteRejection comes before an S3 client is told of one.
+func (x *exchange) noteRejection() {
+	switch r := x.target.s3; {
+	case r.mayBeRclone && x.conn.command.Load() == nil:
+		x.server.rclones.noteRejection(x.caller.Session, x.conn.Conn)
+	case r.nameless: // s3cmd never reads again by itself, so whatever does is a program that only looks like it
+		x.conn.notS3cmd = true
+		x.conn.command.Store(nil)
 	}
 }
 

@@ -68,6 +68,8 @@ type Config struct {
 	// Drain is how long Shutdown leaves idle connections open. To close one loses the
 	// request that its client may be sending just then: it is better told with its next answer.
 	Drain time.Duration
+	// ToolExit, if set, stands in for defaultToolExit; see gateway.Command.MaxExit.
+	ToolExit time.Duration
 	// Naming, if set, returns the cluster's further ways to name a session, and whether those are known yet.
 	Naming func() (cluster.Naming, bool)
 

@@ -174,16 +174,26 @@ func (b *batch) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	return err
 }
 
-// callID returns the ID by which a request can be cancelled. A notice that gives 7
-// as 7.0 or as "7" means the same call. A collision would only cancel one call too many.
+// callID returns the ID by which a request can be cancelled. A number goes by its value, and a string by its text.
 func callID(client []byte, id jsontext.Value) event.CallID {
-	name := []byte(id)
+	byText, byValue := callIDs(client, id)
 	if id.Kind() == '"' {
-		name, _ = jsontext.AppendUnquote(nil, id) // usableID has checked it
-	} else if bytes.ContainsAny(id, ".eE-") {
-		name = plainNumber(string(id))
+		return byText
 	}
-	return event.CallID(xxh3.HashSeed(name, xxh3.Hash(client)) | 1)
+	return byValue
+}
+
+// callIDs returns those that a notice may mean, since clients turn numbers into strings
+// and back. They differ for 7.0 and "7.0". A collision would only cancel one call too many.
+func callIDs(client []byte, id jsontext.Value) (byText, byValue event.CallID) {
+	hash := func(name []byte) event.CallID { return event.CallID(xxh3.HashSeed(name, xxh3.Hash(client)) | 1) }
+	if id.Kind() == '"' {
+		id, _ = jsontext.AppendUnquote(nil, id) // usableID has checked it
+	}
+	if byText = hash(id); id.Kind() == '0' && bytes.ContainsAny(id, ".eE-") && id.IsValid() {
+		return byText, hash(plainNumber(string(bytes.TrimSpace(id))))
+	}
+	return byText, byText
 }
 
 // plainNumber spells a JSON number in the one way that its value has. An integer has only its sign and digits.

@@ -266,7 +266,12 @@ func (x *exchange) cancel(m *message) *api.Problem {
 	if !usableID(m.Params.RequestID) {
 		return api.Problemf(api.BadRequest, `The notice names no call: give its ID as "requestId".`)
 	}
-	return x.Caller.Cancel(x.ctx, callID(x.Client, m.Params.RequestID))
+	byText, byValue := callIDs(x.Client, m.Params.RequestID)
+	p := x.Caller.Cancel(x.ctx, byValue)
+	if byText != byValue {
+		p = cmp.Or(x.Caller.Cancel(x.ctx, byText), p)
+	}
+	return p
 }
 
 // callTool runs a tool. Its problem goes into the result, where the model sees it,

@@ -200,7 +200,8 @@ func (r *Request) CheckContent(body []byte) (doubts readgate.Doubts, _ *api.Prob
 
 // namesVersion reports whether the request says which version it replaces. A star asks only that the shard exist, as a collection does.
 func (r *Request) namesVersion() bool {
-	return len(bytes.Trim(r.Header.Peek("If-Match"), "* ")) > 0
+	tags := members(string(bytes.Join(r.Header.PeekAll("If-Match"), []byte(","))))
+	return len(tags) > 0 && !slices.Contains(tags, "*")
 }
 
 func (r *Request) mediaType() []byte {

@@ -102,6 +102,9 @@ func (r *Request) BeginsListing() bool {
 	return r.Operation == ListObjects && r.query.Get("continuation-token") == "" && r.query.Get("marker") == ""
 }
 
+// IsShallow reports whether a listing leaves out what is in subfolders.
+func (r *Request) IsShallow() bool { return r.query.Get("delimiter") != "" }
+
 func mayStartName(start string) bool {
 	return readgate.ValidShard(start) || readgate.ValidShard(start+"x")
 }
@@ -122,7 +125,7 @@ func (r *Request) listRequest() (request gateway.ListRequest, _ *api.Problem) {
 		return request, notImplemented("The only Delimiter here is a slash: use that, or none.")
 	}
 	start := r.Name()
-	request = gateway.ListRequest{Prefix: start[:strings.LastIndexByte(start, '/')+1], Limit: int(min(limit, maxKeys)), Shallow: delimiter != ""}
+	request = gateway.ListRequest{Prefix: start[:strings.LastIndexByte(start, '/')+1], Limit: int(min(limit, maxKeys)), Shallow: delimiter != "", Sight: r.Sight}
 	if start != request.Prefix {
 		request.Stem = start
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 )
@@ -76,6 +77,7 @@ type Request struct {
 	Inner       []string // the paths beneath a listing's folder at which other places begin
 	// NeedsKeepAlives is set if the client is an rclone that keeps no connection, so that its listings replace nothing.
 	NeedsKeepAlives bool
+	Sight           gateway.Sight // of a listing
 	query           url.Values
 }
 
