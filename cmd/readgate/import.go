@@ -58,7 +58,7 @@ can be run again. It takes many commits, and agents see each as it lands.`,
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Imported %s (%s) in %v: %s new or changed.\n", count(tree.Shards, "file"), size(tree.Bytes), took, count(loaded.Written, "shard"))
 		if len(loaded.Left) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "Left %s whose current version the files were not made from. To replace those too, add --force.\n", count(len(loaded.Left), "shard"))
+			return fmt.Errorf("it left %s whose current version the files were not made from: to replace those too, add --force", count(len(loaded.Left), "shard"))
 		}
 		return nil
 	})

@@ -50,7 +50,7 @@ func TestImportNamesAndLeavesAnAgentsEdit(t *testing.T) {
 	typeIn(t, "", "1 shard new or changed", "import", dir)
 	ask(http.MethodGet, url+"/s/ann/v1/shards/plan", "")
 	ask(http.MethodPut, url+"/s/ann/v1/shards/plan", "final")
-	typeIn(t, "", `plan: written by ann at version \d+.*0 shards new or changed.*Left 1 shard.*--force`, "import", dir)
+	typeIn(t, "", `plan: written by ann at version \d+.*0 shards new or changed.*error: it left 1 shard.*--force`, "import", dir)
 	typeIn(t, "", "^final$", "get", "plan")
 	typeIn(t, "", "1 shard new or changed.\n$", "import", dir, "--force")
 	typeIn(t, "", "^draft$", "get", "plan")
