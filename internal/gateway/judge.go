@@ -221,6 +221,9 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	} else if refusal != nil {
 		return c.refuseWrites(refusal), nil
 	}
+	if stale, err := c.clashingPatches(ctx); err != nil || stale != nil {
+		return rejectStale(stale), err
+	}
 	if j := c.rejectForFact(); j != nil && c.riding { // an error in a write that was left to a convoy may take precedence
 		c.misfit = true
 		return c.judge(ctx)

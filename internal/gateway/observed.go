@@ -107,6 +107,11 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if stale == nil && unread == nil {
 		stale = c.mismatched(ctx)
 	}
+	if stale == nil && unread == nil {
+		if stale, err = c.clashingPatches(ctx); err != nil {
+			return nil, err
+		}
+	}
 	found := c.finding(stale, unread)
 	j.outcome.Observed, j.outcome.Stale, j.outcome.Shards = found.Verdict, stale[:min(len(stale), maxObservedStale)], unread
 

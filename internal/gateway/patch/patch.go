@@ -105,8 +105,7 @@ func (p *Patch) ReplacesWhole() bool {
 
 // Apply returns the patched text, and leaves the old one as it is. That must be valid JSON with no repeated key, after any byte-order mark.
 func (p *Patch) Apply(ctx context.Context, text []byte) ([]byte, error) {
-	start := len(text) - len(bytes.TrimLeft(text, "\ufeff"+space))
-	end := len(bytes.TrimRight(text, space))
+	start, end := valueIn(text)
 	d := &document{style: styleOf(text[start:end]), root: member{value: value{text: text[start:end]}}}
 	if p.merge != nil {
 		if err := d.merge(d.top(), &value{text: p.merge}); err != nil {
@@ -126,6 +125,11 @@ func (p *Patch) Apply(ctx context.Context, text []byte) ([]byte, error) {
 		return nil, errTooDeep
 	}
 	return append(patched, text[end:]...), nil
+}
+
+// valueIn returns where the value of a JSON text starts and ends.
+func valueIn(text []byte) (start, end int) {
+	return len(text) - len(bytes.TrimLeft(text, "\ufeff"+space)), len(bytes.TrimRight(text, space))
 }
 
 func (d *document) apply(o *operation) error {

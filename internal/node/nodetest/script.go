@@ -401,6 +401,8 @@ func (r *request) write(words []string) readgate.Write {
 		w.Content = []byte(spelledOut.Replace(words[2]))
 	case "edit":
 		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: spelledOut.Replace(words[2]), New: spelledOut.Replace(words[3])}}
+	case "merge":
+		w.Kind, w.Content = readgate.Merge, []byte(words[2])
 	case "takeline":
 		w.Kind, w.Edits = readgate.TakeLine, []readgate.Replacement{{Old: words[2], New: words[3]}}
 	case "add":
