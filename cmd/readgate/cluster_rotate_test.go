@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -137,4 +138,18 @@ func TestARunningNodeThatWasLeftOutFollowsItsSecret(t *testing.T) {
 	awaitReady(t, s.port+2)
 	expectAnswer(t, http.MethodGet, s.newURL(2)+"/v1/admin/tokens", "", http.StatusOK)
 	expectAnswer(t, http.MethodGet, s.url(2)+"/v1/cluster", "", http.StatusUnauthorized)
+}
+
+// A node whose disk has stalled counts as down, and can be left out, though all of its connections live.
+func TestANodeThatMissesTheEndOfARotationWhileConnectedLetsNoOldHostIn(t *testing.T) {
+	s := newSite(t)
+	stops := s.startAll(3)
+	s.failRotation()
+	must(t, stops[1](syscall.SIGTERM))
+	s.start(1) // its connections to host 0 now have only new certificates
+	awaitReady(t, s.port+1)
+	finish, err := json.Marshal(map[string]any{"node": 0, "action": "finish", "certificate": s.identity(0).Trusted[0].Raw})
+	must(t, err)
+	expectAnswer(t, http.MethodPost, s.newURL(0)+"/v1/admin/rotation", string(finish), http.StatusOK)
+	eventually(t, "host 1 refuses the old secret", func() bool { return !s.greets(1) && len(s.identity(1).Trusted) == 1 })
 }

@@ -12,8 +12,11 @@ Status: fixed.
 
 **Siblings.** The key's file and the clients' authorities get the same check. A cut there dropped an authority, and so locked its agents out.
 
+Three more were found later. An authority that had lost a whole line still decoded, and was skipped, so a certificate's block must now be one whole DER value.
+A file whose end was zeros, as after a crash, was taken, and so was one that was cut within the text between two blocks. Neither now replaces the files in use. A node still starts with them, since they may be whole.
+
 **What is left.** A file that ends exactly between two blocks is byte for byte that of an operator who has dropped an issuer on purpose, so it is taken.
 
 **Cost.** A node does not start with such a file, as with any other that it cannot use.
 
-**Test.** `TestAFileThatIsCutWithinALaterBlockIsRefused` in `internal/cli/credentials` cuts at every byte.
+**Test.** `TestAFileThatIsCutWithinALaterBlockIsRefused` in `internal/cli/credentials` cuts at every byte. `TestDamageThatLeavesWholeBlocksReplacesNothing` has the others.

@@ -65,6 +65,13 @@ func (i *Identity) Admits(peer *x509.Certificate) bool {
 	return slices.ContainsFunc(i.Trusted, func(a *x509.Certificate) bool { return bytes.Equal(a.RawSubject, peer.RawIssuer) })
 }
 
+// Keeps reports whether a connection may go on. One that agreed on a generation which is no longer
+// trusted may not, whatever its certificates: its peer may have missed Finish, and learns of that only by a handshake.
+func (i *Identity) Keeps(handshake *tls.ConnectionState) bool {
+	agreed := handshake.NegotiatedProtocol
+	return i.Admits(handshake.PeerCertificates[0]) && (agreed == "" || slices.Contains(i.TLS.NextProtos, agreed))
+}
+
 // Trust returns an identity that also admits the nodes of a later authority.
 func (i *Identity) Trust(next *x509.Certificate) (*Identity, error) {
 	switch {
@@ -112,7 +119,7 @@ func (i *Identity) CatchUp(a *Authority, rekey bool) (*Identity, error) {
 	switch generation := Generation(next); {
 	case next.Subject.SerialNumber != i.ClusterID:
 		return nil, errors.New("the secret is another cluster's")
-	case generation < i.Latest():
+	case generation < Generation(i.Trusted[0]), generation < i.Latest() && slices.ContainsFunc(i.Trusted, next.Equal):
 		return nil, nil
 	case next.Equal(i.Trusted[0]) && len(i.Trusted) > 1:
 		return i.Finish(next)

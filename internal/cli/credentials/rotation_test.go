@@ -74,15 +74,29 @@ func TestCatchingUpLeavesOnlyTheSecretsAuthority(t *testing.T) {
 		"two steps":                    trusting,
 		"the last step":                sure(trusting.Renew(sure(next.Renew(issued.Certificate)))),
 		"that a rotation was given up": sure(issued.Trust(abandoned.Certificate())),
+		"that two were given up":       sure(sure(issued.Trust(abandoned.Certificate())).Trust(authorityOf("blue", 2).Certificate())),
 	} {
 		for _, rekey := range []bool{false, true} {
 			after := sure(node.CatchUp(next, rekey))
+			if after == nil {
+				t.Fatalf("one that missed %s ignores the secret", missed)
+			}
 			if len(after.Trusted) != 1 || !after.Trusted[0].Equal(next.Certificate()) || !verifies(after, after) || after.Host != issued.Host {
 				t.Errorf("one that missed %s has %d authorities, or is another host", missed, len(after.Trusted))
 			}
 			if sure(after.CatchUp(next, rekey)) != nil || sure(after.CatchUp(old, rekey)) != nil {
 				t.Errorf("one that missed %s changes again", missed)
 			}
+		}
+	}
+}
+
+func TestTheSecretInUseDoesNotUndoARotationThatHasBegun(t *testing.T) {
+	old, next := authorityOf("blue", 0), authorityOf("blue", 1)
+	trusting := sure(sure(credentials.ParseIdentity(sure(old.Issue(1)))).Trust(next.Certificate()))
+	for _, node := range []*credentials.Identity{trusting, sure(trusting.Renew(sure(next.Renew(trusting.Certificate))))} {
+		if sure(node.CatchUp(old, true)) != nil {
+			t.Error("a node goes back to the old secret")
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -75,7 +76,8 @@ func (s *Serving) reload() (changed bool, err error) {
 	if bytes.Equal(next.source, s.current.Load().source) {
 		return false, nil
 	}
-	if err := errors.Join(checkWhole(s.files.Certificate, certificate), checkWhole(s.files.Key, key), checkWhole(s.files.ClientAuthorities, authorities)); err != nil {
+	inUse := s.current.Load().source != nil
+	if err := errors.Join(checkWhole(s.files.Certificate, certificate, inUse), checkWhole(s.files.Key, key, false), checkWhole(s.files.ClientAuthorities, authorities, inUse)); err != nil {
 		return false, err
 	}
 	if next.pair, err = tls.X509KeyPair(certificate, key); err != nil {
@@ -105,14 +107,24 @@ func (s *Serving) reload() (changed bool, err error) {
 // blockEdge matches a line that begins or ends a PEM block, or what a cut has left of the file's last.
 var blockEdge = regexp.MustCompile(`(?m)^-----(BEGIN|END) |^-{1,5}(B|BE|BEG|BEGI|BEGIN)?\x00*\z`)
 
+// cutTail matches what follows a file's last block if more was to come: a line with no end, or the zeros that a crash leaves.
+var cutTail = regexp.MustCompile(`[^\s#\x00][^\n]*\z|\x00\x00`)
+
 // checkWhole refuses a file with a block that is cut short or damaged, which the standard library skips in silence.
-func checkWhole(name string, text []byte) error {
+// inUse is set if there are older files to keep. It then also refuses one that only seems to be cut short.
+func checkWhole(name string, text []byte, inUse bool) error {
 	blocks := 0
-	for b, rest := pem.Decode(text); b != nil; b, rest = pem.Decode(rest) {
-		blocks++
+	b, rest := pem.Decode(text)
+	for ; b != nil; b, rest = pem.Decode(rest) {
+		if surplus, err := asn1.Unmarshal(b.Bytes, new(asn1.RawValue)); b.Type != "CERTIFICATE" || err == nil && len(surplus) == 0 {
+			blocks++
+		}
 	}
-	if len(blockEdge.FindAll(text, -1)) > 2*blocks {
+	switch {
+	case len(blockEdge.FindAll(text, -1)) > 2*blocks:
 		return fmt.Errorf("%s has a PEM block that is cut short or damaged", name)
+	case inUse && cutTail.Match(rest):
+		return fmt.Errorf("%s seems to be cut short, since it ends in zeros or within a line of text", name)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package credentials_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -177,6 +178,45 @@ func TestAFileThatIsCutWithinALaterBlockIsRefused(t *testing.T) {
 			if load(cut, whole) == nil || load(whole, cut) == nil {
 				t.Fatalf("a file was taken that ends in %q", cut[end-20:])
 			}
+		}
+	}
+}
+
+func TestDamageThatLeavesWholeBlocksReplacesNothing(t *testing.T) {
+	_, first, key := selfSigned("node", time.Hour)
+	_, second, _ := selfSigned("intermediate", time.Hour)
+	whole := slices.Concat(first, []byte("subject=CN = intermediate\n"), second)
+	zeros := slices.Concat(first, make([]byte, len(second)))
+	lines := bytes.SplitAfter(second, []byte("\n"))
+	for name, c := range map[string]struct {
+		chain, authorities []byte
+		taken              bool
+	}{
+		"a chain that ends in zeros":         {zeros, whole, false},
+		"authorities that end in zeros":      {whole, zeros, false},
+		"a chain that is cut in a comment":   {whole[:len(first)+10], whole, false},
+		"an authority that lacks a line":     {whole, slices.Concat(first, bytes.Join(slices.Delete(lines, 2, 3), nil)), false},
+		"a chain without its issuer":         {first, whole, true},
+		"a chain with a last comment":        {slices.Concat(whole, []byte("# the end\n")), whole, true},
+		"a chain that ends as a C string":    {slices.Concat(whole, []byte{0}), whole, true},
+		"an authority that is commented out": {whole, slices.Concat(first, []byte("# "), bytes.ReplaceAll(second, []byte("\n"), []byte("\n# "))), true},
+	} {
+		dir := t.TempDir()
+		files := credentials.ServingFiles{
+			Certificate: write(t, filepath.Join(dir, "cert"), whole), Key: write(t, filepath.Join(dir, "key"), key),
+			ClientAuthorities: write(t, filepath.Join(dir, "ca"), whole),
+		}
+		serving := sure(credentials.LoadServing(files))
+		write(t, files.Certificate, c.chain)
+		write(t, files.ClientAuthorities, c.authorities)
+		ctx, cancel := context.WithCancel(t.Context())
+		var log bytes.Buffer
+		serving.Watch(ctx, nil, slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			cancel() // at the first line
+			return a
+		}})))
+		if taken := bytes.Contains(log.Bytes(), []byte("certificate loaded")); taken != c.taken {
+			t.Errorf("%s: %s", name, &log)
 		}
 	}
 }

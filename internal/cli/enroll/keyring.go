@@ -45,8 +45,8 @@ func (k *Keyring) Identity() *credentials.Identity { return k.identity.Load() }
 // TLS returns the settings for a new connection between nodes.
 func (k *Keyring) TLS() *tls.Config { return k.Identity().TLS }
 
-// Admits reports whether a peer may keep a connection on which it has shown a certificate.
-func (k *Keyring) Admits(peer *x509.Certificate) bool { return k.Identity().Admits(peer) }
+// Admits reports whether a peer may keep a connection that began with a handshake.
+func (k *Keyring) Admits(handshake *tls.ConnectionState) bool { return k.Identity().Keeps(handshake) }
 
 // Meet ends a rotation if a handshake shows that its peer has, and reports whether it did.
 // That takes effect even if it cannot be stored, since the next start would learn it again.

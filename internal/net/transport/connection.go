@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net"
 	"sync"
@@ -33,9 +32,9 @@ type connection struct {
 	theirs hello
 	r      *bufio.Reader
 
-	process     uint64            // of the peer's introduction
-	certificate *x509.Certificate // the peer's, under TLS
-	key         Key               // of that, or zero
+	process   uint64               // of the peer's introduction
+	handshake *tls.ConnectionState // under TLS
+	key       Key                  // of the peer's certificate, or zero
 
 	writing sync.Mutex
 	w       *bufio.Writer

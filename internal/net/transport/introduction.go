@@ -121,14 +121,14 @@ func (t *TCP) identify(c *connection, secured *tls.Conn) {
 	if t.config.Met != nil {
 		t.config.Met(handshake)
 	}
-	if c.certificate = handshake.PeerCertificates[0]; t.config.Identify != nil {
-		c.key = t.config.Identify(c.certificate)
+	if c.handshake = &handshake; t.config.Identify != nil {
+		c.key = t.config.Identify(handshake.PeerCertificates[0])
 	}
 }
 
-// hasLapsed reports whether the certificate of a connection's peer is from an authority that has been replaced.
+// hasLapsed reports whether a connection was made under an authority that has been replaced.
 func (t *TCP) hasLapsed(c *connection) bool {
-	return t.config.Admits != nil && !t.config.Admits(c.certificate)
+	return t.config.Admits != nil && !t.config.Admits(c.handshake)
 }
 
 // rivals returns the connections under an address that lead to any process but one.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"net"
 	"sync/atomic"
@@ -80,12 +81,12 @@ func TestAConnectionEndsWithTheTrustInItsAuthority(t *testing.T) {
 	security := newSecurity(t)
 	synctest.Test(t, func(t *testing.T) {
 		s, lapsed := &switchboard{t: t}, new(atomic.Bool)
-		startAt := func(address string, admits func(*x509.Certificate) bool) peer {
+		startAt := func(address string, admits func(*tls.ConnectionState) bool) peer {
 			l := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 			s.listeners.Store(address, l)
 			return start(t, l, Config{Address: address, Dial: s.dial, BackingOff: s.isBackingOff, TLS: fixed(security), Admits: admits})
 		}
-		a, b := startAt("a", func(*x509.Certificate) bool { return !lapsed.Load() }), startAt("b", nil)
+		a, b := startAt("a", func(*tls.ConnectionState) bool { return !lapsed.Load() }), startAt("b", nil)
 		b.Send("a", Query, nil)
 		<-a.frames
 		lapsed.Store(true)

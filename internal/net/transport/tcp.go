@@ -32,8 +32,8 @@ type Config struct {
 	TLS func() *tls.Config
 	// Met, if set, is told of each handshake that has verified a peer, before its connection is used.
 	Met func(tls.ConnectionState)
-	// Admits, if set, says whether a certificate that was verified when its connection began is still good.
-	Admits func(*x509.Certificate) bool
+	// Admits, if set, says whether the handshake with which a connection began is still good.
+	Admits func(*tls.ConnectionState) bool
 	// Identify, if set, says whose a peer's certificate is, for the Guard.
 	Identify func(*x509.Certificate) Key
 	// Logger is told when a peer becomes unreachable or reachable. It may be nil.
