@@ -64,6 +64,6 @@ It takes a second round, after the verdict. Putting it in the verdict's own oper
 | a search that matches everything | Its check lists the folder, and so misses a shard that has come and gone, and fails past 250,000 names |
 | **a subject like a search, checked in the record of commits** | The leader's claim on folders is the same. The check is one step of the feed itself |
 
-We considered letting each page replace the last with no decision between them, since it only adds to what the agent knows. But a tool may poll while the model plans, which is the case that rule 4 is for.
-So a follower that is shown a change between two of its commits, after a page that reached the present, is rejected once. One that commits after each page is not.
+At first a page replaced the last only under rule 4, since a tool may poll while the model plans. That [rejected plain followers](bugs/feed-follower-starves.md), and let [a page with a gap](bugs/feed-page-with-gap-replaces.md) replace a read.
+Now a page moves on the reads that it continues, with no decision between them.
 A page that reaches the present now costs a round of Raft even if it is empty. A consumer with no session pays nothing.

@@ -2,6 +2,7 @@ package gateway
 
 // A page of the feed of changes is a read of each shard on it. One that reaches the present also tells that nothing
 // else has happened beneath its prefix. That is kept and claimed like a search, which any other session's write there makes stale.
+// Each page that continues it moves that read on, also one that stops short of the present.
 
 import (
 	"cmp"
@@ -23,14 +24,18 @@ type ChangesRequest struct {
 	Session string
 	Named   Named
 	Arrived time.Time
-	// Page must have every write beneath Prefix within its range.
+	// Page must have every write beneath Prefix that follows After, within its range.
 	Prefix string
+	After  readgate.Position
 	Page   *record.Page
+	// WaitedFrom is set if the request has waited for changes. It had arrived by that position.
+	WaitedFrom readgate.Position
 	// Complete is set if the answer tells that there is no later change.
 	Complete bool
 }
 
 // ReadChanges records a page. The receipts take the steps of any read's.
+// If the session was reset during the request's wait, it empties the page, so that the next agent is not held to it.
 func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (receipts []Receipt, err error) {
 	glimpse := glimpseOf(request.Page)
 	if err := charge(ctx, admission.ReadWork+len(glimpse.Shown)*admission.ItemWork); err != nil {
@@ -39,11 +44,26 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 	//sim:plant change-current-when-recorded insert glimpse.AsOf = g.Directory.Stamp().Position
 	var round Round
 	var shards, feed Reading
+	var stake *session.Stake
+	subject := readgate.Subject{Name: request.Prefix, Listing: true, Question: readgate.Feed}
+	if g.Directory.Version() >= 8 {
+		at := max(request.Page.Through, g.Directory.Stamp().Position)
+		if stake, err = g.Partitions.Stake(ctx, replica.StakeRequest{Session: readgate.SessionID(request.Session), Subject: subject, At: at + 1, Decided: at}); err != nil {
+			return nil, refusal(err)
+		} else if request.WaitedFrom != 0 && stake.Feed.Reset > request.WaitedFrom {
+			*request.Page = record.Page{Through: request.After, More: true}
+			return nil, nil
+		}
+	}
 	//sim:plant unrecorded-quiet insert request.Complete = false
-	if request.Complete && g.Directory.Version() >= 8 {
+	if stake != nil && (request.Complete || request.Page.More && stake.Replaces && stake.Oldest < request.Page.Through) {
 		feed = Reading{named: request.Named, found: &replica.Head{Version: glimpse.AsOf, AsOf: glimpse.AsOf}}
 		feed.arrived = orNow(request.Arrived)
-		g.begin(&feed, request.Session, readgate.Subject{Name: request.Prefix, Listing: true, Question: readgate.Feed}, true)
+		g.begin(&feed, request.Session, subject, true)
+		var skips bool
+		feed.read.Began, skips = g.startOfPage(ctx, &request, subject, stake)
+		// The loss of a page that shows nothing does no harm.
+		feed.needsProof = (len(glimpse.Shown) > 0 || skips) && !stake.Feed.Pruned && !g.BehindHTTPProxy()
 		round.addRead(&feed, nil)
 	} else if request.Complete { // the nearest that version 7 has is a listing
 		glimpse.Shown = append(glimpse.Shown, event.Fact{Subject: folder(request.Prefix), Version: glimpse.AsOf})
@@ -59,7 +79,6 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 	}
 	if feed.tried {
 		feed.describe(glimpse.AsOf)
-		feed.weigh(func(session.Stake) bool { return true }) // as for a search
 		receipts = append(receipts, feed.Receipt)
 	}
 	if shards.tried {
@@ -68,6 +87,23 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 		receipts = append(receipts, shards.Receipt)
 	}
 	return receipts, nil
+}
+
+// startOfPage returns the position from which a page continues its session's reads of the feed. That is earlier than its own start
+// if no other session wrote in between. So it is if the record has lost those changes and a commit has been decided since,
+// because nothing else would replace that read. The page then skips changes.
+func (g *Gateway) startOfPage(ctx context.Context, request *ChangesRequest, feed readgate.Subject, stake *session.Stake) (_ readgate.Position, skips bool) {
+	if !stake.Replaces || stake.Oldest >= request.After || stake.Feed.Pruned {
+		return request.After, false
+	}
+	oldest := g.searchesAmong([]session.Counted{{Read: readgate.Read{Subject: feed, Version: stake.Oldest}}}, request.After, func(r readgate.Read) replica.Asker {
+		return askerOf(request.Session, stake.Inherited, r, request.After)
+	})[0]
+	err := oldest.followFeed(ctx, g, request.After, time.Now().Add(searchFor))
+	if skips = errors.Is(err, errChangesGone) && stake.Feed.Decided; skips || err == nil && oldest.through >= request.After {
+		return stake.Oldest, skips
+	}
+	return request.After, false
 }
 
 // glimpsing is a participant in a round that needs no content.
@@ -87,25 +123,36 @@ func glimpseOf(page *record.Page) *event.Glimpse {
 	return glimpse
 }
 
-// checkFeed looks in the record of commits for another session's write that a read of the feed has missed, up to a position.
-// The read is stale too if the record does not reach back to it, or is too long to search.
+// checkFeed looks for another session's write that a read of the feed has missed, up to a position.
+// The read is stale too if the record of commits does not reach back to it.
 func (r *searchRead) checkFeed(ctx context.Context, g *Gateway, at readgate.Position, written []string) error {
-	untouched := len(written) > 0 && !slices.ContainsFunc(written, r.search.Selects)
-	search := &record.Search{After: r.through, Through: at, Filter: record.Filter{Prefix: r.Name}, Gapless: true, Bounds: searchBounds(commitsPerCheck)}
-	for began := time.Now(); !untouched && search.After < at; {
+	if len(written) > 0 && !slices.ContainsFunc(written, r.search.Selects) {
+		r.through = g.checkedSearches.raise(r.key, at)
+		return nil
+	}
+	err := r.followFeed(ctx, g, at, time.Time{})
+	if errors.Is(err, errChangesGone) {
+		r.giveUp(at)
+		return nil
+	}
+	return err
+}
+
+// followFeed goes through the record of commits up to a position, or to another session's write, or until a time unless that is zero.
+// The node remembers each step, so the retry of a request that ran out of time goes on from there.
+func (r *searchRead) followFeed(ctx context.Context, g *Gateway, at readgate.Position, until time.Time) error {
+	for r.through < at && (until.IsZero() || time.Now().Before(until)) {
+		search := &record.Search{After: r.through, Through: at, Filter: record.Filter{Prefix: r.Name}, Gapless: true, Bounds: searchBounds(commitsPerCheck)}
 		page, err := g.searchStep(ctx, allPartitions, search)
-		if errors.Is(err, errChangesGone) || err == nil && page.More && time.Since(began) > searchFor {
-			r.giveUp(at)
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		if i := slices.IndexFunc(page.Commits, func(c record.Commit) bool { return c.Session != r.own }); i >= 0 {
 			r.stale = &replica.Head{Version: page.Commits[i].Position, By: page.Commits[i].Session}
 			return nil
 		}
+		r.through = g.checkedSearches.raise(r.key, search.After)
 	}
-	r.through = g.checkedSearches.raise(r.key, at)
 	return nil
 }
 

@@ -22,6 +22,7 @@ type Receipt struct {
 	Again *Again
 	// Overtaken is set in a KindDelivered if the session may have had a decision between the request's
 	// arrival and its record. The order had reached Began by that arrival.
+	// In the Read of a feed, Began is the position that the page follows.
 	Overtaken bool
 	Began     readgate.Position
 	// Answer is that of a part or a search. A part's Read lacks it, since that is recorded before its content is known.
@@ -130,6 +131,9 @@ func (r *Read) Fields(c *wire.Codec) {
 		Answer(c, r.Subject, &r.Answer)
 	} else if c.Reading() {
 		r.FoundAt, r.Version = 0, 0
+	}
+	if c.Added(5, r.Subject.Question == readgate.Feed) {
+		wire.Int(c, &r.Began)
 	}
 }
 

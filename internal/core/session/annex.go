@@ -52,6 +52,7 @@ func (a *annex) about(subject readgate.Subject, r record) record {
 		a.labels = make([]byte, 0, usualLabelBytes)
 	}
 	r.label, r.listing, r.part, r.hasID = uint32(len(a.labels)), subject.Listing, subject.Question != "", false
+	r.feed = subject.Question == readgate.Feed
 	a.labels = binary.LittleEndian.AppendUint64(a.labels, uint64(len(subject.Name))|uint64(len(subject.Question))<<32)
 	a.labels = append(append(a.labels, subject.Name...), subject.Question...)
 	return r

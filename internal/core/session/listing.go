@@ -74,8 +74,9 @@ func (s *State) cutReaches(records []record, page *record) {
 func (a *annex) settled(r *record) {
 	reach := a.names(r)
 	if r.requestID = 0; reach.After == "" {
-		a.forgetPage(r)
-		r.began = 0
+		if a.forgetPage(r); !r.feed {
+			r.began = 0
+		}
 		return
 	}
 	a.setReach(r, nil, a.extra(r).reach)
@@ -106,7 +107,7 @@ func roomFor(records []record) int {
 	if !records[0].listing {
 		return maxPerSubject
 	}
-	if old := slices.IndexFunc(records, func(r record) bool { return r.decided != 0 }); old >= 0 {
+	if old := slices.IndexFunc(records, func(r record) bool { return r.decided != 0 || r.feed }); old >= 0 {
 		for i := range len(records) - 1 {
 			if page := &records[i]; page.requestID != 0 && page.replaces(&records[old]) {
 				return maxAwaitingProof

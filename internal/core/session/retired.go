@@ -14,7 +14,7 @@ import (
 
 // takeReceipt adds to a read what only its receipt says.
 func (s *State) takeReceipt(read *record, receipt *event.Receipt) {
-	if receipt.Overtaken {
+	if receipt.Overtaken && !read.feed {
 		read.began = min(read.began, receipt.Began)
 	}
 	x := s.extra(read)
@@ -43,7 +43,7 @@ func (s *State) deliverEnded(receipt *event.Receipt) {
 func (s *State) awaitsEnded(at readgate.Position) bool {
 	var replaceable map[string][]*ended
 	for i := range s.endedAfter(at) {
-		if old := &s.ended[i]; at < old.until && old.decided != 0 && old.decided < at {
+		if old := &s.ended[i]; at < old.until && (old.feed || old.decided != 0 && old.decided < at) {
 			if replaceable == nil {
 				replaceable = map[string][]*ended{}
 			}

@@ -6,12 +6,8 @@ package session
 //   - A search is recorded after it has run, since only then is it known which shards it shows.
 //     Each of those has a record like that of a HEAD.
 //   - If two records have the same answer, the later stands for both, since it excuses fewer of the session's own writes.
-//   - A read of a folder's feed of changes is a search without an answer, so the oldest of those stands for the rest.
 
-import (
-	"readgate"
-	"readgate/internal/core/event"
-)
+import "readgate/internal/core/event"
 
 func (r *record) isSearch() bool { return r.listing && r.part }
 
@@ -22,14 +18,16 @@ func (s *State) backdate(r *record, read *event.Read) {
 		r.first = read.FoundAt
 		return
 	}
-	s.setAnswer(r, read.Answer)
+	if s.setAnswer(r, read.Answer); r.feed {
+		r.began = read.Began + 1
+	}
 	s.inherit(r, s.reset)
 }
 
 func (s *State) countSearches() (n int) {
 	for p := range s.pages.all() {
 		for i := range p.records {
-			if r := &p.records[i]; r.isSearch() && s.subject(r).Question != readgate.Feed && (i == 0 || !s.sameSubject(r, &p.records[i-1])) {
+			if r := &p.records[i]; r.isSearch() && !r.feed && (i == 0 || !s.sameSubject(r, &p.records[i-1])) {
 				n++
 			}
 		}

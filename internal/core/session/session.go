@@ -43,6 +43,7 @@ type record struct {
 	extra uint32 // one past the number of its extra, or 0
 
 	listing, part bool
+	feed          bool // see feed.go
 	hasID         bool // in its label
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched   bool
@@ -61,6 +62,9 @@ func (r *record) written() bool { return r.version == r.last }
 
 // replaces reports whether r, once delivered, takes the place of old.
 func (r *record) replaces(old *record) bool {
+	if r.feed {
+		return r.continues(old)
+	}
 	//sim:plant early-retirement true 2 3
 	return r.fetched && old.decided != 0 && old.decided <= r.began && old.last < r.first
 }

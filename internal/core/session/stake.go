@@ -25,6 +25,8 @@ type Stake struct {
 	Inherited readgate.Position
 	// OtherSearches is set for a search that is new to the session. It is how many different ones count.
 	OtherSearches int
+	// Feed is set for a page of the feed.
+	Feed *FeedStake
 }
 
 // StakeOf returns the stake of a fetch that was recorded at a position. The state must
@@ -45,6 +47,9 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 			}
 		}
 	}
+	if receipt.Subject.Question == readgate.Feed {
+		stake.Feed = s.feedStake(records)
+	}
 	if stake.Alone = stake.Alone && !stake.Replaces; receipt.Subject.IsSearch() && len(records) == 0 {
 		stake.OtherSearches = s.countSearches()
 	}
@@ -54,7 +59,7 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 // consider adds a record, if a fetch at a position may replace it. It also adds those that a
 // cancellation would bring back, since the fetch then ends them too.
 func (a *annex) consider(k *Stake, old *record, at readgate.Position) {
-	if old.decided != 0 && old.decided < at && (!k.Replaces || old.version < k.Oldest) {
+	if (old.feed || old.decided != 0 && old.decided < at) && (!k.Replaces || old.version < k.Oldest) {
 		k.Replaces, k.Oldest = true, old.version
 	}
 	replaced := a.replaced(old)
@@ -78,4 +83,7 @@ func (k *Stake) Fields(c *wire.Codec) {
 	c.Bool(&k.TakenBack)
 	wire.Int(c, &k.Inherited)
 	wire.Int(c, &k.OtherSearches)
+	if c.Added(1, k.Feed != nil) {
+		wire.Optional(c, &k.Feed)
+	}
 }

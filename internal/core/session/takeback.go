@@ -25,6 +25,9 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	if fetch := &records[i]; fetch.requestID == 0 {
 		fetch.doubt(true)
 		standIn := s.about(receipt.Subject, record{last: fetch.first, decided: fetch.first})
+		if fetch.feed { // which has replaced nothing older than its page's start
+			standIn.version = max(1, fetch.began) - 1
+		}
 		s.setReach(&standIn, s.extra(fetch).reach, nil)
 		s.mergeAnswer(&standIn, fetch)
 		s.insert(standIn)

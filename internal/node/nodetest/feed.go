@@ -19,7 +19,11 @@ func (r *request) feed(ctx context.Context) (answer []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := r.gateway.ReadChanges(ctx, gateway.ChangesRequest{Session: r.session, Prefix: query.Prefix, Page: page, Complete: !page.More})
+	shown := gateway.ChangesRequest{Session: r.session, Prefix: query.Prefix, After: query.After, Page: page, Complete: !page.More}
+	if r.options["waited"] != "" { // a long poll that has waited since its start
+		shown.WaitedFrom = query.After
+	}
+	receipts, err := r.gateway.ReadChanges(ctx, shown)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (c *Caller) MayFollow(prefix string) *Problem {
 	return c.mayReadFolder(prefix)
 }
 
-const staleFeedDetail = `Nothing was written, because %s changed after you read it: for each "feed" under "stale", get /v1/changes with exactly its "prefix" until "more" is false, ` +
+const staleFeedDetail = `Nothing was written, because %s changed after you read it: for each "feed" under "stale", get /v1/changes with exactly its "prefix", and its "read" as "since", and the next pages until "more" is false, ` +
 	`then read again all else that is named there and each shard on those pages, revise your plan, then send a new commit with a new idempotency key, if you use one.`
 
 func (c *Caller) feedLink(of readgate.ShownRead) string {

@@ -44,8 +44,12 @@ func (x *exchange) changes() *api.Problem {
 	if err := x.pass.Work(x.ctx, min(feedWork+q.Limit*admission.ItemWork, maxFeedWork), nil); err != nil {
 		return overloaded
 	}
+	shown := gateway.ChangesRequest{Prefix: q.Prefix, After: q.After}
 	page, err := x.caller.Gateway.Commits(x.ctx, q)
 	if err == nil && len(page.Commits) == 0 && time.Now().Before(until) {
+		if !page.More {
+			shown.WaitedFrom = page.Through
+		}
 		page, err = x.awaitChanges(q, page, until)
 	}
 	if err != nil {
@@ -55,7 +59,7 @@ func (x *exchange) changes() *api.Problem {
 		x.conn.nextPage = began.Add(pageGap)
 	}
 	// That nothing has happened between now and now is no news.
-	shown := gateway.ChangesRequest{Prefix: q.Prefix, Page: page, Complete: !page.More && (!fromNow || wait > 0)}
+	shown.Page, shown.Complete = page, !page.More && (!fromNow || wait > 0)
 	x.answer.page = pages.Get().(*[]byte)
 	if *x.answer.page, p = x.caller.ShowChanges(x.ctx, shown, (*x.answer.page)[:0]); p != nil {
 		return p

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"readgate/internal/server/api"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestAPageOfTheFeedThatReachesThePresentIsARead(t *testing.T) {
@@ -29,4 +30,18 @@ func TestAPageOfTheFeedThatReachesThePresentIsARead(t *testing.T) {
 	put("bob", "claims/bob").want(409, api.StaleRead)
 	equal(t, "the linked changes", len(decode[feedPage](s.do("GET", stale.Link, "", team, "Connection: close").ok()).Commits), 1)
 	put("bob", "claims/bob").ok()
+}
+
+func TestAFollowerOfABusyFolderGetsThrough(t *testing.T) {
+	s := serveGuarded(t)
+	team := s.bearer(`{"holder": "team", "write": [""]}`)
+	page, accepted := feedPage{}, 0
+	for i := range 5 {
+		page = decode[feedPage](s.do("GET", fmt.Sprint("/s/bob/v1/changes?prefix=events/&since=", page.Next), "", team, "Connection: close").ok())
+		s.do("PUT", fmt.Sprint("/s/ann/v1/shards/events/", i), "text\n", team).ok()
+		if s.do("PUT", "/s/bob/v1/shards/digest", "text\n", team).problem.Code == "" {
+			accepted++
+		}
+	}
+	knownbug.Open(t, "feed-follower-starves", accepted > 0, "each commit was rejected for a change that came after its page")
 }

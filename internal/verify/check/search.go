@@ -29,6 +29,7 @@ type searchPage struct {
 	matches  []history.Match
 	full     bool
 	follows  bool // it is a page of the feed, to which each version makes a difference
+	since    readgate.Position
 }
 
 // Question returns what the page answers.
@@ -49,7 +50,7 @@ func subjectAsked(name nameID, q history.Question) subjectID {
 // addSearch makes the next row that of a search.
 func (t *table) addSearch(r *row, op *history.Op) {
 	r.kind, r.version, r.flag = searchFetch, op.Position, op.Unseen
-	t.searches[opID(t.rowCount)] = &searchPage{op.Part.Search(), r.shard, op.Cursor, op.Position, slices.Clone(op.Matches), op.More && !op.Unknown(), op.Part.Kind == history.Followed}
+	t.searches[opID(t.rowCount)] = &searchPage{op.Part.Search(), r.shard, op.Cursor, op.Position, slices.Clone(op.Matches), op.More && !op.Unknown(), op.Part.Kind == history.Followed, op.Version}
 }
 
 // addMatches gives each version that a search showed a row of its own, as a HEAD.
@@ -127,6 +128,9 @@ func (p *searchPage) findIn(v *version) answer {
 
 // checkSearch checks a search's answer, and that no commit was accepted for which it counted and had changed.
 func (m *memory) checkSearch(r *partRead) {
+	if r.page.follows && r.page.full { // it only moves on a read that it continues
+		return
+	}
 	shards := m.covered(r.page)
 	if m.row(r.op).kind == searchFetch && !r.page.follows && !m.checkMatches(r, shards) {
 		return
@@ -145,6 +149,19 @@ func (m *memory) checkSearch(r *partRead) {
 			}
 		}
 	}
+}
+
+// mayContinue reports whether a later read is a page of the feed that may have left out no other session's write since an earlier one.
+func (m *memory) mayContinue(later, r *partRead) bool {
+	page := m.searches[later.op]
+	if page == nil || !page.follows || r.page == nil || !later.whole {
+		return false
+	}
+	return !slices.ContainsFunc(m.covered(r.page), func(sh *shard) bool {
+		return slices.ContainsFunc(sh.since(r.page.position), func(v version) bool {
+			return v.position <= page.since && v.by != nil && v.by.session != m.session
+		})
+	})
 }
 
 // checkMatches reports whether a page is right about each shard at its position, and that position was current.

@@ -11,8 +11,8 @@ import (
 // Searched is the kind of question of a List that is a search. See Search.Question.
 const Searched QuestionKind = "search"
 
-// Followed is the kind of question of a List that stands for a page of GET /v1/changes which reaches the present.
-// Its Position is the page's "next", and it has no Matches.
+// Followed is the kind of question of a List that stands for a page of GET /v1/changes.
+// Its Position is the page's "next", its Version the "since" or 0, and it has no Matches.
 const Followed QuestionKind = "changes"
 
 // OfFolder reports whether the question is asked of a prefix.

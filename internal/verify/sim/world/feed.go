@@ -72,10 +72,12 @@ func (w *world) spellOutFeeds(exchanges []*exchange) (all []*exchange) {
 			continue
 		}
 		toldNothing := strings.Contains(x.target, "since=now") && strings.HasSuffix(x.target, "wait=0")
-		if !toldNothing && (x.Unknown() || x.Status == http.StatusOK && !x.feed.More) {
+		if !toldNothing && (x.Unknown() || x.Status == http.StatusOK) {
 			read := *x
 			read.Op = new(*x.Op)
 			read.Kind, read.InFeed, read.Part, read.Position = history.List, false, history.Question{Kind: history.Followed}, x.feed.Next
+			read.More, read.Version = x.feed.More, 0
+			_, _ = fmt.Sscanf(x.target[strings.Index(x.target, "since="):], "since=%d", &read.Version) // it is not known when "now" was
 			all = append(all, &read)
 		}
 		for i := range w.shards {
