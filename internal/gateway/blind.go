@@ -84,7 +84,9 @@ func boundsOf(w *readgate.Write) readgate.Subject {
 
 // setAsideRepeats takes the facts that the commit asks for again out of its view.
 func (c *commit) setAsideRepeats() {
-	c.repeated = nil
+	if c.repeated = nil; c.Take != nil {
+		c.taking.refusedAt = c.refusedTakes()
+	}
 	if !slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return r.Fact }) {
 		return
 	}

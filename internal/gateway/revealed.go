@@ -70,7 +70,7 @@ func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
 	for _, t := range c.targets {
 		// A write that names the wrong version is told the right one.
 		isMismatch := func(s readgate.Stale) bool { return s.Subject == t.subject.Subject }
-		unread := named[t.Shard] && !c.needsNoRead(t) && t.subject.parts == nil // the answer to any question shows that it exists
+		unread := named[t.Shard] && !c.needsNoRead(t)
 		if unread || t.RestsOn != nil && slices.ContainsFunc(o.Stale, isMismatch) {
 			news = c.appendNews(news, t)
 		}
@@ -130,6 +130,17 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 	return nil
 }
 
+// refusedTakes returns the positions at which the view has been told that the take's folder had nothing for it.
+// A refusal's read from one of those is of the shard that such an answer named.
+func (c *commit) refusedTakes() (at []readgate.Position) {
+	for i := range c.view.Reads {
+		if r := &c.view.Reads[i]; r.Fact && r.Subject == folder(c.Take.From) {
+			at = append(at, r.AsOf)
+		}
+	}
+	return at
+}
+
 // setAsideRefusals takes out of the commit's view what refusals have told of the shards that it writes. An accept ends those reads.
 func (c *commit) setAsideRefusals() {
 	ofRefusal := func(r session.Counted) bool { return r.Fact && (r.Whole() || r.Question == readgate.Exists.Of("")) }
@@ -141,7 +152,7 @@ func (c *commit) setAsideRefusals() {
 		written[c.Writes[i].Shard] = true
 	}
 	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
-		mayTake := c.Take != nil && (strings.HasPrefix(r.Name, c.Take.From) || strings.HasPrefix(r.Name, c.Take.To))
+		mayTake := c.Take != nil && slices.Contains(c.taking.refusedAt, r.AsOf) && (strings.HasPrefix(r.Name, c.Take.From) || strings.HasPrefix(r.Name, c.Take.To))
 		if !ofRefusal(r) || !written[r.Name] && !mayTake {
 			return false
 		}

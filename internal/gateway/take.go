@@ -42,6 +42,8 @@ type taking struct {
 	// answered is the position of the sequencer's last answer.
 	answered readgate.Position
 	passing  passing
+	// refusedAt is from refusedTakes.
+	refusedAt []readgate.Position
 }
 
 var errTakeInScopeCommit = &readgate.Refusal{

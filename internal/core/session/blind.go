@@ -38,7 +38,9 @@ func (s *State) learn(at readgate.Position, read *event.Read) {
 		s.setNames(&r, noNames(fact.Subject.Name))
 		s.inherit(&r, max(s.reset, read.Inherited))
 	}
-	if r.part {
+	if fact.Answer == readgate.NoLineToTake { // which does not tell whether the shard exists
+		s.endFacts(readgate.Subject{Name: fact.Subject.Name}, at, func(old *record) bool { return old.last <= outcome })
+	} else if r.part {
 		s.endRefusals(fact.Subject.Name, at, outcome)
 	}
 	s.endFacts(fact.Subject, at, func(old *record) bool { return old.last <= outcome || old.first == outcome })

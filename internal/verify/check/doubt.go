@@ -110,7 +110,7 @@ func (m *memory) mayBePartial(cm *commit) bool {
 			during.start <= doubt.end && during.end >= doubt.start
 	}
 	writes := func(d *commit) bool {
-		return d != cm && (d.verdict == accepted || d.verdict == unknown || d.verdict.finding())
+		return d != cm && (d.verdict == accepted || d.verdict == unknown || d.verdict.finding() || d.verdict == unreadTarget || d.verdict == unfit)
 	}
 	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
 }
