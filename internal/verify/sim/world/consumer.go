@@ -216,7 +216,8 @@ func (c *consumer) checkReadSet(x *exchange, set *record.ReadSet, ofSession []*e
 		return
 	}
 	for _, read := range ofSession {
-		if read.Kind > history.List || !read.taken || !shows(read.Op) || read.EndNanos >= x.StartNanos {
+		stopsShort := read.Part.Kind == history.Followed && read.More // such a page is a read only of its shards
+		if read.Kind > history.List || stopsShort || !read.taken || !shows(read.Op) || read.EndNanos >= x.StartNanos {
 			continue
 		}
 		if !slices.ContainsFunc(set.Reads, func(r record.Read) bool { return r.Name == read.Shard && r.Listing == (read.Kind == history.List) }) {
