@@ -54,6 +54,8 @@ func TestLines(t *testing.T) {
 		{Query{Text: "tea"}, "", "tea\n\xff\x00", ""},
 		{Query{Text: "tea"}, "", "Ann\x92s tea\n\xff", "1:Ann\ufffds tea"},
 		{Query{Text: "tea", IgnoreCase: true}, "text/plain; charset=unheard-of", "\xe9\nTEA", "2:TEA"},
+		{Query{Regex: "T[0-9]{2}"}, "", "Zo\xfc T17", "1:Zo\ufffd T17"},
+		{Query{Text: "\ufffd"}, "", "Zo\xe9", "1:Zo\ufffd"},
 		{Query{Text: "東京"}, "text/plain; charset=shift_jis", "\x93\x8c\x8b\x9e\n\x93", "1:東京"},
 		{Query{Text: "a"}, "text/plain", "\xff\xfea\x00", "1:a"},
 		{Query{Text: "a"}, "text/plain; charset=utf-16", "\xff\xfea\x00\xfd\xff", "1:a\ufffd"},

@@ -69,10 +69,6 @@ func (s *Search) Find(doc readgate.Document, goOn func() error) (f Finding, err 
 	if err != nil {
 		return Finding{}, err
 	}
-	// Most shards do not match, and then it does not matter whether they are text.
-	if !charset.Foreign(doc.ContentType) && charset.Marked(doc.Content) == "" && p.likely(doc.Content) < 0 {
-		return Finding{}, nil
-	}
 	text, isText := charset.Salvage(doc.ContentType, doc.Content)
 	if !isText {
 		return Finding{}, nil
