@@ -137,3 +137,21 @@ func TestShortLinesCountForTheWorkThatTheyTake(t *testing.T) {
 		}
 	})
 }
+
+func TestManyReadLinesOfALargeBoardStayCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t)
+		var board strings.Builder
+		for i := range 100_000 {
+			fmt.Fprintf(&board, "task-%024d\n", i)
+		}
+		r.put("board", board.String())
+		for i := range 300 {
+			r.script.Do(fmt.Sprintf("ann get board?line:task-%024d", i))
+		}
+		r.script.Do("bob append board more")
+		if outcome, err := r.commit(t.Context(), readgate.Write{Shard: "plan", Content: []byte("x")}); err != nil || outcome.Verdict != readgate.Accepted {
+			t.Fatal(outcome.Verdict, err)
+		}
+	})
+}

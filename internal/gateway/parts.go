@@ -88,7 +88,7 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 		}
 		size = doc.Size()
 	}
-	work := part.Work(questions...) * size
+	work := part.LeastWork(questions...) * size
 	before := in.counted
 	if affords, err := in.spend(ctx, work); !affords {
 		return nil, err

@@ -7,6 +7,9 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"slices"
+
+	"readgate"
 )
 
 const (
@@ -32,9 +35,27 @@ func (x *lineIndex) bucket(line []byte) *uint32 {
 	return &x.first[uint32(maphash.Bytes(lineSeed, line))%uint32(len(x.first))]
 }
 
+func canIndex(lines int, content []byte) bool { return lines*minIndexedLineBytes <= len(content) }
+
+// sharingIndex leaves out the questions that cost nothing more, once some searches and the index have been paid for.
+func sharingIndex(questions []readgate.Question) []readgate.Question {
+	const paid = 2 * searchesPerIndex
+	if len(questions) <= paid {
+		return questions
+	}
+	asked := 0
+	return slices.DeleteFunc(slices.Clone(questions), func(q readgate.Question) bool {
+		kind, _ := q.Split()
+		if kind == readgate.Line {
+			asked++
+		}
+		return kind == readgate.Line && asked > paid
+	})
+}
+
 func (t *Text) indexLines() {
 	count := bytes.Count(t.content, []byte("\n")) + 1
-	if count*minIndexedLineBytes > len(t.content) {
+	if !canIndex(count, t.content) {
 		return
 	}
 	t.first, t.lines = make([]uint32, count), make([]indexedLine, count+1)

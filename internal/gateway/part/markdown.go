@@ -78,6 +78,7 @@ var frontMatter = func() *regexp.Regexp {
 }()
 
 func parseHeadings(source []byte) (headings []heading) {
+	source = bytes.ReplaceAll(source, []byte("\r\n"), []byte(" \n")) // goldmark takes no list's marker before a CR
 	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {
 		h, ok := n.(*ast.Heading)
 		if !ok {

@@ -46,3 +46,17 @@ func TestFrontMatterHasNoHeadingsAndHidesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestLineEndingsDoNotChangeAnOutline(t *testing.T) {
+	lines := []string{"-", "1.", "---", "===", "# A #", "##", "text", "", "  text", "    code", ">", "```", "<div>", "[a]: /u"}
+	for _, a := range lines {
+		for _, b := range lines {
+			for _, c := range lines {
+				text := strings.Join([]string{"# Risks", a, b, c, "# End", ""}, "\n")
+				if got, want := outlineOf(strings.ReplaceAll(text, "\n", "\r\n")), outlineOf(text); got != want {
+					t.Fatalf("%q has the outline %q, and with CRLF %q", text, want, got)
+				}
+			}
+		}
+	}
+}

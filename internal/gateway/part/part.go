@@ -63,10 +63,16 @@ func Work(questions ...readgate.Question) int {
 	return parse + walk + passes
 }
 
+// LeastWork is Work for a text whose lines can be indexed.
+func LeastWork(questions ...readgate.Question) int { return Work(sharingIndex(questions)...) }
+
 // WorkOn returns the work of asking some content the questions, in bytes passed over. Short lines cost more than their bytes do.
 func WorkOn(content []byte, questions ...readgate.Question) int {
 	const parsedLineWork, shownLineWork = 512, 16
 	lines, parse, show := bytes.Count(content, []byte("\n")), 0, 0
+	if canIndex(lines+1, content) {
+		questions = sharingIndex(questions)
+	}
 	for _, question := range questions {
 		switch kind, _ := question.Split(); {
 		case kind == readgate.Lines || kind == readgate.Line:
