@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"slices"
 
 	"readgate/internal/server/api"
 )
@@ -16,8 +17,13 @@ func (x *exchange) reset() *api.Problem {
 	if p != nil {
 		return p
 	}
-	if x.target.args().Has("keep") || bytes.Contains(body, []byte("keep")) {
-		return api.Problemf(api.BadRequest, `Nothing was done, because a DELETE keeps no reads: POST {"keep": [names]} to /v1/session/reset.`)
+	naming, p := x.server.identity.AwaitNaming(x.ctx, x.head().Route, identifying{x})
+	if p != nil {
+		return p
+	}
+	args := x.target.args()
+	if args.Del(naming.Query); args.Len() > 0 || !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(body))) {
+		return api.Problemf(api.BadRequest, `Nothing was done, because a DELETE ends all reads, and takes no query or body: to keep some, POST {"keep": [names]} to /v1/session/reset.`)
 	}
 	return x.resetKeeping(nil)
 }

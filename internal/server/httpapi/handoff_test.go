@@ -51,6 +51,8 @@ func TestAResetKeepsOnlyWhatAPostNames(t *testing.T) {
 	}
 	s.do("DELETE", "/s/bob/v1/session?keep=budget", "").want(400, api.BadRequest)
 	s.do("DELETE", "/s/bob/v1/session", `{"keep": ["budget"]}`).want(400, api.BadRequest)
+	s.do("DELETE", "/s/bob/v1/session?only=budget", "").want(400, api.BadRequest)
+	s.do("DELETE", "/s/bob/v1/session", `{"shards": ["budget"]}`).want(400, api.BadRequest)
 	s.do("POST", reset, `{"keep": ["Budget"]}`).want(422, readgate.NotRead)
 	equal(t, "reads after refusals", s.readsOf("bob"), 2)
 	s.do("POST", reset, `{"keep": ["budget", "budget"]}`).want(204, "")

@@ -46,7 +46,7 @@ func TestAWriteThatAsksForSomethingElseIsRefusedWithTheCause(t *testing.T) {
 			_ = w.Close()
 		}
 	}
-	for _, query := range []string{"_method=DELETE", "uploads", "partNumber=1", "tagging", "rev=1-a", "dryRun=All", "uploadType=resumable", "idempotency_key=k"} {
+	for _, query := range []string{"_method=DELETE", "uploads", "partNumber=1", "tagging", "rev=1-a", "dryRun=All", "uploadType=resumable", "idempotency_key=k", "section=Risks", "pointer=/a", "lines=x"} {
 		name, _, _ := strings.Cut(query, "=")
 		refused(s.do("POST", "/s/a/v1/shards/a?x=1&"+query, "x"), name)
 	}

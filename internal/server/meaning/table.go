@@ -54,7 +54,7 @@ var rules = []rule{{
 	asks: "the body to be decoded", instead: "send the content's own bytes", code: api.UnsupportedEncoding,
 }, {
 	headers:    "Content-Range Range X-Update-Range X-Ms-Range X-Amz-Write-Offset-Bytes X-Ms-Blob-Condition-Appendpos",
-	parameters: "append offset position",
+	parameters: "append offset position outline section pointer line lines",
 	asks:       "a part of the shard to be written", instead: "POST an append or edits to /v1/commits",
 }, {
 	headers: "Upload-Offset Upload-Length Upload-Defer-Length Upload-Concat Upload-Incomplete " +
