@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
 	"readgate/internal/cli/transfer"
@@ -21,6 +22,7 @@ type following struct {
 	on             bool
 	keep, interval time.Duration
 	otherURLs      []string
+	continueAfter  uint64
 }
 
 func (f *following) addFlags(flags *pflag.FlagSet) {
@@ -29,11 +31,12 @@ func (f *following) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.keep, "keep", 72*time.Hour, "with --follow: how far back a restore can go")
 	flags.DurationVar(&f.interval, "interval", time.Second, "with --follow: how often the latest commits are saved")
 	flags.StringSliceVar(&f.otherURLs, "other-urls", nil, "with --follow: other nodes' `URLs`, for when that of --url is down at the start")
+	flags.Uint64Var(&f.continueAfter, "continue-after", 0, "with --follow: your word that a place which ends at this `position` is this cluster's, where that cannot be proved")
 }
 
 // check refuses a flag that would do nothing.
 func (f *following) check() error {
-	for _, name := range []string{"keep", "interval", "other-urls"} {
+	for _, name := range []string{"keep", "interval", "other-urls", "continue-after"} {
 		if f.flags.Changed(name) && !f.on {
 			return fmt.Errorf("--%s is for a continuous backup: add --follow", name)
 		}
@@ -64,6 +67,7 @@ func (f *following) run(ctx context.Context, client *admin.Client, address strin
 	}
 	outliveReaders()
 	return continuous.Follow(ctx, continuous.Config{
-		Nodes: nodes, Place: place, Interval: f.interval, Keep: f.keep, Logger: slog.New(slog.NewTextHandler(log, nil)),
+		Nodes: nodes, Place: place, Interval: f.interval, Keep: f.keep, ContinueAfter: readgate.Position(f.continueAfter),
+		Logger: slog.New(slog.NewTextHandler(log, nil)),
 	})
 }

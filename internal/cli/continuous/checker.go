@@ -31,7 +31,7 @@ type reading struct {
 // read fails if it cannot tell whether the object is sound.
 func (p *Place) read(ctx context.Context, which piece) (reading, error) {
 	began, err := time.Now(), p.readBack(ctx, which)
-	if _, damaged := errors.AsType[*damage](err); err != nil && !damaged {
+	if err != nil && !isDamage(err) {
 		return reading{}, err
 	}
 	return reading{began, err}, nil
@@ -41,11 +41,12 @@ func (p *Place) read(ctx context.Context, which piece) (reading, error) {
 // it has found a chain to it, from a base that the keeper has read back, and has read that chain's segments.
 type checker struct {
 	*follower
-	// segments follow from. They are those that were listed at listedAt, and those that the tail has stored since.
+	// segments follow from, or overlap one that does. They are those that were listed at listedAt, and those that the tail has stored since.
 	from     piece
 	segments []piece
 	listedAt time.Time
 	readings map[piece]reading
+	agreed   map[overlap]bool
 }
 
 var (
@@ -89,10 +90,26 @@ func (c *checker) check(ctx context.Context) (saved Point, err error) {
 			}
 			return saved, c.reportGap(ctx, base, cause)
 		}
-		if whole, err := c.readBack(ctx, found.segments); whole || err != nil {
+		if whole, err := c.readBack(ctx, found.segments); err != nil {
 			return saved, err
+		} else if whole {
+			return saved, c.compare(ctx, found)
 		}
 	}
+}
+
+// compare has a new base taken if a restore would refuse a chain for its overlaps.
+func (c *checker) compare(ctx context.Context, found chain) error {
+	due := slices.DeleteFunc(found.overlaps(c.segments), func(pair overlap) bool { return c.agreed[pair] })
+	if err := c.Place.compare(ctx, due); errors.Is(err, errTwoHistories) {
+		return c.reportGap(ctx, found.base, err)
+	} else if err != nil {
+		return err
+	}
+	for _, pair := range due {
+		c.agreed[pair] = true
+	}
+	return nil
 }
 
 // list starts afresh from a base.
@@ -104,11 +121,21 @@ func (c *checker) list(ctx context.Context, base piece) (err error) {
 	if c.segments, err = c.Place.segmentsAfter(ctx, base); err != nil {
 		return err
 	}
+	start := base
+	for _, segment := range c.segments {
+		start.Position = min(start.Position, segment.after)
+	}
+	if start != base {
+		if c.segments, err = c.Place.segmentsAfter(ctx, start); err != nil {
+			return err
+		}
+	}
 	if err := c.Place.stillHas(ctx, base); err != nil {
 		return err
 	}
 	c.from, c.listedAt = base, began
 	maps.DeleteFunc(c.readings, func(s piece, _ reading) bool { return s.Position <= base.Position })
+	maps.DeleteFunc(c.agreed, func(pair overlap, _ bool) bool { return pair[1].Position <= base.Position })
 	return nil
 }
 
@@ -138,7 +165,7 @@ func (c *checker) readBack(ctx context.Context, segments []piece) (whole bool, e
 			c.readings[due[i]] = r
 		}
 	}
-	if _, damaged := errors.AsType[*damage](err); damaged {
+	if isDamage(err) {
 		return false, nil
 	}
 	return err == nil, err

@@ -3,93 +3,170 @@ package continuous
 import (
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"readgate"
-	"readgate/internal/core/cluster"
+	"readgate/internal/base/wait"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
 
-// A copy of a cluster's disks has that cluster's lineage. It is refused a segment once the place ends with a commit that it
-// never made. That test fails in two cases: if both start from the same end, and if a vouch has made the copy forget its commits.
+// A copy of a cluster's disks has that cluster's lineage, and goes on to another history. These rules keep it out of the place:
+//
+//  1. A follower starts only if its cluster proves that the place's end is in its past.
+//  2. It lists the place after each segment, and takes that back unless its cluster proves the same of what others have stored.
+//     Of two that store at once, at least one sees the other.
+//  3. It stores a base only once such a segment has reached the base's position.
 
-var errForked = errors.New("it has commits that this cluster never made, so one of two clusters is a copy of the other's disks: give each a place of its own")
+var (
+	errForked   = errors.New("it has commits that this cluster never made, so one of two clusters is a copy of the other's disks: give each a place of its own")
+	errUnproved = errors.New("this cluster cannot show that it is the one whose commits are there, since it has had a vouch or its record no longer reaches them")
+)
 
-// A claim is a tail's watch for segments of a copy. Of two that store at once, at least one lists the other's, since each lists after it has stored.
-type claim struct {
-	// start is how far the cluster had come when the tail began. A copy may have all that is stored until a later commit is.
-	start readgate.Position
-	// The place was listed at listedAt, when the tail had come to listed. It has stored own since.
-	listed   readgate.Position
-	listedAt time.Time
-	own      []string
-	checked  bool // once at least
+func unproved(end readgate.Position) error {
+	return fmt.Errorf("%w: if it is a copy of that one, give it a place of its own, and otherwise add --continue-after %d", errUnproved, end)
 }
 
-// checkClaim is called when a segment has been stored. It takes that back if a copy has stored one too.
-func (t *tail) checkClaim(ctx context.Context, stored piece) error {
-	c := &t.claim
-	if c.own = append(c.own, stored.name()); c.checked && t.last.Position > c.start && time.Since(c.listedAt) < t.period() {
-		return nil
+// isRefusal reports whether an error says that the place is not this cluster's to write.
+func isRefusal(err error) bool {
+	return errors.Is(err, errTwoClusters) || errors.Is(err, errForked) || errors.Is(err, errUnproved)
+}
+
+// prove returns the query for what follows an object, if the cluster shows that it has all of that in its past.
+// A damaged object of which it cannot show that gives its damage.
+func (f *follower) prove(ctx context.Context, which piece) (next operator.SegmentQuery, err error) {
+	if next.After = which.Position; which.lineage != f.lineage {
+		return next, errTwoClusters
 	}
-	others, err := t.Place.segmentsAfter(ctx, piece{Point: Point{Position: c.listed}, lineage: t.lineage})
-	if others = slices.DeleteFunc(others, func(s piece) bool { return slices.Contains(c.own, s.name()) }); len(others) > 0 && err == nil {
-		err = t.checkMadeHere(ctx, others[len(others)-1])
+	header, failure := f.Place.header(ctx, which)
+	if failure != nil && !isDamage(failure) {
+		return next, failure
+	} else if header.Span != nil {
+		next.Last = header.Span.Last
 	}
-	switch c.listedAt = time.Now(); {
-	case errors.Is(err, errForked):
-		return errors.Join(err, t.Place.Store.Delete(ctx, stored.name()))
-	case err == nil:
-		c.listed, c.own, c.checked = stored.Position, nil, true
-	case ctx.Err() == nil:
-		t.Logger.Warn("cannot tell whether another cluster uses the place; trying again", "error", err)
+	err = f.cluster.prove(ctx, which, next)
+	switch p, refused := errors.AsType[*api.Problem](err); {
+	case refused && p.Status == http.StatusPreconditionFailed:
+		err = errForked
+	case isGone(err) && failure != nil:
+		err = failure
+	case isGone(err):
+		err = unproved(which.Position)
 	}
-	t.locked(func() { t.unclaimed = !c.checked })
+	return next, err
+}
+
+// proveLast is prove for the last of some objects that does not give damage. It returns no piece if all do.
+func (f *follower) proveLast(ctx context.Context, objects []piece) (piece, operator.SegmentQuery, error) {
+	for _, which := range slices.Backward(objects) {
+		if next, err := f.prove(ctx, which); !isDamage(err) {
+			return which, next, err
+		}
+	}
+	return piece{}, operator.SegmentQuery{}, nil
+}
+
+// admit has a tail go on from the end of a place, given its last objects with the segments last.
+//
+// A cluster that has had a vouch since is no proof of itself, since that is also how a copy is started from one disk.
+func (t *tail) admit(ctx context.Context, last []piece, now operator.Lineage) error {
+	end := slices.MaxFunc(last, byName).Position
+	from, next, err := t.proveLast(ctx, last)
+	switch {
+	case err != nil && !errors.Is(err, errUnproved):
+		return err
+	case end > now.Position:
+		return errForked
+	case (err != nil || from == piece{} || end < now.LostBefore) && t.ContinueAfter != end:
+		return unproved(end)
+	case from != piece{}:
+		t.end, t.last = from.Point, next.Last
+	}
+	t.claimed, t.claim.listed = from.Position, end
 	return nil
 }
 
-// checkMadeHere fails if the cluster would refuse to go on from a segment.
-func (t *tail) checkMadeHere(ctx context.Context, segment piece) error {
-	header, err := t.Place.header(ctx, segment)
-	if _, damaged := errors.AsType[*damage](err); damaged {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	err = t.cluster.segment(ctx, operator.SegmentQuery{After: segment.Position, Last: header.Span.Last}, func(io.Reader) error { return nil })
-	if p, refused := errors.AsType[*api.Problem](err); refused && p.Status == http.StatusPreconditionFailed {
-		return errForked
-	} else if isGone(err) {
-		return nil
+// A claim is a tail's watch for segments of another cluster.
+type claim struct {
+	// It has seen all that ends up to listed, and has stored own since.
+	listed readgate.Position
+	own    []piece
+	// contested is set while the place may still go to another lineage, since it had no base.
+	contested bool
+}
+
+// checkOthers fails unless what other followers have stored is in the cluster's past.
+func (t *tail) checkOthers(ctx context.Context) error {
+	c := &t.claim
+	var others []piece
+	err := t.Place.each(ctx, segmentsDir, c.listed, func(s piece) bool {
+		if (s.lineage == t.lineage || c.contested) && !slices.ContainsFunc(c.own, func(own piece) bool { return own.lineage == s.lineage && byName(own, s) == 0 }) {
+			others = append(others, s)
+		}
+		return true
+	})
+	if err == nil {
+		_, _, err = t.proveLast(ctx, others)
 	}
 	return err
 }
 
-var errJustVouched = errors.New("the cluster has just had a vouch, and the follower waits to see whether another cluster still uses the place")
+// checkClaim is called when a segment has been stored. It takes that back if another cluster has stored one too.
+func (t *tail) checkClaim(ctx context.Context, stored piece) error {
+	t.claim.own = append(t.claim.own, stored)
+	err := t.checkOthers(ctx)
+	t.locked(func() { t.unclaimed = err != nil })
+	switch {
+	case isRefusal(err):
+		for _, own := range slices.Backward(t.claim.own) {
+			if _, lost := t.prove(ctx, own); !isRefusal(lost) { // what a vouch has lost is nowhere else
+				err = errors.Join(err, t.Place.Store.Delete(ctx, own.name()))
+			}
+		}
+		return err
+	case err == nil:
+		t.claim = claim{listed: max(t.claim.listed, stored.Position)}
+		t.locked(func() { t.claimed = stored.Position })
+	case ctx.Err() == nil:
+		t.Logger.Warn("cannot tell whether another cluster uses the place; trying again", "error", err)
+	}
+	return nil
+}
+
+var errUnclaimed = errors.New("the segments have not come as far as the base")
+
+// awaitClaim returns once the place is known to have this cluster's history up to a position.
+func (f *follower) awaitClaim(ctx context.Context, position readgate.Position) error {
+	f.locked(func() { f.wanted = position })
+	for wake(f.wakeTail); ctx.Err() == nil; wait.For(ctx, 5*time.Millisecond) {
+		var reached, failing bool
+		if f.locked(func() { reached, failing = f.claimed >= position, f.tailFails || f.unclaimed }); reached {
+			return nil
+		} else if failing {
+			return errUnclaimed
+		}
+	}
+	return ctx.Err()
+}
 
 // survey returns the bases, the segments after the newest, and the cluster's present. It fails if the place is another cluster's.
-//
-// After a vouch that may have lost commits, the place has some that the cluster lacks, whether or not that is a copy.
-// But only the original of a copy can go on from them after the vouch.
 func (f *follower) survey(ctx context.Context) (stored catalog, present operator.Lineage, err error) {
-	began := time.Now()
 	if stored, err = f.newest(ctx); err != nil {
 		return stored, present, err
 	}
-	if present, err = f.cluster.lineage(ctx); err != nil || len(stored.bases) == 0 {
-		return stored, present, err
-	}
-	vouched, base := cluster.ClockTime(present.LostBefore), stored.bases[len(stored.bases)-1]
-	outlives := func(p piece) bool { return p.Position < present.LostBefore && p.Time.After(vouched) }
-	switch since := present.Time.Sub(vouched); {
-	case stored.end().Position > present.Position, outlives(base), slices.ContainsFunc(stored.segments, outlives):
+	if present, err = f.cluster.lineage(ctx); err == nil && len(stored.bases) > 0 && stored.end().Position > present.Position {
 		err = errForked
-	case stored.end().Position < present.LostBefore && since >= 0 && since-time.Since(began) < f.period():
-		err = errJustVouched
 	}
 	return stored, present, err
+}
+
+// mark has the cluster remember an object that is about to be stored, in place of another. The object
+// matters more, and the cluster's record can prove it too for a while, so a failure is only logged.
+func (f *follower) mark(ctx context.Context, which, unneeded piece) {
+	if err := f.cluster.mark(ctx, which, unneeded); err != nil && ctx.Err() == nil {
+		f.Logger.Warn("cannot tell the cluster what is being stored", "error", err)
+	}
 }

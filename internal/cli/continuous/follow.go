@@ -26,16 +26,18 @@ type Config struct {
 	Place *Place
 	// Interval is the time from one segment to the next, and Keep how far back a restore can go.
 	Interval, Keep time.Duration
-	Logger         *slog.Logger
+	// ContinueAfter is the operator's word that a place which ends there is this cluster's, though that cannot be proved.
+	ContinueAfter readgate.Position
+	Logger        *slog.Logger
 }
 
 // A follower is what its three goroutines share. The tail stores segments. The checker reads them back, and tells
 // the cluster what can be restored. The keeper takes bases and drops what is old. None holds another up.
 type follower struct {
 	Config
-	cluster                 *nodes
-	lineage                 uint64
-	wakeChecker, wakeKeeper chan struct{}
+	cluster                           *nodes
+	lineage                           uint64
+	wakeTail, wakeChecker, wakeKeeper chan struct{}
 
 	mu sync.Mutex
 	// The tail has come to saved. unchecked are the segments that it has stored since the checker last looked.
@@ -45,8 +47,10 @@ type follower struct {
 	base piece
 	// No base up to broken leads to the latest moment. The cluster has been told so of those up to reported.
 	broken, reported readgate.Position
-	// unclaimed is set while the tail has stored segments, but has never seen that no copy of the cluster does so too.
-	unclaimed bool
+	// The place is known to have this cluster's history up to claimed. A base waits for that to reach wanted.
+	claimed, wanted readgate.Position
+	// unclaimed is set while the tail has stored segments, and has not seen that no other cluster does so too.
+	unclaimed, tailFails bool
 }
 
 // Follow keeps the backup up to date until ctx ends, and then saves the last commits.
@@ -54,7 +58,7 @@ type follower struct {
 func Follow(ctx context.Context, cfg Config) error {
 	f := &follower{
 		Config: cfg, cluster: &nodes{Roaming: admin.NewRoaming(patience, cfg.Nodes...)},
-		wakeChecker: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1),
+		wakeTail: make(chan struct{}, 1), wakeChecker: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1),
 	}
 	t, k, c := &tail{follower: f}, f.newKeeper(), f.newChecker()
 	if err := t.resume(ctx); err != nil {
@@ -64,7 +68,7 @@ func Follow(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("cannot follow into %s: %w", f.Place.Name, err)
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.repeat(running, "cannot save the latest commits", nil, t.step) })
+	group.Go(func() error { return f.repeat(running, "cannot save the latest commits", f.wakeTail, t.step) })
 	group.Go(func() error { return f.repeat(running, "cannot check the backup", f.wakeChecker, c.step) })
 	group.Go(func() error { return f.repeat(running, "cannot take or check a base", f.wakeKeeper, k.step) })
 	if err := group.Wait(); err != nil {
@@ -94,7 +98,9 @@ const lastRereadFor = 5 * time.Second
 
 func (f *follower) newKeeper() *keeper { return &keeper{follower: f, readings: map[piece]reading{}} }
 
-func (f *follower) newChecker() *checker { return &checker{follower: f, readings: map[piece]reading{}} }
+func (f *follower) newChecker() *checker {
+	return &checker{follower: f, readings: map[piece]reading{}, agreed: map[overlap]bool{}}
+}
 
 // verify lists the place, and reads back whatever the latest moment needs that is yet to be read.
 func verify(ctx context.Context, k *keeper, c *checker) error {
@@ -180,7 +186,7 @@ func (f *follower) repeat(ctx context.Context, failure string, wake <-chan struc
 // isFinal reports whether only an operator can mend an error.
 func isFinal(err error) bool {
 	p, refused := errors.AsType[*api.Problem](err)
-	return errors.Is(err, errTwoClusters) || errors.Is(err, errForked) || refused && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusPreconditionFailed}, p.Status)
+	return isRefusal(err) || refused && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusPreconditionFailed}, p.Status)
 }
 
 // isGone reports whether an error says that the cluster no longer has some commits.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,9 +30,11 @@ const (
 // A keeper sees to it that there is a recent, sound base, and that storage is bounded.
 type keeper struct {
 	*follower
-	readings map[piece]reading // of bases
+	readings map[piece]reading // of bases; under the follower's lock while a step's jobs run
 	// relied is the base on whose word older ones were last dropped.
 	relied piece
+	// marked is the last base that the cluster has been told of.
+	marked piece
 	// taken is when it last stored a base, and backoff how long after that it may store the next.
 	taken   time.Time
 	backoff time.Duration
@@ -46,31 +49,33 @@ func (k *keeper) step(ctx context.Context) (pause time.Duration, err error) {
 	now := present.Time
 	maps.DeleteFunc(k.readings, func(base piece, _ reading) bool { return !slices.Contains(stored.bases, base) })
 	k.noteFailedDrop(ctx, errors.Join(k.Place.Store.Sweep(ctx, basesDir, isOurs), k.Place.Store.Sweep(ctx, segmentsDir, isOurs)))
-	switch err = k.offerBase(ctx, stored); {
+	var unclaimed bool
+	k.locked(func() { unclaimed = k.unclaimed })
+	// Each of these reads or writes a whole base. None waits for another, or a follower that is often restarted would never come to it.
+	var jobs sync.WaitGroup
+	jobs.Go(func() { err = k.offerBase(ctx, stored) })
+	if !unclaimed { // they may be another cluster's
+		jobs.Go(func() { k.noteFailedDrop(ctx, k.drop(ctx, stored.bases, now)) })
+	}
+	due, began := k.baseDue(stored, now), time.Now()
+	tried := due && began.Sub(k.taken) >= k.backoff
+	var failure error
+	if tried {
+		failure = k.cluster.base(ctx, func(body io.Reader) error { return k.storeBase(ctx, body, began) })
+	}
+	switch jobs.Wait(); {
 	case err == nil:
 		k.backoff = pause / 4
 	case errors.Is(err, ErrGap), errors.Is(err, errNoBase), errors.Is(err, errDropped):
 		err = nil
 	}
-	var unclaimed bool
-	if k.locked(func() { unclaimed = k.unclaimed }); unclaimed && len(stored.bases) > 0 { // they may be another cluster's
-		return pause / 4, err
+	switch {
+	case tried && failure == nil:
+		k.taken, k.backoff, pause = time.Now(), min(max(2*k.backoff, pause/4), maxBaseBackoff), 0
+	case due:
+		pause /= 4
 	}
-	// A gap may be that of a full place, which has no room for the next base until this is done.
-	k.noteFailedDrop(ctx, k.drop(ctx, stored.bases, now))
-	if !k.baseDue(stored, now) {
-		return pause, err
-	}
-	if time.Since(k.taken) >= k.backoff {
-		began := time.Now()
-		failure := k.cluster.base(ctx, func(body io.Reader) error { return k.storeBase(ctx, body, began) })
-		if failure == nil {
-			k.taken, k.backoff = time.Now(), min(max(2*k.backoff, pause/4), maxBaseBackoff)
-			return 0, err
-		}
-		err = failure
-	}
-	return pause / 4, err
+	return pause, cmp.Or(failure, err)
 }
 
 // offerBase gives the checker the newest base, once that has been read back.
@@ -102,9 +107,9 @@ func (k *keeper) offerBase(ctx context.Context, stored catalog) error {
 
 // readBack reads a base, unless it has done so lately.
 func (k *keeper) readBack(ctx context.Context, base piece) (r reading, err error) {
-	if r = k.readings[base]; time.Since(r.at) > rereadAfter {
+	if k.locked(func() { r = k.readings[base] }); time.Since(r.at) > rereadAfter {
 		if r, err = k.Place.read(ctx, base); err == nil {
-			k.readings[base] = r
+			k.locked(func() { k.readings[base] = r })
 		}
 	}
 	return r, err
@@ -143,6 +148,11 @@ func (k *keeper) storeBase(ctx context.Context, body io.Reader, began time.Time)
 		return err
 	}
 	base := piece{dir: basesDir, Point: Point{in.Header.Position, time.UnixMilli(in.Header.WallMillis)}, lineage: k.lineage}
+	if err := k.awaitClaim(ctx, base.Position); err != nil {
+		return err
+	}
+	k.mark(ctx, base, k.marked)
+	k.marked = base
 	if err := k.Place.Store.Stream(ctx, base.name(), func(out io.Writer) error {
 		_, err := transfer.Pack(ctx, io.MultiReader(&start, body), out, transfer.Unseen{})
 		return err
@@ -160,9 +170,11 @@ func (k *keeper) oldestNeeded(ctx context.Context, bases []piece, now time.Time)
 		young = len(bases)
 	}
 	for i := young - 1; i > 0; i-- {
-		if bases[i] != k.relied && k.readings[bases[i]].damage == nil {
-			delete(k.readings, bases[i]) // it is about to lose its fallback
-		}
+		k.locked(func() {
+			if bases[i] != k.relied && k.readings[bases[i]].damage == nil {
+				delete(k.readings, bases[i]) // it is about to lose its fallback
+			}
+		})
 		switch r, err := k.readBack(ctx, bases[i]); {
 		case err != nil:
 			return 0, err
@@ -189,7 +201,7 @@ func (k *keeper) drop(ctx context.Context, bases []piece, now time.Time) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(objectsAtOnce)
 	err = k.Place.each(running, segmentsDir, 0, func(segment piece) bool {
-		needed := segment.Position > bases[oldest].Position
+		needed := segment.Position >= bases[oldest].Position // one that ends with it may be the place's last
 		if !needed && segment.lineage == k.lineage {
 			group.Go(func() error { return k.Place.Store.Delete(running, segment.name()) })
 		}

@@ -40,6 +40,16 @@ func (n *nodes) segment(ctx context.Context, query operator.SegmentQuery, read f
 	return n.Get(ctx, query.Path()+"&dated&"+n.only, read)
 }
 
+// mark has the cluster remember one object's name in place of another's. A node of an earlier release does not.
+func (n *nodes) mark(ctx context.Context, which, unneeded piece) error {
+	return n.Call(ctx, http.MethodPost, operator.LineagePath+"?"+n.only+"&mark="+which.name()+"&unmark="+unneeded.name(), nil, nil)
+}
+
+// prove asks whether an object is in the cluster's past. A node of an earlier release says so by sending the segment after it.
+func (n *nodes) prove(ctx context.Context, which piece, next operator.SegmentQuery) error {
+	return n.Get(ctx, next.Path()+"&"+n.only+"&prove="+which.name(), func(io.Reader) error { return nil })
+}
+
 var errLeft = errors.New("the node is silent, and another serves")
 
 // base calls read with a whole backup. A node may well pause in that, for its work or for the cluster's. So it is

@@ -10,6 +10,7 @@
 //  3. A moment is restored only from a base and segments that leave no position out.
 //  4. Nothing is deleted until the base that takes its place has been read back.
 //  5. The follower says that a moment is saved, to the cluster or by its exit, only once it has read back all that the moment needs.
+//  6. A place has one history; see copies.go. Segments that show two are never joined.
 //
 // journal/continuous-backup.md has the reasons and the figures.
 package continuous
@@ -157,6 +158,11 @@ type damage struct {
 
 func (d *damage) Error() string {
 	return fmt.Sprintf("%s is missing or damaged: %v", d.name(), d.cause)
+}
+
+func isDamage(err error) bool {
+	_, damaged := errors.AsType[*damage](err)
+	return damaged
 }
 
 // An opened object yields its archive.

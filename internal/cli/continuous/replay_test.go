@@ -281,3 +281,29 @@ func TestAVersionThatWasNotCommittedIsNeverRestored(t *testing.T) {
 		}
 	}
 }
+
+// A copy's follower has been killed before it could take its segment back.
+func TestARestoreNeverJoinsSegmentsOfTwoHistories(t *testing.T) {
+	for _, through := range []readgate.Position{30, 40, 50, 80} {
+		p, other := newPast(t, 1), newPast(t, 1)
+		other.Place, other.skew = p.Place, -time.Second
+		for i := range p.commits { // so that no delta shows it
+			p.commits[i].versions = nil
+			other.commits[i].versions = []*archive.Version{{Name: "the copy's", Deleted: true}}
+		}
+		clear(p.states)
+		p.base(10)
+		p.segment(10, 20)
+		p.segment(20, 40)
+		p.segment(40, 60)
+		stray := other.segment(20, through)
+		p.gives(Moment{Position: 20}, 20)
+		p.refuses(Moment{}, filepath.Base(stray))
+		p.refuses(Moment{Position: 24}, "two histories")
+		if p.faults() == nil {
+			t.Error("the whole backup passed its check")
+		}
+		must(t, os.Remove(stray))
+		p.gives(Moment{}, 60)
+	}
+}

@@ -45,6 +45,9 @@ func (p *Place) use(ctx context.Context, m Moment, read func(transfer.Source) (t
 	var damages []error
 	for sound := all; len(sound.bases) > 0; {
 		at, c, err := p.resolve(ctx, sound, all.end(), m)
+		if err == nil {
+			err = p.compare(ctx, c.overlaps(sound.segments))
+		}
 		var source transfer.Source
 		if err == nil {
 			source, err = p.source(ctx, c, at, all.end())
@@ -115,6 +118,7 @@ func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Surv
 		if i+1 < len(all.bases) {
 			next = all.bases[i+1].Point
 		}
+		faults = append(faults, p.compare(ctx, c.upTo(min(next.Position, c.end().Position)).overlaps(all.segments)))
 		stored, whole := check(c, base.Point)
 		switch {
 		case !whole || replayed == nil || replayed.Position != base.Position:

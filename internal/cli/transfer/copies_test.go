@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,12 +17,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"readgate"
+	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/backups"
+	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 	"readgate/internal/storage/objects"
-	"readgate/internal/verify/knownbug"
 )
 
 // addRival stores the segment that would follow a place's last in a cluster that had gone its own way.
@@ -105,10 +109,128 @@ func vouchedCopy(t *testing.T) (*site, *continuous.Place) {
 	return s, place
 }
 
-func TestACopyThatHasHadAVouchIsRefusedAPlaceWhoseFollowerIsDown(t *testing.T) {
+// The original's follower may be down, or only slow.
+func TestAfterAVouchAFollowerStartsOnlyOnTheOperatorsWord(t *testing.T) {
 	s, place := vouchedCopy(t)
-	before := len(files(place, "bases"))
-	ended, _ := s.start(s.follower(place, time.Hour))
-	eventually(t, "a refusal or a base", func() bool { return len(ended) > 0 || len(files(place, "bases")) > before })
-	knownbug.Open(t, "vouched-copy-takes-over-backup", len(ended) > 0, "the copy has stored a base in its original's place")
+	cfg := s.follower(place, time.Hour)
+	advised := s.wantUnproved(cfg)
+	cfg.ContinueAfter = advised - 1
+	cfg.ContinueAfter = s.wantUnproved(cfg)
+	s.note("plan", "since the vouch")
+	_, stop := s.start(cfg)
+	s.awaitReport(backups.Continuous, time.Now())
+	must(t, stop())
+	s.follow(place, time.Hour)()
+	s.wantLatest(place)
+}
+
+// wantUnproved wants a follower to be refused, and to change nothing. It returns the position that the refusal advises.
+func (s *site) wantUnproved(cfg continuous.Config) (advised readgate.Position) {
+	s.t.Helper()
+	before := fmt.Sprint(files(cfg.Place, "*"))
+	ended, stop := s.start(cfg)
+	eventually(s.t, "a refusal or an object", func() bool { return len(ended) > 0 || fmt.Sprint(files(cfg.Place, "*")) != before })
+	_, advice, _ := strings.Cut(fmt.Sprint(stop()), "--continue-after ")
+	equal(s.t, "the place's files", fmt.Sprint(files(cfg.Place, "*")), before)
+	_, err := fmt.Sscan(advice, &advised)
+	must(s.t, err)
+	return advised
+}
+
+// copied returns a cluster that has gone on from a snapshot of a lone node's disk.
+func (s *site) copied(options nodetest.Options) *site {
+	c := nodetest.Start(s.t, options)
+	c.Crash(0)
+	c.Disks[0] = s.Disks[0].CrashClone(vfs.CrashCloneCfg{})
+	c.Restart(0)
+	c.AwaitReady()
+	return serve(s.t, c)
+}
+
+// note writes a shard as an operator.
+func (s *site) note(name, content string) readgate.Position {
+	return s.want("", "-", "PUT", operator.ShardPath+"?name="+name, content).version
+}
+
+func TestOnlyTheOriginalGoesOnFromAPlaceThatEndsBeforeItsRecord(t *testing.T) {
+	forgetful := nodetest.Options{Configure: func(c *node.Config) { c.CheckpointEvery, c.RecordBytes = 50*time.Millisecond, 2500 }}
+	original, place := newSite(t, forgetful), newPlace(t)
+	original.follow(place, time.Hour)()
+	other := original.copied(forgetful)
+	original.note("plan", "the original's")
+	original.follow(place, time.Hour)()
+	end, err := place.Header(t.Context())
+	must(t, err)
+	for _, s := range []*site{original, other} {
+		eventually(t, "the record to pass the place's end", func() bool {
+			s.note(fmt.Sprint("note", time.Now().UnixNano()), "later")
+			return s.do("-", "GET", operator.SegmentQuery{After: end.Position}.Path(), "").code == readgate.ChangesGone
+		})
+	}
+	other.wantUnproved(other.follower(place, time.Hour))
+	original.follow(place, time.Hour)()
+	original.wantLatest(place)
+}
+
+// A gatedStore stores no segment while it is shut.
+type gatedStore struct {
+	objects.Store
+	open *atomic.Bool
+}
+
+func (s gatedStore) Put(ctx context.Context, name string, content []byte) (objects.Object, error) {
+	if !s.open.Load() {
+		return objects.Object{}, os.ErrDeadlineExceeded
+	}
+	return s.Store.Put(ctx, name, content)
+}
+
+func TestACopyThatIsRefusedLeavesNoBase(t *testing.T) {
+	for _, from := range []string{"before the first follower", "before the place", "the place's end"} {
+		t.Run(from, func(t *testing.T) {
+			original, place := newSite(t, nodetest.Options{}), newPlace(t)
+			switch from {
+			case "before the place":
+				original.follow(newPlace(t), time.Hour)()
+			case "the place's end":
+				original.follow(place, time.Hour)()
+			}
+			other := original.copied(nodetest.Options{})
+			other.note("plan", "the copy's")
+			var open atomic.Bool
+			var asked atomic.Int32
+			cfg := other.follower(&continuous.Place{Name: place.Name, Store: gatedStore{place.Store, &open}}, time.Nanosecond)
+			cfg.Nodes = []*admin.Client{other.through(func(_ http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == operator.BackupPath {
+					asked.Add(1)
+				}
+				return true
+			})}
+			before := fmt.Sprint(files(place, "bases"))
+			ended, _ := other.start(cfg)
+			eventually(t, "a second try at a base", func() bool { return asked.Load() > 1 })
+			equal(t, "the bases", fmt.Sprint(files(place, "bases")), before)
+			original.note("plan", "the original's")
+			original.follow(place, time.Hour)()
+			before = fmt.Sprint(files(place, "*"))
+			open.Store(true)
+			eventually(t, "the follower's end", func() bool { return len(ended) > 0 })
+			equal(t, "the place's files", fmt.Sprint(files(place, "*")), before)
+			original.wantLatest(place)
+		})
+	}
+}
+
+func TestAFollowerThatNeverLivesToReadABaseBackStillTakesOne(t *testing.T) {
+	s, place := newSite(t, nodetest.Options{}), newPlace(t)
+	s.follow(place, time.Hour)()
+	old := newest(place, "bases")
+	place.Store = faultyStore{Store: place.Store, opening: func(ctx context.Context, name string) error {
+		for strings.HasPrefix(name, "bases/") && newest(place, "bases") == old && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return ctx.Err()
+	}}
+	s.start(s.follower(place, time.Millisecond))
+	eventually(t, "a new base", func() bool { return newest(place, "bases") > old })
 }

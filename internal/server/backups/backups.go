@@ -19,6 +19,9 @@ var prefix = readgate.SystemShard("backup/")
 // any other. Its ID would not do, since all clusters that are founded from one secret share that.
 var LineageShard = prefix + "lineage"
 
+// MarksShard has hashes of the names of the last objects that followers have stored.
+var MarksShard = prefix + "marks"
+
 // MomentShard has, in a restored cluster, the latest position of its backup of which anything has been loaded.
 var MomentShard = prefix + "moment"
 

@@ -621,7 +621,10 @@ paths:
       operationId: beginLineage
       tags: *operators
       summary: Get the number that marks this cluster's continuous backups, which the first call draws.
-      parameters: [*lineage]
+      parameters:
+        - *lineage
+        - {name: mark, in: query, description: "Remember this name of an object that is about to be stored.", schema: {type: string}}
+        - {name: unmark, in: query, description: "With mark, forget this name.", schema: {type: string}}
       responses:
         "200": {description: "The lineage, the position, the time and the nodes' URLs.", content: {application/json: {schema: {type: object}}}}
         default: *refusal
@@ -632,6 +635,7 @@ paths:
       summary: Get the commits and keys that follow the end of a continuous backup, or 410 if they are no longer kept.
       parameters:
         - {name: cursor, in: query, required: true, description: "Where the backup ends, as readgate backup --follow sends it.", schema: {type: string}}
+        - {name: prove, in: query, description: "The name of the object that ends at the cursor. The answer is an empty 200 if that is in this cluster's past, 412 if it is not, and 410 if the cluster cannot tell.", schema: {type: string}}
         - {name: dated, in: query, description: "Say since when the segment's settings have held, which takes version 6 of the archive.", schema: {type: string}}
         - *lineage
       responses: *archived

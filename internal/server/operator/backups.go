@@ -71,11 +71,14 @@ func (o *routes) checkLineage(r *http.Request) (err error) {
 	return err
 }
 
-// beginLineage gives the cluster one, unless it has one.
+// beginLineage gives the cluster one, unless it has one. It also marks an object, if one is named.
 func (o *routes) beginLineage(r *http.Request) (any, error) {
 	httpapi.Routine(r)
 	for {
 		l, err := o.lineage(r)
+		if query := r.URL.Query(); err == nil && query.Has("mark") {
+			err = o.mark(r.Context(), query.Get("mark"), query.Get("unmark"))
+		}
 		if err != nil || l.ID != 0 {
 			for _, n := range o.Directory.Map().AllNodes() {
 				l.URLs = append(l.URLs, n.URL)

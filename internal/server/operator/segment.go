@@ -37,6 +37,8 @@ func (q SegmentQuery) Path() string {
 var errForked = api.Problemf(readgate.PreconditionFailed,
 	"The backup has commits that this cluster never made, so one of the two clusters is a copy of the other's disks: give each a place of its own.")
 
+var errUncompared = api.Problemf(readgate.ChangesGone, "The backup's last commit is not on record, so it may be another cluster's: take a new base.")
+
 // segment answers at once with the next segment of a continuous backup, which may have no commit.
 func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 	var q SegmentQuery
@@ -49,6 +51,11 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
+	if object := r.URL.Query().Get("prove"); object != "" {
+		httpapi.Routine(r)
+		w.Header().Set("Content-Type", archive.ContentType)
+		return o.prove(ctx, object, q, now.Position)
+	}
 	header, page, err := o.pageAfter(ctx, q, now)
 	if err != nil {
 		return err
@@ -128,7 +135,7 @@ func (o *routes) checkPast(ctx context.Context, q SegmentQuery, now, floor readg
 	page, err := o.Commits(ctx, record.Query{After: q.Last.Position - 1, Through: q.Last.Position, Filter: record.Filter{System: true}})
 	switch {
 	case codeOf(err) == readgate.ChangesGone:
-		return nil
+		return errUncompared
 	case err == nil && !page.More && (len(page.Commits) == 0 || anchorOf(page.Commits[0]) != q.Last):
 		return errForked
 	}

@@ -1,0 +1,54 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/server/backups"
+)
+
+// A follower has the cluster mark an object's name before it stores the object. The mark's commit comes after all that
+// the object has. So any cluster that has the mark has that history too, however little of it is still on record.
+
+// mostMarks bounds those that are kept. A follower needs three, and may leave two behind each time that it starts.
+const mostMarks = 256
+
+func markOf(object string) string { return fmt.Sprintf("%016x", xxh3.HashString(object)) }
+
+// marks returns them oldest first, and the condition that they are still the same.
+func (o *routes) marks(ctx context.Context) ([]string, *readgate.Condition, error) {
+	doc, _, err := o.Latest(ctx, backups.MarksShard)
+	return strings.Fields(string(doc.Content)), readgate.Unchanged(doc.Version, doc.Exists), err
+}
+
+// mark adds an object's, and removes one that is no longer needed.
+func (o *routes) mark(ctx context.Context, object, unneeded string) error {
+	for {
+		marks, unchanged, err := o.marks(ctx)
+		if err != nil {
+			return err
+		}
+		marks = append(slices.DeleteFunc(marks, func(m string) bool { return m == markOf(object) || m == markOf(unneeded) }), markOf(object))
+		content := strings.Join(marks[max(0, len(marks)-mostMarks):], "\n")
+		_, err = o.overwrite(ctx, backupAuthor, []readgate.Write{{Shard: backups.MarksShard, Content: []byte(content), Condition: unchanged}})
+		if codeOf(err) != readgate.PreconditionFailed {
+			return err
+		}
+	}
+}
+
+// prove succeeds only if all that an object has is in this cluster's past. The query is that for the segment after it.
+func (o *routes) prove(ctx context.Context, object string, q SegmentQuery, now readgate.Position) error {
+	if marks, _, err := o.marks(ctx); err != nil || slices.Contains(marks, markOf(object)) {
+		return err
+	}
+	if q.Last.Position == 0 && q.After <= now {
+		return errUncompared
+	}
+	return o.checkPast(ctx, q, now, o.Directory.Map().Settings.Floor)
+}
