@@ -16,6 +16,7 @@ import (
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/operator"
 )
 
@@ -62,6 +63,9 @@ to its latest moment, or to that of --at or --position.`,
 func doubtsOf(contents transfer.Contents) (paragraphs string) {
 	for _, doubt := range contents.Doubts {
 		paragraphs += "\n" + doubt + "\n"
+	}
+	if contents.Settings[cluster.Observe] == "true" {
+		paragraphs += "\nThe backup's settings have observe mode on, which applies stale commits: readgate cluster set --observe=false ends it.\n"
 	}
 	return paragraphs
 }

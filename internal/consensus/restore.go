@@ -78,7 +78,7 @@ func (p *Peer) Advance(ctx context.Context, step RestoreStep) error {
 			return err
 		}
 		switch closed := step.kind == open && m.Settings.Awaits != 0; {
-		case closed && m.Settings.Floor > step.floor:
+		case step.kind == open && m.Settings.Floor > step.floor: // also if the other run has opened the cluster
 			return ErrBegunAgain
 		case !closed && step.applyTo(m.Settings) == m.Settings:
 			return nil

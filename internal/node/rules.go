@@ -26,8 +26,16 @@ const (
 //
 // It proposes them again only if its last proposal is known to have lost to another. Otherwise it might undo a later change.
 func (n *Node) Choose(ctx context.Context, choices cluster.Choices) (cluster.Settings, error) {
+	return n.ChooseAtFloor(ctx, choices, math.MaxInt64)
+}
+
+// ChooseAtFloor is Choose for a run of a restore. It changes nothing once another run has raised the floor.
+func (n *Node) ChooseAtFloor(ctx context.Context, choices cluster.Choices, floor readgate.Position) (cluster.Settings, error) {
 	proposedAt, overtaken := uint64(math.MaxUint64-1), false
 	settings, err := n.change(ctx, func(s cluster.Settings) cluster.Choices {
+		if s.Floor > floor {
+			return nil
+		}
 		if s.Rules.Version > proposedAt+1 {
 			next, _ := s.With(choices) // they were valid when they were proposed
 			overtaken = next != s

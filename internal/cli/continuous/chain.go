@@ -65,7 +65,9 @@ func (p *Place) catalog(ctx context.Context) (c catalog, err error) {
 			return c, fmt.Errorf("%s has the backups of two clusters: move the objects whose names end in %016x or in %016x to another place", p.Name, first, base.lineage)
 		}
 	}
-	c.segments, err = p.segmentsAfter(ctx, c.bases[0])
+	before := c.bases[0]
+	before.Position = max(before.Position, 1) - 1 // a segment that ends with the base tells of its settings
+	c.segments, err = p.segmentsAfter(ctx, before)
 	return c, err
 }
 
@@ -108,6 +110,14 @@ func (c catalog) gapAfter(end, last Point) error {
 	return fmt.Errorf("%w: it goes on to %v, but nothing after %v can be restored", ErrGap, last, end)
 }
 
+// A shortfall is the gap that a moment lies behind. By their names, the objects reach to last.
+type shortfall struct {
+	error
+	last readgate.Position
+}
+
+func (s *shortfall) Unwrap() error { return s.error }
+
 // A Moment is what to restore: the cluster after all commits up to a position, or up to a time. If both are zero, it is the latest.
 type Moment struct {
 	Position readgate.Position
@@ -149,7 +159,7 @@ func (p *Place) resolve(ctx context.Context, c catalog, end Point, m Moment) (at
 	case m.exceeds(end):
 		return at, found, fmt.Errorf("%s reaches only to %v", p.Name, end)
 	case m.exceeds(shortest.end()):
-		return at, found, fmt.Errorf("%w; --position %d restores the last moment before it", c.gapAfter(shortest.end(), end), shortest.end().Position)
+		return at, found, &shortfall{c.gapAfter(shortest.end(), end), shortest.end().Position}
 	}
 	searched := shortest
 	for i := len(bases) - 2; i >= 0 && m.Time.Sub(searched.base.Time).Abs() < clockSkew; i-- {

@@ -246,17 +246,17 @@ func TestWhereTheBackupCannotSayTheRestoreEnforcesAndSaysSo(t *testing.T) {
 	p.segment(40, 60)
 	p.segment(60, 80)
 	for position, want := range map[readgate.Position]string{
-		10: "--observe=true --read-scope=commit --turns=true",
+		10: "--observe=false --read-scope=commit --turns=true",
 		14: "--observe=false --read-scope=commit --turns=true",
-		20: "--observe=true --read-scope=commit --turns=true",
+		20: "--observe=false --read-scope=commit --turns=true",
 		40: "--observe=false --read-scope=session --turns=true",
 		50: "--observe=false --read-scope=session --turns=true",
 		70: "--observe=false --read-scope=session --turns=false",
-		80: "--observe=true --read-scope=session --turns=false",
+		80: "--observe=false --read-scope=session --turns=false",
 	} {
 		got, err := p.Verify(t.Context(), Moment{Position: position}, transfer.Unseen{})
 		said := strings.Contains(fmt.Sprint(got.Doubts), want)
-		if err != nil || strings.Join(got.Settings.Flags(), " ") != want || said != strings.Contains(want, "observe=false") {
+		if err != nil || strings.Join(got.Settings.Flags(), " ") != want || !said {
 			t.Errorf("position %d has %v, with %q, %v; want %s", position, got.Settings, got.Doubts, err, want)
 		}
 	}

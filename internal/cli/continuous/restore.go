@@ -26,14 +26,39 @@ func (p *Place) Header(ctx context.Context) (archive.Header, error) {
 	return archive.Header{ID: c.bases[0].lineage, Position: c.end().Position, WallMillis: c.end().Time.UnixMilli(), Partitions: h.Partitions}, err
 }
 
-// Restore is transfer.Restore for a moment of the backup.
+// Restore is transfer.Restore for a moment of the backup. It loads nothing until it has
+// read all of that, since a cluster that has part of one moment can take no earlier one.
 func (p *Place) Restore(ctx context.Context, m Moment, client *admin.Client, trustClock bool, progress transfer.Progress) (transfer.Contents, error) {
-	return p.use(ctx, m, func(s transfer.Source) (transfer.Contents, error) { return s.Load(ctx, client, trustClock, progress) })
+	contents, err := p.use(ctx, m, func(s transfer.Source) (transfer.Contents, error) {
+		if contents, err := verifier(ctx, progress)(s); err != nil {
+			return contents, err
+		}
+		return s.Load(ctx, client, trustClock, progress)
+	})
+	return contents, p.advise(ctx, err, progress)
 }
 
 // Verify makes every check that a restore of a moment does.
 func (p *Place) Verify(ctx context.Context, m Moment, progress transfer.Progress) (transfer.Contents, error) {
-	return p.use(ctx, m, func(s transfer.Source) (transfer.Contents, error) { return s.Check(ctx, "Verifying", progress) })
+	contents, err := p.use(ctx, m, verifier(ctx, progress))
+	return contents, p.advise(ctx, err, progress)
+}
+
+func verifier(ctx context.Context, progress transfer.Progress) func(transfer.Source) (transfer.Contents, error) {
+	return func(s transfer.Source) (transfer.Contents, error) { return s.Check(ctx, "Verifying", progress) }
+}
+
+// advise adds to the error for a gap the last moment before it that passes every check.
+func (p *Place) advise(ctx context.Context, failure error, progress transfer.Progress) error {
+	for err := failure; ; {
+		gap, ok := errors.AsType[*shortfall](err)
+		if !ok {
+			return failure
+		}
+		if _, err = p.use(ctx, Moment{Position: gap.last}, verifier(ctx, progress)); err == nil {
+			return fmt.Errorf("%w; --position %d restores the last sound moment before it, into a cluster that has loaded no later one", failure, gap.last)
+		}
+	}
 }
 
 // use calls read with a moment's source. If an object turns out to be damaged, it starts again without that: from an older base, or with another follower's segments.
@@ -50,7 +75,7 @@ func (p *Place) use(ctx context.Context, m Moment, read func(transfer.Source) (t
 		}
 		var source transfer.Source
 		if err == nil {
-			source, err = p.source(ctx, c, at, all.end())
+			source, err = p.source(ctx, sound, c, at, all.end())
 		}
 		if err == nil {
 			contents, err = read(source)
@@ -68,11 +93,11 @@ func (p *Place) use(ctx context.Context, m Moment, read func(transfer.Source) (t
 }
 
 // source returns the backup at a point in the chain's last piece. The place as a whole reaches to end.
-func (p *Place) source(ctx context.Context, c chain, at target, end Point) (transfer.Source, error) {
+func (p *Place) source(ctx context.Context, all catalog, c chain, at target, end Point) (transfer.Source, error) {
 	header, err := p.header(ctx, c.base)
 	var doubt string
 	if err == nil {
-		header.Settings, doubt, err = p.settingsAt(ctx, c, at, header.Settings)
+		header.Settings, doubt, err = p.settingsAt(ctx, all, c, at, header.Settings)
 	}
 	header.ID, header.Position, header.WallMillis = c.base.lineage, at.Position, at.Time.UnixMilli()
 	latest := header
@@ -104,7 +129,7 @@ func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Surv
 	}
 	var faults []error
 	check := func(c chain, at Point) (contents transfer.Contents, ok bool) {
-		source, err := p.source(ctx, c.upTo(at.Position), target{Point: at}, at)
+		source, err := p.source(ctx, all, c.upTo(at.Position), target{Point: at}, at)
 		if err == nil {
 			contents, err = source.Check(ctx, fmt.Sprint("Verifying position ", at.Position), progress)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/storage/archive"
 )
@@ -16,27 +17,31 @@ var strictest = cluster.Choices{cluster.ReadScope: "session", cluster.BehindHTTP
 
 // settingsAt returns those of a target in a chain's last piece, given the base's. If the backup cannot say, it returns some that enforce, and a doubt.
 //
-// A segment of a cluster that knew its past has the settings of all its positions. Any other has those of
-// the time when it was made, which are those of its last position unless the cluster had more by then.
-func (p *Place) settingsAt(ctx context.Context, c chain, at target, ofBase cluster.Choices) (settings cluster.Choices, doubt string, err error) {
-	switch {
-	case at.settings != nil:
+// A segment of a cluster that knew its past has the settings of all its positions, and a base inside one has those of its own.
+// Any other object has those of about the time when it was made, which is near its end unless the cluster had more by then.
+func (p *Place) settingsAt(ctx context.Context, all catalog, c chain, at target, ofBase cluster.Choices) (settings cluster.Choices, doubt string, err error) {
+	if at.settings != nil {
 		return at.settings, "", nil
-	case len(c.segments) == 0:
-		return ofBase, "", nil
 	}
-	endsWithThem := func(h archive.Header) bool { return h.SettingsSince != 0 || !h.Span.More }
-	last := c.end()
-	later, err := p.header(ctx, c.segments[len(c.segments)-1])
-	if err != nil || later.SettingsSince != 0 || endsWithThem(later) && last.Position == at.Position && !last.Time.After(at.Time) {
+	later, dated := archive.Header{Settings: ofBase}, false
+	if n := len(c.segments); n == 0 {
+		dated, err = p.insideDated(ctx, all.segments, c.base.Position)
+	} else {
+		later, err = p.header(ctx, c.segments[n-1])
+		dated = later.SettingsSince != 0
+	}
+	if dated || err != nil {
 		return later.Settings, "", err
 	}
 	earlier, known := ofBase, c.base.Point
-	for _, segment := range slices.Backward(c.segments[:len(c.segments)-1]) {
+	for _, segment := range slices.Backward(c.segments) {
+		if segment == c.segments[len(c.segments)-1] && (segment.Position != at.Position || segment.Time.After(at.Time)) {
+			continue
+		}
 		h, err := p.header(ctx, segment)
 		if err != nil {
 			return nil, "", err
-		} else if endsWithThem(h) {
+		} else if h.SettingsSince != 0 || !h.Span.More {
 			earlier, known = h.Settings, segment.Point
 			break
 		}
@@ -59,4 +64,16 @@ func (p *Place) settingsAt(ctx context.Context, c chain, at target, ofBase clust
 		doubt += fmt.Sprintf(" The next that the backup has differ by %s.", strings.Join(changed.Flags(), " "))
 	}
 	return settings, doubt + " Change any with readgate cluster set.", nil
+}
+
+// insideDated reports whether a position lies in a sound segment that says when its settings began.
+func (p *Place) insideDated(ctx context.Context, segments []piece, position readgate.Position) (bool, error) {
+	for _, segment := range segments {
+		if segment.after < position && position <= segment.Position {
+			if h, err := p.header(ctx, segment); h.SettingsSince != 0 || err != nil && !isDamage(err) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }

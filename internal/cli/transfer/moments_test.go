@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -127,4 +128,47 @@ func TestARestoreToAnEarlierMomentIsRefusedOnceALaterOneHasLoadedAnything(t *tes
 	}
 	_, err := place.Restore(t.Context(), continuous.Moment{}, s.admin, false, quiet{})
 	must(t, err)
+}
+
+// The second run begins before the first has loaded anything, and its clock raises no floor.
+func TestARunWithASlowerClockStillShutsOutTheOneBefore(t *testing.T) {
+	old := newSite(t, nodetest.Options{})
+	old.note("budget", "900")
+	file, _ := old.backup()
+	s, now := foundFor(t, file, nodetest.Options{}), time.Now()
+	first := decode[operator.Begun](t, s.begin("", file, now.Add(30*time.Second), true)).Floor
+	second := decode[operator.Begun](t, s.begin("", file, now, true)).Floor
+	s.want(readgate.PreconditionFailed, "-", "POST", operator.RestorePath, asBatch(t, file), fmt.Sprint(operator.FloorHeader, ": ", first))
+	s.want(readgate.PreconditionFailed, "-", "POST", fmt.Sprint(operator.OpenPath, "?floor=", first), asBatch(t, file))
+	s.want("", "-", "POST", operator.RestorePath, asBatch(t, file), fmt.Sprint(operator.FloorHeader, ": ", second))
+	s.want("", "-", "POST", fmt.Sprint(operator.OpenPath, "?floor=", second), asBatch(t, file))
+}
+
+func TestTheRestoreThatAFailedOneAdvisesSucceeds(t *testing.T) {
+	old, place := newSite(t, nodetest.Options{}), newPlace(t)
+	old.follow(place, time.Hour)()
+	var spoiled []string
+	for _, plan := range []string{"kept", "lost", "between", "lost too"} {
+		old.note("plan", plan)
+		known := len(files(place, "segments"))
+		if old.follow(place, time.Hour)(); strings.HasPrefix(plan, "lost") {
+			spoiled = append(spoiled, files(place, "segments")[known])
+		}
+	}
+	for i := range 40 { // so many batches that some are loaded before the damage is met
+		old.note(fmt.Sprint("large", i), strings.Repeat("x", 1<<20))
+	}
+	old.follow(place, time.Hour)()
+	for _, file := range slices.Backward(spoiled) {
+		must(t, scramble(file))
+		s := standby(t, place)
+		_, err := place.Restore(t.Context(), continuous.Moment{}, s.admin, false, quiet{})
+		_, advice, _ := strings.Cut(fmt.Sprint(err), "--position ")
+		var advised continuous.Moment
+		_, err = fmt.Sscan(advice, &advised.Position)
+		must(t, err)
+		_, err = place.Restore(t.Context(), advised, s.admin, false, quiet{})
+		must(t, err)
+		equal(t, "whether the plan is the first", s.want("", "cy", "GET", "plan", "").body == "kept", file == spoiled[0])
+	}
 }

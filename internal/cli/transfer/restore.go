@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -29,9 +30,9 @@ func Restore(ctx context.Context, client *admin.Client, file string, trustClock 
 // With trustClock it goes by this host's clock even if the node's, or the backup's date, speaks against that.
 func (s Source) Load(ctx context.Context, client *admin.Client, trustClock bool, progress Progress) (Contents, error) {
 	var begun operator.Begun
-	over := &link{client: client}
+	over, run := &link{client: client}, rand.Text()
 	begin := func() string {
-		return fmt.Sprintf("%s?now=%d&trust-clock=%t&moment=%d", operator.BeginPath, time.Now().UnixMilli(), trustClock, s.Position)
+		return fmt.Sprintf("%s?now=%d&trust-clock=%t&moment=%d&run=%s", operator.BeginPath, time.Now().UnixMilli(), trustClock, s.Position, run)
 	}
 	if err := new(batch).sendTo(ctx, over, begin, *cmp.Or(s.Latest, &s.Header), &begun); err != nil {
 		return Contents{}, err

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
+	"readgate/internal/verify/knownbug"
 )
 
 // asBatch returns all of a backup as the body of one request.
@@ -73,7 +74,8 @@ func TestARunOfARestoreOpensNoClusterThatALaterOneHasBegun(t *testing.T) {
 	first := begin(now)
 	s.want("", "-", http.MethodPost, operator.RestorePath, asBatch(t, file))
 	second := begin(now.Add(time.Second))
-	equal(t, "the floor after a late copy of the first request", begin(now), second)
+	equal(t, "the answer to a late copy of the first request", begin(now), first)
+	equal(t, "the floor after it", s.Nodes[0].Map().Settings.Floor, second)
 	open(readgate.PreconditionFailed, first)
 	s.want("", "-", http.MethodPost, operator.RestorePath, asBatch(t, file))
 	open("", second)
@@ -112,4 +114,24 @@ func TestARestoreRefusesAClockThatSeemsWrong(t *testing.T) {
 	}
 	equal(t, "the floor", s.Nodes[0].Map().Settings.Floor, floor)
 	s.begin("", file, time.Unix(0, 0), true)
+}
+
+func TestASecondRestoreOfOneBackupStartsHigherThoughItsClockIsBehind(t *testing.T) {
+	file, _ := newSite(t, nodetest.Options{}).backup()
+	now := time.Now()
+	first := decode[operator.Begun](t, foundFor(t, file, nodetest.Options{}).begin("", file, now.Add(30*time.Second), true)).Floor
+	second := decode[operator.Begun](t, foundFor(t, file, nodetest.Options{}).begin("", file, now, true)).Floor
+	knownbug.Open(t, "skew-puts-restore-ahead", second > first, "the second cluster starts at %d, and the first at %d", second, first)
+}
+
+func TestAnAgentThatWasSilentAllThroughTheQuarantineCommitsOnNoLostRead(t *testing.T) {
+	old := newSite(t, nodetest.Options{})
+	file, _ := old.backup()
+	old.note("budget", "lost")
+	old.want("", "ann", "GET", "budget", "")
+	s := foundFor(t, file, nodetest.Options{})
+	must(t, s.restore(file))
+	s.want("", "-", "DELETE", operator.QuarantinePath, "")
+	s.want("", "a-new-agent", "PUT", "other", "rests on nothing")
+	knownbug.Open(t, "silent-agent-commits-after-lift", s.do("ann", "PUT", "plan", "rests on the budget").code != "", "its commit was accepted")
 }

@@ -25,6 +25,9 @@ var MarksShard = prefix + "marks"
 // MomentShard has, in a restored cluster, the latest position of its backup of which anything has been loaded.
 var MomentShard = prefix + "moment"
 
+// RunShard is made when a run of a restore begins. Its version is that run's floor.
+func RunShard(run string) string { return prefix + "runs/" + run }
+
 // Owns reports whether a shard is one of this package's.
 func Owns(shard string) bool { return strings.HasPrefix(shard, prefix) }
 

@@ -675,6 +675,7 @@ paths:
       parameters:
         - {name: now, in: query, required: true, description: "The time, in milliseconds since 1970.", schema: {type: integer}}
         - {name: moment, in: query, description: "The position to restore. It gets 412 if a later one has been loaded in part.", schema: {type: integer}}
+        - {name: run, in: query, description: "A random name. The request can be repeated under it, and gets the same floor.", schema: {type: string}}
         - {name: trust-clock, in: query, description: Take that time even if the node's clock or the backup's date disagrees., schema: {type: boolean}}
       requestBody: *archive
       responses:

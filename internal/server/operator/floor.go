@@ -1,6 +1,9 @@
 package operator
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -8,7 +11,9 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
+	"readgate/internal/server/backups"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
@@ -62,7 +67,7 @@ type Begun struct {
 }
 
 // begin raises the floor for a run of a restore, however long ago the cluster was founded.
-// It goes by the command's time, so that a copy of the request that comes late changes nothing.
+// The request names its run, so that a copy of it that comes late changes nothing.
 func (o *routes) begin(r *http.Request) (any, error) {
 	b, err := o.awaitedBatch(r)
 	if err != nil {
@@ -76,19 +81,36 @@ func (o *routes) begin(r *http.Request) (any, error) {
 	if err := checkClock(now, b.Header, r.URL.Query().Get("trust-clock") == "true"); err != nil {
 		return nil, err
 	}
-	floor := FloorAt(now, b.Header)
 	if moment, err := parseVersion(r.URL.Query().Get("moment")); err == nil {
-		loaded, err := o.checkMoment(r.Context(), moment)
-		if err != nil {
+		if _, err := o.checkMoment(r.Context(), moment); err != nil {
 			return nil, err
-		} else if loaded != 0 && loaded != moment { // a run for that moment may be alive, and its clock may be ahead
-			floor = max(floor, o.Directory.Map().Settings.Floor+1)
 		}
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
-	if err := o.node.Advance(ctx, consensus.Begin(floor)); err != nil {
-		return nil, err
+	floor, err := o.floorOfRun(ctx, backups.RunShard(markOf(cmp.Or(r.URL.Query().Get("run"), r.URL.RawQuery))), FloorAt(now, b.Header))
+	if err == nil {
+		err = o.node.Advance(ctx, consensus.Begin(floor))
 	}
-	return Begun{o.Directory.Map().Settings.Floor}, nil
+	return Begun{floor}, err
+}
+
+// floorOfRun returns the position of the commit that made a run's shard, which it puts above some position.
+// So each run has a floor of its own, above that of any run before, whatever their clocks say.
+func (o *routes) floorOfRun(ctx context.Context, shard string, above readgate.Position) (readgate.Position, error) {
+	for {
+		doc, _, err := o.Latest(ctx, shard)
+		if err != nil || doc.Exists {
+			return doc.Version, err
+		}
+		if err := o.node.Advance(ctx, consensus.Begin(above)); err != nil {
+			return 0, err
+		}
+		floor, err := o.overwrite(ctx, author{session: gateway.RestoreSession}, []readgate.Write{{
+			Shard: shard, Content: []byte("begun"), Condition: &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}},
+		}})
+		if codeOf(err) != readgate.PreconditionFailed || errors.Is(err, gateway.ErrRestored) {
+			return floor, err
+		}
+	}
 }

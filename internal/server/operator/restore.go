@@ -156,14 +156,8 @@ func (o *routes) open(r *http.Request) (any, error) {
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
-	switch settings, err := o.Settings(ctx); { // so that a run which has been overtaken leaves no settings
-	case err != nil:
-		return nil, err
-	case settings.Floor > floor:
-		return nil, gateway.ErrBegunAgain
-	}
 	if r.URL.Query().Get("settings") == "true" && len(b.Settings) > 0 {
-		if _, err := o.node.Choose(ctx, b.Settings); err != nil {
+		if _, err := o.node.ChooseAtFloor(ctx, b.Settings, floor); err != nil {
 			return nil, err
 		}
 	}
