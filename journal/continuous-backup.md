@@ -75,7 +75,7 @@ Four times in those runs, a PUT straight after a GET got `unread_target`. With t
 A trace of the one showed that its node had stalled, which left its arrival in doubt. That is one of [the needless rejections](../docs/checker.md#when-they-happen).
 
 A follower that starts reads back the newest base and its segments before it takes another. So one that never lives that long takes no base, though its segments go on.
-To take the base first would mend that, but damage in the segments before it would then go unreported.
+To take the base first would mend that, but damage in the segments before it would then go unreported. It [has since been mended](bugs/restarted-follower-takes-no-base.md).
 
 ## Wrong guesses
 - We resumed from the newest object of either kind, [which left a gap](bugs/follower-resumes-at-its-base.md). Only random kills found it.

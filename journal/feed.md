@@ -82,6 +82,7 @@ It showed that [`changes --follow` never learnt of new nodes](bugs/changes-never
 
 In one early run, 2 of 300 sampled keys ran after a restore to the last accept. That check did not note which, and wrongly took in rejections that came after that position, whose keys may run.
 That is the likely cause, but it is not proved. Twelve more runs tried every key from before the restored position, 71,527 times in all, and none ran again.
+`TestNoKeyThatWasAnsweredBeforeTheRestoredCommitRunsAgain` now replays every such key, rejected ones too, after restores to the middle and the end of a load. None has run.
 
 ## Not done
 

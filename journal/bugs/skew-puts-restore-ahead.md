@@ -1,6 +1,6 @@
 # skew-puts-restore-ahead
 
-Status: fixed.
+Status: fixed where the backup shows the skew. The rest is a limit of the idea.
 
 **Found by** reading the fix of [standby-restored-later-goes-back](standby-restored-later-goes-back.md), by a model.
 
@@ -16,6 +16,10 @@ The new cluster began 2^44 above the backup, which is 51 days ahead, so versions
 **Siblings.** Two restores that are closer in time than their clocks are apart can still start in the wrong order, if the second loads an older backup. Neither knows of the other.
 A cluster that a wrong clock has put far ahead stays above later restores until the clocks reach it. The docs make the promise only for a right time.
 
+**Why no node can close those.** In one history a backup is restored once, at noon by its hosts' clocks. In another, it has just been restored on other hosts, whose clocks said a minute past, and that cluster has been lost.
+The new nodes have the same file and the same clocks, and the first history must be served. Whatever floor they choose, the other hosts' clocks may have been further ahead. A vouch that loses the entries with an earlier floor is alike.
+Writing each floor into the place was weighed. It does nothing for a file, a pipe or a copy of the place, and a restore needs no right to write there. The quarantine refuses those sessions' commits, whatever the clocks say.
+
 **Cost.** Such a restore waits for two minutes at most.
 
-**Test.** `TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores` in `internal/cli/transfer`, which failed before.
+**Test.** `TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores` in `internal/cli/transfer`, which failed before. `TestASecondRestoreOfOneBackupStartsHigherThoughItsClockIsBehind` is marked for the rest.

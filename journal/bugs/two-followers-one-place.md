@@ -12,6 +12,8 @@ Status: fixed.
 Of two that store at once, at least one sees the other. It lists after each segment until one has a commit made since its start, and then every 15 intervals. It drops nothing before the first look.
 A copy that is killed between its upload and its look still leaves a segment. The other follower then exits within 15 intervals.
 
+The list has since [come to follow every segment](refused-copy-leaves-its-base.md).
+
 **What did not work.** At first another node's 404 hid the cluster's 412, and the keeper then dropped the other copy's objects. A 412 now outweighs it, and the keeper waits for a look that has succeeded.
 
 **Cost.** One more list every 15 s.

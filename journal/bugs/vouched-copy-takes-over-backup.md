@@ -1,6 +1,6 @@
 # vouched-copy-takes-over-backup
 
-Status: fixed while the original has a follower.
+Status: fixed.
 
 **Found by** the independent test of the operator's tools, by a model.
 
@@ -8,14 +8,9 @@ Status: fixed while the original has a follower.
 
 **Cause.** After a vouch a cluster says that the commits are gone, before any test for a fork. And a follower took the highest base for its own, even if its cluster had not come so far.
 
-**Fix.** A follower exits if the place reaches beyond its cluster. After a vouch it changes nothing until 15 intervals have passed, in which any other follower stores a segment.
-It exits if the place has an object from before the floor that is dated after the vouch, since only another cluster can have made that.
+**Fix.** A follower exits if the place reaches beyond its cluster. One that starts after a vouch [needs the operator's word](vouched-copy-outwaits-slow-follower.md), since the original after a loss and its copy have the same disks and see the same place.
 
-**What is left.** Take a cluster that loses its last commits in a vouch, and a copy that was made before those commits and has the same vouch while the original's follower is down.
-Both have the same disks and see the same place, and the first must be let in. So the second is too. The original's follower then exits when it comes back, and its age grows.
+**What did not work.** The first fix waited 15 intervals for a segment of the original, dated after the vouch. That let the copy in while the original's follower was down or slow.
+We did not give a cluster a new lineage at a vouch. It would end every backup just after a disaster, also one whose follower had never stopped.
 
-**What did not work.** We did not give a cluster a new lineage at a vouch. That closes the rest, but it ends every backup just after a disaster, until someone sets up a new place.
-
-**Cost.** The base after a real vouch comes up to 15 s later. If a node's clock is ahead of the leader's by more than the outage lasted, the follower is refused wrongly, and needs a new place.
-
-**Test.** `TestAFollowerLeavesAPlaceThatIsAheadOfItsCluster` and `TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses` in `internal/cli/transfer` failed before. `TestACopyThatHasHadAVouchIsRefusedAPlaceWhoseFollowerIsDown` is marked for what is left.
+**Test.** `TestAFollowerLeavesAPlaceThatIsAheadOfItsCluster`, `TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses` and `TestAfterAVouchAFollowerStartsOnlyOnTheOperatorsWord` in `internal/cli/transfer` failed before.
