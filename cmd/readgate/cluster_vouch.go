@@ -68,4 +68,6 @@ are suspended. Once it serves, check its settings, revoke again what you had rev
 When you have stopped every agent that read before now, also run:
 
   readgate lift-quarantine --earlier-agents-stopped
+
+If the follower of a continuous backup is not running, it will ask for --continue-after.
 `

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The keeper read back, dropped and stored in that order, and began again at each start.
 
-**Fix.** The three run side by side. A follower needs to live only as long as one base takes. One that never does cannot read a base back either, so its age grows.
+**Fix.** The three run side by side. A follower needs to live only as long as one base takes. A base that is cut short still starts again.
 
 **What lost.** Recording what has been read back would put state into the place, and would let a follower report health that it has not checked.
 
