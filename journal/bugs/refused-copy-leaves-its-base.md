@@ -14,6 +14,7 @@ Status: fixed.
 So a restore compares each segment that it uses with all that overlap it, and names both if they differ. The follower makes the same check, and takes a new base.
 
 **What lost.** We did not build a base that is taken back like a segment. A kill would leave it, and nothing in a base shows its history.
+At first only the tail took a segment back. The test then found one left when the keeper had met the refusal first, so it is now done as the follower ends.
 
 **Cost.** One list for each segment. A base waits for a follower that is catching up. Where two followers share a place, each segment is read about three times.
 

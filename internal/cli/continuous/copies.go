@@ -114,18 +114,13 @@ func (t *tail) checkOthers(ctx context.Context) error {
 	return err
 }
 
-// checkClaim is called when a segment has been stored. It takes that back if another cluster has stored one too.
+// checkClaim is called when a segment has been stored. It fails if another cluster has stored one too.
 func (t *tail) checkClaim(ctx context.Context, stored piece) error {
 	t.claim.own = append(t.claim.own, stored)
 	err := t.checkOthers(ctx)
 	t.locked(func() { t.unclaimed = err != nil })
 	switch {
 	case isRefusal(err):
-		for _, own := range slices.Backward(t.claim.own) {
-			if _, lost := t.prove(ctx, own); !isRefusal(lost) { // what a vouch has lost is nowhere else
-				err = errors.Join(err, t.Place.Store.Delete(ctx, own.name()))
-			}
-		}
 		return err
 	case err == nil:
 		t.claim = claim{listed: max(t.claim.listed, stored.Position)}
@@ -134,6 +129,23 @@ func (t *tail) checkClaim(ctx context.Context, stored piece) error {
 		t.Logger.Warn("cannot tell whether another cluster uses the place; trying again", "error", err)
 	}
 	return nil
+}
+
+// withdraw takes back the segments that a follower has stored since it last had the place to itself, if it ends with a refusal.
+func (t *tail) withdraw(ctx context.Context, err error) error {
+	if ctx = context.WithoutCancel(ctx); !isRefusal(err) {
+		return err
+	}
+	stored := t.claim.own
+	if t.unsent != nil { // it may have arrived
+		stored = append(stored, t.marked[1])
+	}
+	for _, own := range slices.Backward(stored) {
+		if _, lost := t.prove(ctx, own); !isRefusal(lost) { // what a vouch has lost is nowhere else
+			err = errors.Join(err, t.Place.Store.Delete(ctx, own.name()))
+		}
+	}
+	return err
 }
 
 var errUnclaimed = errors.New("the segments have not come as far as the base")

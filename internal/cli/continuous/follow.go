@@ -55,7 +55,7 @@ type follower struct {
 
 // Follow keeps the backup up to date until ctx ends, and then saves the last commits.
 // It rides out the faults of the cluster and the place, and returns an error only where trying again cannot help.
-func Follow(ctx context.Context, cfg Config) error {
+func Follow(ctx context.Context, cfg Config) (err error) {
 	f := &follower{
 		Config: cfg, cluster: &nodes{Roaming: admin.NewRoaming(patience, cfg.Nodes...)},
 		wakeTail: make(chan struct{}, 1), wakeChecker: make(chan struct{}, 1), wakeKeeper: make(chan struct{}, 1),
@@ -64,6 +64,7 @@ func Follow(ctx context.Context, cfg Config) error {
 	if err := t.resume(ctx); err != nil {
 		return err
 	}
+	defer func() { err = t.withdraw(ctx, err) }()
 	if _, err := t.step(ctx); isFinal(err) { // before a copy's keeper can change anything
 		return fmt.Errorf("cannot follow into %s: %w", f.Place.Name, err)
 	}
@@ -78,7 +79,7 @@ func Follow(ctx context.Context, cfg Config) error {
 	if err := t.finish(ctx); err != nil {
 		return err
 	}
-	err := verify(ctx, k, c)
+	err = verify(ctx, k, c)
 	if err == nil { // damage that no list shows may have come since an object was read
 		rereading, cancel := context.WithTimeout(ctx, lastRereadFor)
 		defer cancel()

@@ -145,7 +145,7 @@ func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err er
 
 // store uploads the segment that is unsent.
 func (t *tail) store(ctx context.Context) error {
-	object, err := t.Place.Store.Put(ctx, t.marked[1].name(), t.packed.Bytes())
+	object, err := t.Place.Store.Put(context.WithoutCancel(ctx), t.marked[1].name(), t.packed.Bytes()) // or it could arrive after it has been taken back
 	if err != nil {
 		return err
 	}
