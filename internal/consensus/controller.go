@@ -136,6 +136,7 @@ func (o *leaderState) tick() {
 	}
 	o.lag = o.majorityLags()
 	o.reviewWish()
+	o.callFounder()
 	if o.reviewReach(); o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}

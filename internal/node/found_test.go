@@ -12,7 +12,9 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // empty cuts the power of some nodes, and gives them empty disks.
@@ -125,4 +127,72 @@ func TestAClusterFormsThoughItsFounderLosesTheOnlyCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClusterFormsOnTheVouchThatItsEmptiedFounderAsksFor(t *testing.T) {
+	for _, nodes := range []int{2, 3} {
+		for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
+			t.Run(fmt.Sprint(nodes, " nodes after ", after), func(t *testing.T) {
+				play(t, nodetest.Options{Nodes: nodes}, func(s *stage) {
+					s.empty(s.all()...)
+					for i := range s.Nodes {
+						s.Restart(i)
+					}
+					s.must(s.found(0, nodes))
+					time.Sleep(after)
+					s.empty(0)
+					s.Restart(0)
+					time.Sleep(10 * time.Second)
+					if w := s.Nodes[0].Status().Waiting; w != nil && w.Command == "readgate cluster vouch 0" {
+						s.must(s.Nodes[0].Vouch(s.t.Context(), 0))
+					} else if err := s.found(0, nodes); !errors.Is(err, consensus.ErrFounded) {
+						s.must(err) // no other node had heard of the founding
+					}
+					time.Sleep(20 * time.Second)
+					if s.Nodes[0].Status().Quarantine {
+						s.liftQuarantine(0)
+					}
+					s.AwaitReady()
+					s.Run("owner put plan 1 => accepted v1")
+					s.Crash(s.all()...)
+					s.restart(s.all()...)
+					s.on(1, "auditor get plan => v1 1")
+				})
+			})
+		}
+	}
+}
+
+func TestAnEmptiedFounderWithNoSeedsAndNoVoteIsFound(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4, Configure: func(c *node.Config) { c.Seeds = c.Seeds[:1] }}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.empty(0)
+		time.Sleep(time.Minute)
+		if s.Nodes[1].Map().Node(0).MemberID != 0 {
+			s.t.Fatal("node 0 has kept its vote")
+		}
+		s.restart(0)
+		s.on(0, "auditor get plan => v1 1")
+	})
+}
+
+func TestAFoundingThatOnlyTheFoundersNoteRemembers(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.empty(s.all()...)
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		s.must(s.found(0, 3))
+		s.Kill(1, 2)
+		time.Sleep(time.Second)
+		s.Kill(0)
+		s.Disks[0] = vfs.NewCrashableMem()
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		time.Sleep(10 * time.Second)
+		refusals := errors.Join(s.found(0, 3), s.Nodes[0].Vouch(s.t.Context(), 0))
+		time.Sleep(20 * time.Second)
+		knownbug.Open(s.t, "forgotten-founding-never-forms", s.Nodes[1].Status().Formed, "the commands gave: %v", refusals)
+	})
 }

@@ -1,0 +1,16 @@
+# forgotten-founding-never-forms
+
+Status: open.
+
+**Found by** trying the fix for [vouched-founder-never-forms](vouched-founder-never-forms.md) on real processes, by a model.
+
+**How it shows.** Node 0 loses its data just after the founding, and no running node has the map: the others had not yet heard, which takes about 0.1 s, or have all restarted before they had votes.
+`cluster found` says that the cluster has been founded, and a vouch is refused or has no effect. The cluster has never served, so nothing is lost.
+
+**Cause.** The note in node 0's memory, or a peer's log, shows a founding. But there is no map from which to begin the log again.
+
+**Attempts.** The founder now shows its map as soon as it shows its voters, which closed the case in which peers had only the second. Two more were weighed, and not built.
+- To found in spite of the note would found a second cluster where the first has served, its members are down, and the running nodes are new. The note would have to say that there was never a second voter.
+- A restarted peer could show the first map from its log. But so would an old copy of its disk, and [such maps have misled nodes before](founders-old-disk-founds-again.md).
+
+**Test.** `TestAFoundingThatOnlyTheFoundersNoteRemembers` in `internal/node` is marked as expected to fail.
