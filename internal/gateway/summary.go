@@ -10,13 +10,21 @@ import (
 // describe returns the event that puts an accepted commit in the record of commits.
 func (c *commit) describe(j *judgement) event.Event {
 	summary := record.AppendAuthor(c.room.spare(), c.CommitRequest.Session, c.Forced, j.outcome.Observed)
+	sources := c.sources // which are in the order of their copies
+	if sources != nil && c.Directory.Version() < 8 {
+		sources = nil
+	}
 	for _, t := range c.targets {
 		behind := 0
 		//sim:plant rider-follows-nothing false
 		if t.base.Version >= bundle.ByRider(0) { // a convoy's riders are placed one right after the other
 			behind = int(bundle.ByRider(j.seat) - t.base.Version)
 		}
-		summary = record.AppendWrite(summary, record.Write{Shard: t.Shard, Before: t.base.Version, Existed: t.base.Exists, Deleted: t.Kind == readgate.Delete}, behind)
+		w := record.Write{Shard: t.Shard, Before: t.base.Version, Existed: t.base.Exists, Deleted: t.Kind == readgate.Delete}
+		if len(sources) > 0 && sources[0].copy == t {
+			w.From, w.FromVersion, sources = sources[0].Shard, sources[0].version, sources[1:]
+		}
+		summary = record.AppendWrite(summary, w, behind)
 	}
 	summary = c.room.keep(summary)
 

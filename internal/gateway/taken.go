@@ -3,10 +3,12 @@ package gateway
 // Rule 12 lets a commit build on what its session's parallel commits have written, since the session composed that
 // text. A take is the exception: it puts another's text under a new name, and shows it only in its own answer.
 // A commit that arrived before then has not seen that text, even if it had fetched the name's absence.
+// The same holds wherever further commits copy it, and for a copy of anything that was fetched too late.
 
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"readgate"
@@ -28,23 +30,60 @@ func (c *commit) findUnseen(ctx context.Context) (err error) {
 	return err
 }
 
-// mayHaveTaken reports whether a parallel commit may have moved text to a subject that the session had not fetched.
+// mayHaveTaken reports whether parallel commits may have brought a subject some text that the session had not fetched.
 func (c *commit) mayHaveTaken(ctx context.Context, s *subject) (bool, error) {
-	own := s.head.OwnWrites
-	if !s.head.Own || c.Take != nil || c.Forced || s.head.Existed && len(own) == 1 { // a take overwrites nothing
+	if !s.head.Own || c.Take != nil || c.Forced {
 		return false, nil
 	}
 	c.beforeAsking()
-	harmless := 0
-	err := c.findIn(ctx, c.partitionOfSession(c.CommitRequest.Session), slices.Clone(own), func(sibling *record.Commit) {
-		if from := movedTo(s.Name, sibling); from == nil || c.hadFetched(from.Shard, from.Before) {
-			harmless++
+	wanted := make(map[readgate.Position][]string, len(s.head.OwnWrites))
+	for _, version := range s.head.OwnWrites {
+		wanted[version] = []string{s.Name}
+	}
+	for range maxTracedCommits {
+		earlier, err := c.originsOf(ctx, wanted, s.Name)
+		if errors.Is(err, errChangesGone) || errors.Is(err, errNotParallel) {
+			break
+		} else if wanted = earlier; err != nil || len(wanted) == 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// maxTracedCommits bounds the steps by which a text is followed back. After more, it counts as unseen.
+const maxTracedCommits = 16
+
+var errNotParallel = errors.New("no parallel commit of the session made that version")
+
+// originsOf is given some shards by their versions. It returns the versions from which parallel commits
+// made those, except for any that the session had fetched. The subject's own earlier versions are left to rules 6 and 12.
+func (c *commit) originsOf(ctx context.Context, wanted map[readgate.Position][]string, subject string) (map[readgate.Position][]string, error) {
+	earlier, found := map[readgate.Position][]string{}, 0
+	err := c.findIn(ctx, c.partitionOfSession(c.CommitRequest.Session), slices.Collect(maps.Keys(wanted)), func(sibling *record.Commit) {
+		if sibling.Session != c.CommitRequest.Session || sibling.Position <= c.judgedFrom() {
+			return
+		}
+		found++
+		for _, w := range sibling.Writes {
+			if !slices.Contains(wanted[sibling.Position], w.Shard) {
+				continue
+			}
+			shard, version := w.From, w.FromVersion
+			if from := movedTo(w.Shard, sibling); shard == "" && from != nil { // version 7 names no source
+				shard, version = from.Shard, from.Before
+			} else if shard == "" && w.Existed && w.Shard != subject {
+				shard, version = w.Shard, w.Before
+			}
+			if shard != "" && !c.hadFetched(shard, version) {
+				earlier[version] = append(earlier[version], shard)
+			}
 		}
 	})
-	if errors.Is(err, errChangesGone) {
-		err = nil
+	if err == nil && found < len(wanted) {
+		err = errNotParallel
 	}
-	return harmless < len(own), err
+	return earlier, err
 }
 
 // movedTo returns the other write of a commit that has the shape of a take to a shard, or nil.

@@ -11,7 +11,7 @@ import (
 // The body of a commit's event is its summary, with a length, and then its read set. Both are stored as they come.
 //
 //	summary   the session's name, flags, the observed verdict, and then writes up to its end
-//	write     the shard's name, flags, the version before
+//	write     the shard's name, flags, the version before, and for a copy its source's name and version
 //	read set  the newest version, reads, a 0, the number of omitted reads, and whether any are unknown
 //	read      1 + flags, the bytes that its name shares with the one before, the rest of the name,
 //	          how much older than the newest its version is, and for a part its question and answer
@@ -23,6 +23,7 @@ const (
 	deletedFlag
 	// behindFlag is set if the version before is given by its distance from the commit's own position.
 	behindFlag
+	copiedFlag
 )
 
 const (
@@ -56,8 +57,11 @@ func AppendWrite(buf []byte, w Write, behind int) []byte {
 	if behind != 0 {
 		w.Before = readgate.Position(behind)
 	}
-	buf = append(appendText(buf, w.Shard), flag(w.Existed, existedFlag)|flag(w.Deleted, deletedFlag)|flag(behind != 0, behindFlag))
-	return binary.AppendUvarint(buf, uint64(w.Before))
+	buf = append(appendText(buf, w.Shard), flag(w.Existed, existedFlag)|flag(w.Deleted, deletedFlag)|flag(behind != 0, behindFlag)|flag(w.From != "", copiedFlag))
+	if buf = binary.AppendUvarint(buf, uint64(w.Before)); w.From != "" {
+		buf = binary.AppendUvarint(appendText(buf, w.From), uint64(w.FromVersion))
+	}
+	return buf
 }
 
 // A ReadSetWriter makes the body of a commit's event.
@@ -117,6 +121,9 @@ type rawWrite struct {
 	shard  []byte
 	flags  uint8
 	before readgate.Position
+
+	from        []byte
+	fromVersion readgate.Position
 }
 
 func openSummary(summary []byte) (s summaryReader) {
@@ -133,7 +140,11 @@ func (s *summaryReader) writes() iter.Seq[rawWrite] {
 			var w rawWrite
 			s.rest.Bytes(&w.shard)
 			wire.Int(&s.rest, &w.flags)
-			if wire.Int(&s.rest, &w.before); !yield(w) {
+			if wire.Int(&s.rest, &w.before); w.flags&copiedFlag != 0 {
+				s.rest.Bytes(&w.from)
+				wire.Int(&s.rest, &w.fromVersion)
+			}
+			if !yield(w) {
 				return
 			}
 		}
@@ -180,7 +191,7 @@ func (c *Commit) read(summary []byte, f *Filter) error {
 			w.before = c.Position - w.before
 		}
 		if f.takesShard(w.shard) {
-			c.Writes = append(c.Writes, Write{string(w.shard), w.before, w.flags&existedFlag != 0, w.flags&deletedFlag != 0})
+			c.Writes = append(c.Writes, Write{string(w.shard), w.before, w.flags&existedFlag != 0, w.flags&deletedFlag != 0, string(w.from), w.fromVersion})
 		}
 	}
 	return s.rest.Finish()

@@ -32,6 +32,9 @@ type Write struct {
 	// Before is the version that it followed, as stored. That is a deletion, or 0, unless Existed is set.
 	Before           readgate.Position
 	Existed, Deleted bool
+	// From is the source of a copy, a move or a take, and FromVersion the version that it had. They need version 8.
+	From        string
+	FromVersion readgate.Position
 }
 
 // A ReadSet is the reads that a commit was judged by.
