@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** It counts an `unread_target`, a 412 and an edit's 422 among a session's changes. That excuses no accept.
 
-**Test.** None but the seed.
+**Test.** The seed, and the checker's `TestARefusalJustifiesNoOtherRejection`.

@@ -38,6 +38,8 @@ type Options struct {
 	Prunes bool
 	// Forgets says that their budget for sessions was so small that idle ones may have been forgotten.
 	Forgets bool
+	// KeepsRecord says that the record of commits reached back to the start of the run throughout.
+	KeepsRecord bool
 }
 
 // LongestStall is the Doubt for a run whose faults are not known.

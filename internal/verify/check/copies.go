@@ -51,3 +51,19 @@ func (m *memory) checkUnreadSources(cm *commit) {
 		}
 	}
 }
+
+// mayHoldUnseenCopy reports whether a parallel commit may have copied to a shard some text that cm's session had not fetched in time (rule 12).
+func (m *memory) mayHoldUnseenCopy(shard nameID, cm *commit) bool {
+	return m.deciding.has(cm.doubt(), func(d *commit) bool {
+		if d == cm || d.verdict != accepted && d.verdict != unknown {
+			return false
+		}
+		for w, from := range m.sources(d) {
+			late := func(r *read) bool { return r.write != d && !r.unshown }
+			if w.shard == shard && (!m.Strict || m.subject(subjectOf(from, false)).reads.has(cm.doubt(), late)) { // word of a GET can be lost
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -39,3 +39,17 @@ func TestCopiesAndInsertsAreHeldToTheirRules(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAParallelCopyOfUnseenTextMakesItsTargetUnread(t *testing.T) {
+	script := func(fetchedMs, copiedMs int64) []op {
+		return []op{
+			put("bob", 1, "x").sent(1000, 1), put("ann", 2, "z").sent(2000, 1), get("ann", "x", 1).sent(fetchedMs, 1),
+			put("ann", 3, "z").changing(history.Change{From: "x"}).sent(copiedMs, 1), edit("ann", 0, "z").unread("z").sent(5000, 500).pendingAt(5050),
+		}
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"its source was fetched too late": {options: calm, fine: true, script: script(5100, 5200)},
+		"it was fetched in time":          {options: calm, script: script(3000, 5200)},
+		"the copy was not parallel":       {options: calm, script: script(3000, 4000)},
+	})
+}

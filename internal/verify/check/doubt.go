@@ -106,11 +106,11 @@ func (m *memory) mayBePartial(cm *commit) bool {
 		if (r.kind == history.Get || r.kind >= partFetch) && r.flag {
 			during.end = never // the history does not say when it was cancelled
 		}
-		return (r.kind <= history.List || r.kind >= partFetch || r.kind == history.Commit && r.flag && m.rereads(id)) &&
-			during.start <= doubt.end && during.end >= doubt.start
+		return during.start <= doubt.end && during.end >= doubt.start &&
+			(r.kind <= history.List || r.kind >= partFetch || r.kind == history.Commit && (r.flag && m.rereads(id) || m.isOtherRefusal(id, cm)))
 	}
 	writes := func(d *commit) bool {
-		return d != cm && (d.verdict == accepted || d.verdict == unknown || d.verdict.finding() || d.verdict == unreadTarget || d.verdict == unfit)
+		return d != cm && (d.verdict == accepted || d.verdict == unknown || d.verdict.finding())
 	}
 	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
 }

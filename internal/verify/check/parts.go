@@ -212,11 +212,11 @@ func (m *memory) partMayBeGone(r *partRead, cm *commit, advancedBy map[*commit]b
 		return (whole || m.mayBeEchoed(op, cm)) && g.start <= cm.arrivedBy() &&
 			m.deciding.has(span{r.start, min(g.end, cm.end)}, func(d *commit) bool { return d != cm && !d.noDecision && !m.showed(d, r.op) })
 	}
+	follows := r.page != nil && r.page.follows
 	return m.resets.has(between, ends(subjectAsked(r.shard, r.Question))) || // rule 7
 		m.retiring.has(between, func(d *commit) bool { return d != cm }) || // rule 8
-		r.page != nil && m.parts[r.shard][r.Question].has(between, func(g *partRead) bool { return g != r && g.start <= cm.arrivedBy() && m.mayContinue(g, r) }) ||
 		m.deciding.has(between, moves) || // rules 5 and 12
-		m.parts[r.shard][r.Question].has(between, func(g *partRead) bool { return g != r && replaces(g.span, g.op, g.whole) }) || // rule 4
+		(!follows || !m.KeepsRecord) && m.parts[r.shard][r.Question].has(between, func(g *partRead) bool { return g != r && replaces(g.span, g.op, g.whole) }) || // rule 4
 		m.subject(subjectOf(r.shard, false)).reads.has(between, func(g *read) bool { return replaces(g.span, g.op, g.whole) })
 }
 

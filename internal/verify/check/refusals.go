@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/verify/history"
 )
 
 // A commit that is turned down may tell of a shard that it writes, and that is a read (rule 1). The answer need not
@@ -44,8 +45,39 @@ func (m *memory) mayHaveTold(r *read, cm *commit, e staleEntry) bool {
 		return false
 	}
 	sh := &m.shards[e.subject.name()]
-	return m.row(r.op).unknown() || m.row(r.op).flag || sh.doubt(r.end+m.clock.uncertaintyNanos) != 0 ||
-		slices.ContainsFunc(m.during(sh, r.span, m.clock), func(v version) bool { return v.position == e.read || v.position == 0 })
+	if i, known := sh.search(e.current); m.Strict && m.verdictOf(r.op) == unreadTarget && known && sh.versions[i].presence == present {
+		return false // it told only that the shard exists
+	}
+	told := r.span
+	if m.row(r.op).flag { // a replay tells of its outcome's time, and gives that position if the version is no longer kept
+		if _, known := sh.search(e.read); !known {
+			return true
+		}
+		for _, id := range m.ops {
+			if m.sameKey(id, r.op) {
+				told.start = min(told.start, m.spanOf(m.session, id).start)
+			}
+		}
+	}
+	return m.row(r.op).unknown() || sh.doubt(r.end+m.clock.uncertaintyNanos) != 0 ||
+		slices.ContainsFunc(m.during(sh, told, m.clock), func(v version) bool { return v.position == e.read || v.position == 0 })
+}
+
+// sameKey reports whether an op is an attempt of the same commit as another.
+func (m *memory) sameKey(id, attempt opID) bool {
+	return id == attempt || m.row(id).kind == history.Commit && m.detail(id).key != "" && m.detail(id).key == m.detail(attempt).key
+}
+
+// isOtherRefusal reports whether an attempt of another commit got an answer that may be a refusal's read.
+func (m *memory) isOtherRefusal(id opID, cm *commit) bool {
+	return !m.sameKey(id, cm.op) && m.verdictOf(id) != unknown && m.refusalReads(id) != nil
+}
+
+// mayPredate reports whether a commit repeats a request that may have got unread_target before a given one did.
+func (m *memory) mayPredate(cm, refusal *commit) bool {
+	return refusal.verdict == unreadTarget && !cm.takesShard() && slices.ContainsFunc(m.session.commits, func(first *commit) bool {
+		return (first.verdict == unreadTarget || first.verdict == unknown) && first.doubt().start <= refusal.end && first.sameRequest(cm)
+	})
 }
 
 // checkRefusal checks that no commit was accepted once what a refusal had told was no longer so.
@@ -53,12 +85,11 @@ func (m *memory) checkRefusal(refusal *commit) {
 	for _, w := range refusal.writes {
 		sh := &m.shards[w.shard]
 		switch {
-		case m.parts[w.shard] != nil:
 		case refusal.verdict == unreadTarget && slices.Contains(refusal.shards, w.shard) && !m.needsNoRead(w) && !m.mayBeUnproved(refusal):
 			if m.presenceDuring(sh, refusal.span, m.clock) == present {
 				m.checkTold(refusal, sh, func(v *version) bool { return v.presence == absent })
 			}
-		case refusal.verdict == unfit && len(refusal.writes) == 1 && w.partial:
+		case refusal.verdict == unfit && len(refusal.writes) == 1 && w.partial && (w.blind || m.parts[w.shard] == nil): // an edit may have been held to parts
 			m.checkTold(refusal, sh, func(v *version) bool { return v.start > refusal.everywhere().end })
 		}
 	}
@@ -77,10 +108,14 @@ func (m *memory) checkTold(refusal *commit, sh *shard, contradicts func(*version
 			if id == refusal.op || m.row(id).kind != m.row(cm.op).kind || during.end < between.start || during.start > between.end {
 				return false
 			}
-			return m.detail(id).takesShard() || slices.ContainsFunc(m.detail(id).writes, func(w write) bool { return w.shard == sh.name })
+			if d := m.detail(id); d.takesShard() { // which asks again only if it may have moved or named this shard
+				return d.take.rests(m.name(sh.name)) != nil && m.refusalReads(id) != nil ||
+					m.deciding.has(during, func(take *commit) bool { _, moves := take.write(sh.name); return moves })
+			}
+			return slices.ContainsFunc(m.detail(id).writes, func(w write) bool { return w.shard == sh.name })
 		}
 		v := sh.met(cm)
-		if v == nil || !contradicts(v) {
+		if v == nil || !contradicts(v) || m.mayPredate(cm, refusal) {
 			continue
 		}
 		if !m.resets.has(between, anything) && !m.retiring.has(between, func(d *commit) bool { return d != cm }) && !slices.ContainsFunc(m.ops, asksAgain) &&

@@ -6,26 +6,57 @@ import (
 
 	"readgate"
 	"readgate/internal/verify/check"
+	"readgate/internal/verify/history"
 )
 
 func TestARefusalIsARead(t *testing.T) {
 	unread, misfit := put("ann", 0, "x").unread("x"), edit("ann", 0, "x").fails(http.StatusUnprocessableEntity, "edit_mismatch")
 	created, deleted := put("bob", 1, "x"), remove("bob", 2, "x")
+	gone, take, part := remove("bob", 2, "x"), put("ann", 0).key("t").fails(http.StatusConflict, "nothing_to_take"), get("ann", "x", 0).lost()
+	gone.Writes = append(gone.Writes, history.Write{Shard: "y", Delete: true})
+	take.Take, part.Part = &history.Take{From: "open/", To: "doing/"}, history.Question{Kind: history.Outline}
+	replayed := func(named readgate.Position) []op {
+		return []op{created, put("bob", 2, "x"), unread.key("k"), unread.key("k").replayed(), remove("bob", 3, "x"), put("ann", 0, "y").stale("x", named, 3)}
+	}
 	for name, c := range map[string]struct {
 		script []op
 		want   check.Kind
 		fine   bool
 	}{
-		"accepted once the shard has gone":  {script: []op{created, unread, deleted, put("ann", 3, "y")}, want: check.StaleAccepted},
-		"rejected once it has":              {script: []op{created, unread, deleted, put("ann", 0, "y").stale("x", 1, 2)}, fine: true},
-		"accepted while it is there":        {script: []op{created, unread, put("bob", 2, "x"), put("ann", 3, "y")}, fine: true},
-		"accepted with a write of it":       {script: []op{created, unread, deleted, put("ann", 3, "x")}, fine: true},
-		"accepted after a fetch":            {script: []op{created, unread, get("ann", "x", 1), put("ann", 2, "x"), put("ann", 3, "y")}, fine: true},
-		"accepted once an edit might fit":   {script: []op{created, deleted, misfit, put("bob", 3, "x"), put("ann", 4, "y")}, want: check.StaleAccepted},
-		"rejected for what it was not told": {script: []op{created, deleted, misfit, put("bob", 3, "x"), put("ann", 0, "y").stale("x", 1, 3)}, want: check.UnjustifiedRejection},
+		"accepted once the shard has gone":          {script: []op{created, unread, deleted, put("ann", 3, "y")}, want: check.StaleAccepted},
+		"rejected once it has":                      {script: []op{created, unread, deleted, put("ann", 0, "y").stale("x", 1, 2)}, fine: true},
+		"accepted while it is there":                {script: []op{created, unread, put("bob", 2, "x"), put("ann", 3, "y")}, fine: true},
+		"accepted with a write of it":               {script: []op{created, unread, deleted, put("ann", 3, "x")}, fine: true},
+		"accepted after a fetch":                    {script: []op{created, unread, get("ann", "x", 1), put("ann", 2, "x"), put("ann", 3, "y")}, fine: true},
+		"accepted once an edit might fit":           {script: []op{created, deleted, misfit, put("bob", 3, "x"), put("ann", 4, "y")}, want: check.StaleAccepted},
+		"a repeat from before the refusal":          {script: []op{put("bob", 1, "x", "y"), put("ann", 3, "y").unread("y"), unread, gone, put("ann", 3, "y")}, fine: true},
+		"a repeat from after it":                    {script: []op{put("bob", 1, "x", "y"), unread, put("ann", 3, "y").unread("y"), gone, put("ann", 3, "y")}, want: check.StaleAccepted},
+		"another write than was refused":            {script: []op{put("bob", 1, "x", "y"), put("ann", 9, "y").unread("y"), unread, gone, put("ann", 3, "y")}, want: check.StaleAccepted},
+		"accepted after an unrelated take":          {script: []op{created, unread, take, deleted, put("ann", 3, "y")}, want: check.StaleAccepted},
+		"accepted though it later read a part":      {script: []op{created, unread, deleted, put("ann", 3, "y"), part}, want: check.StaleAccepted},
+		"rejected for what a replay told":           {script: replayed(2), fine: true},
+		"rejected for an earlier version than that": {script: replayed(1), want: check.UnjustifiedRejection},
+		"rejected for what it was not told":         {script: []op{created, deleted, misfit, put("bob", 3, "x"), put("ann", 0, "y").stale("x", 1, 3)}, want: check.UnjustifiedRejection},
 	} {
 		if report := play(readgate.ScopeSession, c.script); report.OK() != c.fine || !c.fine && report.Found[c.want] == 0 {
 			t.Errorf("%s: %v", name, report)
 		}
 	}
+}
+
+func TestARefusalJustifiesNoOtherRejection(t *testing.T) {
+	changed := func(by op) []op {
+		return []op{put("bob", 1, "x").sent(1000, 1), put("ann", 0, "x").unread("x").sent(2000, 1), by.sent(3000, 1), put("ann", 0, "y").stale("x", 1, 2).sent(4000, 1)}
+	}
+	unproved := func(other op) []op {
+		return []op{put("bob", 1, "x").sent(1000, 1), get("cy", "y", 0).sent(1500, 1), put("ann", 0, "y").unread("y").sent(4000, 3000), other}
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"the shard has gone":                      {options: calm, fine: true, script: changed(remove("bob", 2, "x"))},
+		"it has only changed":                     {options: calm, script: changed(put("bob", 2, "x"))},
+		"a refusal changed a slow commit's reads": {options: calm, fine: true, script: unproved(put("ann", 0, "x").unread("x").sent(5000, 1))},
+		"so did a 422":                            {options: calm, fine: true, script: unproved(edit("ann", 0, "z").fails(http.StatusUnprocessableEntity, "edit_mismatch").sent(5000, 1))},
+		"the refusal came before that commit":     {options: calm, script: unproved(put("ann", 0, "x").unread("x").sent(2000, 1))},
+		"a 400 is no read":                        {options: calm, script: unproved(put("ann", 0, "x").fails(http.StatusBadRequest, "bad_request").sent(5000, 1))},
+	})
 }

@@ -141,8 +141,14 @@ func (m *memory) checkSearch(r *partRead) {
 		} else if m.partMayBeGone(r, cm, nil) {
 			return
 		}
+		page, replaced := *r.page, false
+		if page.follows {
+			if page.position, replaced = m.followed(r, cm); replaced {
+				return
+			}
+		}
 		for i := 0; i < len(shards) && cm.verdict == accepted; i++ {
-			if v := m.changedByOthers(r.page, shards[i], cm); v != nil {
+			if v := m.changedByOthers(&page, shards[i], cm); v != nil {
 				m.violation(StaleAccepted, ops(r.op, v.witness, cm.op),
 					"the commit at position %d was accepted, though its search of %q went stale by %d", cm.position, m.name(r.shard), v.position)
 				return
@@ -151,17 +157,28 @@ func (m *memory) checkSearch(r *partRead) {
 	}
 }
 
-// mayContinue reports whether a later read is a page of the feed that may have left out no other session's write since an earlier one.
-func (m *memory) mayContinue(later, r *partRead) bool {
-	page := m.searches[later.op]
-	if page == nil || !page.follows || r.page == nil || !later.whole {
-		return false
-	}
-	return !slices.ContainsFunc(m.covered(r.page), func(sh *shard) bool {
-		return slices.ContainsFunc(sh.since(r.page.position), func(v version) bool {
-			return v.position <= page.since && v.by != nil && v.by.session != m.session
+// followed returns how far later pages may have moved a read of the feed on by a commit's arrival, skipping no other session's write.
+// It stops at one that may have reached the present, since that is a read of its own.
+func (m *memory) followed(r *partRead, cm *commit) (_ readgate.Position, replaced bool) {
+	missed := func(after, through readgate.Position) bool {
+		return slices.ContainsFunc(m.covered(r.page), func(sh *shard) bool {
+			return slices.ContainsFunc(sh.since(after), func(v version) bool { return v.position <= through && v.by != nil && v.by.session != m.session })
 		})
-	})
+	}
+	for reached := r.page.position; ; {
+		from := reached
+		complete := m.parts[r.shard][r.Question].has(span{r.start, cm.end}, func(g *partRead) bool {
+			page := m.searches[g.op]
+			if g == r || page == nil || !g.whole || g.start > cm.arrivedBy() || missed(reached, page.since) {
+				return false
+			}
+			reached = max(reached, page.position)
+			return !page.full
+		})
+		if complete || reached == from {
+			return reached, complete
+		}
+	}
 }
 
 // checkMatches reports whether a page is right about each shard at its position, and that position was current.

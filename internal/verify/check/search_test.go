@@ -49,3 +49,31 @@ func TestSearches(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyPagesWithNoGapMoveAReadOfTheFeedOn(t *testing.T) {
+	page := func(since, next readgate.Position) op {
+		o := list("ann", "d/")
+		o.Part, o.Version, o.Position = history.Question{Kind: history.Followed}, since, next
+		return o
+	}
+	rejected := put("ann", 0, "y").stale("d/", 0, 1)
+	rejected.Stale[0].Part = history.Question{Kind: history.Followed}
+	for name, c := range map[string]struct {
+		between []op
+		fine    bool
+	}{
+		"no page":                  {},
+		"the next":                 {[]op{page(0, 2)}, true},
+		"two that join":            {[]op{page(0, 1).more(), page(1, 2)}, true},
+		"a short one that has all": {[]op{page(0, 2).more()}, true},
+		"one that stops short":     {between: []op{page(0, 1).more()}},
+		"one with a gap":           {between: []op{page(1, 2)}},
+		"a gap after a decision":   {between: []op{rejected, page(2, 2)}},
+	} {
+		script := append(append([]op{page(0, 0), put("bob", 1, "d/a"), put("bob", 2, "d/b")}, c.between...), put("ann", 3, "y"))
+		report := check.Ops(history.Header{}, schedule(script), check.Options{Strict: true, KeepsRecord: true})
+		if report.OK() != c.fine || !c.fine && report.Found[check.StaleAccepted] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}

@@ -252,7 +252,7 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 			needed = true
 		case m.resets.has(span{r.start, cm.end}, anything), r.write != nil && m.straddlesReset(r.write):
 			needed = true // it counts, but may be the earlier agent's
-		case unproved, m.mayBeDisowned(r, cm):
+		case unproved, m.mayBeDisowned(r, cm), m.mayHoldUnseenCopy(name, cm):
 		case r.end < cm.earliest && (m.Strict || r.write != nil && !r.advanced): // word of a GET can be lost at any time
 			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
 		}

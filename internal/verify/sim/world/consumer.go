@@ -104,9 +104,14 @@ func (c *consumer) step() (more bool) {
 	return page.More
 }
 
+// keepsRecord reports whether the record of commits must reach back to the start of the run.
+func (w *world) keepsRecord() bool {
+	return w.config.RecordBytes == 1<<30 && w.config.HistoryRetention >= time.Hour && !w.vouched && !w.gaveUp && !*showsFloor
+}
+
 func (c *consumer) skipGap(h *host, reach record.Reach) {
 	c.reach("consumer told of a gap")
-	if keepsAll := c.config.RecordBytes == 1<<30 && c.config.HistoryRetention >= time.Hour; keepsAll && !c.vouched && !c.gaveUp && !*showsFloor {
+	if c.keepsRecord() {
 		c.failf("%v says that the record goes back only to %d, and not to %d", h, reach.Since, c.query.After)
 	}
 	if reach.Since > c.query.After {

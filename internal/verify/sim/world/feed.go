@@ -76,8 +76,11 @@ func (w *world) spellOutFeeds(exchanges []*exchange) (all []*exchange) {
 			read := *x
 			read.Op = new(*x.Op)
 			read.Kind, read.InFeed, read.Part, read.Position = history.List, false, history.Question{Kind: history.Followed}, x.feed.Next
-			read.More, read.Version = x.feed.More, 0
-			_, _ = fmt.Sscanf(x.target[strings.Index(x.target, "since="):], "since=%d", &read.Version) // it is not known when "now" was
+			read.More, read.Version = x.feed.More, x.feed.Next
+			if len(x.feed.Commits) > 0 {
+				read.Version = x.feed.Commits[0].Position - 1
+			}
+			_, _ = fmt.Sscanf(x.target[strings.Index(x.target, "since="):], "since=%d", &read.Version) // "now" is as good as just before what the page shows
 			all = append(all, &read)
 		}
 		for i := range w.shards {

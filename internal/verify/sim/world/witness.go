@@ -24,7 +24,7 @@ func (w *world) checkOptions() check.Options {
 	if w.faults == nil {
 		forgets := w.config.SessionBytes < 1<<30
 		prunes := w.settings.MaxReads < 10_000 || forgets
-		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown, Prunes: prunes, Forgets: forgets}
+		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown, Prunes: prunes, Forgets: forgets, KeepsRecord: w.keepsRecord()}
 	}
 	return check.Options{Evicts: true}
 }
