@@ -32,7 +32,7 @@ MCP's tools and S3's operations call the same functions of package `api` as HTTP
 | those, for an edit that does not fit the parts that were read | only what those parts show | those parts |
 | those, for the content of a new shard | what is wrong with the request | none. The read of absence is for that commit only, by rule 6 |
 | `out_of_bounds`, `nothing_to_take` | that a bound is broken, or that nothing is free | a fact |
-| a take's `name_in_use` | that nothing can be taken, and one name in use | **new:** a refusal's read of the folder, and of that shard |
+| a take's `name_in_use` | that nothing can be taken, and one name in use | **new:** a refusal's read of the folder, and of that shard's existence |
 | a replay | what the outcome told | the same read again. **New** for `unread_target` and for a `version` |
 | observe mode's `would_be` | what a rejection would have | the write's own read, or the stale reads, which stay |
 | `GET /v1/session`, a fork, a join, a reset, `not_read`, `version_needed` | the session's own reads, and whether they have moved | those reads |
@@ -46,7 +46,7 @@ A take's `name_in_use` names one of perhaps thousands of shards, and only that o
 
 | option | |
 |---|---|
-| a HEAD after the refusal | It has had no decision, so the fetch that the refusal asks for does not replace it. If the shard changes between the two, the next commit is rejected. An agent that waits for a lock with `If-None-Match: *` and never fetches is rejected for ever. This is what version 7 gets |
+| a HEAD after the refusal | It has had no decision, so the fetch that the refusal asks for does not replace it. If the shard changes between the two, the next commit is rejected. An agent that waits for a lock with `If-None-Match: *` and never fetches is rejected for ever. Version 7 had this [for a while](bugs/obeyed-refusal-costs-more.md) |
 | make the refusal a decision | A 422 would then let fetches replace all the session's reads, which weakens rule 4 |
 | a question for each refusal, as for a bound | It is exact, but the question would have to hold the write: up to 4 MiB in a session's state |
 | **a read that is its own decision, and that a write of the shard repeats** | The next fetch replaces it, and no other read is touched. A commit that writes the shard is tested against it afresh, so the read does not count for that one. A corrected append to a busy log still needs one attempt |
@@ -60,7 +60,7 @@ It takes a second round, after the verdict. Putting it in the verdict's own oper
 
 | option | |
 |---|---|
-| a listing | It misses a change to a shard that exists, such as a claim that is appended to a list. This is what version 7 gets |
+| a listing | It misses a change to a shard that exists, such as a claim that is appended to a list, and no page replaces it |
 | a search that matches everything | Its check lists the folder, and so misses a shard that has come and gone, and fails past 250,000 names |
 | **a subject like a search, checked in the record of commits** | The leader's claim on folders is the same. The check is one step of the feed itself |
 

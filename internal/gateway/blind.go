@@ -59,8 +59,8 @@ func (t *target) spoilsJSON() *readgate.Refusal {
 // rejectForFact returns the judgement of a composed commit that found nothing to take, or that breaks a bound. Otherwise it returns nil.
 func (c *commit) rejectForFact() *judgement {
 	if c.Take != nil && len(c.targets) == 0 {
-		if c.taking.passing.listed != nil {
-			return c.refusePassedOver()
+		if c.taking.refused != nil {
+			return c.taking.refused
 		}
 		return &judgement{outcome: event.Outcome{Verdict: readgate.NothingToTake, Fact: &event.Fact{Subject: folder(c.Take.From)}}}
 	}

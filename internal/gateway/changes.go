@@ -2,7 +2,7 @@ package gateway
 
 // A page of the feed of changes is a read of each shard on it. One that reaches the present also tells that nothing
 // else has happened beneath its prefix. That is kept and claimed like a search, which any other session's write there makes stale.
-// Each page that continues it moves that read on, also one that stops short of the present.
+// Each page that continues it moves that read on, also one that stops short of the present. It needs version 8.
 
 import (
 	"cmp"
@@ -65,8 +65,6 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 		// The loss of a page that shows nothing does no harm.
 		feed.needsProof = (len(glimpse.Shown) > 0 || skips) && !stake.Feed.Pruned && !g.BehindHTTPProxy()
 		round.addRead(&feed, nil)
-	} else if request.Complete { // the nearest that version 7 has is a listing
-		glimpse.Shown = append(glimpse.Shown, event.Fact{Subject: folder(request.Prefix), Version: glimpse.AsOf})
 	}
 	if len(glimpse.Shown) > 0 {
 		shards = Reading{g: g, named: request.Named, Receipt: Receipt{session: readgate.SessionID(request.Session), glimpse: glimpse, alone: true}}

@@ -9,7 +9,7 @@ package gateway
 //   - The read counts as decided, so the next fetch of the shard replaces it.
 //   - It does not count for a commit that writes the shard, which is tested against the shard as it is by then.
 //
-// Version 7 can say none of that, so until the upgrade is final each such read is just like a HEAD.
+// Version 7 can say none of that, so until the upgrade is final a refusal is no read, as at that version's nodes.
 
 import (
 	"context"
@@ -75,10 +75,15 @@ func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
 			news = c.appendNews(news, t)
 		}
 	}
-	for i := 0; i < len(news) && o.Verdict == readgate.UnreadTarget && c.Directory.Version() >= 8; i++ {
-		news[i].Subject.Question, news[i].Answer = readgate.Exists.Of(""), (&part.Answer{Status: part.Found}).Digest()
+	for i := 0; i < len(news) && o.Verdict == readgate.UnreadTarget; i++ {
+		news[i] = existence(news[i].Subject.Name, news[i].Version)
 	}
 	return news
+}
+
+// existence returns the fact that a shard exists at a version.
+func existence(shard string, version readgate.Position) event.Fact {
+	return event.Fact{Subject: readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, Version: version, Answer: (&part.Answer{Status: part.Found}).Digest()}
 }
 
 // revealAgain records what the replay of a rejection tells, which is how its shards stood at its position.
@@ -116,13 +121,16 @@ func (c *commit) versionAt(ctx context.Context, shard readgate.ID, at readgate.P
 // It fails with a 503, whose retry comes here again.
 func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Position) error {
 	//sim:plant unrecorded-refusal true
-	if len(news) == 0 {
+	if len(news) == 0 || c.Directory.Version() < 8 {
 		return nil
+	}
+	if c.Take == nil && !news[0].Subject.Whole() {
+		c.addOccasions(news, asOf)
 	}
 	// The operation claims nothing. As a commit's, it tells the sequencer that a fetch now has something to replace.
 	claims := &sequencer.Commit{Began: c.Directory.Stamp().Time, Session: sequencer.Check{Subject: c.session}, Fenced: true, Key: sequencer.Check{AsOf: math.MaxInt64}}
 	rand.Read(claims.Key.Subject[:])
-	glimpse := event.New(event.KindGlimpse, c.session, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: c.Directory.Version() >= 8})
+	glimpse := event.New(event.KindGlimpse, c.session, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: true})
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: claims, Events: []event.Event{glimpse}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable
@@ -142,21 +150,28 @@ func (c *commit) refusedTakes() (at []readgate.Position) {
 }
 
 // setAsideRefusals takes out of the commit's view what refusals have told of the shards that it writes. An accept ends those reads.
+// It also takes out those that came too late for a repeated request, which stay; see repeat.go.
 func (c *commit) setAsideRefusals() {
 	ofRefusal := func(r session.Counted) bool { return r.Fact && (r.Whole() || r.Question == readgate.Exists.Of("")) }
-	if !slices.ContainsFunc(c.view.Reads, ofRefusal) {
+	if c.room.occasions = nil; !slices.ContainsFunc(c.view.Reads, ofRefusal) {
 		return
 	}
 	written := make(map[string]bool, len(c.Writes))
 	for i := range c.Writes {
 		written[c.Writes[i].Shard] = true
 	}
+	c.room.occasions = map[string]occasion{}
 	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
 		mayTake := c.Take != nil && slices.Contains(c.taking.refusedAt, r.AsOf) && (strings.HasPrefix(r.Name, c.Take.From) || strings.HasPrefix(r.Name, c.Take.To))
 		if !ofRefusal(r) || !written[r.Name] && !mayTake {
 			return false
 		}
 		c.repeated = slices.Compact(append(c.repeated, r.Subject))
+		if earlier, ok := c.room.occasions[r.Name]; !ok || occasionOf(&r).told < earlier.told {
+			c.room.occasions[r.Name] = occasionOf(&r)
+		}
 		return true
 	})
+	sent := c.firstSent()
+	c.view.Reads = slices.DeleteFunc(c.view.Reads, func(r session.Counted) bool { return ofRefusal(r) && occasionOf(&r).told >= sent })
 }

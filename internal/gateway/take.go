@@ -42,6 +42,8 @@ type taking struct {
 	// answered is the position of the sequencer's last answer.
 	answered readgate.Position
 	passing  passing
+	// refused is the judgement, unless a read is stale, of a take that has found shards and can move none.
+	refused *judgement
 	// refusedAt is from refusedTakes.
 	refusedAt []readgate.Position
 }
@@ -82,10 +84,12 @@ func (c *commit) choose(ctx context.Context) (*judgement, error) {
 	if c.restOn(c.Take.From); k.blocked != "" {
 		c.restOn(c.Take.To)
 	}
-	if k.blocked == "" || k.passing.listed != nil {
-		return nil, nil // see rejectForFact
+	if k.refused = nil; k.passing.listed != nil {
+		k.refused = c.refusePassedOver()
+	} else if k.blocked != "" {
+		k.refused, err = c.refuseBlocked(ctx)
 	}
-	return c.refuseBlocked(ctx)
+	return nil, err // see rejectForFact
 }
 
 // refuseBlocked refuses a take whose new names are all in use. That tells as much of its folder as nothing_to_take does, and names one shard.
@@ -102,7 +106,7 @@ func (c *commit) refuseBlocked(ctx context.Context) (*judgement, error) {
 		return nil, err
 	}
 	c.subjects = append(c.subjects, subject{Read: readgate.Read{Subject: blocked}, id: blocked.ID(), head: *head, known: true})
-	j.reveals = append(j.reveals, event.Fact{Subject: blocked, Version: head.Version})
+	j.reveals = append(j.reveals, existence(blocked.Name, head.Version))
 	return j, nil
 }
 

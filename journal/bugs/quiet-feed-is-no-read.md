@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** A page that reaches the present is a read of its folder's feed, which another session's write there makes stale. A page that [continues it](feed-page-with-gap-replaces.md) moves it on. [The options](../answers.md#the-feeds-read) are with the list of all answers.
 
 **Cost.** An empty page takes a round of Raft for a session. A follower's commit is checked in the record of commits if its folder has been written since the page.
-A session that follows a busy folder and also commits is rejected more often, as a searcher of that folder is. The read needs version 8. Until then it is a listing, which misses a change to a shard that exists.
+A session that follows a busy folder and also commits is rejected more often, as a searcher of that folder is. The read needs version 8. Until then [there is none](obeyed-refusal-costs-more.md).
 
 **Tests.** `rule01-the-feed-is-a-read.txt` and `version7/reads.txt` in the gateway's scripts, and `TestAPageOfTheFeedThatReachesThePresentIsARead`. The simulation's checker follows these reads.

@@ -14,6 +14,6 @@ The next fetch of the shard replaces that read, and so does a commit that writes
 **What failed.** A read of the whole shard for `unread_target` made readers of parts stale at every change. It now asks only whether the shard exists.
 
 **Cost.** A refusal that tells something new takes one more round of Raft. An agent that gives up on a shard, and commits elsewhere after that has changed, is rejected once.
-The mark on the read and the question `exists` need version 8. Until then the read is like a HEAD, so a shard that changes before it is fetched costs one more attempt.
+The mark on the read and the question `exists` need version 8. Until then [a refusal is no read](obeyed-refusal-costs-more.md).
 
 **Tests.** `rule01-refusals-are-reads.txt` and `version7/reads.txt` in the gateway's scripts, and the checker's `TestARefusalIsARead`. Five older scripts now expect the new read in a session's list.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"readgate"
 	"readgate/internal/storage/delta"
@@ -44,7 +45,7 @@ func (t *Text) Take(shard string, e readgate.Replacement) (change *delta.Splice,
 
 var absences = []readgate.Digest{(&Answer{Status: NoShard}).Digest(), (&Answer{Status: Absent}).Digest()}
 
-// Holds reports whether what a read showed is true of the current answer.
+// Holds reports whether what a read showed is true of the current answer. A refusal's read has more after its digest.
 func Holds(shown, current readgate.Digest) bool {
-	return shown == current && current != "" || shown == readgate.NoLineToTake && slices.Contains(absences, current)
+	return strings.HasPrefix(string(shown), string(current)) && current != "" || shown == readgate.NoLineToTake && slices.Contains(absences, current)
 }

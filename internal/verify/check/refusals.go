@@ -75,7 +75,7 @@ func (m *memory) isOtherRefusal(id opID, cm *commit) bool {
 
 // mayPredate reports whether a commit repeats a request that may have got unread_target before a given one did.
 func (m *memory) mayPredate(cm, refusal *commit) bool {
-	return refusal.verdict == unreadTarget && !cm.takesShard() && slices.ContainsFunc(m.session.commits, func(first *commit) bool {
+	return refusal.verdict == unreadTarget && !cm.takesShard() && slices.ContainsFunc(m.commits, func(first *commit) bool {
 		return (first.verdict == unreadTarget || first.verdict == unknown) && first.doubt().start <= refusal.end && first.sameRequest(cm)
 	})
 }

@@ -1,0 +1,73 @@
+package gateway
+
+// An agent that waits for several locks repeats a refused create of each. If each refusal's read counted for the others,
+// none would pass once all were free. But a request that is repeated unchanged was composed before its first copy
+// was sent, so it cannot rest on a later unread_target (compare rule 11). Those reads still count for any other commit.
+
+import (
+	"crypto/sha256"
+	"math"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
+)
+
+// An occasion follows the digest in the answer of an unread_target's read. The zero value is that of any other refusal.
+type occasion struct {
+	request string            // the digest of what was refused
+	sent    readgate.Position // by which its first copy had arrived
+	told    readgate.Position // after which the session first heard that the shard exists
+}
+
+// Fields implements wire.Message.
+func (o *occasion) Fields(c *wire.Codec) {
+	c.String(&o.request)
+	wire.Int(c, &o.sent)
+	wire.Int(c, &o.told)
+}
+
+// occasionOf returns that of a refusal's read.
+func occasionOf(r *session.Counted) (o occasion) {
+	if len(r.Answer) <= sha256.Size || wire.Unmarshal([]byte(r.Answer[sha256.Size:]), &o) != nil {
+		return occasion{}
+	}
+	return o
+}
+
+// requestDigest is the same at every node. It has the session, since a fork's copy of a read is no request of its own.
+func (c *commit) requestDigest() string {
+	h := hasher{kind: event.SHA256}
+	sum := c.digestBy(h)
+	sum = h.hash(append(sum[:], c.session[:]...))
+	return string(sum[:])
+}
+
+// firstSent returns when a refused copy of the commit's request had arrived, or the end of the order if none is known.
+func (c *commit) firstSent() readgate.Position {
+	sent := readgate.Position(math.MaxInt64)
+	if len(c.room.occasions) == 0 {
+		return sent
+	}
+	request := c.requestDigest()
+	for _, o := range c.room.occasions {
+		if o.request == request {
+			sent = min(sent, o.sent)
+		}
+	}
+	return sent
+}
+
+// addOccasions completes the facts of an unread_target that was decided at a position.
+func (c *commit) addOccasions(news []event.Fact, decided readgate.Position) {
+	arrived := min(decided, c.view.At)
+	o := occasion{request: c.requestDigest(), sent: min(arrived, c.firstSent())}
+	for i := range news {
+		o.told = arrived
+		if earlier, ok := c.room.occasions[news[i].Subject.Name]; ok {
+			o.told = min(arrived, earlier.told)
+		}
+		news[i].Answer += readgate.Digest(wire.Marshal(&o))
+	}
+}
