@@ -76,6 +76,24 @@ func WithoutEpoch(session string) string {
 	return holder + "/" + name
 }
 
+// WithEpoch returns a holder's session's name with its epoch spelt out, also if that is 0.
+func WithEpoch(session string) string {
+	if EpochOf(session) != 0 {
+		return session
+	}
+	return strings.Replace(session, "/", firstEpoch, 1)
+}
+
+// WithoutFirstEpoch undoes WithEpoch.
+func WithoutFirstEpoch(spelt string) string {
+	if session := strings.Replace(spelt, firstEpoch, "/", 1); WithEpoch(session) == spelt {
+		return session
+	}
+	return spelt
+}
+
+const firstEpoch = ownerEpochPrefix + "0" + ownerEpochSuffix + "/"
+
 // plainPrefix is no part of a name's hash. Agents cannot spell it.
 const plainPrefix = "\x01"
 

@@ -126,9 +126,10 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 
 // find goes through the session's commits. Each write names the version that it followed, which shows whether another came between.
 func (r *sessionRevert) find(ctx context.Context) error {
-	found := map[string]*shardRevert{}
+	found, sessions := map[string]*shardRevert{}, map[string]bool{}
 	err := eachChange(ctx, r.nodes, url.Values{"session": {r.session}, "since": {string(r.since)}}, false, func(commits []operator.Commit) error {
 		for _, c := range commits {
+			sessions[readgate.WithEpoch(c.Session)] = true
 			joint := jointCommit{position: c.Position}
 			for _, w := range c.Writes {
 				s := found[w.Shard]
@@ -154,7 +155,10 @@ func (r *sessionRevert) find(ctx context.Context) error {
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		r.shards = append(r.shards, found[name])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return checkOneAgent(r.session, sessions)
 }
 
 // plan sets the state of each shard to what a revert would do.

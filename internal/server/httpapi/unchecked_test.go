@@ -76,4 +76,5 @@ func TestTheFeedAsksForTheProxysCredentials(t *testing.T) {
 	follower := s.bearer(`{"holder": "indexer", "read": [""]}`)
 	s.dial(head("GET "+s.url+"/v1/changes", follower)).answer().want(407, api.NoSession)
 	s.dial(head("GET "+s.url+"/v1/changes", follower, "Proxy-"+basic("", "none"))).answer().ok()
+	s.dial(head("GET "+s.url+"/v1/changes", "Proxy-"+basic("", follower[len("Authorization: Bearer "):]))).answer().ok()
 }

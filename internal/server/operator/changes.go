@@ -24,6 +24,8 @@ type Changes struct {
 	// Next is the following page's since. Unless More is set, the page reaches the request's until, or the present.
 	Next readgate.Position `json:"next"`
 	More bool              `json:"more"`
+	// AllEpochs says that holder/name was looked for in every epoch. A node of version 7 looks in one, and leaves this out.
+	AllEpochs bool `json:"all_epochs"`
 }
 
 // A Commit is a record.Commit as people are told it.
@@ -64,7 +66,7 @@ func (o *routes) changes(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := Changes{Commits: []Commit{}, Next: q.After}
+	changes := Changes{Commits: []Commit{}, Next: q.After, AllEpochs: true}
 	if r.URL.Query().Get("until") != "" && q.Through <= q.After {
 		return changes, nil
 	}
@@ -84,6 +86,7 @@ func (o *routes) changes(r *http.Request) (any, error) {
 func (o *routes) commitsInAnyEpoch(ctx context.Context, q record.Query) (*record.Page, error) {
 	holder, owned := access.HolderIn(q.Session + q.SessionPrefix)
 	if !owned {
+		q.Session, q.SessionPrefix = readgate.WithoutFirstEpoch(q.Session), readgate.WithoutFirstEpoch(q.SessionPrefix)
 		return o.Commits(ctx, q)
 	}
 	var page *record.Page
