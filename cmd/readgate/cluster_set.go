@@ -21,6 +21,11 @@ import (
 	"readgate/internal/server/operator"
 )
 
+const (
+	renameFlag  = "agents-have-stopped"
+	renameUsage = "your word that no agent is running whose session a change of the --session- settings would rename"
+)
+
 // ruleFlags are the flags for the settings that change a verdict, and so belong to the cluster.
 type ruleFlags struct{ *pflag.FlagSet }
 
@@ -74,6 +79,7 @@ A node whose flags or config file name another value will then refuse to start.`
 	}
 	rules := newRuleFlags()
 	cmd.Flags().AddFlagSet(rules.FlagSet)
+	stopped := cmd.Flags().Bool(renameFlag, false, renameUsage)
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
 		choices, err := rules.choices()
 		if err != nil {
@@ -83,7 +89,7 @@ A node whose flags or config file name another value will then refuse to start.`
 			return errors.New("name a setting to change, as in --read-scope commit; readgate cluster status shows them all")
 		}
 		var changed operator.Changed
-		if err := client.Call(ctx, http.MethodPatch, operator.SettingsPath, choices, &changed); err != nil {
+		if err := client.Call(ctx, http.MethodPatch, fmt.Sprint(operator.SettingsPath, "?", renameFlag, "=", *stopped), choices, &changed); err != nil {
 			return err
 		}
 		printChange(cmd.OutOrStdout(), choices, changed)

@@ -56,7 +56,7 @@ type nodeOptions struct {
 	keys                         *enroll.Keyring  // nil without an identity
 	ordinal                      *enroll.Ordinal  // nil without --secret
 	rules                        cluster.Choices
-	replaceRules                 bool
+	replaceRules, mayRename      bool
 	formerAddresses              []string
 }
 
@@ -104,7 +104,8 @@ readgate cluster set changes them.`,
 	f.AddFlagSet(rules.FlagSet)
 	// This is how up changes a cluster's settings: it may have no token with which to ask.
 	f.BoolVar(&o.replaceRules, replaceRulesFlag, false, "store the cluster's settings that are given, in place of those that it has")
-	f.Lookup(replaceRulesFlag).Hidden = true
+	f.BoolVar(&o.mayRename, renameFlag, false, renameUsage)
+	f.Lookup(replaceRulesFlag).Hidden, f.Lookup(renameFlag).Hidden = true, true
 	// This is how up keeps a copy of a directory away from its original, which the map still names.
 	f.StringSliceVar(&o.formerAddresses, formerAddressesFlag, nil, "`addresses` that the cluster has left, and that are never called")
 	f.Lookup(formerAddressesFlag).Hidden = true
@@ -311,27 +312,28 @@ func keyOf(certificate *x509.Certificate) transport.Key {
 
 func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger) node.Config {
 	return node.Config{
-		ClusterID:        o.clusterID,
-		ID:               cluster.NodeID(o.id),
-		Address:          o.address,
-		URL:              o.url,
-		Zone:             o.zone,
-		Seeds:            o.seeds,
-		Host:             o.host,
-		PreferMember:     o.preferMember,
-		FS:               vfs.Default,
-		Dir:              string(o.dir),
-		Network:          network,
-		Logger:           logger,
-		MemoryBytes:      memory.Usable(int64(o.memoryBytes)),
-		SessionBytes:     int64(o.sessionBytes),
-		HistoryBytes:     int64(o.historyBytes),
-		RecordBytes:      int64(o.recordBytes),
-		HistoryRetention: o.historyRetention,
-		OneHost:          o.identityFile == "" && !o.insecurePeers, // its peers can then reach it only on loopback
-		LogBytes:         int64(o.logBytes),
-		Rules:            o.rules,
-		ReplaceRules:     o.replaceRules,
+		ClusterID:         o.clusterID,
+		ID:                cluster.NodeID(o.id),
+		Address:           o.address,
+		URL:               o.url,
+		Zone:              o.zone,
+		Seeds:             o.seeds,
+		Host:              o.host,
+		PreferMember:      o.preferMember,
+		FS:                vfs.Default,
+		Dir:               string(o.dir),
+		Network:           network,
+		Logger:            logger,
+		MemoryBytes:       memory.Usable(int64(o.memoryBytes)),
+		SessionBytes:      int64(o.sessionBytes),
+		HistoryBytes:      int64(o.historyBytes),
+		RecordBytes:       int64(o.recordBytes),
+		HistoryRetention:  o.historyRetention,
+		OneHost:           o.identityFile == "" && !o.insecurePeers, // its peers can then reach it only on loopback
+		LogBytes:          int64(o.logBytes),
+		Rules:             o.rules,
+		ReplaceRules:      o.replaceRules,
+		AgentsHaveStopped: o.mayRename,
 
 		ExitsOnFailure: true,
 	}

@@ -23,6 +23,7 @@ func upCommand() *cobra.Command {
 		shape    local.Shape
 		dir      = pathValue("readgate-data")
 		founding founding
+		stopped  bool
 		tuning   = newTuning()
 	)
 	cmd := &cobra.Command{
@@ -66,7 +67,7 @@ such as --read-scope, and --tokens required, except for any that are given.`,
 			c.StopTimeout = tuning.drain + tuning.timeout + stopMargin
 			// These stay out of the commands, which must still work after readgate cluster set.
 			if len(rules) > 0 && !c.IsNew() {
-				c.FirstArguments = append(rules.Flags(), "--"+replaceRulesFlag)
+				c.FirstArguments = append(rules.Flags(), "--"+replaceRulesFlag, fmt.Sprint("--", renameFlag, "=", stopped))
 			}
 			// The commands hold all that was meant for the nodes. The rest, such as
 			// a config file, was meant for up.
@@ -84,6 +85,7 @@ such as --read-scope, and --tokens required, except for any that are given.`,
 	f.IntVar(&shape.Port, "port", 0, fmt.Sprintf("the first node's port, `P` (default %d)", local.DefaultPort))
 	f.IntVar(&shape.Replicas, "replicas", 0, fmt.Sprintf("`copies` of everything (default %d, or the number of nodes if less)", local.DefaultReplicas))
 	founding.addFlags(f)
+	f.BoolVar(&stopped, renameFlag, false, renameUsage)
 	f.AddFlagSet(tuning.flags)
 	return configurable(cmd)
 }

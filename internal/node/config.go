@@ -61,6 +61,8 @@ type Config struct {
 	// those for which it has no value yet, and all of them if ReplaceRules is set.
 	Rules        cluster.Choices
 	ReplaceRules bool
+	// AgentsHaveStopped lets ReplaceRules rename sessions.
+	AgentsHaveStopped bool
 	// OneHost is set if all the cluster's nodes run on this host.
 	OneHost bool
 	// ExitsOnFailure is the caller's word that it ends the process after Failed. Whatever

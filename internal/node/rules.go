@@ -109,6 +109,15 @@ func (n *Node) startRules() (stop func()) {
 // agreeOnRules fails if the node was started with a rule for which the cluster has stored another value.
 // Otherwise it returns once the node's map has the cluster's rules, and not just those on its disk.
 func (n *Node) agreeOnRules(ctx context.Context) error {
+	if n.cfg.ReplaceRules && !n.cfg.AgentsHaveStopped {
+		settings, err := n.gateway.Settings(ctx)
+		if err == nil {
+			err = settings.CheckRenaming(n.cfg.Rules)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if n.cfg.ReplaceRules {
 		if _, err := n.change(ctx, func(cluster.Settings) cluster.Choices { return n.cfg.Rules }); err != nil { // to give up would stop the node
 			return err

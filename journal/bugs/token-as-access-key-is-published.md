@@ -14,6 +14,6 @@ A session is also refused if its name is the node's first admin token, which may
 **Not taken.** Hiding the name wherever it is shown would leave it on the disks, and leave a fleet in one session. Looking each name up in the table would miss a token that is a second old, and cost every request a hash.
 Content, and the text of a search, are not names, and are not looked at.
 
-**Cost.** One search for `rg_` in each name. A name that has `rg_` and then 26 capitals or digits from 2 to 7 cannot be used.
+**Cost.** One search for `rg_` in each name. Going by the form alone [refused honest names](old-names-like-tokens.md), so a match is now looked up.
 
 **Test.** `TestATokenIsNoName` in `internal/server/httpapi`.

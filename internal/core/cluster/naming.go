@@ -24,6 +24,26 @@ type Naming struct {
 	Origin  NamingOrigin
 }
 
+// MayRename reports whether a change to next can give a running agent's session another name, and so part it from its reads.
+//
+// The names in a request must agree, so a further one renames nobody, unless it takes the place of the connection's.
+// To take one away counts, since a later change could add another. Networks only say whether an address is a name at all.
+func (n *Naming) MayRename(next Naming) bool {
+	field := func(from, to string) bool { return from != to && (from != "" || n.From != FromRequest) }
+	source := n.From != next.From && (!n.From.IsAddress() || !next.From.IsAddress())
+	return source || field(strings.ToLower(n.Header), strings.ToLower(next.Header)) || field(n.Cookie, next.Cookie) || field(n.Query, next.Query)
+}
+
+// CheckRenaming refuses choices that may rename sessions. They need an operator's word.
+func (s Settings) CheckRenaming(choices Choices) error {
+	next, err := s.With(choices)
+	if err == nil && s.Rules.Naming.Origin != NamingUnknown && s.Rules.Naming.MayRename(next.Rules.Naming) {
+		return errors.New("this change of the --session- settings can give a running agent's session another name, and its stale commits would then be accepted: " +
+			"stop every agent whose session is not named by /s/{session}, Agent-Session or its token, and add --agents-have-stopped")
+	}
+	return err
+}
+
 // A SessionSource says what names the session of a request that names none itself.
 type SessionSource uint8
 

@@ -22,11 +22,6 @@ func (s *Store) setFirst(secret string) {
 	s.firstBytes.Store(int64(len(secret)))
 }
 
-// Betrays is HasSecret, and also knows the node's first admin token, which an operator may have given any form.
-func (s *Store) Betrays(name string) bool {
-	return HasSecret(name) || int64(len(name)) == s.firstBytes.Load() && s.firstOf(digestOf(name)) != nil
-}
-
 // ReplaceFirst has the node honour another first admin token in place of its own, if it has one.
 func (s *Store) ReplaceFirst(secret string) {
 	if s.first.Load() != nil && s.firstOf(digestOf(secret)) == nil {

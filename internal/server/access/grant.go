@@ -120,9 +120,9 @@ func (g *Grant) Describe(qualified string) string {
 	case !ok:
 		return "*"
 	case holder == readgate.Owner(g.Holder, g.Epoch):
-		return Redact(session) // an earlier release took a token for a name
+		return g.hide(session)
 	}
-	return Redact(holder) + "/*"
+	return g.hide(holder) + "/*"
 }
 
 // ValidSession reports whether agents may use name for a session. Names with
@@ -138,9 +138,6 @@ var holderPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
 
 // ValidateHolder says what, if anything, is wrong with a holder's name.
 func ValidateHolder(holder string) error {
-	if HasSecret(holder) {
-		return errors.New("the holder's name has a token in it, which others would be shown: name it after its agents")
-	}
 	if !holderPattern.MatchString(holder) {
 		return fmt.Errorf("the holder %q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", holder)
 	}
@@ -156,8 +153,6 @@ func (g *Grant) Validate() error {
 	switch {
 	case g.Epoch != 0:
 		return errors.New("a token gets its holder's epoch, so leave the epoch out")
-	case HasSecret(g.Session) || slices.ContainsFunc(folders, HasSecret):
-		return errors.New("the name of its session or of a folder has a token in it, which others would be shown")
 	case g.Session != "" && !ValidSession(g.Session):
 		return fmt.Errorf("the session must be at most %d bytes of UTF-8 without control characters", readgate.MaxNameBytes)
 	case g.Scope != "" && g.Scope != "session" && g.Scope != "commit":

@@ -64,6 +64,7 @@ type Store struct {
 	flights  flights
 
 	signers signers
+	settled settled
 	changes changes
 	peers   Peers // nil for a store that is alone
 }

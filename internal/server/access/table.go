@@ -26,7 +26,7 @@ func Redact(text string) string {
 	return secretForm.ReplaceAllLiteralString(text, SecretPrefix+"[hidden]")
 }
 
-// HasSecret reports whether a name has a token in it. No such name is taken, since names are stored, and shown to other tokens.
+// HasSecret reports whether a name has a token's form in it. Store.Betrays says whether that is one.
 func HasSecret(name string) bool {
 	return strings.Contains(name, SecretPrefix) && secretForm.MatchString(name)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strconv"
 	"time"
 
@@ -124,6 +125,9 @@ func (s *Server) issueToken(r *http.Request) (any, error) {
 		if grant.Session = *asked.Session; grant.Session == "" { // as an unset variable gives
 			err = errors.New("the session is empty: name one, or leave it out for a token of all the holder's sessions")
 		}
+	}
+	if err := s.CheckNames(r.Context(), slices.Concat([]string{grant.Holder, grant.Session}, grant.Read, grant.Write)...); err != nil {
+		return nil, err
 	}
 	if err == nil {
 		err = grant.Validate()

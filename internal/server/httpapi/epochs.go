@@ -44,6 +44,9 @@ func (s *Server) beginEpoch(r *http.Request) (any, error) {
 	if err == nil && (len(asked.Holders) == 0 || asked.Number != 0) {
 		err = errors.New(`send {"holders": [...]} with one holder at least, and no number`)
 	}
+	if err := s.CheckNames(r.Context(), asked.Holders...); err != nil {
+		return nil, err
+	}
 	for i := 0; err == nil && i < len(asked.Holders); i++ {
 		err = access.ValidateHolder(asked.Holders[i])
 	}

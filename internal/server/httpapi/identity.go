@@ -36,6 +36,9 @@ func (x *exchange) head() identity.Head { return x.conn.headOf(x.req.Header, &x.
 func (x *exchange) identify() (p *api.Problem) {
 	x.caller.Gateway, x.caller.HungUp = x.server.cfg.Gateway, x.conn.left
 	x.token, p = x.server.identity.Identify(x.ctx, new(x.head()), &x.caller, identifying{x})
+	if p == nil && !x.server.tokens.IsSettled(x.caller.Session) {
+		p = x.settleSession()
+	}
 	if p != nil {
 		return p
 	}

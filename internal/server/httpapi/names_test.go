@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -8,6 +9,8 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestATokenIsNoName(t *testing.T) {
@@ -67,5 +70,37 @@ func TestAFleetsUserNameIsIgnoredWhereTheConnectionNamesTheSession(t *testing.T)
 		s.do("GET", "/v1/shards/a", "", basic("fleet", password)).want(404, api.NotFound)
 		s.dial(head("GET http://gate.test/v1/shards/b", basic("fleet", password))).answer().want(404, api.NotFound)
 		equal(t, "the reads of "+session, len(decode[operator.Session](s.do("GET", operator.SessionPath+"?name="+session, "").ok()).Reads), 2)
+	}
+}
+
+func TestANameThatOnlyLooksLikeATokenIsServed(t *testing.T) {
+	const name = "org_ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s.do("POST", "/v1/admin/epochs", `{"holders": ["`+name+`"]}`, asAdmin).ok()
+	own := s.bearer(`{"holder": "` + name + `", "write": ["a/", "` + name + `/"]}`)
+	s.do("PUT", "/s/"+name+"/v1/shards/a/b", "", own).ok()
+	equal(t, "its session in the feed", decode[feedPage](s.do("GET", "/s/ann/v1/changes?prefix=a/", "", own).ok()).Commits[0].Session, name)
+	status := s.do("PUT", "/s/"+name+"/v1/shards/"+name+"/a", "", own).status
+	knownbug.Open(t, "old-names-like-tokens", status == 200, "a shard with that name got %d", status)
+	s.do("PUT", operator.ShardPath+"?name="+name, "", asAdmin).ok()
+	s.do("PATCH", operator.SettingsPath, `{"quota": "`+name+`=500/s"}`, asAdmin).ok()
+}
+
+func TestImportsAndSettingsTakeNoTokenAsAName(t *testing.T) {
+	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	secret := s.issue(`"write": [""]`).Secret
+	var batch strings.Builder
+	w := archive.NewWriter(&batch, archive.Header{})
+	if err := errors.Join(w.Write(&archive.Shard{Name: "keys/" + secret + "A.txt"}), w.End(nil)); err != nil {
+		t.Fatal(err)
+	}
+	answers := []answer{s.do("POST", operator.ImportPath, batch.String(), asAdmin)}
+	for _, setting := range []string{`"quota": "%=5/s"`, `"quota": "%/=1GiB"`, `"parts": "%/"`, `"valid": "%/"`, `"session-header": "%"`, `"leader-zone": "%"`} {
+		answers = append(answers, s.do("PATCH", operator.SettingsPath, "{"+strings.ReplaceAll(setting, "%", secret)+"}", asAdmin))
+	}
+	for i, a := range answers {
+		if a.status != 400 || !strings.Contains(a.body, "a token") || strings.Contains(a.body, secret) {
+			t.Errorf("request %d got %d %.100s", i, a.status, a.body)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/observe"
 	"readgate/internal/server/api"
@@ -24,6 +25,9 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	if err := json.NewDecoder(r.Body).Decode(&choices); err != nil {
 		return nil, api.Problemf(api.BadRequest, `Send the settings as one object of strings, such as {"read-scope": "commit"}.`)
 	}
+	if err := o.server.CheckNames(r.Context(), choices.Flags()...); err != nil {
+		return nil, err
+	}
 	before, err := o.Settings(r.Context())
 	if err != nil {
 		return nil, err
@@ -33,6 +37,9 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	}
 	if zone := choices[cluster.LeaderZone]; zone != "" && !slices.ContainsFunc(o.node.Map().Nodes, func(n cluster.Node) bool { return n.Zone == zone }) {
 		return nil, api.Problemf(api.BadRequest, "No node is in zone %q, so no setting was changed: readgate cluster status shows the zones.", zone)
+	}
+	if err := before.CheckRenaming(choices); err != nil && r.URL.Query().Get("agents-have-stopped") != "true" {
+		return nil, api.Problemf(readgate.PreconditionFailed, "No setting was changed, because %v.", err)
 	}
 	httpapi.Note(r, "settings", choices.Flags())
 	ctx, cancel := httpapi.WhileWanted(r)

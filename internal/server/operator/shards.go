@@ -53,8 +53,8 @@ type Written struct {
 
 func (o *routes) put(r *http.Request) (any, error) {
 	name, err := shardOf(r)
-	if p := api.CheckSecret(name); p != nil {
-		return nil, p
+	if err := o.server.CheckNames(r.Context(), name); err != nil {
+		return nil, err
 	}
 	write := readgate.Write{Shard: name, ContentType: r.Header.Get("Content-Type")}
 	if err = cmp.Or(err, checkContentType(write.ContentType), o.checkOpen(r.Context())); err != nil {

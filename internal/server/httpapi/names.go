@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// CheckNames refuses the names in an operator's request if one has a token in it, without quoting that.
+func (s *Server) CheckNames(ctx context.Context, names ...string) error {
+	all := strings.Join(names, " ")
+	if !access.HasSecret(all) {
+		return nil
+	}
+	if err := s.tokens.Settle(ctx, all); err != nil || !s.tokens.Betrays(all) {
+		return err
+	}
+	return api.CheckSecret(all)
+}
+
+// settleSession identifies a caller again, by a table that is new enough to tell its session's name from a token.
+func (x *exchange) settleSession() (p *api.Problem) {
+	w, began := identifying{x}, time.Now()
+	w.BeforeWait()
+	err := x.server.tokens.Settle(x.ctx, x.caller.Session)
+	x.caller.Session = ""
+	if w.Waited(began); err != nil {
+		return api.ProblemOf(err)
+	}
+	x.token, p = x.server.identity.Identify(x.ctx, new(x.head()), &x.caller, w)
+	return p
+}
