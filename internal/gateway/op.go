@@ -30,7 +30,9 @@ func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 	}
 	c.decide(ctx, j, decision)
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
-	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
+	if evidence.Revokes = c.Revokes; c.toldVersions(&j.outcome) == nil { // or else the leader's own rejection would tell them unrecorded
+		evidence.Seen = c.seen(evidence)
+	}
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
 	evidence.Divides = decision.Dated || c.precedesReset()
 	if j.attached.Bytes > 0 {

@@ -14,7 +14,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	if j.refusal != nil {
 		return readgate.Outcome{}, cmp.Or[error](c.reveal(ctx, j.reveals, at), j.refusal)
 	}
-	if err := c.reveal(ctx, c.revealedBy(&j.outcome), at); err != nil {
+	if err := cmp.Or(c.reveal(ctx, c.revealedBy(&j.outcome, at), at), c.revealMismatches(ctx, &j.outcome)); err != nil {
 		return readgate.Outcome{}, err
 	}
 	if j.outcome.Verdict == readgate.Accepted {

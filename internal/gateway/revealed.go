@@ -12,6 +12,7 @@ package gateway
 // Version 7 can say none of that, so until the upgrade is final a refusal is no read, as at that version's nodes.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -57,10 +58,13 @@ func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
 	return append(news, event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version})
 }
 
-// revealedBy returns what a rejection tells of the shards that the commit writes. It tells nothing of a copy's source.
-func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
+// countsBy reports whether a read of the whole counts, whose version is from no later than a position. It is stale whenever one from there would be.
+func (s *subject) countsBy(at readgate.Position) bool { return s.counted && s.Version <= at }
+
+// revealedBy returns what an unread_target at a position tells of the shards that the commit writes. It tells nothing of a copy's source.
+func (c *commit) revealedBy(o *event.Outcome, at readgate.Position) (news []event.Fact) {
 	unproved := c.view.Partial && !c.hasOutcome() // see rejectUnproved, which looks at no shard
-	if o.Verdict != readgate.UnreadTarget && o.Verdict != readgate.StaleRead || unproved || c.onlyRejects {
+	if o.Verdict != readgate.UnreadTarget || unproved || c.onlyRejects {
 		return nil
 	}
 	named := make(map[string]bool, len(o.Shards))
@@ -68,15 +72,9 @@ func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
 		named[shard] = true
 	}
 	for _, t := range c.targets {
-		// A write that names the wrong version is told the right one.
-		isMismatch := func(s readgate.Stale) bool { return s.Subject == t.subject.Subject }
-		unread := named[t.Shard] && !c.needsNoRead(t)
-		if unread || t.RestsOn != nil && slices.ContainsFunc(o.Stale, isMismatch) {
-			news = c.appendNews(news, t)
+		if named[t.Shard] && !c.needsNoRead(t) && !t.subject.countsBy(at) {
+			news = append(news, existence(t.Shard, t.subject.head.Version))
 		}
-	}
-	for i := 0; i < len(news) && o.Verdict == readgate.UnreadTarget; i++ {
-		news[i] = existence(news[i].Subject.Name, news[i].Version)
 	}
 	return news
 }
@@ -88,7 +86,7 @@ func existence(shard string, version readgate.Position) event.Fact {
 
 // revealAgain records what the replay of a rejection tells, which is how its shards stood at its position.
 func (c *commit) revealAgain(ctx context.Context, o *event.Outcome, at readgate.Position) error {
-	news := c.revealedBy(o)
+	news := c.revealedBy(o, at)
 	facts := make([]*event.Fact, len(news))
 	for i := range news {
 		facts[i] = &news[i]
@@ -100,7 +98,7 @@ func (c *commit) revealAgain(ctx context.Context, o *event.Outcome, at readgate.
 	if err != nil {
 		return errUnavailable
 	}
-	return c.reveal(ctx, news, at)
+	return cmp.Or(c.reveal(ctx, news, at), c.revealMismatches(ctx, o))
 }
 
 // versionAt returns the version that a shard had at a position. If that is no longer kept it returns the position, which is just as stale.
@@ -118,6 +116,7 @@ func (c *commit) versionAt(ctx context.Context, shard readgate.ID, at readgate.P
 }
 
 // reveal records that the session is about to be told of some versions, which were current at a position.
+// A later commit looks only for writes after that position, and builds on the version. So a wrong position would erase a write.
 // It fails with a 503, whose retry comes here again.
 func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Position) error {
 	//sim:plant unrecorded-refusal true

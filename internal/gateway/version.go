@@ -31,6 +31,47 @@ func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 	return stale
 }
 
+// toldVersions returns the current versions that a stale_read shows for writes that named a wrong one, where that is news to the session.
+func (c *commit) toldVersions(o *event.Outcome) (told []toldVersion) {
+	if o.Verdict != readgate.StaleRead || c.onlyRejects || c.Forced {
+		return nil
+	}
+	for _, t := range c.targets {
+		if t.RestsOn == nil {
+			continue
+		}
+		i := slices.IndexFunc(o.Stale, func(s readgate.Stale) bool { return s.Subject == t.subject.Subject })
+		if i >= 0 && !t.subject.countsBy(o.Stale[i].Current) {
+			told = append(told, toldVersion{t.subject, o.Stale[i].Current})
+		}
+	}
+	return told
+}
+
+type toldVersion struct {
+	*subject
+	shown readgate.Position
+}
+
+// revealMismatches records those versions. None need still be current at the rejection's position, since
+// the sequencer does not check a stale_read twice. So each is recorded as of a position of its own.
+func (c *commit) revealMismatches(ctx context.Context, o *event.Outcome) error {
+	told := c.toldVersions(o)
+	if told == nil {
+		return nil
+	}
+	return forEach(told, func(t toldVersion) (err error) {
+		version, asOf := t.head.Version, t.head.AsOf
+		if readgate.Position(c.shown(version)) != t.shown { // it is a replay
+			asOf = t.shown
+			if version, err = c.versionAt(ctx, t.id, asOf); err != nil {
+				return errUnavailable
+			}
+		}
+		return c.reveal(ctx, []event.Fact{{Subject: t.Subject, Version: version}}, asOf)
+	})
+}
+
 // missingVersion refuses a whole write, a delete or a patch of a refetched shard, if it has no version and no condition.
 // The refusal does not say which is current, since a model would only copy that.
 func (c *commit) missingVersion() *readgate.Refusal {
