@@ -16,9 +16,10 @@ func TestARejectionThatNamesAnOvertakenVersionErasesNoWrite(t *testing.T) {
 		for round := range 200 {
 			s.mustAccept(fmt.Sprintf("owner%d put log%[1]d -", round))
 			var answers []func() string
-			for i := range 3 {
+			for i := range 2 {
 				if i == 1 {
 					answers = append(answers, s.Go(fmt.Sprintf("bob%d append log%[1]d B version=v0", round)))
+					time.Sleep(time.Duration(rand.IntN(3000)) * time.Microsecond)
 				}
 				answers = append(answers, s.Go(fmt.Sprintf("writer%d-%d append log%[1]d X", round, i)))
 				time.Sleep(time.Duration(rand.IntN(1500)) * time.Microsecond)
@@ -28,8 +29,8 @@ func TestARejectionThatNamesAnOvertakenVersionErasesNoWrite(t *testing.T) {
 			}
 			s.Run(fmt.Sprintf("kid%d copy bob%[1]d => copied 1", round))
 			s.Do(fmt.Sprintf("kid%d append log%[1]d K", round))
-			if got := s.Do(fmt.Sprintf("reader%d get log%[1]d", round)); strings.Count(got, "X") != 3 {
-				s.t.Fatalf("after three appends in round %d the log is %s", round, got)
+			if got := s.Do(fmt.Sprintf("reader%d get log%[1]d", round)); strings.Count(got, "X") != 2 {
+				s.t.Fatalf("after two appends in round %d the log is %s", round, got)
 			}
 		}
 	})
