@@ -20,7 +20,7 @@ func Names(list []readgate.Subject, subject readgate.Subject) bool {
 }
 
 // Copies returns the reads to give another session, so that it is stale whenever one of this session's
-// wanted reads is. That takes only the oldest read of each subject, and each different answer of a part.
+// wanted reads is. That takes only the oldest read of each subject, each different answer of a part, and each search.
 func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) {
 	for i := range v.Reads {
 		r := &v.Reads[i]
@@ -34,9 +34,10 @@ func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) 
 }
 
 // standsFor reports whether a copy is stale whenever a later one is, and takes as much to replace.
+// An older search is not, even with the same answer: it excuses more of the receiving session's own writes.
 func standsFor(old, next *event.Copy) bool {
 	return old.Subject == next.Subject && old.Answer == next.Answer && old.Empty == next.Empty &&
-		(old.Subject.Question == "" || old.Answer != "" || old.Version == next.Version)
+		(old.Subject.Question == "" || old.Answer != "" && !old.Subject.IsSearch() || old.Version == next.Version)
 }
 
 // adopt adds the reads that a fork or a join copies into the session. No commit of this session has been checked against them.

@@ -77,3 +77,23 @@ func TestOnlyPagesWithNoGapMoveAReadOfTheFeedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietFeedIsStaleOnlyIfTheRecordMayHaveLostIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		question          history.Question
+		reader            string
+		keepsRecord, fine bool
+	}{
+		"a record that is cut":   {history.Question{Kind: history.Followed}, "ann", false, true},
+		"a record that is whole": {history.Question{Kind: history.Followed}, "ann", true, false},
+		"another's page":         {history.Question{Kind: history.Followed}, "cy", false, false},
+		"a search":               {history.Search{Text: "x"}.Question(), "ann", false, false},
+	} {
+		page, rejected := list(c.reader, "d/"), put("ann", 0, "y").stale("d/", 0, 1)
+		page.Part, rejected.Stale[0].Part = c.question, c.question
+		report := check.Ops(history.Header{}, schedule([]op{page, put("bob", 1, "elsewhere"), rejected}), check.Options{Strict: true, KeepsRecord: c.keepsRecord})
+		if report.OK() != c.fine || !c.fine && report.Found[check.UnjustifiedRejection] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
