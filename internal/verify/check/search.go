@@ -250,6 +250,7 @@ func (m *memory) checkStaleSearch(cm *commit, e stalePart) (needed bool) {
 		m.violation(UnjustifiedRejection, ops(cm.op), "no %v of %q counts", e.Question, m.name(prefix))
 	case m.mayCountPart(prefix, e.Question, cm, mayBeStale):
 		return true
+	case e.Kind == history.Followed && !m.KeepsRecord: // it is stale too if the record no longer reaches back to it
 	case m.Strict:
 		m.violation(UnjustifiedRejection, ops(cm.op), "no other session has changed the answer to the %v of %q", e.Question, m.name(prefix))
 	}

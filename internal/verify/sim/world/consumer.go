@@ -105,8 +105,9 @@ func (c *consumer) step() (more bool) {
 }
 
 // keepsRecord reports whether the record of commits must reach back to the start of the run.
+// An eighth of its budget is kept however old it is, and no run fills that much of the large one.
 func (w *world) keepsRecord() bool {
-	return w.config.RecordBytes == 1<<30 && w.config.HistoryRetention >= time.Hour && !w.vouched && !w.gaveUp && !*showsFloor
+	return w.config.RecordBytes == 1<<30 && !w.vouched && !w.gaveUp && !*showsFloor
 }
 
 func (c *consumer) skipGap(h *host, reach record.Reach) {
