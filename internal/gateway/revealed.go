@@ -43,6 +43,8 @@ func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 		switch {
 		case !t.base.Exists && !t.changesBase() && t.Condition == nil: // only what it brings itself can be wrong
 		case t.within != nil && errors.Is(t.failure, refusal): // which rests on nothing but the parts that were read
+		case t.Kind == readgate.TakeLine && errors.Is(t.failure, refusal) && !t.subject.counted:
+			j.reveals = append(j.reveals, *t.line)
 		default:
 			j.reveals = c.appendNews(j.reveals, t)
 		}
@@ -123,7 +125,7 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 	if len(news) == 0 || c.Directory.Version() < 8 {
 		return nil
 	}
-	if c.Take == nil && !news[0].Subject.Whole() {
+	if c.Take == nil && news[0].Subject.Question == readgate.Exists.Of("") {
 		c.addOccasions(news, asOf)
 	}
 	// The operation claims nothing. As a commit's, it tells the sequencer that a fetch now has something to replace.

@@ -13,7 +13,7 @@ import (
 
 // Take returns the change that makes an edit in the first line that has its old text, and the new line. It returns nothing if no line has that text.
 //
-// It passes over a line that could be taken again afterwards, or that no question could name. A refusal quotes nothing, since it is no read.
+// It passes over a line that could be taken again afterwards, or that no question could name.
 func (t *Text) Take(shard string, e readgate.Replacement) (change *delta.Splice, line string, _ *readgate.Refusal) {
 	refuse := func(code readgate.Code, why string) (*delta.Splice, string, *readgate.Refusal) {
 		return nil, "", &readgate.Refusal{Code: code, Detail: fmt.Sprintf("Nothing was taken from %q, because %s.", shard, why)}
