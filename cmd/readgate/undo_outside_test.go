@@ -99,3 +99,12 @@ func TestARevertKeepsTextThatWasCutBeforeAnothersChange(t *testing.T) {
 	commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, undoneTask), "open")
 	typeIn(t, "", "moved from open.*Reverted 0 shards", "revert", "--session", "rogue", "--since", changed)
 }
+
+func TestAShardIsNoSourceOfItsOwnText(t *testing.T) {
+	serveInMemory(t, nil)
+	act(t, "rogue", "PUT", "flag", "idle")
+	busy := act(t, "rogue", "PUT", "flag", "busy")
+	act(t, "rogue", "PUT", "flag", "idle")
+	typeIn(t, "", "Reverted 1 shard", "revert", "--session", "rogue", "--since", busy)
+	expectShards(t, map[string]string{"flag": "busy"})
+}

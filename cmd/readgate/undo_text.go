@@ -47,7 +47,7 @@ func link(sources, holders []*shardRevert) {
 		if index.Add(source, source.lost); source.lostUnknown && source.readers == nil {
 			source.movedTo = append(source.movedTo, created...)
 		} else if source.lostUnknown && source.State == operator.UndoGone {
-			source.movedTo = slices.DeleteFunc(source.readers, func(s *shardRevert) bool { return s.target() != 0 })
+			source.movedTo = slices.DeleteFunc(source.readers, func(s *shardRevert) bool { return s.target() != 0 || s == source.inside })
 		}
 	}
 	paired := map[*shardRevert]int{}
@@ -68,6 +68,9 @@ func link(sources, holders []*shardRevert) {
 			return cmp.Or(unlike(a)-unlike(b), paired[a]-paired[b], cmp.Compare(distance(a), distance(b)), cmp.Compare(a.first.Shard, b.first.Shard))
 		})
 		for _, source := range found {
+			if source.Doc.inside == s { // text that comes back to its own shard has not moved
+				continue
+			}
 			source.Doc.movedTo = append(source.Doc.movedTo, s)
 			// A shard that goes back has one origin, or an archive of many tasks would be too much for one commit.
 			if source.Mostly && source.Doc.last.Deleted && s.target() == 0 && (s.origins == nil || slices.Contains(leftStates, s.State)) {
