@@ -72,7 +72,11 @@ func (f *follower) proveLast(ctx context.Context, objects []piece) (piece, opera
 // admit has a tail go on from the end of a place, given its last objects with the segments last.
 //
 // A cluster that has had a vouch since is no proof of itself, since that is also how a copy is started from one disk.
-func (t *tail) admit(ctx context.Context, last []piece, now operator.Lineage) error {
+func (t *tail) admit(ctx context.Context, last []piece) error {
+	now, err := t.cluster.lineage(ctx) // after the listing, since another follower may have stored meanwhile
+	if err != nil {
+		return err
+	}
 	end := slices.MaxFunc(last, byName).Position
 	from, next, err := t.proveLast(ctx, last)
 	switch {

@@ -55,7 +55,7 @@ func (t *tail) resume(ctx context.Context) error {
 	t.cluster.only = fmt.Sprintf("lineage=%x", now.ID)
 	bases, last, err := t.lastObjects(ctx)
 	if t.claim.contested = len(bases) == 0; err == nil && len(last) > 0 {
-		err = t.admit(ctx, last, now)
+		err = t.admit(ctx, last)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot follow into %s: %w", t.Place.Name, err)

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -233,4 +235,36 @@ func TestAFollowerThatNeverLivesToReadABaseBackStillTakesOne(t *testing.T) {
 	}}
 	s.start(s.follower(place, time.Millisecond))
 	eventually(t, "a new base", func() bool { return newest(place, "bases") > old })
+}
+
+// A slowlyListed store calls a function before each listing.
+type slowlyListed struct {
+	objects.Store
+	meanwhile func()
+}
+
+func (s slowlyListed) List(ctx context.Context, dir, after string) iter.Seq2[objects.Object, error] {
+	s.meanwhile()
+	return s.Store.List(ctx, dir, after)
+}
+
+func TestAFollowerStartsThoughAnotherStoresWhileItLists(t *testing.T) {
+	s, place := newSite(t, nodetest.Options{}), newPlace(t)
+	s.follow(place, time.Hour)()
+	listing, stored := make(chan struct{}), make(chan struct{})
+	store := slowlyListed{place.Store, sync.OnceFunc(func() {
+		close(listing)
+		<-stored
+	})}
+	ended, _ := s.start(s.follower(&continuous.Place{Name: place.Name, Store: store}, time.Hour))
+	<-listing
+	s.note("plan", "first")
+	s.follow(place, time.Hour)()
+	before := len(files(place, "*"))
+	s.note("plan", "second")
+	close(stored)
+	eventually(t, "a segment of the second follower's", func() bool { return len(ended) > 0 || len(files(place, "*")) > before })
+	if len(ended) > 0 {
+		t.Fatal(<-ended)
+	}
 }
