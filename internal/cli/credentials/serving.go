@@ -108,7 +108,7 @@ func (s *Serving) reload() (changed bool, err error) {
 var blockEdge = regexp.MustCompile(`(?m)^-----(BEGIN|END) |^-{1,5}(B|BE|BEG|BEGI|BEGIN)?\x00*\z`)
 
 // cutTail matches what follows a file's last block if more was to come: a line with no end, or the zeros that a crash leaves.
-var cutTail = regexp.MustCompile(`[^\s#\x00][^\n]*\z|\x00\x00`)
+var cutTail = regexp.MustCompile(`(?m)^[ \t]*[^\s#\x00][^\n]*\z|\x00\x00`)
 
 // checkWhole refuses a file with a block that is cut short or damaged, which the standard library skips in silence.
 // inUse is set if there are older files to keep. It then also refuses one that only seems to be cut short.

@@ -198,6 +198,7 @@ func TestDamageThatLeavesWholeBlocksReplacesNothing(t *testing.T) {
 		"an authority that lacks a line":     {whole, slices.Concat(first, bytes.Join(slices.Delete(lines, 2, 3), nil)), false},
 		"a chain without its issuer":         {first, whole, true},
 		"a chain with a last comment":        {slices.Concat(whole, []byte("# the end\n")), whole, true},
+		"a last comment with no line break":  {whole, slices.Concat(whole, []byte("# the end")), true},
 		"a chain that ends as a C string":    {slices.Concat(whole, []byte{0}), whole, true},
 		"an authority that is commented out": {whole, slices.Concat(first, []byte("# "), bytes.ReplaceAll(second, []byte("\n"), []byte("\n# "))), true},
 	} {
