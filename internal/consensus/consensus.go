@@ -59,7 +59,7 @@ type Config struct {
 	Fatal     func(error)
 	// Holdings fills in what a report says about partitions.
 	Holdings func(*cluster.Report)
-	// FoundPartitions durably gives the node the empty partitions of a new cluster, whose log begins at the index that is that map's epoch.
+	// FoundPartitions durably gives the node the empty partitions of a new cluster.
 	FoundPartitions func(genesis *cluster.Map) error
 	// Answered returns the position of the leader's latest answer to the node's gateway.
 	Answered func() readgate.Position

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
@@ -137,33 +135,7 @@ func (p *Peer) onFound(f *Founding) error {
 	p.Logger.Info("founding the cluster", "replicas", genesis.Settings.Replicas)
 	p.rejoin.Admit(voters.Of(Founder))
 	p.rejoin.Learn(voters)
-	p.Directory.Learn(cluster.Stamp{Position: genesis.Settings.Floor}, genesis) // whoever hears of the voters must have the map, for beginLogAgain
 	p.sit()
-	return nil
-}
-
-// lostEntries is more than a founder logs while it is the only voter.
-const lostEntries = 1 << 24
-
-// beginLogAgain gives a log to a founder that has lost the only one, before any other node had a vote. It follows an operator's
-// vouch. Such a cluster has served nobody, so its map is all its state. The new log begins beyond what any node has of the lost one.
-func (p *Peer) beginLogAgain(voter cluster.MemberID) error {
-	set, known := p.rejoin.Voters(), p.Directory.Map()
-	if p.Log.Standing().LastIndex > 0 || len(set.Members)+len(set.Outgoing) > 1 || known == nil || known.Formed || p.hosts.Roster().Formed {
-		return nil
-	}
-	index, term := (max(set.At.Index, known.Epoch)/lostEntries+1)*lostEntries, set.At.Term+1
-	for _, e := range p.search.replies {
-		term = max(term, e.Term+1, e.committed.Term+1)
-	}
-	first := known.Clone()
-	first.Epoch = index
-	if err := p.FoundPartitions(first); err != nil {
-		return err
-	}
-	p.Logger.Warn("beginning the log again, since the only voter lost it before the cluster had formed")
-	snapshot := snapshotOf(index, term, &pb.ConfState{Voters: []uint64{uint64(voter)}}, state{stamp: p.Directory.Stamp(), cluster: first})
-	p.Log.Append(snapshot, nil, &pb.HardState{Term: &term, Commit: &index}, func() {})
 	return nil
 }
 

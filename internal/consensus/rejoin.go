@@ -290,10 +290,6 @@ func (p *Peer) resume(memberID cluster.MemberID) {
 	if known := p.Directory.Map(); known != nil && p.rejoin.Forgetful() {
 		p.Log.Overtake(raftlog.Generation{Epoch: known.Epoch}) // an empty disk has no generation
 	}
-	if err := p.beginLogAgain(memberID); err != nil {
-		p.Fatal(err)
-		return
-	}
 	p.Log.Resume(memberID, p.rejoin.Resume())
 	p.sit()
 }

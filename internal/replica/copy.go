@@ -194,7 +194,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 		// Every partition was empty where the log begins, and the log is whole until the cluster has formed.
 		events.finish()
 		into.Began(consensus.GenesisIndex)
-		nowhere, err = false, writeEmptyReplica(s.db, number, consensus.GenesisIndex)
+		nowhere, err = false, writeEmptyReplica(s.db, number)
 	}
 	s.searches[number].copy.note(nowhere)
 	var r *replica

@@ -19,26 +19,25 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 	}
 	for number := range genesis.Partitions {
 		if genesis.Partitions[number].Holds(self) {
-			err = errors.Join(err, writeEmptyReplica(db, number, consensus.GenesisIndex))
+			err = errors.Join(err, writeEmptyReplica(db, number))
 		}
 	}
 	return errors.Join(err, new(pebbledb.Flusher).Flush(env.In(DatabaseDir), db), db.Close())
 }
 
 // writeEmptyReplica writes the checkpoint last, since that makes the replica count.
-func writeEmptyReplica(db *pebble.DB, number int, index uint64) error {
+func writeEmptyReplica(db *pebble.DB, number int) error {
 	r := replica{number: number}
 	return errors.Join(
 		db.Set(r.key(allKeysListed), nil, pebble.NoSync),
-		db.Set(r.key(checkpoints), wire.Marshal(&checkpoint{index: index}), pebble.NoSync),
+		db.Set(r.key(checkpoints), wire.Marshal(&checkpoint{index: consensus.GenesisIndex}), pebble.NoSync),
 	)
 }
 
 // Found gives the running founder an empty replica of every partition. It may have some from an attempt that was cut short.
-// The log begins at the index that is the map's epoch.
 func (s *Store) Found(genesis *cluster.Map) error {
 	for number := range genesis.Partitions {
-		if err := writeEmptyReplica(s.db, number, genesis.Epoch); err != nil {
+		if err := writeEmptyReplica(s.db, number); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ Status: open.
 
 **Cause.** The note in node 0's memory, or a peer's log, shows a founding. But there is no map from which to begin the log again.
 
-**Attempts.** The founder now shows its map as soon as it shows its voters, which closed the case in which peers had only the second. Two more were weighed, and not built.
+**Attempts.** Two were weighed, and not built.
 - To found in spite of the note would found a second cluster where the first has served, its members are down, and the running nodes are new. The note would have to say that there was never a second voter.
 - A restarted peer could show the first map from its log. But so would an old copy of its disk, and [such maps have misled nodes before](founders-old-disk-founds-again.md).
 
