@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 )
@@ -12,7 +14,15 @@ import (
 // Cancel records that a session's client will ignore the answer to a call, whichever
 // node serves that. Once it has returned nil, a read with that ID replaces nothing and
 // permits no write, and a commit without a key is refused unless it was already decided.
-func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID) error {
+// If it fails or is slow, the other nodes are told, so that the session's next commit logs it.
+func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID) (err error) {
+	share := g.noticeSharer(arrival.Tag{ID: readgate.SessionID(session)}, call)
+	late := time.AfterFunc(timing.PromptAnswer, share)
+	defer func() {
+		if late.Stop() && err != nil {
+			share()
+		}
+	}()
 	if err := g.open(ctx, session); err != nil {
 		return refusal(err)
 	}
@@ -26,6 +36,20 @@ func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID)
 	}
 	g.Turns.Cancelled(session, uint64(call))
 	return refusal(err)
+}
+
+// CancelFrom is Cancel for a sender that the node cannot identify. The notice takes effect with that sender's next commit, at any node.
+// Nodes forget it after some minutes, unless the result is called.
+func (g *Gateway) CancelFrom(sender uint64, call event.CallID) (again func()) {
+	share := g.noticeSharer(arrival.NoticesFrom(sender), call)
+	share()
+	return share
+}
+
+// noticeSharer returns the function that makes a doubt of a notice which has just come.
+func (g *Gateway) noticeSharer(tag arrival.Tag, call event.CallID) func() {
+	notice := arrival.Doubt{Tag: tag, Call: call, After: g.Directory.Stamp().Time}
+	return func() { g.arrivals.AddNotice(time.Now(), notice) }
 }
 
 func noticeOp(session readgate.ID, notice *event.Notice) *sequencer.Op {

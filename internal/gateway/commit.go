@@ -91,6 +91,9 @@ type commit struct {
 	// span is where in the order it arrived. barrier brings the span's end, and is set once the commit has had to wait.
 	span    arrival.Span
 	barrier *Arrival
+	// asked is set once the other nodes have been, and doubts is what they know; see elsewhere.go.
+	asked  bool
+	doubts []arrival.Doubt
 	// born is the log time from which its timing.CommitLifetime counts.
 	born time.Duration
 
@@ -210,6 +213,9 @@ func (c *commit) hasOutcome() bool { return c.view.Outcome != nil || c.view.Expi
 // prepare judges the commit, and makes the operation that orders the judgement.
 func (c *commit) prepare(ctx context.Context) error {
 	assert.That(!c.hasOutcome(), "a commit whose key has been used is not judged again")
+	if err := c.consult(ctx); err != nil || c.hasOutcome() {
+		return err
+	}
 	j, err := c.judgeByRules(ctx)
 	if err == nil {
 		err = c.attachIfLong(ctx, j)

@@ -2,7 +2,7 @@
 //
 // Any node serves any request of any session. A gateway works from what some replica last told it,
 // and has the sequencer check that. What is out of date costs another round, never a wrong answer.
-// The only state of its own that bears on a verdict is its arrival.Table, which dates retries.
+// The only state of its own that bears on a verdict is its arrival.Table, which dates retries. Package rollcall shares that.
 package gateway
 
 import (
@@ -23,14 +23,18 @@ import (
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/queues"
 	"readgate/internal/gateway/quota"
+	"readgate/internal/gateway/rollcall"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/gateway/views"
 	"readgate/internal/gateway/watchers"
+	"readgate/internal/net/rpc"
 	"readgate/internal/replica"
 )
 
 // Config is what a Gateway needs.
 type Config struct {
+	Self       cluster.NodeID
+	RPC        *rpc.Endpoint
 	Directory  *cluster.Directory
 	Sequencer  *submit.Client
 	Partitions *replica.Store
@@ -51,6 +55,8 @@ type Gateway struct {
 	Rates quota.Rates
 
 	arrivals       *arrival.Table
+	roll           *rollcall.Roll
+	passed         passedOn
 	seed           seed
 	cache          *content.Cache
 	forecast       content.Forecast
@@ -74,6 +80,7 @@ type Gateway struct {
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g.roll = rollcall.New(cfg.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals)
 	g.Space.Count = g.FolderSize
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)

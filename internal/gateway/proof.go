@@ -20,8 +20,9 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 	provable := r.replaces && !r.g.BehindHTTPProxy()
 	stake, known := r.stake(provable)
 	r.alone = stake.Alone
+	r.renews = r.replaces && (!known || stake.Replaces && differs(stake))
 	//sim:plant kb9-lost-answer false
-	r.needsProof = provable && (!known || stake.TakenBack || stake.Replaces && differs(stake))
+	r.needsProof = provable && (r.renews || stake.TakenBack)
 }
 
 // stake returns what the read would replace. It asks other nodes only if that is needed and this node cannot tell.

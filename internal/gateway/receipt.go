@@ -28,6 +28,10 @@ type Receipt struct {
 	needsProof bool
 	// sight is set for a tool's listing that would replace a stale one. It replaces nothing while that is Unseen.
 	sight Sight
+	// renews is set if it may replace a stale read. Its answer's last write began at writeBegan, and lastRecord is set by Late.
+	renews     bool
+	writeBegan time.Time
+	lastRecord readgate.Position
 	// The request came no earlier than arrived, and its latest record counts from placedAt. round is how long its first record took.
 	arrived, placedAt time.Time
 	round             time.Duration
@@ -68,7 +72,7 @@ func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 		placed := later(ops.Answer(0).Placed, submitted.Add(min(took, usual*roundsVaryBy(ctx, took))))
 		if submitted.Add(took).Sub(placed) <= timing.PromptAnswer {
 			for i := range receipts {
-				receipts[i].placedAt = placed
+				receipts[i].placedAt, receipts[i].lastRecord = placed, ops.Answer(i).Position
 			}
 			return nil
 		}
@@ -124,6 +128,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 		if began := max(receipt.reached, g.Sequencer.ReachedBy(receipt.arrived)); began < receipt.decided {
 			receipt.read.Overtaken, receipt.read.Began = true, began
 		}
+		receipt.read.Renewal = g.renewal(&receipt)
 		g.Sequencer.Post(receipt.op(event.KindDelivered))
 	}
 }

@@ -91,6 +91,8 @@ type CommitRequest struct {
 	// Unread, if set, is the request's place among those that the node has yet to read. The gateway
 	// gives it up once the table of arrivals has the commit's key.
 	Unread *arrival.Unread
+	// Source, if set, finds what has come from the same sender to nodes that could not identify it.
+	Source arrival.Source
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.

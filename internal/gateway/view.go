@@ -19,11 +19,7 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 		return nil
 	}
 	//sim:probe arrival in doubt
-	c.beforeWaiting()
-	if err := c.barrier.Await(ctx); err != nil {
-		return err
-	}
-	return c.fenceAt(ctx, c.barrier.span.To(), c.view.KeyAt)
+	return c.closeSpan(ctx)
 }
 
 // lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.

@@ -40,13 +40,26 @@ func TestACancellationThatGot503(t *testing.T) {
 				}
 				mend()
 				time.Sleep(5 * time.Second)
-				got := s.Do("bob put budget 850")
-				if rejected := got == "stale_read budget:v1>v2"; dies {
-					knownbug.Open(s.t, "kb11-lost-cancellation", rejected, "the stale write got %s", got)
-				} else if !rejected {
-					s.t.Errorf("the stale write got %s", got)
-				}
+				s.Run("bob put budget 850 => stale_read budget:v1>v2")
 			})
 		})
 	}
+}
+
+func TestACancellationAtANodeThatStaysCutOff(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, b := s.roles()
+		s.Run(rejectedOnce)
+		g, receipt := s.fetch(leader, gateway.ReadRequest{Session: "agent", Shard: "plan", Call: 1})
+		g.Announce(receipt)
+		g.Settle(receipt, true)
+		s.Net.Partition([]string{nodetest.Address(a)}, []string{nodetest.Address(leader), nodetest.Address(b)})
+		ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+		defer cancel()
+		if s.Nodes[a].Gateway().Cancel(ctx, "agent", 1) == nil {
+			s.t.Fatal("the notice got through")
+		}
+		got := s.Do(fmt.Sprint("agent put plan old node=", b))
+		knownbug.Open(s.t, "kb11-lost-cancellation", got != "accepted v3", "the stale write got %s", got)
+	})
 }

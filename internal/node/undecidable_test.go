@@ -4,26 +4,26 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
 )
 
 // What a gateway cannot tell from an honest agent's requests.
 
-func TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt(t *testing.T) {
+func TestFetchThatIsAnsweredWithinTheClocksErrorOfACommitsArrivalDoesNothingForIt(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		s.Run(rejectedOnce)
-		g, receipt := s.fetch(0, agentsPlan)
-		s.Run("agent arrive upload")
-		time.Sleep(10 * time.Millisecond)
-		if receipt.Overdue() {
-			s.answerLate(g, receipt)
-		} else {
-			g.Announce(receipt)
-			g.Settle(receipt, true)
-		}
-		got := s.Do("agent put plan old arrival=upload")
-		knownbug.Open(s.t, "kb8-first-byte-window", got != "accepted v3", "the stale plan got %q", got)
+		_, a, b := s.roles()
+		s.Run("sleep 1m \n" + rejectedOnce) // the nodes started on a network with no delay, which measured their clocks exactly
+		g, receipt := s.fetch(a, agentsPlan)
+		arrived := time.Now()
+		time.Sleep(hop / 2)
+		g.Announce(receipt)
+		g.Settle(receipt, true)
+		outcome, err := s.Nodes[b].Gateway().Commit(s.t.Context(), gateway.CommitRequest{Session: "agent", Writes: []readgate.Write{{Shard: "plan"}}, Arrived: arrived})
+		s.must(err)
+		knownbug.Open(s.t, "kb8-first-byte-window", outcome.Verdict != readgate.Accepted, "the stale plan was accepted")
 	})
 }
 

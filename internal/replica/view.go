@@ -43,6 +43,7 @@ func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Expired)
 	wire.Int(c, &v.KeyAt)
 	wire.Optional(c, &v.Outcome) // last, because it has added fields
+	v.Renewed.Added(c, 128)      // a number that those will not reach
 }
 
 // A ViewRequest says whose view to take, and when.

@@ -12,17 +12,22 @@ Status: narrowed, still open.
 
 A notice that got 503 before its sender was known was [lost without any death](token-loses-cancellation.md).
 
-**What stays open.** A notice that gets 503, or no answer, is lost if its node dies before it reaches a leader. To the other nodes these two histories are the same:
+**Second fix.** A node [tells the others](../roll-call.md) of a notice that it has refused or is slow to log, and a commit after a replaced stale read asks them. The commit's own node then logs the notice first.
+So a notice outlives its node, and the bound of 1,024 kept posts. A full node also finds a notice in the first or last 2 KiB of a long post.
+
+**What stays open.** A notice that gets 503, or no answer, is lost if its node reaches no other before the commit comes. To the other nodes these two histories are the same:
 1. The agent read the answer, sent no notice, and commits. This must be accepted.
 2. The agent cancelled the call at a node that was cut off and then died, and commits.
 
 Rejecting both while a node is silent would lock MCP agents out for as long as it is down. Keeping the notice on that node's disk helps only if the node is back before the commit, which comes within seconds, and would put a sync on the path of a request. It was not built.
 
-A node that lives loses a notice past its bounds on memory: one after the 1,024 that it keeps for senders that it cannot identify ([unknown tokens have 1,024 of their own](write-overtakes-kept-notice.md)), and one in a post of over 2 KiB that meets a full node and does not fit its parser's buffer, or waits for `100 Continue` in an outage. A holder's rate [loses none](429-loses-cancellation.md).
-
-A kept notice [holds only its sender's commits at its own node](write-overtakes-kept-notice.md). Until it is logged, a commit at another node or with another token can overtake it. So can one that is sent before the notice has any answer.
+These are not alike, and are open:
+- A commit with another token overtakes a notice whose sender no node has identified yet. An unchecked token must not cancel a session's reads.
+- A commit that rests only on first fetches asks nobody. It can overtake the news if it is sent before the notice has an answer, or just as a cut heals.
+- The notice is in the middle of a post of over 4 KiB that meets a full node.
+- Its node has died or already kept 1,024, and the session's next commit comes over ten minutes or 32,768 doubts later.
 
 **Cost.** A refusal of a small MCP post waits for its body.
 
-**Tests.** `TestABusyNodeTakesACancellation` in `internal/server/httpapi`. `TestACancellationThatGot503` in `internal/node` is expected to fail where the node dies.
-So are `TestWhichNoticesOutlastAnOutage` and `TestWhichNoticesAFullNodeTakes` in `internal/server/httpapi`, past those bounds, and `TestWhichCommitsOvertakeAKeptNotice`.
+**Tests.** `TestABusyNodeTakesACancellation` is in `internal/server/httpapi`. So are `TestWhichNoticesOutlastAnOutage` and `TestWhichNoticesAFullNodeTakes`. `TestACancellationThatGot503` and `TestCommitLogsTheNoticeThatAnotherNodeCannot` are in `internal/node`.
+`TestACancellationAtANodeThatStaysCutOff` is expected to fail, and so is `TestWhichCommitsOvertakeAKeptNotice` with another token.

@@ -12,14 +12,20 @@ Status: narrowed, still open.
 
 **Tried, or not built.** Letting no fetch replace a read from before a change of leader would cost a rejection after every election, and miss a cut-off node and a 429. Doing so whenever a node is silent would reject agents for as long as one is down, where rule 4 says that their fetches replace. Judging a commit that got 429 would do the work that the refusal is there to shed. The simulation found that a retry within 100 ms could write on a read that a sibling had retired in between, so a retry is always in doubt.
 
-**What is left.** A retry at another node is a new arrival if the first node is lost, is still cut off, gave 429, refused it before it knew the session or had the body, or found nothing stale when it judged. That node's cluster then sees the same bytes as for a first copy that was planned after the fetch, which must be accepted. Rejecting that one too would not help, as the agent's next fetch and commit look the same again.
+**Second fix.** Nodes [tell each other of first copies, and a commit asks for them](../roll-call.md), so a retry at any node is dated by its first copy. Stale retries at another node fell from 29 of 30 to none.
+A node also identifies a copy that got 503 for want of the tokens, as soon as it can, so the retry may have another token.
+
+**What is left.** A retry is a new arrival if its first copy went to a node that has been dead, paused or cut off ever since. The others then see the same bytes as for a first copy that was planned after the fetch, which must be accepted. Rejecting that one too would not help, as the agent's next fetch and commit look the same again.
+
+The rest is not alike, and is open. A commit that rests on no renewal asks nobody, so it can overtake the news: for a moment after a refusal, for 500 ms while the copy is being uploaded, and for as long as the other node's gateway works on it.
+That needs a sibling that was accepted in between, or a first copy that was blind. Closing it would have every commit ask.
 
 At the same node a retry is dated by its first copy [once that copy's key has come](late-retry-overtakes-first-copy.md), also in [a post that was refused](second-unread-post-forgotten.md). An MCP post has its key in its body, so a retry [waits 2 s](two-long-posts-share-a-date.md) for one whose upload is under way, and is new after that. So is the retry of a copy that is [pipelined](pipelined-first-copy-overtaken.md) behind a slow request, if the node has not read that far.
 A first copy that the node is [held up in reading](retry-overtakes-held-up-copy.md) is waited for, with two exceptions.
 One that broke off before its key dates the next keyed post of about its length, which may be another call. The node cannot tell which of the later posts is the retry, and cannot reject them all.
-A copy that was refused before its token was known is filed under that token, so a retry with a new token is new too.
+A copy that was refused before its token was known is filed under that token, so a retry with a new token is new until the node has identified the copy. It never does if the old token has ended, if the refusal was for too many connections, or past 1,024 such copies.
 
-**Cost.** A node keeps up to 65,536 keys, and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
+**Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
-**Test.** `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
-So do `TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead`, `TestRetryIsDatedByAPostThatNeverShowedItsKey` and `TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified` in `internal/server/httpapi`.
+**Test.** `rollcall_test.go`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
+So do `TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead` and `TestRetryIsDatedByAPostThatNeverShowedItsKey` in `internal/server/httpapi`. There `TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified` and `TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify` show the second fix.

@@ -12,8 +12,14 @@ Status: narrowed, still open.
 
 **Narrowed again.** A position was dated by when it was given out, a round of Raft before any answer can leave. The leader now dates it by when a majority had stored it. Under a light load on a busy machine, 125 of 438 stale commits that were sent before their fetch's answer had come were accepted before that change, and 37 of 429 after it. That is one run of each, side by side. An agent with no rival that reads on one node and commits on the same or another was rejected 0 times in 6,300, on 3 and 6 nodes, idle and loaded.
 
-**What is left.** A fetch that is answered within 50 ms counts as answered when its record was stored, so a commit that arrives between the two gains from it. Closing that takes an event after each write, and an honest agent's commit would then have to wait for it, or be taken for the earlier one. A prototype of that rejected 64 to 87% of a quick agent's commits. Comparing times in place of positions would narrow it to the clocks' measure, but needs the time of every answer in the log or the sent sets, and was not built. A host that is suspended with an answer in hand does not see that it is late. The two smaller windows are in docs/guarantees.md.
+**Narrowed a third time.** The receipt of a fetch that may replace a stale read now says when its last write began, on the leader's clock. The session keeps that until its next accepted commit. A commit that is sure to have come earlier is judged from before the fetch.
+Of stale commits that were begun just before their fetch's answer came, 57 of 214 were accepted before, and 16 of 212 after. That is one run of each, side by side, on a very busy machine. An honest agent was rejected 0 times in 300.
+
+**Tried.** An event after each write would close the window, but an honest agent's commit would have to wait for it, or be taken for the earlier one. A prototype of that rejected 64 to 87% of a quick agent's commits.
+
+**What is left.** Each node knows the leader's clock only within a message's delay. Within that error these two are alike: the answer was written and the agent committed at once, which must be accepted; or the commit came first, and the messages took other times each way. So is an answer that was still in the network.
+The old window of 50 ms is not alike, and stays for a fetch that replaces no stale read, across a change of leader, and once a sibling has been accepted. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late. The two smaller windows are in docs/guarantees.md.
 
 **Cost.** See [dating](../dating.md#what-it-costs).
 
-**Test.** `TestRequestsThatOvertakeACommitOnItsWayToTheLeaderAreLaterThanIt` and `TestCommitThatArrivesWhileAnotherRequestIsBeingStoredIsEarlierThanThat` in `internal/node` show the fixes, and `TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt` what is left.
+**Test.** `TestRequestsThatOvertakeACommitOnItsWayToTheLeaderAreLaterThanIt` and `TestCommitThatArrivesWhileAnotherRequestIsBeingStoredIsEarlierThanThat` in `internal/node` show the fixes, as do `TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt` and `TestFetchHelpsACommitAtAnotherNodeOnlyIfItWasWrittenFirst`. `TestFetchThatIsAnsweredWithinTheClocksErrorOfACommitsArrivalDoesNothingForIt` shows what is left.

@@ -22,7 +22,7 @@ Status: narrowed, still open.
 These permit a write after a fetch that needs no proof, and end no stale read:
 - The answer lies unread in an open socket, or is dropped after more than 1 s, or 25 s for a download.
 - The client asked for `Connection: close` under TLS.
-- A commit at another node overtakes the take-back. That node cannot wait for it, since a client that keeps its connection sends no news.
+- A commit at another node overtakes the take-back. This one is not alike, since the fetch's node has the reset. A [roll call](../roll-call.md) could ask that node, but a client that keeps its connection sends no news, so every commit that closely follows a first fetch would have to ask. That was not built. The same client would still pass if it closed a moment later.
   So can a conditional GET, whose 304 then counts as a fetch. One that followed the drop at once did so in 1 of 600 tries.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.

@@ -14,6 +14,8 @@ const (
 	DriftShare = 2000
 	// MaxBlindSpell is how long a node may have left a socket alone before it counts as having stalled.
 	MaxBlindSpell = 100 * time.Millisecond
+	// RollCallWait is how long a commit waits to hear what another node has seen. That node is then not waited for until it has answered.
+	RollCallWait = 150 * time.Millisecond
 	// PromptAnswer is how soon after its read was placed an answer must be complete to need no second record.
 	PromptAnswer = 50 * time.Millisecond
 )

@@ -36,6 +36,7 @@ type dating struct {
 	// The clock of term's leader was ahead of this one by between least and most, at the time measured.
 	term                  uint64
 	least, most, measured time.Duration
+	asked                 time.Time     // when the latest submission that has had its verdicts was sent
 	inRaft                time.Duration // how long the last batch took from its ordering to its verdicts
 }
 
@@ -54,7 +55,7 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) (placed time.Time) {
 	if d.inherited = max(d.inherited, v.Inherited); stoodStill {
 		ahead, d.inherited = d.least, max(d.inherited, v.Timeline.End())
 	}
-	d.term, d.least, d.most, d.measured = v.Term, least, most, now
+	d.term, d.least, d.most, d.measured, d.asked = v.Term, least, most, now, sent
 	for _, mark := range v.Timeline {
 		mark.Time = min(mark.Time-ahead, now)
 		d.timeline.Add(mark)
@@ -89,4 +90,22 @@ func (c *Client) ReachedBy(t time.Time) readgate.Position {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return max(d.timeline.ReachedBy(t.Sub(d.epoch)), c.directory.KnownBy(t))
+}
+
+// LogTime bounds what the clock of a term's leader showed at some time. That term is the last in which the client has had an answer.
+func (c *Client) LogTime(t time.Time) (term uint64, earliest, latest time.Duration) {
+	d := &c.dating
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	own := t.Sub(d.epoch)
+	drift := (own - d.measured).Abs() / timing.DriftShare
+	return d.term, own + d.least - drift, own + d.most + drift
+}
+
+// KnowsUpTo reports whether the client has had the answer to an operation that was submitted after some time; see ReachedBy.
+func (c *Client) KnowsUpTo(t time.Time) bool {
+	d := &c.dating
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.asked.After(t)
 }

@@ -21,14 +21,12 @@ type Entry struct {
 }
 
 // A state says how much is known of an entry that is no longer [Unread] or [Hidden]. Those two are types of their own, since
-// a connection holds them. The only change of state is from brokenOff or keyed to named, when a retry shows the session.
+// a connection holds them. The only change of state is to named, when a retry shows the session.
 type state uint8
 
 const (
-	// A brokenOff entry is a post that ended before it had shown all its keys. It has a sender and a length.
-	brokenOff state = iota + 1
 	// A keyed entry has a sender and a key. It is pipelined, waits for the cluster's tokens or settings, or was refused for want of them.
-	keyed
+	keyed state = iota + 1
 	// A named entry has a session and a key, and so is known to be a copy of every commit that has the same.
 	named
 )
@@ -43,20 +41,13 @@ func (e *Entry) stateWith(key string) state {
 	return named
 }
 
-// A clue is what the table files an entry under while its session or its key is unknown. For example, a node may refuse a commit
-// before it knows whose the token is. It then stores the arrival under the sender, path and key, which the retry has too.
-type clue struct {
-	state        state
-	sender, path uint64
-	key          readgate.ID
-	length       int
-}
+// A clue is the Tag that the table files an entry under while its session or its key is unknown. For example, a node may refuse a
+// commit before it knows whose the token is. It then stores the arrival under the sender, path and key, which the retry has too.
 
-func (e *Entry) keyClue(sender uint64, key string) clue {
-	return clue{state: keyed, sender: sender, path: e.Path, key: readgate.KeyID(readgate.ID{}, key)}
-}
+func (e *Entry) keyClue(sender uint64, key string) Tag { return CopiesFrom(sender, e.Path, key) }
 
-func (e *Entry) lengthClue(sender uint64, length int) clue {
+// lengthClue is for a post that ended before it had shown all its keys.
+func (e *Entry) lengthClue(sender uint64, length int) Tag {
 	assert.That(e.IsPost, "only a post has keys in its body")
-	return clue{state: brokenOff, sender: sender, path: e.Path, length: length}
+	return tagBySender(readgate.ID{1}, sender, e.Path^uint64(length))
 }

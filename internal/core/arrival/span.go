@@ -20,8 +20,8 @@ import (
 // The invariant is that a read counts for a commit if it did anywhere in the span, and permits a
 // write only if it did at the span's start. So doubt can reject a commit, but cannot let one pass.
 //
-// A span is open at first, and is closed once, by Confirm or by Bound. Neither of its ends moves after
-// that, so a commit that takes several rounds is judged by the same reads in each.
+// A span is open at first, and is closed once, by Confirm or by Bound. After that only Widen moves its start,
+// and nothing its end, so a commit that takes several rounds is judged by the same reads in each.
 type Span struct {
 	firstByte      time.Duration
 	from, to       readgate.Position
@@ -60,6 +60,12 @@ func (s *Span) Backdate(first Span) {
 	assert.That(s.state == open, "a closed span's start does not move")
 	assert.That(first.firstByte < s.firstByte, "a first copy came before its retry")
 	s.firstByte, s.from, s.retried = first.firstByte, first.from, true
+}
+
+// Widen gives a closed span an earlier start, on the word of another node. That can only reject.
+func (s *Span) Widen(firstByte time.Duration, from readgate.Position) {
+	assert.That(from < s.To() && (s.state == confirmed || from < s.from), "a span is only made wider")
+	s.state, s.firstByte, s.from, s.retried = bounded, min(s.firstByte, firstByte), from, true
 }
 
 // Confirm closes the span of a commit whose session had, all through it, the reads that it had at a position.

@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,9 @@ const (
 //  3. It takes the earliest arrival that is on record for its session and key: see Date.
 //
 // A wrong guess costs a wait or one rejection. A commit that arrives whole and waits for nothing takes
-// only the last step. The table is lost with its process, and knows nothing of copies at other nodes:
-// see journal/first-copies.md. It is safe for concurrent use.
+// only the last step. See journal/first-copies.md.
+//
+// The table also has each [Doubt] that other nodes have told of, and what they have yet to be told. It is safe for concurrent use.
 type Table struct {
 	epoch time.Time
 	// These let a request skip steps 1 and 2 without the lock.
@@ -41,8 +43,13 @@ type Table struct {
 	mu     sync.Mutex
 	hidden map[uint64][]*Hidden // by sender
 	// Clues have a bound of their own, so that requests with made-up tokens cannot push out named entries.
-	clues recent.Map[clue, Span]
+	clues recent.Map[Tag, Span]
 	named recent.Map[readgate.ID, firstCopy] // by readgate.KeyID
+
+	ofSessions, ofSenders hearsay
+	news                  News
+	newsCame              chan struct{}
+	reader                atomic.Pointer[func(context.Context)]
 }
 
 // A firstCopy is the earliest of the named entries that have one key.
@@ -56,7 +63,9 @@ type firstCopy struct {
 type Digest = [16]byte
 
 // NewTable returns an empty table, whose times count from epoch.
-func NewTable(epoch time.Time) *Table { return &Table{epoch: epoch, hidden: map[uint64][]*Hidden{}} }
+func NewTable(epoch time.Time) *Table {
+	return &Table{epoch: epoch, hidden: map[uint64][]*Hidden{}, newsCame: make(chan struct{}, 1)}
+}
 
 // Since returns a time as the table and its spans count it.
 func (t *Table) Since(at time.Time) time.Duration { return at.Sub(t.epoch) }
@@ -69,11 +78,13 @@ func (t *Table) Add(e Entry, keys ...string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, key := range keys {
-		if e.stateWith(key) == named {
-			t.addNamed(readgate.KeyID(e.Session, key), firstCopy{span: e.Span})
+		tag := e.tag(key)
+		if tag.BySender {
+			t.addClue(tag, e.Span)
 		} else {
-			t.addClue(e.keyClue(e.Sender, key), e.Span)
+			t.addNamed(tag.ID, firstCopy{span: e.Span})
 		}
+		addNews(t, &t.news.Waiting, tag)
 	}
 }
 
@@ -120,7 +131,7 @@ func (t *Table) Claim(e Entry, sender uint64, keys ...string) {
 }
 
 // name moves the entry that has a clue, if there is one, to the session and keys of its retry.
-func (t *Table) name(c clue, retry *Entry, keys ...string) {
+func (t *Table) name(c Tag, retry *Entry, keys ...string) {
 	first, found := t.clues.Get(c)
 	if !found {
 		return
@@ -134,8 +145,8 @@ func (t *Table) name(c clue, retry *Entry, keys ...string) {
 
 func expired(clue, now Span) bool { return now.firstByte-clue.firstByte >= keepCluesFor }
 
-func (t *Table) addClue(c clue, span Span) {
-	assert.That(c.state == keyed || c.state == brokenOff, "a clue stands for an entry that has no session")
+func (t *Table) addClue(c Tag, span Span) {
+	assert.That(c.BySender, "a clue stands for an entry that has no session")
 	if first, found := t.clues.Get(c); found && !expired(first, span) {
 		span = earlier(first, span)
 	}
@@ -143,7 +154,7 @@ func (t *Table) addClue(c clue, span Span) {
 	t.anyClue.Store(true)
 }
 
-func (t *Table) deleteClue(c clue) {
+func (t *Table) deleteClue(c Tag) {
 	t.clues.Delete(c)
 	t.anyClue.Store(t.clues.Len() > 0)
 }
@@ -167,6 +178,7 @@ func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	entry := t.addNamed(key, firstCopy{span: span.start(), digest: digest})
+	addNews(t, &t.news.Refused, Tag{ID: key})
 	if first = pursue && !entry.pursued; first {
 		entry.pursued = true
 		t.named.Put(key, entry)

@@ -25,6 +25,8 @@ type Receipt struct {
 	// In the Read of a feed, Began is the position that the page follows.
 	Overtaken bool
 	Began     readgate.Position
+	// Renewal may be set in a KindDelivered.
+	Renewal Renewal
 	// Answer is that of a part or a search. A part's Read lacks it, since that is recorded before its content is known.
 	Answer readgate.Digest
 }
@@ -61,6 +63,7 @@ func (r *Receipt) Fields(c *wire.Codec) {
 	if r.Overtaken = c.Added(4, r.Overtaken); r.Overtaken {
 		wire.Int(c, &r.Began)
 	}
+	r.Renewal.Added(c, 5)
 }
 
 func (r *Receipt) nameFields(c *wire.Codec) {

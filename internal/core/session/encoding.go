@@ -28,6 +28,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.offerFields(c)
 	s.replacedMarksFields(c)
 	s.refusalFields(c)
+	s.renewalFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

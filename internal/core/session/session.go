@@ -106,7 +106,8 @@ type State struct {
 	refetched event.ShardFilter
 	// takenBack is set if a fetch has been taken back since the last reset.
 	takenBack bool
-	offer     *offer // the latest, unless it has been withdrawn
+	offer     *offer        // the latest, unless it has been withdrawn
+	renewed   event.Renewal // see renewal.go
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -168,7 +169,9 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 	if kind == event.KindBroken && receipt.Again != nil {
 		s.takeBack(receipt)
 	}
-	if kind != event.KindDelivered {
+	if kind == event.KindDelivered {
+		s.renew(&receipt.Renewal)
+	} else {
 		s.withdrawOfferOf(receipt.Subject)
 		for i := range s.ended { // a commit in flight may still be judged by it
 			if r := &s.ended[i]; r.requestID == receipt.RequestID {

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -38,6 +39,13 @@ type View struct {
 	Refetched event.ShardFilter
 	// Offer is the one that a commit may echo, or 0.
 	Offer event.OfferID
+	// Renewed is the latest renewal since Progress, whatever the view's position. Fields leaves it to the message that has the view.
+	Renewed event.Renewal
+}
+
+// HasNotice reports whether a call has been cancelled since a log time.
+func (v *View) HasNotice(call event.CallID, since time.Duration) bool {
+	return slices.ContainsFunc(v.Notices, func(n Notice) bool { return n.call == call && n.time > since })
 }
 
 // HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
@@ -96,7 +104,7 @@ func (s *State) Between(from, to readgate.Position) (v View, ok bool) {
 // Fill is Between in the caller's memory. It calls room with the most reads that the view may have.
 func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Counted) bool {
 	*v = View{
-		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched,
+		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched, Renewed: s.renewal(),
 		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
 	}
 	if s.pruned {

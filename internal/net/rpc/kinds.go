@@ -91,6 +91,9 @@ const (
 	NodeRecord // the same, of several of a node's partitions
 	Search     // what a search finds in some shards
 
+	Doubts   // first copies and cancellations that are not in the log, to every node
+	RollCall // a question for those that bear on some commits
+
 	kinds
 )
 
@@ -116,7 +119,7 @@ func (k Kind) lane() transport.Lane {
 
 // haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
 func (k Kind) haste() transport.Haste {
-	if k&^reply == Contents || k&^reply == Search || k == Stage {
+	if k&^reply == Contents || k&^reply == Search || k&^reply == RollCall || k == Doubts || k == Stage {
 		return transport.Now
 	}
 	return transport.Gathered

@@ -79,5 +79,7 @@ var kindNames = map[Kind]string{
 	Bundle:         "bundle",
 	Stored:         "stored",
 	Bundles:        "bundles",
+	Doubts:         "doubts",
+	RollCall:       "roll_call",
 	Tokens:         "tokens",
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"readgate/internal/base/prefetch"
+	"readgate/internal/base/timing"
 	"readgate/internal/net/socket/kernel"
 )
 
@@ -111,6 +112,7 @@ func (l *pacedListener) come() (n uint64) {
 
 // Behind implements Listener.
 func (l *pacedListener) Behind(t time.Time) bool {
+	l.poller.refresh(timing.MaxBlindSpell)
 	notified := l.unread.notified.Load() // first, since accept clears it after it has set the other
 	since := cmp.Or(l.accepting.Load(), notified)
 	return since != 0 && l.poller.timeOf(since).Before(t) && l.seenTo.Load() < l.come()

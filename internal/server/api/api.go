@@ -57,6 +57,7 @@ type Gateway interface {
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
 	Holds(ctx context.Context, session, shard string, version readgate.Shown) (bool, error)
 	Cancel(ctx context.Context, session string, call event.CallID) error
+	CancelFrom(sender uint64, call event.CallID) (again func())
 	Settings(context.Context) (cluster.Settings, error)
 }
 
@@ -77,9 +78,10 @@ type Caller struct {
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
-	// Quiet and Unread are as in a gateway.CommitRequest, and Sharer as in a gateway.ReadRequest.
+	// Quiet, Unread and Source are as in a gateway.CommitRequest, and Sharer as in a gateway.ReadRequest.
 	Quiet  gateway.Connection
 	Unread *arrival.Unread
+	Source arrival.Source
 	Sharer gateway.Sharer
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID

@@ -72,12 +72,24 @@ func (f *filing) noteRefusal(x *exchange, p *api.Problem) {
 		} else if x.event.Kind == KindMCP && x.req.Header != nil {
 			x.refusePost(postSoFar(x), p)
 		}
+		f.turnAway(x, p)
 	case x.req.Unread() && (p.Code == api.TooSlow || x.conn.HasLeft()): // its upload broke off
 		if f.addWhatCame(x) {
 			x.server.arrivals.AddBrokenOff(entryWithSender(x))
 		}
+		f.turnAway(x, p)
 	case p.Status != http.StatusUnauthorized: // after a 401 the same request may come with another token
 		f.withdraw(x)
+	}
+}
+
+// turnAway has the other nodes told of the request's entries, since its retry may go to any of them.
+func (f *filing) turnAway(x *exchange, p *api.Problem) {
+	if keys := withOwnKey(x, f.callKeys); len(keys) > 0 {
+		e := entryOf(x)
+		if x.server.arrivals.TurnAway(e, keys...); e.Sender != 0 && p.Status == http.StatusServiceUnavailable {
+			x.keepCopy(e, keys)
+		}
 	}
 }
 

@@ -1,7 +1,10 @@
 package httpapi
 
 import (
+	"context"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
@@ -12,22 +15,17 @@ import (
 // Any commit with a key may be a retry. This file looks for its first copy, by steps 1 and 2 of
 // arrival.Table. The gateway takes step 3.
 
-// recallFirstCopy returns once the table has any earlier copy of the request under its session and key. It also waits for any
-// cancellations from the same sender that the node has yet to pass to the gateway. post is the body of an MCP post, or nil.
+// recallFirstCopy returns once the table has any earlier copy of the request under its session and key.
+// post is the body of an MCP post, or nil.
 func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 	table := x.server.arrivals
 	mayOvertake := table.Stalled() != nil || hiddenCopy(x) != nil || overtakesUnread(x)
-	notices := x.noticesAhead()
+	x.caller.Source.Path = xxh3.HashString(x.target.path)
 	// The request may itself be the first copy of one that is waiting for it, or that comes while it waits.
-	keyed := (mayOvertake || notices != nil || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
+	keyed := (mayOvertake || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
 	f.complete(x)
 	if keyed && mayOvertake {
 		if p := awaitEarlierCopies(x); p != nil {
-			return p
-		}
-	}
-	if notices != nil {
-		if p := x.awaitNotices(notices, post); p != nil {
 			return p
 		}
 	}
@@ -42,14 +40,7 @@ func awaitEarlierCopies(x *exchange) *api.Problem {
 	//sim:probe commit waited for earlier copies
 	x.GoAlone()
 	x.arrive()
-	if ended := x.server.arrivals.Stalled(); ended != nil {
-		select {
-		case <-ended:
-		case <-x.ctx.Done():
-			return api.ProblemOf(x.ctx.Err())
-		}
-	}
-	if !awaitUnread(x) {
+	if !x.server.awaitUnread(x.ctx, firstCopyBy(x), x.filing.unread) {
 		return api.ProblemOf(x.ctx.Err())
 	}
 	patience := time.After(min(arrival.MaxWait, time.Until(x.budget.deadline())/2))
@@ -74,18 +65,22 @@ func overtakesUnread(x *exchange) bool {
 	return x.server.http1.Behind(firstCopyBy(x)) != nil || x.server.arrivals.UnreadBefore(firstCopyBy(x), x.filing.unread) != nil
 }
 
-// awaitUnread waits until every request from before firstCopyBy has been read. It reports false if
-// the request's time runs out first.
-func awaitUnread(x *exchange) bool {
+// awaitUnread waits until every request from a stall or from before some time has been read, except the caller's own.
+// It reports false if ctx ends first.
+func (s *Server) awaitUnread(ctx context.Context, before time.Time, own arrival.Unread) bool {
 	await := func(done <-chan struct{}) bool {
 		select {
 		case <-done:
 			return true
-		case <-x.ctx.Done():
+		case <-ctx.Done():
 			return false
 		}
 	}
-	if ln := x.server.http1.Behind(firstCopyBy(x)); ln != nil {
+	ln := s.http1.Behind(before) // first, since that may be what notices a stall
+	if ended := s.arrivals.Stalled(); ended != nil && !await(ended) {
+		return false
+	}
+	if ln != nil {
 		flushed := make(chan struct{})
 		go func() {
 			defer close(flushed)
@@ -95,7 +90,7 @@ func awaitUnread(x *exchange) bool {
 			return false
 		}
 	}
-	for _, read := range x.server.arrivals.UnreadBefore(firstCopyBy(x), x.filing.unread) {
+	for _, read := range s.arrivals.UnreadBefore(before, own) {
 		if !await(read) {
 			return false
 		}

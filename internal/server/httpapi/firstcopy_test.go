@@ -243,9 +243,30 @@ func TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified(t *testing.T
 		time.Sleep(5 * time.Second)
 		n.do("GET "+bobsBudget, "", renewed).ok()
 		time.Sleep(100 * time.Millisecond)
-		got := answerOn(t, n.send("PUT "+bobsBudget, "stale", renewed, "Idempotency-Key: k")).status
-		knownbug.Open(t, "kb7-retry-after-503", got == http.StatusConflict, "the stale plan got %d", got)
+		answerOn(t, n.send("PUT "+bobsBudget, "stale", renewed, "Idempotency-Key: k")).want(http.StatusConflict, api.StaleRead)
 	})
+}
+
+func TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify(t *testing.T) {
+	for name, between := range map[string][2]string{"a fetch": {"GET", ""}, "a sibling": {"PUT", "850"}} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, _ func()) {
+				server := httpapi.New(httpapi.Config{Gateway: nodes.Nodes[follower].Gateway(), Naming: func() (cluster.Naming, bool) { return cluster.Naming{}, false }})
+				sound, starting := pipeNode(t, nodes.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
+				bearer, _ := sound.issue(0)
+				if name == "a fetch" {
+					sound.leaveStale(bearer)
+				} else {
+					sound.do("PUT "+bobsBudget, "900", bearer).ok()
+				}
+				answerOn(t, starting.send("PUT "+bobsBudget, "stale", bearer, "Idempotency-Key: k")).want(http.StatusServiceUnavailable, readgate.Unavailable)
+				sound.do(between[0]+" "+bobsBudget, between[1], bearer).ok()
+				time.Sleep(10 * time.Millisecond)
+				answerOn(t, sound.send("PUT "+bobsBudget, "stale", bearer, "Idempotency-Key: k")).want(http.StatusConflict, api.StaleRead)
+				sound.do("PUT "+bobsBudget, "fresh", bearer).ok()
+			})
+		})
+	}
 }
 
 func TestRetryIsDatedByAFirstCopyThatWaitedForTheNaming(t *testing.T) {

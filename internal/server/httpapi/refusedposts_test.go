@@ -170,8 +170,7 @@ func TestWhichNoticesAFullNodeTakes(t *testing.T) {
 					full.do("POST /s/b/mcp", cancelFirst+strings.Repeat(" ", 100_000), bearer).want(429, readgate.Overloaded)
 					time.Sleep(10 * time.Second)
 					sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
-					write := sound.do("PUT /s/b/v1/shards/budget", "850", bearer)
-					knownbug.Open(t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
+					sound.do("PUT /s/b/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 					return
 				}
 				cut()
@@ -186,13 +185,10 @@ func TestWhichNoticesAFullNodeTakes(t *testing.T) {
 }
 
 func TestWhichNoticesOutlastAnOutage(t *testing.T) {
-	for name, c := range map[string]struct {
-		send func(n *pipedNode, bearer string) answer
-		lost bool
-	}{
-		"one that waits to be asked for":        {func(n *pipedNode, bearer string) answer { return n.sendWhenAsked(cancelFirst, bearer) }, false},
-		"a long one that waits to be asked for": {func(n *pipedNode, bearer string) answer { return n.sendWhenAsked(longNotice, bearer) }, true},
-		"one after 1,024 others": {func(n *pipedNode, bearer string) answer {
+	for name, send := range map[string]func(n *pipedNode, bearer string) answer{
+		"one that waits to be asked for":        func(n *pipedNode, bearer string) answer { return n.sendWhenAsked(cancelFirst, bearer) },
+		"a long one that waits to be asked for": func(n *pipedNode, bearer string) answer { return n.sendWhenAsked(longNotice, bearer) },
+		"one after 1,024 others": func(n *pipedNode, bearer string) answer {
 			for range 1024 / 64 {
 				var others []net.Conn
 				for range 64 {
@@ -203,7 +199,7 @@ func TestWhichNoticesOutlastAnOutage(t *testing.T) {
 				}
 			}
 			return n.do("POST /s/a/mcp", cancelFirst, bearer)
-		}, true},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, cut func()) {
@@ -213,14 +209,10 @@ func TestWhichNoticesOutlastAnOutage(t *testing.T) {
 				sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), bearer).ok()
 				cut()
 				time.Sleep(access.MaxTableAge)
-				c.send(cutOff, bearer).want(503, readgate.Unavailable)
+				send(cutOff, bearer).want(503, readgate.Unavailable)
 				nodes.Net.Heal()
 				time.Sleep(10 * time.Second)
-				if write := sound.do("PUT /s/a/v1/shards/budget", "850", bearer); c.lost {
-					knownbug.Open(t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
-				} else {
-					write.want(409, api.UnreadTarget)
-				}
+				sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 			})
 		})
 	}
@@ -256,10 +248,10 @@ func TestACommitWaitsForTheNoticeThatItsNodeKept(t *testing.T) {
 	}
 }
 
-func TestACommitWaitsForAKeptNoticeOnlyUntilItsDeadline(t *testing.T) {
+func TestACommitIsRejectedInTimeThoughItsKeptNoticeIsHeldUp(t *testing.T) {
 	withAKeptNotice(t, time.Minute, func(_, keeping *pipedNode, bearer string) {
 		began := time.Now()
-		keeping.do("PUT /s/a/v1/shards/budget", "850", bearer).want(503, readgate.Unavailable)
+		keeping.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 		equal(keeping.t, "whether it came in time", time.Since(began) < 4*time.Second, true)
 	})
 }
@@ -279,10 +271,10 @@ func TestWhichCommitsOvertakeAKeptNotice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withAKeptNotice(t, time.Second, func(sound, n *pipedNode, bearer string) {
 				if elsewhere {
-					n = sound
-				} else {
-					bearer, _ = sound.issue(0)
+					sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
+					return
 				}
+				bearer, _ = sound.issue(0)
 				write := n.do("PUT /s/a/v1/shards/budget", "850", bearer)
 				knownbug.Open(n.t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
 			})

@@ -123,8 +123,7 @@ type Server struct {
 	rclones   rejectedRclones
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
-	keptNotices           keptNotices
-	keptIssued, keptOther atomic.Int64
+	keptNotices, keptCopies keptHeads
 }
 
 // New returns a server that is ready for Mount, Observe and then Serve.
@@ -159,6 +158,9 @@ func New(cfg Config) *Server {
 		Logger:         cfg.Logger,
 	})
 	s.streams = s.http1.Running()
+	s.arrivals.SetReader(func(ctx context.Context) {
+		s.awaitUnread(ctx, time.Now().Add(-timing.MaxDatingError), arrival.Unread{})
+	})
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
 	s.denials.lines.Interval = denialGap
 	s.mountAdmin()

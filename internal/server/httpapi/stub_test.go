@@ -126,6 +126,8 @@ func (s *stub) Offer(context.Context, gateway.Committing, *readgate.Outcome, gat
 	return 0
 }
 
+func (s *stub) CancelFrom(uint64, event.CallID) func() { return func() {} }
+
 func (s *stub) Cancel(context.Context, string, event.CallID) error { return s.err }
 
 func (s *stub) Settings(context.Context) (cluster.Settings, error) { return cluster.Settings{}, s.err }

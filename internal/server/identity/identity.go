@@ -91,8 +91,12 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p != nil {
 		return token, p
 	}
+	sender := c.sender(h, &naming, signs)
 	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
 		return token, p
+	}
+	if caller.Source.Senders = [...]uint64{sender, sender}; caller.Named != 0 { // a node that lacks the naming may find no name
+		caller.Source.Senders[1] = senderOf("", c.secret.value)
 	}
 	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)
 	caller.LinkPrefix, caller.LinkQuery = h.URL.Base, c.linkQuery
@@ -171,8 +175,18 @@ func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
 	var c claims
 	signs := h.signs()
 	_ = r.readClaims(h, &c, &naming, r.requiresToken(h, signs)) // each copy fails alike
-	c.settleName(h, &naming, signs)
-	return xxh3.HashStringSeed(c.session.value, xxh3.HashString(c.secret.value))
+	return c.sender(h, &naming, signs)
+}
+
+// sender leaves the claims as they are.
+func (c *claims) sender(h *Head, naming *cluster.Naming, s signs) uint64 {
+	settled := *c
+	settled.settleName(h, naming, s)
+	return senderOf(settled.session.value, c.secret.value)
+}
+
+func senderOf(session, secret string) uint64 {
+	return xxh3.HashStringSeed(session, xxh3.HashString(secret))
 }
 
 // namingInterval is how often a request looks whether its node has heard how sessions are named.

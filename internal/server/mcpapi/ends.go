@@ -2,7 +2,9 @@ package mcpapi
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/goccy/go-json/v2"
 
@@ -15,6 +17,12 @@ const endBytes = 2 << 10
 // lastID matches an ID that is the last member of a post. Its quotes are bare and its brace is
 // the last, so in valid JSON it is neither in a string nor among the arguments.
 var lastID = regexp.MustCompile(`,\s*"id"\s*:\s*(-?\d+|"(?:[^"\\]|\\.)*")\s*}\s*$`)
+
+// noticeMethod and noticeID match the two members that a cancellation needs. In valid JSON neither is in a string.
+var (
+	noticeMethod = regexp.MustCompile(`"method"\s*:\s*"notifications\\?/cancelled"`)
+	noticeID     = regexp.MustCompile(`"requestId"\s*:\s*(-?\d[\d.eE+-]*|"(?:[^"\\]|\\.)*")\s*[,}]`)
+)
 
 // Ends is given a post that there is no room for. It keeps the start and the end, where clients put a call's ID.
 type Ends struct {
@@ -31,7 +39,7 @@ func (e *Ends) Write(p []byte) (int, error) {
 }
 
 // Post returns the post if it is short. For a long call of a tool it returns one that Refuse
-// answers alike, and which is good for nothing else. Otherwise it returns nil.
+// answers alike, and which is good for nothing else. Otherwise it returns the cancellations in its ends, or nil.
 func (e *Ends) Post() []byte {
 	if e.length <= endBytes {
 		return e.start
@@ -43,9 +51,20 @@ func (e *Ends) Post() []byte {
 		m.ID = id[1]
 	}
 	if m.Method != "tools/call" || !m.isRequest() || malformed(m) {
-		return nil
+		return e.notices()
 	}
 	// The tool and the protocol's version may be in the middle. Only a commit is long, and a result of the latest version suits all.
 	m.Params.Name, m.Params.Arguments, m.Params.Meta.Version = "commit", nil, versions[0]
 	return marshal(&m)
+}
+
+func (e *Ends) notices() []byte {
+	var notices [][]byte
+	for _, id := range append(noticeID.FindAllSubmatch(e.start, -1), noticeID.FindAllSubmatch(e.end, -1)...) {
+		notices = append(notices, fmt.Appendf(nil, `{"method":"notifications/cancelled","params":{"requestId":%s}}`, id[1]))
+	}
+	if notices == nil || !noticeMethod.Match(e.start) && !noticeMethod.Match(e.end) {
+		return nil
+	}
+	return slices.Concat([]byte("["), bytes.Join(notices, []byte(",")), []byte("]"))
 }

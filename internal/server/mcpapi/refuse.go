@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"readgate/internal/core/event"
 	"readgate/internal/server/api"
 )
 
@@ -51,4 +52,15 @@ func Notices(body []byte, maxBytes int) (post []byte) {
 		return nil
 	}
 	return append(post, ']')
+}
+
+// Cancelled returns the calls that a post cancels. client is its Mcp-Session-Id.
+func Cancelled(body, client []byte) (calls []event.CallID) {
+	messages, _, _ := parse(body) // a post that is malformed cancels nothing
+	for _, m := range messages {
+		if m.cancels() && usableID(m.Params.RequestID) {
+			calls = append(calls, callID(client, m.Params.RequestID))
+		}
+	}
+	return calls
 }

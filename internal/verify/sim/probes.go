@@ -25,6 +25,8 @@ var probes = []string{
 	"answers shared a second record",
 	"retry dated by its first copy",
 	"commit waited for earlier copies",
+	"commit asked the other nodes",
+	"retry dated by a copy at another node",
 	"fetch not yet in a sent set",
 	"sent set told to witnesses",
 	"read shed",

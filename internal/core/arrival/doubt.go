@@ -1,0 +1,83 @@
+package arrival
+
+import (
+	"encoding/binary"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A Doubt is a request that one node has seen, that is not in the log, and that may bear on a commit at any node.
+// It is the first copy of a commit that has no outcome, or the notice of a cancelled call.
+type Doubt struct {
+	Tag Tag
+	// Witness stands for the process that saw the request.
+	Witness uint64
+
+	// Call is set for a notice. Log time had reached After when it came.
+	Call  event.CallID
+	After time.Duration
+
+	// The rest is for a copy. The order had reached From by its first byte, and no further if it is Placed.
+	Digest Digest
+	From   readgate.Position
+	Placed bool
+	// FirstByte counts from a table's epoch, or in a message from when that was made. Unless the doubt is
+	// Dated, as in its witness's answer to a question, that is too late by the unknown time that news of it took.
+	FirstByte time.Duration
+	Dated     bool
+}
+
+// Fields implements wire.Message.
+func (d *Doubt) Fields(c *wire.Codec) {
+	d.Tag.Fields(c)
+	wire.Int(c, &d.Witness)
+	if d.Call.Fields(c); d.Call != 0 {
+		wire.Int(c, &d.After)
+		return
+	}
+	c.Array(d.Digest[:])
+	wire.Int(c, &d.From)
+	c.Bool(&d.Placed)
+	c.Bool(&d.Dated)
+	wire.Int(c, &d.FirstByte)
+}
+
+// A Tag is what a commit finds a doubt by.
+type Tag struct {
+	// ID is a readgate.KeyID for a copy, and a session's ID for a notice.
+	ID readgate.ID
+	// BySender is set if the session was not known. The ID is then made from Entry.Sender.
+	BySender bool
+}
+
+// Fields implements wire.Message.
+func (t *Tag) Fields(c *wire.Codec) {
+	c.Array(t.ID[:])
+	c.Bool(&t.BySender)
+}
+
+func tagBySender(id readgate.ID, sender, detail uint64) Tag {
+	for i, word := range [...]uint64{sender, detail} {
+		half := id[8*i:]
+		binary.LittleEndian.PutUint64(half, binary.LittleEndian.Uint64(half)^word)
+	}
+	return Tag{id, true}
+}
+
+// NoticesFrom returns the tag of the notices of a sender whose session is not known.
+func NoticesFrom(sender uint64) Tag { return tagBySender(readgate.ID{}, sender, 0) }
+
+// CopiesFrom returns the tag of such a sender's requests that have one path and key.
+func CopiesFrom(sender, path uint64, key string) Tag {
+	return tagBySender(readgate.KeyID(readgate.ID{}, key), sender, path)
+}
+
+// A Source is what a node that could not identify a request would have known of it. The zero value is for one that has no sender.
+type Source struct {
+	// Senders has its Entry.Sender under the cluster's naming, and under none.
+	Senders [2]uint64
+	Path    uint64
+}

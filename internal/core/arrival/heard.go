@@ -1,0 +1,93 @@
+package arrival
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/recent"
+)
+
+const (
+	// keepNoticesFor is how long a notice waits for its session's next commit. Its own node goes on trying for as long as it lives.
+	keepNoticesFor = 10 * time.Minute
+	// maxPerTag bounds the work that one commit can be given. A copy has one doubt for each node that saw it.
+	maxPerTag = 256
+)
+
+// hearsay is the part of a Table that has other nodes' copies, and all nodes' notices. Its map needs the table's lock.
+type hearsay struct {
+	until  atomic.Int64 // when the last of them expires
+	doubts recent.Map[slot, heardDoubt]
+}
+
+// A slot has one of a tag's doubts. They are numbered from 0.
+type slot struct {
+	tag    Tag
+	number int
+}
+
+type heardDoubt struct {
+	Doubt
+	until time.Duration
+}
+
+// hearsayOf keeps the two sorts of tag apart, so that requests with made-up tokens cannot push out those of sessions.
+func (t *Table) hearsayOf(tag Tag) *hearsay {
+	if tag.BySender {
+		return &t.ofSenders
+	}
+	return &t.ofSessions
+}
+
+func (h *hearsay) under(tag Tag, now time.Duration) (doubts []heardDoubt) {
+	for number := 0; ; number++ {
+		d, found := h.doubts.Get(slot{tag, number})
+		if !found {
+			return doubts
+		} else if now < d.until {
+			doubts = append(doubts, d)
+		}
+	}
+}
+
+// Hear enters doubts that another node has sent. They may have been on their way for any time, so none is dated.
+func (t *Table) Hear(now time.Time, doubts ...Doubt) {
+	for _, d := range doubts {
+		t.hear(d, t.Since(now))
+	}
+}
+
+func (t *Table) hear(d Doubt, now time.Duration) {
+	h, until := t.hearsayOf(d.Tag), now+keepCluesFor
+	if d.FirstByte, d.Dated = now+d.FirstByte, false; d.Call != 0 {
+		until = now + keepNoticesFor
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := slices.DeleteFunc(h.under(d.Tag, now), func(old heardDoubt) bool { return old.Witness == d.Witness && old.Call == d.Call })
+	all = append(all[max(0, len(all)+1-maxPerTag):], heardDoubt{d, until})
+	for number := range all { // all of them, so that the map drops none before the others
+		h.doubts.Put(slot{d.Tag, number}, all[number])
+	}
+	h.doubts.Delete(slot{d.Tag, len(all)})
+	h.until.Store(max(h.until.Load(), int64(until)))
+}
+
+// MayHaveHeard reports whether Heard could find anything by either sort of tag. It takes no lock.
+func (t *Table) MayHaveHeard(now time.Duration) (bySession, bySender bool) {
+	lasts := func(h *hearsay) bool { return time.Duration(h.until.Load()) > max(0, now) }
+	return lasts(&t.ofSessions), lasts(&t.ofSenders)
+}
+
+// Heard returns the notices and the other nodes' copies that have some tags.
+func (t *Table) Heard(now time.Time, tags []Tag) (doubts []Doubt) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, tag := range tags {
+		for _, d := range t.hearsayOf(tag).under(tag, t.Since(now)) {
+			doubts = append(doubts, d.Doubt)
+		}
+	}
+	return doubts
+}

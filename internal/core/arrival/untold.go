@@ -1,0 +1,97 @@
+package arrival
+
+import (
+	"context"
+	"time"
+
+	"readgate"
+)
+
+// maxUntold bounds each list of what the other nodes have yet to be told. Past that they learn of a doubt only by asking.
+const maxUntold = 1 << 14
+
+// News is what the node has come to doubt since the last call of TakeNews.
+type News struct {
+	Notices []Doubt
+	// Refused has the copies whose clients have been told to try again, and Waiting those that the node is still serving.
+	Refused, Waiting []Tag
+}
+
+// addNews requires the table's lock.
+func addNews[T any](t *Table, list *[]T, item T) {
+	if len(*list) == maxUntold {
+		return
+	}
+	if *list = append(*list, item); len(*list) == 1 {
+		select {
+		case t.newsCame <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// NewsCame returns a channel that gets a token when one of the lists of News is no longer empty.
+func (t *Table) NewsCame() <-chan struct{} { return t.newsCame }
+
+// TakeNews empties the lists. Most requests that wait do so only for a moment, so the caller may leave those for later.
+func (t *Table) TakeNews(withWaiting bool) (news News) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if news, t.news = t.news, (News{}); !withWaiting {
+		news.Waiting, t.news.Waiting = nil, news.Waiting
+	}
+	return news
+}
+
+// AddNotice enters a cancellation that the node has not been able to log.
+func (t *Table) AddNotice(now time.Time, notice Doubt) {
+	t.Hear(now, notice)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	addNews(t, &t.news.Notices, notice)
+}
+
+// TurnAway says that a request which Add has entered will not reach the gateway, and may be sent again.
+func (t *Table) TurnAway(e Entry, keys ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, key := range keys {
+		addNews(t, &t.news.Refused, e.tag(key))
+	}
+}
+
+func (e *Entry) tag(key string) Tag {
+	if e.stateWith(key) == named {
+		return Tag{ID: readgate.KeyID(e.Session, key)}
+	}
+	return CopiesFrom(e.Sender, e.Path, key)
+}
+
+// Copies returns this node's own entries that have some tags.
+func (t *Table) Copies(tags []Tag) (doubts []Doubt) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, tag := range tags {
+		var first firstCopy
+		var found bool
+		if tag.BySender {
+			first.span, found = t.clues.Get(tag)
+		} else {
+			first, found = t.named.Get(tag.ID)
+		}
+		if found {
+			doubts = append(doubts, Doubt{Tag: tag, Digest: first.digest, From: first.span.from, Dated: true, FirstByte: first.span.firstByte})
+		}
+	}
+	return doubts
+}
+
+// SetReader gives the table the function that AwaitEntered calls.
+func (t *Table) SetReader(await func(context.Context)) { t.reader.Store(&await) }
+
+// AwaitEntered returns once the requests that lay in the node's sockets have been entered, or ctx has ended.
+func (t *Table) AwaitEntered(ctx context.Context) {
+	if await := t.reader.Load(); await != nil {
+		(*await)(ctx)
+	}
+}

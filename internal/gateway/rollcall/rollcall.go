@@ -1,0 +1,123 @@
+// Package rollcall brings what one node doubts to the commits at all the others; see arrival.Doubt.
+//
+// A node tells every other of each doubt, and goes on trying until they have it. That costs nothing while there is none, but
+// news takes time. So a commit that a doubt is likely to bear on also asks every node, and waits for all that answer.
+//
+// Nothing here needs a leader, since most doubts arise for want of one. Nothing is sent before the cluster speaks version 8.
+// journal/roll-call.md has the options that lost.
+package rollcall
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"readgate/internal/consensus/submit"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// Version is the first that has roll calls and renewals.
+const Version cluster.Version = 8
+
+// A Roll is one node's dealings with the others. It is safe for concurrent use.
+type Roll struct {
+	running   context.Context
+	sequencer *submit.Client
+	endpoint  *rpc.Endpoint
+	directory *cluster.Directory
+	table     *arrival.Table
+	self      cluster.NodeID
+	witness   uint64 // stands for this process
+
+	mu    sync.Mutex
+	epoch uint64 // of the map that peers is from
+	peers []*peer
+	outbox
+	// next is the call that has yet to start, or nil. The one before it started at lastCall.
+	next     *call
+	lastCall time.Time
+}
+
+// A peer is one incarnation of another node. The roll's lock guards the fields that change.
+type peer struct {
+	address     string
+	incarnation uint64
+
+	gone bool // it is no longer in the map
+	// absent is set from when it fails to answer until it next does. It is still asked, but not waited for.
+	absent  bool
+	told    int  // it has the outbox up to this number
+	telling bool // a goroutine is in tell
+}
+
+// New registers a roll's handlers, and starts it. It stops with the sequencer's client.
+func New(self cluster.NodeID, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table) *Roll {
+	r := &Roll{running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self, witness: rand.Uint64() | 1}
+	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
+	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
+	go r.spread()
+	return r
+}
+
+// others returns the other nodes, or none before the cluster speaks Version. It requires r.mu, and the result is never changed.
+func (r *Roll) others() []*peer {
+	m := r.directory.Map()
+	if m == nil || r.directory.Version() < Version || r.peers != nil && m.Epoch == r.epoch {
+		return r.peers
+	}
+	known := map[string]*peer{}
+	for _, p := range r.peers {
+		known[p.address], p.gone = p, true
+	}
+	r.epoch, r.peers = m.Epoch, []*peer{}
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; n.ID != r.self {
+			p := known[n.Address]
+			if p == nil || p.incarnation != n.Incarnation { // one that has restarted has forgotten what it was told
+				p = &peer{address: n.Address, incarnation: n.Incarnation}
+			}
+			p.gone, r.peers = false, append(r.peers, p)
+		}
+	}
+	return r.peers
+}
+
+// A report is some of the doubts that a process knows of.
+type report struct {
+	witness uint64
+	doubts  []arrival.Doubt
+}
+
+func (r *report) Fields(c *wire.Codec) {
+	wire.Int(c, &r.witness)
+	wire.Slice(c, &r.doubts)
+}
+
+// A question asks for the doubts that have some tags.
+type question struct{ tags []arrival.Tag }
+
+func (q *question) Fields(c *wire.Codec) { wire.Slice(c, &q.tags) }
+
+// copies returns the node's own copies that have some tags, placed as well as it now can.
+func (r *Roll) copies(tags []arrival.Tag) []arrival.Doubt {
+	copies := r.table.Copies(tags)
+	for i := range copies {
+		d := &copies[i]
+		came := r.table.Time(d.FirstByte)
+		d.Witness, d.Placed = r.witness, r.sequencer.KnowsUpTo(came)
+		d.From = max(d.From, r.sequencer.ReachedBy(came))
+	}
+	return copies
+}
+
+// reportOf makes a message whose times count from a given one.
+func (r *Roll) reportOf(doubts []arrival.Doubt, made time.Time) *report {
+	for i := range doubts {
+		doubts[i].FirstByte -= r.table.Since(made)
+	}
+	return &report{r.witness, doubts}
+}

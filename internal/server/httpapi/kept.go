@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
+	"readgate/internal/server/api"
+	"readgate/internal/server/identity"
+	"readgate/internal/server/mcpapi"
+)
+
+// A notice or a first copy that is refused before its session is known is filed under its sender, so only a commit with
+// the same token finds it. The node therefore keeps the request's head, and identifies it as soon as it can.
+
+const (
+	// maxKept bounds each count of a keptHeads. A notice has about maxNoticeBytes at most, besides its head.
+	maxKept = 1024
+	// keptPause comes between two attempts to identify a head.
+	keptPause = 20 * time.Millisecond
+	// remindEvery is how often the nodes are told again of a notice that is still kept.
+	remindEvery = 5 * time.Minute
+)
+
+// keptHeads counts those whose token was in the last table of tokens apart from the others.
+type keptHeads struct{ issued, other atomic.Int64 }
+
+// keepNotices takes the cancellations of a refused post.
+func (x *exchange) keepNotices(post []byte) {
+	notices := mcpapi.Notices(post, maxNoticeBytes)
+	if notices == nil {
+		return
+	}
+	var reminders []func()
+	sender := x.server.sender(x.head())
+	for _, call := range mcpapi.Cancelled(post, x.req.Header.Peek(mcpClientHeader)) {
+		reminders = append(reminders, x.server.cfg.Gateway.CancelFrom(sender, call))
+	}
+	x.keep(&x.server.keptNotices, reminders, func(ctx context.Context, caller *api.Caller, head *identity.Head) { // from here the gateway keeps trying
+		mcpapi.Serve(ctx, mcpapi.Post{Caller: caller, Body: notices, Client: head.Header.Peek(mcpClientHeader)}).Release()
+	})
+}
+
+// keepCopy moves a refused commit's entries to its session, unless a retry has done so first.
+func (x *exchange) keepCopy(e arrival.Entry, keys []string) {
+	table, own := x.server.arrivals, make([]string, len(keys))
+	for i, key := range keys {
+		own[i] = strings.Clone(key)
+	}
+	x.keep(&x.server.keptCopies, nil, func(_ context.Context, caller *api.Caller, _ *identity.Head) {
+		e.Session, e.IsPost = readgate.SessionID(caller.Session), false // it is no retry of a post that broke off
+		table.Claim(e, e.Sender, own...)
+		table.TurnAway(e, own...)
+	})
+}
+
+// keep calls serve once the request's sender can be told, if there is room, and unless the server stops first.
+func (x *exchange) keep(heads *keptHeads, reminders []func(), serve func(context.Context, *api.Caller, *identity.Head)) {
+	s, count := x.server, &heads.other
+	if s.tokens.WasIssued(x.token.Secret) {
+		count = &heads.issued
+	}
+	if count.Add(1) > maxKept {
+		count.Add(-1)
+		return
+	}
+	head := new(x.head()).Clone()
+	s.http1.Go(func() {
+		defer count.Add(-1)
+		for reminded := time.Now(); !s.tryKept(head, serve) && wait.For(s.streams, keptPause); {
+			if time.Since(reminded) > remindEvery {
+				reminded = time.Now()
+				for _, remind := range reminders {
+					remind()
+				}
+			}
+		}
+	})
+}
+
+// tryKept reports whether a kept head is done with.
+func (s *Server) tryKept(head *identity.Head, serve func(context.Context, *api.Caller, *identity.Head)) bool {
+	ctx, cancel := context.WithTimeout(s.streams, s.clock.Timeout)
+	defer cancel()
+	caller := &api.Caller{Gateway: s.cfg.Gateway}
+	_, p := s.identity.Identify(ctx, head, caller, identity.Unhurried{})
+	if p == nil {
+		_, p = s.identity.Rename(ctx, head, caller, identity.Unhurried{})
+	}
+	if p == nil && caller.Grant.HasSessions() {
+		serve(ctx, caller, head)
+	}
+	return p == nil || !retryable(p.Status)
+}

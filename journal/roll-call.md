@@ -1,0 +1,74 @@
+# What one node doubts, all nodes act on
+
+Chosen: **a node tells every other node of each doubt, and a commit that rests on a replaced stale read also asks them all.**
+A doubt is the first copy of a commit that has no outcome, or a cancellation that is not in the log. The code is `internal/gateway/rollcall` and `internal/gateway/elsewhere.go`.
+
+## The problem
+A node knew [a retry's first copy](first-copies.md), and kept a refused cancellation, only for commits that came to itself. The docs tell agents to retry at any node.
+They also said that no server could do better, which is untrue while the first node lives and can be reached.
+The independent check of clients' records, by a model, counted 139 stale accepts under [kb7](bugs/kb7-retry-after-503.md) and 30 under [kb11](bugs/kb11-lost-cancellation.md) in 1.7 million requests.
+
+## The design
+- **Telling.** A copy is told of when it is refused or breaks off, or has waited in the server for 250 to 500 ms. A notice is told of when it is refused, or has waited 50 ms for the log.
+  This goes straight from node to node, since most doubts arise for want of a leader. A node goes on trying for ten minutes, and starts again for a peer that has restarted.
+- **Asking.** News can be overtaken, so a commit holds a *roll call* if its session has a *renewal*: a fetch that may have replaced a stale read, with no accepted commit since.
+  A commit of which its node has been told asks too, for the exact date. A node first reads what lies in its sockets, and then answers with what it has seen or heard.
+- **Acting.** A retry's span is widened to its first copy. A notice is logged by the commit's own node, before the commit is judged. Both can only reject.
+- **A silent node** is waited for once, for 150 ms. After that it is not waited for until it has answered an empty call, which is repeated until it does.
+- **Many nodes.** Commits share a call, and the gap between calls grows with the cluster. So a node sends at most 4,000 questions and 500 reports a second.
+  With 120 nodes a commit that asks would wait up to 30 ms for its call. That is calculated, and was not measured.
+
+This took the place of the hold that a kept notice put on its sender's commits at one node. A renewal also has the time of its answer, which narrows [kb8](bugs/kb8-first-byte-window.md).
+
+## Options
+Only the last was built. The others are reasoned, and have no figures.
+
+| option | why not |
+|---|---|
+| A fetch asks before it replaces a stale read. | A cancellation comes after the fetch. And the fetch's node would learn of the copy, where the retry goes to a third. |
+| Every commit asks. | It needs no renewals, but the plain PUT would pay a round trip and a barrier, and wait for the slowest of all nodes. |
+| Only commits after a renewal ask, and nobody tells. | A retry still overwrites a sibling, since that takes no fetch. A doubt dies with its node. |
+| Nodes tell, and nobody asks. | A retry overtakes a copy that is being uploaded, or lies in the socket of a node that has just resumed. |
+| Put doubts in the log, or give them to the leader. | There is no leader in an outage, and a 429 is there to keep work from the log. |
+| While any node is silent, a fetch replaces only a read that a rejection has named. | It would catch many copies at dead nodes. But an agent that refreshes its reads would lose every first attempt for as long as one node of 120 is down, and a copy that is sent after the rejection still passes. |
+| **Tell always, and ask after a renewal.** | |
+
+## Results
+These ran on three nodes on loopback, on a machine that other work kept at a load of about 60 on 32 cores. Each figure is from one run.
+
+| | before | after |
+|---|---|---|
+| Stale retries accepted, with the first copy's upload stalled or broken off at another node | 20 of 20 | 0 of 20 |
+| The same, with the first copy in the socket of a node that resumes just before the retry | 9 of 10 | 0 of 10 |
+| Stale commits accepted that were begun just before their fetch's answer came | 57 of 214 | 16 of 212 |
+| Needless rejections of an agent that replaces a stale read and commits at once, on random nodes | 0 of 300 | 0 of 300 |
+| The median time of those commits | 17.3 ms | 18.0 ms |
+| The first such commit after a follower is paused, and the slowest of the next nine | 20 and 25 ms | 172 and 28 ms |
+| The slowest of ten after a follower is killed | 32 ms | 25 ms |
+
+`bench/compare --quick` at scale 0.1 ran three times for each build, in turn. About a fifth of its attempts are rejected, so many commits ask.
+The servers' CPU for each accept was 3,120, 2,168 and 1,836 µs before, and 2,494, 2,675 and 1,973 µs after. The machine's noise is larger than the difference, which was 7% in the quietest pair.
+
+The independent check's totals hardly move, since nearly all that it provokes is of the kind that remains. We sorted its stale accepts after a failed copy or notice, in two runs of each build, with 20 faults in all:
+
+| the node to which the copy or the notice went | before | after |
+|---|---|---|
+| refused the connection, so no node saw it | 44 | 43 |
+| was killed before it answered | 8 | 7 |
+| was still cut off from all others, or paused, when the commit came | 7 | 10 |
+| had just come back, or could be reached through a third node | 4 | 0 |
+
+## What remains
+In each pair, every node that can be reached sees the same bytes at the same times. The first history must be accepted, or no agent would get through while a node is away.
+
+| must be accepted | looks the same |
+|---|---|
+| A node is dead, paused or cut off. An agent is rejected, fetches, plans again and commits. | Before the fetch it sent that commit to the node that is away, or after the fetch it cancelled the call there. |
+| An agent has a request under way whose key has not come. It fetches, plans again and commits. | That request is the first copy of the commit. |
+
+A node that takes over 150 ms to answer counts as away. So does one that is back and has yet to answer the empty call, which can take 600 ms after its connection is made again.
+The bugs' files list smaller cases that are not alike, and that are still open.
+
+## Wrong turns
+- A copy that was known only by report was first taken to be of any age. The simulation then rejected new sessions' creates in 4 of 36 seeds, since such a session might have been forgotten meanwhile. A report now has the copy's age.
+- The asker first dated a copy by its age alone, and a slow answer made it up to 20 ms too young. The witness now gives the position, if it has heard from the leader since. Its position alone will not do, for an idle node's is old.
