@@ -162,7 +162,7 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 		op.Stale = append(op.Stale, history.Stale{Shard: s.Shard, Part: part, Listing: s.Prefix != nil, Read: s.Read, Current: s.Current})
 	}
 	if op.NoteChanges(fields.Changes, fields.Receipt); op.Receipt != "" {
-		w.changes[op.Receipt] = fields.Changes
+		w.changes[changesKey(op.Receipt, op.Stale)] = fields.Changes
 	}
 	if op.Kind == history.Copy {
 		op.Handoff.Pruned = fields.Pruned

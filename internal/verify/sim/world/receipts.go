@@ -1,6 +1,7 @@
 package world
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -43,7 +44,7 @@ func (a *agent) takeChanges(op history.Op) (texts []string) {
 		return nil
 	}
 	a.receipt = op.Receipt
-	for i, change := range a.changes[op.Receipt] {
+	for i, change := range a.changes[changesKey(op.Receipt, op.Stale)] {
 		base, known := a.memory[change.Shard]
 		if change.Diff != "" && (!known || base.Version != op.Stale[i].Read) {
 			delete(a.memory, change.Shard)
@@ -76,7 +77,10 @@ func (c *client) askAfterGlance(teammate *client, notes string) {
 	p := c.planPut(notes)
 	p.asks = true
 	op := c.commit(p)
-	if op.Status == http.StatusConflict && slices.ContainsFunc(c.changes[op.Receipt], func(change history.JSONChange) bool { return change.Diff != "" }) {
+	if op.Status == http.StatusConflict && slices.ContainsFunc(c.changes[changesKey(op.Receipt, op.Stale)], func(change history.JSONChange) bool { return change.Diff != "" }) {
 		c.failf("a diff rests on a version that was never sent: %v", op)
 	}
 }
+
+// changesKey names a rejection's changes. Parallel commits can get one receipt, with diffs from different versions.
+func changesKey(receipt string, stale []history.Stale) string { return fmt.Sprint(receipt, stale) }

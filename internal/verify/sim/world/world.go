@@ -67,7 +67,7 @@ type world struct {
 	clock     history.Clock
 	dialed    []*connection // with every request of the run
 	contents  contents
-	changes   map[string][]history.JSONChange // by receipt
+	changes   map[string][]history.JSONChange // by changesKey
 	stallEnds map[int64]bool                  // when a pause or a stall at a mutex has ended, in Unix nanoseconds
 	began     time.Time
 	trace     bool
