@@ -37,6 +37,10 @@ var (
 
 // openOrSetAside opens the node, if need be without its damaged files.
 func openOrSetAside(cfg Config) (*Node, error) {
+	home := homeOf(cfg.FS, cfg.Dir)
+	if err := bringBack(cfg.FS, home); err != nil {
+		return nil, err
+	}
 	n, err := open(cfg)
 	if !errors.Is(err, pebbledb.ErrDamaged) {
 		return n, err
@@ -47,7 +51,10 @@ func openOrSetAside(cfg Config) (*Node, error) {
 	} else if !errors.Is(err, errInDatabase) {
 		names = slices.Concat(names, logNames)
 	}
-	home := homeOf(cfg.FS, cfg.Dir)
+	if needsPeers { // so whatever else is stuck can go too, as it may be in the way
+		stuck, _ := unreadable{names: stuckIn(cfg.FS, home)}.cost()
+		names = slices.Concat(names, stuck)
+	}
 	hasSeeds := slices.ContainsFunc(cfg.Seeds, func(seed string) bool { return seed != cfg.Address })
 	if needsPeers && (!hasSeeds || !isReplicated(cfg.FS, home)) {
 		return nil, fmt.Errorf("%w; the files have been left as they are, since no other node is known to have their data. "+

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,8 +23,10 @@ import (
 // renamed or replaced. They move with their directory.
 type badInodes struct {
 	errno syscall.Errno
-	mu    sync.Mutex
-	paths []string
+	// inBlock makes them folders whose inodes are sound, and whose blocks are not.
+	inBlock bool
+	mu      sync.Mutex
+	paths   []string
 }
 
 type diskWithBadInodes struct {
@@ -45,6 +48,9 @@ func (b *badInodes) configure(cfg *node.Config) {
 	}
 	cfg.FS = diskWithBadInodes{errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if b.any(func(bad string) bool {
+			if b.inBlock && op.Path == bad && slices.Contains([]errorfs.OpKind{errorfs.OpStat, errorfs.OpMkdirAll, errorfs.OpOpenDir, errorfs.OpFileSync, errorfs.OpFileClose}, op.Kind) {
+				return false
+			}
 			return within(op.Path, bad) || op.Kind == errorfs.OpRemoveAll && within(bad, op.Path)
 		}) {
 			return &fs.PathError{Op: "open", Path: op.Path, Err: b.errno}
@@ -159,5 +165,65 @@ func TestADamagedInodeCostsASingleNodeNoOtherFile(t *testing.T) {
 				s.on(0, "auditor get plan => v1 "+marked("plan"))
 			})
 		})
+	}
+}
+
+func TestAFolderWithADamagedBlockStopsANodeOnceAtMost(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"blobs", "raft", "partitions", "tombstones", "bundles", "copies"} {
+		t.Run(folder, func(t *testing.T) {
+			bad := &badInodes{errno: syscall.EBADMSG, inBlock: true}
+			play(t, nodetest.Options{Nodes: 3, Configure: bad.configure}, func(s *stage) {
+				s.Run("owner put plan " + marked("plan") + " => accepted v1")
+				s.Stop(0)
+				bad.strike(s, folder)
+				s.stopsOnceAtMost()
+				s.AwaitReady()
+				s.Stop(1)
+				s.on(0, "auditor get plan => v1 "+marked("plan"))
+			})
+		})
+	}
+}
+
+// The start is cut short at each of its renames in turn.
+func TestAStartThatEndsWhileItSetsFilesAsideHidesNone(t *testing.T) {
+	t.Parallel()
+	for patterns, enough := range map[string]int{"blobs/*.index": 4, "blobs/*.index copies": 16} {
+		for renames := range int64(enough + 1) {
+			t.Run(patterns, func(t *testing.T) {
+				bad := &badInodes{errno: syscall.EBADMSG}
+				var limited atomic.Bool
+				var made atomic.Int64
+				configure := func(cfg *node.Config) {
+					bad.configure(cfg)
+					cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+						if op.Kind == errorfs.OpLock { // it has begun to open the stores
+							limited.Store(false)
+						}
+						if limited.Load() && (op.Kind == errorfs.OpRename && made.Add(1) > renames || made.Load() > renames) {
+							return syscall.ENOSPC
+						}
+						return nil
+					}))
+				}
+				play(t, nodetest.Options{Nodes: 1, Configure: configure}, func(s *stage) {
+					s.Run("owner put plan " + marked("plan") + " => accepted v1")
+					s.Stop(0)
+					bad.strike(s, strings.Fields(patterns)...)
+					s.fails(s.TryRestart(0), syscall.EBADMSG.Error())
+					limited.Store(true)
+					if err := s.TryRestart(0); err != nil {
+						if renames == int64(enough) {
+							s.t.Error("there are more renames to try:", err)
+						}
+						limited.Store(false)
+						s.stopsOnceAtMost()
+					}
+					s.AwaitReady()
+					s.on(0, "auditor get plan => v1 "+marked("plan"))
+				})
+			})
+		}
 	}
 }

@@ -81,17 +81,18 @@ func isStuck(files vfs.FS, path string) bool {
 	return pebbledb.Unreadable(err)
 }
 
-// stuckIn returns such names among a node's files.
+// stuckIn returns such names among a node's files, and the folders that cannot be listed.
 func stuckIn(files vfs.FS, dir string) (stuck []string) {
 	for _, name := range slices.Concat(stores, []string{labelFile, replicatedFile, damageFile}) {
-		path := files.PathJoin(dir, name)
-		if isStuck(files, path) {
-			stuck = append(stuck, name)
-		}
 		if name == setAsideDir {
 			continue
 		}
-		children, _ := files.List(path) // it may be missing, or a file
+		path := files.PathJoin(dir, name)
+		children, err := files.List(path) // it may be missing, or a file
+		if pebbledb.Unreadable(err) {
+			stuck = append(stuck, name)
+			continue
+		}
 		for _, child := range slices.Sorted(slices.Values(children)) {
 			if isStuck(files, files.PathJoin(path, child)) {
 				stuck = append(stuck, files.PathJoin(name, child))
