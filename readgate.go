@@ -160,6 +160,9 @@ func IsSystemShard(name string) bool { return strings.HasPrefix(name, "/") }
 // cannot spell it.
 func SystemSession(name string) string { return "\x00" + name }
 
+// TokensSession writes the table of tokens. It never reads, and each of its writes is conditional on the table's version.
+var TokensSession = SystemSession("tokens")
+
 // IsSystemSession reports whether name came from SystemSession.
 func IsSystemSession(name string) bool { return strings.HasPrefix(name, "\x00") }
 

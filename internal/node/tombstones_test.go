@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -139,5 +140,27 @@ func TestRetiredEpochsLeaveNothingOnTheDisk(t *testing.T) {
 			expectExpired(t, g, session)
 		}
 		expectExpired(t, g, "a")
+	})
+}
+
+// loseTombstones gives a single node a file in a session's partition, removes it, and waits until that has been noticed.
+func (s *stage) loseTombstones(session string) {
+	spendKeys(s.t, s.Nodes[0].Gateway(), session)
+	s.must(s.Disks[0].RemoveAll(tombstonesDir + "/" + namesIn(s.t, s.Cluster, 0)[0]))
+	if time.Sleep(3 * time.Minute); !s.Nodes[0].Check(node.Unready).Has(node.TombstonesLost) {
+		s.t.Fatal("the loss was not noticed")
+	}
+}
+
+func TestTheTableOfTokensIsWrittenWithoutTombstones(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 1}, func(s *stage) {
+		session := readgate.SystemSession("tokens")
+		s.loseTombstones(session)
+		ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+		defer cancel()
+		_, err := s.Nodes[0].Gateway().Commit(ctx, gateway.CommitRequest{
+			Session: session, Scope: readgate.ScopeCommit, Forced: true, Writes: []readgate.Write{{Shard: readgate.SystemShard("table"), Condition: readgate.Unchanged(0, false)}},
+		})
+		s.must(err)
 	})
 }

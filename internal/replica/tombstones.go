@@ -102,6 +102,8 @@ type standing struct {
 	revivedAt readgate.Position
 	// unlistedKeys is set if the name may have used keys that its session does not list.
 	unlistedKeys bool
+	// repeatable is set if a key of its may count as new once its outcome has gone.
+	repeatable bool
 }
 
 // noteChangedName drops what has been found out about a name, also by a lookup that is under way.
@@ -119,7 +121,14 @@ type nameProbe struct {
 	changedNames uint64
 }
 
+// tokensSession is never looked up: it has no reads to lose, and none of its commits can be applied twice.
+// So tokens can be revoked, and epochs retired, also when tombstones have been lost.
+var tokensSession = readgate.SessionID(readgate.TokensSession)
+
 func (r *replica) probeName(id readgate.ID, s *cachedSession) nameProbe {
+	if id == tokensSession {
+		return nameProbe{standing: standing{known: true, unlistedKeys: true, repeatable: true}}
+	}
 	if s.standing.known {
 		return nameProbe{standing: s.standing}
 	}
@@ -200,6 +209,9 @@ func (r *replica) probeKey(key readgate.ID, s *cachedSession) keyProbe {
 
 // used ends a probe. With a name for each task, the name's lookup answers for the key too.
 func (p *keyProbe) used(name standing) (bool, error) {
+	if name.repeatable {
+		return false, nil
+	}
 	//sim:plant unlisted-key-taken-for-new true 2
 	if p.listedAsNew && !name.unlistedKeys {
 		return false, nil

@@ -171,7 +171,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	}
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
-		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Forced: true, Revokes: d.ended, Right: by, Writes: writes,
+		Session: readgate.TokensSession, Scope: readgate.ScopeCommit, Forced: true, Revokes: d.ended, Right: by, Writes: writes,
 	})
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed {
 		return nil, errOutdated
