@@ -163,6 +163,7 @@ func TestAContinuousBackupRestoresAMoment(t *testing.T) {
 	equal(t, "the place's files", fmt.Sprint(files(place, "*")), before)
 	s.want(readgate.PreconditionFailed, "-", "GET", fmt.Sprintf("%s&lineage=%x", operator.SegmentQuery{After: plan.version}.Path(), header.ID), "")
 	s.want(readgate.ChangesGone, "-", "GET", operator.SegmentQuery{After: last}.Path(), "") // as after a lossy vouch
+	s.want(readgate.ChangesGone, "-", "GET", fmt.Sprint(operator.ChangesPath, "?until=", last), "")
 	old.want(readgate.PreconditionFailed, "-", "GET", operator.SegmentQuery{After: plan.version}.Path(), "")
 	old.want(readgate.PreconditionFailed, "-", "GET", operator.SegmentQuery{After: last, Last: archive.Anchor{Position: last, Sum: 1}}.Path(), "")
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -68,6 +69,10 @@ func (o *routes) changes(r *http.Request) (any, error) {
 	}
 	changes := Changes{Commits: []Commit{}, Next: q.After, AllEpochs: true}
 	if r.URL.Query().Get("until") != "" && q.Through <= q.After {
+		if r.URL.Query().Get("since") == "" && q.After > 0 { // all that is asked for lies before the record
+			reach, err := o.RecordReach(r.Context())
+			return nil, cmp.Or(err, errBefore(reach))
+		}
 		return changes, nil
 	}
 	page, err := o.commitsInAnyEpoch(r.Context(), q)
