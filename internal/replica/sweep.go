@@ -9,6 +9,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica/route"
+	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
 )
 
@@ -67,6 +68,7 @@ func (s *Store) noteDisk() {
 		s.stager.NoteDisk(disk)
 		s.freeBytes.Store(int64(disk.AvailBytes))
 		s.blobs.NoteFreeBytes(int64(disk.AvailBytes))
+		s.blobs.NoteTight(staging.Tight(disk))
 	}
 }
 

@@ -24,14 +24,13 @@ type Space struct {
 
 // NoteDisk takes a new reading. Only one goroutine at a time may call it.
 func (s *Space) NoteDisk(disk vfs.DiskUsage) {
-	reserve := min(reserveBytes, disk.TotalBytes/10)
-	low := disk.AvailBytes < reserve
+	low := disk.AvailBytes < reserveOf(disk)
 	switch s.low.Store(low); {
 	case low:
 		if s.lastLow = time.Now(); !s.full.Swap(true) {
 			s.fullFor = min(max(2*s.fullFor, minFullFor), maxFullFor)
 		}
-	case disk.AvailBytes >= 2*reserve && time.Since(s.lastLow) > s.fullFor:
+	case !Tight(disk) && time.Since(s.lastLow) > s.fullFor:
 		s.full.Store(false)
 	}
 }
@@ -42,3 +41,9 @@ func (s *Space) LowDisk() bool { return s.low.Load() }
 // Full reports whether the node should be given no partitions. That outlasts LowDisk:
 // a move that is called off frees room, and would otherwise begin again at once.
 func (s *Space) Full() bool { return s.full.Load() }
+
+// reserveOf returns the bytes that must be free for blobs to be taken.
+func reserveOf(disk vfs.DiskUsage) uint64 { return min(reserveBytes, disk.TotalBytes/10) }
+
+// Tight reports whether a disk has too little room for its node to be given partitions again.
+func Tight(disk vfs.DiskUsage) bool { return disk.AvailBytes < 2*reserveOf(disk) }

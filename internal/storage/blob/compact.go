@@ -18,6 +18,9 @@ const (
 	// The free bytes over freeShare are room for garbage, until nothing has been put for quietAfter.
 	freeShare, quietAfter = 4, 30 * time.Second
 
+	// On a tight disk a segment is compacted if its size over tightShare is garbage. That is twice the padding of the smallest steps.
+	tightShare = minStepBytes / pageBytes / 2
+
 	maxSpares = 3
 	// SlackSegments are the spares, the active segment, and one that is being emptied.
 	SlackSegments = maxSpares + 2
@@ -48,7 +51,21 @@ func (s *Store) NoteFreeBytes(free int64) {
 	if room < s.roomBytes {
 		s.compactable.Signal()
 	}
-	s.roomBytes = room
+	s.freeBytes, s.roomBytes = free, room
+}
+
+// NoteTight tells the store whether its disk is so full that room matters more than work. It then keeps no spares, and little garbage.
+func (s *Store) NoteTight(tight bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tight = tight; tight {
+		s.compactable.Signal()
+	}
+}
+
+// relieves reports whether the disk is tight, would gain by compacting seg, and has room for the copies meanwhile. It requires s.mu.
+func (s *Store) relieves(seg *segment) bool {
+	return s.tight && seg.fileBytes-seg.liveBytes > seg.fileBytes/tightShare+2*pageBytes && s.freeBytes > 2*seg.liveBytes
 }
 
 // wakeCompactor follows a change to a sealed segment. It requires s.mu.
@@ -62,9 +79,15 @@ func (s *Store) wakeCompactor(changed *segment) {
 func (s *Store) compact() error {
 	c := compactor{Store: s, stepBytes: minStepBytes}
 	for {
-		seg := s.awaitSparsest()
+		seg, isSpare := s.awaitSparsest()
 		if seg == nil {
 			return nil
+		}
+		if isSpare {
+			if err := s.dir.remove(seg); err != nil {
+				return err
+			}
+			continue
 		}
 		if err := c.evacuate(seg); err != nil {
 			return err
@@ -75,18 +98,22 @@ func (s *Store) compact() error {
 	}
 }
 
-// awaitSparsest returns the next segment to compact, or nil if the store has stopped.
-func (s *Store) awaitSparsest() *segment {
+// awaitSparsest returns the next segment to compact or spare to remove, or nil if the store has stopped.
+func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.err == nil {
+		if s.tight && len(s.spares) > 0 {
+			seg, s.spares = s.spares[0], s.spares[1:]
+			return seg, true
+		}
 		// The garbage that makes one due may all be in segments that sparsest passes over.
-		if seg := s.sparsest(); seg != nil && s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes) {
-			return seg
+		if seg := s.sparsest(); seg != nil && (s.relieves(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes)) {
+			return seg, false
 		}
 		s.compactable.Wait()
 	}
-	return nil
+	return nil, false
 }
 
 // sparsest returns nil if no segment can be compacted. It requires s.mu.

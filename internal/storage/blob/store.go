@@ -95,8 +95,9 @@ type Store struct {
 	// The sums of fileBytes and liveBytes over the sealed segments.
 	sealedBytes, sealedLiveBytes int64
 	// These are for NoteFreeBytes.
-	roomBytes, notedPutBytes int64
-	lastBusy                 time.Time
+	freeBytes, roomBytes, notedPutBytes int64
+	lastBusy                            time.Time
+	tight                               bool // see NoteTight
 
 	err         error // why the store has stopped
 	writable    sync.Cond

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -336,4 +337,40 @@ func TestCompactionWaitsWhileThereIsRoomAndWork(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATightDiskGetsBackWhatWasDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem(), 256<<10)
+		const blobs = 1000
+		for n := range blobs {
+			if err := s.Write(testID(n), make([]byte, 8000)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		whole := s.DiskBytes()
+		for n := 0; n < blobs; n += 4 {
+			s.Delete(testID(n))
+		}
+		s.NoteFreeBytes(1 << 20)
+		s.NoteTight(true)
+		if time.Sleep(time.Minute); s.DiskBytes() > whole*8/10 {
+			t.Errorf("%d bytes of %d are left", s.DiskBytes(), whole)
+		}
+		numbers := func() []uint32 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return slices.Sorted(maps.Keys(s.segments))
+		}
+		settled := numbers()
+		s.NoteTight(true)
+		if time.Sleep(time.Minute); !slices.Equal(settled, numbers()) {
+			t.Error("the compaction does not end")
+		}
+		for n := range blobs {
+			if s.Has(testID(n)) != (n%4 != 0) {
+				t.Fatalf("whether it has blob %d is wrong", n)
+			}
+		}
+	})
 }
