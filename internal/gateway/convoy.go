@@ -337,7 +337,7 @@ func (v *convoy) submit(ctx context.Context) error {
 	placed := 0
 	for i, r := range aboard {
 		answer := ops.Answer(i)
-		r.resent, r.ticketed = r.resent || answer.Resent, r.ticketed || i == 0 && answer.Status == sequencer.Moved
+		r.resent, r.ticketed = r.resent || answer.Resent, r.ticketed || i == placed && answer.Status == sequencer.Moved
 		if r.onlyLost(&answer) {
 			kept, v.atLeast = append(kept, r), answer.Position
 			continue

@@ -154,3 +154,27 @@ func TestWritersThatBeginALogTogetherShareConvoys(t *testing.T) {
 		}
 	})
 }
+
+// Only a convoy's first rider had precedence, so the convoy broke off at the first that wrote the other shard.
+func TestBlindWritersOfTwoShardsGetThroughOnSlowDisks(t *testing.T) {
+	playOnLogDisks(t, 3, func(s *stage, disks *syncTimes) {
+		s.Run(`owner put n {"n":0} + put log x => accepted v1`)
+		disks.set(100*time.Millisecond, s.all()...)
+		var failed atomic.Int64
+		var team sync.WaitGroup
+		random := rand.New(rand.NewPCG(1, 2))
+		for i := range 900 {
+			writes := []string{"add n /n 1", "append log x", "add n /n 1 + append log x"}[random.IntN(3)]
+			request := fmt.Sprintf("agent%d %s key=k node=%d", i, writes, random.IntN(3))
+			team.Go(func() {
+				if !strings.HasPrefix(s.Do(request), "accepted") {
+					failed.Add(1)
+				}
+			})
+			time.Sleep(15 * time.Millisecond)
+		}
+		if team.Wait(); failed.Load() > 0 {
+			s.t.Errorf("%d commits failed", failed.Load())
+		}
+	})
+}

@@ -4,6 +4,7 @@ package sequencer
 // and submitted again. If the shard is written in every round, a commit from a distant gateway would lose each
 // such race until its deadline. So a commit that has been sent back before may insist. If it loses again, it takes
 // a ticket, and the shards that it lost on are written by no commit with a later ticket, or with none, until it is placed.
+// A convoy has one ticket for all its riders: they add their contended shards to it, and go ahead with it.
 // A commit that rests on a search reserves its folders in the same way; see folders.go.
 //
 // Tickets are in one order, so no two commits wait for each other. This only ever sends a commit back,
@@ -45,18 +46,26 @@ type precedence struct {
 	byShard map[bundle.Tag][]*ticket
 	// wide are those that have folders.
 	wide []*ticket
+	// rider is the seat of the last rider that has come, and convoy the ticket of its convoy, or nil.
+	rider  uint64
+	convoy *ticket
 }
 
 // giveWay sends a commit back that would write ahead of an earlier ticket, and then issues, renews or ends its own.
 func (s *Sequencer) giveWay(o *claims, r *Result) {
 	p, c := &s.precedence, o.commit
-	if len(p.byKey) == 0 && !c.insists {
+	insists := c.insists || c.seat != 0 // a rider that loses is its convoy's first the next time
+	if len(p.byKey) == 0 && !insists {
 		return
 	}
 	own := p.byKey[c.key.tag]
+	rank := own
+	if c.follows != 0 && c.follows == p.rider && p.convoy != nil && (own == nil || p.convoy.number < own.number) {
+		rank = p.convoy
+	}
 	var reserved []int
 	if r.Status == Placed {
-		if reserved = p.reserved(o, own); reserved != nil {
+		if reserved = p.reserved(o, rank); reserved != nil {
 			//sim:probe commit gave way to a ticket
 			*r = Result{Status: Moved, Moved: reserved}
 		}
@@ -66,7 +75,7 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 		p.release(own)
 		p.releaseFolders(own)
 		delete(p.byKey, c.key.tag)
-	case r.Status == Moved && c.insists:
+	case r.Status == Moved && insists:
 		for _, i := range r.Moved {
 			check := c.checks[i]
 			if s.writes.last(check.tag) > check.asOf || p.byShard[check.tag] != nil || reserved != nil {
@@ -75,6 +84,23 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 		}
 		if r.Written != nil && c.folders.Quick {
 			p.reserveFolders(c.key.tag, r.Written.folders, s.header.Time)
+		}
+	}
+	if p.rider, p.convoy = c.seat, rank; r.Status != Placed || r.stale != nil || len(o.marks) == 0 {
+		p.convoy = p.byKey[c.key.tag] // those behind it stray
+	}
+}
+
+// fallIn adds the contended shards of a rider that strays to the ticket of the one that was sent back before it.
+func (s *Sequencer) fallIn(c *evidence) {
+	p := &s.precedence
+	if c.follows != p.rider || c.follows == s.lastSeat.number || p.convoy == nil {
+		return
+	}
+	p.rider = c.seat
+	for _, check := range c.checks {
+		if s.writes.last(check.tag) > check.asOf || p.byShard[check.tag] != nil {
+			p.add(p.convoy, check.tag)
 		}
 	}
 }
@@ -113,7 +139,13 @@ func (p *precedence) renew(key bundle.Tag, now time.Duration) *ticket {
 
 // reserve adds a shard to a commit's ticket, as far as there is room.
 func (p *precedence) reserve(key, shard bundle.Tag, now time.Duration) {
-	if t := p.renew(key, now); t != nil && len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
+	if t := p.renew(key, now); t != nil {
+		p.add(t, shard)
+	}
+}
+
+func (p *precedence) add(t *ticket, shard bundle.Tag) {
+	if len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
 		t.shards, p.byShard[shard] = append(t.shards, shard), append(p.byShard[shard], t)
 	}
 }
@@ -137,7 +169,9 @@ func (p *precedence) expire(now time.Duration) {
 			p.releaseFolders(t)
 		}
 		if t.renewed+maxTicketLease < now {
-			delete(p.byKey, key)
+			if delete(p.byKey, key); t == p.convoy {
+				p.convoy = nil // nothing would release a shard that is added now
+			}
 		}
 	}
 }

@@ -108,6 +108,7 @@ func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
 		}
 	case c != nil && s.strays(c):
 		r.Status = Moved
+		s.fallIn(c)
 	case c != nil:
 		*r = s.check(c)
 		if len(r.Moved) > 0 && r.Status == Moved && r.Written == nil {
