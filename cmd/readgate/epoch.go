@@ -1,17 +1,20 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"readgate/internal/cli/admin"
+	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
 )
 
@@ -108,8 +111,16 @@ func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			keeps, err := keepsTombstones(cmd.Context(), client, args[0])
+			if err != nil {
+				return err
+			}
 			if err := client.Call(cmd.Context(), http.MethodDelete, epochsPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
 				return err
+			}
+			if keeps {
+				cmd.PrintErrln("Epoch 0 was retired before. The tombstones that it has gained since then stay: to drop them, run this again after readgate cluster upgrade finalize.")
+				return nil
 			}
 			cmd.PrintErrln("Retired. Every node refuses its tokens, and its tombstones will go within a minute.")
 			return nil
@@ -117,4 +128,17 @@ func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&stopped, "agents-have-stopped", false, "your word that none of its agents will go on from what it remembers")
 	return cmd
+}
+
+// keepsTombstones reports whether retiring an epoch would be a repeat of epoch 0's at version 7, which only completes the first.
+func keepsTombstones(ctx context.Context, client *admin.Client, epoch string) (bool, error) {
+	if strings.Trim(epoch, "0") != "" {
+		return false, nil
+	}
+	var list httpapi.EpochList
+	if err := client.Call(ctx, http.MethodGet, epochsPath, nil, &list); err != nil || slices.ContainsFunc(list.Epochs, func(e access.Epoch) bool { return e.Number == 0 }) {
+		return false, err
+	}
+	status, err := fetchStatus(ctx, client)
+	return status.Version < 8, err
 }

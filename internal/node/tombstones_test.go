@@ -152,6 +152,17 @@ func (s *stage) loseTombstones(session string) {
 	}
 }
 
+func TestEpochZeroCanBeRetiredAgain(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 1}, func(s *stage) {
+		s.must(s.Nodes[0].Gateway().DropEpoch(s.t.Context(), 0))
+		s.loseTombstones(readgate.SystemSession("put"))
+		s.must(s.Nodes[0].Gateway().DropEpoch(s.t.Context(), 0))
+		if time.Sleep(time.Minute); len(s.Nodes[0].Check(node.Unready)) > 0 {
+			s.t.Error("it still says:", s.Nodes[0].Check(node.Unready))
+		}
+	})
+}
+
 func TestTheTableOfTokensIsWrittenWithoutTombstones(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 1}, func(s *stage) {
 		session := readgate.SystemSession("tokens")

@@ -13,16 +13,20 @@ import (
 // Each of its sessions is pruned from then on, and no reset mends it.
 func (s *Store) DropEpoch(ctx context.Context, epoch readgate.Epoch) error {
 	var group errgroup.Group // so that they share rounds
+	again := epoch == 0 && s.Directory.Version() >= 8
 	for partition := range s.Directory.Map().Partitions {
-		group.Go(func() error { return s.Spend(ctx, partition, &event.Spent{Retired: []readgate.Epoch{epoch}}) })
+		group.Go(func() error {
+			return s.Spend(ctx, partition, &event.Spent{Retired: []readgate.Epoch{epoch}, Again: again})
+		})
 	}
 	return group.Wait()
 }
 
 // retire drops an epoch's tombstones. Its sessions and outcomes stay until they are pruned or expire as usual.
-func (r *replica) retire(epoch readgate.Epoch, fromBackup bool) {
+// With wasRetired, epoch 0 keeps those of its keys, which may have been used since.
+func (r *replica) retire(epoch readgate.Epoch, wasRetired bool) {
 	r.catchUpAll() // these events came first
-	if fromBackup {
+	if wasRetired {
 		r.tombstones.RestoreRetired(epoch)
 	} else {
 		r.tombstones.Retire(epoch)

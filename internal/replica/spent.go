@@ -101,7 +101,7 @@ func (r *replica) spend(e *event.Event) {
 		return
 	}
 	for _, epoch := range spent.Retired {
-		r.retire(epoch, spent.FromBackup)
+		r.retire(epoch, spent.FromBackup || !spent.Again && r.tombstones.IsRetired(epoch))
 	}
 	if spent.Count() == 0 {
 		return

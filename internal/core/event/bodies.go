@@ -403,6 +403,8 @@ type Spent struct {
 	Retired []readgate.Epoch
 	// FromBackup is set if those were retired before the backup. Its keys may have been used since, and stay.
 	FromBackup bool
+	// Again, from version 8 on, drops their tombstones also if they have been retired before. Only epoch 0 has any then.
+	Again bool
 }
 
 // MarkBytes is the size of a tombstone in a Spent.
@@ -427,6 +429,9 @@ func (s *Spent) Fields(c *wire.Codec) {
 	}
 	if c.Added(3, s.FromBackup) {
 		c.Bool(&s.FromBackup)
+	}
+	if c.Added(4, s.Again) {
+		c.Bool(&s.Again)
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *Set) IsRetired(epoch readgate.Epoch) bool {
 
 // Retire drops an epoch's marks. From then on each of its IDs has every mark.
 //
-// But epoch 0 has the operators' commands too, which need no session and go on. Its keys are marked one by one, as before.
+// But epoch 0 has the operators' commands too, which need no session and go on. Its keys are marked one by one, as before, until it is retired again.
 func (s *Set) Retire(epoch readgate.Epoch) { s.retire(epoch, false) }
 
 // RestoreRetired is Retire for an epoch that a backup has as retired. Epoch 0 keeps its marks, which may be from after that.
@@ -97,11 +97,10 @@ func (s *Set) RestoreRetired(epoch readgate.Epoch) { s.retire(epoch, epoch == 0)
 func (s *Set) retire(epoch readgate.Epoch, keepMarks bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	place, known := slices.BinarySearch(s.retired, epoch)
-	if known {
-		return
+	if place, known := slices.BinarySearch(s.retired, epoch); !known {
+		s.retired = slices.Insert(s.retired, place, epoch)
 	}
-	s.retired, s.changed = slices.Insert(s.retired, place, epoch), true
+	s.changed = true
 	if i, found := s.shelfFrom(epoch); found && !keepMarks {
 		s.forgetChunks(s.shelves[i])
 		s.release(s.shelves[i].runs)
