@@ -15,7 +15,7 @@ That start also looks for other stuck names, since one block holds many inodes. 
 | where it lies | what happens |
 |---|---|
 | in the log or the database | That store is set aside whole, as for any damage. |
-| among blobs, bundles, tombstones or copies | Its folder is set aside, and the sound files are moved back. A crash in between only leaves more files to fetch. |
+| among blobs, bundles, tombstones or copies | Its folder is set aside, and the sound files are moved back. A crash in between was thought harmless, but [was not](kill-while-setting-aside-hides-bodies.md). |
 | directly in the node's directory | That may be a mount point. The stores move to `anew.new/`, which is renamed to `anew/` when all is ready. Every later start goes on there. |
 
 **Siblings.** A copy of a partition would have tried for ever to store a peer's file of tombstones under a stuck name, so that now stops the node once. `REPLICATED` counts if it is listed, even if it cannot be read.
