@@ -107,6 +107,7 @@ type Peer struct {
 	rejoin   *rejoin.State
 	search   search
 	founder  founderState
+	silences silences
 	vouch    rejoin.Vouch    // the latest that was a loss; see loss.go
 	member   *member         // set while it runs Raft
 	hosts    *hosts.Register // whose roster and bars any goroutine may ask for

@@ -104,7 +104,7 @@ func (o *leaderState) healthOf(id cluster.NodeID) cluster.Health {
 	if r, ok := o.reports[id]; ok {
 		return cluster.Health{Report: r.Report, Silent: time.Since(r.at) + r.Stalled, BehindCut: r.Durable < max(o.cut, o.applied.cut)}
 	}
-	return cluster.Health{Silent: time.Since(o.opened)}
+	return cluster.Health{Silent: o.unreportedFor(id)}
 }
 
 func (o *leaderState) health() map[cluster.NodeID]cluster.Health {

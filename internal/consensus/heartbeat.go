@@ -151,6 +151,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
+		e.silences = o.silencesFor(to)
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
@@ -197,6 +198,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		if leader, _ := p.Directory.Leader(); leader.Term == e.leads {
 			p.silent.Store(&e.silent)
 			p.lag.Store(e.lag)
+			p.silences = silences{e.silences, time.Now()}
 		}
 	}
 	if e.asker == p.Self.Incarnation && e.From != p.Self.ID {

@@ -53,6 +53,8 @@ type leaderState struct {
 
 	silentNodes []cluster.NodeID // see silentAsOfTick
 	silentUntil int
+	// silentBefore is how long each node had been silent under earlier leaders.
+	silentBefore map[cluster.NodeID]time.Duration
 }
 
 // admitted is a client's last submission.
@@ -80,7 +82,7 @@ func openLeaderState(m *member) *leaderState {
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{}, paces: paces{},
-		gathered: time.AfterFunc(0, m.baton.pass),
+		gathered: time.AfterFunc(0, m.baton.pass), silentBefore: m.inheritSilences(),
 	}
 }
 

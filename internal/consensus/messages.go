@@ -86,6 +86,8 @@ type heartbeatReply struct {
 	serving   bool // it has a leader, and the cluster has formed
 	unbroken  bool // as in member
 	lag       bool // as in controller, if it leads
+
+	silences []silence // from a leader to a member
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -115,6 +117,9 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	c.Bool(&e.serving)
 	c.Bool(&e.unbroken)
 	c.Bool(&e.unproven)
+	if c.Added(8, len(e.silences) > 0) {
+		wire.Slice(c, &e.silences)
+	}
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

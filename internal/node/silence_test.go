@@ -8,7 +8,6 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // replacesLostHolder destroys a group's holder, and reports whether it is replaced within three times the silence that it takes.
@@ -40,6 +39,27 @@ func TestALostHolderIsReplacedThoughTheLeaderKeepsChanging(t *testing.T) {
 			time.Sleep(time.Second)
 			s.Restart(leader)
 		})
-		knownbug.Open(s.t, "new-leader-forgets-silence", replaced, "it is still a holder after a minute")
+		if !replaced {
+			s.t.Error("it is still a holder after a minute")
+		}
+	})
+}
+
+func TestAnEarlierAbsenceIsNotHeldAgainstANodeByTheNextLeader(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		const absent = 5
+		for range 3 {
+			s.Kill(absent)
+			time.Sleep(timing.GoneAfter / 4)
+			leader := s.Leader()
+			s.Kill(leader)
+			time.Sleep(time.Second)
+			s.Restart(leader)
+			time.Sleep(timing.GoneAfter / 2)
+			if status := s.Nodes[0].Status(); status.Moving > 0 || status.Nodes[absent].Partitions == 0 {
+				s.t.Fatalf("its partitions are being given away: %+v", status)
+			}
+			s.restart(absent)
+		}
 	})
 }

@@ -100,7 +100,7 @@ func (r *Report) Fields(c *wire.Codec) {
 type Health struct {
 	// Report is the node's latest. It is nil if this leader has had none.
 	Report *Report
-	// Silent is the time since that report, or since this leader took office.
+	// Silent is the time since that report, or else for which this leader and those before it have had none.
 	// A node whose disk has stalled has been silent since then.
 	Silent time.Duration
 	// BehindCut is set if the log may be dropped past the report's Durable. A restart
