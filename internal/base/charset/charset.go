@@ -179,7 +179,8 @@ func Refit(contentType string, content []byte) string {
 	case name == "utf-8":
 		fits = vectored.Valid(content)
 	case name == "" && !strings.HasPrefix(contentType, "text/"):
-		fits = !isUnlabelledWideText(contentType, content)
+		needsNone := isJSON(contentType) || contentType == "application/octet-stream" || isASCII(content) || !looksUTF8(content)
+		fits = needsNone && !isUnlabelledWideText(contentType, content)
 	case marked != "", name == "utf-16", name == "utf-32": // these names say that a mark gives the byte order
 		fits = name == marked
 	case isWide(name): // UTF-16 without a mark has zero bytes, or else controls: the high bytes of one alphabet

@@ -19,6 +19,11 @@ func TestRefitChangesACharsetOnlyWhereTheBytesShowAnother(t *testing.T) {
 		{"text/plain; charset=windows-1252", "café", "text/plain; charset=utf-8"},
 		{"application/json", "\xff\xfe1\x00", "application/json; charset=utf-16"},
 		{"application/json; charset=utf-16", "1", "application/json; charset=utf-8"},
+		{"application/x-yaml", "café", "application/x-yaml; charset=utf-8"},
+		{"application/x-yaml", "tea", "application/x-yaml"},
+		{"application/x-data", "é\x00", "application/x-data"},
+		{"application/json", `"café"`, "application/json"},
+		{"application/octet-stream", "café", "application/octet-stream"},
 		{"application/x-data", "\xff\xfe\x90\x64\x00\x00", "application/x-data"},
 		{"application/octet-stream", "\xff\xfea\x00", "application/octet-stream"},
 	} {
