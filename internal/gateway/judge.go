@@ -51,8 +51,13 @@ func overtaken(reads []session.Counted, head *replica.Head, end readgate.Positio
 	return slices.ContainsFunc(reads, func(r session.Counted) bool {
 		writes := head.OwnWrites
 		next, _ := slices.BinarySearch(writes, r.Version+1)
-		return next < len(writes) && writes[next] <= end && (r.Until == 0 || writes[next] < r.Until)
+		return next < len(writes) && writes[next] <= end && outlasts(r, writes[next])
 	})
+}
+
+// outlasts reports whether a read is older than a write, and went on counting after it.
+func outlasts(r session.Counted, write readgate.Position) bool {
+	return r.Version < write && (r.Until == 0 || write < r.Until)
 }
 
 // createdInParallel reports whether the commit adds to a shard that did not exist when it

@@ -155,3 +155,49 @@ func TestManyReadLinesOfALargeBoardStayCurrent(t *testing.T) {
 		}
 	})
 }
+
+// readSections writes a megabyte in 40 sections, and has ann read each.
+func (r reader) readSections(shard string) {
+	var text strings.Builder
+	for i := range 40 {
+		fmt.Fprintf(&text, "# S%d\nopen-%d.\n%s\n", i, i, strings.Repeat("x", 25_000))
+	}
+	r.put(shard, text.String()+"# End\n")
+	for i := range 40 {
+		r.script.Do(fmt.Sprintf("ann get %s?section:S%d", shard, i))
+	}
+}
+
+func TestManySectionsShareTheParseOfANamedVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t)
+		r.readSections("spec")
+		history, err := r.History(t.Context(), "spec")
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.script.Do("bob append spec more")
+		edit := readgate.Write{Shard: "spec", Kind: readgate.Edit, RestsOn: &history[0].Version, Edits: []readgate.Replacement{{Old: "open-0.", New: "done"}}}
+		if outcome, err := r.commit(t.Context(), edit); err != nil || outcome.Verdict != readgate.Accepted {
+			t.Fatal(outcome.Verdict, err)
+		}
+	})
+}
+
+func TestManySectionsShareTheParseOfTheVersionBeforeAParallelCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t)
+		r.readSections("spec")
+		r.script.Do("ann arrive note")
+		edit := readgate.Write{Shard: "spec", Kind: readgate.Edit}
+		for i := range 40 {
+			edit.Edits = append(edit.Edits, readgate.Replacement{Old: fmt.Sprintf("open-%d.", i), New: "done"})
+		}
+		if outcome, err := r.commit(t.Context(), edit); err != nil || outcome.Verdict != readgate.Accepted {
+			t.Fatal(outcome.Verdict, err)
+		}
+		if got := r.script.Do("ann put note x arrival=note"); !strings.HasPrefix(got, "accepted") {
+			t.Errorf("the parallel commit got %.80s", got)
+		}
+	})
+}

@@ -126,45 +126,10 @@ func (c *commit) checkPartsOf(ctx context.Context, in *inquiry, s *subject, t *t
 	if t == nil {
 		parts.text = nil
 	}
-	for i := 0; i < len(parts.checked) && err == nil; i++ {
-		if p := &parts.checked[i]; p.stale != nil && s.head.Own && !s.replaced {
-			err = c.excuseParallel(ctx, in, s, p, t)
-		}
-	}
-	return err
-}
-
-// excuseParallel applies rule 12 to a part that has changed. The part is not stale if only the session's
-// parallel commits have changed it, unless this commit replaces all of it. If those commits have made the
-// part grow to include other text, it permits no edit, since the session may never have seen that text.
-func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p *checkedPart, t *target) error {
-	question := p.stale.Question
-	earlier, err := in.text(ctx, s.id, s.head.Before, question)
-	if errors.Is(err, replica.ErrGone) {
-		return nil
-	} else if earlier == nil || err != nil {
+	if err != nil || !s.head.Own || s.replaced {
 		return err
 	}
-	answer, err := ask(ctx, earlier, question)
-	if err != nil {
-		return err
-	}
-	before := answer.Digest()
-	replacesAll := func(e readgate.Replacement) bool { return answer.Status == part.Found && e.Old == string(answer.Text) }
-	if t != nil && slices.ContainsFunc(t.Edits, replacesAll) || overtaken(p.reads, &s.head, c.view.At) {
-		return nil
-	}
-	stale, err := in.firstChanged(ctx, p.reads, s.head.Before, before)
-	if err == nil && stale == nil {
-		p.stale = nil
-		if p.editable = p.editable && t != nil && t.Kind == readgate.Edit; p.editable {
-			p.editable, err = in.spend(ctx, s.parts.text.TookInWork(earlier))
-		}
-		if p.editable {
-			err = pure.Do(func() { p.editable = !s.parts.text.TookIn(earlier, question) })
-		}
-	}
-	return err
+	return c.excuseParallel(ctx, in, s, t)
 }
 
 // confine is for an edit whose session has not fetched the whole shard. It limits the edit to the
@@ -244,12 +209,16 @@ func (c *commit) partsRestOn(ctx context.Context, t *target) bool {
 		return false
 	}
 	named, err := c.stored(ctx, t.Shard, *t.RestsOn)
-	return err == nil && !slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool {
+	if err != nil {
+		return false
+	}
+	text, _ := in.text(ctx, t.subject.id, named, t.within...) // in doubt they have changed
+	return text != nil && !slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool {
 		if !slices.Contains(t.within, p.reads[0].Question) {
 			return false
 		}
-		then, _ := in.answerAt(ctx, p.reads[0].Subject, named) // in doubt it has changed
-		return then != p.answer
+		then, err := ask(ctx, text, p.reads[0].Question)
+		return err != nil || then.Digest() != p.answer
 	})
 }
 

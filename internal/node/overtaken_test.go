@@ -101,3 +101,49 @@ func TestCommitThatWaitedWhileItsSessionWroteAndFetchedInTurnIsAccepted(t *testi
 			agent append plan d sent=late => accepted v5`)
 	})
 }
+
+const readInSections = `owner put plan #\sA\none\n#\sB\ntwo\n#\sC\nsix\n => accepted v1
+	agent get plan?section:A => v1 # A\none\n
+	agent get plan?section:B => v1 # B\ntwo\n
+	agent get plan?section:C => v1 # C\nsix\n
+	sleep 50ms
+	`
+
+// An edit of one section ends no read of another, and makes none stale either.
+func TestEditsOfOtherSectionsWithinACommitsSpanAreExcused(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run(readInSections + `agent send late
+			agent edit plan one 1 => accepted v2
+			agent edit plan two 2 => accepted v3
+			agent edit plan 1 11  => accepted v4
+			sleep 150ms
+			agent edit plan six 6 sent=late => accepted v5
+			owner get plan => v5 # A\n11\n# B\n2\n# C\n6\n`)
+	})
+}
+
+func TestPartIsStaleIfAnyArrivalInTheSpanMakesItSo(t *testing.T) {
+	const crossed = `agent arrive edit
+		agent get plan?section:B => v1 # B\ntwo\n
+		agent send doubted
+		agent edit plan one 1 arrival=edit => accepted v2
+		agent edit plan two 2 arrival=edit => accepted v3
+		`
+	for name, script := range map[string]string{
+		"a fetch crossed the second write": crossed + `sleep 500ms
+			agent edit plan six 6 sent=doubted => stale_read plan?section:B:v1>v3`,
+		"that read has been replaced since": crossed + `agent put out x => stale_read plan?section:B:v1>v3
+			agent get plan?section:B => v3 # B\n2\n
+			sleep 500ms
+			agent put notes x sent=doubted => stale_read plan?section:B:v1>v3`,
+		"it replaces all that the first write left": `agent send doubted
+			agent edit plan two 2       => accepted v2
+			agent edit plan 2 2\nmore => accepted v3
+			sleep 500ms
+			agent edit plan #\sB\n2\n #\sB\nnew\n sent=doubted => stale_read plan?section:B:v1>v3`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) { s.Run(readInSections + script) })
+		})
+	}
+}
