@@ -117,7 +117,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	c.Bool(&e.serving)
 	c.Bool(&e.unbroken)
 	c.Bool(&e.unproven)
-	if c.Added(8, len(e.silences) > 0) {
+	if c.Added(1, len(e.silences) > 0) {
 		wire.Slice(c, &e.silences)
 	}
 }
