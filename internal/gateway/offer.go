@@ -154,7 +154,9 @@ func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bo
 func (o *offering) findReads() bool {
 	o.oldest = nil
 	for _, s := range o.stale {
-		i := slices.IndexFunc(o.view.Reads, func(r session.Counted) bool { return r.Subject == s.Subject && o.shown(r.Version) == s.Version })
+		i := slices.IndexFunc(o.view.Reads, func(r session.Counted) bool { // see shownReads
+			return r.Subject == s.Subject && (o.shown(r.Version) == s.Version || readgate.Shown(r.Version) == s.Version)
+		})
 		if i < 0 || s.Listing || o.view.Reads[i].Fact {
 			return false
 		}
