@@ -60,6 +60,27 @@ func (d *descriptor) unreadSince() int64 {
 	return cmp.Or(d.unread.notified.Load(), polled)
 }
 
+// A queueTail says that no more than some number of connections had come to a listener by a poll.
+type queueTail struct {
+	come   uint64
+	polled int64
+}
+
+// dateNext moves on the time after which the next connection came, though the queue has not been seen empty.
+// Under steady load it never is, and every request of several packets would be dated from the start of that load.
+func (l *pacedListener) dateNext(listening int) {
+	taken := l.taken.Load()
+	if taken < l.tail.come {
+		return
+	}
+	l.unread.since = max(l.unread.since, l.tail.polled)
+	if polled := l.poller.polled.Load(); time.Duration(polled-l.unread.since) > pulseEvery {
+		if info, ok := kernel.InfoOf(listening); ok {
+			l.tail = queueTail{taken + uint64(info.Queued), polled}
+		}
+	}
+}
+
 // dateOf returns when the input that has just been taken began to come, given the kernel's stamp or the zero time.
 func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 	now, since := time.Now(), c.poller.timeOf(c.unread.since)

@@ -173,3 +173,28 @@ func TestInputIsDatedByAPollInThePollersFirstInstant(t *testing.T) {
 		}
 	})
 }
+
+// One connection always waits behind the one that is accepted. Longer sleeps would do as well.
+func TestAQueueThatNeverEmptiesDatesAConnectionByWhenItJoined(t *testing.T) {
+	_, server, dial, ln := pacedPair(t)
+	turn := func() {
+		time.Sleep(2 * timing.MaxBlindSpell)
+		server.poller.refresh(0)
+		dial()
+		acceptPaced(t, ln)
+	}
+	dial()
+	turn()
+	before := time.Now()
+	for range 3 {
+		turn()
+	}
+	client := dial()
+	first := say(t, client)
+	turn()
+	say(t, client)
+	server.poller.refresh(0)
+	if arrived := arrivalOn(t, acceptPaced(t, ln)); arrived.Before(before) || arrived.After(first) {
+		t.Errorf("two packets are dated %v after the first was sent", arrived.Sub(first))
+	}
+}

@@ -49,6 +49,7 @@ type pacedListener struct {
 	emptied bool
 	// accepting is the poll after which the connections came that are being accepted, or 0 once the queue is empty.
 	accepting atomic.Int64
+	tail      queueTail
 
 	closing sync.Mutex
 	last    []net.Conn // that Close found waiting
@@ -134,6 +135,7 @@ func (l *pacedListener) flushTo(come uint64) {
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	l.accepting.Store(l.unreadSince())
 	l.beforeTaking()
+	l.dateNext(listening)
 	fd, peer, err := kernel.Accept(listening)
 	l.unread.left = !errors.Is(err, syscall.EAGAIN)
 	if !l.unread.left {
