@@ -65,6 +65,9 @@ func (s *cachedSession) Fields(c *wire.Codec) {
 	} else {
 		new(session.Summary(s.Active())).Fields(c)
 	}
+	if c.Reading() {
+		s.SetFloor(s.IntactSince())
+	}
 	if !c.Added(partsGroup, s.parts != nil) {
 		return
 	}
@@ -184,7 +187,7 @@ func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
 		return whole
 	}
 	r.set(r.partKey(id, 0), whole)
-	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: s.StoredFloor()}
+	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: min(s.StoredFloor(), s.IntactSince())}
 	return r.encode(s)
 }
 

@@ -13,6 +13,10 @@ const maxKeptGlimpse = 16
 // Glimpse records the versions that a page of the feed of changes shows, or a refusal. Each is a read like a HEAD.
 func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse) {
 	s.advance(h, at)
+	var intact readgate.Position
+	if g.Refusal {
+		intact = s.IntactSince()
+	}
 	s.changed = at
 	if g.First != 0 && g.First <= s.resetFrom { // the page was asked for before the latest reset
 		return
@@ -23,7 +27,7 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 	}
 	for _, shown := range g.Shown {
 		if g.Refusal {
-			s.refuse(at, g.AsOf, shown)
+			s.refuse(at, g.AsOf, intact, shown)
 			continue
 		}
 		//sim:plant unrecorded-change skip

@@ -8,13 +8,35 @@ import (
 
 // refuse records what the refusal of a write tells of its shard, which was so at asOf. The refusal is that read's
 // decision, and no other's, so the next fetch replaces it. So does a later refusal.
-func (s *State) refuse(at, asOf readgate.Position, told event.Fact) {
+// Unless the refusal has ended a read, the record's began is one past intact, which is what IntactSince was before it.
+func (s *State) refuse(at, asOf, intact readgate.Position, told event.Fact) {
 	r := s.about(told.Subject, record{version: told.Version, first: asOf, last: at, decided: at, refetched: s.isRefetched(told.Subject), refusal: true})
 	if s.setAnswer(&r, told.Answer); !r.listing {
 		s.endRefusals(told.Subject.Name, at, asOf)
 	}
 	s.endFacts(told.Subject, at, func(old *record) bool { return old.last <= asOf || old.version == r.version })
+	if s.lastEnd < at {
+		r.began = intact + 1
+	}
 	s.insert(r)
+}
+
+// IntactSince returns the position of the last change, apart from refusals that only added reads. A state that has been
+// read back still has every view from there on, so the refusal of one commit costs a parallel one no attempt.
+func (s *State) IntactSince() readgate.Position {
+	since := s.changed
+	for p := range s.pages.all() {
+		for i := range p.records {
+			switch r := &p.records[i]; {
+			case r.last != s.changed:
+			case r.refusal && r.began != 0:
+				since = r.began - 1
+			default:
+				return s.changed
+			}
+		}
+	}
+	return since
 }
 
 // endRefusals ends what refusals had told of a shard by a position, at which a write of it got another answer.

@@ -107,7 +107,7 @@ func (m *memory) mayBePartial(cm *commit) bool {
 			during.end = never // the history does not say when it was cancelled
 		}
 		return during.start <= doubt.end && during.end >= doubt.start &&
-			(r.kind <= history.List || r.kind >= partFetch || r.kind == history.Commit && (r.flag && m.rereads(id) || m.isOtherRefusal(id, cm)))
+			(r.kind <= history.List || r.kind >= partFetch || r.kind == history.Commit && (r.flag && m.rereads(id) || m.refusesAgain(id, cm)))
 	}
 	writes := func(d *commit) bool {
 		return d != cm && (d.verdict == accepted || d.verdict == unknown || d.verdict.finding())

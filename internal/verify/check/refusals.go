@@ -68,9 +68,20 @@ func (m *memory) sameKey(id, attempt opID) bool {
 	return id == attempt || m.row(id).kind == history.Commit && m.detail(id).key != "" && m.detail(id).key == m.detail(attempt).key
 }
 
-// isOtherRefusal reports whether an attempt of another commit got an answer that may be a refusal's read.
-func (m *memory) isOtherRefusal(id opID, cm *commit) bool {
-	return !m.sameKey(id, cm.op) && m.verdictOf(id) != unknown && m.refusalReads(id) != nil
+// refusesAgain reports whether an attempt of another commit got a refusal whose read may have ended that of an earlier one.
+func (m *memory) refusesAgain(id opID, cm *commit) bool {
+	if m.sameKey(id, cm.op) || m.verdictOf(id) == unknown {
+		return false
+	}
+	told, end := m.refusalReads(id), m.spanOf(m.session, id).end
+	toldAgain := func(old read) bool {
+		return slices.ContainsFunc(told, func(r read) bool { return r.subject == old.subject })
+	}
+	earlier := func(other opID) bool {
+		return other != id && m.row(other).kind == history.Commit && m.spanOf(m.session, other).start <= end &&
+			(m.detail(id).takesShard() && m.verdictOf(other) == nothingToTake || slices.ContainsFunc(m.refusalReads(other), toldAgain))
+	}
+	return told != nil && (slices.ContainsFunc(m.ops, earlier) || slices.ContainsFunc(m.copies, func(k *commit) bool { return k.start <= end }))
 }
 
 // mayPredate reports whether a commit repeats a request that may have got unread_target before a given one did.

@@ -48,15 +48,18 @@ func TestARefusalJustifiesNoOtherRejection(t *testing.T) {
 	changed := func(by op) []op {
 		return []op{put("bob", 1, "x").sent(1000, 1), put("ann", 0, "x").unread("x").sent(2000, 1), by.sent(3000, 1), put("ann", 0, "y").stale("x", 1, 2).sent(4000, 1)}
 	}
-	unproved := func(other op) []op {
-		return []op{put("bob", 1, "x").sent(1000, 1), get("cy", "y", 0).sent(1500, 1), put("ann", 0, "y").unread("y").sent(4000, 3000), other}
+	unproved := func(others ...op) []op {
+		return append(others, put("bob", 1, "x").sent(1000, 1), get("cy", "y", 0).sent(1500, 1), put("ann", 0, "y").unread("y").sent(4000, 3000))
 	}
+	unread, misfit := put("ann", 0, "x").unread("x"), edit("ann", 0, "z").fails(http.StatusUnprocessableEntity, "edit_mismatch")
 	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
-		"the shard has gone":                      {options: calm, fine: true, script: changed(remove("bob", 2, "x"))},
-		"it has only changed":                     {options: calm, script: changed(put("bob", 2, "x"))},
-		"a refusal changed a slow commit's reads": {options: calm, fine: true, script: unproved(put("ann", 0, "x").unread("x").sent(5000, 1))},
-		"so did a 422":                            {options: calm, fine: true, script: unproved(edit("ann", 0, "z").fails(http.StatusUnprocessableEntity, "edit_mismatch").sent(5000, 1))},
-		"the refusal came before that commit":     {options: calm, script: unproved(put("ann", 0, "x").unread("x").sent(2000, 1))},
-		"a 400 is no read":                        {options: calm, script: unproved(put("ann", 0, "x").fails(http.StatusBadRequest, "bad_request").sent(5000, 1))},
+		"the shard has gone":                            {options: calm, fine: true, script: changed(remove("bob", 2, "x"))},
+		"it has only changed":                           {options: calm, script: changed(put("bob", 2, "x"))},
+		"a refusal only added to a slow commit's reads": {options: calm, script: unproved(unread.sent(5000, 1))},
+		"so did a 422":                                  {options: calm, script: unproved(misfit.sent(5000, 1))},
+		"and one after another shard's":                 {options: calm, script: unproved(unread.sent(2000, 1), misfit.sent(5000, 1))},
+		"a refusal replaced an earlier one":             {options: calm, fine: true, script: unproved(unread.sent(2000, 1), unread.sent(5000, 1))},
+		"the refusal came before that commit":           {options: calm, script: unproved(put("ann", 0, "x").unread("x").sent(2000, 1))},
+		"a 400 is no read":                              {options: calm, script: unproved(put("ann", 0, "x").fails(http.StatusBadRequest, "bad_request").sent(5000, 1))},
 	})
 }
