@@ -11,6 +11,6 @@ Such a read cannot be checked, so it is stale, as the manual says. The strict ch
 
 **Fix.** It allows that rejection unless it is told that the record was whole. The session must still have such a read.
 The simulation never said that its record was whole, since it also asked for an hour's retention, which no run has. An eighth of the budget is kept at any age, so now the budget alone decides.
-That also holds its consumers to a whole record in those runs.
+That also holds its consumers to a whole record in those runs. Seed 201050 then showed that it had not counted the giving up of a longer log as a vouch.
 
 **Test.** `TestAQuietFeedIsStaleOnlyIfTheRecordMayHaveLostIt`.

@@ -51,6 +51,7 @@ func (w *world) vouchInPlaceOf(gone *host) {
 			switch {
 			case waiting == nil || !slices.Contains(waiting.For, gone.id) || h.lost || h.tainted:
 			case waiting.GiveUp != "":
+				w.vouched = true
 				_ = n.GiveUpLongerLog(ctx, h.id) // it is tried again
 			case waiting.Command != "":
 				w.vouched = true
