@@ -41,12 +41,14 @@ type refusedMove struct {
 func (c *commit) passOver(ctx context.Context, j *judgement) (*judgement, error) {
 	if j.unfit = false; j.refusal.Code == readgate.OverQuota {
 		least := []quota.Change{{Shard: c.Take.From, FolderSize: replica.FolderSize{Shards: -1}}, {Shard: c.Take.To, FolderSize: replica.FolderSize{Shards: 1}}}
-		if refusal, err := c.checkQuotas(ctx, least); refusal != nil || err != nil { // not even an empty shard would fit
-			return &judgement{refusal: refusal}, err
+		if refusal, err := c.checkQuotas(ctx, least); err != nil {
+			return nil, err
+		} else if refusal != nil { // not even an empty shard would fit
+			return &judgement{refusal: notTaken("there is no room", refusal)}, nil
 		}
 	}
 	p, from := &c.taking.passing, c.targets[0]
-	refusal := cannotMove(from.Shard, j.refusal)
+	refusal := notTaken(fmt.Sprintf("%q cannot be moved", from.Shard), j.refusal)
 	if p.count++; p.count > maxPassedOver || time.Since(p.began) > maxPassingOver || !hasLeft(ctx, timing.WorkMargin) {
 		return &judgement{refusal: refusal, reveals: c.appendNews(nil, from)}, nil
 	}
@@ -60,8 +62,8 @@ func (c *commit) passOver(ctx context.Context, j *judgement) (*judgement, error)
 	return nil, errOvertaken
 }
 
-// cannotMove returns a take's refusal. It keeps the cause of a write's refusal, whose advice is for an agent that chose the content.
-func cannotMove(shard string, of *readgate.Refusal) *readgate.Refusal {
+// notTaken returns a take's refusal. It keeps the cause of a write's refusal, whose advice is for an agent that chose the content.
+func notTaken(why string, of *readgate.Refusal) *readgate.Refusal {
 	cause := strings.TrimPrefix(of.Detail, "Nothing was written, because ")
 	if advice := strings.LastIndex(cause, ": "); advice > 0 {
 		cause = cause[:advice]
@@ -71,7 +73,7 @@ func cannotMove(shard string, of *readgate.Refusal) *readgate.Refusal {
 		remedy = "finish the work that is in that folder"
 	}
 	return &readgate.Refusal{Code: of.Code, Detail: fmt.Sprintf(
-		"Nothing was taken, because %q cannot be moved [%s]: %s, or stop and tell your operator.", shard, cause, remedy)}
+		"Nothing was taken, because %s [%s]: %s, or stop and tell your operator.", why, cause, remedy)}
 }
 
 // wasPassedOver reports whether a candidate has been refused, and is unchanged.

@@ -51,7 +51,7 @@ func TestATakePassesOverATaskThatIsOverAQuota(t *testing.T) {
 			dan take open/ doing/dan/ key=1   => stale_read memo:v0>v6`)
 		// No task is blamed for a folder that has no room for any.
 		s.set("quota", "doing/=3shards")
-		s.wantTakeToName(readgate.OverQuota, `: This commit would take "doing/"`)
+		s.wantTakeToName(readgate.OverQuota, `there is no room [This commit would take "doing/" over its quota of 3shards, and nothing was written]: finish the work`)
 	})
 }
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The fix of [large-task-blocks-takes](large-task-blocks-takes.md) gave one advice for every shard that cannot be moved.
 
-**Fix.** Over a quota, the advice is to finish the work in the full folder. The refusal still names a task that does not fit.
+**Fix.** Over a quota, the advice is to finish the work in the full folder. The refusal still names a task that does not fit. A second test found the like under a quota of shards, where the advice was to delete other workers' tasks.
 
 **Cost.** None.
 
