@@ -30,7 +30,7 @@ Following runs was not enough. A dry run, a run [whose upload is refused](bugs/r
 So the third option above is used as well, in a form that needs no new format. A commit that was decided after the folder's last change was rejected for it, and the leader gives each read the position of the last decision.
 A listing that may be hidden replaces a stale one only if that is so, or if a download from the folder follows it. That is every listing of rclone's, and those with no delimiter of s3cmd and version 1 of the AWS CLI.
 
-An honest `rclone lsf` then costs one rejection if the folder has changed since the session's last commit. In a busy folder the window for a conflict starts at the rejection, and not at the listing.
+An honest `rclone lsf` then costs one rejection if the folder has changed since the session's last commit. That alone [starved an agent in a busy folder](bugs/busy-folder-starves-rclone.md), so a node also remembers its own rejections.
 
 A commit at the node that is settling an ended run waits for that, however long it takes, so the next command needs no pause.
 

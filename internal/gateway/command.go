@@ -79,6 +79,7 @@ type toolRuns struct {
 	mu       sync.Mutex
 	settling map[readgate.ID]int // counts the reads that SettleUnlessDecided is at work on. A commit waits for those
 	wrote    recent.Map[readgate.ID, time.Time]
+	told     recent.Map[sessionsFolder, readgate.Position]
 }
 
 func (r *toolRuns) addSettling(receipts []Receipt, n int) {

@@ -57,6 +57,7 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 		c.unechoed.noteEcho(c.allowedBy)
 	}
 	c.bill.pass.Rest() // a rejection may now be held
+	c.runs.noteStale(c.session, outcome.Stale)
 	c.report(ctx, &outcome, err)
 	return outcome, err
 }

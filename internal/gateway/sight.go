@@ -2,7 +2,11 @@ package gateway
 
 // A command-line tool lists a folder to show it, and also to find what to copy. This file says what a model can be taken to know.
 
-import "context"
+import (
+	"context"
+
+	"readgate"
+)
 
 // Sight says whether a model sees the names in a listing.
 type Sight uint8
@@ -31,8 +35,30 @@ func (r *Reading) judgeSight(ctx context.Context, request *ListRequest) Sight {
 	switch changed := r.folderVersion(ctx, request.Session, stake); {
 	case changed <= stake.Oldest:
 		return Seen
+	case r.g.runs.toldStale(r.session, r.read.Subject) > stake.Oldest:
 	case changed > r.decided: // a commit that was decided after the change was rejected for it
 		return Unseen
 	}
 	return request.Sight
+}
+
+type sessionsFolder struct{ session, folder readgate.ID }
+
+// noteStale remembers the listings that a rejection names, since their folders may change again before a tool lists them.
+func (r *toolRuns) noteStale(session readgate.ID, stale []readgate.ShownRead) {
+	for i := range stale {
+		if s := &stale[i]; s.Listing && s.Question == "" {
+			r.mu.Lock()
+			r.told.Put(sessionsFolder{session, s.ID()}, readgate.Position(s.Current))
+			r.mu.Unlock()
+		}
+	}
+}
+
+// toldStale returns the version of a folder for which this node has last rejected a session, or 0.
+func (r *toolRuns) toldStale(session readgate.ID, folder readgate.Subject) readgate.Position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	version, _ := r.told.Get(sessionsFolder{session, folder.ID()})
+	return version
 }

@@ -148,3 +148,23 @@ func TestAProgramWithNoNameGetsThroughByReadingAgain(t *testing.T) {
 		bob("PUT", 200)
 	}
 }
+
+func TestARejectedToolListsAgainThoughTheFolderHasChangedSince(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	s.makeListingStale()
+	s.rejectBob()
+	s.do("PUT", annsShards+"team/later", "more").ok()
+	s.client.CloseIdleConnections()
+	s.as("bob", "none").do("GET", "/team", "", asRclone).ok()
+	s.client.CloseIdleConnections()
+	s.awaitNothingStale("bob")
+}
+
+// Neither a proxy's connection nor one for each request shows a run.
+func TestATransferThatCannotBeFollowedListsAgainAfterARejection(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	s.makeListingStale()
+	s.rejectBob()
+	s.as("bob", "none").do("GET", "/team", "", "User-Agent: aws-cli/2.9.19 command/s3.sync", "Connection: close").ok()
+	s.awaitNothingStale("bob")
+}

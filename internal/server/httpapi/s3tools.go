@@ -85,7 +85,9 @@ func (x *exchange) followCommand() {
 		x.conn.command.Store(command)
 		x.conn.OnEnd(command.End)
 	}
-	if command := x.conn.command.Load(); command != nil && r.toolWrites {
+	if command := x.conn.command.Load(); command == nil {
+		r.Sight = min(r.Sight, gateway.MaybeSeen) // nothing will show whether the run downloads
+	} else if r.toolWrites {
 		command.NoteWrite()
 	}
 }
