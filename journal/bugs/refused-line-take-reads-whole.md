@@ -9,6 +9,7 @@ Status: fixed.
 **Cause.** The fix of [refusal-is-no-read](refusal-is-no-read.md) made each 422 a read of the whole shard.
 
 **Fix.** That of a take is a read of the lines that it chose from. Reading them, or the next such take, replaces it.
+The checker did not know that read, and called its rejections groundless in about one seed of a hundred. It now takes it for one that may count.
 
 **Cost.** None.
 
