@@ -1,6 +1,6 @@
 # old-names-like-tokens
 
-Status: fixed, but open for the names of shards and folders, and a hand-off's source.
+Status: fixed.
 
 **Found by** the independent test of the fixes to credentials, by a model.
 
@@ -9,10 +9,8 @@ Status: fixed, but open for the names of shards and folders, and a hand-off's so
 **Cause.** The fix of [token-as-access-key-is-published](token-as-access-key-is-published.md) went by a token's form, which any ID in base32 after `org_` has too.
 
 **Fix.** The form only says what to look up. A name is refused, or hidden from agents, if that part is in the table of tokens, or is the node's first admin token.
-For a session's name, and in an operator's request, the node first fetches the table, once for each such part. So a token that is a moment old is caught. Logs and spans still hide whatever has the form.
-
-**What is left.** In agents' requests, `api.CheckSecret` still judges a shard, a folder, and the source of a fork or join by the form alone. It needs the same look-up.
+A shard's name is checked against the node's copy. For a session's name, and in an operator's request, the node first fetches the table, once for each such part. So a token that is a moment old is caught. Logs and spans still hide whatever has the form.
 
 **Cost.** A session with such a name pays a few hashes for each request, and one fetch of the table at each node. A revoked token, another cluster's, and a first admin token that only another node has are taken as names.
 
-**Test.** `TestANameThatOnlyLooksLikeATokenIsServed` in `internal/server/httpapi`, which marks what is left as a known bug.
+**Test.** `TestANameThatOnlyLooksLikeATokenIsServed` in `internal/server/httpapi`.

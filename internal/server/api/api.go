@@ -65,6 +65,7 @@ type Gateway interface {
 // and takes the answer through the steps of its Delivery.
 type Caller struct {
 	Gateway Gateway
+	Tokens  *access.Store
 	Grant   *access.Grant
 	Session string // qualified by the grant; empty if the request named none
 	Named   gateway.Named
@@ -117,18 +118,19 @@ func (c *Caller) HasSession() *Problem {
 	return nil
 }
 
-// CheckSecret refuses a name that has a token in it, without quoting it.
-func CheckSecret(name string) *Problem {
-	if access.HasSecret(name) {
-		return Problemf(BadName, "Nothing was done, because a name has a token in it, which others would be shown: check which of your settings is the token, and send it only as the secret.")
+// TokenInName refuses a name that has a token in it, without quoting it.
+func TokenInName() *Problem {
+	return Problemf(BadName, "Nothing was done, because a name has a token in it, which others would be shown: check which of your settings is the token, and send it only as the secret.")
+}
+
+func (c *Caller) checkSecret(name string) *Problem {
+	if access.HasSecret(name) && c.Tokens != nil && c.Tokens.Betrays(name) {
+		return TokenInName()
 	}
 	return nil
 }
 
 func checkShard(name string) *Problem {
-	if p := CheckSecret(name); p != nil {
-		return p
-	}
 	if !readgate.ValidShard(name) {
 		return Problemf(BadName, "%.80q is not a shard name: use 1 to %d bytes of UTF-8, with single slashes between folders and no empty, \".\" or \"..\" part.",
 			name, readgate.MaxNameBytes)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/net/http/httpguts"
@@ -92,7 +93,7 @@ func (c *Caller) checkCommit(key string, writes []readgate.Write) *Problem {
 }
 
 func (c *Caller) checkWrite(w *readgate.Write) *Problem {
-	if p := checkShard(w.Shard); p != nil {
+	if p := cmp.Or(c.checkSecret(w.Shard), checkShard(w.Shard)); p != nil {
 		return p
 	}
 	if w.From != "" {

@@ -52,7 +52,7 @@ func (c *Caller) Reset(ctx context.Context, key string, keep []string) (replayed
 // Copy declares that the agent has been told what another of the same holder has read.
 func (c *Caller) Copy(ctx context.Context, key string, h Handoff) (readgate.Outcome, *Problem) {
 	only, p := subjectsNamed(h.Only)
-	if p = cmp.Or(c.mayLaunch(key), CheckSecret(h.From), p); p != nil {
+	if p = cmp.Or(c.mayLaunch(key), c.checkSecret(h.From), p); p != nil {
 		return readgate.Outcome{}, p
 	}
 	from := c.Grant.Qualify(h.From)

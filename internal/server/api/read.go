@@ -77,7 +77,7 @@ func (c *Caller) mayRead(shard string) *Problem {
 	if p := c.HasSession(); p != nil {
 		return p
 	}
-	if p := checkShard(shard); p != nil {
+	if p := cmp.Or(c.checkSecret(shard), checkShard(shard)); p != nil {
 		return p
 	}
 	if !c.Grant.MayRead(shard) {
@@ -141,7 +141,7 @@ func (c *Caller) mayReadFolder(prefix string) *Problem {
 	case !c.Grant.MayRead(prefix):
 		return c.unreadable(prefix)
 	}
-	return CheckSecret(prefix)
+	return c.checkSecret(prefix)
 }
 
 // Glance describes shards that Page has just returned, as of its position. Each then counts as read, like a HEAD.

@@ -80,7 +80,7 @@ func (c *Caller) checkFolder(member, prefix string) *Problem {
 	case !c.Grant.MayWrite(prefix):
 		return Problemf(Forbidden, "Your token may not write all of %q: keep to the folders %q.", prefix, c.Grant.Write)
 	}
-	return CheckSecret(prefix)
+	return c.checkSecret(prefix)
 }
 
 // FinishTake returns what a take has taken. The answer is a fetch, and must be delivered like one.

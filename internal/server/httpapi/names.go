@@ -18,7 +18,7 @@ func (s *Server) CheckNames(ctx context.Context, names ...string) error {
 	if err := s.tokens.Settle(ctx, all); err != nil || !s.tokens.Betrays(all) {
 		return err
 	}
-	return api.CheckSecret(all)
+	return api.TokenInName()
 }
 
 // settleSession identifies a caller again, by a table that is new enough to tell its session's name from a token.

@@ -10,7 +10,6 @@ import (
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestATokenIsNoName(t *testing.T) {
@@ -80,8 +79,7 @@ func TestANameThatOnlyLooksLikeATokenIsServed(t *testing.T) {
 	own := s.bearer(`{"holder": "` + name + `", "write": ["a/", "` + name + `/"]}`)
 	s.do("PUT", "/s/"+name+"/v1/shards/a/b", "", own).ok()
 	equal(t, "its session in the feed", decode[feedPage](s.do("GET", "/s/ann/v1/changes?prefix=a/", "", own).ok()).Commits[0].Session, name)
-	status := s.do("PUT", "/s/"+name+"/v1/shards/"+name+"/a", "", own).status
-	knownbug.Open(t, "old-names-like-tokens", status == 200, "a shard with that name got %d", status)
+	s.do("PUT", "/s/"+name+"/v1/shards/"+name+"/a", "", own).ok()
 	s.do("PUT", operator.ShardPath+"?name="+name, "", asAdmin).ok()
 	s.do("PATCH", operator.SettingsPath, `{"quota": "`+name+`=500/s"}`, asAdmin).ok()
 }
