@@ -7,12 +7,13 @@ and [a stale commit was accepted](bugs/site-failover-accepts-stale.md) in both r
 ## Which vouches are losses
 | vouch | a loss? | why |
 |---|---|---|
-| for a disk that has forgotten nothing, among three or five voters | no | It keeps its own promises, if the operator is right. A wrong word stays a limit. |
+| for a disk that has forgotten nothing, among three or five voters | at first no, and now as for a pair | It keeps its own promises only if the operator is right. |
 | for an empty or old disk, if the voters that are empty, old or silent make a majority | yes | They may have committed among themselves. |
 | that gives up a longer log | yes | |
 | for one of a pair | unless the other has run without a break since they last committed | The other has every commit, but nothing would show it to be an older copy. A process that has never stopped cannot have had its disk put back. |
 
-A quarantine after every vouch would be simpler. But the usual vouch follows a power cut and loses nothing, and every agent would have to start again.
+The usual vouch follows a power cut and loses nothing, so we first spared it the quarantine, in which every agent has to start again. But [a wrong one then let stale commits pass](bugs/wrong-vouch-skips-quarantine.md).
+Now any vouch is a loss unless at least half of the voters have run without a break.
 
 ## What each promise needs
 | promise | what was lost | what is done |

@@ -23,11 +23,10 @@ readgate cluster status names. It holds until that node next stops, and running 
 again changes nothing. A node that then waits for a longer log than its own says
 which node has it: vouch for that one, or start it.
 
-A vouch may lose the latest reads and commits if most members' disks are lost or away,
-if it gives up a longer log, or if it is for one of two voters and the other has
-restarted since they last committed. The status says so beforehand. The cluster then
-goes on as after a restore: every session is in quarantine, issued tokens are
-suspended, and versions jump ahead.
+No node can check your word. So unless at least half of the voters have run without
+a break since they last committed, the cluster goes on as after a restore: every
+session is in quarantine, issued tokens are suspended, and versions jump ahead.
+So it does if you give up a longer log. The status says so beforehand.
 
 If the node's directory is an older copy, commits that were acknowledged can be
 lost for good, and a node that still has them will refuse to serve when it is back.`,

@@ -15,7 +15,7 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A vouch is an operator's word that lets a node vote without proof of its disk. Some vouches let the
+// A vouch is an operator's word that lets a node vote without proof of its disk. Most vouches let the
 // cluster go on with a log that may lack committed entries. Such a vouch is a loss. Agents still remember
 // the reads and the versions of those entries, so the cluster goes into quarantine, as after a restore.
 //
@@ -30,45 +30,22 @@ import (
 // all the time, and would get in first. The node could keep the loss in memory. But all might lose power
 // once it has caught up, and before the batch has committed, and its disk would then pass for a sound one.
 
-// A witness is what a node hears from one voter.
-type witness struct {
-	// sound is set if the voter is heard, and its disk is not known to have forgotten anything.
-	sound bool
-	// unbroken is set if it has run without a break since it last committed. Its disk is then no older copy.
-	unbroken bool
-}
-
-// mayLackCommits reports whether something may have committed that none of some voters' witnesses has.
-func mayLackCommits(voters []witness) bool {
-	var unsound, unproven int
-	for _, w := range voters {
-		if !w.sound {
-			unsound++
-		} else if !w.unbroken {
-			unproven++
-		}
-	}
-	// If half are lost, as in a pair, the others have every commit, but nothing would show one of them to be an older copy.
-	return 2*unsound > len(voters) || 2*unsound == len(voters) && unproven > 0
+// mayLackCommits reports whether some voters may have committed something that no unbroken one among them has.
+func mayLackCommits(voters []cluster.MemberID, unbroken func(cluster.MemberID) bool) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(voters), unbroken)) > len(voters)
 }
 
 // vouchIsLoss reports whether a vouch for this node, now, would be a loss.
 //
-// A vouch for a disk that has forgotten nothing loses nothing, if the operator is right. That shortcut
-// is not taken between two voters, since there a vouch is of use only if the other disk is lost.
+// The operator may be wrong, so the word itself counts for nothing here. Only a voter
+// that has run without a break since it last committed is sure to be on no older copy.
 func (p *Peer) vouchIsLoss() bool {
+	unbroken := func(voter cluster.MemberID) bool {
+		e, heard := p.search.replies[voter.Node()] // which has none of this node's own
+		return heard && slices.Contains(e.Kept, voter) && e.member == voter && e.unbroken
+	}
 	set := p.rejoin.Voters()
-	if !p.rejoin.Forgetful() && (len(set.Members) != 2 || len(set.Outgoing) > 0) {
-		return false
-	}
-	witnesses := func(voters []cluster.MemberID) (all []witness) {
-		for _, voter := range voters {
-			e, heard := p.search.replies[voter.Node()] // which has none of this node's own
-			all = append(all, witness{sound: heard && slices.Contains(e.Kept, voter), unbroken: heard && e.member == voter && e.unbroken})
-		}
-		return all
-	}
-	return mayLackCommits(witnesses(set.Members)) || mayLackCommits(witnesses(set.Outgoing))
+	return mayLackCommits(set.Members, unbroken) || mayLackCommits(set.Outgoing, unbroken)
 }
 
 // warnOfLoss says so, if the word for this node that a wait asks for would be a loss.

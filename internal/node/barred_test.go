@@ -74,7 +74,7 @@ func testReplacedHostStops(t *testing.T, first func(*node.Config), later cluster
 			}
 		}
 		s.AwaitReady()
-		s.on(replaced, "auditor get plan => v1 LONG")
+		s.on(replaced, "auditor get plan => v2 LONG") // v2 is the floor
 	})
 }
 

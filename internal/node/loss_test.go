@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
@@ -108,6 +109,36 @@ func TestThePromisesHoldOnceTwoOfThreeMembersAreLost(t *testing.T) {
 		refused()
 		s.Run("newcomer put idea y => accepted v7") // one vouch causes one quarantine
 	})
+}
+
+// The disk is an older copy, which nobody in reach can know.
+func TestAWrongVouchLetsNoStaleCommitPassAndNoVersionGoBack(t *testing.T) {
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3, Version: version}, func(s *stage) {
+				knows, forgets, misses := s.roles()
+				s.on(knows, "ann put budget 900 => accepted v1", "sleep 1s")
+				s.isolate(misses)
+				time.Sleep(time.Second)
+				old := s.copyOfDisk(forgets)
+				s.on(knows, "ann put budget 800 => accepted v2", "bob get budget => v2 800")
+				lost := s.shownVersion(knows, "budget")
+				s.Crash(knows, forgets)
+				s.Disks[forgets] = old
+				s.Net.Heal()
+				s.Restart(forgets)
+				time.Sleep(5 * time.Second)
+				retrying := s.begin(misses, "bob put plan fly within=20s")
+				warned := s.Nodes[forgets].Status().Waiting.Quarantine
+				s.must(s.vouch(misses, forgets))
+				s.expect(retrying, "session_pruned")
+				if shown := s.shownVersion(misses, "budget"); shown < lost || !warned {
+					s.t.Errorf("version %d is shown after %d; the status warned of a quarantine: %t", shown, lost, warned)
+				}
+				s.on(misses, "bob reset => done", "bob get budget => v3 900", "bob put plan stay => accepted v4")
+			})
+		})
+	}
 }
 
 // The node that was vouched for may have voted, and caught up, before the quarantine has committed.

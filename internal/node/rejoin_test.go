@@ -159,7 +159,8 @@ func TestAfterAPowerCutAMajorityWaitsForTheLastNodeOrAnOperator(t *testing.T) {
 					}
 				}
 				s.AwaitReady()
-				s.on(a, "auditor get plan => v1 LONG")
+				shown := map[string]string{"the last node": "v1", "an operator": "v2"}[remedy] // v2 is the floor
+				s.on(a, "auditor get plan => "+shown+" LONG")
 			})
 		})
 	}
@@ -313,7 +314,7 @@ func TestANodeWhoseCommitsWereLostStops(t *testing.T) {
 				if err := s.vouch(misses, forgets); err != nil {
 					s.t.Fatal(err)
 				}
-				s.on(misses, "auditor get plan => v1 1")
+				s.on(misses, "auditor get plan => v3 1") // v3 is the floor
 				time.Sleep(ahead)
 				s.Net.Heal()
 				s.stopsAsDiverged(knows)
@@ -322,7 +323,7 @@ func TestANodeWhoseCommitsWereLostStops(t *testing.T) {
 
 				s.Disks[knows] = vfs.NewCrashableMem()
 				s.restart(knows)
-				s.on(knows, "auditor get plan => v1 1")
+				s.on(knows, "auditor get plan => v3 1")
 			})
 		})
 	}

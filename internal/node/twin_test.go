@@ -148,6 +148,6 @@ func TestAMajorityResumesThoughOneOfItHasMoved(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.AwaitReady()
-		s.on(0, "auditor get plan => v1 one")
+		s.on(0, "auditor get plan => v2 one") // v2 is the floor
 	})
 }

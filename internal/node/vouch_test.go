@@ -13,7 +13,7 @@ import (
 
 // Three of five have a commit. After a power cut one of them is gone, and one has an old disk that nobody can expose.
 func TestVouchingAgainGivesUpNoLongerLog(t *testing.T) {
-	for remedy, want := range map[string]string{"vouch for it": "v2 2", "give it up": "v3 1"} { // v3 is the floor
+	for remedy, want := range map[string]string{"vouch for it": "v3 2", "give it up": "v3 1"} { // v3 is the floor
 		t.Run(remedy, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
 				gone := s.Leader()
@@ -95,8 +95,8 @@ func TestDoingAsEveryStatusAsksLosesNoCommitThatARunningNodeHas(t *testing.T) {
 				_ = s.vouch(via, named) // several name the same one
 			}
 		}
-		s.on(via, fmt.Sprintf("bob get budget within=20s => v%d spent%d", commits+1, commits-1), "sleep 2s")
-		s.on(via, fmt.Sprintf("ann put budget more => accepted v%d", commits+2)) // and there is no quarantine
-		s.Stop(knows)                                                            // which fails if it has stopped by itself
+		s.on(via, fmt.Sprintf("bob get budget within=20s => v%d spent%d", commits+2, commits-1), "sleep 2s") // at the floor
+		s.on(via, "ann reset => done", fmt.Sprintf("ann put notes more => accepted v%d", commits+3))
+		s.Stop(knows) // which fails if it has stopped by itself
 	})
 }

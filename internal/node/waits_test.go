@@ -65,7 +65,7 @@ func TestAMajorityServesWhenOneOfAPairLosesPowerWhileTheOtherIsStopped(t *testin
 		s.waitsFor(1, 2)
 		s.must(s.vouch(1, 1))
 		s.awaitReady(0, 1)
-		s.on(1, "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
+		s.on(1, "auditor reset => done", "auditor get plan => v2 1", "auditor put plan 2 => accepted v3") // v2 is the floor
 	})
 }
 
@@ -108,6 +108,6 @@ func TestAMajorityServesAfterAPowerCutBesideAnEmptiedMemberAtANewAddress(t *test
 		s.must(s.vouch(0, 0))
 		s.must(s.vouch(1, 1))
 		s.awaitReady(0, 1, moved)
-		s.on(moved, "auditor get plan => v1 1")
+		s.on(moved, "auditor get plan => v2 1") // v2 is the floor
 	})
 }

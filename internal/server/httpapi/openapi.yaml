@@ -751,7 +751,7 @@ paths:
         "200":
           description: The word may lose reads and commits, so the cluster goes on in quarantine.
           content: {application/json: {schema: {type: object, properties: {quarantine: {type: boolean}}}}}
-        "204": {description: "The word loses nothing, if it is right."}
+        "204": {description: "The voters that have kept running have every commit."}
         default: *refusal
   /metrics:
     get:

@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,12 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"readgate"
 )
 
 // replicated lists the shapes in which a disk may be lost.
@@ -193,14 +197,52 @@ func TestAfterARebootAnOperatorCanStandInForANodeThatIsLate(t *testing.T) {
 		c.reboot()
 		c.start(nodes[1:]...)
 		c.waitsFor(nodes[1], nodes[0])
-		for _, i := range nodes[1:] {
-			c.await("the operator's word is taken", func() bool {
-				return exec.Command(program, "cluster", "vouch", fmt.Sprint(i), "--url", c.nodes[nodes[1]].URL).Run() == nil
-			})
+		c.mend = func(seen readgate.Position) {
+			for _, i := range nodes[1:] {
+				c.await("the operator's word is taken", func() bool {
+					return exec.Command(program, "cluster", "vouch", fmt.Sprint(i), "--url", c.nodes[nodes[1]].URL).Run() == nil
+				})
+			}
+			c.servesInQuarantine()
+			if kept := c.keptAtQuarantine(); seen == 0 || kept < seen {
+				c.t.Errorf("agents have seen position %d, and the cluster went on from %d", seen, kept)
+			}
+			c.start(nodes[0]) // which exits if it has a commit that the others lack
+			c.servesInQuarantine()
 		}
-		c.serves()
-		c.start(nodes[0])
 	})
+}
+
+// keptAtQuarantine returns the position from which a leader says that it began the first quarantine, or 0.
+func (c *trial) keptAtQuarantine() (kept readgate.Position) {
+	line := regexp.MustCompile(`putting every session in quarantine.*\bafter\W+(\d+)`)
+	for _, n := range c.nodes {
+		log, err := os.ReadFile(n.Dir + ".log")
+		must(c.t, err)
+		if match := line.FindSubmatch(log); match != nil {
+			var after readgate.Position
+			_, err = fmt.Sscan(string(match[1]), &after)
+			must(c.t, err)
+			kept = min(cmp.Or(kept, after), after)
+		}
+	}
+	return kept
+}
+
+// servesInQuarantine shows that the running nodes have the witnesses' commits, and take only those of a session that was reset.
+func (c *trial) servesInQuarantine() {
+	c.t.Helper()
+	c.awaitReady()
+	for _, node := range c.serving() {
+		for _, w := range c.witnesses {
+			fresh := w.findsItsCommit(c.cluster, node)
+			for _, session := range []string{"early", "late", fresh} {
+				c.expect(http.StatusGone, node, "PUT", w.path(session, fresh), fresh, "from any read")
+			}
+			c.expect(http.StatusNoContent, node, "DELETE", "/s/"+w.name+"."+fresh+"/v1/session", "", "")
+			c.expect(http.StatusOK, node, "PUT", w.path(fresh, fresh), "after", "from no read")
+		}
+	}
 }
 
 // corrupt damages each of a node's files that match.

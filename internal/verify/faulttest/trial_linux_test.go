@@ -2,7 +2,9 @@ package faulttest
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
 	"readgate/internal/verify/check"
+	"readgate/internal/verify/history"
 	"readgate/internal/verify/swarm"
 )
 
@@ -27,6 +31,9 @@ type trial struct {
 	gentle, impatient bool
 	// direct is set if no proxy stands before the nodes.
 	direct bool
+	// mend is set by faults whose remedy raises all versions, which a history cannot describe. It runs once the
+	// agents have finished, and must itself show that the cluster still has every position up to the one given.
+	mend func(seen readgate.Position)
 }
 
 // onEach runs faults on a new cluster of each shape, under load, and then holds
@@ -61,8 +68,9 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	finish := launch(t, agents)
 
 	c.serves()
-	faults(c)
-	c.recovers()
+	if faults(c); c.mend == nil {
+		c.recovers()
+	}
 
 	report := finish()
 	for name, g := range report.Groups {
@@ -71,8 +79,12 @@ func (c *trial) run(workload string, faults func(*trial)) {
 		}
 	}
 	lost := report.Total.Errors["lost"]
-	must(t, agents.ReadBack())
-	must(t, agents.Close())
+	if c.mend == nil {
+		must(t, agents.ReadBack())
+	}
+	if must(t, agents.Close()); c.mend != nil {
+		c.mend(highestSeen(t, record.Name()))
+	}
 	if c.impatient {
 		lost -= crossings(t, record.Name())
 	}
@@ -84,6 +96,21 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	if t.Log(found); !found.OK() || found.Accepted == 0 || found.Rejected == 0 {
 		t.Fail()
 	}
+}
+
+// highestSeen returns the highest position or version that a history's agents were told of.
+func highestSeen(t *testing.T, path string) (seen readgate.Position) {
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	ops, err := history.NewReader(file)
+	for op := (history.Op{}); err == nil; err = ops.Read(&op) {
+		seen = max(seen, op.Position, op.Version)
+	}
+	if !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
+	return seen
 }
 
 // launch runs the agents until the test ends, or until finish is called.
@@ -142,15 +169,22 @@ func newWitness(c *cluster, node int) witness {
 	return w
 }
 
-func (w witness) testify(c *cluster, node int) {
+// findsItsCommit reads the content in a new session, whose name it returns, and has the commit replayed.
+func (w witness) findsItsCommit(c *cluster, node int) (fresh string) {
 	c.t.Helper()
-	fresh := rand.Text()
+	fresh = rand.Text()
 	if a := c.expect(http.StatusOK, node, "GET", w.path(fresh, "plan"), "", ""); a.body != w.content {
 		c.t.Fatalf("node %d has other content than was written", node)
 	}
 	if a := c.expect(http.StatusOK, node, "PUT", w.path("writer", "plan"), "plan", w.content); a.header.Get("Shard-Version") != w.version {
 		c.t.Fatalf("node %d replays the commit at position %s as %s", node, w.version, a.body)
 	}
+	return fresh
+}
+
+func (w witness) testify(c *cluster, node int) {
+	c.t.Helper()
+	fresh := w.findsItsCommit(c, node)
 	c.expect(http.StatusConflict, node, "PUT", w.path("early", fresh), fresh, "from a stale read")
 	c.expect(http.StatusOK, node, "PUT", w.path("late", fresh), fresh, "from a current read")
 	if a := c.expect(http.StatusOK, node, "GET", "/s/"+w.name+".late/v1/session", "", ""); !strings.Contains(a.body, w.name+"/plan") {
