@@ -65,6 +65,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	p := x.fill(length)
 	if p == nil && len(x.body.bytes()) > limitBytes {
 		p = tooLarge(limitBytes)
+		x.forgetStream(p)
 	}
 	if p != nil {
 		x.req.MakeLast()
@@ -98,6 +99,9 @@ func (x *exchange) fill(n int) *api.Problem {
 		step := (len(body)/admission.StepBytes + 1) * admission.StepBytes
 		read, err := x.req.Read(body[len(body):min(n, cap(body), step)])
 		x.body.extend(read)
+		if x.change.earlier != nil && (len(body) < startBytes || !x.req.Unread()) {
+			x.noteStart(x.body.bytes())
+		}
 		if transfer != nil && len(body)+read == step {
 			transfer.Step()
 		}

@@ -7,7 +7,6 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
-	"readgate/internal/server/http1"
 	"readgate/internal/server/meaning"
 )
 
@@ -18,7 +17,8 @@ type change struct {
 	write       [1]readgate.Write // room for the writes of a PUT or DELETE
 	take        *api.JSONTake     // in place of the writes
 	committing  gateway.Committing
-	mayBeRepeat bool // see warnOfRepeat
+	mayBeRepeat bool        // see warnOfRepeat
+	earlier     *streamCopy // set only if a shard's content is streamed; see noteStream
 }
 
 // commitOne serves a PUT, POST, PATCH or DELETE of a shard.
@@ -87,21 +87,16 @@ func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *
 	if w.Content, p = x.readChecked(request, readgate.MaxShardBytes); p != nil {
 		return p
 	}
+	if !request.HasDigests() && !request.IsCompressed() {
+		if p = x.checkStart(w.Content); p != nil {
+			return p
+		}
+	}
 	if w.Doubts, p = request.CheckContent(w.Content); p != nil {
 		x.forgetStream(p)
 	}
 	return p
 }
-
-// noteStream comes before a shard's content is read. It reports whether that is empty, and may be so because a stream is used up.
-func (x *exchange) noteStream() (mayBeSpent bool) {
-	if x.req.Length == http1.Chunked {
-		x.server.spent.add(x.stream())
-	}
-	return x.req.Length == 0 && (new(meaning.Request{Header: x.req.Header}).HidesSpentStream() || x.server.spent.mayHave(x.stream()))
-}
-
-func (x *exchange) stream() stream { return stream{x.caller.Session, x.target.path} }
 
 // readJSON returns the body of a commit, which is JSON whatever its Content-Type says.
 func (x *exchange) readJSON(limit int) ([]byte, *api.Problem) {
@@ -186,13 +181,6 @@ func (x *exchange) beginAccepted(status int, position readgate.Position) {
 	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	if observed := x.caller.Outcome.Observed; observed != 0 {
 		x.answer.Set("Readgate-Observed", string(observed.Code()))
-	}
-}
-
-// forgetStream notes that a streamed body will not be sent again, if its client is about to get a final answer.
-func (x *exchange) forgetStream(p *api.Problem) {
-	if x.req.Length == http1.Chunked && (p == nil || !retryable(p.Status)) && !x.conn.HungUp() {
-		x.server.spent.remove(x.stream())
 	}
 }
 

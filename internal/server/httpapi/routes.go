@@ -41,7 +41,7 @@ func (x *exchange) route() *api.Problem {
 		p = x.takeNotice(p)
 	}
 	if p != nil && x.req.Length == http1.Chunked && x.event.Kind == KindCommit && retryable(p.Status) {
-		x.server.spent.add(x.stream())
+		x.useUpStream()
 	}
 	if p != nil {
 		x.challenge(p)

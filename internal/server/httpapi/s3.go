@@ -233,6 +233,11 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 	if len(body) == 0 && x.req.Length == http1.Chunked {
 		return meaning.SpentStream()
 	}
+	if !upload.HasDigests() && !upload.StatesLength() {
+		if p = x.checkStart(body); p != nil {
+			return p
+		}
+	}
 	if len(body) > admission.SmallBytes { // its checksums take long
 		x.GoAlone()
 		x.filing.noteWait(x)

@@ -237,3 +237,8 @@ func (r *Request) HidesSpentStream() bool {
 func SpentStream() *api.Problem {
 	return api.Problemf(api.BadRequest, `This request wrote nothing, because its body is empty, as when a retry sends a stream that is used up: send the content again from its start, or POST "content": "" to /v1/commits if it is meant to be empty.`)
 }
+
+// RestOfStream refuses a body that may be what was left of a stream when its upload broke off.
+func RestOfStream() *api.Problem {
+	return api.Problemf(api.BadRequest, "This request wrote nothing, because an earlier upload of the shard did not finish, and this body may be only the rest of its stream: send the content again from its start.")
+}

@@ -216,3 +216,6 @@ func Source(h *http1.Header) (path string, retyped bool, p *api.Problem) {
 	}
 	return "/" + source, bytes.EqualFold(h.Peek("X-Amz-Metadata-Directive"), []byte("REPLACE")), nil
 }
+
+// StatesLength reports whether the head says how long the content is, so that Content refuses a part of it.
+func (u *Upload) StatesLength() bool { return u.length != "" }
