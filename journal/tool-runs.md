@@ -41,6 +41,8 @@ None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a
 
 ## What is left
 
+The wrong accepts among these are [unshown-read-replaces](bugs/unshown-read-replaces.md) and [tool-run-misjudged](bugs/tool-run-misjudged.md).
+
 - After a rejection, a run that writes nothing, such as a dry run, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must. Only version 2 of the AWS CLI tells them apart.
 - With `--no-connection-pooling`, s3cmd's `sync` after a rejection sends what `ls --recursive` and then `put` do, on as many connections. Its `get --delete-after-fetch` sends what `get` and then `del` do. The two commands must pass.
 - After a rejection, a run whose only write is refused with no decision, at another node than it listed at, counts as one that writes nothing.

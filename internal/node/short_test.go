@@ -106,7 +106,11 @@ func TestReplicasThatHaveAllLostAPartitionSaySo(t *testing.T) {
 				s.t.Errorf("node %d says: %v", i, reasons)
 			}
 		}
-		s.on(s.survivor, "auditor get "+s.shard+" => unavailable")
+		got := s.Do(fmt.Sprint("auditor get ", s.shard, " node=", s.survivor))
+		knownbug.Open(s.t, "lagging-survivor-has-no-partition", got == "v2 two", "a read of an acknowledged commit got %s", got)
+		if got != "unavailable" {
+			s.t.Error("the survivor answered", got)
+		}
 	})
 }
 

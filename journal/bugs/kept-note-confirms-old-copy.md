@@ -11,7 +11,7 @@ The cluster served without 24 acknowledged commits. `42a5c23` waited for a vouch
 
 **Fix.** A node whose note has outlived its stop confirms no stop note beside an empty host.
 
-**The limit.** If B reboots too, the three look just like pods that have lost one volume, and the commits are lost. Both disks that had them are then gone, which is beyond the promise.
+**[The limit](old-copy-passes-on-its-note.md).** If B reboots too, the three look just like pods that have lost one volume, and the commits are lost. Both disks that had them are then gone, which is beyond the promise.
 `42a5c23` also lost them when C kept its key and lost only its data and its note.
 
 **Cost.** If all stop, one host is replaced and only one of the other two reboots, that one needs a vouch, as in `42a5c23`.

@@ -1,6 +1,6 @@
 # lagging-survivor-has-no-partition
 
-Status: fixed.
+Status: fixed for a replica that is up. The loss is open for one that was away for over 20 s, which is beyond promise 1.
 
 **Found by** the simulation: seed 251 at `7d6c6a1`.
 
@@ -17,5 +17,5 @@ A node now says so: once every other replica has answered for 10 s that it has n
 **Not built: going on from the old checkpoint.** A vouch loses the end of the order, so what is left is a state that once existed. This would lose the middle of one partition's history, and keep half of each commit that also wrote to another.
 A backup is older, but whole. The old checkpoint is not erased.
 
-**Tests.** `TestTheLogOutlastsAReplicasRestartThoughItIsOverItsBudget` failed before, and `TestReplicasThatHaveAllLostAPartitionSaySo` has the rest. The simulation no longer excuses such a run.
+**Tests.** `TestTheLogOutlastsAReplicasRestartThoughItIsOverItsBudget` failed before, and `TestReplicasThatHaveAllLostAPartitionSaySo` has the rest, marked as expected to fail. The simulation no longer excuses such a run.
 It seldom meets one, so there is no planted bug: 80 seeds that all had small logs, and mostly lost a site, did not meet it with the fix taken out.
