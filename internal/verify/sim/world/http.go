@@ -24,6 +24,8 @@ type request struct {
 	body           []byte
 	mcp            bool // the answer is a tool's result
 	s3             bool
+	chunked        bool
+	stream         stream
 
 	// upload is how long its last byte comes after its first. If it breaksOff, the last never does.
 	upload    time.Duration
@@ -57,6 +59,7 @@ func (r *request) encode(session string, last bool) []byte {
 	case r.body == nil:
 		return append(text, "\r\n"...)
 	case r.op.Kind == history.Commit && len(r.body) > 0 && chance(0.1):
+		r.chunked = true
 		return fmt.Appendf(text, "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(r.body), r.body)
 	}
 	return fmt.Appendf(text, "Content-Length: %d\r\n\r\n%s", len(r.body), r.body)
@@ -95,6 +98,10 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 	version, _ := strconv.ParseUint(response.Header.Get("Shard-Version"), 10, 64)
 	if op.Status = response.StatusCode; op.Kind <= history.Head {
 		op.Version = readgate.Position(version)
+	}
+	if r.stream.rightlyDoubted(op.Status, body) {
+		op.Code = "bad_request"
+		return a
 	}
 	if r.s3 {
 		body, a.glances = unwrapS3(op, version, body)
