@@ -146,8 +146,16 @@ func (h *heritage) addSure(k *commit, from *memory) {
 	for shard, questions := range from.parts {
 		for q, reads := range questions {
 			for _, r := range reads.closed {
-				if k.named.has(subjectAsked(shard, q)) && r.end < k.start && !from.partMayBeGone(r, k, nil) {
-					h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q, sure: true, shown: from.answerTo(r), version: r.version, page: r.page})
+				if !k.named.has(subjectAsked(shard, q)) || r.end >= k.start || from.partMayBeGone(r, k, nil) {
+					continue
+				}
+				page, replaced := r.page, false
+				if page != nil && page.follows {
+					page = new(*page)
+					page.position, replaced = from.followed(r, k)
+				}
+				if !replaced {
+					h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q, sure: true, shown: from.answerTo(r), version: r.version, page: page})
 				}
 			}
 		}

@@ -97,3 +97,29 @@ func TestAQuietFeedIsStaleOnlyIfTheRecordMayHaveLostIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkCopiesAReadOfTheFeedAsFarAsItHasMoved(t *testing.T) {
+	page := func(since, next readgate.Position) op {
+		o := list("ann", "d/")
+		o.Part, o.Version, o.Position = history.Question{Kind: history.Followed}, since, next
+		return o
+	}
+	fork := put("kid", 0)
+	fork.Kind, fork.Handoff = history.Copy, &history.Handoff{From: "ann", All: true}
+	for name, c := range map[string]struct {
+		between []op
+		fine    bool
+	}{
+		"no page":              {between: []op{fork}},
+		"the next":             {[]op{page(0, 2), fork}, true},
+		"one that stops short": {between: []op{page(0, 1).more(), fork}},
+		"one with a gap":       {between: []op{page(1, 2), fork}},
+		"one after the fork":   {between: []op{fork, page(0, 2)}},
+	} {
+		script := append(append([]op{page(0, 0), put("bob", 1, "d/a"), put("bob", 2, "d/b")}, c.between...), put("kid", 3, "y"))
+		report := check.Ops(history.Header{}, schedule(script), check.Options{Strict: true, KeepsRecord: true})
+		if report.OK() != c.fine || !c.fine && report.Found[check.StaleAccepted] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
