@@ -17,8 +17,35 @@ import (
 	"readgate/internal/server/operator"
 )
 
+// A readStep is the request for how a commit's reads differ from those of the one before, and the number of writes before that commit.
+type readStep struct {
+	path string
+	at   int
+}
+
 // outsideSources returns the shards that the session had read when it wrote some holders, and that may have lost text for good.
-func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardRevert) ([]*shardRevert, error) {
+func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardRevert) (sources []*shardRevert, err error) {
+	if r.read == nil { // a later call has no new holder, and what a commit had read never changes
+		if r.read, err = r.readBefore(ctx, holders); err != nil {
+			return nil, err
+		}
+	}
+	for _, s := range r.read.shards {
+		s.displaced = slices.Clone(s.displaced)
+		sources = append(sources, &s)
+	}
+	err = inParallel(ctx, sources, func(ctx context.Context, s *shardRevert) error { return r.trace(ctx, s, r.read.sessions) })
+	return inState(sources, leftStates...), err
+}
+
+// pastReads are the shards that some commits had read, and the sessions that made those.
+type pastReads struct {
+	shards   []shardRevert
+	sessions map[string]bool
+}
+
+// readBefore returns those of the commits that wrote some holders.
+func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) (*pastReads, error) {
 	writers := map[readgate.Position][]*shardRevert{}
 	for _, s := range holders {
 		for _, position := range s.made {
@@ -29,23 +56,36 @@ func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardReve
 	for _, s := range r.shards {
 		own[s.first.Shard] = s
 	}
+	// written has the holders of each commit in turn, so a source's readers are a stretch of it.
+	var written []*shardRevert
+	var steps []readStep
+	var besides string // a commit mostly has the reads of the one before
+	for _, position := range slices.Sorted(maps.Keys(writers)) {
+		steps = append(steps, readStep{fmt.Sprint(operator.CommitPath, "?position=", position, besides), len(written)})
+		written, besides = append(written, writers[position]...), fmt.Sprint("&besides=", position)
+	}
+	firstRead, lastRead, ended := map[string]int{}, map[string]int{}, map[string]int{}
 	var mu sync.Mutex
 	read, sessions := map[string]*shardRevert{}, map[string]bool{}
-	err := inParallel(ctx, slices.Collect(maps.Keys(writers)), func(ctx context.Context, position readgate.Position) error {
+	err := inParallel(ctx, steps, func(ctx context.Context, step readStep) error {
 		var grounds operator.Grounds
-		err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", position), &grounds)
+		err := r.nodes.call(ctx, http.MethodGet, step.path, &grounds)
 		mu.Lock()
 		defer mu.Unlock()
 		sessions[grounds.Session] = true
+		for _, name := range grounds.Ended {
+			ended[name] = max(ended[name], step.at)
+		}
 		for _, input := range grounds.Reads {
 			if input.Listing || input.Read == 0 {
 				continue
 			}
 			if read[input.Name] == nil {
 				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}, inside: own[input.Name]}
+				firstRead[input.Name] = step.at
 			}
-			source := read[input.Name]
-			if source.readers = append(source.readers, writers[position]...); !slices.Contains(source.displaced, input.Read) {
+			firstRead[input.Name], lastRead[input.Name] = min(firstRead[input.Name], step.at), max(lastRead[input.Name], step.at)
+			if source := read[input.Name]; !slices.Contains(source.displaced, input.Read) {
 				source.displaced = append(source.displaced, input.Read)
 			}
 		}
@@ -54,12 +94,15 @@ func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardReve
 	if err != nil {
 		return nil, err
 	}
-	var sources []*shardRevert
+	var sources []shardRevert
 	for _, name := range slices.Sorted(maps.Keys(read)) {
-		sources = append(sources, read[name])
+		if ended[name] <= lastRead[name] {
+			ended[name] = len(written)
+		}
+		read[name].readers = written[firstRead[name]:ended[name]]
+		sources = append(sources, *read[name])
 	}
-	err = inParallel(ctx, sources, func(ctx context.Context, s *shardRevert) error { return r.trace(ctx, s, sessions) })
-	return inState(sources, leftStates...), err
+	return &pastReads{sources, sessions}, nil
 }
 
 // trace keeps those versions of a shard that was read which it no longer has, with any that one of some sessions replaced.

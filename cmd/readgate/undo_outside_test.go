@@ -3,8 +3,12 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -107,4 +111,33 @@ func TestAShardIsNoSourceOfItsOwnText(t *testing.T) {
 	act(t, "rogue", "PUT", "flag", "idle")
 	typeIn(t, "", "Reverted 1 shard", "revert", "--session", "rogue", "--since", busy)
 	expectShards(t, map[string]string{"flag": "busy"})
+}
+
+func TestARevertCostsCommitsPlusReads(t *testing.T) {
+	const reads, commits = 60, 60
+	serveInMemory(t, nil)
+	for i := range reads {
+		act(t, "ann", "PUT", fmt.Sprint("docs/", i), "A text.")
+		ask(http.MethodGet, fmt.Sprint(os.Getenv("READGATE_URL"), "/s/rogue/v1/shards/docs/", i), "")
+	}
+	for i := range commits {
+		act(t, "rogue", "PUT", "progress", fmt.Sprint("step ", i, " is done"))
+	}
+	target, err := url.Parse(os.Getenv("READGATE_URL"))
+	must(t, err)
+	var sent atomic.Int64
+	front := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) },
+		ModifyResponse: func(answer *http.Response) error {
+			whole, err := httputil.DumpResponse(answer, true)
+			sent.Add(int64(strings.Count(string(whole), `"docs/`)))
+			return err
+		},
+	})
+	defer front.Close()
+	t.Setenv("READGATE_URL", front.URL)
+	typeIn(t, "", "Reverted 1 shard", revertRogue...)
+	if got := sent.Load(); got < reads || got > 10*reads {
+		t.Errorf("the node named %d shards %d times", reads, got)
+	}
 }

@@ -31,6 +31,7 @@ type sessionRevert struct {
 	joint  []jointCommit
 	// outside are sources of text that the revert does not cover.
 	outside []*shardRevert
+	read    *pastReads
 }
 
 // A shardRevert is what the session has done to one shard, and what becomes of that.

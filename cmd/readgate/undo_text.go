@@ -47,7 +47,7 @@ func link(sources, holders []*shardRevert) {
 		if index.Add(source, source.lost); source.lostUnknown && source.readers == nil {
 			source.movedTo = append(source.movedTo, created...)
 		} else if source.lostUnknown && source.State == operator.UndoGone {
-			source.movedTo = slices.DeleteFunc(source.readers, func(s *shardRevert) bool { return s.target() != 0 || s == source.inside })
+			source.movedTo = slices.DeleteFunc(slices.Clone(source.readers), func(s *shardRevert) bool { return s.target() != 0 || s == source.inside })
 		}
 	}
 	paired := map[*shardRevert]int{}

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -19,10 +21,11 @@ type Grounds struct {
 	// Omitted counts the reads for which the record had no room. If Unknown is set, there may have been any others.
 	Omitted int  `json:"omitted_reads,omitzero"`
 	Unknown bool `json:"reads_unknown,omitzero"`
+	// If the query has besides, the reads of that commit are left out, and Ended are the shards which only that one had read.
+	Ended []string `json:"ended_reads,omitzero"`
 }
 
-func (o *routes) grounds(r *http.Request) (any, error) {
-	ctx, text := r.Context(), r.URL.Query().Get("position")
+func (o *routes) commitAt(ctx context.Context, text string) (*record.Commit, error) {
 	number, err := strconv.ParseUint(text, 10, 53)
 	if err != nil || number == 0 {
 		return nil, api.Problemf(api.BadRequest, "%.40q is not a commit's position: take one from readgate changes, or a version from readgate history.", text)
@@ -43,13 +46,52 @@ func (o *routes) grounds(r *http.Request) (any, error) {
 		}
 		return nil, api.Problemf(api.NotFound, "No accepted commit has position %d: take one from readgate changes, or a version from readgate history.", position)
 	}
+	return c, nil
+}
+
+func (o *routes) grounds(r *http.Request) (any, error) {
+	ctx, query := r.Context(), r.URL.Query()
+	c, err := o.commitAt(ctx, query.Get("position"))
+	if err != nil {
+		return nil, err
+	}
 	grounds := Grounds{Commit: commitOf(c), Reads: []Read{}, Unknown: true}
 	if c.ReadSet == nil {
 		return grounds, nil
 	}
+	if query.Has("besides") {
+		other, err := o.commitAt(ctx, query.Get("besides"))
+		if err != nil {
+			return nil, err
+		} else if other.ReadSet != nil {
+			c.ReadSet = new(*c.ReadSet)
+			c.ReadSet.Reads, grounds.Ended = readsBesides(c.ReadSet.Reads, other.ReadSet.Reads)
+		}
+	}
 	inputs, err := o.Inputs(ctx, c)
 	grounds.Reads, grounds.Omitted, grounds.Unknown = readsOf(inputs), c.ReadSet.Omitted, c.ReadSet.Unknown
 	return grounds, err
+}
+
+// readsBesides returns the reads that are not among some others, and the shards that only those are of. Both are in a read set's order.
+func readsBesides(reads, others []record.Read) (fresh []record.Read, ended []string) {
+	lacked := map[string]bool{}
+	for rest := reads; len(rest)+len(others) > 0; {
+		switch {
+		case len(rest) > 0 && len(others) > 0 && rest[0].Read == others[0].Read:
+			rest, others = rest[1:], others[1:]
+		case len(others) == 0 || len(rest) > 0 && rest[0].Compare(others[0].Subject) <= 0:
+			fresh, rest = append(fresh, rest[0]), rest[1:]
+		case others[0].Listing:
+			others = others[1:]
+		default:
+			lacked[others[0].Name], others = true, others[1:]
+		}
+	}
+	for _, read := range reads {
+		delete(lacked, read.Name) // it has another version or part
+	}
+	return fresh, slices.Sorted(maps.Keys(lacked))
 }
 
 func readsOf(inputs []readgate.Stale) []Read {
