@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -99,19 +100,35 @@ func (f folder) list(_ context.Context, dir, after string) iter.Seq2[Object, err
 
 // each visits some of a directory's files in order, for as long as visit returns true.
 func (f folder) each(dir string, wanted func(name string) bool, visit func(fs.FileInfo) bool) error {
-	entries, err := os.ReadDir(f.path(dir))
+	names, err := f.names(dir, wanted)
 	if err != nil {
 		return unlessMissing(err)
 	}
-	for _, entry := range entries {
-		if !wanted(entry.Name()) {
-			continue
-		}
-		if info, err := entry.Info(); unlessMissing(err) != nil || err == nil && !visit(info) {
+	slices.Sort(names)
+	for _, name := range names {
+		if info, err := os.Lstat(f.path(dir + "/" + name)); unlessMissing(err) != nil || err == nil && !visit(info) {
 			return err
 		}
 	}
 	return nil
+}
+
+// names returns some of a directory's, in no order. It keeps no others, since mostly a few are wanted of very many.
+func (f folder) names(dir string, wanted func(name string) bool) (names []string, err error) {
+	file, err := os.Open(f.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for {
+		some, err := file.Readdirnames(1024)
+		if errors.Is(err, io.EOF) {
+			return names, nil
+		} else if err != nil {
+			return nil, err
+		}
+		names = append(names, slices.DeleteFunc(some, func(name string) bool { return !wanted(name) })...)
+	}
 }
 
 func (f folder) remove(_ context.Context, name string) error {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -161,5 +162,27 @@ func TestABadAddressIsRefusedWithItsCause(t *testing.T) {
 		if _, err := objects.At(address); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hush") {
 			t.Errorf("%q gave %v, want %q", address, err, want)
 		}
+	}
+}
+
+func TestAListOfAFoldersEndKeepsNothingOfTheOtherFiles(t *testing.T) {
+	const files = 2000
+	dir := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(dir, "d"), 0o700))
+	for i := range files {
+		must(t, os.WriteFile(filepath.Join(dir, "d", strconv.Itoa(1000+i)), nil, 0o600))
+	}
+	store, err := objects.At(dir)
+	must(t, err)
+	var got []string
+	allocations := testing.AllocsPerRun(5, func() {
+		got = nil
+		for o, err := range store.List(t.Context(), "d", "2996") {
+			must(t, err)
+			got = append(got, o.Name)
+		}
+	})
+	if !slices.Equal(got, []string{"d/2997", "d/2998", "d/2999"}) || allocations > 1.5*files { // one is for each name
+		t.Errorf("it listed %v with %v allocations", got, allocations)
 	}
 }
