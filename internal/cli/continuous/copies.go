@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,12 @@ import (
 //
 //  1. A follower starts only if its cluster proves that the place's end is in its past.
 //  2. It lists the place after each segment, and takes that back unless its cluster proves the same of what others have stored.
-//     Of two that store at once, at least one sees the other.
+//     Of two that store at once, at least one sees the other. In case both do, the earlier waits for the later to give way.
 //  3. It stores a base only once such a segment has reached the base's position.
 
 var (
 	errForked   = errors.New("it has commits that this cluster never made, so one of two clusters is a copy of the other's disks: give each a place of its own")
-	errUnproved = errors.New("this cluster cannot show that it is the one whose commits are there, since it has had a vouch or its record no longer reaches them")
+	errUnproved = errors.New("this cluster cannot show that it is the one whose commits are there, since it has had a vouch, or its record no longer reaches them, or version 7 has left no commit there to compare")
 )
 
 func unproved(end readgate.Position) error {
@@ -59,7 +60,7 @@ func (f *follower) prove(ctx context.Context, which piece) (next operator.Segmen
 	return next, err
 }
 
-// proveLast is prove for the last of some objects that does not give damage. It returns no piece if all do.
+// proveLast is prove for the last of some objects that does not give damage. It returns that one, or no piece if all do.
 func (f *follower) proveLast(ctx context.Context, objects []piece) (piece, operator.SegmentQuery, error) {
 	for _, which := range slices.Backward(objects) {
 		if next, err := f.prove(ctx, which); !isDamage(err) {
@@ -102,26 +103,44 @@ type claim struct {
 	contested bool
 }
 
-// checkOthers fails unless what other followers have stored is in the cluster's past.
-func (t *tail) checkOthers(ctx context.Context) error {
+// checkOthers fails unless what other followers have stored is in the cluster's past. With a refusal, it returns the segment that is not.
+func (t *tail) checkOthers(ctx context.Context) (rival piece, err error) {
 	c := &t.claim
 	var others []piece
-	err := t.Place.each(ctx, segmentsDir, c.listed, func(s piece) bool {
+	err = t.Place.each(ctx, segmentsDir, c.listed, func(s piece) bool {
 		if (s.lineage == t.lineage || c.contested) && !slices.ContainsFunc(c.own, func(own piece) bool { return own.lineage == s.lineage && byName(own, s) == 0 }) {
 			others = append(others, s)
 		}
 		return true
 	})
 	if err == nil {
-		_, _, err = t.proveLast(ctx, others)
+		rival, _, err = t.proveLast(ctx, others)
 	}
-	return err
+	return rival, err
+}
+
+// giveWayWithin is how long another cluster's follower gets to take its segment back.
+const giveWayWithin = 4 * time.Second
+
+// outlastOthers is checkOthers, but waits for a rival to go if it is dated after the segment that has just been stored.
+func (t *tail) outlastOthers(ctx context.Context, stored piece) error {
+	rival, refusal := t.checkOthers(ctx)
+	if !isRefusal(refusal) || cmp.Or(stored.Time.Compare(rival.Time), cmp.Compare(stored.name(), rival.name())) > 0 {
+		return refusal
+	}
+	t.locked(func() { t.unclaimed = true })
+	for began := time.Now(); time.Since(began) < giveWayWithin && wait.For(ctx, retryAfter); {
+		if last, err := t.checkOthers(ctx); err == nil || isRefusal(err) && last.Position > rival.Position { // it has gone, or gone on
+			return err
+		}
+	}
+	return refusal
 }
 
 // checkClaim is called when a segment has been stored. It fails if another cluster has stored one too.
 func (t *tail) checkClaim(ctx context.Context, stored piece) error {
 	t.claim.own = append(t.claim.own, stored)
-	err := t.checkOthers(ctx)
+	err := t.outlastOthers(ctx, stored)
 	t.locked(func() { t.unclaimed = err != nil })
 	switch {
 	case isRefusal(err):

@@ -32,9 +32,10 @@ type past struct {
 	skew    time.Duration // of the clock that dates the objects
 	commits []commit
 	states  []map[string]archive.Shard // by half the position
-	// settings go in the next object, and more in its span.
+	// settings and since go in the next object, and more in its span.
 	settings cluster.Choices
 	more     bool
+	since    int64
 }
 
 const pastLineage, pastEnd = 7, 80
@@ -51,7 +52,7 @@ func newPast(t *testing.T, seed uint64) *past {
 	must(t, err)
 	packer, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	must(t, err)
-	p, rng := &past{place, t, packer, 0, nil, []map[string]archive.Shard{{}}, cluster.Choices{}, false}, rand.New(rand.NewPCG(seed, 0))
+	p, rng := &past{place, t, packer, 0, nil, []map[string]archive.Shard{{}}, cluster.Choices{}, false, 0}, rand.New(rand.NewPCG(seed, 0))
 	versions := map[string]readgate.Position{}
 	for position := readgate.Position(2); position <= pastEnd; position += 2 {
 		c := commit{Commit: archive.Commit{Position: position, WallMillis: int64(position) * 1000, Key: readgate.ID{byte(position)}}}
@@ -84,7 +85,7 @@ func (p *past) store(dir string, span *archive.Span, position readgate.Position,
 		which.after = span.After
 	}
 	var plain bytes.Buffer
-	out := archive.NewWriter(&plain, archive.Header{ID: pastLineage, Position: position, Partitions: 1, Settings: p.settings, Span: span})
+	out := archive.NewWriter(&plain, archive.Header{ID: pastLineage, Position: position, Partitions: 1, Settings: p.settings, SettingsSince: p.since, Span: span})
 	for _, r := range records {
 		must(p.t, out.Write(r))
 	}
@@ -244,7 +245,11 @@ func TestWhereTheBackupCannotSayTheRestoreEnforcesAndSaysSo(t *testing.T) {
 	p.segment(20, 40)
 	p.more = false
 	p.segment(40, 60)
-	p.segment(60, 80)
+	p.segment(60, 74)
+	p.since = 1 // this one is of version 8, and leaves no doubt
+	p.segment(74, 80)
+	p.since = 0
+	p.base(78)
 	for position, want := range map[readgate.Position]string{
 		10: "--observe=false --read-scope=commit --turns=true",
 		14: "--observe=false --read-scope=commit --turns=true",
@@ -252,11 +257,14 @@ func TestWhereTheBackupCannotSayTheRestoreEnforcesAndSaysSo(t *testing.T) {
 		40: "--observe=false --read-scope=session --turns=true",
 		50: "--observe=false --read-scope=session --turns=true",
 		70: "--observe=false --read-scope=session --turns=false",
-		80: "--observe=false --read-scope=session --turns=false",
+		74: "--observe=false --read-scope=session --turns=false",
+		76: "--observe=true --read-scope=session --turns=false",
+		78: "--observe=true --read-scope=session --turns=false",
+		80: "--observe=true --read-scope=session --turns=false",
 	} {
 		got, err := p.Verify(t.Context(), Moment{Position: position}, transfer.Unseen{})
 		said := strings.Contains(fmt.Sprint(got.Doubts), want)
-		if err != nil || strings.Join(got.Settings.Flags(), " ") != want || !said {
+		if err != nil || strings.Join(got.Settings.Flags(), " ") != want || position <= 74 && !said || position > 74 && len(got.Doubts) > 0 {
 			t.Errorf("position %d has %v, with %q, %v; want %s", position, got.Settings, got.Doubts, err, want)
 		}
 	}

@@ -178,7 +178,7 @@ func (t *tail) fetch(ctx context.Context) (header archive.Header, records int, e
 func (t *tail) skip(ctx context.Context, cause error) error {
 	_, now, err := t.survey(ctx)
 	if err == nil {
-		err = t.checkOthers(ctx)
+		_, err = t.checkOthers(ctx)
 	}
 	if err != nil {
 		return err

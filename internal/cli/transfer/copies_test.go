@@ -47,7 +47,7 @@ func addRival(t *testing.T, place *continuous.Place) {
 func wantRefusedAsACopy(t *testing.T, ended <-chan error) {
 	t.Helper()
 	eventually(t, "the follower's end", func() bool { return len(ended) > 0 })
-	if err := <-ended; err == nil || !strings.Contains(err.Error(), "a copy") {
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "commits that this cluster never made") {
 		t.Errorf("the follower ended with %v", err)
 	}
 }
@@ -81,15 +81,23 @@ func TestOfTwoCopiesThatStartAtOnceTheSecondToStoreChangesNothing(t *testing.T) 
 
 func TestACopyThatHasHadAVouchIsRefusedAPlaceThatItsOriginalStillUses(t *testing.T) {
 	s, place := vouchedCopy(t)
-	// With this interval it waits a minute for a sign of the original.
 	cfg := s.follower(place, time.Nanosecond)
-	cfg.Interval = 4 * time.Second
-	before := len(files(place, "*"))
-	ended, _ := s.start(cfg)
-	instant()
-	addRival(t, place)
-	wantRefusedAsACopy(t, ended)
-	equal(t, "the number of files", len(files(place, "*")), before+1)
+	cfg.ContinueAfter = s.wantUnproved(cfg) // so only the rival keeps it out
+	var before atomic.Value
+	place.Store = faultyStore{Store: place.Store, opening: func(context.Context, string) error {
+		if before.Load() == nil { // the follower has found the place's end
+			addRival(t, place)
+			before.Store(fmt.Sprint(files(place, "*")))
+		}
+		return nil
+	}}
+	base := newest(place, "bases")
+	ended, stop := s.start(cfg)
+	eventually(t, "a refusal or a base", func() bool { return len(ended) > 0 || newest(place, "bases") != base })
+	_, advice, _ := strings.Cut(fmt.Sprint(stop()), "--continue-after ")
+	equal(t, "the end that the refusal names", advice, fmt.Sprint(cfg.ContinueAfter+1))
+	equal(t, "the place's files", fmt.Sprint(files(place, "*")), fmt.Sprint(before.Load()))
+	equal(t, "the end that the next start names", s.wantUnproved(cfg), cfg.ContinueAfter+1)
 }
 
 // vouchedCopy returns a cluster that has gone on from one disk of another, and that other's place.
@@ -266,5 +274,79 @@ func TestAFollowerStartsThoughAnotherStoresWhileItLists(t *testing.T) {
 	eventually(t, "a segment of the second follower's", func() bool { return len(ended) > 0 || len(files(place, "*")) > before })
 	if len(ended) > 0 {
 		t.Fatal(<-ended)
+	}
+}
+
+// A meetingStore has two followers both store their first segment, and both open the other's, before either goes on.
+type meetingStore struct {
+	objects.Store
+	ready, stored, opened func()
+}
+
+func (s meetingStore) Put(ctx context.Context, name string, content []byte) (objects.Object, error) {
+	s.ready()
+	defer s.stored()
+	return s.Store.Put(ctx, name, content)
+}
+
+func (s meetingStore) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	defer s.opened()
+	return s.Store.Open(ctx, name)
+}
+
+func TestOfTwoCopiesThatSeeEachOtherOneKeepsThePlace(t *testing.T) {
+	original, place := newSite(t, nodetest.Options{}), newPlace(t)
+	original.follow(newPlace(t), time.Hour)()
+	sites := []*site{original, original.copied(nodetest.Options{})}
+	var meetings [3]sync.WaitGroup
+	meet := func(i int) func() {
+		meetings[i].Add(1)
+		return sync.OnceFunc(func() {
+			meetings[i].Done()
+			meetings[i].Wait()
+		})
+	}
+	var followers []continuous.Config
+	left, leave := context.WithCancel(t.Context())
+	defer leave()
+	for i, s := range sites {
+		for range 1 + 20*i { // so that their segments' names differ
+			s.note("plan", fmt.Sprint(instant()))
+		}
+		var met atomic.Bool
+		opened := meet(2)
+		store := slowlyListed{meetingStore{place.Store, meet(0), meet(1), func() { opened(); met.Store(true) }}, func() {
+			if met.Load() { // however slowly the other gives way
+				<-left.Done()
+			}
+		}}
+		followers = append(followers, s.follower(&continuous.Place{Name: place.Name, Store: store}, time.Hour))
+	}
+	first, stopFirst := sites[0].start(followers[0])
+	second, stopSecond := sites[1].start(followers[1])
+	eventually(t, "a follower's end", func() bool { return len(first)+len(second) > 0 })
+	leave()
+	keeper, stop, kept, refused := sites[0], stopFirst, first, second
+	if len(first) > 0 {
+		keeper, stop, kept, refused = sites[1], stopSecond, second, first
+	}
+	wantRefusedAsACopy(t, refused)
+	eventually(t, "a refusal or a base", func() bool { return len(kept) > 0 || len(files(place, "bases")) > 0 })
+	must(t, stop())
+	keeper.wantLatest(place)
+}
+
+func TestALoneBaseOfVersion7IsRefusedForItsOwnReason(t *testing.T) {
+	s, place := newSite(t, nodetest.Options{}), newPlace(t)
+	s.follow(place, time.Hour)()
+	must(t, os.RemoveAll(filepath.Join(place.Name, "segments")))
+	base := newest(place, "bases")
+	fields := strings.Split(filepath.Base(base), "-")
+	fields[2] = "20200101T000000.000Z" // a name that the cluster does not remember
+	must(t, os.Rename(base, filepath.Join(filepath.Dir(base), strings.Join(fields, "-"))))
+	cfg := s.follower(place, time.Hour)
+	s.wantUnproved(cfg)
+	if err := continuous.Follow(t.Context(), cfg); !strings.Contains(fmt.Sprint(err), "version 7 has left no commit") {
+		t.Errorf("the follower ended with %v", err)
 	}
 }
