@@ -8,7 +8,7 @@ Status: fixed. The refusal stays, and gives its reason.
 
 **Cause.** A base names no last commit, and version 7 has the cluster remember no object. So there is nothing to compare.
 
-**Fix.** The error, the manual and the changelog name this case.
+**Fix.** The error names this case.
 
 **What lost.** To let it in would also let in a copy that parted before the base and has since passed its position. We did not build comparing the base's content with the cluster's history.
 

@@ -1,6 +1,6 @@
-# folder-listed-every-second
+# folder-sorted-every-second
 
-Status: fixed as far as the sorting goes. The list itself stays, as the cost of [refused-copy-leaves-its-base](refused-copy-leaves-its-base.md).
+Status: fixed.
 
 **Found by** the independent test of the fixes to backups and to undo, by a model.
 
@@ -12,6 +12,6 @@ Status: fixed as far as the sorting goes. The list itself stays, as the cost of 
 
 **What lost.** We did not build listing less often. A follower would then store and report several segments before it saw a copy's.
 
-**Cost.** A directory cannot be read from a name onward, so each list still reads all names.
+**Cost.** A directory cannot be read from a name onward, so each list still reads all names. That is still over twice what version 7 uses, and stays as the cost of [refused-copy-leaves-its-base](refused-copy-leaves-its-base.md).
 
 **Test.** `TestAListOfAFoldersEndKeepsNothingOfTheOtherFiles` in `internal/storage/objects` failed before.
