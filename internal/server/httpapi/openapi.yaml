@@ -708,6 +708,8 @@ paths:
       operationId: changeSettings
       tags: *operators
       summary: Change settings that hold for the whole cluster, such as read-scope.
+      parameters:
+        - {name: agents-have-stopped, in: query, schema: {type: boolean}, description: "Your word that no agent is running whose session would get another name. Without it, a change that can rename sessions gets 412."}
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses:
         "200": {description: The settings before and after., content: {application/json: {schema: {type: object}}}}
