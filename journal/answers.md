@@ -3,7 +3,7 @@
 ## The problem
 
 Rule 1 says that every answer which reveals a shard is a read. The manual excepted three kinds: `unread_target`, a 412 or a 422, and what a page of the feed does not show.
-Testers made [a stale plan](bugs/refusal-is-no-read.md) and [two claims of one task](bugs/quiet-feed-is-no-read.md) out of those. So we went through every answer that an agent can get.
+Independent tests, by models, made [a stale plan](bugs/refusal-is-no-read.md) and [two claims of one task](bugs/quiet-feed-is-no-read.md) out of those. So we went through every answer that an agent can get.
 The condition was that an agent which does as an answer asks needs no more attempts than before.
 
 ## The list

@@ -20,7 +20,7 @@ Old segments are read again sixteen at a time between new ones, so that this rai
 ## Limits
 A deleted or rewritten object passes for up to 15 s, and silent rot for up to 6 hours. Reading back tests each object's checksums, and not that deltas lead from one to the next: `restore --verify` does that.
 
-## A lead that was wrong
+## A suspicion that was wrong
 The review suspected that the tail gets 503 for ever once every copy of a version is damaged. We built a rule that took a base, and left a gap, after long failure (9c350f09), and tested it with a proxy.
 Then we damaged the real blob on one and on three nodes of d6ae0848. As soon as the shard had been written again the cluster answered 410, and the follower mended the gap within 3 s.
 Until then no base can be had either, and the age grows. So the rule gained nothing, and we took it out.

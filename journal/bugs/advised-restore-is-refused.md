@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of the fixes to backups, by a model. Its script was lost, so the test below was written from its description.
+**Found by** the independent test of the fixes to backups, by a model. The test below was written from its description, and the original case was not run again.
 
 **How it showed.** A restore met a damaged segment, and advised `--position` with the last moment before it. The cluster refused that, since it had part of a later one.
 

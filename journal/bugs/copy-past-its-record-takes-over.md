@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of the fixes to backups, by a model. Its script was lost, so the test below was written from its description.
+**Found by** the independent test of the fixes to backups, by a model. The test below was written from its description, and the original case was not run again.
 
 **How it showed.** A copy of a cluster ran until its record no longer reached the end of its original's place. Its follower was then let in, reported a gap, and stored a base.
 

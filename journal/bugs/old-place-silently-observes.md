@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of the fixes to backups, by a model. Its script was lost, so the test below was written from its description.
+**Found by** the independent test of the fixes to backups, by a model. The test below was written from its description, and the original case was not run again.
 
 **How it showed.** A restore of a place of d6ae0848, to its latest moment, a base or the end of a segment, brought observe mode back without a word.
 

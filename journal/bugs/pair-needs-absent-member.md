@@ -25,7 +25,7 @@ A and B have the same disks in both, no notes, and hear the same. Only one disk 
 This holds for any D from which B can go on with C. No delay or handshake helps, since A is gone and B's disk is all that could record one. Either C cannot stand in after a clean stop, or this wait stays.
 
 We kept the stand-in. Without it, two ordinary events stop a sound majority: a member's long absence, and an eviction. The wait needs those two and a power cut, in a time when the cluster is down anyway and A is being brought back. A vouch ends it with no loss.
-Giving the vote back only to a C that answers during the stop, or that had itself stopped cleanly, would end the wait in the script that showed this. But C could then not stand in if it returned a second later, or after a crash.
+Giving the vote back only to a C that answers during the stop, or that had itself stopped cleanly, would end the wait in the case that showed this. But C could then not stand in if it returned a second later, or after a crash.
 
 **An attempt that failed.** At first only the leader changed. A was then ready a few milliseconds too early in about one run of twenty: the map that takes in its new process can commit before the leader has seen the log move, which it waits for before it drops a voter.
 

@@ -10,7 +10,7 @@ Status: fixed.
 But a part's read outlasts every write that leaves the part alone.
 
 **Fix.** Such a read is compared with its part's answer in the version that the write made. It rejects the commit only if they differ, which is when an arrival just after that write would have been rejected.
-The script's rejections went from 384 of 4,000 to none.
+In the case that showed it, rejections went from 384 of 4,000 to none.
 
 **Siblings.**
 - A wrong accept: an `old` that is the whole part was compared only with the answer at the span's start. It is now compared with each answer that the session's writes in the span made, too.

@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** A presigned URL that has a token in it gets 403, with a message that says so. Its sibling was an endpoint with `/t/TOKEN`, which is refused too.
 The expiry is now checked for every presigned URL, also where no token is required and where its sender has one.
 
-**Not taken.** Checking the signature as well would have made the script pass. But the token can be read from the URL, and sent as a Bearer token.
+**Not taken.** Checking the signature as well would have refused the expired URL. But the token can be read from the URL, and sent as a Bearer token.
 No node can keep a client from making such a URL. What it can do is fail at the first trial, before anybody relies on one.
 
 **Cost.** A token that came back in a restore cannot presign. A new one can.

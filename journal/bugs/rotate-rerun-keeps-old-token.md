@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of rights, by a model, as a lead from reading `retireToken`. The independent test of clients and connectors, by a model, showed it on real processes.
+**Found by** the independent test of rights, by a model, which suspected it from reading `retireToken`. The independent test of clients and connectors, by a model, showed it on real processes.
 
 **How it showed.** A rotation failed in its second step, and was run again with `--token-file` naming a node's own `admin.token`. It reported success. The old token was never retired, and had every right at a node whose file was put back.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of the fixes to backups, by a model. Its script was lost, so the test below was written from its description.
+**Found by** the independent test of the fixes to backups, by a model. The test below was written from its description, and the original case was not run again.
 
 **How it showed.** Two runs of a restore began before either had loaded anything, and the second's clock was behind. Both got one floor, so both could load and open.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of the fixes to backups, by a model. Its script was lost, so the test below was written from its description.
+**Found by** the independent test of the fixes to backups, by a model. The test below was written from its description, and the original case was not run again.
 
 **How it showed.** The follower of a copy that had had a vouch took the place of a live original, whose follower had a longer `--interval`.
 
