@@ -60,7 +60,7 @@ Where the code falls short, the promise stays, and the shortfall is in [the know
 | XO2 | The StatefulSet waits for `/readyz`; it waits for `/servez`. | The second. After a start that waits for the node to catch up. **From then on it is weaker**: it passes a node that is behind, and it always passes a nearly full disk (`exchange.serving`). | The monitoring page defines it. The difference is a known issue. |
 | XO3 | `/routez` is 200 if a node can serve; some that serve give 503. | `exchange.routable` first asks whether the node is spared, which is no reason on the list. | The monitoring page says so. |
 | XO4 | `/readyz` means that the next node may go down; a pair stops if either does. | **The code falls short.** `Node.reasons` has no reason for a cluster that can spare no node. | It is a known issue. The steps also ask that no other node is down. |
-| XO5 | Any majority serves; one with a member that was left out does not. | It takes a majority of the voters, and a pair has two. **That is short of the promise.** | It is open as [KB21](KB21.md) and [pair-needs-absent-member](pair-needs-absent-member.md). The sentences on note files now speak of voters. |
+| XO5 | Any majority serves; one with a member that was left out does not. | It takes a majority of the voters, and a pair has two. **That is short of the promise.** | It is open as [KB21](KB21.md) and [pair-needs-absent-member](pair-needs-absent-member.md). The promise stays, and the page on faults names the pair beside it. |
 | XO6 | A lost leader costs 0.7 s; its stalled disk takes 3 s, and its cut links 4 s. | Neither leader is lost. With a stalled disk the other members commit, and it hands over within 250 ms of ordering nothing (`consensus/stall.go`). With cut links it goes on for the nodes that it reaches (`consensus/reach.go`). | Nothing. |
 | XO7 | A token is needed only off loopback; `init` and `join` require one there too. | The second: they write `tokens = "required"`. | The pages on commands, backups and faults are corrected. |
 | XO8 | A node always keeps 512 MiB of old versions; the budget may be smaller. | It keeps the smaller of the two (`node/config.go`). | The page on history is corrected. |
@@ -68,7 +68,7 @@ Where the code falls short, the promise stays, and the shortfall is in [the know
 | XO10 | Resumed tokens are in force; nothing that checks their signatures is in a backup. | They work except as an S3 secret by itself (`server/access/signers.go`), as the page on S3 says. | The restore's steps say so too. |
 | XO11 | All other requests need the table of tokens; `give-up-bundles` runs without it. | It did need the table. That was [a bug](give-up-needs-lost-token-table.md). | It is fixed, and the page on access lists the command. |
 | XO12 | No running node needs `cluster.secret`; every pod has it. No token is stored; each node has `admin.token`. | **Pods do keep the secret.** The second sentence was about issued tokens. | Both pages are corrected. The first is open as [pods-hold-the-secret](pods-hold-the-secret.md). |
-| XO13 | A cluster does not slow as it ages, and a rebuild ends under load; age costs CPU, moves may wait, and no soak with a wipe has passed. | The measurements stand, and the changelog overstated them. **A move to a slow node can wait** while the log is over its budget. This row rests on the pages' figures, and not on the code. | The changelog gives the cost of age. The wait is a known issue, as the soak was. |
+| XO13 | A cluster does not slow as it ages, and a rebuild ends under load; age costs CPU, moves may wait, and no soak with a wipe has passed. | The measurements stand, so **age still costs some CPU**. **A move to a slow node can wait** while the log is over its budget. This row rests on the pages' figures, and not on the code. | Both are known issues, as the soak was. |
 
 **Left to try.** For XO4, a reason that makes a node unready while the voters can spare none. It must not hold back `/servez`, or a cluster of one or two nodes.
 For XO2, pods need one signal for their Service and another for disruptions. Neither has been attempted, and neither has a test.
