@@ -7,6 +7,7 @@ package identity
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,9 @@ type Resolver struct {
 
 	settings    singleflight.Group
 	checkedHost atomic.Pointer[string] // the last to pass checkHost
+
+	makePolling sync.Once
+	polling     chan struct{} // has a token while a request polls for the naming
 }
 
 // A Waiter is told when identifying its request takes time.
@@ -200,10 +204,27 @@ func (r *Resolver) AwaitNaming(ctx context.Context, route Route, w Waiter) (clus
 			return naming, nil
 		}
 		began := time.Now()
-		if w.BeforeWait(); !wait.For(ctx, namingInterval) {
+		w.BeforeWait()
+		known := r.pollNaming(ctx)
+		if w.Waited(began); !known {
 			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet: send the same request again, to any node, with the same Idempotency-Key if it had one.")
 		}
-		w.Waited(began)
 	}
 	return cluster.Naming{}, nil
+}
+
+// pollNaming reports whether the naming becomes known in time. Thousands of requests may wait through an outage, so only one polls.
+func (r *Resolver) pollNaming(ctx context.Context) bool {
+	r.makePolling.Do(func() { r.polling = make(chan struct{}, 1) })
+	select {
+	case r.polling <- struct{}{}:
+		defer func() { <-r.polling }()
+	case <-ctx.Done():
+		return false
+	}
+	for {
+		if _, known := r.Naming(); known || !wait.For(ctx, namingInterval) {
+			return known
+		}
+	}
 }
