@@ -858,3 +858,14 @@ Three minutes of `closed` at load 1, with the release first in each pair. No vio
 | `team-parts` | 141.2 / 143.4 / 142.1 | 5.7 / 5.7 / 5.7 | 1.07 / 1.06 / 1.07 |
 
 The README had 3 tasks a minute at 30 attempts, which was with `--turns=false` at `--load 10`, and 146 at 1.08, from one run.
+
+## `e30db6b8`: what the fixes since `d6ae0848` cost
+
+`bench/compare --quick --loads 2` on an otherwise idle machine with 32 cores of an AMD EPYC, the two builds in turn. No run had an error or a violation, and none kept the target waits.
+
+| build | accepts/s | µs per accept | p99 of reads, ms | p99 of commits, ms |
+|---|---|---|---|---|
+| `d6ae0848` | 10,726 / 10,901 / 11,320 | 841 / 736 / 726 | 42 / 32 / 30 | 55 / 50 / 33 |
+| `e30db6b8` | 10,839 / 11,425 / 11,443 | 803 / 704 / 709 | 39 / 35 / 32 | 80 / 83 / 49 |
+
+The rate and the CPU are level. The p99 of commits is about half as high again in each pair. [The roll call](roll-call.md) after a rejection is the likely cause, but it was not timed alone.
