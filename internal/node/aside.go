@@ -87,13 +87,16 @@ func setAsideWithin(files vfs.FS, dir string, names []string, kept *label) error
 // bringBack returns to their places the sound files that have been moved away from a stuck name. Every start does so before
 // it opens anything. If that name has not been set aside yet, it then finds the same damage.
 func bringBack(files vfs.FS, dir string) error {
-	if home := files.PathJoin(dir, innerDir+movingSuffix); !isAbsent(files, home) {
+	home := files.PathJoin(dir, innerDir+movingSuffix)
+	if _, err := files.Stat(home); err == nil {
 		if err := bringBack(files, home); err != nil {
 			return err
 		}
 		if err := moveAll(files, home, dir, stores, []string{setAsideDir}); err != nil {
 			return err
 		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot use the directory %s: %w", dir, err)
 	}
 	for _, store := range stores {
 		path := files.PathJoin(dir, store)

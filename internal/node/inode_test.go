@@ -227,3 +227,31 @@ func TestAStartThatEndsWhileItSetsFilesAsideHidesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestADirectoryThatCannotBeSearchedEndsTheStart(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EACCES, syscall.ENOTDIR, syscall.EBADMSG, syscall.EIO} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			var shut atomic.Bool
+			configure := func(cfg *node.Config) {
+				cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if len(op.Path) > 4096 && shut.Swap(false) {
+						t.Error("it looks ever deeper")
+					}
+					if shut.Load() && strings.HasPrefix(op.Path, "/data/") {
+						return &fs.PathError{Op: "open", Path: op.Path, Err: errno}
+					}
+					return nil
+				}))
+			}
+			play(t, nodetest.Options{Nodes: 1, Configure: configure}, func(s *stage) {
+				s.Run("owner put plan 1 => accepted v1")
+				s.Stop(0)
+				shut.Store(true)
+				s.fails(s.TryRestart(0), errno.Error())
+				shut.Store(false)
+				s.restart(0)
+				s.on(0, "auditor get plan => v1 1")
+			})
+		})
+	}
+}
