@@ -107,8 +107,7 @@ func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 			seg, s.spares = s.spares[0], s.spares[1:]
 			return seg, true
 		}
-		// The garbage that makes one due may all be in segments that sparsest passes over.
-		if seg := s.sparsest(); seg != nil && (s.relieves(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes)) {
+		if seg := s.sparsest(); seg != nil {
 			return seg, false
 		}
 		s.compactable.Wait()
@@ -116,10 +115,15 @@ func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 	return nil, false
 }
 
-// sparsest returns nil if no segment can be compacted. It requires s.mu.
+// worthCompacting requires s.mu. The garbage that makes a segment due may all be in faulty ones, so its own counts too.
+func (s *Store) worthCompacting(seg *segment) bool {
+	return s.relieves(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes)
+}
+
+// sparsest returns nil if no segment is worth compacting. It requires s.mu.
 func (s *Store) sparsest() (sparsest *segment) {
 	for _, seg := range s.segments {
-		if seg.sealed && s.faulty[seg.number] == 0 && (sparsest == nil || seg.density() < sparsest.density()) {
+		if seg.sealed && s.faulty[seg.number] == 0 && s.worthCompacting(seg) && (sparsest == nil || seg.density() < sparsest.density()) {
 			sparsest = seg
 		}
 	}

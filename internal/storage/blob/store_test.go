@@ -374,3 +374,30 @@ func TestATightDiskGetsBackWhatWasDeleted(t *testing.T) {
 		}
 	})
 }
+
+// Such a segment is the sparsest, but only for its padding.
+func TestATinySegmentDoesNotStopTheCompactionOfATightDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blobs = 1000
+		files := vfs.NewMem()
+		s := open(t, files, 256<<10)
+		if err := errors.Join(s.Write(testID(blobs), make([]byte, 100)), s.Close()); err != nil {
+			t.Fatal(err)
+		}
+		s = open(t, files, 256<<10)
+		for n := range blobs {
+			if err := s.Write(testID(n), make([]byte, 8000)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		whole := s.DiskBytes()
+		for n := 0; n < blobs; n += 4 {
+			s.Delete(testID(n))
+		}
+		s.NoteFreeBytes(1 << 20)
+		s.NoteTight(true)
+		if time.Sleep(time.Minute); s.DiskBytes() > whole*8/10 {
+			t.Errorf("%d bytes of %d are left", s.DiskBytes(), whole)
+		}
+	})
+}
