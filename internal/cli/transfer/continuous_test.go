@@ -163,7 +163,11 @@ func TestAContinuousBackupRestoresAMoment(t *testing.T) {
 	equal(t, "the place's files", fmt.Sprint(files(place, "*")), before)
 	s.want(readgate.PreconditionFailed, "-", "GET", fmt.Sprintf("%s&lineage=%x", operator.SegmentQuery{After: plan.version}.Path(), header.ID), "")
 	s.want(readgate.ChangesGone, "-", "GET", operator.SegmentQuery{After: last}.Path(), "") // as after a lossy vouch
-	s.want(readgate.ChangesGone, "-", "GET", fmt.Sprint(operator.ChangesPath, "?until=", last), "")
+	gap := s.want(readgate.ChangesGone, "-", "GET", fmt.Sprint(operator.ChangesPath, "?until=", last), "")
+	_, begins, _ := strings.Cut(gap.body, "after position ")
+	begins, _, named := strings.Cut(begins, ",")
+	equal(t, "whether the gap names the record's start", named, true)
+	s.want("", "-", "GET", operator.ChangesPath+"?until="+begins, "")
 	old.want(readgate.PreconditionFailed, "-", "GET", operator.SegmentQuery{After: plan.version}.Path(), "")
 	old.want(readgate.PreconditionFailed, "-", "GET", operator.SegmentQuery{After: last, Last: archive.Anchor{Position: last, Sum: 1}}.Path(), "")
 }

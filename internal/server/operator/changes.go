@@ -69,7 +69,7 @@ func (o *routes) changes(r *http.Request) (any, error) {
 	}
 	changes := Changes{Commits: []Commit{}, Next: q.After, AllEpochs: true}
 	if r.URL.Query().Get("until") != "" && q.Through <= q.After {
-		if r.URL.Query().Get("since") == "" && q.After > 0 { // all that is asked for lies before the record
+		if r.URL.Query().Get("since") == "" && q.Through < q.After { // all that is asked for lies before the record
 			reach, err := o.RecordReach(r.Context())
 			return nil, cmp.Or(err, errBefore(reach))
 		}
