@@ -1,6 +1,6 @@
 # rest-of-stream-passes
 
-Status: fixed at the node that saw the first copy. The rest is open.
+Status: fixed at a node that has read the start of the first copy before the retry comes. The rest is open.
 
 **Found by** a model that read the manual's caveats against the promises.
 
@@ -19,6 +19,7 @@ Before a 429 or 503, a node reads and drops the rest of such a body. A retry tha
 | case | what is left to try |
 |---|---|
 | It goes to another node, or the node has restarted. | Send the hash to the other nodes, and have a chunked write ask them. That was not built. |
+| The node stalled, and reads the retry before the first copy. | See [paused-node-takes-rest-of-stream](paused-node-takes-rest-of-stream.md). |
 | The first copy was refused before its session was known, and then stalled. | Doubt one body of each session for that shard. |
 | The client has measured the rest, and sends a `Content-Length`. | Doubt it if it has the first copy's key. Without one it is byte for byte a new, shorter text. |
 | The first copy reached no node. Or the rest begins as the first copy did, and has those bytes only once. | Nothing: a whole text gives the nodes the same bytes, and must be stored. |

@@ -108,3 +108,31 @@ func TestTheRestOfAStreamIsRefusedWhereverItGoes(t *testing.T) {
 	got = here.dial(head(putPlan, "Content-Length: 11") + "second half").answer().status
 	knownbug.Open(t, "rest-of-stream-passes", got == 400, "with a length of its own the rest got %d", got)
 }
+
+// holdingOnce holds the first request before its body is read, as a pause of the node may.
+type holdingOnce struct {
+	*stub
+	done   *atomic.Bool
+	resume chan struct{}
+}
+
+func (g holdingOnce) Remember(_ context.Context, _ string, w gateway.Waiter) error {
+	if !g.done.Swap(true) {
+		w.BeforeWait()
+		<-g.resume
+	}
+	return nil
+}
+
+func TestTheRestOfAStreamIsRefusedIfItOvertakesItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := holdingOnce{newStub(), new(atomic.Bool), make(chan struct{})}
+		defer close(g.resume)
+		dial := servePipes(t, httpapi.Config{Gateway: g})
+		first := start(t, dial, streamOf("first half, "))
+		synctest.Wait()
+		equal(t, "Close", first.Close(), nil)
+		got := answerOn(t, start(t, dial, streamOf("second half")+lastChunk)).status
+		knownbug.Open(t, "paused-node-takes-rest-of-stream", got != 200, "the rest got %d", got)
+	})
+}
