@@ -138,7 +138,7 @@ func (g *Gateway) FindCommits(ctx context.Context, refs []record.Ref) ([]*record
 	var mu sync.Mutex
 	found := map[readgate.Position]*record.Commit{}
 	err = forEachOn(workers, slices.Sorted(maps.Keys(sought)), func(partition int) error {
-		return g.findIn(ctx, partition, sought[partition], func(c *record.Commit) {
+		return g.findIn(ctx, partition, sought[partition], true, func(c *record.Commit) {
 			mu.Lock()
 			defer mu.Unlock()
 			found[c.Position] = c
@@ -151,11 +151,11 @@ func (g *Gateway) FindCommits(ctx context.Context, refs []record.Ref) ([]*record
 	return commits, refusal(err)
 }
 
-func (g *Gateway) findIn(ctx context.Context, partition int, positions []readgate.Position, visit func(*record.Commit)) error {
+func (g *Gateway) findIn(ctx context.Context, partition int, positions []readgate.Position, readSets bool, visit func(*record.Commit)) error {
 	const positionsPerSearch = 1024
 	slices.Sort(positions)
 	for some := range slices.Chunk(positions, positionsPerSearch) {
-		search := &record.Search{After: some[0] - 1, Through: some[len(some)-1], Filter: record.Filter{System: true}, ReadSets: true, Positions: some, Bounds: searchBounds(0)}
+		search := &record.Search{After: some[0] - 1, Through: some[len(some)-1], Filter: record.Filter{System: true}, ReadSets: readSets, Positions: some, Bounds: searchBounds(0)}
 		for search.After < search.Through {
 			page, err := g.searchStep(ctx, partition, search)
 			if err != nil {
