@@ -34,6 +34,12 @@ func TestARevertSparesANamesakeInAnotherEpoch(t *testing.T) {
 	typeIn(t, "", "Reverted 1 shard", "revert", "--session", "team (epoch 1)/task-1", "--since", "1h")
 }
 
+func TestWhyTakesTheFullNameOfEpochZero(t *testing.T) {
+	upWithAdmin(t)
+	createAs(t, "draft")
+	typeIn(t, "", "draft", "why", "team (epoch 0)/task-1")
+}
+
 func TestARevertDoesNotBelieveANodeThatLooksInOneEpoch(t *testing.T) {
 	upWithAdmin(t)
 	target, err := url.Parse(os.Getenv("READGATE_URL"))

@@ -198,7 +198,7 @@ func HolderIn(session string) (holder string, ok bool) {
 func (s *Store) FullName(ctx context.Context, session string) (string, error) {
 	holder, ok := HolderIn(session)
 	if !ok || holder == firstHolder {
-		return session, nil
+		return readgate.WithoutFirstEpoch(session), nil
 	}
 	err := s.fetchFrom(ctx, time.Now())
 	return readgate.Owner(holder, s.cache.Load().epochs.of(holder)) + session[len(holder):], err

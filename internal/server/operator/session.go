@@ -115,7 +115,7 @@ func (o *routes) sessionOf(r *http.Request, grant *access.Grant) (string, error)
 	if grant.Admin {
 		return o.server.FullName(r.Context(), name)
 	}
-	if rest, full := strings.CutPrefix(name, grant.Qualify("")); full {
+	if rest, full := strings.CutPrefix(readgate.WithoutFirstEpoch(name), grant.Qualify("")); full {
 		name = rest
 	} else {
 		name = strings.TrimPrefix(name, grant.Holder+"/")
