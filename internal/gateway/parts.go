@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/base/pure"
@@ -33,6 +34,8 @@ const (
 	// maxInquiryWork is about a second's worth. A shard counts for minInquiryWork at least, since it may be on another node.
 	maxInquiryWork = 512 << 20
 	minInquiryWork = 512 << 10
+	// maxExistenceChecks is how long an inquiry may spend on asking only whether shards exist, before that counts as work.
+	maxExistenceChecks = 500 * time.Millisecond
 )
 
 // answer finds the read's part in the version that was recorded, and puts its digest in the receipt.
@@ -67,6 +70,18 @@ type inquiry struct {
 	// pay is given the work so far, before each large shard is loaded.
 	pay           func(ctx context.Context, work int) error
 	work, counted int
+	onExistence   time.Duration
+}
+
+// exists answers that question of a version, without its content.
+func (in *inquiry) exists(ctx context.Context, shard readgate.ID, version readgate.Position) (readgate.Digest, error) {
+	began, answer := time.Now(), part.Answer{Status: part.NoShard}
+	doc, err := in.g.cache.Version(ctx, shard, version, content.NoContent)
+	defer doc.Release()
+	if in.onExistence += time.Since(began); doc.Exists {
+		answer.Status = part.Found
+	}
+	return answer.Digest(), err
 }
 
 // text returns a version of a shard, to be asked some questions. It returns nil if that would be too much work.
@@ -177,7 +192,11 @@ func (in *inquiry) check(ctx context.Context, reads []session.Counted, version r
 	for reads := range bySubject(reads) {
 		parts, questions = append(parts, checkedPart{reads: reads}), append(questions, reads[0].Question)
 	}
-	text, err = in.text(ctx, reads[0].ID(), version, questions...)
+	if len(parts) == 1 && questions[0] == readgate.Exists.Of("") && in.onExistence < maxExistenceChecks {
+		parts[0].answer, err = in.exists(ctx, reads[0].ID(), version)
+	} else {
+		text, err = in.text(ctx, reads[0].ID(), version, questions...)
+	}
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := &parts[i]
 		if text != nil {

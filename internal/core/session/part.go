@@ -21,7 +21,17 @@ const Mixed readgate.Digest = "mixed"
 
 // agree reports whether two records of one subject are known to have shown the same.
 func (a *annex) agree(r, other *record) bool {
-	return r.version == other.version && !r.isSearch() || a.answer(r) != "" && a.answer(r) == a.answer(other)
+	return r.version == other.version && !r.isSearch() || a.answer(r) != "" && a.shown(r) == a.shown(other)
+}
+
+// shown returns a record's answer, without the occasion that a gateway adds to that of a shard's existence.
+func (a *annex) shown(r *record) readgate.Digest {
+	const digestBytes = 32 // SHA-256
+	answer := a.answer(r)
+	if len(answer) > digestBytes && a.subject(r).Question == readgate.Exists.Of("") {
+		return answer[:digestBytes]
+	}
+	return answer
 }
 
 // mergeAnswer gives r the answer that it needs in order to stand for another record as well.
@@ -33,7 +43,9 @@ func (a *annex) mergeAnswer(r, other *record) {
 	case r.isSearch():
 		r.version = max(r.version, other.version)
 	case own == readgate.NoLineToTake, own == "" && others != readgate.NoLineToTake: // a take replaces only its own answer
-		a.setAnswer(r, others)
+		a.setAnswer(r, a.shown(other))
+	case own != others: // with no occasion, it counts for every commit
+		a.setAnswer(r, a.shown(r))
 	}
 }
 
