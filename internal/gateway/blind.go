@@ -85,7 +85,7 @@ func boundsOf(w *readgate.Write) readgate.Subject {
 // setAsideRepeats takes the facts that the commit asks for again out of its view.
 func (c *commit) setAsideRepeats() {
 	if c.repeated = nil; c.Take != nil {
-		c.taking.refusedAt = c.refusedTakes()
+		c.taking.named = nil
 	}
 	if !slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return r.Fact }) {
 		return
@@ -170,6 +170,9 @@ func (c *commit) tell(ctx context.Context, read event.Read) error {
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindRead, c.session, &read)}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable
+	}
+	if read.Fact.Subject.Listing && c.Take != nil && c.taking.named != nil { // which only version 8 has
+		return c.revealOfTake(ctx, nil, read.Outcome)
 	}
 	return nil
 }

@@ -14,7 +14,8 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// An occasion follows the digest in the answer of an unread_target's read. The zero value is that of any other refusal.
+// An occasion follows the digest in the answer of an unread_target's read. For a take's refusal see takenamed.go.
+// The zero value is that of any other.
 type occasion struct {
 	request string            // the digest of what was refused
 	sent    readgate.Position // by which its first copy had arrived

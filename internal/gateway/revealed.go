@@ -18,7 +18,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -125,13 +124,19 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 	if len(news) == 0 || c.Directory.Version() < 8 {
 		return nil
 	}
-	if c.Take == nil && news[0].Subject.Question == readgate.Exists.Of("") {
+	if c.Take != nil {
+		return c.revealOfTake(ctx, news, asOf)
+	} else if news[0].Subject.Question == readgate.Exists.Of("") {
 		c.addOccasions(news, asOf)
 	}
+	return c.recordRefusal(ctx, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: true})
+}
+
+func (c *commit) recordRefusal(ctx context.Context, refusal *event.Glimpse) error {
 	// The operation claims nothing. As a commit's, it tells the sequencer that a fetch now has something to replace.
 	claims := &sequencer.Commit{Began: c.Directory.Stamp().Time, Session: sequencer.Check{Subject: c.session}, Fenced: true, Key: sequencer.Check{AsOf: math.MaxInt64}}
 	rand.Read(claims.Key.Subject[:])
-	glimpse := event.New(event.KindGlimpse, c.session, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: true})
+	glimpse := event.New(event.KindGlimpse, c.session, refusal)
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: claims, Events: []event.Event{glimpse}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable
@@ -139,23 +144,19 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 	return nil
 }
 
-// refusedTakes returns the positions at which the view has been told that the take's folder had nothing for it.
-// A refusal's read from one of those is of the shard that such an answer named.
-func (c *commit) refusedTakes() (at []readgate.Position) {
-	for i := range c.view.Reads {
-		if r := &c.view.Reads[i]; r.Fact && r.Subject == folder(c.Take.From) {
-			at = append(at, r.AsOf)
-		}
-	}
-	return at
+// isRefusals reports whether a read is a refusal's, of a shard or of its existence.
+func isRefusals(r *session.Counted) bool {
+	return r.Fact && (r.Whole() || r.Question == readgate.Exists.Of(""))
 }
 
 // setAsideRefusals takes out of the commit's view what refusals have told of the shards that it writes. An accept ends those reads.
 // It also takes out those that came too late for a repeated request, which stay; see repeat.go.
 func (c *commit) setAsideRefusals() {
-	ofRefusal := func(r session.Counted) bool { return r.Fact && (r.Whole() || r.Question == readgate.Exists.Of("")) }
+	ofRefusal := func(r session.Counted) bool { return isRefusals(&r) }
 	if c.room.occasions = nil; !slices.ContainsFunc(c.view.Reads, ofRefusal) {
 		return
+	} else if c.Take != nil {
+		c.setAsideNamed()
 	}
 	written := make(map[string]bool, len(c.Writes))
 	for i := range c.Writes {
@@ -163,8 +164,7 @@ func (c *commit) setAsideRefusals() {
 	}
 	c.room.occasions = map[string]occasion{}
 	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
-		mayTake := c.Take != nil && slices.Contains(c.taking.refusedAt, r.AsOf) && (strings.HasPrefix(r.Name, c.Take.From) || strings.HasPrefix(r.Name, c.Take.To))
-		if !ofRefusal(r) || !written[r.Name] && !mayTake {
+		if !ofRefusal(r) || !written[r.Name] {
 			return false
 		}
 		c.repeated = slices.Compact(append(c.repeated, r.Subject))

@@ -44,8 +44,8 @@ type taking struct {
 	passing  passing
 	// refused is the judgement, unless a read is stale, of a take that has found shards and can move none.
 	refused *judgement
-	// refusedAt is from refusedTakes.
-	refusedAt []readgate.Position
+	// named are the reads that its answer replaces; see takenamed.go.
+	named []event.Told
 }
 
 var errTakeInScopeCommit = &readgate.Refusal{

@@ -55,6 +55,24 @@ func TestATakePassesOverATaskThatIsOverAQuota(t *testing.T) {
 	})
 }
 
+func TestATakeGoesOnOnceATaskThatItCouldNotMoveIsDeleted(t *testing.T) {
+	playOn(t, []int{1, 6}, nil, func(s *stage) {
+		s.set("quota", "doing/=100B")
+		s.Run(`boss put open/a LONG          => accepted v1
+			ann take open/ doing/ key=1      => over_quota
+			bob take open/ doing/ key=1      => over_quota
+			boss delete open/a               => accepted v2
+			ann take open/ doing/ key=2      => nothing_to_take
+			ann reads                        => open/*
+			boss put open/b x + put open/c y => accepted v3
+			ann take open/ doing/ key=3      => accepted v4 doing/b x
+			bob put report stuck             => stale_read open/*>v4 open/a:v1>v2
+			bob list open/ proof=true        => open/c
+			bob take open/ doing/ key=2      => accepted v5 doing/c y
+			bob put report busy              => accepted v6`)
+	})
+}
+
 func TestATakeIntoAFullFolderAdvisesNoHarmToATask(t *testing.T) {
 	playOn(t, []int{1}, nil, func(s *stage) {
 		s.set("quota", "doing/=5B")

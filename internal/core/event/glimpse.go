@@ -14,6 +14,21 @@ type Glimpse struct {
 	First readgate.Position
 	// Refusal is set if the answer turns down a write of those shards. It needs version 8.
 	Refusal bool
+	// OfTake is set too if that write is a take. Of the earlier refusals' reads of shards it then replaces only Ends.
+	OfTake bool
+	Ends   []Told
+}
+
+// A Told identifies a refusal's read.
+type Told struct {
+	Subject readgate.Subject
+	AsOf    readgate.Position
+}
+
+// Fields implements wire.Message.
+func (t *Told) Fields(c *wire.Codec) {
+	Subject(c, &t.Subject)
+	wire.Int(c, &t.AsOf)
 }
 
 // Fields implements wire.Message.
@@ -23,5 +38,11 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 	wire.Int(c, &g.First)
 	if refusal := c.Added(1, g.Refusal); c.Reading() {
 		g.Refusal = refusal
+	}
+	if c.Added(2, g.OfTake) {
+		c.Bool(&g.OfTake)
+		wire.Slice(c, &g.Ends)
+	} else if c.Reading() {
+		g.OfTake, g.Ends = false, nil
 	}
 }

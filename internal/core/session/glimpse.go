@@ -25,9 +25,12 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 		s.Lose()
 		return
 	}
+	for _, told := range g.Ends {
+		s.endFacts(told.Subject, at, func(old *record) bool { return old.first == told.AsOf && old.last <= g.AsOf })
+	}
 	for _, shown := range g.Shown {
 		if g.Refusal {
-			s.refuse(at, g.AsOf, intact, shown)
+			s.refuse(at, intact, g, shown)
 			continue
 		}
 		//sim:plant unrecorded-change skip

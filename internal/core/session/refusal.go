@@ -9,12 +9,15 @@ import (
 // refuse records what the refusal of a write tells of its shard, which was so at asOf. The refusal is that read's
 // decision, and no other's, so the next fetch replaces it. So does a later refusal.
 // Unless the refusal has ended a read, the record's began is one past intact, which is what IntactSince was before it.
-func (s *State) refuse(at, asOf, intact readgate.Position, told event.Fact) {
+func (s *State) refuse(at, intact readgate.Position, g *event.Glimpse, told event.Fact) {
+	asOf := g.AsOf
 	r := s.about(told.Subject, record{version: told.Version, first: asOf, last: at, decided: at, refetched: s.isRefetched(told.Subject), refusal: true})
-	if s.setAnswer(&r, told.Answer); !r.listing {
+	if s.setAnswer(&r, told.Answer); !r.listing && !g.OfTake {
 		s.endRefusals(told.Subject.Name, at, asOf)
 	}
-	s.endFacts(told.Subject, at, func(old *record) bool { return old.last <= asOf || old.version == r.version })
+	if r.listing || !g.OfTake {
+		s.endFacts(told.Subject, at, func(old *record) bool { return old.last <= asOf || old.version == r.version })
+	}
 	if s.lastEnd < at {
 		r.began = intact + 1
 	}
