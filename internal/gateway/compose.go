@@ -35,7 +35,7 @@ type target struct {
 	delta        []byte            // from the base to that, if it came about by a splice
 	failure      error             // in place of content
 	blamed       *readgate.Refusal // see blame
-	line         *event.Fact       // the line that it takes, or those that it could not
+	line         *event.Fact       // the line that it takes, if any
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
 }

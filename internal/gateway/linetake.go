@@ -45,9 +45,7 @@ func (t *target) takeLine() {
 	change, question, answer, refusal := text.Take(t.Shard, t.Edits[0])
 	switch {
 	case refusal != nil:
-		lines := freeLines(t.Write)
-		found := text.Now().Ask(lines.Question)
-		t.failure, t.line = refusal, &event.Fact{Subject: lines, Version: t.base.Version, Answer: found.Digest()}
+		t.failure = refusal
 		return
 	case change == nil:
 		t.failure = errNoLine

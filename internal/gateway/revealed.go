@@ -42,8 +42,6 @@ func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 		switch {
 		case !t.base.Exists && !t.changesBase() && t.Condition == nil: // only what it brings itself can be wrong
 		case t.within != nil && errors.Is(t.failure, refusal): // which rests on nothing but the parts that were read
-		case t.Kind == readgate.TakeLine && errors.Is(t.failure, refusal) && !t.subject.counted:
-			j.reveals = append(j.reveals, *t.line)
 		default:
 			j.reveals = c.appendNews(j.reveals, t)
 		}
@@ -117,12 +115,14 @@ func (c *commit) versionAt(ctx context.Context, shard readgate.ID, at readgate.P
 }
 
 // reveal records that the session is about to be told of some versions, which were current at a position.
-// A later commit looks only for writes after that position, and builds on the version. So a wrong position would erase a write.
 // It fails with a 503, whose retry comes here again.
 func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Position) error {
 	//sim:plant unrecorded-refusal true
 	if len(news) == 0 || c.Directory.Version() < 8 {
 		return nil
+	}
+	if forEach(news, func(f event.Fact) error { return c.confirm(ctx, f, asOf) }) != nil {
+		return errUnavailable
 	}
 	if c.Take != nil {
 		return c.revealOfTake(ctx, news, asOf)
@@ -130,6 +130,19 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 		c.addOccasions(news, asOf)
 	}
 	return c.recordRefusal(ctx, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: true})
+}
+
+// confirm fails unless a replica shows that a shard has a fact's version, or has been written after a position.
+// A later commit looks only for writes after that position, and builds on the version, so a false fact would erase a write.
+func (c *commit) confirm(ctx context.Context, f event.Fact, asOf readgate.Position) error {
+	if f.Subject.Listing {
+		return nil
+	}
+	head, err := c.Partitions.HeadOf(ctx, readgate.ShardID(f.Subject.Name), stranger, asOf)
+	if err == nil && head.Version <= asOf && head.Version != f.Version {
+		return errUnavailable
+	}
+	return err
 }
 
 func (c *commit) recordRefusal(ctx context.Context, refusal *event.Glimpse) error {

@@ -1,16 +1,15 @@
 # refused-line-take-reads-whole
 
-Status: fixed.
+Status: open.
 
 **Found by** the independent test of clients and parts, by a model.
 
-**How it showed.** After a take of a line got 422, any write to the board rejected the session, and no part could replace that read.
+**How it shows.** After a take of a line gets 422, any write to the board rejects the session's commits elsewhere. Its next write of the board, or a whole fetch, ends that.
 
 **Cause.** The fix of [refusal-is-no-read](refusal-is-no-read.md) made each 422 a read of the whole shard.
 
-**Fix.** That of a take is a read of the lines that it chose from. Reading them, or the next such take, replaces it.
-The checker did not know that read, and called its rejections groundless in about one seed of a hundred. It now takes it for one that may count.
+**Attempt.** In `b692d8f9` it was a read of the lines that the take chose from. That [erased a board](oversized-take-erases-board.md), and [outlived a corrected take](corrected-take-stays-stale.md), so it was undone.
 
-**Cost.** None.
+**Left to try.** The same, only for the refusals of `Text.Take`, and with any write of the shard ending that read. The checker must learn it too.
 
-**Test.** `parts-refused-take.txt` in `internal/gateway/testdata`.
+**Test.** `TestARefusedTakeOfALineIsNotStaleForOtherLines` is marked as expected to fail.

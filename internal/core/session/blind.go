@@ -25,7 +25,7 @@ func (a *annex) isFact(r *record) bool {
 		return r.refusal || r.extra != 0 && a.subject(r).Name != "" && a.names(r) == noNames(a.subject(r).Name)
 	}
 	kind, _ := a.subject(r).Question.Split()
-	return r.refusal || kind == readgate.Bounds || kind == readgate.Exists || a.answer(r) == readgate.NoLineToTake
+	return kind == readgate.Bounds || kind == readgate.Exists || a.answer(r) == readgate.NoLineToTake
 }
 
 // learn records the fact that an outcome tells the session. It ends any record of the same fact

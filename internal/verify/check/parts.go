@@ -35,7 +35,7 @@ func (c *checker) gatherParts(s *session) {
 	var reads []partRead
 	for _, id := range s.ops {
 		for _, r := range c.partReadsOf(id) {
-			r.span, r.op, r.sure = c.spanOf(s, id), id, !c.row(id).unknown() && !c.refusesLineTake(id)
+			r.span, r.op, r.sure = c.spanOf(s, id), id, !c.row(id).unknown()
 			reads = append(reads, r)
 		}
 	}
@@ -91,20 +91,12 @@ func (c *checker) partReadsOf(id opID) (reads []partRead) {
 	}
 	switch {
 	case !d.takesLine():
-	case c.refusesLineTake(id):
-		q, _ := d.finds(d.writes[0])
-		reads = append(reads, partRead{shard: d.writes[0].shard, Question: q})
 	case v == accepted:
 		reads = append(reads, partRead{shard: d.writes[0].shard, Question: history.Question{Kind: history.Line, Text: d.take.taken}, whole: true, version: r.version})
 	case v == unknown:
 		reads = append(reads, partRead{shard: d.writes[0].shard, Question: anyLine, whole: true})
 	}
 	return reads
-}
-
-// refusesLineTake reports whether an op is a take that could use none of its lines. It has read them, but its answer shows none.
-func (c *checker) refusesLineTake(id opID) bool {
-	return c.row(id).kind == history.Commit && c.detail(id).takesLine() && (c.code(id) == string(readgate.EditMismatch) || c.code(id) == string(readgate.WrongFormat))
 }
 
 // anyLine stands for the line of a take whose answer was lost. It has no answer that the checker can tell.

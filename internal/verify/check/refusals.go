@@ -79,7 +79,7 @@ func (m *memory) refusesAgain(id opID, cm *commit) bool {
 	}
 	earlier := func(other opID) bool {
 		return other != id && m.row(other).kind == history.Commit && m.spanOf(m.session, other).start <= end &&
-			(m.detail(id).take != nil && m.verdictOf(other) == nothingToTake || slices.ContainsFunc(m.refusalReads(other), toldAgain))
+			(m.detail(id).takesShard() && m.verdictOf(other) == nothingToTake || slices.ContainsFunc(m.refusalReads(other), toldAgain))
 	}
 	return told != nil && (slices.ContainsFunc(m.ops, earlier) || slices.ContainsFunc(m.copies, func(k *commit) bool { return k.start <= end }))
 }
@@ -100,12 +100,6 @@ func (m *memory) checkRefusal(refusal *commit) {
 			if m.presenceDuring(sh, refusal.span, m.clock) == present {
 				m.checkTold(refusal, sh, func(v *version) bool { return v.presence == absent })
 			}
-		case refusal.verdict == unfit && refusal.takesLine():
-			lines, _ := refusal.finds(w)
-			m.checkTold(refusal, sh, func(v *version) bool {
-				mayAgree := func(then version) bool { return !then.ask(lines).differs(v.ask(lines)) }
-				return sh.doubt(refusal.everywhere().end) == 0 && !slices.ContainsFunc(m.during(sh, refusal.span, m.clock), mayAgree)
-			})
 		case refusal.verdict == unfit && len(refusal.writes) == 1 && w.partial && (w.blind || m.parts[w.shard] == nil): // an edit may have been held to parts
 			m.checkTold(refusal, sh, func(v *version) bool { return v.start > refusal.everywhere().end })
 		}

@@ -63,34 +63,3 @@ func TestARefusalJustifiesNoOtherRejection(t *testing.T) {
 		"a 400 is no read":                              {options: calm, script: unproved(put("ann", 0, "x").fails(http.StatusBadRequest, "bad_request").sent(5000, 1))},
 	})
 }
-
-func TestARefusedTakeOfALineReadsItsLines(t *testing.T) {
-	write := func(at readgate.Position, change history.Change) op {
-		o := put("bob", at, "x")
-		o.Writes = []history.Write{{Shard: "x", Partial: change.Append != "", Change: &change}}
-		return o
-	}
-	rejected := func(text string) op {
-		o := put("ann", 0, "y").stale("x", 1, 2)
-		o.Stale[0].Part = history.Question{Kind: history.Lines, Text: text}
-		return o
-	}
-	for name, c := range map[string]struct {
-		code, added string
-		last        op
-		want        check.Kind
-	}{
-		"rejected for a new such line": {"edit_mismatch", "a\n", rejected("a"), ""},
-		"accepted after one":           {"edit_mismatch", "a\n", put("ann", 3, "y"), check.StaleAccepted},
-		"accepted after another line":  {"edit_mismatch", "b\n", put("ann", 3, "y"), ""},
-		"rejected for other lines":     {"edit_mismatch", "b\n", rejected("b"), check.UnjustifiedRejection},
-		"a reused key tells nothing":   {"key_reused", "a\n", rejected("a"), check.UnjustifiedRejection},
-	} {
-		take := put("ann", 0).key("t").fails(http.StatusUnprocessableEntity, c.code)
-		take.Take = &history.Take{Shard: "x", Old: "a", New: "c"}
-		script := []op{write(1, history.Change{Content: "a a\n"}), take, write(2, history.Change{Append: c.added}), c.last}
-		if report := play(readgate.ScopeSession, script); report.OK() != (c.want == "") || c.want != "" && report.Found[c.want] == 0 {
-			t.Errorf("%s: %v", name, report)
-		}
-	}
-}
