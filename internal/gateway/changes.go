@@ -47,6 +47,7 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 	var stake *session.Stake
 	subject := readgate.Subject{Name: request.Prefix, Listing: true, Question: readgate.Feed}
 	if g.Directory.Version() >= 8 {
+		glimpse.KeepsOffer = true
 		at := max(request.Page.Through, g.Directory.Stamp().Position)
 		if stake, err = g.Partitions.Stake(ctx, replica.StakeRequest{Session: readgate.SessionID(request.Session), Subject: subject, At: at + 1, Decided: at}); err != nil {
 			return nil, refusal(err)

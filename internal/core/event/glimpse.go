@@ -12,6 +12,8 @@ type Glimpse struct {
 	AsOf  readgate.Position
 	// First is set if the answer is late. It is the position of the first event that said this.
 	First readgate.Position
+	// KeepsOffer is set on a page from version 8 on. Its reads then do not take the place of those that an echo may confirm.
+	KeepsOffer bool
 	// Refusal is set if the answer turns down a write of those shards. It needs version 8.
 	Refusal bool
 	// OfTake is set too if that write is a take. Of the earlier refusals' reads of shards it then replaces only Ends.
@@ -44,5 +46,8 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 		wire.Slice(c, &g.Ends)
 	} else if c.Reading() {
 		g.OfTake, g.Ends = false, nil
+	}
+	if keeps := c.Added(3, g.KeepsOffer); c.Reading() {
+		g.KeepsOffer = keeps
 	}
 }

@@ -34,16 +34,18 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 			continue
 		}
 		//sim:plant unrecorded-change skip
-		s.glimpse(at, g.AsOf, shown)
+		s.glimpse(at, g.AsOf, shown, g.KeepsOffer)
 	}
 	s.enforceLimit(h.MaxReads)
 }
 
 // glimpse adds a read that replaces nothing and permits no write. What it shows was current at asOf.
-func (s *State) glimpse(at, asOf readgate.Position, shown event.Fact) {
+func (s *State) glimpse(at, asOf readgate.Position, shown event.Fact, keepsOffer bool) {
 	r := s.about(shown.Subject, record{version: shown.Version, first: asOf, last: at, refetched: s.isRefetched(shown.Subject)})
 	s.setAnswer(&r, shown.Answer)
-	outlasted := func(old *record) bool { return s.outlasts(&r, old) }
+	outlasted := func(old *record) bool {
+		return s.outlasts(&r, old) && (!keepsOffer || s.echoOf(s.offerFor(at, at), old) != confirmed)
+	}
 	// Many answers may show one version. If each kept its record, the subject would run out of room,
 	// and a real fetch would be merged with them and replace nothing.
 	s.edit(shown.Subject, func(records []record) []record { return s.end(records, at, outlasted) })

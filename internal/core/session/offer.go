@@ -42,7 +42,7 @@ func (s *State) Show(h *event.Header, at readgate.Position, o *event.Offer) {
 	s.changed = at
 	for _, shown := range o.Shown {
 		//sim:plant unrecorded-diff skip
-		s.glimpse(at, at, shown)
+		s.glimpse(at, at, shown, false)
 	}
 	s.offer = &offer{Offer: event.Offer{ID: o.ID, Rejection: o.Rejection, Shown: slices.Clone(o.Shown)}, at: at}
 	s.enforceLimit(h.MaxReads)
