@@ -18,8 +18,15 @@ Of stale commits that were begun just before their fetch's answer came, 57 of 21
 **Tried.** An event after each write would close the window, but an honest agent's commit would have to wait for it, or be taken for the earlier one. A prototype of that rejected 64 to 87% of a quick agent's commits.
 
 **What is left.** Each node knows the leader's clock only within a message's delay. Within that error these two are alike: the answer was written and the agent committed at once, which must be accepted; or the commit came first, and the messages took other times each way. So is an answer that was still in the network.
-The old window of 50 ms is not alike, and stays for a fetch that replaces no stale read, across a change of leader, and once a sibling has been accepted. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late. The two smaller windows are in docs/guarantees.md.
+The old window of 50 ms is not alike, and stays for a fetch that replaces no stale read, across a change of leader, and once a sibling has been accepted. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late.
+
+**Two more windows** are open, in which a commit is dated late. A model that compared the promises with the code named them; see XA13 in [contradictions](contradictions.md).
+- **The measure of the leader's clock, up to 20 ms.** A node's way to the leader took 30 ms for a minute, and the way back 1 ms. A fetch at another node, sent 1 ms after the commit, then let a stale write pass in 30 runs of 30, and a blind one too.
+  The node cannot tell which way is slow, and stays up to `MaxDatingError` above the safe bound. Always taking the safe bound would close this, and reject a quick, honest agent where the way back is the slow one. That has not been attempted.
+- **Joined packets, up to 100 ms.** The kernel keeps only the last one's time, and `dateOf` trusts that within `MaxBlindSpell` of a look at the empty socket. Two bytes that were sent 33 ms apart were dated by the second in 30 runs of 30. That test shows the late date, and goes no further.
+  Dating all such input from that look would close this. It would cost a count of packets for each request, and some needless rejections. That has not been attempted either.
 
 **Cost.** See [dating](../dating.md#what-it-costs).
 
 **Test.** `TestRequestsThatOvertakeACommitOnItsWayToTheLeaderAreLaterThanIt` and `TestCommitThatArrivesWhileAnotherRequestIsBeingStoredIsEarlierThanThat` in `internal/node` show the fixes, as do `TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt` and `TestFetchHelpsACommitAtAnotherNodeOnlyIfItWasWrittenFirst`. `TestFetchThatIsAnsweredWithinTheClocksErrorOfACommitsArrivalDoesNothingForIt` shows what is left.
+The two other windows are marked in `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there, and `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket`.
