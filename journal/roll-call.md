@@ -14,11 +14,11 @@ The independent check of clients' records, by a model, counted 139 stale accepts
 - **Asking.** News can be overtaken, so a commit holds a *roll call* if its session has a *renewal*: a fetch that may have replaced a stale read, with no accepted commit since.
   A commit of which its node has been told asks too, for the exact date. A node first reads what lies in its sockets, and then answers with what it has seen or heard.
 - **Acting.** A retry's span is widened to its first copy. A notice is logged by the commit's own node, before the commit is judged. Both can only reject.
-- **A silent node** is waited for once, for 150 ms. After that it is not waited for until it has answered an empty call, which is repeated until it does.
+- **A silent node** is waited for once, for 150 ms. After that it is not waited for until it has answered an empty call within that time, which is repeated until it does.
 - **Many nodes.** Commits share a call, and the gap between calls grows with the cluster. So a node sends at most 4,000 questions and 500 reports a second.
   With 120 nodes a commit that asks would wait up to 30 ms for its call. That is calculated, and was not measured.
 
-This took the place of the hold that a kept notice put on its sender's commits at one node. A renewal also has the time of its answer, which narrows [kb8](bugs/kb8-first-byte-window.md).
+This took the place of the hold that a kept notice put on its sender's commits at one node, except for [one that came before the node knew the naming](bugs/notice-cancels-other-sessions.md). A renewal also has the time of its answer, which narrows [kb8](bugs/kb8-first-byte-window.md).
 
 ## Options
 Only the last was built. The others are reasoned, and have no figures.
@@ -67,6 +67,8 @@ In each pair, every node that can be reached sees the same bytes at the same tim
 | An agent has a request under way whose key has not come. It fetches, plans again and commits. | That request is the first copy of the commit. |
 
 A node that takes over 150 ms to answer counts as away. So does one that is back and has yet to answer the empty call, which can take 600 ms after its connection is made again.
+A node that is slow, but answers within 150 ms, [limits each hot shard](bugs/slow-node-throttles-hot-shard.md) to about one commit for each of its round trips.
+A refused notice [can stop a second call](bugs/spent-notice-comes-back.md) with the same ID.
 The bugs' files list smaller cases that are not alike, and that are still open.
 
 ## Wrong turns

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"readgate"
@@ -16,11 +17,13 @@ import (
 // permits no write, and a commit without a key is refused unless it was already decided.
 // If it fails or is slow, the other nodes are told, so that the session's next commit logs it.
 func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID) (err error) {
-	share := g.noticeSharer(arrival.Tag{ID: readgate.SessionID(session)}, call)
+	notice, share := g.noticeSharer(arrival.Tag{ID: readgate.SessionID(session)}, call)
 	late := time.AfterFunc(timing.PromptAnswer, share)
 	defer func() {
-		if late.Stop() && err != nil {
+		if shared := !late.Stop(); !shared && err != nil {
 			share()
+		} else if shared && err == nil {
+			g.withdrawNotice(notice)
 		}
 	}()
 	if err := g.open(ctx, session); err != nil {
@@ -41,15 +44,22 @@ func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID)
 // CancelFrom is Cancel for a sender that the node cannot identify. The notice takes effect with that sender's next commit, at any node.
 // Nodes forget it after some minutes, unless the result is called.
 func (g *Gateway) CancelFrom(sender uint64, call event.CallID) (again func()) {
-	share := g.noticeSharer(arrival.NoticesFrom(sender), call)
+	_, share := g.noticeSharer(arrival.NoticesFrom(sender), call)
 	share()
 	return share
 }
 
-// noticeSharer returns the function that makes a doubt of a notice which has just come.
-func (g *Gateway) noticeSharer(tag arrival.Tag, call event.CallID) func() {
-	notice := arrival.Doubt{Tag: tag, Call: call, After: g.Directory.Stamp().Time}
-	return func() { g.arrivals.AddNotice(time.Now(), notice) }
+// noticeSharer returns the doubt for a notice which has just come, and the function that tells all nodes of it.
+func (g *Gateway) noticeSharer(tag arrival.Tag, call event.CallID) (arrival.Doubt, func()) {
+	notice := arrival.Doubt{Tag: tag, Call: call, After: g.Directory.Stamp().Time, Serial: rand.Uint64()}
+	return notice, func() { g.arrivals.AddNotice(time.Now(), notice) }
+}
+
+// withdrawNotice tells all nodes that a notice is in the log. They keep it for longer than its
+// session does, so they would log it again, and it would stop a later call with the same ID.
+func (g *Gateway) withdrawNotice(notice arrival.Doubt) {
+	notice.Logged = true
+	g.arrivals.AddNotice(time.Now(), notice)
 }
 
 func noticeOp(session readgate.ID, notice *event.Notice) *sequencer.Op {

@@ -3,11 +3,9 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/recent"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
@@ -49,20 +47,18 @@ func (c *commit) tags(tags []arrival.Tag, bySender bool) []arrival.Tag {
 		tags = append(tags, arrival.Tag{ID: c.keyHash})
 	}
 	if bySender && c.Source != (arrival.Source{}) {
-		senders := c.Source.Senders
-		for _, sender := range slices.Compact(senders[:]) {
-			if tags = append(tags, arrival.NoticesFrom(sender)); c.hasCopies() {
-				tags = append(tags, arrival.CopiesFrom(sender, c.Source.Path, c.Key))
-			}
+		if tags = append(tags, arrival.NoticesFrom(c.Source.Sender)); c.hasCopies() {
+			tags = append(tags, arrival.CopiesFrom(c.Source.Sender, c.Source.Path, c.Key))
 		}
 	}
 	return tags
 }
 
 func (c *commit) hasHeardDoubts() bool {
-	var room [6]arrival.Tag
+	var room [4]arrival.Tag
 	bySession, bySender := c.arrivals.MayHaveHeard(c.span.FirstByte())
-	return (bySession || bySender) && c.arrivals.Heard(time.Now(), c.tags(room[:0], bySender)) != nil
+	return (bySession || bySender) &&
+		slices.ContainsFunc(c.arrivals.Heard(time.Now(), c.tags(room[:0], bySender)), func(d arrival.Doubt) bool { return !d.Logged })
 }
 
 // dateBy has the commit judged from the arrival of a copy at another node, if that may make a difference.
@@ -105,31 +101,23 @@ func (c *commit) widenSpan(ctx context.Context, firstByte time.Duration, from re
 	return c.look(ctx, max(c.span.To(), c.view.KeyAt))
 }
 
-// passedOn has the notices that this node has logged for commits. A client may use a call's ID again, so each is logged once.
-type passedOn struct {
-	mu      sync.Mutex
-	notices recent.Map[passedNotice, struct{}]
-}
-
-type passedNotice struct {
-	session readgate.ID
-	call    event.CallID
-	after   time.Duration
-}
-
 // logNotices puts the cancellations among the commit's doubts in the log, unless they are there.
 func (c *commit) logNotices(ctx context.Context) error {
-	var notices []passedNotice
+	var notices []arrival.Doubt
 	var ops submit.Ops
-	c.passed.mu.Lock()
-	for i := range c.doubts {
-		n := passedNotice{c.session, c.doubts[i].Call, c.doubts[i].After}
-		if _, passed := c.passed.notices.Get(n); n.call != 0 && !passed && !c.view.HasNotice(n.call, n.after) && !slices.Contains(notices, n) {
+	for _, n := range c.doubts {
+		ends := func(d arrival.Doubt) bool { return d.Ends(&n) }
+		switch {
+		case n.Call == 0, slices.ContainsFunc(c.doubts, ends), slices.ContainsFunc(notices, ends):
+		case c.view.HasNotice(n.Call, n.After):
+			c.withdrawNotice(n)
+		default:
+			n.Logged = true
 			notices = append(notices, n)
-			ops.Add(noticeOp(c.session, &event.Notice{Call: n.call}))
+			ops.Add(noticeOp(c.session, &event.Notice{Call: n.Call}))
 		}
 	}
-	if c.passed.mu.Unlock(); notices == nil {
+	if notices == nil {
 		return nil
 	}
 	if err := c.Sequencer.SubmitAll(ctx, &ops, false); err != nil {
@@ -142,11 +130,9 @@ func (c *commit) logNotices(ctx context.Context) error {
 		}
 		last = max(last, ops.Answer(i).Position)
 	}
-	c.passed.mu.Lock()
 	for _, n := range notices {
-		c.passed.notices.Put(n, struct{}{})
+		c.withdrawNotice(n)
 	}
-	c.passed.mu.Unlock()
 	if err := c.closeSpan(ctx); err != nil { // or the new view would have reads from after the commit's arrival
 		return err
 	}

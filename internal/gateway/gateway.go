@@ -56,7 +56,6 @@ type Gateway struct {
 
 	arrivals       *arrival.Table
 	roll           *rollcall.Roll
-	passed         passedOn
 	seed           seed
 	cache          *content.Cache
 	forecast       content.Forecast

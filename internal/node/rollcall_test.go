@@ -204,3 +204,50 @@ func TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt(t *testing.T
 		s.Run("agent put plan old arrival=upload => stale_read plan:v1>v2")
 	})
 }
+
+func TestSpentNoticeDoesNotComeBack(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		t.Run(fmt.Sprint("refused: ", refused), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				leader, first, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1")
+				read := func() {
+					g, receipt := s.fetch(leader, gateway.ReadRequest{Session: "agent", Shard: "other", Call: 1})
+					g.Announce(receipt)
+					g.Settle(receipt, true)
+				}
+				s.Net.SetPath(nodetest.Address(first), nodetest.Address(leader), slow(2*timing.PromptAnswer))
+				patience, writer := time.Second, "owner"
+				if refused { // its node never learns that it is logged, but the session's next commit does
+					patience, writer = timing.PromptAnswer/2, "agent"
+				}
+				ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+				defer cancel()
+				if err := s.Nodes[first].Gateway().Cancel(ctx, "agent", 1); (err != nil) != refused {
+					s.t.Fatalf("the notice got %v", err)
+				}
+				s.on(leader, "sleep 1s", writer+" put notes x => accepted v2", "owner put other 1 => accepted v3")
+				read() // which spends the notice
+				for range 10 + timing.KeepNotices/time.Second {
+					s.Run("sleep 1s \n auditor get plan => v1 1")
+				}
+				read()
+				read()
+				s.on(next, "agent put other 2 => accepted v4")
+			})
+		})
+	}
+}
+
+func TestNodeThatIsTooSlowForARollCallIsWaitedForOnlyOnce(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, far, next := s.roles()
+		s.Run(readAndDecided)
+		s.Net.SetPath(nodetest.Address(far), nodetest.Address(next), slow(2*timing.RollCallWait))
+		s.on(next, "agent get plan => v3 2", "agent put notes y => accepted v4", "owner put plan 3 => accepted v5", "sleep 1s", "agent get plan => v5 3")
+		began := time.Now()
+		if s.on(next, "agent put notes z => accepted v6"); time.Since(began) > timing.RollCallWait/3 {
+			s.t.Errorf("the second commit took %v", time.Since(began))
+		}
+	})
+}

@@ -23,6 +23,7 @@ Rejecting both while a node is silent would lock MCP agents out for as long as i
 
 These are not alike, and are open:
 - A commit with another token overtakes a notice whose sender no node has identified yet. An unchecked token must not cancel a session's reads.
+- A commit at another node overtakes a notice that a node [without the cluster's naming](notice-cancels-other-sessions.md) has yet to identify, if the session's name depends on that naming.
 - A commit that rests only on first fetches asks nobody. It can overtake the news if it is sent before the notice has an answer, or just as a cut heals.
 - The notice is in the middle of a post of over 4 KiB that meets a full node.
 - Its node has died or already kept 1,024, and the session's next commit comes over ten minutes or 32,768 doubts later.

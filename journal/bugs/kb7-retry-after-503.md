@@ -24,6 +24,7 @@ At the same node a retry is dated by its first copy [once that copy's key has co
 A first copy that the node is [held up in reading](retry-overtakes-held-up-copy.md) is waited for, with two exceptions.
 One that broke off before its key dates the next keyed post of about its length, which may be another call. The node cannot tell which of the later posts is the retry, and cannot reject them all.
 A copy that was refused before its token was known is filed under that token, so a retry with a new token is new until the node has identified the copy. It never does if the old token has ended, if the refusal was for too many connections, or past 1,024 such copies.
+The same holds for a retry at another node, if the copy's node [lacked the naming](copy-dates-other-sessions.md) on which its session's name depends.
 
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 

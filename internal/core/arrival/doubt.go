@@ -19,6 +19,10 @@ type Doubt struct {
 	// Call is set for a notice. Log time had reached After when it came.
 	Call  event.CallID
 	After time.Duration
+	// Serial is random, and tells it from other notices with the same ID.
+	Serial uint64
+	// Logged makes it the word that this notice is in the log after all. That ends the doubt, whoever its witness was.
+	Logged bool
 
 	// The rest is for a copy. The order had reached From by its first byte, and no further if it is Placed.
 	Digest Digest
@@ -36,6 +40,8 @@ func (d *Doubt) Fields(c *wire.Codec) {
 	wire.Int(c, &d.Witness)
 	if d.Call.Fields(c); d.Call != 0 {
 		wire.Int(c, &d.After)
+		wire.Int(c, &d.Serial)
+		c.Bool(&d.Logged)
 		return
 	}
 	c.Array(d.Digest[:])
@@ -43,6 +49,11 @@ func (d *Doubt) Fields(c *wire.Codec) {
 	c.Bool(&d.Placed)
 	c.Bool(&d.Dated)
 	wire.Int(c, &d.FirstByte)
+}
+
+// Ends reports whether d says that another doubt's notice is in the log.
+func (d *Doubt) Ends(other *Doubt) bool {
+	return d.Logged && d.Tag == other.Tag && d.Call == other.Call && d.Serial == other.Serial
 }
 
 // A Tag is what a commit finds a doubt by.
@@ -77,7 +88,7 @@ func CopiesFrom(sender, path uint64, key string) Tag {
 
 // A Source is what a node that could not identify a request would have known of it. The zero value is for one that has no sender.
 type Source struct {
-	// Senders has its Entry.Sender under the cluster's naming, and under none.
-	Senders [2]uint64
-	Path    uint64
+	// Sender is its Entry.Sender under the cluster's naming. The one under no naming will not do, since a whole fleet may share it.
+	Sender uint64
+	Path   uint64
 }

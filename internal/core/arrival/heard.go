@@ -65,7 +65,13 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	all := slices.DeleteFunc(h.under(d.Tag, now), func(old heardDoubt) bool { return old.Witness == d.Witness && old.Call == d.Call })
+	all := h.under(d.Tag, now)
+	if slices.ContainsFunc(all, func(old heardDoubt) bool { return old.Ends(&d) }) {
+		return
+	}
+	all = slices.DeleteFunc(all, func(old heardDoubt) bool {
+		return d.Ends(&old.Doubt) || !d.Logged && !old.Logged && old.Witness == d.Witness && old.Call == d.Call
+	})
 	all = append(all[max(0, len(all)+1-maxPerTag):], heardDoubt{d, until})
 	for number := range all { // all of them, so that the map drops none before the others
 		h.doubts.Put(slot{d.Tag, number}, all[number])

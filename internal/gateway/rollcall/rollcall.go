@@ -48,7 +48,7 @@ type peer struct {
 	incarnation uint64
 
 	gone bool // it is no longer in the map
-	// absent is set from when it fails to answer until it next does. It is still asked, but not waited for.
+	// absent is set from when it fails to answer until it next does so in time. It is still asked, but not waited for.
 	absent  bool
 	told    int  // it has the outbox up to this number
 	telling bool // a goroutine is in tell

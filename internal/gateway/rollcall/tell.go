@@ -94,9 +94,11 @@ func (r *Roll) tell(p *peer) {
 		if news == nil {
 			return
 		}
+		began := time.Now()
 		err := r.endpoint.Call(r.running, timing.AskTimeout, p.address, rpc.Doubts, news, &rpc.None{})
 		r.mu.Lock()
-		if p.absent = err != nil; p.absent {
+		p.absent = err != nil || p.absent && time.Since(began) > timing.RollCallWait // or commits would wait for it in vain
+		if err != nil {
 			gap = max(gap, timing.RetellEvery)
 		} else {
 			p.told = upTo

@@ -16,16 +16,22 @@ import (
 // arrival.Table. The gateway takes step 3.
 
 // recallFirstCopy returns once the table has any earlier copy of the request under its session and key.
-// post is the body of an MCP post, or nil.
+// It also waits for the notices that are ahead of it. post is the body of an MCP post, or nil.
 func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 	table := x.server.arrivals
 	mayOvertake := table.Stalled() != nil || hiddenCopy(x) != nil || overtakesUnread(x)
 	x.caller.Source.Path = xxh3.HashString(x.target.path)
+	notices := x.noticesAhead()
 	// The request may itself be the first copy of one that is waiting for it, or that comes while it waits.
-	keyed := (mayOvertake || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
+	keyed := (mayOvertake || notices != nil || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
 	f.complete(x)
 	if keyed && mayOvertake {
 		if p := awaitEarlierCopies(x); p != nil {
+			return p
+		}
+	}
+	if notices != nil {
+		if p := x.awaitNotices(notices, post); p != nil {
 			return p
 		}
 	}

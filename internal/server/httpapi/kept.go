@@ -40,7 +40,8 @@ func (x *exchange) keepNotices(post []byte) {
 	for _, call := range mcpapi.Cancelled(post, x.req.Header.Peek(mcpClientHeader)) {
 		reminders = append(reminders, x.server.cfg.Gateway.CancelFrom(sender, call))
 	}
-	x.keep(&x.server.keptNotices, reminders, func(ctx context.Context, caller *api.Caller, head *identity.Head) { // from here the gateway keeps trying
+	passedOn := x.server.pendingNotices.add(sender)
+	x.keep(&x.server.keptNotices, reminders, passedOn, func(ctx context.Context, caller *api.Caller, head *identity.Head) { // from here the gateway keeps trying
 		mcpapi.Serve(ctx, mcpapi.Post{Caller: caller, Body: notices, Client: head.Header.Peek(mcpClientHeader)}).Release()
 	})
 }
@@ -51,7 +52,7 @@ func (x *exchange) keepCopy(e arrival.Entry, keys []string) {
 	for i, key := range keys {
 		own[i] = strings.Clone(key)
 	}
-	x.keep(&x.server.keptCopies, nil, func(_ context.Context, caller *api.Caller, _ *identity.Head) {
+	x.keep(&x.server.keptCopies, nil, func() {}, func(_ context.Context, caller *api.Caller, _ *identity.Head) {
 		e.Session, e.IsPost = readgate.SessionID(caller.Session), false // it is no retry of a post that broke off
 		table.Claim(e, e.Sender, own...)
 		table.TurnAway(e, own...)
@@ -59,19 +60,24 @@ func (x *exchange) keepCopy(e arrival.Entry, keys []string) {
 }
 
 // keep calls serve once the request's sender can be told, if there is room, and unless the server stops first.
-func (x *exchange) keep(heads *keptHeads, reminders []func(), serve func(context.Context, *api.Caller, *identity.Head)) {
+// It calls done when the head is served or dropped, but not if the server stops.
+func (x *exchange) keep(heads *keptHeads, reminders []func(), done func(), serve func(context.Context, *api.Caller, *identity.Head)) {
 	s, count := x.server, &heads.other
 	if s.tokens.WasIssued(x.token.Secret) {
 		count = &heads.issued
 	}
 	if count.Add(1) > maxKept {
 		count.Add(-1)
+		done()
 		return
 	}
 	head := new(x.head()).Clone()
 	s.http1.Go(func() {
 		defer count.Add(-1)
-		for reminded := time.Now(); !s.tryKept(head, serve) && wait.For(s.streams, keptPause); {
+		for reminded := time.Now(); !s.tryKept(head, serve); {
+			if !wait.For(s.streams, keptPause) {
+				return
+			}
 			if time.Since(reminded) > remindEvery {
 				reminded = time.Now()
 				for _, remind := range reminders {
@@ -79,6 +85,7 @@ func (x *exchange) keep(heads *keptHeads, reminders []func(), serve func(context
 				}
 			}
 		}
+		done()
 	})
 }
 

@@ -124,6 +124,7 @@ type Server struct {
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
 	keptNotices, keptCopies keptHeads
+	pendingNotices          pendingNotices
 }
 
 // New returns a server that is ready for Mount, Observe and then Serve.

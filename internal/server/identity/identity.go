@@ -99,9 +99,7 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
 		return token, p
 	}
-	if caller.Source.Senders = [...]uint64{sender, sender}; caller.Named != 0 { // a node that lacks the naming may find no name
-		caller.Source.Senders[1] = senderOf("", c.secret.value)
-	}
+	caller.Source.Sender = sender
 	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)
 	caller.LinkPrefix, caller.LinkQuery = h.URL.Base, c.linkQuery
 	return token, nil
@@ -186,11 +184,7 @@ func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
 func (c *claims) sender(h *Head, naming *cluster.Naming, s signs) uint64 {
 	settled := *c
 	settled.settleName(h, naming, s)
-	return senderOf(settled.session.value, c.secret.value)
-}
-
-func senderOf(session, secret string) uint64 {
-	return xxh3.HashStringSeed(session, xxh3.HashString(secret))
+	return xxh3.HashStringSeed(settled.session.value, xxh3.HashString(c.secret.value))
 }
 
 // namingInterval is how often a request looks whether its node has heard how sessions are named.
