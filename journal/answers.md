@@ -67,3 +67,8 @@ It takes a second round, after the verdict. Putting it in the verdict's own oper
 At first a page replaced the last only under rule 4, since a tool may poll while the model plans. That [rejected plain followers](bugs/feed-follower-starves.md), and let [a page with a gap](bugs/feed-page-with-gap-replaces.md) replace a read.
 Now a page moves on the reads that it continues, with no decision between them.
 A page that reaches the present now costs a round of Raft even if it is empty. A consumer with no session pays nothing.
+
+## What the checker still excuses
+
+A review found `mayPredate` too wide. Any earlier copy of a request with an unknown verdict excuses an accept, even across a reset.
+With `asksAgain` it also misses this: B is refused, R is refused, B is refused again, both are deleted, and R is accepted. The gateway rejects that, but no seed would notice if it did not. Neither has been narrowed yet.
