@@ -88,16 +88,16 @@ func (v *View) Echo(id event.OfferID) {
 
 // Offers reports whether the view's offer shows just these subjects, at these versions.
 func (v *View) Offers(shown []event.Fact) bool {
-	matched := 0
+	matched := map[readgate.Subject]bool{} // a page of the feed may have given one a second read
 	for i := range v.Reads {
 		if r := &v.Reads[i]; r.Echo == confirmed {
 			if !slices.ContainsFunc(shown, func(f event.Fact) bool { return f.Subject == r.Subject && f.Version == r.Version }) {
 				return false
 			}
-			matched++
+			matched[r.Subject] = true
 		}
 	}
-	return matched == len(shown)
+	return len(matched) == len(shown)
 }
 
 // redeem applies the echo of a commit that is decided at a position.
