@@ -25,8 +25,8 @@ import (
 // maxSeeds is how many nodes' addresses a new secret has.
 const maxSeeds = 5
 
-// The last step ends every connection that was made under the old authority. Until they are made again a
-// request may get 503, so from that step on each is tried this often, with this pause.
+// A request gets 503 while a connection is being made: to a node that has just started, or after the last step has
+// ended those of the old authority. So each is tried this often, with this pause.
 const settleTries, settlePause = 20, 250 * time.Millisecond
 
 // A Rotation is one run of the operator's command. A run that fails leaves the cluster serving, and another with the same Dir goes on from there.
@@ -41,8 +41,6 @@ type Rotation struct {
 	secret *enroll.Secret
 	// version is the one that the cluster speaks.
 	version cluster.Version
-	// finishing is set once nodes may be connecting anew.
-	finishing bool
 }
 
 // Run replaces the cluster's secret.
@@ -150,7 +148,7 @@ func (r *Rotation) certify(authority *credentials.Authority, s state) (*x509.Cer
 func (r *Rotation) onEach(ctx context.Context, stepOf func(int) step) error {
 	for i, m := range r.nodes {
 		s := stepOf(i)
-		s.Node, r.finishing = m.ID, s.Action == finish
+		s.Node = m.ID
 		if err := r.call(ctx, http.MethodPost, path, s, &r.states[i]); err != nil {
 			return err
 		}
@@ -188,7 +186,7 @@ func (r *Rotation) call(ctx context.Context, method, path string, in, out any) e
 		if statusOf(err) == http.StatusUnauthorized && r.secret != nil {
 			err = r.Client.WithToken(r.secret.AdminToken).Call(ctx, method, path, in, out)
 		}
-		if statusOf(err) != http.StatusServiceUnavailable || !r.finishing || tries == settleTries || !wait.For(ctx, settlePause) {
+		if statusOf(err) != http.StatusServiceUnavailable || tries == settleTries || !wait.For(ctx, settlePause) {
 			return err
 		}
 	}
