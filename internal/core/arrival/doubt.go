@@ -10,11 +10,13 @@ import (
 )
 
 // A Doubt is a request that one node has seen, that is not in the log, and that may bear on a commit at any node.
-// It is the first copy of a commit that has no outcome, or the notice of a cancelled call.
+// It is the first copy of a commit that has no outcome, the notice of a cancelled call, or a Sighting.
 type Doubt struct {
 	Tag Tag
 	// Witness stands for the process that saw the request.
 	Witness uint64
+	// Sighting, if it has a Kind, leaves only Dated and FirstByte in use. That is then when the witness gave this word.
+	Sighting Sighting
 
 	// Call is set for a notice. Log time had reached After when it came.
 	Call  event.CallID
@@ -42,6 +44,11 @@ func (d *Doubt) Fields(c *wire.Codec) {
 		wire.Int(c, &d.After)
 		wire.Int(c, &d.Serial)
 		c.Bool(&d.Logged)
+		return
+	}
+	if d.Sighting.Fields(c); d.Sighting.Kind != 0 {
+		c.Bool(&d.Dated)
+		wire.Int(c, &d.FirstByte)
 		return
 	}
 	c.Array(d.Digest[:])

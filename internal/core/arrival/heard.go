@@ -62,6 +62,9 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 	h, until := t.hearsayOf(d.Tag), now+keepCluesFor
 	if d.FirstByte, d.Dated = now+d.FirstByte, false; d.Call != 0 {
 		until = now + keepNoticesFor
+	} else if d.Sighting.Kind != 0 {
+		t.enterSighting(sighted{heardDoubt: heardDoubt{d, now + keepSightingsFor}, shared: true})
+		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -86,11 +89,12 @@ func (t *Table) MayHaveHeard(now time.Duration) (bySession, bySender bool) {
 	return lasts(&t.ofSessions), lasts(&t.ofSenders)
 }
 
-// Heard returns the notices and the other nodes' copies that have some tags.
+// Heard returns the notices, the sightings and the other nodes' copies that have some tags.
 func (t *Table) Heard(now time.Time, tags []Tag) (doubts []Doubt) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, tag := range tags {
+		doubts = t.appendSightings(doubts, tag, t.Since(now))
 		for _, d := range t.hearsayOf(tag).under(tag, t.Since(now)) {
 			doubts = append(doubts, d.Doubt)
 		}

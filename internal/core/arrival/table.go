@@ -47,6 +47,7 @@ type Table struct {
 	named recent.Map[readgate.ID, firstCopy] // by readgate.KeyID
 
 	ofSessions, ofSenders hearsay
+	sightings             [sightingKinds]sightings
 	news                  News
 	newsCame              chan struct{}
 	reader                atomic.Pointer[func(context.Context)]
