@@ -150,7 +150,7 @@ func (t *Text) breach(question readgate.Question, s span) (advice string) {
 	case kind == readgate.Pointer && !jsontext.Value(text).IsValid():
 		return "keep it one valid JSON value, or read the value around it and edit that"
 	case kind == readgate.Pointer:
-	case s.to < len(t.content) && len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")):
+	case s.to < len(t.content) && len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) && (kind != readgate.Section || !bytes.HasSuffix(text, []byte("\r"))):
 		return "keep the line break at its end"
 	case kind == readgate.Section && !t.endsSection(s.to):
 		return "close any code fence or HTML that you open, and end with a blank line, so that the next heading stays one"

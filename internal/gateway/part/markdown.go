@@ -58,13 +58,36 @@ func (s shallow) Open(parent ast.Node, reader text.Reader, pc parser.Context) (a
 
 // parse finds the headings, and reports false if the text has too many lines for that.
 func (t *Text) parse() bool {
-	if t.parsed || bytes.Count(t.content, []byte("\n")) > MaxMarkdownLines {
+	if t.parsed || markdownLines(t.content) > MaxMarkdownLines {
 		return t.parsed
 	}
-	source := t.content[t.start:]
+	source := withLineFeeds(t.content[t.start:])
 	skipped := len(frontMatter.Find(source[:min(len(source), maxFrontMatterBytes)]))
 	t.headings, t.parsed = headingsOf(source, skipped, minStretchBytes), true
 	return true
+}
+
+// markdownLines counts the line breaks of a text. In CommonMark a CR by itself is one too.
+func markdownLines(content []byte) int {
+	lines, returns := bytes.Count(content, []byte("\n")), bytes.Count(content, []byte("\r"))
+	if returns > 0 {
+		lines += returns - bytes.Count(content, []byte("\r\n"))
+	}
+	return lines
+}
+
+// withLineFeeds returns a text with an LF for each CR that has none after it, which keeps the offsets.
+func withLineFeeds(source []byte) []byte {
+	if bytes.IndexByte(source, '\r') < 0 {
+		return source
+	}
+	source = bytes.Clone(source)
+	for i, b := range source {
+		if b == '\r' && (i+1 == len(source) || source[i+1] != '\n') {
+			source[i] = '\n'
+		}
+	}
+	return source
 }
 
 // frontMatter matches YAML at the start of a text. CommonMark would take its comments and its last lines for headings.

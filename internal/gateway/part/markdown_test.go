@@ -53,10 +53,23 @@ func TestLineEndingsDoNotChangeAnOutline(t *testing.T) {
 		for _, b := range lines {
 			for _, c := range lines {
 				text := strings.Join([]string{"# Risks", a, b, c, "# End", ""}, "\n")
-				if got, want := outlineOf(strings.ReplaceAll(text, "\n", "\r\n")), outlineOf(text); got != want {
-					t.Fatalf("%q has the outline %q, and with CRLF %q", text, want, got)
+				for _, ending := range []string{"\r\n", "\r"} {
+					if got, want := outlineOf(strings.ReplaceAll(text, "\n", ending)), outlineOf(text); got != want {
+						t.Fatalf("%q has the outline %q, and with %q %q", text, want, ending, got)
+					}
 				}
 			}
 		}
+	}
+}
+
+func TestASectionWhoseLinesEndInCRCanBeEdited(t *testing.T) {
+	text, within := textOf("# A\rone\r# B\rone\r"), []readgate.Question{"section=A"}
+	edited, err := text.Edit(t.Context(), "a", within, []readgate.Replacement{{Old: "one", New: "two"}})
+	if err != nil || string(edited.Content()) != "# A\rtwo\r# B\rone\r" || len(edited.Intact) != 1 {
+		t.Fatalf("the edit gave %+v and %v", edited, err)
+	}
+	if _, err := text.Edit(t.Context(), "a", within, []readgate.Replacement{{Old: "one\r", New: "one"}}); err == nil {
+		t.Error("an edit has joined the next heading to its section's last line")
 	}
 }

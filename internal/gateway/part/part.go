@@ -69,7 +69,7 @@ func LeastWork(questions ...readgate.Question) int { return Work(sharingIndex(qu
 // WorkOn returns the work of asking some content the questions, in bytes passed over. Short lines cost more than their bytes do.
 func WorkOn(content []byte, questions ...readgate.Question) int {
 	const parsedLineWork, shownLineWork = 512, 16
-	lines, parse, show := bytes.Count(content, []byte("\n")), 0, 0
+	lines, parses, show := bytes.Count(content, []byte("\n")), false, 0
 	if canIndex(lines+1, content) {
 		questions = sharingIndex(questions)
 	}
@@ -77,11 +77,17 @@ func WorkOn(content []byte, questions ...readgate.Question) int {
 		switch kind, _ := question.Split(); {
 		case kind == readgate.Lines || kind == readgate.Line:
 			show += shownLineWork
-		case (kind == readgate.Outline || kind == readgate.Section) && lines <= MaxMarkdownLines:
-			parse = parsedLineWork
+		case kind == readgate.Outline || kind == readgate.Section:
+			parses = true
 		}
 	}
-	return max(Work(questions...)*len(content), (parse+show)*lines)
+	work := show * lines
+	if parses {
+		if parsed := markdownLines(content); parsed <= MaxMarkdownLines {
+			work += parsedLineWork * parsed
+		}
+	}
+	return max(Work(questions...)*len(content), work)
 }
 
 // A Status says whether a question found its part. It belongs to the answer, like the text.

@@ -51,6 +51,9 @@ func TestAnswers(t *testing.T) {
 		{"---\n# A\n\n---\n# B\n", "outline", Found, "# A\n# B\n"},
 		{"[" + strings.Repeat("0,", MaxMembers) + "0]", "outline", TooManyMembers, ""},
 		{strings.Repeat("\n", MaxMarkdownLines+1), "outline", TooManyLines, ""},
+		{strings.Repeat("\r", MaxMarkdownLines+1), "outline", TooManyLines, ""},
+		{strings.Repeat("\r\n", MaxMarkdownLines), "outline", Found, ""},
+		{"---\rtitle: x\r---\r# A\rone\r\n# B\rtwo\r# C", "section=B", Found, "# B\rtwo\r"},
 	} {
 		if got := textOf(c.content).Ask(c.question); got.Status != c.status || string(got.Text) != c.text {
 			t.Errorf("%s of %.20q: status %d and %q, want %d and %q", c.question, c.content, got.Status, got.Text, c.status, c.text)
