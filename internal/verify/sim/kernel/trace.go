@@ -14,6 +14,8 @@ type Trace struct {
 	Output []byte
 	// HungUp is when the end of the client's stream, or its reset, reached the host. It is zero if neither has.
 	HungUp time.Time
+	// Closed is set once the server has closed its end.
+	Closed bool
 }
 
 // A Step is a packet, a read or a write, which took a stream up to an offset.
@@ -52,7 +54,7 @@ func (s *socket) note(steps *[]Step, upTo int) {
 // Trace returns what has happened so far at the server's end.
 func (c *Conn) Trace() (t Trace) {
 	c.do(func(s *socket) {
-		t = Trace{s.peer.arrivals, s.peer.reads, s.peer.writes, s.peer.stream, s.peer.hungUpAt}
+		t = Trace{s.peer.arrivals, s.peer.reads, s.peer.writes, s.peer.stream, s.peer.hungUpAt, s.peer.closed}
 	})
 	return t
 }

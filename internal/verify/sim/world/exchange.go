@@ -65,7 +65,7 @@ func (c client) send(r request) *exchange {
 // write sends a request, or the start of one that breaks off, and does not wait for the answer.
 func (c *client) write(conn *connection, r request) *exchange {
 	text, op := r.encode(c.session, c.connections().saysClose && !r.followed), r.op
-	c.noteStream(c.session, &r)
+	c.noteStream(conn, c.session, &r)
 	x := &exchange{Op: &op, request: r, conn: conn, from: conn.sentBytes, to: conn.sentBytes + len(text)}
 	op.Session, op.StartNanos = c.session, c.clock.Nanos()
 	if op.Kind >= history.Commit {

@@ -25,7 +25,7 @@ type request struct {
 	mcp            bool // the answer is a tool's result
 	s3             bool
 	chunked        bool
-	stream         stream
+	stream         *stream
 
 	// upload is how long its last byte comes after its first. If it breaksOff, the last never does.
 	upload    time.Duration

@@ -68,7 +68,7 @@ type world struct {
 	dialed    []*connection // with every request of the run
 	contents  contents
 	changes   map[string][]history.JSONChange // by changesKey
-	streams   map[[2]string]*streams          // by session and shard
+	streams   map[[2]string]streams           // by session and shard
 	stallEnds map[int64]bool                  // when a pause or a stall at a mutex has ended, in Unix nanoseconds
 	began     time.Time
 	trace     bool
@@ -86,7 +86,7 @@ func run(seed uint64, trace bool) {
 		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{}, stallEnds: map[int64]bool{},
 	}
 	w.logger, w.changes = w.newLogger(), map[string][]history.JSONChange{}
-	w.streams = map[[2]string]*streams{}
+	w.streams = map[[2]string]streams{}
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags
