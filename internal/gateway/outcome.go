@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -60,6 +61,9 @@ var (
 // replay answers from the key's outcome, which may be this very request's: an
 // earlier round whose result was lost.
 func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
+	if err := c.lookBeforeReplay(ctx); err != nil {
+		return readgate.Outcome{}, err
+	}
 	switch held := c.view.Outcome; {
 	case held == nil:
 		return readgate.Outcome{}, errKeyExpired
@@ -79,6 +83,24 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 		}
 		return c.outcome(held, c.view.Decided), nil
 	}
+}
+
+// lookBeforeReplay brings the view up to date if a replay may tell of a shard. What it must record depends on
+// the reads that count, and no round at the sequencer confirms the view of a replay.
+func (c *commit) lookBeforeReplay(ctx context.Context) error {
+	if o := c.view.Outcome; o == nil || o.Verdict != readgate.UnreadTarget && (o.Verdict != readgate.StaleRead || !c.namesVersions()) {
+		return nil
+	}
+	c.beforeWaiting()
+	now, err := c.Gateway.barrier(ctx)
+	if err != nil {
+		return err
+	}
+	return c.look(ctx, now)
+}
+
+func (c *commit) namesVersions() bool {
+	return slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.RestsOn != nil })
 }
 
 func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {

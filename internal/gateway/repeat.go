@@ -3,6 +3,7 @@ package gateway
 // An agent that waits for several locks repeats a refused create of each. If each refusal's read counted for the others,
 // none would pass once all were free. But a request that is repeated unchanged was composed before its first copy
 // was sent, so it cannot rest on a later unread_target (compare rule 11). Those reads still count for any other commit.
+// That holds only within one memory: the next agent of a name may compose the same request from what it has been told itself.
 
 import (
 	"crypto/sha256"
@@ -53,7 +54,7 @@ func (c *commit) firstSent() readgate.Position {
 	}
 	request := c.requestDigest()
 	for _, o := range c.room.occasions {
-		if o.request == request {
+		if o.request == request && o.sent >= c.view.Reset {
 			sent = min(sent, o.sent)
 		}
 	}
@@ -63,7 +64,7 @@ func (c *commit) firstSent() readgate.Position {
 // addOccasions completes the facts of an unread_target that was decided at a position.
 func (c *commit) addOccasions(news []event.Fact, decided readgate.Position) {
 	arrived := min(decided, c.view.At)
-	o := occasion{request: c.requestDigest(), sent: min(arrived, c.firstSent())}
+	o := occasion{request: c.requestDigest(), sent: min(c.view.At, c.firstSent())} // a replayed outcome may be an earlier memory's
 	for i := range news {
 		o.told = arrived
 		if earlier, ok := c.room.occasions[news[i].Subject.Name]; ok {
