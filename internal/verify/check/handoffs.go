@@ -152,7 +152,7 @@ func (h *heritage) addSure(k *commit, from *memory) {
 				page, replaced := r.page, false
 				if page != nil && page.follows {
 					page = new(*page)
-					page.position, replaced = from.followed(r, k)
+					page.position, replaced = from.followed(r, k, func(g *partRead) bool { return g.end < k.start })
 				}
 				if !replaced {
 					h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q, sure: true, shown: from.answerTo(r), version: r.version, page: page})

@@ -84,11 +84,36 @@ func (m *memory) refusesAgain(id opID, cm *commit) bool {
 	return told != nil && (slices.ContainsFunc(m.ops, earlier) || slices.ContainsFunc(m.copies, func(k *commit) bool { return k.start <= end }))
 }
 
-// mayPredate reports whether a commit repeats a request that may have got unread_target before a given one did.
+// mayPredate reports whether a commit repeats a request that may have got unread_target before a given one did, and in the same memory.
 func (m *memory) mayPredate(cm, refusal *commit) bool {
+	began := dawn
+	if x, ok := m.resets.lastBefore(cm.start, anything); ok {
+		began = x.start
+	}
+	inTime := func(id opID) bool {
+		earliest, _ := m.earliestOf(m.session, id)
+		return earliest <= refusal.end && min(m.pendingOf(m.session, id).end, m.spanOf(m.session, id).end) >= began
+	}
 	return refusal.verdict == unreadTarget && !cm.takesShard() && slices.ContainsFunc(m.commits, func(first *commit) bool {
-		return (first.verdict == unreadTarget || first.verdict == unknown) && first.doubt().start <= refusal.end && first.sameRequest(cm)
+		return first.sameRequest(cm) && m.mayBeUnread(first) && slices.ContainsFunc(m.ops, func(id opID) bool { return m.sameKey(id, first.op) && inTime(id) })
 	})
+}
+
+// mayBeUnread reports whether a commit's verdict may have been unread_target.
+func (m *memory) mayBeUnread(cm *commit) bool {
+	return cm.verdict == unreadTarget || cm.verdict == unknown && slices.ContainsFunc(cm.writes, func(w write) bool { return !m.needsNoRead(w) })
+}
+
+// mayReplace reports whether the answer to an attempt that writes a shard may end what a refusal has told of it.
+// One that was turned away unjudged does not, nor does one that tells the same again.
+func (m *memory) mayReplace(id opID, refusal *commit, shard nameID) bool {
+	switch m.verdictOf(id) {
+	case pruned, refused:
+		return m.refusalReads(id) != nil
+	case unreadTarget:
+		return refusal.verdict != unreadTarget || !slices.Contains(m.detail(id).shards, shard)
+	}
+	return true
 }
 
 // checkRefusal checks that no commit was accepted once what a refusal had told was no longer so.
@@ -123,7 +148,7 @@ func (m *memory) checkTold(refusal *commit, sh *shard, contradicts func(*version
 				return d.take.rests(m.name(sh.name)) != nil && m.refusalReads(id) != nil ||
 					m.deciding.has(during, func(take *commit) bool { _, moves := take.write(sh.name); return moves })
 			}
-			return slices.ContainsFunc(m.detail(id).writes, func(w write) bool { return w.shard == sh.name })
+			return slices.ContainsFunc(m.detail(id).writes, func(w write) bool { return w.shard == sh.name }) && m.mayReplace(id, refusal, sh.name)
 		}
 		v := sh.met(cm)
 		if v == nil || !contradicts(v) || m.mayPredate(cm, refusal) {

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"readgate"
@@ -39,6 +40,34 @@ func TestARefusalIsARead(t *testing.T) {
 		"rejected for what it was not told":         {script: []op{created, deleted, misfit, put("bob", 3, "x"), put("ann", 0, "y").stale("x", 1, 3)}, want: check.UnjustifiedRejection},
 	} {
 		if report := play(readgate.ScopeSession, c.script); report.OK() != c.fine || !c.fine && report.Found[c.want] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
+
+func TestARefusalsReadEndsOnlyByAnAnswerThatTellsSomethingElse(t *testing.T) {
+	told, request := put("ann", 0, "x").unread("x"), put("ann", 3, "y")
+	first, gone := request.unread("y"), remove("bob", 2, "x")
+	gone.Writes = append(gone.Writes, history.Write{Shard: "y", Delete: true})
+	for name, c := range map[string]struct {
+		between []op
+		fine    bool
+	}{
+		"it is told again after the first copy":  {between: []op{told, first, told}},
+		"by a replay":                            {between: []op{told.key("k"), first, told.key("k").replayed()}},
+		"a write of the shard is turned away":    {between: []op{told, told.fails(http.StatusTooManyRequests, "overloaded")}},
+		"one has no answer":                      {[]op{told, told.lost()}, true},
+		"it is told twice after the first copy":  {[]op{first, told, told}, true},
+		"that copy had no answer":                {[]op{request.lost(), told}, true},
+		"it came after a reset":                  {[]op{reset("ann"), first, told}, true},
+		"it was an earlier memory's":             {between: []op{first, reset("ann"), told}},
+		"and this one has it replayed":           {[]op{first.key("k"), reset("ann"), first.key("k").replayed(), told}, true},
+		"but only after it was told":             {between: []op{first.key("k"), reset("ann"), told, first.key("k").replayed()}},
+		"and had no answer":                      {between: []op{request.lost().uploading(0), reset("ann"), told}},
+		"it may have been held up until a reset": {[]op{request.lost(), reset("ann"), told}, true},
+	} {
+		report := play(readgate.ScopeSession, slices.Concat([]op{put("bob", 1, "x", "y")}, c.between, []op{gone, request}))
+		if report.OK() != c.fine || !c.fine && report.Found[check.StaleAccepted] == 0 {
 			t.Errorf("%s: %v", name, report)
 		}
 	}

@@ -143,7 +143,7 @@ func (m *memory) checkSearch(r *partRead) {
 		}
 		page, replaced := *r.page, false
 		if page.follows {
-			if page.position, replaced = m.followed(r, cm); replaced {
+			if page.position, replaced = m.followed(r, cm, anything); replaced {
 				return
 			}
 		}
@@ -158,8 +158,8 @@ func (m *memory) checkSearch(r *partRead) {
 }
 
 // followed returns how far later pages may have moved a read of the feed on by a commit's arrival, skipping no other session's write.
-// It stops at one that may have reached the present, since that is a read of its own.
-func (m *memory) followed(r *partRead, cm *commit) (_ readgate.Position, replaced bool) {
+// It stops at one that may have reached the present, if that passes the test for a read of its own.
+func (m *memory) followed(r *partRead, cm *commit, standsAlone func(*partRead) bool) (_ readgate.Position, replaced bool) {
 	missed := func(after, through readgate.Position) bool {
 		return slices.ContainsFunc(m.covered(r.page), func(sh *shard) bool {
 			return slices.ContainsFunc(sh.since(after), func(v version) bool { return v.position <= through && v.by != nil && v.by.session != m.session })
@@ -172,13 +172,30 @@ func (m *memory) followed(r *partRead, cm *commit) (_ readgate.Position, replace
 			if g == r || page == nil || !g.whole || g.start > cm.arrivedBy() || missed(reached, page.since) {
 				return false
 			}
-			reached = max(reached, page.position)
-			return !page.full
+			if !page.full && standsAlone(g) {
+				return true
+			}
+			if reached = max(reached, page.position); !g.sure {
+				reached = max(reached, m.lastWriteBy(r.page, cm.everywhere().end))
+			}
+			return false
 		})
 		if complete || reached == from {
 			return reached, complete
 		}
 	}
+}
+
+// lastWriteBy returns the latest version that any shard of a page may have had by a time.
+func (m *memory) lastWriteBy(p *searchPage, nanos int64) (last readgate.Position) {
+	for _, sh := range m.covered(p) {
+		for _, v := range sh.since(max(last, p.position)) {
+			if v.start <= nanos {
+				last = v.position
+			}
+		}
+	}
+	return last
 }
 
 // checkMatches reports whether a page is right about each shard at its position, and that position was current.

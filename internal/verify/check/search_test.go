@@ -110,13 +110,18 @@ func TestAForkCopiesAReadOfTheFeedAsFarAsItHasMoved(t *testing.T) {
 		between []op
 		fine    bool
 	}{
-		"no page":              {between: []op{fork}},
-		"the next":             {[]op{page(0, 2), fork}, true},
-		"one that stops short": {between: []op{page(0, 1).more(), fork}},
-		"one with a gap":       {between: []op{page(1, 2), fork}},
-		"one after the fork":   {between: []op{fork, page(0, 2)}},
+		"no page":                    {between: []op{fork}},
+		"the next":                   {[]op{page(0, 2), fork}, true},
+		"one that stops short":       {between: []op{page(0, 1).more(), fork}},
+		"one with a gap":             {between: []op{page(1, 2), fork}},
+		"one after the fork":         {between: []op{fork, page(0, 2)}},
+		"one beside the fork":        {[]op{fork, page(0, 2).concurrent()}, true},
+		"and a write after that":     {between: []op{fork, page(0, 2).concurrent(), put("bob", 3, "d/c")}},
+		"two beside the fork":        {[]op{fork.slow(3), page(0, 2), put("bob", 3, "d/c"), page(2, 3)}, true},
+		"one that was lost":          {[]op{page(0, 0).lost(), fork}, true},
+		"and a write after the fork": {between: []op{page(0, 0).lost(), fork, put("bob", 3, "d/c")}},
 	} {
-		script := append(append([]op{page(0, 0), put("bob", 1, "d/a"), put("bob", 2, "d/b")}, c.between...), put("kid", 3, "y"))
+		script := append(append([]op{page(0, 0), put("bob", 1, "d/a"), put("bob", 2, "d/b")}, c.between...), put("kid", 4, "y"))
 		report := check.Ops(history.Header{}, schedule(script), check.Options{Strict: true, KeepsRecord: true})
 		if report.OK() != c.fine || !c.fine && report.Found[check.StaleAccepted] == 0 {
 			t.Errorf("%s: %v", name, report)
