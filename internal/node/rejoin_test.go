@@ -345,6 +345,7 @@ func TestAReplicaWhoseCommitsWereLostStops(t *testing.T) {
 					s.Disks[i] = disk
 					s.Restart(i)
 				}
+				s.Script = s.Cluster.Script() // versions go back, since most disks are old
 				s.on(a, "sleep 15s", "auditor get plan => v1 1")
 				if restarted {
 					s.Crash(other)

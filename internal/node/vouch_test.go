@@ -96,7 +96,7 @@ func TestDoingAsEveryStatusAsksLosesNoCommitThatARunningNodeHas(t *testing.T) {
 			}
 		}
 		s.on(via, fmt.Sprintf("bob get budget within=20s => v%d spent%d", commits+2, commits-1), "sleep 2s") // at the floor
-		s.on(via, "ann reset => done", fmt.Sprintf("ann put notes more => accepted v%d", commits+3))
+		s.on(via, "ann put notes more => session_pruned", "ann reset => done", fmt.Sprintf("ann put notes more => accepted v%d", commits+3))
 		s.Stop(knows) // which fails if it has stopped by itself
 	})
 }

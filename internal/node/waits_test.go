@@ -65,6 +65,7 @@ func TestAMajorityServesWhenOneOfAPairLosesPowerWhileTheOtherIsStopped(t *testin
 		s.waitsFor(1, 2)
 		s.must(s.vouch(1, 1))
 		s.awaitReady(0, 1)
+		s.on(1, "owner put plan 2 => session_pruned", "auditor put notes x => session_pruned")
 		s.on(1, "auditor reset => done", "auditor get plan => v2 1", "auditor put plan 2 => accepted v3") // v2 is the floor
 	})
 }

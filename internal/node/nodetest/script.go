@@ -25,7 +25,8 @@ import (
 //	bob put notes seen key=k          => stale_read plan:v1>v2
 //
 // Positions differ from run to run, so a script calls the versions v1, v2 and so
-// on, in the order in which it first sees them. In content, LONG stands for a
+// on, in the order in which it first sees them. Since that hides which is higher, a get or a head fails if it shows
+// a lower version of its shard than one that was fetched or written before. In content, LONG stands for a
 // text that is too long for the log, \n for a line break and \s for a space.
 // A part is named as in plan?outline or plan?section:Risks.
 //
@@ -56,6 +57,7 @@ type Script struct {
 	mu        sync.Mutex
 	turn      int
 	versions  []readgate.Position             // v1, v2, ...
+	highest   map[string]readgate.Position    // by shard
 	positions map[[2]string]readgate.Position // of each session's keys
 	arrivals  map[string]*gateway.Arrival
 	sent      map[string]time.Time
@@ -66,7 +68,7 @@ type Script struct {
 // Script returns a script that has seen no version.
 func (c *Cluster) Script() *Script {
 	return &Script{
-		cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{},
+		cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{}, highest: map[string]readgate.Position{},
 		arrivals: map[string]*gateway.Arrival{}, sent: map[string]time.Time{}, offers: map[string]event.OfferID{},
 	}
 }
@@ -170,6 +172,14 @@ func (s *Script) label(version readgate.Position) string {
 	return fmt.Sprint("v", slices.Index(s.versions, version)+1)
 }
 
+// raise notes that a shard has had a version, and returns the highest that it is known to have had.
+func (s *Script) raise(shard string, version readgate.Position) readgate.Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.highest[shard] = max(s.highest[shard], version)
+	return s.highest[shard]
+}
+
 // A request is one line of a script.
 type request struct {
 	*Script
@@ -189,6 +199,7 @@ var (
 func (r *request) read(ctx context.Context) ([]string, error) {
 	head := r.words[0] == "head"
 	shard, question, _ := strings.Cut(r.words[1], "?")
+	before := r.raise(shard, 0)
 	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{
 		Session: r.session, Shard: shard, Question: readgate.Question(spelledOut.Replace(strings.Replace(question, ":", "=", 1))), Head: head,
 	})
@@ -198,7 +209,11 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	if err := r.deliver(ctx, receipt); err != nil {
 		return nil, err
 	}
-	switch version := r.label(readgate.Position(doc.Version)); {
+	shown := readgate.Position(doc.Version)
+	r.raise(shard, shown)
+	switch version := r.label(shown); {
+	case shown < before:
+		return nil, fmt.Errorf("version %d is shown after %d", shown, before)
 	case !doc.Exists:
 		return []string{version, "absent"}, nil
 	case head, question != "" && len(doc.Content) == 0:
@@ -352,6 +367,9 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	answer = []string{string(outcome.Verdict.Code())}
 	if outcome.Verdict == readgate.Accepted {
 		answer = append(answer, r.label(outcome.Position))
+		for i := range commit.Writes {
+			r.raise(commit.Writes[i].Shard, outcome.Position)
+		}
 	}
 	if outcome.Taken != "" {
 		doc, receipt, err := r.gateway.FetchTaken(ctx, begun, &outcome)

@@ -1,7 +1,6 @@
 package faulttest
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,15 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"readgate"
 )
 
 // replicated lists the shapes in which a disk may be lost.
@@ -197,36 +193,26 @@ func TestAfterARebootAnOperatorCanStandInForANodeThatIsLate(t *testing.T) {
 		c.reboot()
 		c.start(nodes[1:]...)
 		c.waitsFor(nodes[1], nodes[0])
-		c.mend = func(seen readgate.Position) {
-			for _, i := range nodes[1:] {
-				c.await("the operator's word is taken", func() bool {
-					return exec.Command(program, "cluster", "vouch", fmt.Sprint(i), "--url", c.nodes[nodes[1]].URL).Run() == nil
-				})
-			}
-			c.servesInQuarantine()
-			if kept := c.keptAtQuarantine(); seen == 0 || kept < seen {
-				c.t.Errorf("agents have seen position %d, and the cluster went on from %d", seen, kept)
-			}
-			c.start(nodes[0]) // which exits if it has a commit that the others lack
-			c.servesInQuarantine()
+		for _, i := range nodes[1:] {
+			c.await("the operator's word is taken", func() bool {
+				return exec.Command(program, "cluster", "vouch", fmt.Sprint(i), "--url", c.nodes[nodes[1]].URL).Run() == nil
+			})
+		}
+		c.servesInQuarantine()
+		// The earlier agents go on, with their keys, so that the checker sees any read or outcome that was lost.
+		c.await("the quarantine is lifted", func() bool {
+			return exec.Command(program, "lift-quarantine", "--earlier-agents-stopped", "--url", c.nodes[nodes[1]].URL).Run() == nil
+		})
+		pruned := c.witnesses
+		c.witnesses, c.vouched = nil, true
+		c.serves()
+		c.start(nodes[0]) // which exits if it has a commit that the others lack
+		c.awaitReady()
+		for _, w := range pruned {
+			fresh := w.findsItsCommit(c.cluster, nodes[0])
+			c.expect(http.StatusGone, nodes[0], "PUT", w.path("early", fresh), fresh, "from a stale read")
 		}
 	})
-}
-
-// keptAtQuarantine returns the position from which a leader says that it began the first quarantine, or 0.
-func (c *trial) keptAtQuarantine() (kept readgate.Position) {
-	line := regexp.MustCompile(`putting every session in quarantine.*\bafter\W+(\d+)`)
-	for _, n := range c.nodes {
-		log, err := os.ReadFile(n.Dir + ".log")
-		must(c.t, err)
-		if match := line.FindSubmatch(log); match != nil {
-			var after readgate.Position
-			_, err = fmt.Sscan(string(match[1]), &after)
-			must(c.t, err)
-			kept = min(cmp.Or(kept, after), after)
-		}
-	}
-	return kept
 }
 
 // servesInQuarantine shows that the running nodes have the witnesses' commits, and take only those of a session that was reset.

@@ -2,9 +2,7 @@ package faulttest
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,9 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"readgate"
 	"readgate/internal/verify/check"
-	"readgate/internal/verify/history"
 	"readgate/internal/verify/swarm"
 )
 
@@ -31,9 +27,8 @@ type trial struct {
 	gentle, impatient bool
 	// direct is set if no proxy stands before the nodes.
 	direct bool
-	// mend is set by faults whose remedy raises all versions, which a history cannot describe. It runs once the
-	// agents have finished, and must itself show that the cluster still has every position up to the one given.
-	mend func(seen readgate.Position)
+	// vouched is set by faults whose remedy raises the floor.
+	vouched bool
 }
 
 // onEach runs faults on a new cluster of each shape, under load, and then holds
@@ -68,9 +63,8 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	finish := launch(t, agents)
 
 	c.serves()
-	if faults(c); c.mend == nil {
-		c.recovers()
-	}
+	faults(c)
+	c.recovers()
 
 	report := finish()
 	for name, g := range report.Groups {
@@ -79,38 +73,23 @@ func (c *trial) run(workload string, faults func(*trial)) {
 		}
 	}
 	lost := report.Total.Errors["lost"]
-	if c.mend == nil {
-		must(t, agents.ReadBack())
-	}
-	if must(t, agents.Close()); c.mend != nil {
-		c.mend(highestSeen(t, record.Name()))
-	}
+	must(t, agents.ReadBack())
+	must(t, agents.Close())
 	if c.impatient {
 		lost -= crossings(t, record.Name())
 	}
 	if c.gentle && lost > 0 {
 		t.Errorf("%d requests were sent and never answered", lost)
 	}
-	found, err := check.Files(t.Context(), []string{record.Name()}, check.Options{Doubt: check.LongestStall})
+	path := record.Name()
+	if c.vouched {
+		path = c.beneathFloors(path)
+	}
+	found, err := check.Files(t.Context(), []string{path}, check.Options{Doubt: check.LongestStall})
 	must(t, err)
 	if t.Log(found); !found.OK() || found.Accepted == 0 || found.Rejected == 0 {
 		t.Fail()
 	}
-}
-
-// highestSeen returns the highest position or version that a history's agents were told of.
-func highestSeen(t *testing.T, path string) (seen readgate.Position) {
-	file, err := os.Open(path)
-	must(t, err)
-	defer file.Close()
-	ops, err := history.NewReader(file)
-	for op := (history.Op{}); err == nil; err = ops.Read(&op) {
-		seen = max(seen, op.Position, op.Version)
-	}
-	if !errors.Is(err, io.EOF) {
-		t.Fatal(err)
-	}
-	return seen
 }
 
 // launch runs the agents until the test ends, or until finish is called.
