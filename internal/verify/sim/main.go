@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -25,7 +26,8 @@ func main() {
 	flag.IntVar(&c.parallel, "parallel", runtime.GOMAXPROCS(0), "how many to run at a time")
 	flag.StringVar(&c.keepDir, "keep", "sim-failures", "the `directory` for the logs of failing seeds")
 	flag.BoolVar(&c.trace, "trace", false, "log every request and Raft's commentary, and keep all logs")
-	plant := flag.String("plant", "", "plant a `bug`, or each in turn if \"all\", and fail unless a seed finds it")
+	plant := flag.String("plant", "", "plant a `bug`, or each in turn if \"all\", and fail unless its scripted test or a seed finds it")
+	test := flag.String("test", "", "look for the plant with these `tests` in place of seeds: a package under internal/, a space and a pattern")
 	flag.Parse()
 	c.out = os.Stdout
 
@@ -36,10 +38,10 @@ func main() {
 		err = c.verify(ctx)
 	case "all":
 		for _, name := range slices.Sorted(maps.Keys(plants)) {
-			err = errors.Join(err, c.hunt(ctx, name))
+			err = errors.Join(err, c.hunt(ctx, name, *test))
 		}
 	default:
-		err = c.hunt(ctx, *plant)
+		err = c.hunt(ctx, *plant, *test)
 	}
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "sim:", err)
@@ -80,10 +82,13 @@ func (c *campaign) verify(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// hunt plants a bug, and runs seeds until one fails.
-func (c *campaign) hunt(ctx context.Context, name string) error {
+// hunt plants a bug, and runs some tests, or else seeds, until one fails.
+func (c *campaign) hunt(ctx context.Context, name, tests string) error {
 	if plants[name] == 0 {
 		return fmt.Errorf("no such bug; there are %q", slices.Sorted(maps.Keys(plants)))
+	}
+	if tests = cmp.Or(tests, scripted[name]); tests != "" {
+		return c.huntByTests(ctx, name, tests)
 	}
 	for r, err := range c.run(ctx, []string{name}) {
 		if err != nil {
