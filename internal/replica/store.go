@@ -105,9 +105,10 @@ type Store struct {
 	applied      watermark.Mark // a position
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
-	loadedBytes  atomic.Int64 // the sum of the replicas'
-	freeBytes    atomic.Int64 // of the disk
-	historyLimit atomic.Value // the HistoryLimit that was last met
+	loadedBytes  atomic.Int64         // the sum of the replicas'
+	freeBytes    atomic.Int64         // of the disk
+	plea         atomic.Pointer[plea] // the last that was heard from a node that is needed
+	historyLimit atomic.Value         // the HistoryLimit that was last met
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
 	backlogs sync.Mutex
 	// cycle is where the present cycle of checkpoints began, and wakeKeepAt the Store.cycleUsed at which the next one is due.
@@ -262,7 +263,7 @@ func (s *Store) loadReplicas() error {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.reclaimSheets} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }

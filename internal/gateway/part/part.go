@@ -74,10 +74,10 @@ func WorkOn(content []byte, questions ...readgate.Question) int {
 		questions = sharingIndex(questions)
 	}
 	for _, question := range questions {
-		switch kind, _ := question.Split(); {
-		case kind == readgate.Lines || kind == readgate.Line:
+		switch kind, _ := question.Split(); kind {
+		case readgate.Lines, readgate.Line:
 			show += shownLineWork
-		case kind == readgate.Outline || kind == readgate.Section:
+		case readgate.Outline, readgate.Section:
 			parses = true
 		}
 	}

@@ -94,6 +94,8 @@ const (
 	Doubts   // first copies and cancellations that are not in the log, to every node
 	RollCall // a question for those that bear on some commits
 
+	Plea // from a node that is out of room, to every node
+
 	kinds
 )
 

@@ -81,5 +81,6 @@ var kindNames = map[Kind]string{
 	Bundles:        "bundles",
 	Doubts:         "doubts",
 	RollCall:       "roll_call",
+	Plea:           "plea",
 	Tokens:         "tokens",
 }

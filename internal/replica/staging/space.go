@@ -16,7 +16,7 @@ const (
 
 // Space is what a node's disk has room for.
 type Space struct {
-	low, full atomic.Bool
+	low, full, exhausted atomic.Bool
 	// NoteDisk owns these.
 	lastLow time.Time
 	fullFor time.Duration
@@ -24,6 +24,7 @@ type Space struct {
 
 // NoteDisk takes a new reading. Only one goroutine at a time may call it.
 func (s *Space) NoteDisk(disk vfs.DiskUsage) {
+	s.exhausted.Store(disk.AvailBytes < reserveOf(disk)/2)
 	low := disk.AvailBytes < reserveOf(disk)
 	switch s.low.Store(low); {
 	case low:
@@ -37,6 +38,9 @@ func (s *Space) NoteDisk(disk vfs.DiskUsage) {
 
 // LowDisk reports whether blobs are being refused.
 func (s *Space) LowDisk() bool { return s.low.Load() }
+
+// Exhausted reports whether half of the reserve has gone too, although blobs are being refused.
+func (s *Space) Exhausted() bool { return s.exhausted.Load() }
 
 // Full reports whether the node should be given no partitions. That outlasts LowDisk:
 // a move that is called off frees room, and would otherwise begin again at once.

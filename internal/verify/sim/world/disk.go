@@ -20,7 +20,9 @@ type disk struct {
 
 	slowBy           time.Duration // the most that a sync takes, if more than usual
 	nearlyFull, full bool
-	failNextSync     bool
+	// leftBytes is what a nearly full disk says that it has free.
+	leftBytes    uint64
+	failNextSync bool
 	// trip, if set, runs in place of the write or sync that takes fuse to 0.
 	trip func()
 	fuse int
@@ -75,7 +77,7 @@ func (mount) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (m mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if m.disk.nearlyFull || m.disk.full {
-		return vfs.DiskUsage{TotalBytes: 1 << 40, UsedBytes: 1 << 40}, nil
+		return vfs.DiskUsage{TotalBytes: 1 << 40, UsedBytes: 1<<40 - m.disk.leftBytes, AvailBytes: m.disk.leftBytes}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
 }

@@ -48,7 +48,7 @@ func (w *world) fillDisks() {
 func (w *world) loseOnlyRoom() {
 	loser, hosts := w.victim(), w.hosts
 	for _, h := range hosts {
-		h.disk.nearlyFull = h != loser
+		h.disk.nearlyFull, h.disk.leftBytes = h != loser, 300<<20 // with less, all commits would be refused
 	}
 	time.Sleep(span())
 	if w.spare() > 0 {
@@ -58,7 +58,7 @@ func (w *world) loseOnlyRoom() {
 		})
 	}
 	for _, h := range hosts {
-		h.disk.nearlyFull = false
+		h.disk.nearlyFull, h.disk.leftBytes = false, 0
 	}
 }
 
