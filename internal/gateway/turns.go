@@ -51,13 +51,21 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *Read
 	return nil
 }
 
+// AwaitTurnToFollow comes before a session's page of the feed is made. If the session keeps losing on that feed, it gets a guard.
+func (g *Gateway) AwaitTurnToFollow(ctx context.Context, session, prefix string) error {
+	if session != "" && !g.rules().NoTurns && g.Turns.AwaitFeed(ctx, session, prefix).Abandoned {
+		return refusal(errUnavailable)
+	}
+	return nil
+}
+
 // acceptInTurn accepts the commit, once no other session has a turn on its shards.
 //
 // Waiting wastes less than rejecting at once. If the other session commits, the sequencer finds this one stale; if it walks
 // away, this one is still good. A write that is blind, or rests only on parts, goes ahead when it can wait no longer, since
 // reading the shard again would not help its session. Only a firm turn makes the gateway refuse such a write.
 func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
-	if !c.takesTurns() || !slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
+	if !c.takesTurns() || !c.Turns.MayHoldCommit(c.Writes) {
 		return c.accept(ctx)
 	}
 	c.beforeAsking()

@@ -54,6 +54,7 @@ type Attempt interface {
 
 type hotList struct {
 	shards map[string]bool
+	feeds  bool // some of those stand for folders' feeds
 	heard  time.Time
 }
 
@@ -66,7 +67,7 @@ func NewClient(endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
 		if len(*hot) > 0 {
 			list = &hotList{shards: make(map[string]bool, len(*hot)), heard: time.Now()}
 			for _, name := range *hot {
-				list.shards[name] = true
+				list.shards[name], list.feeds = true, list.feeds || isFeed(name)
 			}
 		}
 		c.hot.Store(list)
@@ -95,6 +96,11 @@ func (c *Client) hotAmong(writes []readgate.Write) (hot []string) {
 // MayHold reports whether AwaitRead would do anything about a shard.
 func (c *Client) MayHold(shard string) bool { return c.isHot(shard) }
 
+// MayHoldCommit reports whether AwaitCommit would do anything about some writes.
+func (c *Client) MayHoldCommit(writes []readgate.Write) bool {
+	return c.hotAmong(writes) != nil || c.feedsAbove(writes) != nil
+}
+
 // AwaitRead returns when a session should read a shard. call is the ID by which its client can cancel that, or 0.
 func (c *Client) AwaitRead(ctx context.Context, session, shard string, call uint64) Answer {
 	if !c.isHot(shard) {
@@ -110,7 +116,7 @@ func (c *Client) AwaitRead(ctx context.Context, session, shard string, call uint
 // AwaitCommit waits until no other session has a turn on the shards written. age is how long
 // the commit has been under way. One that may not wait yet only learns what is in its way.
 func (c *Client) AwaitCommit(ctx context.Context, session string, writes []readgate.Write, attempt Attempt, age time.Duration, mayWait bool) Answer {
-	hot := c.hotAmong(writes)
+	hot := append(c.hotAmong(writes), c.feedsAbove(writes)...)
 	if hot == nil {
 		return Answer{}
 	}
@@ -248,8 +254,13 @@ func staleFirst(shards []string, stale []readgate.ShownRead) bool {
 	return moved > 0
 }
 
-// staleInputs returns the stale shards that a commit only read.
+// staleInputs returns the stale shards that a commit only read. Feeds come first, since each covers many.
 func staleInputs(stale []readgate.ShownRead, writes []string) (shards []string) {
+	for _, s := range stale {
+		if len(shards) < maxClaims && s.Question == readgate.Feed {
+			shards = append(shards, feedOf(s.Name))
+		}
+	}
 	for _, s := range stale {
 		if len(shards) < maxClaims && s.Whole() && !slices.Contains(writes, s.Name) {
 			shards = append(shards, s.Name)

@@ -11,7 +11,7 @@ import (
 // not hot, while another is. Its client has no network, so it cannot send anything.
 func coldAttempt(tb testing.TB) func() {
 	c := new(Client)
-	c.hot.Store(&hotList{map[string]bool{"plan": true}, time.Now()})
+	c.hot.Store(&hotList{map[string]bool{"plan": true}, false, time.Now()})
 	ctx, id := tb.Context(), readgate.SessionID("agent")
 	writes, outcome := []readgate.Write{{Shard: "notes"}}, readgate.Outcome{Verdict: readgate.Accepted}
 	return func() {

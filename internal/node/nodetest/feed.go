@@ -15,6 +15,9 @@ func (r *request) feed(ctx context.Context) (answer []string, _ error) {
 	if since := r.tags("since"); since != nil {
 		query.After = since.List[0]
 	}
+	if err := r.gateway.AwaitTurnToFollow(ctx, r.session, query.Prefix); err != nil {
+		return nil, err
+	}
 	page, err := r.gateway.Commits(ctx, query)
 	if err != nil {
 		return nil, err

@@ -52,6 +52,7 @@ type Gateway interface {
 	Search(context.Context, gateway.SearchRequest) (gateway.Matches, []gateway.Receipt, error)
 	Commits(context.Context, record.Query) (*record.Page, error)
 	RecordReach(context.Context) (record.Reach, error)
+	AwaitTurnToFollow(ctx context.Context, session, prefix string) error
 	ReadChanges(context.Context, gateway.ChangesRequest) ([]gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())

@@ -40,6 +40,9 @@ func (x *exchange) changes() *api.Problem {
 	}
 	until := time.Now().Add(wait - x.budget.waited)
 	time.Sleep(min(time.Until(until), time.Until(x.conn.nextPage)))
+	if err := x.caller.Gateway.AwaitTurnToFollow(x.ctx, x.caller.Session, q.Prefix); err != nil {
+		return api.ProblemOf(err)
+	}
 	began := time.Now()
 	if err := x.pass.Work(x.ctx, min(feedWork+q.Limit*admission.ItemWork, maxFeedWork), nil); err != nil {
 		return overloaded

@@ -110,6 +110,8 @@ func (*stub) RecordReach(context.Context) (record.Reach, error) {
 	return record.Reach{}, errors.ErrUnsupported
 }
 
+func (*stub) AwaitTurnToFollow(context.Context, string, string) error { return nil }
+
 func (*stub) ReadChanges(context.Context, gateway.ChangesRequest) ([]gateway.Receipt, error) {
 	return nil, errors.ErrUnsupported
 }
