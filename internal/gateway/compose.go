@@ -36,6 +36,7 @@ type target struct {
 	failure      error             // in place of content
 	blamed       *readgate.Refusal // see blame
 	line         *event.Fact       // the line that it takes, if any
+	passedOver   *event.Fact       // the lines that the failure of its take follows from, if any
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
 }

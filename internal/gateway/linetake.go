@@ -43,16 +43,19 @@ func (t *target) takeLine() {
 	d := t.draft
 	text := d.text(t.base.Document, t.sharedText())
 	change, question, answer, refusal := text.Take(t.Shard, t.Edits[0])
+	fact := &event.Fact{Subject: readgate.Subject{Name: t.Shard, Question: question}, Answer: answer}
 	switch {
 	case refusal != nil:
-		t.failure = refusal
+		if t.failure = refusal; question != "" {
+			t.passedOver = fact
+		}
 		return
 	case change == nil:
 		t.failure = errNoLine
 		return
 	}
 	//sim:plant line-left-open insert change.Text = []byte(t.Edits[0].Old)
-	t.line = &event.Fact{Subject: readgate.Subject{Name: t.Shard, Question: question}, Answer: answer}
+	t.line = fact
 	if before := text.Now().Content(); charset.Foreign(t.base.ContentType) {
 		t.content = slices.Concat(before[:change.From], change.Text, before[change.To:])
 		d.replace(t.content)

@@ -2,7 +2,8 @@ package gateway
 
 // A commit that is turned down can still tell its agent of a shard which it has not read: that it exists, that a
 // condition fails, that an edit does not fit. That is a read, recorded before the answer (rule 1). It permits no write.
-// An unread_target answers only the question whether the shard exists. Any other refusal is a read of the whole.
+// An unread_target answers only the question whether the shard exists, and a take that passes over every line tells only
+// of those lines. Any other refusal is a read of the whole.
 //
 // Such an answer asks the agent to fetch the shard or to correct its write, and neither may cost a further attempt:
 //
@@ -54,7 +55,11 @@ func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
 	if t.subject.counted || c.Forced {
 		return news
 	}
-	return append(news, event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version})
+	told := event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version}
+	if t.passedOver != nil && t.base.Version == told.Version {
+		told.Subject, told.Answer = t.passedOver.Subject, t.passedOver.Answer
+	}
+	return append(news, told)
 }
 
 // countsBy reports whether a read of the whole counts, whose version is from no later than a position. It is stale whenever one from there would be.
@@ -157,9 +162,13 @@ func (c *commit) recordRefusal(ctx context.Context, refusal *event.Glimpse) erro
 	return nil
 }
 
-// isRefusals reports whether a read is a refusal's, of a shard or of its existence.
+// isRefusals reports whether a read is a refusal's, of a shard, its existence or some of its lines.
 func isRefusals(r *session.Counted) bool {
-	return r.Fact && (r.Whole() || r.Question == readgate.Exists.Of(""))
+	if !r.Fact {
+		return false
+	}
+	kind, _ := r.Question.Split()
+	return r.Whole() || kind == readgate.Exists || kind == readgate.Lines && r.Answer != readgate.NoLineToTake
 }
 
 // setAsideRefusals takes out of the commit's view what refusals have told of the shards that it writes. An accept ends those reads.

@@ -8,7 +8,6 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 func newPartsReader(t *testing.T) reader {
@@ -22,17 +21,6 @@ func TestATakeThatOverfillsItsBoardErasesNothing(t *testing.T) {
 		r.put("board", "open\n"+strings.Repeat("x", readgate.MaxShardBytes-10))
 		r.script.Run(`ann takeline board open taken-by-ann key=a => too_large
 			ann put board gone => unread_target board`)
-	})
-}
-
-func TestARefusedTakeOfALineIsNotStaleForOtherLines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newPartsReader(t)
-		r.script.Run(`ann put board open:open\nmine\n => accepted v1
-			bob takeline board open bob key=a => edit_mismatch
-			ann edit board mine ours          => accepted v2`)
-		got := r.script.Do("bob put notes stuck")
-		knownbug.Open(t, "refused-line-take-reads-whole", strings.HasPrefix(got, "accepted"), "%s", got)
 	})
 }
 

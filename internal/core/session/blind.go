@@ -25,7 +25,7 @@ func (a *annex) isFact(r *record) bool {
 		return r.refusal || r.extra != 0 && a.subject(r).Name != "" && a.names(r) == noNames(a.subject(r).Name)
 	}
 	kind, _ := a.subject(r).Question.Split()
-	return kind == readgate.Bounds || kind == readgate.Exists || a.answer(r) == readgate.NoLineToTake
+	return r.refusal || kind == readgate.Bounds || kind == readgate.Exists || a.answer(r) == readgate.NoLineToTake
 }
 
 // learn records the fact that an outcome tells the session. It ends any record of the same fact
@@ -39,7 +39,7 @@ func (s *State) learn(at readgate.Position, read *event.Read) {
 		s.inherit(&r, max(s.reset, read.Inherited))
 	}
 	if fact.Answer == readgate.NoLineToTake { // which does not tell whether the shard exists
-		s.endFacts(readgate.Subject{Name: fact.Subject.Name}, at, func(old *record) bool { return old.last <= outcome })
+		s.endMisfits(fact.Subject.Name, at, outcome)
 	} else if r.part {
 		s.endRefusals(fact.Subject.Name, at, outcome)
 	}

@@ -44,9 +44,17 @@ func (s *State) IntactSince() readgate.Position {
 
 // endRefusals ends what refusals had told of a shard by a position, at which a write of it got another answer.
 func (s *State) endRefusals(shard string, at, answered readgate.Position) {
-	for _, question := range []readgate.Question{"", readgate.Exists.Of("")} {
-		s.endFacts(readgate.Subject{Name: shard, Question: question}, at, func(old *record) bool { return old.last <= answered })
-	}
+	s.endMisfits(shard, at, answered)
+	s.endFacts(readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, at, func(old *record) bool { return old.last <= answered })
+}
+
+// endMisfits is endRefusals for what they had told of the shard's content.
+func (s *State) endMisfits(shard string, at, answered readgate.Position) {
+	whole := readgate.Subject{Name: shard}
+	s.endFacts(whole, at, func(old *record) bool { return old.last <= answered })
+	s.endParts(whole, at, func(old *record) bool {
+		return old.refusal && old.last <= answered && s.subject(old).Question != readgate.Exists.Of("")
+	})
 }
 
 // refusalFields codes which records are those of refusals. They are left out if there are none.

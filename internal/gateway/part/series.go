@@ -28,9 +28,13 @@ func (t *Text) Follow(copied []byte) *Series {
 }
 
 // Take is Text.Take. The caller makes the change with Splice. The digest is that of the new line's part by then.
+// A refusal has the question and the digest of the part that it follows from, if there is one.
 func (s *Series) Take(shard string, e readgate.Replacement) (*delta.Splice, readgate.Question, readgate.Digest, *readgate.Refusal) {
 	change, line, refusal := s.now.Take(shard, e)
-	if change == nil {
+	if refusal != nil && line == "" {
+		question := readgate.Lines.Of(e.Old)
+		return nil, question, s.Digest(question, nil), refusal
+	} else if change == nil {
 		return nil, "", "", refusal
 	}
 	t, question := s.now, readgate.Line.Of(line)

@@ -14,9 +14,10 @@ import (
 // Take returns the change that makes an edit in the first line that has its old text, and the new line. It returns nothing if no line has that text.
 //
 // It passes over a line that could be taken again afterwards, or that no question could name.
+// A refusal comes with the new line if the rest of the text rules that out. Any other follows from the lines that have the old text.
 func (t *Text) Take(shard string, e readgate.Replacement) (change *delta.Splice, line string, _ *readgate.Refusal) {
 	refuse := func(code readgate.Code, why string) (*delta.Splice, string, *readgate.Refusal) {
-		return nil, "", &readgate.Refusal{Code: code, Detail: fmt.Sprintf("Nothing was taken from %q, because %s.", shard, why)}
+		return nil, line, &readgate.Refusal{Code: code, Detail: fmt.Sprintf("Nothing was taken from %q, because %s.", shard, why)}
 	}
 	old, status := []byte(e.Old), cmp.Or(t.status, Absent)
 	for s := range t.linesWith(old) {
@@ -27,6 +28,7 @@ func (t *Text) Take(shard string, e readgate.Replacement) (change *delta.Splice,
 			continue
 		}
 		if t.validJSON() && !newText(slices.Concat(t.content[:s.from], taken, t.content[s.from+len(before):])).validJSON() {
+			line = string(taken)
 			return refuse(readgate.EditMismatch, `it would no longer be JSON: give an "old" and a "new" that keep it valid`)
 		}
 		at := s.from + bytes.Index(before, old)

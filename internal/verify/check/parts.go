@@ -17,6 +17,8 @@ type partRead struct {
 	history.Question
 	sure  bool // the agent got the answer; otherwise it may count or not
 	whole bool // it may replace older reads of its question, and permit edits
+	// perhaps is set for a refused take, which may have read the whole shard instead.
+	perhaps bool
 	// shown is the answer, unless only the version tells it. The version is 0 for a finding.
 	shown   answer
 	version readgate.Position
@@ -35,7 +37,7 @@ func (c *checker) gatherParts(s *session) {
 	var reads []partRead
 	for _, id := range s.ops {
 		for _, r := range c.partReadsOf(id) {
-			r.span, r.op, r.sure = c.spanOf(s, id), id, !c.row(id).unknown()
+			r.span, r.op, r.sure = c.spanOf(s, id), id, !c.row(id).unknown() && !r.perhaps
 			reads = append(reads, r)
 		}
 	}
@@ -91,6 +93,9 @@ func (c *checker) partReadsOf(id opID) (reads []partRead) {
 	}
 	switch {
 	case !d.takesLine():
+	case v == unfit:
+		q, _ := d.finds(d.writes[0])
+		reads = append(reads, partRead{shard: d.writes[0].shard, Question: q, perhaps: true})
 	case v == accepted:
 		reads = append(reads, partRead{shard: d.writes[0].shard, Question: history.Question{Kind: history.Line, Text: d.take.taken}, whole: true, version: r.version})
 	case v == unknown:

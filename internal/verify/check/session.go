@@ -94,6 +94,10 @@ func (c *checker) checkSession(s *session) {
 	}
 	for _, cm := range s.commits {
 		m.checkVerdict(cm)
-		m.checkRefusal(cm)
+		if cm.verdict == unfit && cm.takesLine() {
+			m.checkRefusedTake(cm)
+		} else {
+			m.checkRefusal(cm)
+		}
 	}
 }
