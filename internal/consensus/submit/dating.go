@@ -21,6 +21,7 @@ import (
 //
 // Mostly the bounds differ by less than any agent takes to react, and the client takes the lower.
 // Otherwise it stays near the upper, but never more than timing.MaxDatingError above the lower.
+// After a slow exchange that can date positions far too late, so a quicker one dates them again.
 //
 // Log time never runs fast, even across a change of leader. So if it has gained on this node's clock, that clock
 // has stood still, as in a suspended host, and nothing says when. The positions that the client learns of then
@@ -38,6 +39,10 @@ type dating struct {
 	least, most, measured time.Duration
 	asked                 time.Time     // when the latest submission that has had its verdicts was sent
 	inRaft                time.Duration // how long the last batch took from its ordering to its verdicts
+	// rough is the end of the timeline on that leader's clock, from a mark that may have been dated too late.
+	// None of them was dated by a smaller difference than roughAhead.
+	rough      protocol.Timeline
+	roughAhead time.Duration
 }
 
 // hear takes the verdicts on a submission that was sent at a given time, and returns their Answer.Placed.
@@ -50,13 +55,19 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) (placed time.Time) {
 	stoodStill := d.term != 0 && least > d.most+drift
 	if d.term == v.Term && d.least-drift <= most && !stoodStill { // the old bounds hold unless the leader has changed, or either clock has stood still
 		least, most = max(least, d.least-drift), min(most, d.most+drift)
+	} else {
+		d.rough = nil
 	}
 	ahead := min(max(least, most-timing.DatingSlack), least+timing.MaxDatingError)
 	if d.inherited = max(d.inherited, v.Inherited); stoodStill {
 		ahead, d.inherited = d.least, max(d.inherited, v.Timeline.End())
 	}
 	d.term, d.least, d.most, d.measured, d.asked = v.Term, least, most, now, sent
-	for _, mark := range v.Timeline {
+	marks := v.Timeline
+	if !stoodStill && (d.rough != nil || ahead < most-timing.DatingSlack) {
+		marks = d.withRough(v, ahead)
+	}
+	for _, mark := range marks {
 		mark.Time = min(mark.Time-ahead, now)
 		d.timeline.Add(mark)
 	}
@@ -66,6 +77,31 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) (placed time.Time) {
 	allowed := min(inRaft, d.inRaft, timing.PromptAnswer)
 	d.inRaft = inRaft
 	return d.epoch.Add(v.Stamp.Time + allowed - most)
+}
+
+// withRough returns the marks to date by a difference of the clocks. If that dates the rough ones earlier, it takes them off the timeline and returns them too.
+func (d *dating) withRough(v *protocol.Verdicts, ahead time.Duration) (marks protocol.Timeline) {
+	for len(d.rough) > 0 && v.Released-d.rough[0].Time > timing.AnswerWithin {
+		d.rough = d.rough[1:]
+	}
+	if len(d.rough) == 0 || ahead < d.roughAhead {
+		d.roughAhead = ahead
+	}
+	for _, mark := range v.Timeline {
+		if mark.Position > d.timeline.End() {
+			d.rough = append(d.rough, mark)
+		}
+	}
+	if marks = v.Timeline; ahead > d.roughAhead+timing.DatingSlack {
+		for len(d.timeline) > 0 && d.timeline.End() >= d.rough[0].Position {
+			d.timeline = d.timeline[:len(d.timeline)-1]
+		}
+		marks, d.roughAhead = d.rough, ahead
+	}
+	if ahead >= d.most-timing.DatingSlack {
+		d.rough = nil
+	}
+	return marks
 }
 
 func (d *dating) end() readgate.Position {

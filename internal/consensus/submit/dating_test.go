@@ -66,3 +66,24 @@ func TestPositionGivenOutWhileTheHostWasSuspendedIsLaterThanARequestFromBefore(t
 		})
 	}
 }
+
+func TestAQuickExchangeDatesAgainWhatASlowOneDatedLate(t *testing.T) {
+	const ms, ahead = time.Millisecond, time.Hour                          // of the leader's clock
+	for nextTerm, want := range map[uint64]readgate.Position{1: 7, 2: 0} { // another leader has another clock
+		synctest.Test(t, func(t *testing.T) {
+			d := dating{epoch: time.Now()}
+			exchange := func(term uint64, position readgate.Position, back time.Duration) {
+				sent, placed := time.Now(), ahead+time.Since(d.epoch)+ms
+				time.Sleep(ms + back)
+				d.hear(&protocol.Verdicts{
+					Stream: protocol.Stream{Term: term}, Received: placed, Released: placed, Timeline: protocol.Timeline{{Position: position, Time: placed}},
+				}, sent)
+			}
+			exchange(1, 7, 80*ms)
+			exchange(nextTerm, 8, ms)
+			if before, after := d.timeline.ReachedBy(0), d.timeline.ReachedBy(ms); before != 0 || after != want || d.timeline.End() != 8 || d.rough != nil {
+				t.Errorf("in term %d the timeline is %v, and %v is rough", nextTerm, d.timeline, d.rough)
+			}
+		})
+	}
+}
