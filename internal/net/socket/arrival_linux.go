@@ -12,7 +12,8 @@ import (
 // Bytes may lie in the kernel for any time before they are read: for a tick, or for as long as
 // the process is paused. The kernel stamps them, but where it has joined several packets it keeps
 // only the last one's time. So the stamp is trusted only if the socket was seen to be empty shortly
-// before it, or if the bytes are known to have come in one packet. Otherwise the bytes count as having come at once after that look.
+// before it, or if the bytes are known to have come in one packet. Otherwise the bytes count as having come at once after that look,
+// or after their connection was opened.
 
 // pulseEvery is how often a poller looks at its sockets when none has an event.
 const pulseEvery = timing.MaxBlindSpell / 5
@@ -84,7 +85,7 @@ func (l *pacedListener) dateNext(listening int) {
 // dateOf returns when the input that has just been taken began to come, given the kernel's stamp or the zero time.
 func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 	now, since := time.Now(), c.poller.timeOf(c.unread.since)
-	latest := now
+	latest, unused := now, c.arrived.IsZero() && c.unsentAtMost == 0
 	if !stamp.IsZero() {
 		latest = now.Add(-max(0, now.Sub(stamp)))
 	}
@@ -93,8 +94,19 @@ func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 		return since
 	case latest.Sub(since) <= timing.MaxBlindSpell, !stamp.IsZero() && !wallClockSet(since, now) && c.askKernel(fd):
 		return latest
+	case unused:
+		c.dateOpening(fd, now)
 	}
-	return since
+	return c.poller.timeOf(c.unread.since)
+}
+
+// dateOpening moves on the time after which the input came, for a connection on which nothing has been sent.
+// The kernel then gives the end of the handshake as its last sending, by a clock that ticks every 10 ms at worst.
+func (c *pacedConn) dateOpening(fd int, now time.Time) {
+	const twoTicks = 20 * time.Millisecond
+	if info, ok := kernel.InfoOf(fd); ok {
+		c.unread.since = max(c.unread.since, int64(now.Sub(c.poller.began)-info.SinceSent-twoTicks))
+	}
 }
 
 // wallClockSet reports whether the wall clock has not kept pace with the monotonic one between two times.

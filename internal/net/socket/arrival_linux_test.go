@@ -198,3 +198,22 @@ func TestAQueueThatNeverEmptiesDatesAConnectionByWhenItJoined(t *testing.T) {
 		t.Errorf("two packets are dated %v after the first was sent", arrived.Sub(first))
 	}
 }
+
+// The sleeps make the stall. Longer ones would do as well.
+func TestBytesAreNotDatedLongBeforeTheirConnectionWasOpened(t *testing.T) {
+	const stall = 10 * timing.MaxBlindSpell
+	_, server, dial, ln := pacedPair(t)
+
+	server.poller.mu.Lock()
+	stalled := time.Now()
+	time.Sleep(stall)
+	client := dial()
+	first := say(t, client)
+	time.Sleep(stall / 5)
+	say(t, client)
+	server.poller.mu.Unlock()
+
+	if arrived := arrivalOn(t, acceptPaced(t, ln)); arrived.After(first) || !arrived.After(stalled) {
+		t.Errorf("they are dated %v after the first was sent", arrived.Sub(first))
+	}
+}

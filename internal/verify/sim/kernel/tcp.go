@@ -104,7 +104,7 @@ func (s *socket) receive(p packet) {
 	case p.opens && s.listener.socket.closed, s.closed && p.upTo > s.came:
 		s.abort()
 	case p.opens:
-		s.listener.queue = append(s.listener.queue, s)
+		s.listener.queue, s.lastSent = append(s.listener.queue, s), time.Now()
 		s.listener.socket.wakeUp()
 	default:
 		s.receiveAcknowledgement(p)
