@@ -244,10 +244,12 @@ func (o *leaderState) release() {
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
 		answers, now := o.flying[0].answers, o.logTime(time.Now())
+		spared := protocol.MaxExactMarks
 		for _, a := range answers {
 			for i := range a.Verdicts {
 				v := &a.Verdicts[i]
-				v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(a.dated[i])
+				v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(a.dated[i], spared)
+				spared = max(0, spared-len(v.Timeline))
 			}
 		}
 		o.answerer.answer(answers)

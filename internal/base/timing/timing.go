@@ -183,6 +183,8 @@ const (
 	ActivityKept = 30 * time.Second
 	// KeepEnded is how long a view can still be taken from before a read stopped counting.
 	KeepEnded = time.Second
+	// KeepReplaced takes its place for a few reads that fetches and writes have replaced. It outlasts a commit that is answered in time.
+	KeepReplaced = AnswerWithin + KeepEnded
 	// KeepNotices is how long the notice of a cancelled call waits for that call.
 	KeepNotices = 2 * time.Minute
 	// IdleSessionAge is how long a saved session stays in a replica's memory without an event.

@@ -16,6 +16,10 @@ const (
 	resolution = 32
 	// maxUnthinnedMarks is how many go into a message as they are. A thinned message may have about as many.
 	maxUnthinnedMarks = 512
+	// So do those of the last exactFor. A node that wakes from a pause dates by them the requests that lay in its sockets.
+	exactFor = 10 * time.Second
+	// MaxExactMarks bounds those, for all the verdicts that leave together.
+	MaxExactMarks = maxMarks / 2
 )
 
 // A Timeline says how far the order had come at past times, on one clock. Each mark is a position
@@ -61,13 +65,14 @@ func (l Timeline) until(t time.Duration) Timeline {
 	return l[:sort.Search(len(l), func(i int) bool { return l[i].Time > t })]
 }
 
-// After returns a copy of what follows a position, short enough for a message.
-func (l Timeline) After(p readgate.Position) Timeline {
+// After returns a copy of what follows a position, short enough for a message. It spares up to some number of recent marks.
+func (l Timeline) After(p readgate.Position, spared int) Timeline {
 	later := l[sort.Search(len(l), func(i int) bool { return l[i].Position > p }):]
-	if len(later) > maxUnthinnedMarks {
-		return later.thinned()
+	if len(later) <= maxUnthinnedMarks {
+		return slices.Clone(later)
 	}
-	return slices.Clone(later)
+	old := max(1, len(later)-spared, len(later.until(later[len(later)-1].Time-exactFor)))
+	return append(later[:old].thinned(), later[old:]...)
 }
 
 func (l Timeline) thinned() (kept Timeline) {

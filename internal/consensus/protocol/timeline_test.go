@@ -18,7 +18,7 @@ func TestTimelineNeverNamesALaterPositionAndIsExactForRecentTimes(t *testing.T) 
 		l.Add(cluster.Stamp{Position: p, Time: at(p)})
 	}
 	var sent Verdicts
-	if err := wire.Unmarshal(wire.Marshal(&Verdicts{Timeline: l.After(0)}), &sent); err != nil {
+	if err := wire.Unmarshal(wire.Marshal(&Verdicts{Timeline: l.After(0, 0)}), &sent); err != nil {
 		t.Fatal(err)
 	}
 	if len(l) > maxMarks || len(sent.Timeline) > 500 {
@@ -40,7 +40,25 @@ func TestANodeThatHasStalledBrieflyLosesNoMark(t *testing.T) {
 	for p := readgate.Position(1); p <= 1000; p++ {
 		l.Add(cluster.Stamp{Position: p, Time: time.Duration(p) * time.Millisecond})
 	}
-	if got := len(l.After(600)); got != 400 {
+	if got := len(l.After(600, 0)); got != 400 {
 		t.Errorf("it is sent %d of the 400 marks that it has missed", got)
+	}
+}
+
+func TestAMessageSparesOnlySoManyMarks(t *testing.T) {
+	for every, exact := range map[time.Duration]readgate.Position{time.Microsecond: MaxExactMarks, exactFor / 1000: 1000} {
+		var l Timeline
+		for p := readgate.Position(1); p <= maxMarks; p++ {
+			l.Add(cluster.Stamp{Position: p, Time: time.Duration(p) * every})
+		}
+		sent := l.After(0, MaxExactMarks)
+		if len(sent) > int(exact)+maxUnthinnedMarks {
+			t.Errorf("with a mark every %v, %d are sent", every, len(sent))
+		}
+		for _, mark := range l {
+			if got := sent.ReachedBy(mark.Time); got > mark.Position || got < mark.Position && maxMarks-mark.Position < exact {
+				t.Fatalf("%d had been reached at the time of %d", got, mark.Position)
+			}
+		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	maxPerSubject = 8
 	// usualRecords is the room that a new session starts with.
 	usualRecords = 8
+	// fewEnded is how many ended records are kept for timing.KeepReplaced.
+	fewEnded = 256
 )
 
 // A record is one read, or several that were merged. The rest of it is in the annex.
@@ -343,6 +345,9 @@ func (s *State) advance(h *event.Header, at readgate.Position) {
 func (s *State) forgetEnded() {
 	n := 0
 	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > timing.KeepEnded; n++ {
+		if r := &s.ended[n]; r.retired == 0 && len(s.ended)-n <= fewEnded && s.active.Time-r.time <= timing.KeepReplaced {
+			break
+		}
 		s.floor = max(s.floor, s.ended[n].until)
 	}
 	s.ended = slices.Delete(s.ended, 0, n)
