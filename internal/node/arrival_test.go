@@ -345,7 +345,7 @@ func TestOneSessionsUploadsHoldABoundedNumberOfCopiesOfItsReads(t *testing.T) {
 		s.Run(`sleep 400ms
 			agent get plan    => v0 absent
 			agent put notes y => accepted v2
-			sleep 2s
+			sleep 6s
 			agent put notes z => accepted v3
 			owner put plan 1  => accepted v4`)
 		for i := range 20 {

@@ -12,7 +12,7 @@ const forgottenSpan = `owner put plan 1 + put notes 1 => accepted v1
 	agent send late
 	sleep 100ms
 	agent get other   => v0 absent
-	sleep 2s
+	sleep 6s
 	agent get notes   => v3 2
 	sleep 100ms
 	`
@@ -34,7 +34,7 @@ func TestACommitFromBeforeAllNodesRestartedIsToldItsStaleReads(t *testing.T) {
 		s.AwaitReady()
 		s.Run(`agent get other => v0 absent
 			agent put mine 2 => stale_read plan:v1>v3
-			sleep 2s
+			sleep 6s
 			agent get other => v0 absent
 			sleep 100ms
 			agent put mine 2 key=k sent=late => stale_read plan:v1>v3`)

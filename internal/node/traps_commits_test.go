@@ -119,7 +119,7 @@ func TestCommitWhoseArrivalIsForgottenIsRejected(t *testing.T) {
 		s.eventually("the gateway applied it", func() bool { return s.usage(a).Applied > 0 })
 		mend := s.lose(rpc.Stage, a, anyNode)
 		commit := s.begin(a, "agent put plan LONG key=k within=10s")
-		s.Run("agent put plan 2 => accepted v2 \n sleep 2s \n agent put plan 3 => accepted v3")
+		s.Run("agent put plan 2 => accepted v2 \n sleep 6s \n agent put plan 3 => accepted v3")
 		mend()
 		s.expect(commit, "unread_target plan")
 		s.Run("agent put plan LONG key=k => unread_target plan replayed \n auditor get plan => v3 3")

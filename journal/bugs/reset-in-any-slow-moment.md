@@ -1,17 +1,41 @@
 # reset-in-any-slow-moment
 
-Status: open.
+Status: narrowed, still open.
 
 **Found by** an independent test under faults, by a model.
 
 **How it shows.** One node is paused. A session reads at another, and its reset then goes to the paused one. After the 204, that read still rejects the session's next commit.
-In the test, a reset that came in two packets showed it, and one that came in a single packet did not.
 
-**Cause.** The kernel keeps only the time of a request's last packet. So the reset's span begins with the stall, and rule 7 spares every read in the span.
-The node has the same bytes and times if the first packet came before the read. That read is then the next agent's, and ending it could let a stale commit pass.
+**Cause.** A reset ends the reads up to the earliest position at which it may have arrived (rule 7). After a pause that was earlier than it had to be, for two reasons.
 
-**What is left to try.** The same as for [seed-70916](seed-70916.md): answer 503 to a reset that spares a read only because its span is vague, and date its retry afresh. That was not built, since a retry is dated by its first copy.
+1. The leader thinned the timeline for any node that had missed over 512 marks, to a thirtieth of each mark's age. After a pause of 3 s in a busy cluster, a reset spared the reads of its last 100 ms.
+2. The kernel keeps only the time of a request's last packet. So one of several packets was dated from the start of the pause, even if its connection was opened much later.
+
+**Fix.** The last 10 s of the timeline are sent whole, up to 16,384 marks for all the verdicts of one batch. And a connection's first input is dated no earlier than 20 ms before the end of its handshake, which `TCP_INFO` gives. Commits gain by both too.
+
+Under light load, a follower or the leader was paused for about 3 s, four times each. Each reset followed its session's read by 25 ms. Each column is from one run.
+
+| the reset came | next commits rejected before | after |
+|---|---|---|
+| in one packet | 36 of 72 | 0 of 72 |
+| in two, on a new connection | 24 of 24 | 1 of 24 |
+| in two, on a connection from before the pause | 24 of 24 | 24 of 24 |
+
+**Cost.** A node that has been idle or paused gets up to about 200 KB more with its next verdict. A request that is dated so takes one more system call.
+
+**What stays open.** The last row. A connection is open, its node is paused, and the session reads at another node.
+
+1. The read is the earlier agent's. Both packets of the reset come after it.
+2. The first packet comes before the read, and the second is delayed until the same moment as in the first history. The launcher has not waited for the answer, so the read is the next agent's.
+
+The node has the same bytes, the same count of packets and the same stamp. In the second history the read must count.
+
+| tried on paper | why not |
+|---|---|
+| answer 503, and date the retry afresh | in the second history a library retries by itself, and ends a live agent's reads |
+| refuse it with a 410 | fails a launcher to spare its agent one rejection |
 
 **What a user can do.** Read again and commit again, or reset once more.
 
-**Test.** `TestAResetAtAPausedNodeEndsEarlierReads` in `internal/verify/faulttest` is marked as expected to fail.
+**Tests.** `TestAResetThatWaitsAtANodeOfABusyClusterEndsEarlierReads` in `internal/node` and `TestBytesAreNotDatedLongBeforeTheirConnectionWasOpened` failed before.
+`TestAResetAtAPausedNodeEndsEarlierReads` in `internal/verify/faulttest` is marked as expected to fail.

@@ -25,7 +25,7 @@ Not moving the read in the product would be worse: the session would be rejected
 
 Disks, messages and every process's own clock are the same. Only wall clocks differ, and no promise rests on those. In the second the read must go on counting, so a reset that gets 204 must spare it in both.
 
-**What is left to try.** Answer 503 to a reset that would spare a read only because its span is vague, and date its retry afresh. A launcher that retries has not yet started the next agent. That was not built: a retry is now dated by its first copy, and rule 7 would have to say which arrival counts.
+**Tried on paper.** A 503 in place of the 204, with its retry dated afresh. In the second history a retry that a library makes by itself would end the next agent's read, so that trades a needless rejection for a wrong accept.
 
 **What a user can do.** Read again and commit again, or reset once more.
 

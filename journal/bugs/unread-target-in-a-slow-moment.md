@@ -1,6 +1,6 @@
 # unread-target-in-a-slow-moment
 
-Status: open.
+Status: one cause is fixed. It is open until a long record no longer shows it.
 
 **Found by** the independent check of the promises, by a model.
 
@@ -13,8 +13,14 @@ Status: open.
 
 On three nodes with no group, a search once failed to replace an older one, and the next commit got `stale_read`. It had been sent 0.5 ms after a rejection, to a node that took 50 ms over a copy of that commit. That may have the same cause.
 
-**Cause.** Not found. The node probably saw the fetch, and dated the commit's arrival before it, which could only reject. But the record does not show that it saw the fetch.
-One lead is `dating.hear` in package `submit`: when it starts afresh from one slow exchange, it dates positions late.
+**Cause.** Not proved. The node probably saw the fetch, and dated the commit's arrival before it, which could only reject. But the record does not show that it saw the fetch.
+
+One way to that has been shown. A node knows the leader's clock only from its exchanges with that leader. If the first answer of a term takes 80 ms to be read, its positions are dated 60 ms late, and they stayed so.
+That fits the second row, if the woken node had been the leader. It does not fit the first.
+
+**Fix.** A node keeps the marks that it may have dated late, for 4 s, and dates them again after a quicker exchange. The commit's own barrier can be that one.
 
 **What was tried.** A build that logs each such verdict ran three more series of changes of `--groups`, with 20 more agents that only fetch and write.
-And in a cluster without groups, a node was stopped for 30 ms around the fetch and the commit, 356 times. Neither showed it again, so there is no test.
+In a cluster without groups, a node was stopped for 30 ms around the fetch and the commit, 356 times. So it was for 10 ms around a commit of two packets, on connections that were unused or had had bodies of several sizes, 40 times. None showed it again.
+
+**Test.** `TestAQuickExchangeDatesAgainWhatASlowOneDatedLate` has that cause. What was seen has no test.
