@@ -40,7 +40,7 @@ func (c *checker) dateByFirstCopies(attempts []*commit) {
 		for _, other := range attempts {
 			status := c.row(other.op).status
 			kept := other.verdict == unknown || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
-			inFlight := other.start < a.start && a.start <= other.end && other.sameRequest(a)
+			inFlight := other.start <= a.end && a.start <= other.end && other.sameRequest(a)
 			if kept && other.start <= a.end || inFlight {
 				a.earliest, a.bounded = min(a.earliest, other.earliest), a.bounded && other.bounded
 				a.firstSent = min(a.firstSent, other.firstSent)

@@ -1,0 +1,23 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"readgate/internal/verify/check"
+)
+
+func TestACopyInFlightDatesOneThatWasSentBeforeIt(t *testing.T) {
+	copied := func(atMs int64) []op {
+		rejected := put("ann", 0, "y").key("k").stale("x", 0, 1)
+		return []op{
+			get("ann", "x", 0).sent(1000, 1), put("bob", 1, "x").sent(2000, 1), reset("ann").sent(3000, 1).notBefore(2990),
+			rejected.sent(4000, 20).notBefore(3990), rejected.replayed().sent(atMs, 20).notBefore(2500),
+		}
+	}
+	faults := check.Options{Doubt: time.Minute}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"the copy's span begins before the reset": {options: faults, fine: true, script: copied(4001)},
+		"it was sent after the answer":            {options: faults, script: copied(4100)},
+	})
+}
