@@ -17,5 +17,16 @@ The next request took 770 ms, so the acknowledgement was probably held up as lon
 
 If so, the node did what [the guarantees](../../docs/guarantees.md#when-a-fetch-is-delivered) say, and rejected in doubt. But the checker allows for that only if the fetch itself took half a second.
 
-**What is left to try.** Hold up a client's packets for 0.7 s just after it has had an answer, and see whether this history results. The checker should then also allow a take-back if the session's next answer came that late.
-It has been left as strict as it was. There is no test, since this has not been reproduced.
+**Reproduced.** On three real nodes, a firewall dropped a client's acknowledgement of a first fetch, and its further packets for 0.7 s. The fetch took 4 ms and the next request 860. The commit was then rejected for a take-back, in two runs of two. It was accepted in both runs without the drop.
+
+**Why the node takes it back.** After half a second it has sent the same packets, and has heard nothing, in both of these.
+
+1. The client has the answer, and its acknowledgement is being lost.
+2. The answer is being lost. The client gives up, and commits at another node.
+
+The second commit must be rejected, and its node may be unable to reach this one by then.
+
+**What is left to try.** A later request on that connection proves the delivery, so the node could then undo the take-back. But that has left a read of version 0, which only a fetch after a decision replaces, and which may stand for other lost answers too. An undo needs an event that ends just one answer's share of it. That was not built.
+The checker has been left as strict as it was, since a client's record does not show a lost acknowledgement.
+
+**Test.** `TestAnswerThatIsAcknowledgedLatePermitsAWrite` is marked as expected to fail.

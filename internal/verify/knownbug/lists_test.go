@@ -11,7 +11,7 @@ import (
 )
 
 // untested are the open bugs that have no test. Each one's file says why.
-var untested = []string{"KB24", "contradictions", "unread-target-in-a-slow-moment", "late-ack-takes-back", "seed-300141"}
+var untested = []string{"KB24", "contradictions", "unread-target-in-a-slow-moment"}
 
 func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 	root := os.DirFS("../../..")
