@@ -4,8 +4,8 @@ package socket
 
 import "net"
 
-// Paced returns ln.
-func Paced(ln net.Listener, _ Pacing) (net.Listener, error) { return ln, nil }
+// Paced is Polled.
+func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) { return Polled(ln, pacing) }
 
 // Reserve does nothing.
 func Reserve(int) {}

@@ -99,7 +99,7 @@ func (c *Conn) Receive(in *Inbox) bool {
 		c.awaitEnd()
 		return false
 	}
-	if c.records != nil {
+	if c.records != nil && c.paced != nil { // or else awaitRequest has read the first bytes
 		c.records.began = time.Time{}
 	}
 	err := c.skipBlankLines(in)
@@ -178,6 +178,9 @@ func (c *Conn) park() {
 
 // awaitRequest stands in for the poller, on a connection that has none.
 func (c *Conn) awaitRequest() {
+	if c.records != nil {
+		c.records.began = time.Time{}
+	}
 	first := make([]byte, lookAheadBytes)
 	n, err := c.stream.Read(first)
 	if n == 0 {
@@ -185,7 +188,8 @@ func (c *Conn) awaitRequest() {
 		return
 	}
 	c.pending, c.searched = first[:n], false
-	c.server.cfg.Pacing.Ready([]any{c.owner}, time.Now())
+	c.dateRequest()
+	c.server.cfg.Pacing.Ready([]any{c.owner}, c.arrived)
 }
 
 // rest makes the connection idle, and reports whether it may have another request.

@@ -36,13 +36,13 @@ func (c *Conn) Followed() bool { return c.followed }
 
 // dateRequest notes the arrival of the request whose first bytes have just been taken.
 func (c *Conn) dateRequest() {
-	switch {
+	switch dated, isDated := c.socket.(socket.Dated); {
 	case c.followed: // it was sent before the last answer was complete, and perhaps with that request
 		return
 	case c.records != nil && !c.records.began.IsZero(): // a record may take several reads
 		c.arrived = c.records.began
-	case c.paced != nil:
-		c.arrived = c.paced.Arrived()
+	case isDated:
+		c.arrived = dated.Arrived()
 		//sim:plant paused-node-stale-write insert c.arrived = time.Now()
 	default:
 		c.arrived = time.Now()

@@ -60,8 +60,8 @@ func (r *records) Read(p []byte) (n int, err error) {
 		n, err = r.Conn.Read(p)
 	}
 	r.drained = r.drained && n == 0
-	if paced, ok := r.Conn.(socket.Conn); ok && n > 0 && r.began.IsZero() {
-		r.began = paced.Arrived()
+	if dated, ok := r.Conn.(socket.Dated); ok && n > 0 && r.began.IsZero() {
+		r.began = dated.Arrived()
 	}
 	if n > 0 && r.reader != nil {
 		r.reader.expectBytes()

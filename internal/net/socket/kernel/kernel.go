@@ -21,6 +21,23 @@ func LimitUnsent(fd int) {
 // Readable reports whether a read would return at once.
 func Readable(fd int) bool { return polls(fd, unix.POLLIN) }
 
+// EachEmpty calls f with the index of each socket that has nothing to read.
+func EachEmpty(fds []int, f func(int)) {
+	var room [1024]unix.PollFd // macOS limits how many one call may have
+	for from := 0; from < len(fds); from += len(room) {
+		some := room[:min(len(room), len(fds)-from)]
+		for i := range some {
+			some[i] = unix.PollFd{Fd: int32(fds[from+i]), Events: unix.POLLIN}
+		}
+		_, err := unix.Poll(some, 0)
+		for i := range some {
+			if err == nil && some[i].Revents == 0 {
+				f(from + i)
+			}
+		}
+	}
+}
+
 // Writable reports whether a small write would return at once.
 func Writable(fd int) bool { return polls(fd, unix.POLLOUT) }
 
