@@ -209,6 +209,7 @@ func (b *batch) finish(x *exchange) {
 // advance puts a request in the queue for its next step, once a handler has returned.
 func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
+		x.change.upload.end(x, p)
 		x.filing.noteRefusal(x, p)
 	}
 	if x.filing.complete(x); x.next.state != leaving { // a commit that is leaving is not in the table of arrivals yet

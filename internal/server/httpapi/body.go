@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
@@ -43,6 +44,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, tooLarge(limitBytes)
 	}
 	if x.event.Kind == KindCommit {
+		x.change.upload.enter(x)
 		x.pass.Committing()
 		if x.pass.Hopeless(x.ctx, admission.CommitWork+length) {
 			return nil, overloaded
@@ -65,7 +67,6 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	p := x.fill(length)
 	if p == nil && len(x.body.bytes()) > limitBytes {
 		p = tooLarge(limitBytes)
-		x.forgetStream(p)
 	}
 	if p != nil {
 		x.req.MakeLast()
@@ -99,9 +100,7 @@ func (x *exchange) fill(n int) *api.Problem {
 		step := (len(body)/admission.StepBytes + 1) * admission.StepBytes
 		read, err := x.req.Read(body[len(body):min(n, cap(body), step)])
 		x.body.extend(read)
-		if x.change.earlier != nil && (len(body) < startBytes || !x.req.Unread()) {
-			x.noteStart(x.body.bytes())
-		}
+		x.change.upload.noteBody(x, x.body.bytes(), len(body)+read)
 		if transfer != nil && len(body)+read == step {
 			transfer.Step()
 		}
@@ -109,6 +108,7 @@ func (x *exchange) fill(n int) *api.Problem {
 			break
 		}
 		if err != nil {
+			x.change.upload.Stage = arrival.Stopped
 			return unreadable(err)
 		}
 	}

@@ -17,8 +17,8 @@ type change struct {
 	write       [1]readgate.Write // room for the writes of a PUT or DELETE
 	take        *api.JSONTake     // in place of the writes
 	committing  gateway.Committing
-	mayBeRepeat bool        // see warnOfRepeat
-	earlier     *streamCopy // set only if a shard's content is streamed; see noteStream
+	mayBeRepeat bool // see warnOfRepeat
+	upload      upload
 }
 
 // commitOne serves a PUT, POST, PATCH or DELETE of a shard.
@@ -80,21 +80,16 @@ func (x *exchange) readPatch(request *meaning.Request, w *readgate.Write) *api.P
 
 // readContent makes the body the content of a write.
 func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *api.Problem) {
-	if x.noteStream() {
-		return meaning.SpentStream()
-	}
 	w.ContentType = string(x.req.Header.ContentType())
 	if w.Content, p = x.readChecked(request, readgate.MaxShardBytes); p != nil {
 		return p
 	}
 	if !request.HasDigests() && !request.IsCompressed() {
-		if p = x.checkStart(w.Content); p != nil {
+		if p = x.checkWhole(w.Content); p != nil {
 			return p
 		}
 	}
-	if w.Doubts, p = request.CheckContent(w.Content); p != nil {
-		x.forgetStream(p)
-	}
+	w.Doubts, p = request.CheckContent(w.Content)
 	return p
 }
 
@@ -161,7 +156,7 @@ func (x *exchange) beginCommit() (p *api.Problem) {
 
 func (x *exchange) answerCommit() *api.Problem {
 	position, p := x.caller.FinishCommit(x.ctx, x.change.committing)
-	if x.forgetStream(p); p != nil {
+	if x.change.upload.end(x, p); p != nil {
 		return x.warnOfRepeat(p)
 	}
 	if x.target.s3 != nil {

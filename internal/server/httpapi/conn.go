@@ -33,7 +33,8 @@ type conn struct {
 	absent   string                          // see reportDeleted
 	last     string                          // see startsOver
 
-	nextPage time.Time // see pageGap
+	nextPage      time.Time // see pageGap
+	refusedMidway *upload   // see noteCut
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {
@@ -64,4 +65,7 @@ func (c *conn) BeginWait() {
 func (c *conn) EndWait() { c.stall.End() }
 
 // Idle implements http1.Owner.
-func (c *conn) Idle() { c.showAll() }
+func (c *conn) Idle() {
+	c.showAll()
+	c.noteCut()
+}

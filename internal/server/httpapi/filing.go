@@ -39,6 +39,7 @@ func (f *filing) noteHead(x *exchange) {
 }
 
 func (f *filing) noteWait(x *exchange) {
+	x.change.upload.enter(x)
 	if !f.shown && x.event.Kind.mayCommit() {
 		f.add(x, nil)
 		x.conn.hide(x, arrival.Places{Body: x.event.Kind == KindMCP, Pipeline: lookForFollowers(x)})

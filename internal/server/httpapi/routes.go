@@ -17,6 +17,7 @@ func (x *exchange) route() *api.Problem {
 		r.startsOver = x.conn.startsOver(&r.Request)
 	}
 	x.event.Kind, x.event.TraceParent = kind, string(x.req.Header.Peek("Traceparent"))
+	x.change.upload.noteHead(x)
 	if x.filing.noteHead(x); x.target.s3 != nil {
 		x.closeIfNothingToContinue()
 		x.followCommand()
@@ -40,7 +41,7 @@ func (x *exchange) route() *api.Problem {
 	if p != nil && p.Code == readgate.Overloaded && x.mayBeNotice() {
 		p = x.takeNotice(p)
 	}
-	if p != nil && x.req.Length == http1.Chunked && x.event.Kind == KindCommit && retryable(p.Status) {
+	if p != nil && x.req.Length == http1.Chunked && retryable(p.Status) {
 		x.useUpStream()
 	}
 	if p != nil {

@@ -221,9 +221,6 @@ func (x *exchange) readSource(w *readgate.Write) *api.Problem {
 }
 
 func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Problem {
-	if x.noteStream() && !upload.HasDigests() {
-		return meaning.SpentStream()
-	}
 	body, p := x.readBody(upload.LimitBytes())
 	if p != nil && p.Code == readgate.TooLarge {
 		return tooLarge(readgate.MaxShardBytes) // the client knows nothing of its library's framing
@@ -234,7 +231,7 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 		return meaning.SpentStream()
 	}
 	if !upload.HasDigests() && !upload.StatesLength() {
-		if p = x.checkStart(body); p != nil {
+		if p = x.checkWhole(body); p != nil {
 			return p
 		}
 	}
@@ -243,9 +240,7 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 		x.filing.noteWait(x)
 	}
 	w.ContentType = string(x.req.Header.ContentType())
-	if w.Content, p = upload.Content(body, x.token.Chunks()); p != nil {
-		x.forgetStream(p)
-	}
+	w.Content, p = upload.Content(body, x.token.Chunks())
 	return p
 }
 

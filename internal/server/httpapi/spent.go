@@ -1,146 +1,236 @@
 package httpapi
 
+// A stream can be read only once, so a library that retries by itself sends only what is left of it. That looks like a shorter
+// text, or an empty one, and only the first copy shows the difference. So every upload is an arrival.Sighting from its head until
+// its final answer. A body that cannot prove that it is whole is refused if it may be the rest of one that any node has seen.
+
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"readgate"
-	"readgate/internal/base/recent"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/meaning"
 )
 
 const (
-	// retryWithin is longer than libraries wait before they retry by themselves.
-	retryWithin = 2 * time.Minute
+	// bufferedBytes is the longest body of a stated length that a client is taken to hand to its kernel all at once.
+	bufferedBytes = 64 << 10
 	// startBytes is how much of a stream's start is compared with its retry's.
 	startBytes = 1024
+	// shareAfter is how long an upload may take before the other nodes are told, in case this one dies.
+	shareAfter = 50 * time.Millisecond
+	// A body waits for endWithin to see what becomes of an upload that is still coming, and asks every askAgainAfter.
+	endWithin, askAgainAfter = 250 * time.Millisecond, 25 * time.Millisecond
 	// useUpWithin is how long a refusal waits for a stream that keeps coming.
 	useUpWithin = time.Second
 )
 
-// spentStreams has the streamed writes that have had no final answer, so that their clients may send them again.
-//
-// A stream can be read only once, so a library that retries by itself sends only what is left of it. If that is nothing, most
-// send an empty chunked body, which package meaning refuses. Node.js sends Content-Length: 0, exactly as if the shard were to
-// be emptied. Any other rest looks like a shorter text. Only a server that saw the first copy can tell the difference.
-type spentStreams struct {
-	mu   sync.Mutex
-	seen recent.Map[uint64, streamCopy]
+// An upload is a shard's content that its client may be reading from a stream. The zero value is for any other request.
+type upload struct {
+	arrival.Sighting // which has no Kind until it is in the table
+	tag              arrival.Tag
+	sharing          *time.Timer
 }
 
-// A stream says which write a request is. Its session is empty if that is not known.
-type stream struct{ session, path string }
-
-func (s stream) id() uint64 { return xxh3.HashStringSeed(s.path, xxh3.HashString(s.session)) }
-
-// A streamCopy is what a node has seen of one streamed write. The zero value stands for none.
-type streamCopy struct {
-	at    time.Time
-	start uint64 // the hash of its first bytes
-	bytes uint16 // how many those are
-	ended bool   // all of it came, so that nothing is left of the stream
-}
-
-// mayHaveLeft reports whether a body may be the rest of the copy's stream. One that starts as the copy
-// did has been rewound, unless the text repeats that start, so that a rest could begin with it too.
-func (c streamCopy) mayHaveLeft(body []byte) bool {
-	if c.at.IsZero() || c.ended || len(body) == 0 {
-		return false
+// noteHead leaves out the other commits, whose rest does not parse.
+func (u *upload) noteHead(x *exchange) {
+	if length := x.req.Length; (length == http1.Chunked || length > bufferedBytes) && x.event.Kind == KindCommit &&
+		strings.HasPrefix(x.target.path, shardsPath) && (x.req.Header.IsPut() || x.req.Header.IsPost()) {
+		u.Serial, u.LengthBytes = rand.Uint64()|1, uint64(max(0, length))
 	}
-	start := body[:min(len(body), int(c.bytes))]
-	return xxh3.Hash(start) != c.start || bytes.Contains(body[1:], start)
 }
 
-func (s *spentStreams) add(write stream, c streamCopy) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.seen.Put(write.id(), c)
+func (x *exchange) uploadTag() arrival.Tag {
+	return arrival.Upload.Tag(xxh3.HashString(x.caller.Session), xxh3.HashString(x.target.path))
 }
 
-func (s *spentStreams) remove(write stream) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.seen.Delete(write.id())
+func (x *exchange) namelessTag(sender uint64) arrival.Tag {
+	return arrival.NamelessUpload.Tag(sender, xxh3.HashString(x.target.path))
 }
 
-// latest returns the copy of a write that a request may be the retry of.
-func (s *spentStreams) latest(write stream) (streamCopy, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c, ok := s.seen.Get(write.id()); ok && time.Since(c.at) < retryWithin {
-		return c, true
+// enter puts the upload in the table, under its session once that is known. It comes before the request first waits, or is refused.
+func (u *upload) enter(x *exchange) {
+	table := x.server.arrivals
+	switch {
+	case u.Serial == 0, u.Kind == arrival.Upload:
+		return
+	case x.caller.Session != "":
+		if nameless := *u; nameless.Kind != 0 {
+			nameless.Stage = arrival.Over
+			defer table.Sight(time.Now(), nameless.tag, nameless.Sighting, nil)
+		}
+		u.Kind, u.tag = arrival.Upload, x.uploadTag()
+	case u.Kind == 0:
+		u.Kind, u.tag = arrival.NamelessUpload, x.namelessTag(x.server.sender(x.head()))
+	default:
+		return
 	}
-	return streamCopy{}, false
+	table.Sight(time.Now(), u.tag, u.Sighting, x.conn.HungUp)
+	tag, kind, serial := u.tag, u.Kind, u.Serial
+	u.sharing = time.AfterFunc(shareAfter, func() { table.Share(tag, kind, serial) })
 }
 
-// mayHave reports whether an empty write may be the retry of a streamed one.
-func (s *spentStreams) mayHave(write stream) bool {
-	_, own := s.latest(write)
-	_, nameless := s.latest(stream{path: write.path})
-	return own || nameless
-}
-
-func (x *exchange) stream() stream { return stream{x.caller.Session, x.target.path} }
-
-// noteStream comes before a shard's content is read. It reports whether that is empty, and may be so because a stream is used up.
-func (x *exchange) noteStream() (mayBeSpent bool) {
-	if x.req.Length == http1.Chunked {
-		earlier, _ := x.server.spent.latest(x.stream())
-		x.change.earlier = &earlier
-		x.noteStart(nil)
+// noteBody follows a read. It is given the body's start, and how many bytes have come in all.
+func (u *upload) noteBody(x *exchange, start []byte, cameBytes int) {
+	if u.Kind == 0 {
+		return
 	}
-	return x.req.Length == 0 && (new(meaning.Request{Header: x.req.Header}).HidesSpentStream() || x.server.spent.mayHave(x.stream()))
+	before := u.Reached
+	if u.Reached = uint64(cameBytes); !x.req.Unread() {
+		u.Stage = arrival.Whole
+	} else if before >= startBytes {
+		return
+	}
+	u.Start = xxh3.Hash(start[:min(cameBytes, startBytes)])
+	if x.server.arrivals.Sight(time.Now(), u.tag, u.Sighting, x.conn.HungUp); before == 0 {
+		u.sharing.Reset(shareAfter) // the others may have been told before it had a start
+	}
 }
 
-// noteStart takes in what has come of a streamed body.
-func (x *exchange) noteStart(body []byte) {
-	start := body[:min(len(body), startBytes)]
-	x.server.spent.add(x.stream(), streamCopy{time.Now(), xxh3.Hash(start), uint16(len(start)), !x.req.Unread()})
+// end comes before the request is answered, with a problem or nil.
+func (u *upload) end(x *exchange, p *api.Problem) {
+	if u.Serial == 0 {
+		return
+	}
+	u.enter(x)
+	u.sharing.Stop()
+	if u.Stage == arrival.Stopped || p != nil && retryable(p.Status) || x.conn.HungUp() {
+		u.Stage = max(u.Stage, arrival.Stopped)
+		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
+	} else {
+		if u.Stage == arrival.Pending && u.Reached > 0 {
+			x.conn.refusedMidway = new(*u)
+		}
+		u.Stage = arrival.Over
+		x.server.arrivals.Sight(time.Now(), u.tag, u.Sighting, nil)
+	}
+	*u = upload{}
 }
 
-// checkStart refuses a body that may be only the rest of a stream. No library retries
-// after that answer, so the next body is the program's own doing, and is not doubted.
-func (x *exchange) checkStart(body []byte) (p *api.Problem) {
-	if x.change.earlier != nil && x.change.earlier.mayHaveLeft(body) {
-		p = meaning.RestOfStream()
-		x.forgetStream(p)
+// noteCut comes as a connection ends. A client that has not closed it by then may still be sending a stream that
+// was refused as too large. It will meet a reset in place of that answer, and the rest may be small enough.
+func (c *conn) noteCut() {
+	if u := c.refusedMidway; u != nil && !c.HungUp() {
+		u.Serial, u.Stage = rand.Uint64()|1, arrival.Stopped
+		c.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
+	}
+	c.refusedMidway = nil
+}
+
+// isRewound reports whether a body is an upload's stream again, from its start. A text that repeats its start could have a rest that begins with it too.
+func isRewound(first *arrival.Sighting, body []byte) bool {
+	if first.LengthBytes > 0 {
+		return first.LengthBytes == uint64(len(body))
+	}
+	start := body[:min(uint64(len(body)), first.Reached, startBytes)]
+	return len(start) > 0 && xxh3.Hash(start) == first.Start && (first.Stage == arrival.Whole || !bytes.Contains(body[1:], start))
+}
+
+// mayBeRest reports whether a body may be what an upload has left of its stream.
+func mayBeRest(first *arrival.Sighting, body []byte) bool {
+	fits := first.LengthBytes == 0 || first.Reached+uint64(len(body)) <= first.LengthBytes
+	return len(body) == 0 || first.Stage != arrival.Whole && fits && !isRewound(first, body)
+}
+
+// checkWhole is for content that has no digest. No library retries after its refusal, so the
+// next body is the program's own doing, and the same uploads cast no doubt on that.
+func (x *exchange) checkWhole(body []byte) *api.Problem {
+	chunked := x.req.Length == http1.Chunked
+	if len(body) == 0 && (chunked || new(meaning.Request{Header: x.req.Header}).HidesSpentStream()) {
+		return meaning.SpentStream()
+	}
+	// A body with a length is seldom from a stream, so it does not pay for a roll call unless there is news.
+	if !chunked && len(body) > 0 && !x.hasHeardOfUploads() {
+		return nil
+	}
+	others, p := x.askForUploads(body)
+	if len(body) == 0 && len(others) > 0 {
+		return meaning.SpentStream()
+	}
+	for _, d := range others {
+		first := d.Sighting
+		parallel := first.Stage == arrival.Pending && d.Dated && !first.HungUp
+		if mayBeRest(&first, body) && (chunked || !parallel) {
+			p = meaning.RestOfStream()
+		} else if !isRewound(&first, body) {
+			continue
+		}
+		first.Stage = arrival.Over
+		x.server.arrivals.SightAndShare(time.Now(), d.Tag, first)
 	}
 	return p
 }
 
-// useUpStream comes before a streamed commit gets 429 or 503. A client that is answered early stops in the middle
-// of its stream, so the rest is read and dropped. A retry that is not rewound is then empty, which other nodes see too.
-func (x *exchange) useUpStream() {
-	if x.target.s3 == nil && !strings.HasPrefix(x.target.path, shardsPath) {
-		return // the rest of any other commit does not parse
+// uploadTags appends those under which an earlier copy of the request may have been entered.
+func (x *exchange) uploadTags(tags []arrival.Tag, nameless bool) []arrival.Tag {
+	if nameless {
+		for _, sender := range x.server.senders(x.head()) {
+			tags = append(tags, x.namelessTag(sender))
+		}
 	}
-	came := x.body.bytes()
-	start := bytes.Clone(came[:min(len(came), startBytes)])
-	if x.noteStart(start); !x.req.Unread() || x.req.AwaitsContinue() {
+	return append(tags, x.uploadTag())
+}
+
+func (x *exchange) withoutOwnUpload(uploads []arrival.Doubt) []arrival.Doubt {
+	return slices.DeleteFunc(uploads, func(d arrival.Doubt) bool { return d.Sighting.Serial == x.change.upload.Serial })
+}
+
+// hasHeardOfUploads reports whether this node has word of another upload of the request's session and shard, or may have one unread.
+func (x *exchange) hasHeardOfUploads() bool {
+	table, now := x.server.arrivals, x.conn.Began()
+	if table.Stalled() != nil {
+		return true
+	}
+	var room [3]arrival.Tag
+	nameless := table.MayHaveSighted(now, arrival.NamelessUpload)
+	return (nameless || table.MayHaveSighted(now, arrival.Upload)) &&
+		len(x.withoutOwnUpload(arrival.Latest(table.Heard(now, x.uploadTags(room[:0], nameless))))) > 0
+}
+
+// askForUploads returns the other uploads of the request's session and shard that have had no final answer, at any node.
+func (x *exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
+	x.GoAlone()
+	x.arrive()
+	x.server.arrivals.AwaitEntered(x.ctx)
+	isOpen := func(d arrival.Doubt) bool {
+		return d.Sighting.Stage == arrival.Pending && d.Dated && mayBeRest(&d.Sighting, body)
+	}
+	for tags, began := x.uploadTags(nil, true), time.Now(); ; wait.For(x.ctx, askAgainAfter) {
+		others, err := x.server.cfg.Gateway.Sightings(x.ctx, tags...)
+		if err != nil {
+			return nil, api.ProblemOf(err)
+		}
+		if others = x.withoutOwnUpload(others); !slices.ContainsFunc(others, isOpen) || time.Since(began) >= endWithin {
+			return others, nil
+		}
+	}
+}
+
+// useUpStream comes before a chunked upload gets 429 or 503. A client that is answered early stops in the middle of
+// its stream, so the rest is read and dropped. A retry that is not rewound is then empty, and any other is not doubted.
+func (x *exchange) useUpStream() {
+	u := &x.change.upload
+	if u.Serial == 0 || !x.req.Unread() || x.req.AwaitsContinue() {
 		return
 	}
 	x.GoAlone()
 	x.filing.noteWait(x)
-	piece, began := make([]byte, 4<<10), time.Now()
-	for left := readgate.MaxShardBytes; left >= 0 && time.Since(began) < useUpWithin; {
+	came := len(x.body.bytes())
+	start, piece := bytes.Clone(x.body.bytes()[:min(came, startBytes)]), make([]byte, 4<<10)
+	for began := time.Now(); came <= readgate.MaxShardBytes && time.Since(began) < useUpWithin; {
 		n, err := x.req.Read(piece)
-		start, left = append(start, piece[:min(n, startBytes-len(start))]...), left-n
-		if err != nil {
+		start, came = append(start, piece[:min(n, startBytes-len(start))]...), came+n
+		if u.noteBody(x, start, came); err != nil {
 			break
 		}
-	}
-	x.noteStart(start)
-}
-
-// forgetStream notes that a streamed body will not be sent again, if its client is about to get a final answer.
-func (x *exchange) forgetStream(p *api.Problem) {
-	if x.req.Length == http1.Chunked && (p == nil || !retryable(p.Status)) && !x.conn.HungUp() {
-		x.server.spent.remove(x.stream())
 	}
 }

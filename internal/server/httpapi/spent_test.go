@@ -3,19 +3,27 @@ package httpapi_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 const putPlan = "PUT /s/a/v1/shards/plan"
+
+func (s *stub) Sightings(_ context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
+	return arrival.Latest(s.arrivals.Heard(time.Now(), tags)), nil
+}
 
 func streamOf(text string, headers ...string) string {
 	return head(putPlan, append(headers, asChunks)...) + fmt.Sprintf("%x\r\n%s\r\n", len(text), text)
@@ -47,10 +55,10 @@ func TestTheRestOfAStreamCutsNoShardShort(t *testing.T) {
 
 func TestABodyThatIsNoRestPassesAfterABrokenUpload(t *testing.T) {
 	for name, request := range map[string]string{
-		"rewound":           streamOf("first half, second half") + lastChunk,
-		"a buffer":          head(putPlan, "Content-Length: 1") + "a",
-		"with a digest":     streamOf("a", "Content-MD5: DMF1ucDxtqgxw5niaXcmYQ==") + lastChunk,
-		"another session's": strings.Replace(streamOf("a"), "/s/a/", "/s/b/", 1) + lastChunk,
+		"rewound":              streamOf("first half, second half") + lastChunk,
+		"rewound, as a buffer": bufferOf("first half, second half"),
+		"with a digest":        streamOf("a", "Content-MD5: DMF1ucDxtqgxw5niaXcmYQ==") + lastChunk,
+		"another session's":    strings.Replace(streamOf("a"), "/s/a/", "/s/b/", 1) + lastChunk,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := serve(t, httpapi.Config{Gateway: newStub()})
@@ -99,14 +107,102 @@ func (g refusingOnce) Remember(context.Context, string, gateway.Waiter) error {
 	return &readgate.Refusal{Code: readgate.Overloaded, Detail: "Try again."}
 }
 
+// dialThree returns a way to dial each node of a cluster.
+func dialThree(t *testing.T) (c *nodetest.Cluster, dial [3]func(string) net.Conn) {
+	c = nodetest.Start(t, nodetest.Options{Nodes: 3})
+	for i := range dial {
+		dial[i] = servePipes(t, httpapi.Config{Gateway: c.Nodes[i].Gateway()})
+	}
+	return c, dial
+}
+
+func bufferOf(text string) string {
+	return head(putPlan, fmt.Sprint("Content-Length: ", len(text))) + text
+}
+
 func TestTheRestOfAStreamIsRefusedWhereverItGoes(t *testing.T) {
-	cfg := httpapi.Config{Gateway: newStub()}
-	here, there := serve(t, cfg), serve(t, cfg)
-	here.breakOff("first half, ")
-	got := there.dial(streamOf("second half") + lastChunk).answer().status
-	knownbug.Open(t, "rest-of-stream-passes", got == 400, "at another node the rest got %d", got)
-	got = here.dial(head(putPlan, "Content-Length: 11") + "second half").answer().status
-	knownbug.Open(t, "rest-of-stream-passes", got == 400, "with a length of its own the rest got %d", got)
+	const begun = "first half, "
+	for name, upload := range map[string]struct{ first, rest string }{
+		"chunked":            {streamOf(begun), streamOf("second half") + lastChunk},
+		"measured":           {streamOf(begun), bufferOf("second half")},
+		"of a measured file": {head(putPlan, "Content-Length: 100000") + begun, bufferOf("second half")},
+		"empty":              {streamOf(begun), bufferOf("")},
+	} {
+		for _, fault := range []string{"its client hangs up", "its node dies"} {
+			t.Run(name+", after "+fault, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c, dial := dialThree(t)
+					first := start(t, dial[0], upload.first)
+					defer first.Close()
+					if time.Sleep(time.Second); fault == "its node dies" {
+						c.Kill(0)
+					} else {
+						equal(t, "Close", first.Close(), nil)
+					}
+					answerOn(t, start(t, dial[1], upload.rest)).want(400, api.BadRequest)
+					answerOn(t, start(t, dial[2], streamOf(begun+"second half")+lastChunk)).ok()
+					answerOn(t, start(t, dial[1], streamOf("a new text")+lastChunk)).ok()
+				})
+			})
+		}
+	}
+}
+
+func TestABrokenUploadCostsOneRefusalInTheWholeCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, dial := dialThree(t)
+		first := start(t, dial[0], streamOf("first half, ")) // whose hang-up is lost
+		defer first.Close()
+		synctest.Wait()
+		answerOn(t, start(t, dial[1], streamOf("a new text")+lastChunk)).want(400, api.BadRequest)
+		for _, node := range []int{2, 0, 1} {
+			answerOn(t, start(t, dial[node], streamOf("a new text")+lastChunk)).ok()
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestParallelUploadsOfOneShardAreLeftToRule12(t *testing.T) {
+	for name, c := range map[string]struct {
+		second string
+		takes  time.Duration
+	}{
+		"a stream beside a quick one": {streamOf("b") + lastChunk, 100 * time.Millisecond},
+		"a buffer beside a slow one":  {bufferOf("b"), 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, dial := dialThree(t)
+				first := start(t, dial[0], streamOf("a"))
+				time.Sleep(time.Second)
+				second := start(t, dial[1], c.second)
+				time.Sleep(c.takes)
+				fmt.Fprint(first, lastChunk)
+				a, b := answerOn(t, first).status, answerOn(t, second).status
+				equal(t, "the statuses", [2]int{min(a, b), max(a, b)}, [2]int{200, 409})
+			})
+		})
+	}
+}
+
+func TestTheRestOfAStreamThatWasCutOffAsTooLargeIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, httpapi.Config{Gateway: newStub()})
+		first := start(t, dial, streamOf(strings.Repeat("x", readgate.MaxShardBytes+1)))
+		defer first.Close()
+		time.Sleep(2 * time.Minute) // its client reads no answer until it has sent all
+		answerOn(t, start(t, dial, streamOf("the end")+lastChunk)).want(400, api.BadRequest)
+	})
+}
+
+func TestTheRestOfAStreamIsRefusedThoughItsStartHadNoSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var known atomic.Bool
+		dial := servePipes(t, httpapi.Config{Gateway: newStub(), Naming: func() (cluster.Naming, bool) { return cluster.Naming{}, known.Load() }})
+		answerOn(t, start(t, dial, streamOf("first half, "))).want(503, readgate.Unavailable)
+		known.Store(true)
+		answerOn(t, start(t, dial, streamOf("second half")+lastChunk)).want(400, api.BadRequest)
+	})
 }
 
 // holdingOnce holds the first request before its body is read, as a pause of the node may.
@@ -133,6 +229,6 @@ func TestTheRestOfAStreamIsRefusedIfItOvertakesItsStart(t *testing.T) {
 		synctest.Wait()
 		equal(t, "Close", first.Close(), nil)
 		got := answerOn(t, start(t, dial, streamOf("second half")+lastChunk)).status
-		knownbug.Open(t, "paused-node-takes-rest-of-stream", got != 200, "the rest got %d", got)
+		equal(t, "the status of the rest", got, 400)
 	})
 }

@@ -32,7 +32,7 @@ func (x *exchange) beginTake() (p *api.Problem) {
 
 func (x *exchange) answerTake() *api.Problem {
 	taken, p := x.caller.FinishTake(x.ctx, x.change.committing)
-	if x.forgetStream(p); p != nil {
+	if p != nil {
 		return p
 	}
 	x.event.Shard = cmp.Or(taken.Shard, x.change.take.Shard)
