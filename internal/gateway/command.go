@@ -8,8 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"readgate"
-	"readgate/internal/base/recent"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -76,10 +80,10 @@ func (c *Command) End(ended bool) {
 
 // toolRuns is what a node knows of each session's tools, over all their connections.
 type toolRuns struct {
+	arrivals *arrival.Table
+
 	mu       sync.Mutex
 	settling map[readgate.ID]int // counts the reads that SettleUnlessDecided is at work on. A commit waits for those
-	wrote    recent.Map[readgate.ID, time.Time]
-	told     recent.Map[sessionsFolder, readgate.Position]
 }
 
 func (r *toolRuns) addSettling(receipts []Receipt, n int) {
@@ -102,40 +106,75 @@ func (r *toolRuns) isSettling(session readgate.ID) bool {
 	return r.settling[session] > 0
 }
 
-func (r *toolRuns) wroteAfter(read *Receipt) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	wrote, _ := r.wrote.Get(read.session)
-	return wrote.After(read.arrived)
+// ToolWrites returns the tag of the writes of a session's tools that have had no decision.
+func ToolWrites(session readgate.ID) arrival.Tag {
+	return arrival.ToolWrite.Tag(xxh3.Hash(session[:]), 0)
 }
 
-// NoteToolWrite is Command.NoteWrite for the run's other connections to this node.
+// NoteToolWrite is Command.NoteWrite for the run's other connections, at any node. It is for a write that is refused.
 func (g *Gateway) NoteToolWrite(session string) {
-	g.runs.mu.Lock()
-	defer g.runs.mu.Unlock()
-	g.runs.wrote.Put(readgate.SessionID(session), time.Now())
+	latest := arrival.Sighting{Kind: arrival.ToolWrite, Serial: uint64(g.Self), Stage: arrival.Stopped}
+	g.arrivals.SightAndShare(time.Now(), ToolWrites(readgate.SessionID(session)), latest)
+}
+
+// lastUndecided returns a time after which no node has seen a write of a session's tools fail with no decision.
+// A write that is pending belongs to the agent's next run, unless its client has gone.
+func (g *Gateway) lastUndecided(ctx context.Context, session readgate.ID) (last time.Time) {
+	asked := time.Now()
+	writes, err := g.arrivals.Sightings(ctx, time.Now(), ToolWrites(session))
+	if err != nil || slices.ContainsFunc(writes, func(d arrival.Doubt) bool { return d.Sighting.HungUp }) {
+		return time.Now()
+	}
+	tooEarly := max(0, time.Since(asked)-timing.MaxDatingError) // is what a slow roll call may make its dates
+	for _, d := range writes {
+		if at := g.arrivals.Time(d.FirstByte + tooEarly); d.Sighting.Stage == arrival.Stopped && at.After(last) {
+			last = at
+		}
+	}
+	return last
+}
+
+// settleOnDownload takes the first download of something new in an Unfollowed listing's folder for the end of its run.
+func (g *Gateway) settleOnDownload(listing Receipt) {
+	ctx, cancel := context.WithTimeout(g.Sequencer.Running(), maxDecidedWait)
+	defer cancel()
+	for wait.For(ctx, timing.SettleWait/4) {
+		if by, err := g.barrier(ctx); err == nil && g.fetchedBeneath(ctx, listing, by) {
+			break
+		}
+	}
+	listing.sight = Unseen
+	g.SettleUnlessDecided([]Receipt{listing})
 }
 
 // SettleUnlessDecided settles each read as delivered if its session is sure to have had no decision since, and else as failed.
 // A listing that is Unseen also needs a later fetch from its folder, by which a download shows what is new. It does not block.
 func (g *Gateway) SettleUnlessDecided(receipts []Receipt) {
+	if len(receipts) == 1 && receipts[0].IsUnfollowed() {
+		go g.settleOnDownload(receipts[0])
+		return
+	}
 	g.runs.addSettling(receipts, 1)
 	go func() {
 		defer g.runs.addSettling(receipts, -1)
 		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), maxDecidedWait)
 		defer cancel()
-		type past struct{ decided, asOf readgate.Position }
+		type past struct {
+			failed        time.Time
+			decided, asOf readgate.Position
+		}
 		pasts := map[readgate.ID]past{}
 		for _, r := range receipts {
 			p, known := pasts[r.session]
 			if !known {
+				p.failed = g.lastUndecided(ctx, r.session) // first, since a write may be decided meanwhile
 				p.decided, p.asOf = g.lastDecided(ctx, r)
 				pasts[r.session] = p
 			}
 			if r.sight == Unseen && g.fetchedBeneath(ctx, r, p.asOf) {
 				r.sight = Seen
 			}
-			g.Settle(r, p.decided < r.again.First && !g.runs.wroteAfter(&r))
+			g.Settle(r, p.decided < r.again.First && !p.failed.After(r.arrived))
 		}
 		for id := range pasts {
 			_, _ = g.latestView(ctx, id) // which comes after that news. If it fails, commits just wait no longer
@@ -146,8 +185,20 @@ func (g *Gateway) SettleUnlessDecided(receipts []Receipt) {
 // fetchedBeneath reports whether a listing's session is known to have fetched one of its shards since, by some position.
 func (g *Gateway) fetchedBeneath(ctx context.Context, listing Receipt, by readgate.Position) bool {
 	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: listing.session, AtLeast: by})
-	return err == nil && slices.ContainsFunc(view.Reads, func(r session.Counted) bool {
-		return r.Fetched && !r.Listing && r.AsOf > listing.again.First && strings.HasPrefix(r.Name, listing.read.Subject.Name)
+	if err != nil {
+		return false
+	}
+	var newFrom readgate.Position
+	if listing.IsUnfollowed() { // the fetch may be another command's
+		newFrom = listing.again.First
+		for i := range view.Reads {
+			if r := &view.Reads[i]; r.Subject == listing.read.Subject {
+				newFrom = min(newFrom, r.Version)
+			}
+		}
+	}
+	return slices.ContainsFunc(view.Reads, func(r session.Counted) bool {
+		return r.Fetched && !r.Listing && r.AsOf > listing.again.First && r.Version >= newFrom && strings.HasPrefix(r.Name, listing.read.Subject.Name)
 	})
 }
 

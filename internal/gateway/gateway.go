@@ -80,11 +80,13 @@ type Gateway struct {
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.roll = rollcall.New(cfg.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals)
-	g.Space.Count = g.FolderSize
+	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
+	g.arrivals.SetAsker(g.roll.Ask)
+	go g.retellAfterRestarts()
 	return g
 }
 

@@ -4,8 +4,14 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/gateway/rollcall"
 )
 
 // Sight says whether a model sees the names in a listing.
@@ -19,7 +25,12 @@ const (
 	MaybeSeen
 	// Unseen is for one that the tool never shows.
 	Unseen
+	// Unfollowed is Unseen for a run whose end no node will see. It needs a prompt fetch of something that is new in its folder.
+	Unfollowed
 )
+
+// IsUnfollowed reports whether a read that is delivered must be left to SettleUnlessDecided.
+func (r *Receipt) IsUnfollowed() bool { return r.sight == Unfollowed }
 
 // judgeSight returns the sight by which a listing that has been weighed is to be settled.
 func (r *Reading) judgeSight(ctx context.Context, request *ListRequest) Sight {
@@ -35,30 +46,47 @@ func (r *Reading) judgeSight(ctx context.Context, request *ListRequest) Sight {
 	switch changed := r.folderVersion(ctx, request.Session, stake); {
 	case changed <= stake.Oldest:
 		return Seen
-	case r.g.runs.toldStale(r.session, r.read.Subject) > stake.Oldest:
-	case changed > r.decided: // a commit that was decided after the change was rejected for it
-		return Unseen
+	case request.Sight == Unfollowed:
+		r.needsProof = false // the download is that
+		return Unfollowed
+	// Until nodes can ask each other, a decision that may have come after the change is taken for a rejection.
+	case r.g.Directory.Version() < rollcall.Version && changed <= r.decided, r.wasRejectedFor(ctx, stake.Oldest):
+		return request.Sight
 	}
-	return request.Sight
+	return Unseen
 }
 
-type sessionsFolder struct{ session, folder readgate.ID }
+func staleListingTag(session readgate.ID, folder readgate.Subject) arrival.Tag {
+	return arrival.StaleListing.Tag(xxh3.Hash(session[:]), xxh3.HashString(folder.Name))
+}
 
-// noteStale remembers the listings that a rejection names, since their folders may change again before a tool lists them.
+// namesChangeSince reports whether one of some rejections has named a later version of a folder than a listing's.
+func namesChangeSince(listed readgate.Position, rejections []arrival.Doubt) bool {
+	return slices.ContainsFunc(rejections, func(d arrival.Doubt) bool { return readgate.Position(d.Sighting.Reached) > listed })
+}
+
+// noteStale remembers the listings that a rejection names. Other nodes ask for that. They are also told of
+// a second rejection for one listing, since they do not wait for the answers of a node that is far away.
 func (r *toolRuns) noteStale(session readgate.ID, stale []readgate.ShownRead) {
 	for i := range stale {
 		if s := &stale[i]; s.Listing && s.Question == "" {
-			r.mu.Lock()
-			r.told.Put(sessionsFolder{session, s.ID()}, readgate.Position(s.Current))
-			r.mu.Unlock()
+			now, tag := time.Now(), staleListingTag(session, s.Subject)
+			named := arrival.Sighting{Kind: arrival.StaleListing, Reached: uint64(s.Current), Stage: arrival.Stopped}
+			if namesChangeSince(readgate.Position(s.Version), r.arrivals.Heard(now, []arrival.Tag{tag})) {
+				r.arrivals.SightAndShare(now, tag, named)
+			} else {
+				r.arrivals.Sight(now, tag, named, nil)
+			}
 		}
 	}
 }
 
-// toldStale returns the version of a folder for which this node has last rejected a session, or 0.
-func (r *toolRuns) toldStale(session readgate.ID, folder readgate.Subject) readgate.Position {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	version, _ := r.told.Get(sessionsFolder{session, folder.ID()})
-	return version
+// wasRejectedFor reports whether any node is known to have rejected the session for an earlier listing of this one's folder.
+func (r *Reading) wasRejectedFor(ctx context.Context, listed readgate.Position) bool {
+	tag := staleListingTag(r.session, r.read.Subject)
+	if namesChangeSince(listed, r.g.arrivals.Heard(time.Now(), []arrival.Tag{tag})) {
+		return true
+	}
+	rejections, _ := r.g.arrivals.Sightings(ctx, time.Now(), tag) // if it fails, the listing replaces nothing
+	return namesChangeSince(listed, rejections)
 }

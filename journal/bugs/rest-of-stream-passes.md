@@ -1,31 +1,50 @@
 # rest-of-stream-passes
 
-Status: fixed at a node that has read the start of the first copy before the retry comes. The rest is open.
+Status: fixed wherever a node that can be reached knows of the first copy. The rest is open.
 
 **Found by** a model that read the manual's caveats against the promises.
 
-**How it showed.** A chunked PUT broke off, or got 429 or 503 before its end. Its retry had only what was left of the stream, and cut the shard short with 200.
+**How it showed.** A streamed PUT broke off, or got 429 or 503 before its end. Its retry had only what was left of the stream, and cut the shard short with 200.
 
 **Cause.** A node [remembered such a write](spent-stream-empties-shard.md), but doubted only an empty body after it.
+A first fix doubted a chunked body too. It kept one entry for a session and shard, at one node, and looked once before the body came. So the rest passed at another node, after a restart, [at a paused node](paused-node-takes-rest-of-stream.md), and with a `Content-Length`.
 
-**Fix.** It also remembers a hash of the first 1 KiB that came. For two minutes, the next chunked body of that session and shard gets 400 unless it starts alike, and does not repeat that start.
-A body with a digest, with S3's decoded length, or in a compression shows by itself that it is whole. The refusal ends the doubt, so a program that sends its content again gets through.
-Before a 429 or 503, a node reads and drops the rest of such a body. A retry that is not rewound is then empty, which other nodes refuse too.
+**Fix.** There is one rule. **Content with no digest gets 400 if it may be the rest of an upload of that session and shard which has had no final answer, at any node.**
 
-**What lost.** Refusing every body without a digest after an unanswered stream would turn away each client that rewinds, and each that sends a buffer.
+- Each upload that is chunked, or over 64 KiB, is a *sighting* in the table that [the roll call](../roll-call.md) shares. It is entered before its first wait, under its sender if its session is not known yet.
+- The other nodes are told when it breaks off or has taken 50 ms, so the doubt outlives its node. They tell a node that restarts.
+- Such an upload, and an empty body, asks all nodes once it has come whole. A short body with a length asks only if its node has news.
+- A body is no rest if it starts as a chunked first copy did and does not repeat that start, or if it is too long for what a stated length had left.
+- A first copy that is still coming is given 250 ms to end, so parallel uploads are mostly left to rule 12.
+- The refusal ends the doubt at all nodes. A doubt lasts for ten minutes.
 
-**What is open.** The rest is still accepted in these cases.
+One sibling was found: a stream that is refused as too large, and cut off while its client still sends. Its rest may be small enough, so that cut counts as a break.
+Nodes tell and ask each other only in version 8.
 
-| case | what is left to try |
+**Results.** Python's `requests` sent 908,890 bytes to one of three nodes, from a generator and from a file. The node was killed in the middle, and the program retried at another node.
+The shard was cut short in 4 of 4 tries before, and in none after. All 4 retries that rewound were accepted at once.
+
+**What lost.**
+
+| option | why not |
 |---|---|
-| It goes to another node, or the node has restarted. | Send the hash to the other nodes, and have a chunked write ask them. That was not built. |
-| The node stalled, and reads the retry before the first copy. | See [paused-node-takes-rest-of-stream](paused-node-takes-rest-of-stream.md). |
-| The first copy was refused before its session was known, and then stalled. | Doubt one body of each session for that shard. |
-| The client has measured the rest, and sends a `Content-Length`. | Doubt it if it has the first copy's key. Without one it is byte for byte a new, shorter text. |
-| The first copy reached no node. Or the rest begins as the first copy did, and has those bytes only once. | Nothing: a whole text gives the nodes the same bytes, and must be stored. |
+| Refuse every body with no digest after an unanswered stream. | It would turn away each client that rewinds. |
+| While a node is silent, accept a stream only when the same bytes come a second time. | It would close the first row below. But chunked is how Node.js sends by default, and all those writes would fail for as long as one node is down. |
+| Delete the test of Node's order of headers for an empty body. | It is the only guard if the first copy's node cannot be reached. |
 
-**Cost.** After a broken upload, a new or a repetitive text that is streamed gets one 400. So does a whole retry, if no byte of the first body had come.
+**What is open.** In the first two rows, every node that can be reached gets the same bytes in both histories.
+
+| must be stored | looks the same |
+|---|---|
+| A node is away. A client streams a short text to another. | That text is a rest. Its first copy went to no node, or to one that has been paused or cut off ever since, or that died within about 50 ms. |
+| An upload breaks off, and is sent again from its start. | The text had that start twice, and this is its rest from the second. |
+
+A rest of at most 64 KiB with a `Content-Length` can also overtake the news of its first copy, or pass for a parallel write while that copy's connection still looks open.
+To ask for it would put a roll call in every plain PUT. A first copy that gets 401 has no session, and casts no doubt.
+
+**Cost.** A chunked, empty or large PUT with no digest waits for a round trip to every node, and once for 150 ms if one is silent.
+After a broken upload, a new or a repetitive text gets one 400, now also as a buffer. So does a whole retry of a chunked body of which no byte had come, and a write after a slow upload whose node was lost just as it ended.
 A 429 or 503 waits for a slow stream for a second, and then for its next bytes.
 
-**Tests.** `TestTheRestOfAStreamCutsNoShardShort` and `TestAStreamThatGets429IsUsedUpOrItsRestIsRefused` in `internal/server/httpapi` failed before. `TestTheRestOfAStreamIsRefusedWhereverItGoes` is marked as expected to fail.
-Three of 100 seeds of the simulation met that 400, which it allowed for no well-formed request. It now allows it only for a chunked PUT beside an unanswered one of the same session and shard.
+**Tests.** They are in `internal/server/httpapi/spent_test.go`. `TestTheRestOfAStreamIsRefusedWhereverItGoes` was marked as expected to fail, and now runs on three nodes.
+`TestTheRestOfAStreamIsRefusedThoughItsNodeDiedAtOnce` marks what is open. The simulation allows that 400 only for a PUT beside a chunked one of the same session and shard whose end the node may not know of, and once at each node.

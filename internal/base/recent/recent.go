@@ -18,6 +18,20 @@ func (m *Map[K, V]) Get(key K) (value V, ok bool) {
 	return value, ok
 }
 
+// Values yields each key's value, in no fixed order.
+func (m *Map[K, V]) Values(yield func(V) bool) {
+	for key, value := range m.old {
+		if _, replaced := m.young[key]; !replaced && !yield(value) {
+			return
+		}
+	}
+	for _, value := range m.young {
+		if !yield(value) {
+			return
+		}
+	}
+}
+
 // Put gives a key a value.
 func (m *Map[K, V]) Put(key K, value V) {
 	if m.young == nil || len(m.young) >= Capacity {

@@ -2,6 +2,7 @@ package arrival
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,8 +12,12 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// keepSightingsFor is far longer than libraries wait before they retry by themselves.
-const keepSightingsFor = 10 * time.Minute
+const (
+	// keepSightingsFor is far longer than libraries wait before they retry by themselves.
+	keepSightingsFor = 10 * time.Minute
+	// keepStaleListingsFor is longer, since an agent that always takes more to list again never gets through.
+	keepStaleListingsFor = 30 * 24 * time.Hour
+)
 
 // A Sighting is a Doubt that is neither a copy nor a notice: how far some request got at the node that saw it.
 type Sighting struct {
@@ -76,6 +81,8 @@ func (k SightingKind) Tag(whose, subject uint64) Tag {
 type sightings struct {
 	until atomic.Int64 // when the last of them expires
 	byTag recent.Map[Tag, []sighted]
+	// ask is set only in the first, which is for no kind.
+	ask func(context.Context, []Tag) ([]Doubt, error)
 }
 
 type sighted struct {
@@ -135,14 +142,38 @@ func (t *Table) Share(tag Tag, kind SightingKind, serial uint64) {
 	}
 }
 
+// RetellUploads has the others told of the uploads that this node has heard of. One that has restarted has forgotten its own.
+func (t *Table) RetellUploads(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var heard []Doubt
+	for all := range t.sightings[Upload].byTag.Values {
+		for _, s := range all {
+			if !s.Dated && s.Sighting.Stage != Over && t.Since(now) < s.FirstByte+keepSightingsFor {
+				heard = append(heard, s.Doubt)
+			}
+		}
+	}
+	slices.SortFunc(heard, func(a, b Doubt) int { return cmp.Compare(a.Sighting.Serial, b.Sighting.Serial) }) // so that a seed repeats
+	for _, d := range heard {
+		addNews(t, &t.news.Notices, d)
+	}
+}
+
 func (t *Table) enterSighting(s sighted) {
 	kind, now, isNews := &t.sightings[s.Sighting.Kind], s.until-keepSightingsFor, s.shared
+	if s.Sighting.Kind == StaleListing {
+		s.until = now + keepStaleListingsFor
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	all, _ := kind.byTag.Get(s.Tag)
 	if i := slices.IndexFunc(all, func(old sighted) bool { return old.isSightingOf(&s.Doubt) && now < old.until }); i >= 0 {
 		if s.isOlderWordThan(&all[i].Doubt) {
 			return
+		}
+		if !s.Dated && s.Sighting == all[i].Sighting {
+			s.Witness = all[i].Witness // a node that retells it is none, and its answer to a roll call would void it
 		}
 		s.shared = s.shared || all[i].shared
 		isNews = isNews || s.shared && s.Sighting.Stage != all[i].Sighting.Stage
@@ -160,6 +191,18 @@ func (t *Table) enterSighting(s sighted) {
 	if isNews && s.Dated {
 		addNews(t, &t.news.Notices, s.Doubt)
 	}
+}
+
+// SetAsker gives the table the function by which Sightings holds a roll call. Call it before the table is used.
+func (t *Table) SetAsker(ask func(context.Context, []Tag) ([]Doubt, error)) { t.sightings[0].ask = ask }
+
+// Sightings returns Latest of what all nodes know under some tags. It fails only if ctx ends.
+func (t *Table) Sightings(ctx context.Context, now time.Time, tags ...Tag) ([]Doubt, error) {
+	if t.sightings[0].ask == nil {
+		return Latest(t.Heard(now, tags)), nil
+	}
+	doubts, err := t.sightings[0].ask(ctx, tags)
+	return Latest(doubts), err
 }
 
 // MayHaveSighted reports whether Heard could find a sighting of some kind. It takes no lock.

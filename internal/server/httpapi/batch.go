@@ -210,6 +210,7 @@ func (b *batch) finish(x *exchange) {
 func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.change.upload.end(x, p)
+		x.endToolWrite(p)
 		x.filing.noteRefusal(x, p)
 	}
 	if x.filing.complete(x); x.next.state != leaving { // a commit that is leaving is not in the table of arrivals yet

@@ -34,7 +34,7 @@ type conn struct {
 	last     string                          // see startsOver
 
 	nextPage      time.Time // see pageGap
-	refusedMidway *upload   // see noteCut
+	refusedMidway bool      // see noteCut
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {

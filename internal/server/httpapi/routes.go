@@ -35,8 +35,8 @@ func (x *exchange) route() *api.Problem {
 	if p == nil {
 		p = handle(x)
 	}
-	if p != nil && x.target.s3 != nil {
-		x.noteRefusedWrite(matched)
+	if p != nil && x.target.s3 != nil && (!matched || x.conn.Surplus()) {
+		x.noteUnidentifiedWrite()
 	}
 	if p != nil && p.Code == readgate.Overloaded && x.mayBeNotice() {
 		p = x.takeNotice(p)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
@@ -38,6 +40,8 @@ type s3Request struct {
 	nameless        bool
 	toolWrites      bool
 	startsOver      bool
+
+	undecided arrival.Sighting // see beginToolWrite
 }
 
 // matchS3 is match for a request that is signed for S3. It leaves t.s3 nil if that is for the plain API.
@@ -185,8 +189,10 @@ func (x *exchange) writeObject() *api.Problem {
 		return p
 	}
 	w.Shard, w.Condition = x.event.Shard, x.condition()
+	x.beginToolWrite()
 	switch marker := r.CheckKey(); {
 	case marker != nil && r.Operation == s3api.DeleteObject: // there never is one
+		x.endToolWrite(nil)
 		x.begin(http.StatusNoContent)
 		x.send("", nil)
 		return nil
@@ -246,6 +252,7 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 
 // sendWritten answers an accepted write.
 func (x *exchange) sendWritten(position readgate.Position) {
+	x.endToolWrite(nil)
 	status, contentType, body := http.StatusOK, s3api.ContentType, []byte(nil)
 	switch x.target.s3.Operation {
 	case s3api.DeleteObject:
@@ -265,6 +272,9 @@ func (x *exchange) sendWritten(position readgate.Position) {
 
 func (x *exchange) listObjects() *api.Problem {
 	unseen := x.isUnseenListing()
+	if x.target.s3.Sight == gateway.Unfollowed {
+		x.caller.Gateway = unfollowedRun{x.caller.Gateway}
+	}
 	if p := x.reportDeleted(); p != nil {
 		return p
 	}

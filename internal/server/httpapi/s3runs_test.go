@@ -165,6 +165,12 @@ func TestATransferThatCannotBeFollowedListsAgainAfterARejection(t *testing.T) {
 	s := serveS3(t, httpapi.Config{})
 	s.makeListingStale()
 	s.rejectBob()
-	s.as("bob", "none").do("GET", "/team", "", "User-Agent: aws-cli/2.9.19 command/s3.sync", "Connection: close").ok()
+	sync := func(path string) {
+		s.as("bob", "none").do("GET", path, "", "User-Agent: aws-cli/2.9.19 command/s3.sync", "Connection: close").ok()
+	}
+	sync("/team")
+	s.rejectBob() // it has shown nothing
+	sync("/team")
+	sync("/team/hall-ann")
 	s.awaitNothingStale("bob")
 }

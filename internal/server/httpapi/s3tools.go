@@ -6,11 +6,15 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5" //nolint:gosec // the tools' choice
+	"math/rand/v2"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
@@ -85,28 +89,55 @@ func (x *exchange) followCommand() {
 		x.conn.command.Store(command)
 		x.conn.OnEnd(command.End)
 	}
-	if command := x.conn.command.Load(); command == nil {
-		r.Sight = min(r.Sight, gateway.MaybeSeen) // nothing will show whether the run downloads
-	} else if r.toolWrites {
+	if command := x.conn.command.Load(); r.Sight == gateway.Unseen && command == nil {
+		r.Sight = gateway.Unfollowed
+	} else if command != nil && r.toolWrites {
 		command.NoteWrite()
 	}
 }
 
-// noteRefusedWrite comes before an S3 client is told of any problem. A write that is refused has no decision, by which
-// the run's other connections would know of it. identified is false if the head alone was refused.
-func (x *exchange) noteRefusedWrite(identified bool) {
-	if !x.target.s3.toolWrites {
+// unfollowedRun is the gateway of a listing whose sight is gateway.Unfollowed.
+type unfollowedRun struct{ api.Gateway }
+
+func (g unfollowedRun) Settle(r gateway.Receipt, delivered bool) {
+	if delivered && r.IsUnfollowed() {
+		g.SettleUnlessDecided([]gateway.Receipt{r})
+	} else {
+		g.Gateway.Settle(r, delivered)
+	}
+}
+
+// noteUnidentifiedWrite is endToolWrite for a request that is refused before anything has looked for its session.
+func (x *exchange) noteUnidentifiedWrite() {
+	if !x.target.s3.toolWrites || x.caller.Session != "" {
 		return
 	}
-	session := x.caller.Session
-	if !identified {
-		caller, head := api.Caller{Gateway: x.server.cfg.Gateway}, x.conn.headOf(x.req.Header, &x.target, KindCommit)
-		if _, p := x.server.identity.Identify(x.ctx, &head, &caller, identifying{x}); p == nil {
-			session = caller.Session
-		}
+	caller, head := api.Caller{Gateway: x.server.cfg.Gateway}, x.conn.headOf(x.req.Header, &x.target, KindCommit)
+	if _, p := x.server.identity.Identify(x.ctx, &head, &caller, identifying{x}); p == nil && caller.Session != "" {
+		x.server.cfg.Gateway.NoteToolWrite(caller.Session)
 	}
-	if session != "" {
-		x.server.cfg.Gateway.NoteToolWrite(session)
+}
+
+// beginToolWrite lets a run's other connections know of a write that has no decision yet, in case the run is killed.
+func (x *exchange) beginToolWrite() {
+	if r := x.target.s3; r.toolWrites {
+		r.undecided = arrival.Sighting{Kind: arrival.ToolWrite, Serial: rand.Uint64()}
+		x.server.arrivals.Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.caller.Session)), r.undecided, x.conn.Ended)
+	}
+}
+
+// endToolWrite comes before a request is refused, or with nil before a write is acknowledged.
+func (x *exchange) endToolWrite(p *api.Problem) {
+	r := x.target.s3
+	if r == nil || !r.toolWrites || x.caller.Session == "" {
+		return
+	}
+	if p != nil && p.Status != http.StatusConflict { // a decision is in the log
+		x.server.cfg.Gateway.NoteToolWrite(x.caller.Session)
+	}
+	if r.undecided.Kind != 0 {
+		r.undecided.Stage = arrival.Over
+		x.server.arrivals.Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.caller.Session)), r.undecided, nil)
 	}
 }
 

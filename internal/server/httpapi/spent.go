@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -108,7 +109,8 @@ func (u *upload) end(x *exchange, p *api.Problem) {
 		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	} else {
 		if u.Stage == arrival.Pending && u.Reached > 0 {
-			x.conn.refusedMidway = new(*u)
+			x.conn.refusedMidway = true
+			x.server.spent.Store(x.conn, new(*u))
 		}
 		u.Stage = arrival.Over
 		x.server.arrivals.Sight(time.Now(), u.tag, u.Sighting, nil)
@@ -116,14 +118,21 @@ func (u *upload) end(x *exchange, p *api.Problem) {
 	*u = upload{}
 }
 
+// spentStreams has, by *conn, each *upload that had a final answer before its end.
+type spentStreams = sync.Map
+
 // noteCut comes as a connection ends. A client that has not closed it by then may still be sending a stream that
 // was refused as too large. It will meet a reset in place of that answer, and the rest may be small enough.
 func (c *conn) noteCut() {
-	if u := c.refusedMidway; u != nil && !c.HungUp() {
+	if !c.refusedMidway {
+		return
+	}
+	c.refusedMidway = false
+	if refused, _ := c.server.spent.LoadAndDelete(c); !c.HungUp() {
+		u := refused.(*upload)
 		u.Serial, u.Stage = rand.Uint64()|1, arrival.Stopped
 		c.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	}
-	c.refusedMidway = nil
 }
 
 // isRewound reports whether a body is an upload's stream again, from its start. A text that repeats its start could have a rest that begins with it too.
@@ -148,8 +157,8 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 	if len(body) == 0 && (chunked || new(meaning.Request{Header: x.req.Header}).HidesSpentStream()) {
 		return meaning.SpentStream()
 	}
-	// A body with a length is seldom from a stream, so it does not pay for a roll call unless there is news.
-	if !chunked && len(body) > 0 && !x.hasHeardOfUploads() {
+	// A short body with a length is seldom from a stream, so it does not pay for a roll call unless there is news.
+	if x.change.upload.Serial == 0 && !x.hasHeardOfUploads() && len(body) > 0 {
 		return nil
 	}
 	others, p := x.askForUploads(body)
@@ -184,11 +193,16 @@ func (x *exchange) withoutOwnUpload(uploads []arrival.Doubt) []arrival.Doubt {
 	return slices.DeleteFunc(uploads, func(d arrival.Doubt) bool { return d.Sighting.Serial == x.change.upload.Serial })
 }
 
-// hasHeardOfUploads reports whether this node has word of another upload of the request's session and shard, or may have one unread.
+// hasHeardOfUploads reports whether this node has word of another upload of the request's session and shard.
 func (x *exchange) hasHeardOfUploads() bool {
 	table, now := x.server.arrivals, x.conn.Began()
-	if table.Stalled() != nil {
-		return true
+	if read := table.Stalled(); read != nil {
+		x.GoAlone()
+		x.arrive()
+		select {
+		case <-read:
+		case <-time.After(endWithin):
+		}
 	}
 	var room [3]arrival.Tag
 	nameless := table.MayHaveSighted(now, arrival.NamelessUpload)
@@ -200,12 +214,14 @@ func (x *exchange) hasHeardOfUploads() bool {
 func (x *exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
 	x.GoAlone()
 	x.arrive()
-	x.server.arrivals.AwaitEntered(x.ctx)
+	if x.change.upload.Serial != 0 { // any other body has waited as long as it should
+		x.server.arrivals.AwaitEntered(x.ctx)
+	}
 	isOpen := func(d arrival.Doubt) bool {
 		return d.Sighting.Stage == arrival.Pending && d.Dated && mayBeRest(&d.Sighting, body)
 	}
 	for tags, began := x.uploadTags(nil, true), time.Now(); ; wait.For(x.ctx, askAgainAfter) {
-		others, err := x.server.cfg.Gateway.Sightings(x.ctx, tags...)
+		others, err := x.server.arrivals.Sightings(x.ctx, time.Now(), tags...)
 		if err != nil {
 			return nil, api.ProblemOf(err)
 		}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
@@ -20,10 +19,6 @@ import (
 )
 
 const putPlan = "PUT /s/a/v1/shards/plan"
-
-func (s *stub) Sightings(_ context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
-	return arrival.Latest(s.arrivals.Heard(time.Now(), tags)), nil
-}
 
 func streamOf(text string, headers ...string) string {
 	return head(putPlan, append(headers, asChunks)...) + fmt.Sprintf("%x\r\n%s\r\n", len(text), text)
@@ -146,6 +141,19 @@ func TestTheRestOfAStreamIsRefusedWhereverItGoes(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestANodeThatRestartsIsToldOfTheUploadThatItBroke(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dial := dialThree(t)
+		defer start(t, dial[0], head(putPlan, "Content-Length: 100000")+"first half, ").Close()
+		time.Sleep(time.Second)
+		c.Kill(0)
+		c.Restart(0)
+		c.AwaitReady()
+		time.Sleep(time.Second)
+		answerOn(t, start(t, servePipes(t, httpapi.Config{Gateway: c.Nodes[0].Gateway()}), bufferOf("second half"))).want(400, api.BadRequest)
+	})
 }
 
 func TestABrokenUploadCostsOneRefusalInTheWholeCluster(t *testing.T) {

@@ -39,6 +39,6 @@ func TestAToolsHiddenListingAfterARejectionReplacesNothing(t *testing.T) {
 	})
 	t.Run("an upload that another node refuses", func(t *testing.T) {
 		got := claimAfter(t, func(s signer) { s.do("POST", "/team/big?uploads", "", asRclone).is(501, "NotImplemented") })
-		knownbug.ByChance(t, "tool-run-misjudged", got == 409, "the stale claim got %d", got)
+		equal(t, "the status of the stale claim", got, 409)
 	})
 }

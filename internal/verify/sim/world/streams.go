@@ -4,20 +4,27 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
+	"time"
 )
 
-// A node may take a chunked PUT for the rest of another that the session has sent for that shard, and that had no final answer.
-// Its final answer to a later one ends that doubt, so that a program which sends its content again gets through.
+// A node may take a PUT for the rest of a chunked one that the session has sent for that shard, unless it knows of that one's final answer.
+// Its final answer to a later chunked one, or its refusal, ends that doubt, so that a program which sends its content again gets through.
 
 // streams are one session's chunked PUTs of one shard.
 type streams []*stream
 
-// A stream is one of those.
+// toldAfter is how long an upload takes before other nodes hear of it. Word of its end may then be lost.
+const toldAfter = 50 * time.Millisecond
+
+// A stream is one of those, or a PUT with a length that follows them.
 type stream struct {
 	at *incarnation
 	// dropped reports whether the node has closed its connection.
 	dropped         func() bool
 	answered, final bool
+	measured        bool // it has a length, so its node may not have asked the others
+	sent            time.Time
+	told            bool
 	// rivals are those that it may be taken for the rest of. Their nodes had finished with the earlier ones when it was sent.
 	rivals, earlier streams
 	// settledAt has the processes that no longer have a reason to doubt others for it.
@@ -26,17 +33,22 @@ type stream struct {
 
 // noteStream comes as a request is sent.
 func (w *world) noteStream(conn *connection, session string, r *request) {
-	if !r.chunked || r.method != http.MethodPut {
+	if r.method != http.MethodPut {
 		return
 	}
 	write := [2]string{session, r.op.Writes[0].Shard}
-	r.stream = &stream{at: conn.process, dropped: func() bool { return conn.Trace().Closed }}
-	w.streams[write] = w.streams[write].with(r.stream)
+	r.stream = &stream{at: conn.process, sent: time.Now(), measured: !r.chunked, dropped: func() bool { return conn.Trace().Closed }}
+	if all := w.streams[write].with(r.stream); r.chunked {
+		w.streams[write] = all
+	}
 }
 
 func (all streams) with(s *stream) streams {
 	for _, other := range all {
-		if other.rivals = append(other.rivals, s); other.final || slices.Contains(other.settledAt, s.at) {
+		if !s.measured {
+			other.rivals = append(other.rivals, s)
+		}
+		if other.final && (!other.told || other.at == s.at) || slices.Contains(other.settledAt, s.at) {
 			continue
 		}
 		if s.rivals = append(s.rivals, other); other.answered || other.dropped() {
@@ -51,10 +63,12 @@ func (s *stream) rightlyDoubted(status int, body []byte) bool {
 	if s == nil {
 		return false
 	}
-	if s.answered, s.final = true, status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable; s.final {
+	s.answered, s.final, s.told = true, status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable, time.Since(s.sent) >= toldAfter
+	doubted := status == http.StatusBadRequest && bytes.Contains(body, []byte("only the rest of its stream"))
+	if doubted || s.final && !s.measured {
 		for _, other := range s.earlier {
 			other.settledAt = append(other.settledAt, s.at)
 		}
 	}
-	return status == http.StatusBadRequest && bytes.Contains(body, []byte("only the rest of its stream")) && s.rivals != nil
+	return doubted && s.rivals != nil
 }
