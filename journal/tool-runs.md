@@ -41,12 +41,10 @@ None of the 28 cleared the stale read. A get afterwards did, except s3cmd's of a
 
 ## What is left
 
-The wrong accepts among these are [unshown-read-replaces](bugs/unshown-read-replaces.md) and [tool-run-misjudged](bugs/tool-run-misjudged.md).
+The wrong accepts among these are [unshown-read-replaces](bugs/unshown-read-replaces.md). In version 8 nodes also ask each other for [writes that had no decision](bugs/tool-run-misjudged.md), and for [rejections](bugs/election-passes-for-rejection.md).
 
 - After a rejection, a run that writes nothing, such as a dry run, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must. Only version 2 of the AWS CLI tells them apart.
 - With `--no-connection-pooling`, s3cmd's `sync` after a rejection sends what `ls --recursive` and then `put` do, on as many connections. Its `get --delete-after-fetch` sends what `get` and then `del` do. The two commands must pass.
-- After a rejection, a run whose only write is refused with no decision, at another node than it listed at, counts as one that writes nothing.
-- A run that is killed while its write is waiting those 250 ms on another connection has ended with no decision. If that write has a key, it can pass.
 - A long-lived rclone, as under `mount`, never ends its run. Its stale reads are cleared by a separate `rclone cat` or `lsf`.
 - Behind an HTTP proxy a connection's end means nothing, so the first design is kept there, for rclone alone.
 - A program of one's own that lists and does not look is a model that lists and does look, as far as a node can tell.

@@ -13,6 +13,13 @@ Status: open.
 The argument was checked again against the rules as they are now, and stands: no rule looks at anything but the session's name and the order of its requests.
 Five stricter rules were tried before. The only one that saved the updates, judging by connection, rejects any client with a pool.
 
+**Why it is not refused either.** Two refusals were weighed.
+
+| refusal | why not |
+|---|---|
+| Ask for `If-Match` once a name looks shared. | History 1 loses its update before there is any sign. And history 2 gives the same signs, so an agent that cannot be changed would be refused for good, however often it read again. |
+| Always ask for `version` by MCP. | It would close the second case below, but not the third. It would refuse the plain read and write of every program that follows the released manual, and reading again would not help. |
+
 **What narrows it.** Rule 12 rejects whole writes that are in flight together. A name that looks shared is reported. Two ways of sharing a name without meaning to are closed:
 [http-proxy-uses-agents-own-login](http-proxy-uses-agents-own-login.md) and [join-advice-splits-sessions](join-advice-splits-sessions.md).
 

@@ -18,4 +18,11 @@ nginx always does that, and HAProxy once either side has shut its end down. The 
 
 **What failed.** To refuse requests from a proxy that sends no `Proxy-Held` would miss HAProxy's defaults, which add no header at all. [Proxies](../proxies.md) has an attempt to make HAProxy notice a hang-up. nginx's `$pipe` could mark a request that came in one read with the one before, but not one that came a moment later, and HAProxy 2.6 has nothing like it. I did not build that.
 
+Two more ideas were weighed, and not built.
+
+| idea | why not |
+|---|---|
+| Refuse HTTP/1.0, which nginx speaks by default. | nginx sends what a direct client of HTTP/1.0 does, and [the API](../../docs/api.md) promises to serve that. To let its fetches replace nothing would reject it for good. HAProxy speaks HTTP/1.1 anyway. |
+| Ship a probe that tests the path. | It could warn an operator who runs it. It changes no verdict, and a node cannot know which agents take the path that was probed. |
+
 **Tests.** `TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne` in `internal/server/httpapi`. `TestAProxyThatAddsNoHeaderHidesPipelining` in `internal/verify/faulttest` marks what is left.

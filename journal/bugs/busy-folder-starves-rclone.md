@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A node remembers which listings its rejections have named. Any rejection for the stale listing will do.
 
-**Cost.** That is known only at the rejecting node. An agent that changes nodes, in a folder that changes faster than it thinks, is rejected until it lists at a node that has rejected it.
+**Cost.** Until version 8 that is known only at the rejecting node. Afterwards [the others ask it](election-passes-for-rejection.md).
 
 **Test.** `TestARejectedToolListsAgainThoughTheFolderHasChangedSince`.

@@ -12,6 +12,9 @@ Status: narrowed, still open.
 
 **What is left.** If the client keeps the connection open, or its FIN is lost too, the node sees the same bytes at the same times as for a commit that was planned after the fetch. Rejecting both would lock out every agent that reads on one connection and commits on another, since its next attempt looks the same.
 
+TCP's timestamps do not tell the two apart either. A segment that is sent again carries the time of that sending, so after a drop it looks new.
+They would show a packet that waited in a queue, but only if the client sends them and no relay ends the connection, and a node would have to capture packets to read them.
+
 **Cost.** That wait, for the commits of agents that spread slow work over several connections.
 
 **Test.** `TestCommitThatTheNetworkHeldBackIsDroppedIfItsHangUpIsBehindIt` and `TestCommitOfAnAgentThatKeepsToItsConnectionWaitsForNoHangUp` in `internal/node`; `TestCommitOnAConnectionThatWasQuietCanWaitForAHangUp` in `internal/server/httpapi`. `TestCommitThatTheNetworkHeldBackGainsNothingFromAFetchThoughItsClientStillWaits` shows what is left.

@@ -1,6 +1,6 @@
 # election-passes-for-rejection
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the fixes to S3 tools and to hosts, by a model.
 
@@ -8,8 +8,12 @@ Status: open.
 
 **Cause.** [A listing that may be hidden](../tool-runs.md#a-listing-that-may-be-hidden) replaces a stale one after a rejection. The leader's position of a session's last decision is taken as proof of one, but it is only an upper bound, and a new leader's is high.
 
-**Attempt.** A node now [remembers its own rejections](busy-folder-starves-rclone.md), which is exact. To go by that alone would close this. But an agent that always commits at one node and lists at another would never get through.
+**Fix.** The guess is gone in version 8. Each node remembers which listings its rejections have named, and a listing's node asks the others by [the roll call](../roll-call.md).
+A second rejection for one listing is also told to all, since a node that is far away is not waited for. If the node that rejected is lost, the agent is rejected once more.
 
-**Left to try.** Have the session's replicas mark the listing that a rejection names. That needs a new field in a stored session.
+**What lost.** To go by [a node's own rejections](busy-folder-starves-rclone.md) alone would stop an agent for good if it commits at one node and lists at another. So the guess stays until `finalize`.
+A mark in the stored session would need no question, but changes what replicas store and merge.
 
-**Test.** `TestAnElectionIsNoRejection` in `internal/server/httpapi` is marked as expected to fail.
+**Cost.** A tool's listing that would replace a stale one waits for a roll call, unless its own node knows of the rejection.
+
+**Tests.** `TestAnElectionIsNoRejection` and `TestAToolListsAgainAtAnotherNodeThanRejectedIt` in `internal/server/httpapi`. With the real rclone on three nodes, the upload was stored before and is rejected now.

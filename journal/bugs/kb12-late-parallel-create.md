@@ -11,6 +11,8 @@ Status: open.
 **Fix.** None is possible. Agents that split a plan should use scope `session`, or send one commit.
 
 **Tried, or not built.** Checking a commit with no reads against those that the last accept retired would reject rule 8's own example.
+To refuse every commit that has no reads would stop an agent that only creates, and for good, since it has nothing to read again. As an option it would leave the default as it is.
+The default scope, `session`, already rejects this history.
 
 **What is left.** "B is the rest of the first plan" and "B is a new task that only creates" are the same requests at the same times, and rule 8 demands 200 for the second. A half whose first byte came before A was decided is checked, and [dating](../dating.md) now finds more of those.
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Any request of a tool's that is no GET or HEAD voids what its connection has read. If it is refused, it also voids what the session's tools have read on their other connections to that node. And [a listing that may be hidden replaces a stale one only after a rejection](../tool-runs.md#a-listing-that-may-be-hidden), so an agent hears of the change wherever its upload was refused.
 
-**Cost.** A refusal leaves nothing in the log. So once the session has been rejected, a run that lists at one node and is refused only at another still replaces the listing.
+**Cost.** A refusal leaves nothing in the log. So the other nodes [have to be asked](tool-run-misjudged.md).
 
 **Test.** `TestARunWhoseUploadIsRefusedReplacesNothing` in `internal/server/httpapi`.

@@ -21,8 +21,15 @@ A first fix doubted a chunked body too. It kept one entry for a session and shar
 One sibling was found: a stream that is refused as too large, and cut off while its client still sends. Its rest may be small enough, so that cut counts as a break.
 Nodes tell and ask each other only in version 8.
 
-**Results.** Python's `requests` sent 908,890 bytes to one of three nodes, from a generator and from a file. The node was killed in the middle, and the program retried at another node.
-The shard was cut short in 4 of 4 tries before, and in none after. All 4 retries that rewound were accepted at once.
+**Results.** Python's `requests` sent 908,890 bytes to one of three nodes, from a generator and from a file. The upload broke off, and the program retried. Every retry that rewound was accepted at once. Of four that did not, these cut the shard short:
+
+| the first node | the retry went to | before | after |
+|---|---|---|---|
+| was killed | another | 4 | 0 |
+| was killed, and restarted | the same | 4 | 0 |
+| was paused until after the retry was sent | the same | 4 | 0 |
+| was paused, and had just resumed | another | 4 | 0 |
+| was paused before the upload, and still is | another | 4 | 4 |
 
 **What lost.**
 

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** An empty body is refused unless a program declared it empty. urllib3's retry is an empty chunked body. Node's has `Content-Length: 0`, but Node writes that after `Host` and `Connection`, and a length that its caller gave before them.
 That order held on Node 20 for `node:http`, axios, got and node-fetch, and every node refuses it. The `User-Agent` of axios is refused too, since a proxy may change the order.
-And for two minutes a node refuses any empty body after a streamed write of the same session and shard that has had no final answer.
+And for ten minutes the nodes refuse any empty body after a streamed write of the same session and shard that has had no final answer.
 A stream that is only partly spent has [a record of its own](rest-of-stream-passes.md).
 
 **Tried, and taken out.** `83f9bc3` refused every empty body over a shard with content, unless it came with a digest. That needs no guess, but breaks the contract and programs that empty a shard with `curl -d ''`.

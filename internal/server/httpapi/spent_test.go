@@ -16,6 +16,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 const putPlan = "PUT /s/a/v1/shards/plan"
@@ -141,6 +142,16 @@ func TestTheRestOfAStreamIsRefusedWhereverItGoes(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheRestOfAStreamIsRefusedThoughItsNodeDiedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dial := dialThree(t)
+		defer start(t, dial[0], streamOf("first half, ")).Close()
+		c.Kill(0)
+		got := answerOn(t, start(t, dial[1], streamOf("second half")+lastChunk)).status
+		knownbug.Open(t, "rest-of-stream-passes", got == 400, "the rest got %d", got)
+	})
 }
 
 func TestANodeThatRestartsIsToldOfTheUploadThatItBroke(t *testing.T) {
