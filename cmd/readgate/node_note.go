@@ -29,7 +29,7 @@ func (o *nodeOptions) startWithNote(cfg node.Config) (n *node.Node, closeIt func
 	if err != nil {
 		return nil, nil, err
 	}
-	cfg.NoteLasts = file.path != ""
+	cfg.NoteLasts, cfg.Birth, cfg.NoteAt = file.path != "", birthOf, o.noteAt
 	cfg.Note = func() []byte {
 		memory, err := o.openNote()
 		if err != nil {
@@ -57,17 +57,11 @@ func (o *nodeOptions) startWithNote(cfg node.Config) (n *node.Node, closeIt func
 // The file starts with a hash of the host's boot and the node's directory. So a note never outlives
 // a boot, even in a directory that does, and never speaks for a copy of the data at another path.
 func (o *nodeOptions) openNote() ([]byte, error) {
-	boot, err := bootID()
+	path, owner, err := o.placeOfNote(string(o.dir))
 	if err != nil {
 		return nil, err
 	}
-	dir, err := ownDirectory(o.noteDirectory())
-	if err != nil {
-		return nil, err
-	}
-	name := sha256.Sum256(fmt.Appendln(nil, o.clusterID, o.id))
-	path, owner := filepath.Join(dir, fmt.Sprintf("%x", name[:16])), sha256.Sum256(fmt.Appendln(nil, boot, o.dir))
-	if err := bringOutNote(path, owner[:]); err != nil {
+	if err := bringOutNote(path, owner); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -82,21 +76,48 @@ func (o *nodeOptions) openNote() ([]byte, error) {
 	return memory[len(owner):], nil
 }
 
+// placeOfNote returns the path of that file, and what it starts with if it is for the node in a directory.
+func (o *nodeOptions) placeOfNote(nodeDir string) (path string, owner []byte, err error) {
+	boot, err := bootID()
+	if err != nil {
+		return "", nil, err
+	}
+	dir, err := ownDirectory(o.noteDirectory())
+	name, sum := sha256.Sum256(fmt.Appendln(nil, o.clusterID, o.id)), sha256.Sum256(fmt.Appendln(nil, boot, nodeDir))
+	return filepath.Join(dir, fmt.Sprintf("%x", name[:16])), sum[:], err
+}
+
+func putBy(path string, owner []byte) string { return fmt.Sprintf("%s-%x", path, owner[:16]) }
+
+// noteAt returns a copy of the note for the node in a directory, or nil.
+func (o *nodeOptions) noteAt(nodeDir string) []byte {
+	path, owner, err := o.placeOfNote(nodeDir)
+	if err != nil {
+		return nil
+	}
+	for _, file := range []string{path, putBy(path, owner)} {
+		found, _ := os.ReadFile(file) // to have no note is always safe
+		if note, ok := bytes.CutPrefix(found, owner); ok {
+			return note
+		}
+	}
+	return nil
+}
+
 // bringOutNote makes the file at path an owner's. Another's note is put by, under a name of its own. When
 // that owner returns, its note still shows how far its disk had come, but no longer that it is the latest.
 func bringOutNote(path string, owner []byte) error {
-	putBy := func(owner []byte) string { return fmt.Sprintf("%s-%x", path, owner[:16]) }
 	found, err := os.ReadFile(path)
 	if len(found) == noteFileBytes {
 		if bytes.HasPrefix(found, owner) {
 			return nil
 		}
-		err = os.Rename(path, putBy(found))
+		err = os.Rename(path, putBy(path, found))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	own, err := os.ReadFile(putBy(owner))
+	own, err := os.ReadFile(putBy(path, owner))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

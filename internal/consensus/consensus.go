@@ -219,6 +219,7 @@ func (p *Peer) tick() {
 	p.ticks++
 	p.reviewMemberID()
 	p.counted.Store(p.countable())
+	p.reviewCopy()
 	if p.member != nil {
 		p.member.tick()
 	}

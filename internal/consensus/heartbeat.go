@@ -138,7 +138,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	own := p.Log.Standing()
 	e := &heartbeatReply{asker: to.Incarnation, host: p.Self.Host, tenure: p.rejoin.Tenure(), roster: *p.hosts.Roster(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Poll: poll,
-		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
+		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Copied: p.rejoin.Copied(), Voters: p.rejoin.Voters(),
 	}}
 	if e.unproven = p.rejoin.Unproven(); asked != nil {
 		e.Testimony = p.rejoin.Testify(to.ID, asked.tenure, p.hosts.Granted(to.ID))

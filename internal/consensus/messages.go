@@ -120,6 +120,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	if c.Added(1, len(e.silences) > 0) {
 		wire.Slice(c, &e.silences)
 	}
+	e.Copied = c.Added(2, e.Copied) // only a directory of version 8 can tell
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

@@ -54,7 +54,7 @@ func (p *Peer) beginSearch() {
 	if err != nil {
 		p.Fatal(err)
 	}
-	disk := rejoin.Disk{Members: p.Log.MemberIDs(), Progress: p.Log.Durable(), Voters: voters, Stop: p.Log.StopNote()}
+	disk := rejoin.Disk{Members: p.Log.MemberIDs(), Progress: p.Log.Durable(), Voters: voters, Stop: p.Log.StopNote(), Copied: p.Log.Doubted()}
 	if successors := p.Log.Successors(); successors.At.Index > voters.At.Index {
 		disk.Voters = successors
 	}
@@ -258,6 +258,14 @@ func (p *Peer) countable() bool {
 	}
 	m.relieved = m.relieved || len(set.Members) <= known.Settings.Replicas
 	return m.relieved && !m.awaitsPair()
+}
+
+// reviewCopy ends the doubt about a copied disk, once the node has caught up with a leader. One that owes a quarantine is none yet.
+func (p *Peer) reviewCopy() {
+	if _, led := p.Directory.Leader(); led && p.Counted() {
+		p.rejoin.CaughtUp()
+		p.Log.EndDoubt()
+	}
 }
 
 // missesVoters reports whether the member has no leader to tell it that the voters

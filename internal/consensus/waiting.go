@@ -110,9 +110,13 @@ func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cl
 		sentences = append(sentences, "To go on and lose any commit that only that log has, run: "+w.GiveUp)
 	} else if wait.Unproven {
 		w.Command = fmt.Sprint("readgate cluster vouch ", self)
-		if wait.Forgetful {
+		switch {
+		case wait.Forgetful:
 			sentences = append(sentences, fmt.Sprintf("The disk of node %d is empty or an older copy. To go on and lose any commit that the running nodes lack, run: %s", self, w.Command))
-		} else {
+		case wait.Copied:
+			sentences = append(sentences, fmt.Sprintf("The files of node %d have been copied since it last ran on them.", self))
+			fallthrough
+		default:
 			sentences = append(sentences, fmt.Sprintf("Node %d cannot prove that its disk is not an older copy. If you know that it is not, run: %s", self, w.Command))
 		}
 	} else {

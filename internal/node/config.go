@@ -42,6 +42,10 @@ type Config struct {
 	// Note, if set, returns raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	// A start that is refused does not call it.
 	Note func() []byte
+	// Birth, if set, returns a text that a file keeps for life and that no copy of it has, or "" if there is none.
+	// NoteAt must then return a copy of the note that this host has for the node in some Dir, or nil.
+	Birth  func(path string) string
+	NoteAt func(dir string) []byte
 	// NoteLasts is the caller's word that after Close it passes the note on, even to another boot or host.
 	NoteLasts bool
 	Network   transport.Network
@@ -81,9 +85,12 @@ type Config struct {
 	PoisonsBodies bool
 	// Version is the latest that the node can speak. Tests raise it, to stand for the next build.
 	Version cluster.Version
+
+	givenDir string // Dir as the caller named it, which may lie above the node's files
 }
 
 func (c *Config) setDefaults() {
+	c.givenDir = c.Dir
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.SessionBytes = cmp.Or(c.SessionBytes, DefaultSessionBytes)
 	if c.HistoryBytes != 0 && c.HistoryRetention == 0 {

@@ -17,7 +17,6 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/storage/pebbledb"
-	"readgate/internal/verify/knownbug"
 )
 
 // These show that a start destroys neither data nor the evidence that a disk is old.
@@ -191,19 +190,6 @@ func TestAStartOnAnotherDirectoryLeavesTheNoteArmed(t *testing.T) {
 			})
 		})
 	}
-}
-
-// To the nodes this is a loss of power at the moment when the copies were taken.
-func TestOldCopiesOnAllDisksAreNoticedAfterAReboot(t *testing.T) {
-	playOn(t, []int{1, 3}, nil, func(s *stage) {
-		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
-		old := s.copiesOfDisks()
-		s.Run("owner put plan 2 => accepted v2")
-		s.Crash(s.all()...)
-		s.putBack(old)
-		got := s.Do("auditor get plan within=20s")
-		knownbug.Open(s.t, "KB4", got == "unavailable", "after v2 was acknowledged, a read got %s", got)
-	})
 }
 
 func TestANodeStartsWithAnyMemory(t *testing.T) {

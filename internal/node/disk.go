@@ -180,6 +180,11 @@ func exists(files vfs.FS, path string) bool {
 
 // writeFile makes a file durably, whole or not at all, and its directory if need be.
 func writeFile(files vfs.FS, dir, name string, content []byte) error {
+	return writeFileFor(files, dir, name, func(string) []byte { return content })
+}
+
+// writeFileFor is writeFile for content that describes the new file, which is still at a path of its own.
+func writeFileFor(files vfs.FS, dir, name string, content func(path string) []byte) error {
 	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil {
 		return err
 	}
@@ -188,7 +193,7 @@ func writeFile(files vfs.FS, dir, name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(content)
+	_, err = f.Write(content(path + ".new"))
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ type Node struct {
 	rotations errands
 	tokens    tokenCopies
 	written   *meter.FS
+	sealed    bool // by this process
 
 	stopRules  func()
 	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
@@ -94,6 +95,7 @@ func Start(cfg Config) (*Node, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.stopWatching = cancel
 	n.watchers.Go(func() { n.markOnceFormed(ctx) })
+	n.watchers.Go(func() { n.sealOnceAllowed(ctx) })
 	n.watchers.Go(func() { n.speaker.followMap(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
 	n.watchers.Go(func() { n.migrateObserved(ctx) })
@@ -157,6 +159,10 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		n.bodies.Close()
 		return nil, err
+	}
+	if err := n.checkSeal(); err != nil {
+		n.bodies.Close()
+		return nil, errors.Join(err, n.log.Close())
 	}
 	n.peer = consensus.NewPeer(consensus.Config{
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
@@ -287,7 +293,7 @@ func (n *Node) Close() error {
 	}
 }
 
-func (n *Node) stop() error {
+func (n *Node) stop() (err error) {
 	n.stopRules()
 	n.stopWatching()
 	n.watchers.Wait()
@@ -297,7 +303,8 @@ func (n *Node) stop() error {
 	n.sequencer.Stop()
 	if n.peer.Stop(); !n.failing.Load() {
 		n.peer.LeaveStopNote()
+		err = n.renewSeal()
 	}
 	defer n.bodies.Close()
-	return errors.Join(n.endpoint.Close(), n.holder.Close(), n.store.Close(), n.log.Close())
+	return errors.Join(err, n.endpoint.Close(), n.holder.Close(), n.store.Close(), n.log.Close())
 }

@@ -15,6 +15,7 @@ type Reply struct {
 	// Progress includes what the peer has in memory only.
 	Progress
 	Kept   []cluster.MemberID
+	Copied bool
 	Voters VoterSet
 	Testimony
 	// Stranger is set by the receiver if the cluster has recorded another address or key for the node.
@@ -148,11 +149,18 @@ func (s *State) forgetfulAmong(members []cluster.MemberID) int {
 	})
 }
 
-// soundEnough is false if the disks that are known to have forgotten make a majority.
+// soundEnough is false if the disks that are known to have forgotten, or to be copies, make a majority.
 // An entry may then have committed that no reply shows.
 func (s *State) soundEnough() bool {
-	return s.forgetfulAmong(s.voters.Members) <= len(s.voters.Members)/2 &&
-		s.forgetfulAmong(s.voters.Outgoing) <= len(s.voters.Outgoing)/2
+	unsound := func(member cluster.MemberID, kept []cluster.MemberID) bool {
+		return s.lacksPromises(member.Node(), kept) || s.isOnCopy(member.Node())
+	}
+	return s.countWhere(s.voters.Members, unsound) <= len(s.voters.Members)/2 &&
+		s.countWhere(s.voters.Outgoing, unsound) <= len(s.voters.Outgoing)/2
+}
+
+func (s *State) isOnCopy(node cluster.NodeID) bool {
+	return node == s.self && s.copied || slices.ContainsFunc(s.replies, func(r Reply) bool { return r.From == node && r.Copied })
 }
 
 // indispensable reports whether the sound disks make no majority, as when one of two is lost.
@@ -229,6 +237,8 @@ type Wait struct {
 	Unproven bool
 	// Forgetful is set if its disk is known to be old or empty.
 	Forgetful bool
+	// Copied is as in Disk.
+	Copied bool
 	// InPair is set if it is one of two voters.
 	InPair bool
 	// Deputy is a member ID of the peer that its stop note names, or 0.
@@ -241,7 +251,7 @@ type Wait struct {
 
 // Wait returns what the node is waiting for, should the sequencer have no leader.
 func (s *State) Wait() Wait {
-	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), Deputy: s.stop.Deputy, InPair: s.voters.hasPair(), Longer: s.awaitsLongerLog()}
+	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), Copied: s.copied, Deputy: s.stop.Deputy, InPair: s.voters.hasPair(), Longer: s.awaitsLongerLog()}
 	for _, r := range s.replies {
 		if w.Longer && s.voters.Of(r.From) != 0 && !r.Last.Before(s.bound.Last) {
 			w.Holders = append(w.Holders, r.From)

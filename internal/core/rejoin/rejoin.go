@@ -60,6 +60,8 @@ type Disk struct {
 	Progress
 	Voters VoterSet
 	Stop   StopNote
+	// Copied is set if it is known to be a copy, which may or may not be old.
+	Copied bool
 }
 
 // State is one incarnation's knowledge of what its node has promised.
@@ -71,6 +73,8 @@ type State struct {
 	onDisk []cluster.MemberID
 	// forgot is set while the disk is known to lack some of their promises.
 	forgot bool
+	// copied is as in Disk, until CaughtUp.
+	copied bool
 	// outdated is set once a peer has said so, which also shows that any note was out of date.
 	outdated bool
 	// resumed is set while the node runs under an ID from before this incarnation.
@@ -101,7 +105,10 @@ type State struct {
 
 // Start returns the state of a node that has just started. The note is nil if its last process left none.
 func Start(self cluster.NodeID, disk Disk, note *Note) *State {
-	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, poll: 1, stop: disk.Stop}
+	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, poll: 1, stop: disk.Stop, copied: disk.Copied}
+	if disk.Copied {
+		s.stop.Covered = nil
+	}
 	// The node counts as rested only if it has lost its Note. If that has outlived the stop, the peers'
 	// may have too, and the peers may have used theirs to run without this node.
 	if disk.Stop.Tenure != 0 && disk.Stop.Deputy == 0 && (note == nil || len(note.Covered) == 0) {
@@ -159,6 +166,12 @@ func (s *State) Kept() []cluster.MemberID {
 	}
 	return s.onDisk
 }
+
+// Copied reports whether the disk is a copy that may lack promises, though none is known.
+func (s *State) Copied() bool { return s.copied }
+
+// CaughtUp takes in that the node has a leader, and all that it may have promised.
+func (s *State) CaughtUp() { s.copied = false }
 
 // Forgetful reports whether the node is a voter whose disk is known to lack promises.
 func (s *State) Forgetful() bool { return s.lacksPromises(s.self, s.Kept()) }

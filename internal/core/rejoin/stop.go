@@ -30,6 +30,8 @@ import (
 // case. Let A, B and C stop together, and let an empty host take C's address. If B has lost its Note and has not run
 // since, it may confirm A's stop note. Only one disk of three may be lost at a time, and that is C's, so A's is sound.
 //
+// The stop note of a disk that is known to be a copy counts in no case.
+//
 // journal/clean-stops.md has the histories that defeat each simpler rule.
 
 // maxStopVoters is the most nodes with a vote among which a stop note counts. Among more, a node can get a new member ID without its deputy.
@@ -121,9 +123,9 @@ func (s *State) Granted(node cluster.NodeID, from, to cluster.Tenure) {
 }
 
 // mayTestify is false if a node may have run without this one's knowing: this one's disk has
-// forgotten, or its own deputy may have answered for it.
+// forgotten or is a copy, or its own deputy may have answered for it.
 func (s *State) mayTestify(about cluster.NodeID) bool {
-	return !s.Forgetful() && (s.stop.Deputy == 0 || s.stop.names(about))
+	return !s.Forgetful() && !s.copied && (s.stop.Deputy == 0 || s.stop.names(about))
 }
 
 // Testify returns what a reply says to a process with a tenure, given the latest that its node has been granted.

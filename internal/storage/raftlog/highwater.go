@@ -23,12 +23,15 @@ type highWater struct {
 	buf  [highWaterBytes]byte
 }
 
+// TallyFile is its name.
+const TallyFile = "tally"
+
 const highWaterBytes = 16
 
 // openHighWater checks a log whose last record has the given number, and then durably notes
 // that number. If the log fails the check nothing changes, so it will fail again.
 func openHighWater(env pebbledb.Env, last uint64, wasSynced bool) (t highWater, err error) {
-	path := env.FS.PathJoin(env.Dir, "tally")
+	path := env.FS.PathJoin(env.Dir, TallyFile)
 	if _, err := env.FS.Stat(path); errors.Is(err, fs.ErrNotExist) && last > 0 {
 		return t, pebbledb.Damaged(err)
 	}

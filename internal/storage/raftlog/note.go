@@ -19,7 +19,8 @@ const (
 	// noteGrants is how many fit. Before one drops out, so many other nodes have become voters
 	// that the process which it refused has too short a log for any vote.
 	noteGrants = 16
-	// adoptedGroup follows every group of fields that a rejoin.Note may gain.
+	// These follow every group of fields that a rejoin.Note may gain.
+	ofCopyGroup  = 254
 	adoptedGroup = 255
 )
 
@@ -33,8 +34,10 @@ type note struct {
 	record     uint64     // the number of the log's last record
 	generation Generation // the furthest that the disk has been
 	adopted    bool       // it was kept elsewhere, and no process has used it since
+	ofCopy     bool       // it knows how far the disk has come only from a copy, which may have been old
 
-	memory []byte
+	memory  []byte
+	doubted bool // this process runs on such a copy
 }
 
 func (n *note) Fields(c *wire.Codec) {
@@ -47,6 +50,7 @@ func (n *note) Fields(c *wire.Codec) {
 	wire.Int(c, &n.record)
 	n.generation.Fields(c)
 	n.Note.Fields(c)
+	n.ofCopy = c.Added(ofCopyGroup, n.ofCopy)
 	n.adopted = c.Added(adoptedGroup, n.adopted)
 }
 
@@ -96,7 +100,10 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	defer l.mu.Unlock()
 	found := readNote(memory)
 	record := l.note.record
-	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory}
+	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory, doubted: l.note.doubted, ofCopy: l.note.doubted}
+	if l.lacks(found) && !found.adopted { // so the note goes on speaking of the disk before
+		l.note.ofCopy = found.ofCopy
+	}
 	l.note.Vouch = found.Vouch
 	l.note.keep(found.Grants)
 	if l.note.keep(l.roster.Grants); found.serial == 0 {
@@ -105,10 +112,9 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	// A kill can leave the log one record ahead. If it is further, it has run without this note, or the
 	// note was last kept for another disk. The note then grants nothing, but still shows a disk to be old.
 	// The same holds if the right disk is back: it has all that the one before it was known to lack.
-	isBack := found.Forgot && found.Written.Last.Before(found.Bound.Last) && !l.durable.Last.Before(found.Bound.Last)
-	// A note that was kept elsewhere may have been put back, so it is no bound for a disk that lacks what it saw.
-	mayBeOld := found.adopted && (record < found.record || l.durable.Lacks(found.Written))
-	if record > found.record+1 || isBack || mayBeOld {
+	// A note that was kept elsewhere may have been put back, so it is no bound for a disk that lacks what it saw, or for a copy.
+	mayBeOld := found.adopted && (record < found.record || l.durable.Lacks(found.Written) || l.note.doubted)
+	if record > found.record+1 || l.isBack(found) || mayBeOld {
 		found.Covered, found.Tenure = nil, 0
 		found.Forgot = l.synced.Epoch < found.generation.Epoch || l.durable.Last.Before(found.Bound.Last)
 	}
@@ -116,6 +122,44 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 		l.note.generation = found.generation
 	}
 	return &found.Note
+}
+
+// lacks reports whether a note has seen the disk further along. It requires l.mu.
+func (l *Log) lacks(n note) bool {
+	return l.durable.Lacks(n.Written) || l.durable.Last.Before(n.Bound.Last)
+}
+
+// isBack reports whether the disk has all that a note's last one was known to lack. It requires l.mu.
+func (l *Log) isBack(n note) bool {
+	return n.Forgot && n.Written.Last.Before(n.Bound.Last) && !l.durable.Last.Before(n.Bound.Last)
+}
+
+// Doubt takes in that the log's files are copies, given the host's note for their original, or nil.
+// It reports false if that shows them to be as far as the original is. Call it before KeepNote.
+func (l *Log) Doubt(original []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := readNote(original)
+	ranWithout := l.note.record > n.record+1 && !l.isBack(n)
+	l.note.doubted = n.serial == 0 || n.adopted || n.ofCopy || ranWithout || l.lacks(n)
+	return l.note.doubted
+}
+
+// Doubted reports whether the log is a copy that may be old.
+func (l *Log) Doubted() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.note.doubted
+}
+
+// EndDoubt takes in that the log has caught up with a leader's.
+func (l *Log) EndDoubt() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.note.doubted || l.note.ofCopy {
+		l.note.doubted, l.note.ofCopy = false, false
+		l.writeNote()
+	}
 }
 
 // RevokeNote takes from a note the right to resume member IDs, since the node has run without it.
