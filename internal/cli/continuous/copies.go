@@ -13,6 +13,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
 )
 
 // A copy of a cluster's disks has that cluster's lineage, and goes on to another history. These rules keep it out of the place:
@@ -46,7 +47,7 @@ func (f *follower) prove(ctx context.Context, which piece) (next operator.Segmen
 	if failure != nil && !isDamage(failure) {
 		return next, failure
 	} else if header.Span != nil {
-		next.Last = header.Span.Last
+		next.Last, next.Marked = header.Span.Last, markedName(which, &header)
 	}
 	err = f.cluster.prove(ctx, which, next)
 	switch p, refused := errors.AsType[*api.Problem](err); {
@@ -88,7 +89,7 @@ func (t *tail) admit(ctx context.Context, last []piece) error {
 	case (err != nil || from == piece{} || end < now.LostBefore) && t.ContinueAfter != end:
 		return unproved(end)
 	case from != piece{}:
-		t.end, t.last = from.Point, next.Last
+		t.end, t.last, t.lastMarked = from.Point, next.Last, next.Marked
 	}
 	t.claimed, t.claim.listed = from.Position, end
 	return nil
@@ -198,10 +199,11 @@ func (f *follower) survey(ctx context.Context) (stored catalog, present operator
 	return stored, present, err
 }
 
-// mark has the cluster remember an object that is about to be stored, in place of another. The object
-// matters more, and the cluster's record can prove it too for a while, so a failure is only logged.
-func (f *follower) mark(ctx context.Context, which, unneeded piece) {
-	if err := f.cluster.mark(ctx, which, unneeded); err != nil && ctx.Err() == nil {
-		f.Logger.Warn("cannot tell the cluster what is being stored", "error", err)
+// markedName returns a segment's name if its cluster is sure to have marked it. A node
+// of version 7 marks nothing, and a cluster dates its settings only once it has no such node.
+func markedName(segment piece, header *archive.Header) string {
+	if header.SettingsSince == 0 {
+		return ""
 	}
+	return segment.name()
 }

@@ -151,7 +151,9 @@ func (k *keeper) storeBase(ctx context.Context, body io.Reader, began time.Time)
 	if err := k.awaitClaim(ctx, base.Position); err != nil {
 		return err
 	}
-	k.mark(ctx, base, k.marked)
+	if err := k.cluster.mark(ctx, base, k.marked); err != nil {
+		return err
+	}
 	k.marked = base
 	if err := k.Place.Store.Stream(ctx, base.name(), func(out io.Writer) error {
 		_, err := transfer.Pack(ctx, io.MultiReader(&start, body), out, transfer.Unseen{})

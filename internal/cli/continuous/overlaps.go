@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate/internal/storage/archive"
+	"readgate/internal/storage/delta"
 )
 
 // A copy's follower may be killed before it has taken its segment back. That starts from an end of
@@ -60,8 +61,17 @@ func (p *Place) compare(ctx context.Context, overlaps []overlap) error {
 	return group.Wait()
 }
 
-// sameCommit leaves content aside, which one node may give whole and another as a delta.
 func sameCommit(a, b commit) bool {
-	return a.Position == b.Position && a.WallMillis == b.WallMillis &&
-		slices.EqualFunc(a.versions, b.versions, func(a, b *archive.Version) bool { return a.Name == b.Name })
+	return a.Position == b.Position && a.WallMillis == b.WallMillis && slices.EqualFunc(a.versions, b.versions, func(a, b *archive.Version) bool {
+		return a.Name == b.Name && a.Deleted == b.Deleted && checksumOf(a) == checksumOf(b)
+	})
+}
+
+// checksumOf is the same whether a node has given the content whole or as a delta.
+func checksumOf(v *archive.Version) delta.Checksum {
+	if v.Base == 0 {
+		return delta.ChecksumOf(v.Data)
+	}
+	patch, _ := delta.Parse(v.Data) // one that cannot be read fails when it is applied
+	return patch.Checksum
 }

@@ -315,3 +315,27 @@ func TestARestoreNeverJoinsSegmentsOfTwoHistories(t *testing.T) {
 		p.gives(Moment{}, 60)
 	}
 }
+
+func TestCommitsThatDifferOnlyInContentAreOfTwoHistories(t *testing.T) {
+	p, other := newPast(t, 1), newPast(t, 1)
+	other.Place, other.skew = p.Place, -time.Second
+	p.base(10)
+	p.segment(10, 40)
+	for i, c := range other.commits { // as from a node that gives no deltas
+		for _, v := range c.versions {
+			if v.Base != 0 {
+				content := other.states[i+1][v.Name].Content
+				v.Data, v.Checksum, v.Base = content, xxh3.Hash(content), 0
+			}
+		}
+	}
+	other.segment(10, 30)
+	p.gives(Moment{}, 40)
+	for _, c := range other.commits {
+		if v := c.versions[0]; !v.Deleted {
+			v.Data, v.Checksum = []byte("the copy's"), xxh3.HashString("the copy's")
+		}
+	}
+	other.segment(10, 30)
+	p.refuses(Moment{}, "two histories")
+}

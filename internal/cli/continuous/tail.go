@@ -32,11 +32,12 @@ const (
 type tail struct {
 	*follower
 	// These describe the last that it has stored.
-	end      Point
-	last     archive.Anchor
-	settings cluster.Choices
-	storedAt time.Time
-	claim    claim
+	end        Point
+	last       archive.Anchor
+	lastMarked string
+	settings   cluster.Choices
+	storedAt   time.Time
+	claim      claim
 	// marked are the last two segments that the cluster has been told of. If the later is yet to be stored, unsent is its header.
 	marked [2]piece
 	unsent *archive.Header
@@ -129,7 +130,9 @@ func (t *tail) advance(ctx context.Context, evenIfEmpty bool) (more bool, err er
 	news := records > 0 || header.Span.More || !maps.Equal(header.Settings, t.settings)
 	if end.Position > t.end.Position && (news || evenIfEmpty) {
 		next := piece{dir: segmentsDir, Point: end, after: t.end.Position, lineage: t.lineage}
-		t.mark(ctx, next, t.marked[0])
+		if err := t.cluster.mark(ctx, next, t.marked[0]); err != nil {
+			return false, err
+		}
 		t.marked, t.unsent = [2]piece{t.marked[1], next}, &header
 		if t.last.Position == 0 { // only its mark proves that one to a follower that has just listed it
 			t.marked[0] = piece{}
@@ -154,13 +157,14 @@ func (t *tail) store(ctx context.Context) error {
 		return err
 	}
 	t.locked(func() { t.unchecked = append(t.unchecked, stored) })
+	t.lastMarked = markedName(stored, t.unsent)
 	t.end, t.last, t.settings, t.storedAt, t.unsent = stored.Point, t.unsent.Span.Last, t.unsent.Settings, time.Now(), nil
 	return nil
 }
 
 // fetch checks the next segment, and leaves it in t.packed.
 func (t *tail) fetch(ctx context.Context) (header archive.Header, records int, err error) {
-	query := operator.SegmentQuery{After: t.end.Position, Last: t.last}
+	query := operator.SegmentQuery{After: t.end.Position, Last: t.last, Marked: t.lastMarked}
 	err = t.cluster.segment(ctx, query, func(body io.Reader) error {
 		t.packed.Reset()
 		t.packer.Reset(&t.packed)
@@ -196,7 +200,7 @@ func (t *tail) skip(ctx context.Context, cause error) error {
 	if err := t.cluster.report(ctx, backups.Report{Kind: backups.Gap, Time: now.Time}); err != nil {
 		return err
 	}
-	t.end, t.last, t.storedAt = next, archive.Anchor{}, time.Time{}
+	t.end, t.last, t.lastMarked, t.storedAt = next, archive.Anchor{}, "", time.Time{}
 	t.locked(func() { t.saved = next })
 	wake(t.wakeChecker)
 	return nil

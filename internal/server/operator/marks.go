@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
+	"readgate/internal/core/record"
 	"readgate/internal/server/backups"
 )
 
@@ -50,5 +51,42 @@ func (o *routes) prove(ctx context.Context, object string, q SegmentQuery, now r
 	if q.Last.Position == 0 && q.After <= now {
 		return errUncompared
 	}
-	return o.checkPast(ctx, q, now, o.Directory.Map().Settings.Floor)
+	if err := o.checkPast(ctx, q, now, o.Directory.Map().Settings.Floor); err != nil {
+		return err
+	}
+	return o.checkMarked(ctx, q)
+}
+
+// checkMarked refuses a query whose last segment this cluster has never marked. Its anchor is not enough, since a copy may have
+// made a commit at the same position and time. It fails with errUncompared if the earlier marks have left the history.
+func (o *routes) checkMarked(ctx context.Context, q SegmentQuery) error {
+	if q.Marked == "" {
+		return nil
+	}
+	if marks, _, err := o.marks(ctx); err != nil || slices.Contains(marks, markOf(q.Marked)) {
+		return err
+	}
+	err := o.findMark(ctx, markOf(q.Marked), q.After)
+	if code := codeOf(err); code == readgate.ChangesGone || code == readgate.VersionGone {
+		return errUncompared
+	}
+	return err
+}
+
+// findMark looks for one that was made after a position, and has been removed since.
+func (o *routes) findMark(ctx context.Context, mark string, after readgate.Position) error {
+	marking := record.Filter{Session: backupAuthor.session, Prefix: backups.MarksShard, System: true}
+	for more := true; more; {
+		page, err := o.Commits(ctx, record.Query{After: after, Filter: marking})
+		if err != nil {
+			return err
+		}
+		for _, c := range page.Commits {
+			if doc, err := o.Peek(ctx, backups.MarksShard, c.Position); err != nil || strings.Contains(string(doc.Content), mark) {
+				return err
+			}
+		}
+		after, more = page.Through, page.More
+	}
+	return errForked
 }

@@ -25,13 +25,15 @@ type SegmentQuery struct {
 	After readgate.Position
 	// Last is that of the segment before, or zero.
 	Last archive.Anchor
+	// Marked is the name of the segment before, if that is sure to have been marked.
+	Marked string
 }
 
 const cursorForm = "%d-%d-%x"
 
 // Path returns the path to GET.
 func (q SegmentQuery) Path() string {
-	return SegmentPath + "?cursor=" + fmt.Sprintf(cursorForm, q.After, q.Last.Position, q.Last.Sum)
+	return SegmentPath + "?cursor=" + fmt.Sprintf(cursorForm, q.After, q.Last.Position, q.Last.Sum) + "&marked=" + q.Marked
 }
 
 var errForked = api.Problemf(readgate.PreconditionFailed,
@@ -41,7 +43,7 @@ var errUncompared = api.Problemf(readgate.ChangesGone, "The backup's last commit
 
 // segment answers at once with the next segment of a continuous backup, which may have no commit.
 func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
-	var q SegmentQuery
+	q := SegmentQuery{Marked: r.URL.Query().Get("marked")}
 	if _, err := fmt.Sscanf(r.URL.Query().Get("cursor"), cursorForm, &q.After, &q.Last.Position, &q.Last.Sum); err != nil || q.Last.Position > q.After {
 		return api.Problemf(api.BadRequest, "Give a cursor, as readgate backup --follow does.")
 	}
@@ -58,6 +60,9 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 	}
 	header, page, err := o.pageAfter(ctx, q, now)
 	if err != nil {
+		return err
+	}
+	if err := o.checkMarked(ctx, q); err != nil {
 		return err
 	}
 	began := o.dateSettings(&header, page)
