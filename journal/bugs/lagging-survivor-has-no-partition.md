@@ -14,6 +14,9 @@ For as long as that lasted, the partition had two durable copies and not three. 
 A bounded log cannot wait for every replica. If one is away for longer and all the others then lose their disks, the partition is gone.
 A node now says so: once every other replica has answered for 10 s that it has no copy, it gives the reason `partitions_lost`, and names the remedy.
 
+**Why it cannot be refused.** In one history a replica is away for a week, and the other two stay sound. In another, both lose their disks on the last day. Until then the two are the same.
+The first must be served all week, on a log that is cut. In the second, the commits were then only on the two disks that are gone. A spare node ends the danger once it has copied the partition, but the disks may go sooner.
+
 **Not built: going on from the old checkpoint.** A vouch loses the end of the order, so what is left is a state that once existed. This would lose the middle of one partition's history, and keep half of each commit that also wrote to another.
 A backup is older, but whole. The old checkpoint is not erased.
 

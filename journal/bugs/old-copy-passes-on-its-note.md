@@ -1,6 +1,6 @@
 # old-copy-passes-on-its-note
 
-Status: open.
+Status: fixed for copies of files. For snapshots of volumes it is a limit of the idea.
 
 **Found by** a model that read the manual's caveats against the promises.
 
@@ -15,12 +15,16 @@ Status: open.
 **Cause.** Each is a proof that A has not run since its stop, and rests on something that a second fault has made untrue.
 A and B have the same disks, notes and messages as in the history in which A never ran again. There they must serve, or no clean stop of pods would recover with a member away.
 
-**What was weighed.** No fix has been built.
+**Fix.** A copy of files is now told from its original by [a seal](KB4.md). Its stop note and its note file then prove nothing, and it confirms no peer's stop note. That closes all three cases.
+
+**Cost.** A directory that is honestly moved to another host while a member is away waits for that member, or for a vouch.
+
+**What was weighed for snapshots.** A snapshot keeps the seal, so the two histories above stay alike.
 - Waiting for C closes the first and the third, and waiting for a vouch the second. That gives up [clean stops](../clean-stops.md) whole.
 - Peers could remember which notes have been spent. But B was away when this one was.
 - A vouch could void the deputy's word. But the copy is older than the vouch, and the deputy has not heard of it.
 - A quarantine after each such start would keep stale commits out, but not the loss. Every eviction with a member away would then stop all agents.
 
-**What a user can do.** Put no directory back while another member is away or empty. Keep note files out of snapshots.
+**What a user can do.** Put no snapshot back while another member is away or empty. Keep note files out of snapshots.
 
-**Tests.** The three in `internal/node/oldcopy_test.go` are marked as expected to fail.
+**Tests.** The three in `internal/node/oldcopy_test.go` fail for files without the fix, and are marked as expected to fail for volumes.

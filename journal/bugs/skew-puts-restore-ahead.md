@@ -20,6 +20,9 @@ A cluster that a wrong clock has put far ahead stays above later restores until 
 The new nodes have the same file and the same clocks, and the first history must be served. Whatever floor they choose, the other hosts' clocks may have been further ahead. A vouch that loses the entries with an earlier floor is alike.
 Writing each floor into the place was weighed. It does nothing for a file, a pipe or a copy of the place, and a restore needs no right to write there. The quarantine refuses those sessions' commits, whatever the clocks say.
 
+No other source can take the clock's place. Let one file be restored on two sites that never meet, X and then Y, or Y and then X. Without a clock each site has the same input in both orders, so it chooses its floor alike, and in one order the later is not the higher.
+The only other way to keep promise 3 is to show an earlier session no version at all, by refusing reads in a quarantine. But a session that has been refused stays pruned, and a pruned session must be able to read.
+
 **Cost.** Such a restore waits for two minutes at most.
 
 **Test.** `TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores` in `internal/cli/transfer`, which failed before. `TestASecondRestoreOfOneBackupStartsHigherThoughItsClockIsBehind` is marked for the rest.
