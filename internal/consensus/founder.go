@@ -164,11 +164,23 @@ func (p *Peer) obstacleToFounding(f *Founding) error {
 	return nil
 }
 
-// awaitsFounding says what a founder waits for, if it knows of no cluster and has a first disk or has just been commanded.
+// lostOnlyLog reports whether the node is the only voter that it knows of, and has no log. A vouch would give it a vote, but nothing to lead with.
+func (p *Peer) lostOnlyLog() bool {
+	voters := p.rejoin.Voters()
+	return len(voters.Members) == 1 && len(voters.Outgoing) == 0 && voters.Of(p.Self.ID) != 0 && p.Log.Standing().LastIndex == 0
+}
+
+// NoLogAdvice is what an operator can do about ErrNoLog.
+const NoLogAdvice = "If the cluster has ever served, start its other nodes, or else restore a backup. " +
+	"If it is new, stop all its nodes, empty their data and their --note-dir, start them, and run readgate cluster found."
+
+// awaitsFounding says what a founder waits for, if it has lost the only log, or knows of no cluster and has a first disk or has just been commanded.
 func (p *Peer) awaitsFounding() *Waiting {
 	const command, repeatedWithin = "readgate cluster found", 2 * time.Second
 	asked := p.founder.obstacle != nil && time.Since(p.founder.askedAt) < repeatedWithin
 	switch {
+	case p.lostOnlyLog():
+		return &Waiting{For: []cluster.NodeID{}, Reason: fmt.Sprintf("Node %d has lost its log, and knows of no other voter. %s", p.Self.ID, NoLogAdvice)}
 	case p.founder.genesis == nil && !asked || p.knowsOfCluster():
 		return nil
 	case asked:

@@ -15,6 +15,8 @@ const (
 	ErrNotWaiting rpc.Error = "the node is not waiting for proof of its disk"
 	// ErrAwaitsLongerLog means that the node has all that a word for its disk can give it.
 	ErrAwaitsLongerLog rpc.Error = "the node is waiting for a longer log than its own"
+	// ErrNoLog means that the node has lost its log, and knows of no other voter that could send it one.
+	ErrNoLog rpc.Error = "the only voter has no log"
 	// ErrRivalled means that another host with the node's number is running.
 	ErrRivalled rpc.Error = "another host has the node's number"
 	// ErrNotHeard means that the node which was asked does not hear from the one that was named.
@@ -83,6 +85,8 @@ func (p *Peer) onVouch(r *word) (*Vouched, error) {
 	switch {
 	case p.rivalled():
 		return nil, ErrRivalled
+	case p.lostOnlyLog():
+		return nil, ErrNoLog
 	case r.giveUp && p.rejoin.GiveUp():
 		p.Logger.Warn("an operator has vouched for this disk, and given up any longer log")
 	case p.rejoin.Vouch():

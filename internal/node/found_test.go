@@ -129,7 +129,7 @@ func TestAClusterFormsThoughItsFounderLosesTheOnlyCopies(t *testing.T) {
 	}
 }
 
-func TestAClusterFormsOnTheVouchThatItsEmptiedFounderAsksFor(t *testing.T) {
+func TestAClusterFormsThoughItsFounderIsEmptiedAsTheOnlyVoter(t *testing.T) {
 	for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(after.String(), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
@@ -144,8 +144,45 @@ func TestAClusterFormsOnTheVouchThatItsEmptiedFounderAsksFor(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				if w := s.Nodes[0].Status().Waiting; w != nil && w.Command == "readgate cluster vouch 0" {
 					s.must(s.Nodes[0].Vouch(s.t.Context(), 0))
-					time.Sleep(20 * time.Second)
-					knownbug.ByChance(s.t, "vouched-founder-never-forms", s.Nodes[0].Status().Formed, "the vouch formed no cluster")
+				} else if w != nil && strings.Contains(w.Reason, consensus.NoLogAdvice) {
+					s.fails(s.vouch(1, 0), consensus.ErrNoLog.Error())
+					knownbug.ByChance(s.t, "vouched-founder-never-forms", s.Nodes[0].Status().Formed, "the cluster must be founded afresh")
+					s.empty(s.all()...)
+					for i := range s.Nodes {
+						s.Restart(i)
+					}
+					s.must(s.found(0, 3))
+				}
+				s.AwaitReady()
+			})
+		})
+	}
+}
+
+// Node 3 knows only of a cluster that has not formed, and node 0 has only its word.
+func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *testing.T) {
+	for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 4, Configure: func(c *node.Config) { c.PreferMember = c.ID < 3 }}, func(s *stage) {
+				s.empty(s.all()...)
+				for i := range s.Nodes {
+					s.Restart(i)
+				}
+				s.must(s.found(0, 3))
+				time.Sleep(after)
+				s.split(3)
+				time.Sleep(2 * time.Minute)
+				s.on(1, "owner put plan 1 => accepted v1", "sleep 1s")
+				s.Crash(1, 2)
+				s.empty(0)
+				s.Net.Heal()
+				s.Restart(0)
+				time.Sleep(10 * time.Second)
+				t.Log("the vouch gave:", s.vouch(0, 0)) // either answer is safe
+				time.Sleep(10 * time.Second)
+				s.restart(1, 2)
+				if got := s.Do("auditor get plan node=1"); !strings.HasSuffix(got, " 1") {
+					s.t.Fatal("a read of an acknowledged commit got", got)
 				}
 			})
 		})

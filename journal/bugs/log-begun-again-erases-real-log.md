@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** That bug is open again.
 
-**Test.** None in the project, since the code is gone. The case that showed it, on real processes, ends with all 100 shards again.
+**Test.** `TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog` in `internal/node`, which fails at `cee2b1f2`.

@@ -25,6 +25,8 @@ func vouch(n *node.Node, r *http.Request) (any, error) {
 	switch {
 	case errors.Is(err, consensus.ErrAwaitsLongerLog):
 		return nil, api.Problemf(api.BadRequest, "Node %d needs no further word for its disk, so nothing was changed: it waits for a longer log, and its status says whose.", id)
+	case errors.Is(err, consensus.ErrNoLog):
+		return nil, api.Problemf(api.BadRequest, "Node %d has no log to go on from, so nothing was changed. %s", id, consensus.NoLogAdvice)
 	case errors.Is(err, consensus.ErrRivalled):
 		return nil, api.Problemf(api.BadRequest, "Another host with the number of node %d is running, so nothing was changed: stop one of the two.", id)
 	case errors.Is(err, consensus.ErrNotHeard):
