@@ -215,11 +215,8 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 			return nil, cmp.Or(err, errOvertaken)
 		}
 	}
-	if c.startRiding(); c.joinsConvoy() && !c.span.Closed() {
-		// If the leader found its view out of date, it would send back all the riders behind it too.
-		return &judgement{deferred: true}, nil
-	} else if c.riding {
-		c.beforeWaiting()
+	if deferred := c.startRiding(); deferred != nil {
+		return deferred, nil
 	}
 	if refusal, err := c.compose(ctx); err != nil {
 		return nil, err
@@ -229,13 +226,20 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if stale, err := c.clashingPatches(ctx); err != nil || stale != nil {
 		return rejectStale(stale), err
 	}
-	if j := c.rejectForFact(); j != nil && c.riding { // an error in a write that was left to a convoy may take precedence
-		c.misfit = true
-		return c.judge(ctx)
-	} else if j != nil {
-		return j, nil
+	if j, err := c.judgeFact(ctx); j != nil || err != nil {
+		return j, err
 	}
 	return c.acceptInTurn(ctx)
+}
+
+// judgeFact is rejectForFact for a commit that may be riding.
+func (c *commit) judgeFact(ctx context.Context) (*judgement, error) {
+	j := c.rejectForFact()
+	if j != nil && c.riding { // an error in a write that was left to a convoy may take precedence
+		c.misfit = true
+		return c.judge(ctx)
+	}
+	return j, nil
 }
 
 // stale returns the counted reads that are known to have moved on, and who moved them.

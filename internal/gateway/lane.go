@@ -120,10 +120,13 @@ func (l *lane) write(ctx context.Context, t *target, room *room, by author, inde
 	*t = target{Write: t.Write, subject: t.subject, blind: t.blind, within: t.within, base: l.tip, draft: l.draft}
 	if t.subject.parts != nil {
 		t.subject.parts.text = l.shared
+	} else if t.Kind == readgate.Edit { // which changes its draft in place, and is then compared with its base
+		t.draft = &draft{content: bytes.Clone(l.draft.content)}
 	}
 	if !t.base.Exists || t.settleDoubts() != nil {
 		return false
 	}
+	changes := l.draft.changes
 	if t.compose(ctx); t.failure != nil || t.judgeResult(false) != nil {
 		return false
 	}
@@ -132,6 +135,9 @@ func (l *lane) write(ctx context.Context, t *target, room *room, by author, inde
 		if t.content = bytes.Clone(t.content); rev.Form == event.Inline { // the next write changes the draft
 			rev.Data = t.content
 		}
+	}
+	if l.draft.changes == changes { // the write has made its content elsewhere
+		l.draft.replace(bytes.Clone(t.content))
 	}
 	rev.Shard, rev.Session, rev.ContentType = l.shard, strings.Clone(rev.Session), strings.Clone(rev.ContentType)
 	t.revision, l.tip = rev, content.Document{Body: replica.Describe(bundle.ByRider(index), 0, rev)}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -61,9 +62,6 @@ func (c *commit) isObserved() bool {
 // judgeObserved accepts the commit, and notes the verdict that it would otherwise have had.
 // It is still refused for what its client asked, such as an If-Match, or for an edit that does not fit.
 func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
-	if err := c.queueIfOvertaken(ctx); err != nil {
-		return nil, err
-	}
 	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err == nil {
@@ -72,20 +70,27 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if err == nil {
 		err = c.findUnseen(ctx)
 	}
-	var refusal *readgate.Refusal
-	var unread []string
-	if err == nil {
-		unread = append(c.unread(), c.straying(ctx)...)
-		refusal, err = c.compose(ctx)
+	if err != nil {
+		return nil, err
 	}
+	unread := append(c.unread(), c.straying(ctx)...)
+	if c.leaveQueue == nil && c.rideable() == nil {
+		if err := c.queueIfOvertaken(ctx); err != nil || c.leaveQueue != nil {
+			return nil, cmp.Or(err, errOvertaken)
+		}
+	}
+	if deferred := c.startRiding(); deferred != nil {
+		return deferred, nil
+	}
+	refusal, err := c.compose(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if refusal != nil {
 		return c.refuseWrites(refusal), nil
 	}
-	if j := c.rejectForFact(); j != nil {
-		return j, nil
+	if j, err := c.judgeFact(ctx); j != nil || err != nil {
+		return j, err
 	}
 	j, err := c.accept(ctx)
 	if err != nil || j.refusal != nil {
@@ -123,6 +128,12 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	report := observe.ReportOf(c.judgedBy.Version, time.Now(), c.CommitRequest.Session, &findings)
 	j.events = append(j.events, event.New(event.KindObserved, c.session, report))
 	return j, nil
+}
+
+// restsOnNothingCurrent reports whether an observed write rests on a stale read or on none, and so would on any later version too.
+func (t *target) restsOnNothingCurrent() bool {
+	s := t.subject
+	return s.parts == nil && t.RestsOn == nil && (!s.counted || s.stale())
 }
 
 // straying returns the shards whose edits do not fit the parts that were read, and lets those edits go anywhere.

@@ -61,9 +61,12 @@ func (c *commit) checkQuotas(ctx context.Context, changes []quota.Change) (*read
 	return c.Space.Check(ctx, c.judgedBy.Quotas, changes, since, c.beforeWaiting)
 }
 
-// mostAdded returns the bytes that a blind write adds. An add's few digits are left out.
+// mostAdded returns the bytes that a rider's write adds. An add's few digits are left out.
 func (t *target) mostAdded() int {
 	added := len(t.Content)
+	if t.Kind == readgate.Put {
+		added -= t.base.Size()
+	}
 	for _, e := range t.Edits {
 		added += len(e.New) - len(e.Old)
 	}

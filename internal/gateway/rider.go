@@ -3,6 +3,7 @@ package gateway
 // Each write is composed on the version before it, so a shard could take only one write in each round of Raft.
 // But some commits do not depend on a shard's exact version: those that write it blindly, and those that have
 // read only parts of it. Any version will do, as long as the write fits it and the parts are the same.
+// So it is in observe mode, once a write is known to rest on a stale read or on none.
 //
 // If such a shard is contended or large, the commit is judged without its write to that shard, and waits as
 // a rider. A convoy then composes the write on the content that the riders before it leave; see convoy.go.
@@ -34,7 +35,7 @@ const (
 
 // rideable returns the subjects that the commit should leave to a convoy, or nil.
 func (c *commit) rideable() (ridden []*subject) {
-	if c.Take != nil || c.misfit || c.setDown >= maxSetDown || c.insists || c.leaveQueue != nil {
+	if c.Take != nil || c.misfit || c.setDown >= maxSetDown || c.insists || c.leaveQueue != nil && !c.isObserved() {
 		return nil
 	} else if c.searches != nil { // each write in their folders would send it back, and the riders behind it
 		return nil
@@ -42,11 +43,11 @@ func (c *commit) rideable() (ridden []*subject) {
 	wanted := false
 	for i := range c.subjects {
 		s := &c.subjects[i]
-		if s.counted || s.Listing || s.replaced { // a read of the whole shard ties the commit to one version
+		if c.tiedToVersion(s) {
 			continue
 		}
 		switch t := c.targetOf(s); {
-		case s.mayRide(t) && (t == nil || c.checkWork(t) <= maxRiddenCheck):
+		case s.mayRide(t, c.isObserved()) && (t == nil || c.checkWork(t) <= maxRiddenCheck):
 			// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
 			ridden, wanted = append(ridden, s), wanted || s.sentBack || c.convoys.running(s.id) || t != nil && t.base.Size() > admission.SmallBytes
 		case s.sentBack: // each race that it lost on this shard would send back the riders behind it too
@@ -62,6 +63,15 @@ func (c *commit) rideable() (ridden []*subject) {
 	return ridden
 }
 
+// tiedToVersion reports whether the judgement holds for only one version of a subject.
+func (c *commit) tiedToVersion(s *subject) bool {
+	if !c.isObserved() {
+		return s.counted || s.Listing || s.replaced
+	}
+	t := c.targetOf(s)
+	return t == nil || c.sources != nil || !t.restsOnNothingCurrent()
+}
+
 func (c *commit) targetOf(s *subject) *target {
 	if i := slices.IndexFunc(c.targets, func(t *target) bool { return t.subject == s }); i >= 0 {
 		return c.targets[i]
@@ -69,23 +79,38 @@ func (c *commit) targetOf(s *subject) *target {
 	return nil
 }
 
-// mayRide reports whether a convoy can do all that is left for a shard of which the session has no whole read. t is its write, or nil.
-func (s *subject) mayRide(t *target) bool {
+// mayRide reports whether a convoy can do all that is left for a shard to whose version the commit is not tied. t is its write, or nil.
+func (s *subject) mayRide(t *target, observed bool) bool {
 	if s.createdInParallel() || s.parts != nil && s.head.Own { // rule 12 holds only until another session writes
 		return false
 	}
 	if t == nil {
 		return s.parts != nil && part.Work(s.questions()...)*readgate.MaxShardBytes <= maxRiddenWork
 	}
-	light := t.within != nil || t.blind && t.RestsOn == nil
+	light, maxBytes := t.within != nil || t.blind && t.RestsOn == nil, maxDeltaBytes
+	if observed && (t.Kind == readgate.Put || t.Kind == readgate.Append || t.Kind == readgate.Edit) {
+		light, maxBytes = true, admission.SmallBytes
+	}
 	return light && t.failure == nil && t.base.Exists && t.Condition == nil && len(t.Edits) <= maxRiddenEdits &&
-		WorkOf([]readgate.Write{*t.Write}) <= admission.CommitWork+maxDeltaBytes && part.Work(s.questions()...)*t.base.Size() <= maxRiddenWork
+		WorkOf([]readgate.Write{*t.Write}) <= admission.CommitWork+maxBytes && part.Work(s.questions()...)*t.base.Size() <= maxRiddenWork
 }
 
-func (c *commit) startRiding() {
+// startRiding marks the subjects that are left to a convoy. It returns a judgement if the commit must fix its fence first.
+func (c *commit) startRiding() *judgement {
 	for _, s := range c.rideable() {
 		s.rides, c.riding = true, true
 	}
+	if c.riding && c.leaveQueue != nil { // it went stale while it waited there
+		c.leaveQueue()
+		c.leaveQueue = nil
+	}
+	if c.joinsConvoy() && !c.span.Closed() {
+		// If the leader found its view out of date, it would send back all the riders behind it too.
+		return &judgement{deferred: true}
+	} else if c.riding {
+		c.beforeWaiting()
+	}
+	return nil
 }
 
 func (c *commit) stopRiding() {

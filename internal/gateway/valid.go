@@ -38,6 +38,8 @@ func (c *commit) checkWork(t *target) int {
 	size := len(t.content)
 	if t.content == nil && t.changesBase() {
 		size = t.base.Size()
+	} else if t.content == nil {
+		size = len(t.Content)
 	}
 	switch c.format(t) {
 	case cluster.JSON:

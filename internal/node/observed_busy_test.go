@@ -2,16 +2,20 @@ package node_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
-// A shard takes one observed commit for each round. The slow network makes rounds long, so that few writers show it.
+// The slow network makes rounds long, so one commit for each round would not do.
 func TestObservedWritersOfOneShardAreAllAnsweredInTime(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		const writers = 300
@@ -35,7 +39,59 @@ func TestObservedWritersOfOneShardAreAllAnsweredInTime(t *testing.T) {
 		if refused := refusedOn(writers); refused > 0 {
 			s.t.Fatalf("with a shard each, %d writers were refused", refused)
 		}
-		refused := refusedOn(1)
-		knownbug.Open(s.t, "observed-hot-shard-gets-503", refused == 0, "%d of %d writers were refused", refused, writers)
+		if refused := refusedOn(1); refused > 0 {
+			s.t.Errorf("%d of %d writers were refused", refused, writers)
+		}
+	})
+}
+
+// A whole write differs from any other version by a small delta, so one that was made on a wrong base would show.
+func TestEachObservedWriteOfABusyShardIsMadeOnTheOneBefore(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const writers = 240
+		filler := strings.Repeat("filler\n", 1000)
+		s.choose(0, cluster.Observe, "true")
+		var mu sync.Mutex
+		writes := map[readgate.Position]readgate.Write{}
+		write := func(i int) {
+			session, mark := fmt.Sprint("writer", i), fmt.Sprint("<", i, ">")
+			w := []readgate.Write{
+				{Shard: "hot", Content: []byte(mark + "@" + filler)},
+				{Shard: "hot", Kind: readgate.Append, Content: []byte(mark)},
+				{Shard: "hot", Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "@", New: mark + "@"}}},
+			}[i/3%3]
+			if i%2 == 1 {
+				s.Do(session + " get hot")
+			}
+			outcome, err := s.Nodes[i%3].Gateway().Commit(s.t.Context(), gateway.CommitRequest{Session: session, Writes: []readgate.Write{w}})
+			if err != nil || outcome.Verdict != readgate.Accepted {
+				s.t.Errorf("%s got %v, %v", session, outcome.Verdict, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			writes[outcome.Position] = w
+		}
+		write(0)
+		s.Net.SetConditions(slow(10 * hop))
+		var all sync.WaitGroup
+		for i := 1; i < writers; i++ {
+			all.Go(func() { write(i) })
+			time.Sleep(2 * hop)
+		}
+		all.Wait()
+		want := ""
+		for _, at := range slices.Sorted(maps.Keys(writes)) {
+			switch w := writes[at]; w.Kind {
+			case readgate.Put:
+				want = string(w.Content)
+			case readgate.Append:
+				want += string(w.Content)
+			default:
+				want = strings.Replace(want, "@", w.Edits[0].New, 1)
+			}
+			if doc, err := s.Nodes[int(at)%3].Gateway().PeekShown(s.t.Context(), "hot", readgate.Shown(at)); err != nil || string(doc.Content) != want {
+				s.t.Fatalf("version %d is %.40q, %v; want %.40q", at, doc.Content, err, want)
+			}
+		}
 	})
 }

@@ -1,6 +1,6 @@
 # KB17
 
-Status: fixed. That covers the counts. The 503s are open as [observed-hot-shard-gets-503](observed-hot-shard-gets-503.md).
+Status: fixed. That covers the counts. The 503s are in [observed-hot-shard-gets-503](observed-hot-shard-gets-503.md).
 
 **Found by** the authors of observe mode.
 

@@ -1,16 +1,19 @@
 # observed-hot-shard-gets-503
 
-Status: open.
+Status: fixed.
 
 **Found by** the project's own measurements of observe mode. It was a part of [KB17](KB17.md), whose fix covers only the counts. A model that compared the promises with the code noticed that; see X11 and XA22 in [contradictions](contradictions.md).
 
-**How it shows.** Observed agents should be no worse off than without Readgate. But one shard takes about 140 observed commits a second on six nodes of one machine, and writers who offer it more get 503 at their deadline.
+**How it showed.** Observed agents should be no worse off than without Readgate. But one shard took about 140 observed commits a second on six nodes of one machine, and writers who offered it more got 503 at their deadline.
 The rate depends on the network. In simulated time, with 10 ms for each message, 300 writers sent one PUT each within 0.6 s. On one shard, 219 to 225 of them were refused in each of 30 runs. With a shard each, none was.
 
 **Cause.** Each write of a shard is made on the one before, and so waits for that one's round. An observed commit that loses the race cannot be rejected, so it waits in line (`queueIfOvertaken` in `internal/gateway`).
 
-**What is left to try.** Order several observed writes of one shard in one round. No fix has been attempted.
+**Fix.** Once an observed write is known to rest on a stale read or on none, no later version changes its verdict. So it rides in a convoy, as a blind write does, and a round takes up to 64 of them.
+That covers whole writes, appends and edits of up to 64 KiB, and blind adds and takes of lines. Any other write, and one with a condition, still takes a round of its own. Nodes send and store nothing new.
 
-**What a user can do.** Split that shard.
+On five nodes of one busy machine, 200 writers sent whole writes, appends and edits to one shard for 15 s. In one run each, 1,230 were accepted before and 6,443 after. Every read had the text that the accepted writes make in their order.
 
-**Test.** `TestObservedWritersOfOneShardAreAllAnsweredInTime` in `internal/node` is marked as expected to fail.
+**Cost.** The `current` in a `would_be` may be a few versions older than the one that the write replaced.
+
+**Tests.** `TestObservedWritersOfOneShardAreAllAnsweredInTime` failed before. `TestEachObservedWriteOfABusyShardIsMadeOnTheOneBefore` checks every version's content.
