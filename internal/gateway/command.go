@@ -121,7 +121,7 @@ func (g *Gateway) NoteToolWrite(session string) {
 // A write that is pending belongs to the agent's next run, unless its client has gone.
 func (g *Gateway) lastUndecided(ctx context.Context, session readgate.ID) (last time.Time) {
 	asked := time.Now()
-	writes, err := g.arrivals.Sightings(ctx, time.Now(), ToolWrites(session))
+	writes, err := g.Sightings(ctx, ToolWrites(session))
 	if err != nil || slices.ContainsFunc(writes, func(d arrival.Doubt) bool { return d.Sighting.HungUp }) {
 		return time.Now()
 	}

@@ -85,7 +85,6 @@ func New(cfg Config) *Gateway {
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
-	g.arrivals.SetAsker(g.roll.Ask)
 	go g.retellAfterRestarts()
 	return g
 }

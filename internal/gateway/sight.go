@@ -87,6 +87,6 @@ func (r *Reading) wasRejectedFor(ctx context.Context, listed readgate.Position) 
 	if namesChangeSince(listed, r.g.arrivals.Heard(time.Now(), []arrival.Tag{tag})) {
 		return true
 	}
-	rejections, _ := r.g.arrivals.Sightings(ctx, time.Now(), tag) // if it fails, the listing replaces nothing
+	rejections, _ := r.g.Sightings(ctx, tag) // if it fails, the listing replaces nothing
 	return namesChangeSince(listed, rejections)
 }

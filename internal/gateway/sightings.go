@@ -1,10 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 )
+
+// Sightings holds a roll call, and returns the latest word of each arrival.Sighting that has one of some tags and is not over.
+func (g *Gateway) Sightings(ctx context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
+	doubts, err := g.roll.Ask(ctx, tags)
+	return arrival.Latest(doubts), refusal(err)
+}
 
 // retellAfterRestarts has a node that has restarted told of the uploads that it broke off. It stops with the sequencer's client.
 func (g *Gateway) retellAfterRestarts() {

@@ -2,7 +2,6 @@ package arrival
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -81,8 +80,6 @@ func (k SightingKind) Tag(whose, subject uint64) Tag {
 type sightings struct {
 	until atomic.Int64 // when the last of them expires
 	byTag recent.Map[Tag, []sighted]
-	// ask is set only in the first, which is for no kind.
-	ask func(context.Context, []Tag) ([]Doubt, error)
 }
 
 type sighted struct {
@@ -191,18 +188,6 @@ func (t *Table) enterSighting(s sighted) {
 	if isNews && s.Dated {
 		addNews(t, &t.news.Notices, s.Doubt)
 	}
-}
-
-// SetAsker gives the table the function by which Sightings holds a roll call. Call it before the table is used.
-func (t *Table) SetAsker(ask func(context.Context, []Tag) ([]Doubt, error)) { t.sightings[0].ask = ask }
-
-// Sightings returns Latest of what all nodes know under some tags. It fails only if ctx ends.
-func (t *Table) Sightings(ctx context.Context, now time.Time, tags ...Tag) ([]Doubt, error) {
-	if t.sightings[0].ask == nil {
-		return Latest(t.Heard(now, tags)), nil
-	}
-	doubts, err := t.sightings[0].ask(ctx, tags)
-	return Latest(doubts), err
 }
 
 // MayHaveSighted reports whether Heard could find a sighting of some kind. It takes no lock.

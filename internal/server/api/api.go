@@ -45,6 +45,7 @@ type Gateway interface {
 	HasParts() bool
 	Arrive(began time.Time) *gateway.Arrival
 	Arrivals() *arrival.Table
+	Sightings(context.Context, ...arrival.Tag) ([]arrival.Doubt, error)
 	SpanSince(firstByte time.Time) arrival.Span
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed, []gateway.Receipt, error)

@@ -221,7 +221,7 @@ func (x *exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
 		return d.Sighting.Stage == arrival.Pending && d.Dated && mayBeRest(&d.Sighting, body)
 	}
 	for tags, began := x.uploadTags(nil, true), time.Now(); ; wait.For(x.ctx, askAgainAfter) {
-		others, err := x.server.arrivals.Sightings(x.ctx, time.Now(), tags...)
+		others, err := x.server.cfg.Gateway.Sightings(x.ctx, tags...)
 		if err != nil {
 			return nil, api.ProblemOf(err)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
@@ -20,6 +21,10 @@ import (
 )
 
 const putPlan = "PUT /s/a/v1/shards/plan"
+
+func (s *stub) Sightings(_ context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
+	return arrival.Latest(s.arrivals.Heard(time.Now(), tags)), nil
+}
 
 func streamOf(text string, headers ...string) string {
 	return head(putPlan, append(headers, asChunks)...) + fmt.Sprintf("%x\r\n%s\r\n", len(text), text)
