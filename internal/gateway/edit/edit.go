@@ -51,9 +51,9 @@ type Draft interface {
 
 // Apply returns the result of some edits, and may change content. It fails with a *readgate.Refusal, or when ctx ends.
 func Apply(ctx context.Context, shard string, content []byte, edits []readgate.Replacement) ([]byte, error) {
-	var d Draft = (*plainDraft)(&content)
+	d := &wholeText{byteDraft: (*plainDraft)(&content)}
 	if _, indexed := SearchedBytes(len(content), edits); indexed {
-		d = newIndexedDraft(content)
+		d.byteDraft = newIndexedDraft(content)
 	}
 	if err := ApplyTo(ctx, strconv.Quote(shard), d, edits); err != nil {
 		return nil, err
@@ -88,6 +88,10 @@ func ApplyTo(ctx context.Context, where string, d Draft, edits []readgate.Replac
 			}
 			return refusal
 		case 1:
+			if text, ok := d.(*wholeText); ok && text.maySplitCharacter(places[0]) {
+				return &readgate.Refusal{Code: readgate.EditMismatch, Detail: fmt.Sprintf(
+					"The old text of edit %d may begin in the middle of a character of %s, whose charset is not known; begin the passage at a space or at the start of a line, or write the whole content.", i+1, where)}
+			}
 			d.Replace(places[0], places[0]+len(e.Old), []byte(e.New))
 		default:
 			return mismatch(i, "occurs more than once")
@@ -173,16 +177,17 @@ func (d *indexedDraft) Find(passage []byte) (places []int) {
 	return Search(places, seam, passage, seamAt)
 }
 
-func (d *indexedDraft) Replace(from, to int, text []byte) {
-	// locate returns the piece that holds a byte, and the byte's place in it.
-	locate := func(at int) (i, within int) {
-		for ; at >= len(d.pieces[i].text); i++ {
-			at -= len(d.pieces[i].text)
-		}
-		return i, at
+// locate returns the piece that holds a byte, and the byte's place in it.
+func (d *indexedDraft) locate(at int) (i, within int) {
+	for ; at >= len(d.pieces[i].text); i++ {
+		at -= len(d.pieces[i].text)
 	}
-	first, start := locate(from)
-	last, end := locate(to - 1)
+	return i, at
+}
+
+func (d *indexedDraft) Replace(from, to int, text []byte) {
+	first, start := d.locate(from)
+	last, end := d.locate(to - 1)
 	before, after := d.pieces[first].slice(0, start), d.pieces[last].slice(end+1, len(d.pieces[last].text))
 	d.pieces = slices.Replace(d.pieces, first, last+1, before, piece{text, isNew}, after)
 }
