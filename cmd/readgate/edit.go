@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -69,7 +71,11 @@ func runEditor(cmd *cobra.Command, file string, content []byte) ([]byte, error) 
 		return nil, err
 	}
 	name := cmp.Or(os.Getenv("VISUAL"), os.Getenv("EDITOR"), "vi") // which may have arguments
-	editor := exec.Command("sh", "-c", name+` "$@"`, name, file)
+	// The terminal's interrupt and quit keys are the editor's. They are caught and not ignored, which it would inherit.
+	keys := make(chan os.Signal, 1)
+	signal.Notify(keys, os.Interrupt, syscall.SIGQUIT)
+	defer signal.Stop(keys)
+	editor := exec.Command("sh", "-c", "trap : INT QUIT; "+name+` "$@"`, name, file)
 	editor.Stdin, editor.Stdout, editor.Stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 	if err := editor.Run(); err != nil {
 		return nil, fmt.Errorf("nothing was saved, since the editor %q failed: %w", name, err)
