@@ -39,6 +39,15 @@ func TestBlindCommitsThatRanOutOfTimeLeaveTheirShardWritable(t *testing.T) {
 	})
 }
 
+func TestTakersWithFoldersOfTheirOwnGetEachShardOnce(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.together(8, "owner%d put open/%[1]d x")
+		if got := fmt.Sprint(s.together(12, "agent%d take open/ doing/%[1]d/ key=k within=20s")); got != "map[accepted:8 nothing_to_take:4]" {
+			t.Fatal(got)
+		}
+	})
+}
+
 func TestAConvoyKeepsEachRidersOwnOutcome(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		s.Run(`owner put n {"n":50} + put log LONG + put plan a => accepted v1`)

@@ -70,6 +70,23 @@ func TestWithGroupsNoPayloadReachesTheMembers(t *testing.T) {
 	})
 }
 
+func TestAClosedGroupStillFeedsANodeThatIsBehind(t *testing.T) {
+	relayed(t, func(s *stage, home, relay int) {
+		s.isolate(home)
+		s.on(relay, "ann put plan a => accepted v1")
+		_, err := s.Nodes[relay].Choose(s.t.Context(), cluster.Choices{cluster.Groups: "0"})
+		s.must(err)
+		time.Sleep(5 * time.Second)
+		if groups := s.Nodes[relay].Status().Groups; len(groups) != 1 || !groups[0].Closed {
+			s.t.Fatalf("the log still names its bundles, and the groups are %+v", groups)
+		}
+		s.Net.Heal()
+		s.AwaitReady()
+		s.on(home, "bob get plan => v1 a")
+		s.eventually("the group has gone", func() bool { return len(s.Nodes[relay].Status().Groups) == 0 })
+	})
+}
+
 func TestALostRelayCostsOneSilence(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault func(s *stage, relay int)

@@ -38,6 +38,23 @@ func TestRejectionTakesOneRound(t *testing.T) {
 	})
 }
 
+func TestTheLeaderRejectsNoCommitForItsSessionsParallelWrite(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, other int) {
+		s.on(home, "agent get plan => v0 absent", "agent get spec => v0 absent", think)
+		g := s.Nodes[home].Gateway()
+		arrival := g.Arrive(time.Now())
+		defer arrival.Close()
+		s.must(arrival.Await(s.t.Context()))
+		var round gateway.Round
+		begun := g.BeginCommit(s.t.Context(), &round, gateway.CommitRequest{Session: "agent", Key: "k", Arrival: arrival, Writes: []readgate.Write{{Shard: "plan"}}})
+		s.on(other, "agent put spec 1 => accepted v1")
+		round.Submit(s.t.Context(), true)
+		if outcome, err := g.FinishCommit(s.t.Context(), begun); err != nil || outcome.Verdict != readgate.Accepted {
+			s.t.Fatalf("got %+v, %v", outcome, err)
+		}
+	})
+}
+
 func TestARejectionGivesAShardOneCurrentVersion(t *testing.T) {
 	onEachOfSix(t, nil, func(s *stage, home, other int) {
 		s.on(other, "owner put plan a1 => accepted v1")

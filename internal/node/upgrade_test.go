@@ -123,7 +123,7 @@ func (u *upgrade) waylaidFinalization(via int) (deliver func()) {
 func TestNodesCanGoBackUntilAnUpgradeIsFinalized(t *testing.T) {
 	playUpgrade(t, 4, func(u *upgrade) {
 		u.speak(thisVersion)
-		for _, i := range []int{u.Leader(), 3} { // which is no member
+		for _, i := range u.all() {
 			u.replaceBuild(i, thisVersion)
 			u.refuses((i+1)%4, fmt.Sprintf("cannot speak version %d runs on node %d:", nextVersion, i)) // before any map can say so
 			u.AwaitReady()

@@ -127,3 +127,23 @@ func TestKeptViewLearnsThatItsSessionWasPruned(t *testing.T) {
 		})
 	}
 }
+
+// With room again, no further cutoff keeps a gateway from using its copy.
+func TestKeptViewDoesNotTakeAPrunedNameForNew(t *testing.T) {
+	budget := int64(1)
+	play(t, nodetest.Options{Nodes: 6, Configure: func(cfg *node.Config) { cfg.SessionBytes, cfg.CheckpointEvery = budget, 5*time.Second }}, func(s *stage) {
+		for _, i := range s.all() {
+			s.on(i, fmt.Sprintf("agent%d get spec => v0 absent", i))
+		}
+		time.Sleep(time.Minute)
+		s.together(200, "later%d get spec") // whose cutoffs leave only tombstones of the first
+		time.Sleep(time.Minute)
+		s.shutDown(s.all()...)
+		budget = 1 << 30
+		s.restart(s.all()...)
+		for _, i := range s.all() {
+			get := fmt.Sprintf("agent%d get plan => v0 absent", i)
+			s.on(i, get, get, get, think, fmt.Sprintf("agent%d put plan 1 key=k => session_pruned", i))
+		}
+	})
+}

@@ -51,6 +51,15 @@ func TestAClaimOnFoldersIsAnsweredWithTheirWrites(t *testing.T) {
 	want(t, putIn(t, s, "x", false, 0, "c/"), "[]")
 }
 
+func TestAClaimOnTooManyWritesIsAnsweredWithNoneOfThem(t *testing.T) {
+	s := openSequencer(maxNamesToTest)
+	for n := range maxWritten + 2 {
+		putIn(t, s, fmt.Sprint("a/", n), false, 0)
+	}
+	want(t, putIn(t, s, "x", false, s.Position()-1, "a/"), fmt.Sprintf("[a/%d]", maxWritten+1))
+	want(t, putIn(t, s, "x", false, 0, "a/"), "[]")
+}
+
 func TestAWriterWaitsForOneSearcherAtATime(t *testing.T) {
 	s := openSequencer(1 << 10)
 	putIn(t, s, "d/first", false, 0)

@@ -17,6 +17,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
 )
@@ -166,6 +167,21 @@ func TestAWaitEndsSoonAfterAChangeOnEveryNode(t *testing.T) {
 			wantDoom(t, answers, fmt.Sprint(changes))
 		})
 	}
+}
+
+func TestAWaitEndsOnceACutoffHasPrunedItsSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 6, Configure: func(cfg *node.Config) { cfg.SessionBytes, cfg.CheckpointEvery = 1, 2*time.Second }})
+		script := c.Script()
+		script.Run("agent get docs/plan => v0 absent")
+		answers := watchOnEach(t, c, 0, 1, 2, 3, 4, 5)
+		script.Run("sleep 100ms \n agent reads => docs/plan:v0")
+		for script.Do("agent reads") != "pruned" {
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		wantDoom(t, answers, "a cutoff")
+	})
 }
 
 func TestAWaitOutlastsAnotherNode(t *testing.T) {

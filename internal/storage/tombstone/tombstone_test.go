@@ -157,6 +157,27 @@ func TestWhatWasFlushedOutlivesAPowerCut(t *testing.T) {
 	}
 }
 
+func TestAPowerCutDuringAFlushLeavesTheFilesOfTheOneBefore(t *testing.T) {
+	r := newRig(t, 0)
+	flushed := r.addSome(0, 2000)
+	r.settle()
+	for first := r.Set.files()[0]; slices.Contains(r.Set.files(), first); r.tidy() {
+		r.addSome(0, 2000)
+	}
+	r.save()
+	var atTheCut vfs.FS
+	r.must(r.store.Flush(func() error {
+		dir, err := r.files.OpenDir(r.dir) // a disk may keep a deletion at any time
+		r.must(err)
+		err = errors.Join(dir.Sync(), dir.Close())
+		atTheCut = r.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		return err
+	}))
+	r.files = atTheCut
+	r.open()
+	r.expect(used, flushed...)
+}
+
 func TestMarksThatCrowdOnePageAreAllFound(t *testing.T) {
 	for _, crowded := range []byte{0, 0x80, 0xff} {
 		r := newRig(t, 0)
