@@ -143,7 +143,7 @@ func TestKeptViewDoesNotTakeAPrunedNameForNew(t *testing.T) {
 		s.restart(s.all()...)
 		for _, i := range s.all() {
 			get := fmt.Sprintf("agent%d get plan => v0 absent", i)
-			s.on(i, get, get, get, think, fmt.Sprintf("agent%d put plan 1 key=k => session_pruned", i))
+			s.on(i, get, get, get, think, fmt.Sprintf("agent%d put plan 1 => session_pruned", i)) // a key would be looked up
 		}
 	})
 }

@@ -73,8 +73,10 @@ func TestRequestInAStallIsDatedExactlyAfterAnUploadInSeveralPackets(t *testing.T
 	time.Sleep(3 * timing.MaxBlindSpell)
 	sent := time.Now()
 	_, _ = io.WriteString(agent, "DELETE / HTTP/1.1\r\nHost: h\r\n\r\n")
+	written := time.Now()
+	time.Sleep(3 * timing.MaxBlindSpell)
 	close(resumed)
-	if early := sent.Sub(serve()); early > 2*timing.MaxBlindSpell {
-		t.Errorf("it is dated %v before it was sent", early)
+	if arrived := serve(); sent.Sub(arrived) > 2*timing.MaxBlindSpell || arrived.Sub(written) > 2*timing.MaxBlindSpell {
+		t.Errorf("it is dated %v after it was sent", arrived.Sub(sent))
 	}
 }
