@@ -115,6 +115,7 @@ func (c *commit) newName(name string) string { return c.Take.To + name[len(c.Tak
 // restOn has the sequencer check that nobody has changed a folder's names since the take listed them.
 func (c *commit) restOn(prefix string) {
 	s := folder(prefix)
+	//sim:plant unchecked-emptiness skip
 	c.subjects = append(c.subjects, subject{Read: readgate.Read{Subject: s}, id: s.ID(), head: replica.Head{AsOf: c.taking.listed}, known: true})
 }
 

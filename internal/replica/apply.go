@@ -217,6 +217,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
 			old := r.encode(&oldChain{now.chain, h.Time})
 			r.set(key, old)
+			//sim:plant past-chain-unlisted skip
 			r.set(r.pastChainKey(e.Owner, now.start()), old)
 			r.at.historyBytes += now.bytes
 		}

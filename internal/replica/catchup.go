@@ -166,6 +166,7 @@ func (r *replica) remember(s *cachedSession, e *deferred, d *event.Decision) {
 	r.scratch.outcome = heldOutcome{cluster.Stamp{Position: e.Position, Time: e.time}, d.Outcome}
 	r.pages.outcomes.Put(d.Key, uint64(e.time), r.encode(&r.scratch.outcome))
 	if d.Keyed() {
+		//sim:plant key-dropped-with-page skip
 		s.keys.add(d.Key, e.Position)
 		//sim:plant key-without-tombstone skip
 		r.tombstones.Add(d.Key, tombstone.UsedKey) // so that the outcome's page can be dropped as it is

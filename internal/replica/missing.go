@@ -177,6 +177,7 @@ func (r *replica) searchMissing() (page []missingBlob) {
 			u.sought, u.later, u.next, begins = u.later, tally{}, r.key(heads), true
 		}
 	})
+	//sim:plant search-misses-unsaved-heads false
 	if begins {
 		r.store.checkpoint(r) // until then a new head is only in memory
 	}

@@ -52,6 +52,7 @@ func (r *replica) writeRecord(id readgate.ID, s *cachedSession, record []byte) {
 	if to == inPages {
 		r.pages.sessions.Put(id, mark, record)
 	} else if s.place == inPages {
+		//sim:plant old-record-stays-in-page skip
 		r.pages.sessions.Put(id, mark, nil)
 	}
 	if to == inTable {

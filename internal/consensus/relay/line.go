@@ -139,6 +139,7 @@ func (l *line) gatewayOf(client uint64, address string, now time.Time) *gateway 
 // stored takes a holder's acknowledgement.
 func (l *line) stored(m *protocol.Stored) {
 	for _, d := range l.storing {
+		//sim:plant any-acknowledgement-counts true
 		if d.name.Relay == m.Relay && d.name.Number == m.Number {
 			d.incarnations = append(d.incarnations, m.Incarnation)
 		}

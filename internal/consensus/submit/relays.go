@@ -55,6 +55,7 @@ func (c *Client) steer(change func(*route)) {
 	if !c.route.taken.relayed() {
 		c.requeue(len(c.sent))
 	}
+	//sim:plant left-relay-placed-nothing insert for _, w := range c.queue { w.resent = false }
 	// The old relay may still pass on what it has, however late. The leader drops that once it has had a later submission.
 	// So one is sent, even if all that waits is a commit whose client has hung up. Its verdicts also show what was lost.
 	c.queue = append(c.queue, new(Ops).Add(&sequencer.Op{}))

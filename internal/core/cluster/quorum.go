@@ -20,5 +20,6 @@ func (m *Map) quorum(p *Partition, incarnations []uint64) bool {
 		//sim:plant one-copy-of-a-blob insert if acks > 0 { return true }
 		return acks > len(replicas)/2
 	}
+	//sim:plant move-ignores-newcomer true 2
 	return majority(p.Replicas) && majority(p.Next())
 }

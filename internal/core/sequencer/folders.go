@@ -104,6 +104,7 @@ func (s *Sequencer) writtenIn(claim *Folders) *Written {
 		}
 	}
 	w := new(Written)
+	//sim:plant folders-outlast-recent-writes false 1
 	if since < s.recent.horizon || s.recent.mayExceed(maxNamesToTest, since) {
 		return w
 	}

@@ -84,6 +84,7 @@ func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 		} else {
 			s.decide(o, &r, &ruling)
 		}
+		//sim:plant decision-overtakes-relayed-fetch insert if !carried { r.Decided = 0 }
 		r.Position = s.position
 		if out.result(&r); carried {
 			s.entry.Carry(&ruling, p)

@@ -68,6 +68,7 @@ func (w *Windows) observeBundle(r *bundle.Ruled, partitions int, claimsOf func(*
 	}
 	//sim:probe follower lacked a bundle's claims
 	// Any session may have been active in the bundle, or pruned.
+	//sim:plant missed-claims-leave-horizon skip
 	w.sessions.forget(r.Through)
 	w.recent.horizon = r.Through
 	return r.Writes(func(tag bundle.Tag, at readgate.Position) { w.writes.write(tag, at, struct{}{}) })

@@ -117,6 +117,7 @@ func (t *Table) Watch(session readgate.ID, subjects []readgate.ID, since readgat
 			p.unread = since
 		}
 		// What has been fetched since the watcher looked is fetched again.
+		//sim:plant news-before-the-watch skip
 		p.unread = min(p.unread, since)
 	}
 	return w
@@ -209,6 +210,7 @@ func (t *Table) endRound(wanted []replica.Bulletin) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, b := range wanted {
+		//sim:plant unanswered-news-dropped false
 		if p := &t.partitions[b.Partition]; p.heardRound != t.round {
 			p.unread = min(p.unread, b.Since)
 		}

@@ -96,6 +96,9 @@ func (c *campaign) hunt(ctx context.Context, name, tests string) error {
 		}
 		if r.failure != "" {
 			fmt.Fprintf(c.out, "%-40s seed %-5d %s\n", name, r.seed, r.failure)
+			if c.trace {
+				return c.keep(r)
+			}
 			return nil
 		}
 	}

@@ -225,4 +225,19 @@ var plants = map[string]int{
 	"session-dropped-with-page":  1, // a session that no cutoff covers goes with its page
 	"repeat-unnoticed":           1, // a record passes for the latest though one index has a later one
 	"outcome-dropped-early":      1, // a page of outcomes goes within the retention
+
+	// Paths that seeds seldom reach, and scripted tests do.
+	"folders-outlast-recent-writes":    1, // the leader takes a folder's writes that it has forgotten for none
+	"move-ignores-newcomer":            1, // a majority of the old holders is enough during a move
+	"left-relay-placed-nothing":        1, // a gateway takes what it sends again, after leaving its relay, for a first copy
+	"decision-overtakes-relayed-fetch": 1, // a gateway is not told of a decision that was placed while its fetch lay at the relay
+	"missed-claims-leave-horizon":      1, // a follower that lacks a bundle's claims still vouches for its sessions
+	"any-acknowledgement-counts":       1, // a bundle passes for stored once another is
+	"search-misses-unsaved-heads":      1, // the search for those looks only at the last checkpoint
+	"news-before-the-watch":            1, // a write between a look and the watch that follows it is missed
+	"unanswered-news-dropped":          1, // news that no replica gave is not asked for again
+	"past-chain-unlisted":              1, // an old version cannot be found by its shard
+	"old-record-stays-in-page":         1, // a page still has a session that has been shrunk
+	"key-dropped-with-page":            1, // a key is left out of its session's list
+	"unchecked-emptiness":              1, // a folder counts as empty on a lagging replica's word
 }
