@@ -266,7 +266,7 @@ func TestANodeWithFewPartitionsCatchesUpFasterThanBusyGroupsStore(t *testing.T) 
 		}
 		began := time.Now()
 		check(r, r.replicaAt(reader, (bundle.TagOf(padding.Owner).Partition(partitions)+1)%partitions).catchUp(time.Minute))
-		if took := time.Since(began); took >= behind {
+		if took := time.Since(began); took >= behind/2+3*roundTrip { // a feed starts with three round trips
 			r.Errorf("%v of the log took %v to fetch", behind, took)
 		}
 	})

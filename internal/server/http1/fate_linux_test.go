@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"readgate/internal/net/socket"
 )
 
@@ -78,6 +80,32 @@ func TestACloseInGoodOrderCountsHoweverLateTheNodeLooks(t *testing.T) {
 	c.read(false)
 	_ = c.stream.Close()
 	c.want(Taken)
+}
+
+func TestALastAnswerThatNeverArrivedIsLostThoughItsClientCloses(t *testing.T) {
+	c := connect(t, nil, true)
+	conn := c.socket.(*net.TCPConn)
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	if failed := raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	}); failed != nil || err != nil {
+		t.Fatal(failed, err)
+	}
+	_, _ = io.WriteString(conn, "GET /ask HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n")
+	<-c.watched
+	_ = conn.CloseWrite()
+	select {
+	case fate := <-c.fates:
+		if fate != Lost {
+			t.Errorf("the fate is %v", fate)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the answer has no fate")
+	}
 }
 
 func connect(t *testing.T, secure *tls.Config, paced bool) *client {
