@@ -88,6 +88,7 @@ func (c *commit) carry(ctx context.Context) (*readgate.Refusal, error) {
 	}
 	total := 0
 	for _, s := range behind {
+		//sim:plant taken-twice false
 		if total += s.base.Size(); !s.base.Exists {
 			return &readgate.Refusal{Code: readgate.EditMismatch, Detail: fmt.Sprintf("Nothing was written, because there is no shard %q to copy or move: check its name.", s.Shard)}, nil
 		}

@@ -103,6 +103,7 @@ func (s *State) Stop(deputy cluster.NodeID) (note StopNote, left bool) {
 		return note, false
 	}
 	note = StopNote{Tenure: s.tenure, Covered: s.covered, Bound: s.bound, Deputy: MemberOf(deputy, s.voters.Members)}
+	//sim:plant note-outlives-deputy true
 	if note.Deputy == 0 {
 		s.tenure++ // which outranks no other host's, and shows a peer that the node has run again
 	} else {

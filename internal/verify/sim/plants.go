@@ -114,7 +114,7 @@ var plants = map[string]int{
 	"ignored-bound":          1, // an add is applied whatever its sum
 	"unrecorded-refusal":     1, // what an unread_target or a 422 tells is no read
 	"unrecorded-fact":        1, // a broken bound or an empty folder is no read
-	"taken-twice":            1, // a take that has lost its shard moves it all the same
+	"taken-twice":            2, // a take that has lost its shard moves it all the same
 	"convoy-skips-a-seat":    1, // a commit is placed though the one that it was composed on was not
 	"rider-trusts-its-parts": 1, // a convoy does not ask a rider's questions again
 
@@ -190,8 +190,9 @@ var plants = map[string]int{
 	"loss-spares-empty-session": 1, // a session that has only lost reads may commit
 
 	// Clean stops.
-	"any-peer-is-deputy": 1, // a stop note counts on the word of a peer that it does not name
-	"trusted-stop-note":  1, // it counts on no word at all
+	"any-peer-is-deputy":   1, // a stop note counts on the word of a peer that it does not name
+	"note-outlives-deputy": 1, // a node that has named a deputy can still run without it
+	"trusted-stop-note":    1, // a stop note counts on no word at all
 
 	// The arena.
 	"released-before-the-answer": 1, // a read lets go of its content before that has been written
