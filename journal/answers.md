@@ -68,7 +68,9 @@ At first a page replaced the last only under rule 4, since a tool may poll while
 Now a page moves on the reads that it continues, with no decision between them.
 A page that reaches the present now costs a round of Raft even if it is empty. A consumer with no session pays nothing.
 
-## What the checker still excuses
+## What the checker excused
 
-A review found `mayPredate` too wide. Any earlier copy of a request with an unknown verdict excuses an accept, even across a reset.
-With `asksAgain` it also misses this: B is refused, R is refused, B is refused again, both are deleted, and R is accepted. The gateway rejects that, but no seed would notice if it did not. Neither has been narrowed yet.
+A review found `mayPredate` too wide. Any earlier copy of a request with an unknown verdict excused an accept, even across a reset.
+With `asksAgain` it also missed this: B is refused, R is refused, B is refused again, both are deleted, and R is accepted.
+Both have been narrowed. The gateway rejected the second history, but [not all forms of the first](bugs/repeat-outlives-its-memory.md).
+An unanswered copy from before a reset still excuses an accept if the history does not show when it arrived, since the network may have held it.

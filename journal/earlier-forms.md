@@ -38,6 +38,65 @@ Each history of the 395 seeds that passed, with 1.8 million requests, was checke
 
 So none hides a common fault in the simulation. Rare ones would take thousands of seeds. Histories from real processes, which have no witness of the packets, may need these more, and were not counted.
 
-## Not run
+## Again, after the fixes
 
-The other changes that followed a failure: the limit on a seed's cost, the searchers' load, the simulation's bounds on memory and on counting copies, the bytes for each read, the calls of a rebuild, and the number of nodes that are rolled back.
+Another model ran the earlier forms on `27f78995` and later builds. No second reader has checked these verdicts either.
+Seeds 1 to 640 ran with consumers that never rest, and failed if a holder that was gone had to be started. From 321 on, every burst of the searchers also opened a session for each write, and bundles' copies were counted without rests.
+
+| change | the earlier form | verdict |
+|---|---|---|
+| `7b9a7a7a`: a holder is started | No seed needed it, in 95 lost sites. | It stays, as the manual's step. |
+| `38d1892f`: consumers rest | Seeds 343 and 561 fail, and 90 audits pass. Their logs had 171,831 and 171,708 bytes. | **The test was wrong**, as above: that is the level at which seed 140's log stayed. These two were not traced. |
+| `1517a64c`: a diverged node is wiped | No seed needed it, in 7 give-ups. | **Still not shown either way**, and not narrowed. |
+| `c5d7725c`: an uneven stop ends the run | One seed ended so. | It hides [a bug that is open](bugs/uneven-stops-refuse-give-up.md). |
+| `739144a2`: the catch-up | It fails with 555 ms, as before. | The limit is now 800 ms: the first 500, and the three round trips that it had overlooked. |
+| `e1fe51ef`: the longest task | It is back, and passes. | Restored. |
+| Seed 286, with two current versions | Its test passes. | It was a bug, and nothing was loosened. |
+| `0be96e76`: 12 million wake-ups, for 90 s of CPU | Not run, since it depends on the machine. Of 318 seeds, 281 made under 2 million, and the costliest under 8. | The limit cannot go much lower. The costly seeds were not traced. |
+| `f21ce752`: the searchers' load; `5c75a835`: counting copies | No seed of 320 failed by either. | Nothing hidden. Eight times the searchers was not run. |
+| `e5d11504`: 11 bytes a read, for 5 | It fails with 9.4, of which 5.0 are the read set in the record of commits. | The old limit is older than that record. The other 4.4 are still held to it. |
+| `0aa47b7a`: a call for 5 shards, for 10 | It passes 3 of 3, with 1,500 shards. | Nothing hidden. It was left, since it takes 20 s on a busy machine. |
+| `bd691f72`: a script gained a rejection | It fails: the older read still counts. | The old form asks that a read be replaced which was answered after the only decision. The new one is on the side that rejects. |
+| `6ad3a0e6`: shorter random tests | They pass at their old lengths. | Nothing hidden. |
+| `559eda62`: two nodes are rolled back | All four pass, 3 of 3. | Restored. The rolling start that it also dropped was not run. |
+
+**Not run:** the simulation in 1 GiB (`c40640e8`); a late answer's exact round (`cf696bf3`); the two excuses for a 410 after a reset, on these builds; the excuses that were added and later removed; 10,000 seeds on one build;
+a review of the independent check's model; and attacks on the order of eviction, on checkpoints by bytes and on the relay's window. Nothing was added for what the simulation does not cover.
+
+### The checker's excuses, again
+
+The histories of seeds 100 to 299, with 879,587 requests, were checked with one excuse off at a time. Some excuses rest on others, so the rows overlap.
+
+| excuse | seeds that then fail | findings |
+|---|---|---|
+| a run with faults is not checked strictly | 111 | 332 rejections |
+| the span of doubt | 48 | 96 rejections, and 4 versions out of order |
+| `mayBePartial`; `mayBeUnproved`, which rests on it | 35; 34 | 57; 54 rejections |
+| `mayHaveTold` | 33 | 46 rejections, and 1 version out of order |
+| `mayBeRetaken`: a take ends the read of an empty folder | 17 | **27 accepts**, and 34 rejections |
+| `asksAgain`, as narrowed: a write's answer ends a refusal's read | 8 | **8 accepts** |
+| `dateByFirstCopies` | 6 | 8 rejections |
+| `straddlesReset`; `Evicts` | 2; 2 | 3; 3 rejections |
+| `mayBeDisowned`; `Prunes` | 1; 1 | 2; 2 rejections |
+| `mayPredate`, `mayOverlook`, `mayCarryOver`, `mayHoldUnseenCopy`, `mayBeForgotten`, `mayBeTakenBack`, `refusesAgain`, `checkFirstRecord`, `Forgets` | 0 | |
+
+The two that excuse accepts are rules of the manual. Their cases were counted, and not read.
+
+### Tests that the fixes had loosened
+
+| change | what it had lost | now |
+|---|---|---|
+| `bbe09f43`, the fault test of a vouch | Its agents stopped before the vouch, and nothing was read back. | They run through the vouch and the late node's return, retry their keys, and read all back. Each floor in their history is replaced by the version beneath it, so the checker sees all of it. With disks that were 300 positions old, it found 376 missing commits. |
+| `bbe09f43`, the nodes' scripts | A script took any version that it had not seen for the floor. | In every script, a fetch fails if its version is lower than one that was fetched or written before. Two tests demand `session_pruned` before their resets. |
+| `8c4c4cf0` | A page of the feed beside a fork left the child no sure read. | It has the read at the furthest position that such pages can have reached. |
+| `61605159` | One unanswered stream excused every later 400. | It does so until its node has answered a later stream. |
+| `mayPredate`, `asksAgain` | [Both could hide a stale accept.](answers.md#what-the-checker-excused) | Narrowing them led to two wrong accepts: [repeat-outlives-its-memory](bugs/repeat-outlives-its-memory.md) and [lagging-replay-is-no-read](bugs/lagging-replay-is-no-read.md). |
+
+### Plants
+
+[A review](strictness.md#the-plants-on-one-build) had left 88 plants unfound or untried. Keeping a seed for each would not last, since any change of the product makes it another run. So a plant can now be put under an ordinary test.
+
+- **All 88 are found**: 53 by the tests that `scripted.go` names, and 35 by seeds. Of those, 34 fell to one of seeds 1 to 10, and `stalled-answer-outlives-accept` to seed 28.
+- Twelve needed a new test or assertion. Only the likeliest existing tests had been tried on them.
+- `taken-twice` had stopped planting its bug, since a second check stopped the take. It now disables both.
+- Fourteen plants that had been dropped are back, each with an existing test that finds it. `late-retry-overtakes-first-copy` was missed by the tests that were tried, and `follower-misses-a-read` no longer fits its statement. Those two stay off the list.
