@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** The form only says what to look up. A name is refused, or hidden from agents, if that part is in the table of tokens, or is the node's first admin token.
 A shard's name is checked against the node's copy. For a session's name, and in an operator's request, the node first fetches the table, once for each such part. So there a token that is a moment old is caught. Logs and spans still hide whatever has the form.
 
-**Cost.** A session with such a name pays a few hashes for each request, and one fetch of the table at each node. A revoked token, another cluster's, and a first admin token that only another node has are taken as names. So is a token that another node has just issued, in a shard's name: see [new-token-passes-as-name](new-token-passes-as-name.md).
+**Cost.** A session with such a name pays a few hashes for each request, and one fetch of the table at each node. A revoked token, another cluster's, and a first admin token that only another node has are taken as names. A token that another node had just issued was too, in a shard's name: see [new-token-passes-as-name](new-token-passes-as-name.md).
 
 **Test.** `TestANameThatOnlyLooksLikeATokenIsServed` in `internal/server/httpapi`.

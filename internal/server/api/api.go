@@ -63,11 +63,17 @@ type Gateway interface {
 	Settings(context.Context) (cluster.Settings, error)
 }
 
+// A NameChecker tells names from tokens.
+type NameChecker interface {
+	// Check fails if a name has a token in it. It may go alone and wait.
+	Check(name string) error
+}
+
 // A Caller is one request's author. The protocol fills it in, makes its calls,
 // and takes the answer through the steps of its Delivery.
 type Caller struct {
 	Gateway Gateway
-	Tokens  *access.Store
+	Names   NameChecker
 	Grant   *access.Grant
 	Session string // qualified by the grant; empty if the request named none
 	Named   gateway.Named
@@ -126,8 +132,11 @@ func TokenInName() *Problem {
 }
 
 func (c *Caller) checkSecret(name string) *Problem {
-	if access.HasSecret(name) && c.Tokens != nil && c.Tokens.Betrays(name) {
-		return TokenInName()
+	if c.Names == nil || !access.HasSecret(name) {
+		return nil
+	}
+	if err := c.Names.Check(name); err != nil {
+		return ProblemOf(err)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (x *exchange) head() identity.Head { return x.conn.headOf(x.req.Header, &x.
 
 // identify finds out who sent the request, and for which session.
 func (x *exchange) identify() (p *api.Problem) {
-	x.caller.Gateway, x.caller.Tokens, x.caller.HungUp = x.server.cfg.Gateway, x.server.tokens, x.conn.left
+	x.caller.Gateway, x.caller.Names, x.caller.HungUp = x.server.cfg.Gateway, identifying{x}, x.conn.left
 	x.token, p = x.server.identity.Identify(x.ctx, new(x.head()), &x.caller, identifying{x})
 	if p == nil && !x.server.tokens.IsSettled(x.caller.Session) {
 		p = x.settleSession()

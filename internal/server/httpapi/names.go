@@ -33,3 +33,12 @@ func (x *exchange) settleSession() (p *api.Problem) {
 	x.token, p = x.server.identity.Identify(x.ctx, new(x.head()), &x.caller, w)
 	return p
 }
+
+// Check implements api.NameChecker.
+func (i identifying) Check(name string) error {
+	if !i.x.server.tokens.IsSettled(name) {
+		i.BeforeWait()
+		defer i.Waited(time.Now())
+	}
+	return i.x.server.CheckNames(i.x.ctx, name)
+}

@@ -8,9 +8,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/server/access"
 	"readgate/internal/server/api"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestATokenThatAnotherNodeHasJustIssuedIsNoShardsName(t *testing.T) {
@@ -19,12 +17,17 @@ func TestATokenThatAnotherNodeHasJustIssuedIsNoShardsName(t *testing.T) {
 		issuer, other := pipeNode(t, c.Nodes[0], 0), pipeNode(t, c.Nodes[1], 0)
 		agent, _ := issuer.issue(0)
 		other.do("PUT /s/a/v1/shards/a", "", agent).ok()
-		time.Sleep(timing.RefreshTableEvery * 3 / 2) // every node is told of the tokens of a table that is new
-		bearer, _ := issuer.issue(0)
-		put := "PUT /s/a/v1/shards/keys/" + strings.TrimPrefix(bearer, "Authorization: Bearer ")
-		status := other.do(put, "", agent).status
-		knownbug.ByChance(t, "new-token-passes-as-name", status == 400, "a shard with that name got %d", status) // the node may just have fetched the table
-		time.Sleep(2 * access.MaxTableAge)
-		other.do(put, "", agent).want(400, api.BadName)
+		for _, request := range [][2]string{
+			{"PUT /s/a/v1/shards/keys/%", ""},
+			{"GET /s/a/v1/shards/keys/%", ""},
+			{"GET /s/a/v1/shards?prefix=%/", ""},
+			{"POST /s/a/v1/commits", `{"writes": [{"shard": "%", "content": ""}]}`},
+		} {
+			time.Sleep(timing.RefreshTableEvery * 3 / 2) // every node is told of the tokens of a table that is new
+			bearer, _ := issuer.issue(0)
+			named := strings.NewReplacer("%", strings.TrimPrefix(bearer, "Authorization: Bearer "))
+			other.do(named.Replace(request[0]), named.Replace(request[1]), agent).want(400, api.BadName)
+		}
+		other.do("PUT /s/a/v1/shards/keys/rg_"+strings.Repeat("A", 26), "", agent).ok()
 	})
 }
