@@ -250,3 +250,18 @@ The other rows were worked out from its samples, since a run that is stopped jud
 | the database and the tombstones, minutes 33 to 44 against 21 to 32 | 3 and 14 bytes an attempt on the two nodes that were not wiped, of 32. Single samples swing by 190 MiB, which would be 69 |
 | bodies | 4,623 MiB from minute 11 on |
 | memory of the fullest node, mean | 3,947 MiB in minutes 20 to 27, and 4,107 in 35 to 40. The backlogs raised it to 4,643 at most, of 5,632 |
+
+## An hour at a tenth of the peak
+This was the first run of an hour to reach its end. It ran at `27f78995` under the limits above, with 4 cores for the nodes, of which they used 1.8, and one for the swarm. Tests and builds overloaded the other 27, and shared the disk.
+
+    go run ./bench/soak --duration 60m --every 60s --memory 1GiB --session-budget 32MiB --history-budget 16MiB --log-budget 128MiB -- --shards 20000 --load 0.1
+
+Its 24.6 million requests had no violation and one needless rejection. There was no election, and the wiped node was ready after 13 s. The commits on reads from the start got the right answers, as did all 58 pruned sessions. Memory rose by 2.6%.
+**It failed three rows.**
+
+| row | result | what is known |
+|---|---|---|
+| the reads' p99, and the commits' | 237 and 503 ms in minute 15. Reads also had 123 ms in minute 16, and 103 in minute 54 | In minute 15 the probe's own sync took 408 ms, and in minute 54 it took 95. In minute 16 the host withheld 260 s of CPU from the machine. That fits, and proves nothing |
+| the database | 120 bytes an attempt, of 32 | The record of commits is in the database, and the soak left it the default budget of 4 GiB. So it never stopped growing, and no run could have passed this row |
+
+The soak now gives the record a small budget, like all else that has one. The row's limit is the same.

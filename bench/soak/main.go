@@ -41,6 +41,7 @@ type soak struct {
 	naming
 	duration, warmup, every, keyRetention time.Duration
 	memory, historyBudget, logBudget      string
+	recordBudget                          string
 	wipes                                 bool
 	swarmArgs                             []string
 
@@ -65,6 +66,7 @@ func main() {
 	sessionBudget := pflag.String("session-budget", "", "each node's disk for sessions (default 256MiB, or 16MiB with fixed names)")
 	pflag.StringVar(&s.historyBudget, "history-budget", "128MiB", "each node's disk for old versions")
 	pflag.StringVar(&s.logBudget, "log-budget", "512MiB", "each node's disk for the log")
+	pflag.StringVar(&s.recordBudget, "record-budget", "128MiB", "each node's disk for the record of commits")
 	pflag.DurationVar(&s.keyRetention, "key-retention", 3*time.Minute, "how long outcomes are held")
 	pflag.BoolVar(&s.wipes, "wipe", true, "kill a follower half way, and start it on an empty disk")
 	s.swarmArgs = s.ParseFlags("soak")
@@ -122,7 +124,7 @@ const seedHistory, agentsHistory, witnessHistory = "seed.history", "agents.histo
 func (s *soak) load(ctx context.Context) (err error) {
 	cluster, err := s.Start(ctx, "up", func(dir string) []string {
 		return append(s.Up(s.Program, dir), "--read-scope", s.scope, "--memory", s.memory, "--session-budget", s.sessionBudget,
-			"--history-budget", s.historyBudget, "--log-budget", s.logBudget, "--key-retention", s.keyRetention.String())
+			"--history-budget", s.historyBudget, "--log-budget", s.logBudget, "--record-budget", s.recordBudget, "--key-retention", s.keyRetention.String())
 	})
 	if err != nil {
 		return err
