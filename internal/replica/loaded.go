@@ -46,7 +46,9 @@ func (r *replica) keepOrUnload(id readgate.ID, s *cachedSession) {
 //
 // A session that has just been active has the first claim. It may have a commit in flight, and only its state
 // in memory can show the reads at that commit's arrival. To evict any other costs only a read of the disk.
+// One large session is more than a replica's share, so it may also have what the other replicas have left of theirs.
 func (r *replica) evictSessions() {
+	r.releaseLoaded()
 	activeWithin := func(s *cachedSession, age time.Duration) bool {
 		return s != nil && r.at.stamp.Time-s.Active().Time <= age
 	}
@@ -56,26 +58,29 @@ func (r *replica) evictSessions() {
 			return false
 		}
 		*room, s.charged = *room-bytes, s.loaded()
+		r.keptBytes += int64(bytes)
+		r.store.keptBytes.Add(int64(bytes))
 		return true
 	}
 	forActive := int(r.store.share(r.store.MemoryBytes / sessionShare))
 	forOthers := forActive
 	for _, it := range r.sessions.items {
-		if activeWithin(it.value, timing.KeepEnded) {
-			take(&forOthers, it.value)
+		if activeWithin(it.value, timing.KeepEnded) && it.value.MemoryBytes() <= forOthers {
+			forOthers -= it.value.MemoryBytes()
 		}
 	}
 	r.sessions.keep(func(_ readgate.ID, s **cachedSession) bool {
 		if activeWithin(*s, timing.KeepEnded) {
-			return take(&forActive, *s)
+			left := int(r.store.MemoryBytes/sessionShare - r.store.keptBytes.Load())
+			return take(&forActive, *s) || take(&left, *s)
 		}
 		return activeWithin(*s, timing.IdleSessionAge) && take(&forOthers, *s)
 	})
-	r.releaseLoaded()
 }
 
-// releaseLoaded gives back the replica's part of the budget, once its sessions have been evicted.
+// releaseLoaded gives back the replica's part of both budgets, for when its sessions are evicted.
 func (r *replica) releaseLoaded() {
 	r.store.loadedBytes.Add(-r.loadedBytes)
-	r.loadedBytes = 0
+	r.store.keptBytes.Add(-r.keptBytes)
+	r.loadedBytes, r.keptBytes = 0, 0
 }

@@ -140,3 +140,30 @@ func TestIdleSessionsAreEvictedBeforeOneWithACommitInFlight(t *testing.T) {
 		t.Errorf("sessions take %d bytes of %d", bytes, budget)
 	}
 }
+
+func TestAnActiveSessionMayTakeMoreThanItsReplicasShare(t *testing.T) {
+	const memoryBytes, reads = 16 << 20, 1000
+	f, id := newFollower(t, memoryBytes, 10_000), readgate.SessionID("agent")
+	defer func() { f.must(f.Close()) }()
+	f.held.Add(255)
+	for i := range reads {
+		f.fetch(id, fmt.Sprint(i))
+	}
+	arrival := f.header.Position
+	f.decide(id, event.Accepted, arrival) // a parallel commit
+	f.audit()
+	if v, err := f.viewAt(id, arrival); err != nil || len(v.Reads) != reads {
+		t.Errorf("after a checkpoint the commit sees %v", err)
+	}
+	for i := range 40 * reads {
+		f.fetch(readgate.SessionID(fmt.Sprint(i/reads)), fmt.Sprint(i%reads))
+	}
+	f.audit()
+	bytes := 0
+	for _, it := range f.replica().sessions.items {
+		bytes += it.value.MemoryBytes()
+	}
+	if budget := memoryBytes / sessionShare; bytes > budget || int64(bytes) != f.keptBytes.Load() {
+		t.Errorf("sessions take %d bytes of %d, and %d are charged", bytes, budget, f.keptBytes.Load())
+	}
+}

@@ -42,6 +42,7 @@ type replica struct {
 	fresh        writes // those after the batch's
 	sessions     index[*cachedSession]
 	loadedBytes  int64         // of sessions that have been read since the last checkpoint: see loaded.go
+	keptBytes    int64         // of those that it kept then
 	stored       filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
 	cutoff       cluster.Stamp // see prune.go
 	gaps         gaps

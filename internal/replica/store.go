@@ -106,6 +106,7 @@ type Store struct {
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
 	loadedBytes  atomic.Int64         // the sum of the replicas'
+	keptBytes    atomic.Int64         // likewise
 	freeBytes    atomic.Int64         // of the disk
 	plea         atomic.Pointer[plea] // the last that was heard from a node that is needed
 	historyLimit atomic.Value         // the HistoryLimit that was last met
