@@ -100,3 +100,10 @@ The two that excuse accepts are rules of the manual. Their cases were counted, a
 - Twelve needed a new test or assertion. Only the likeliest existing tests had been tried on them.
 - `taken-twice` had stopped planting its bug, since a second check stopped the take. It now disables both.
 - Fourteen plants that had been dropped are back, each with an existing test that finds it. `late-retry-overtakes-first-copy` was missed by the tests that were tried, and `follower-misses-a-read` no longer fits its statement. Those two stay off the list.
+
+Of the other 78 plants, 44 fell to one of seeds 1 to 12, and 9 to a test.
+
+| | plants |
+|---|---|
+| not found by 12 seeds, nor by the few tests that were tried | `doubt-overlooks-own-write`, `shutdown-hides-unread-answer`, `damaged-tombstones-forgotten` |
+| not run | `horizon-not-saved`, `sleeper-joins-late`, `blind-write-widens`, `unrecorded-refusal`, `unread-source-moved`, `own-read-of-source-counts`, `insert-on-newer-text`, `index-on-newer-text`, `invalid-accepted`, `unrecorded-hit`, `hit-current-when-recorded`, `unchecked-folders`, `only-hits-checked`, `deleted-match-overlooked`, `claims-before-the-bundle`, `skipped-payload-placed`, `payloads-out-of-order`, `follower-misses-claimed-writes`, `empty-part`, `entry-applied-in-part`, `bundle-deleted-before-its-time`, `expired-history-kept` |
