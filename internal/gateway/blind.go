@@ -85,7 +85,7 @@ func boundsOf(w *readgate.Write) readgate.Subject {
 // setAsideRepeats takes the facts that the commit asks for again out of its view.
 func (c *commit) setAsideRepeats() {
 	if c.repeated = nil; c.Take != nil {
-		c.taking.named = nil
+		c.taking.named, c.taking.reads = nil, nil
 	}
 	if !slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return r.Fact }) {
 		return
@@ -127,7 +127,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	//sim:plant blind-commit-decides false
 	b.Undecided = someBlind && allCouldBe
 	if d.Effect == event.Accepted {
-		b.Ends = slices.Clip(c.repeated)
+		b.Ends = c.appendExcused(c.appendChosen(slices.Clip(c.repeated)))
 		// If the session's own write changes whether an add would fit, nothing shows it the new answer. So
 		// its read of the old fact ends, and is not advanced.
 		d.Advanced = slices.DeleteFunc(d.Advanced, func(a event.Advance) bool {
@@ -148,7 +148,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 // Otherwise it returns 0. A convoy does not know who made its bases, but the session's replicas do.
 func (c *commit) sequelTo(t *target, seat int) readgate.Position {
 	switch base := t.base.Version; {
-	case !t.blind || !t.changesBase():
+	case !t.blind || !t.changesBase() && t.Kind != readgate.Delete: // only a take deletes blindly
 	case !t.subject.rides:
 		if t.subject.head.Own {
 			return base

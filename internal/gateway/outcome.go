@@ -29,6 +29,11 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 		if err := c.tell(ctx, event.Read{Fact: j.outcome.Fact, Outcome: at}); err != nil {
 			return readgate.Outcome{}, err
 		}
+	} else if j.outcome.Verdict == readgate.OutOfBounds && !c.keepsReads() {
+		// As a refusal's read, it is replaced by the same fetch as the read that implies it.
+		if err := c.reveal(ctx, []event.Fact{*j.outcome.Fact}, at); err != nil {
+			return readgate.Outcome{}, err
+		}
 	}
 	outcome := c.outcome(&j.outcome, at)
 	if outcome.Verdict == readgate.Accepted {

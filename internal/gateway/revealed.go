@@ -43,6 +43,7 @@ func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 		switch {
 		case !t.base.Exists && !t.changesBase() && t.Condition == nil: // only what it brings itself can be wrong
 		case t.within != nil && errors.Is(t.failure, refusal): // which rests on nothing but the parts that were read
+			j.reveals = c.appendParts(j.reveals, t)
 		default:
 			j.reveals = c.appendNews(j.reveals, t)
 		}
@@ -52,7 +53,7 @@ func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 
 // appendNews adds the version of a write's shard, unless a read that counts is stale whenever that would be.
 func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
-	if t.subject.counted || c.Forced {
+	if t.subject.counted && c.keepsReads() || c.Forced {
 		return news
 	}
 	told := event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version}
@@ -60,6 +61,20 @@ func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
 		told.Subject, told.Answer = t.passedOver.Subject, t.passedOver.Answer
 	}
 	return append(news, told)
+}
+
+// keepsReads reports whether the reads in the commit's view can stand for what its answer tells. They cannot in
+// scope commit, where a parallel accept retires them and no later read, nor if a reset may have ended them.
+func (c *commit) keepsReads() bool { return c.scope() == readgate.ScopeSession && !c.precedesReset() }
+
+// appendParts adds the parts to which an edit was held, unless their reads stand for that.
+func (c *commit) appendParts(news []event.Fact, t *target) []event.Fact {
+	for _, p := range t.subject.checkedParts() {
+		if subject := p.reads[0].Subject; !c.keepsReads() && slices.Contains(t.within, subject.Question) {
+			news = append(news, event.Fact{Subject: subject, Version: t.subject.parts.version, Answer: p.answer})
+		}
+	}
+	return news
 }
 
 // countsBy reports whether a read of the whole counts, whose version is from no later than a position. It is stale whenever one from there would be.
@@ -75,8 +90,11 @@ func (c *commit) revealedBy(o *event.Outcome, at readgate.Position) (news []even
 	for _, shard := range o.Shards {
 		named[shard] = true
 	}
+	for _, s := range c.sources { // even if the commit moves it
+		delete(named, s.Shard)
+	}
 	for _, t := range c.targets {
-		if named[t.Shard] && !c.needsNoRead(t) && !t.subject.countsBy(at) {
+		if named[t.Shard] && !c.needsNoRead(t) && (!t.subject.countsBy(at) || !c.keepsReads()) {
 			news = append(news, existence(t.Shard, t.subject.head.Version))
 		}
 	}
@@ -179,6 +197,8 @@ func (c *commit) setAsideRefusals() {
 		return
 	} else if c.Take != nil {
 		c.setAsideNamed()
+		c.taking.reads = c.view.Reads
+		return
 	}
 	written := make(map[string]bool, len(c.Writes))
 	for i := range c.Writes {

@@ -27,6 +27,7 @@ func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
 		}
 		c.sources = sourcesOf(c.targets)
 	}
+	c.setAsideChosen()
 	c.checked, c.readSet = false, nil
 	if len(c.unsearched) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
 		c.subjects = c.sift(ctx, atLeast)
@@ -102,6 +103,7 @@ func (c *commit) gatherTargets() {
 		t.subject = &c.subjects[i]
 		//sim:plant parallel-overwrites false
 		t.subject.replaced = t.ReplacesWhole()
+		t.subject.vacant = c.Take != nil && t.From != ""
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
@@ -46,6 +47,8 @@ type taking struct {
 	refused *judgement
 	// named are the reads that its answer replaces; see takenamed.go.
 	named []event.Told
+	// reads are those of its view before any choice, if a refusal's may be among them.
+	reads []session.Counted
 }
 
 var errTakeInScopeCommit = &readgate.Refusal{

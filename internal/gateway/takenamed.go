@@ -66,3 +66,29 @@ func (c *commit) setAsideNamed() {
 		}
 	}
 }
+
+// ofChosen reports whether a read is a refusal's, of one of the two shards that the take has chosen to write.
+func (c *commit) ofChosen(r session.Counted) bool {
+	return isRefusals(&r) && slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.Shard == r.Name })
+}
+
+// setAsideChosen takes such reads out of a take's view, and puts back those of its earlier choice.
+func (c *commit) setAsideChosen() {
+	if c.Take != nil && c.taking.reads != nil {
+		c.view.Reads = slices.DeleteFunc(slices.Clone(c.taking.reads), c.ofChosen)
+		c.unsearched = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool { return r.IsSearch() })
+	}
+}
+
+// appendChosen adds the subjects of those reads, which an accept ends.
+func (c *commit) appendChosen(ends []readgate.Subject) []readgate.Subject {
+	if c.Take == nil {
+		return ends
+	}
+	for _, r := range c.taking.reads {
+		if c.ofChosen(r) && !slices.Contains(ends, r.Subject) {
+			ends = append(ends, r.Subject)
+		}
+	}
+	return ends
+}

@@ -41,7 +41,7 @@ func (c *commit) toldVersions(o *event.Outcome) (told []toldVersion) {
 			continue
 		}
 		i := slices.IndexFunc(o.Stale, func(s readgate.Stale) bool { return s.Subject == t.subject.Subject })
-		if i >= 0 && !t.subject.countsBy(o.Stale[i].Current) {
+		if i >= 0 && (!t.subject.countsBy(o.Stale[i].Current) || !c.keepsReads() && !t.subject.moved()) {
 			told = append(told, toldVersion{t.subject, o.Stale[i].Current})
 		}
 	}
@@ -67,6 +67,9 @@ func (c *commit) revealMismatches(ctx context.Context, o *event.Outcome) error {
 			if version, err = c.versionAt(ctx, t.id, asOf); err != nil {
 				return errUnavailable
 			}
+		}
+		if asOf, err = c.dateTold(ctx, readgate.Read{Subject: t.Subject, Version: version}, asOf); err != nil {
+			return errUnavailable
 		}
 		return c.reveal(ctx, []event.Fact{{Subject: t.Subject, Version: version}}, asOf)
 	})

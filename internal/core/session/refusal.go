@@ -53,7 +53,8 @@ func (s *State) endMisfits(shard string, at, answered readgate.Position) {
 	whole := readgate.Subject{Name: shard}
 	s.endFacts(whole, at, func(old *record) bool { return old.last <= answered })
 	s.endParts(whole, at, func(old *record) bool {
-		return old.refusal && old.last <= answered && s.subject(old).Question != readgate.Exists.Of("")
+		kind, _ := s.subject(old).Question.Split()
+		return old.refusal && old.last <= answered && kind != readgate.Exists && kind != readgate.Bounds
 	})
 }
 

@@ -279,6 +279,8 @@ func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 		switch {
 		case e.Kind == history.Line && m.mayCountPart(name, anyLine, cm, anything):
 			needed = true
+		case m.mayHaveRetold(name, e.Question, cm) && mayDiffer(sh.askAt(e.read, e.Question)):
+			needed = true
 		case !m.mayCountPart(name, e.Question, cm, anything):
 			m.violation(UnjustifiedRejection, ops(cm.op), "no read of %v in %q counts", e.Question, m.name(name))
 		case mayDiffer(sh.askAt(e.read, e.Question)),
@@ -291,4 +293,13 @@ func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 		}
 	}
 	return needed
+}
+
+// mayHaveRetold reports whether a refused edit, whose read may count for a commit, may have been held to a part.
+func (m *memory) mayHaveRetold(shard nameID, q history.Question, cm *commit) bool {
+	sub, reads := m.subject(subjectOf(shard, false)), m.parts[shard][q]
+	return reads != nil && permitsEdits(q) && sub.reads.has(m.unretired(sub, cm), func(r *read) bool {
+		edits := func(w write) bool { return w.shard == shard && w.partial && !w.blind }
+		return r.refusal && r.op != cm.op && slices.ContainsFunc(m.detail(r.op).writes, edits) && reads.has(span{dawn, r.end}, anything)
+	})
 }
