@@ -14,6 +14,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/rollcall"
 	"readgate/internal/replica"
 )
 
@@ -92,9 +93,9 @@ type commit struct {
 	// span is where in the order it arrived. barrier brings the span's end, and is set once the commit has had to wait.
 	span    arrival.Span
 	barrier *Arrival
-	// asked is set once the other nodes have been, and doubts is what they know; see elsewhere.go.
-	asked  bool
-	doubts []arrival.Doubt
+	// asked is set once the other nodes have been, and found is what they know; see elsewhere.go.
+	asked bool
+	found rollcall.Findings
 	// born is the log time from which its timing.CommitLifetime counts.
 	born time.Duration
 

@@ -73,9 +73,7 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 		}
 	}
 	for i := range d.receipts {
-		if r := &d.receipts[i]; r.renews {
-			r.writeBegan = time.Now()
-		}
+		d.receipts[i].writeBegan = time.Now()
 	}
 	//sim:plant kb10-node-dies-answering insert log.Announce(d.receipts...)
 	if d.answer.Wrote(write()) == delivery.Stalled {

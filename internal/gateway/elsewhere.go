@@ -6,39 +6,57 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/rollcall"
 )
 
-// Other nodes may know two things about a commit that the log does not: that it is a retry, and that its session has cancelled
-// a call. Package rollcall brings both here. A retry is then dated by its first copy, and a notice is logged before the commit.
+// A node may know things about a commit that the log does not: that it is a retry, that its session has cancelled a call or dropped
+// an answer, and when an answer was written. Package rollcall brings those here. A retry is then dated by its first copy, and
+// a notice or a take-back is logged before the commit.
 
 // consult comes before each judgement, since a new view may give new cause. It may take another view.
 func (c *commit) consult(ctx context.Context) (err error) {
 	if c.Forced || c.order != nil {
 		return nil
 	}
-	if !c.asked && (c.view.Renewed.Position != 0 || c.hasHeardDoubts()) {
+	if !c.asked && (c.isSuspect() || c.mayOvertake()) {
 		//sim:probe commit asked the other nodes
 		c.asked = true
 		c.beforeWaiting()
-		if c.doubts, err = c.roll.Ask(ctx, c.tags(nil, true)); err != nil {
+		q := rollcall.Inquiry{Session: c.session, FirstByte: c.firstByte(&c.span), Tags: c.tags(nil, true), Brief: !c.isSuspect()}
+		if c.found, err = c.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
 		if err := c.logNotices(ctx); err != nil {
 			return err
 		}
 	}
-	for i := range c.doubts {
-		if d := &c.doubts[i]; d.Call == 0 && !c.hasOutcome() {
+	for i := range c.found.Doubts {
+		if d := &c.found.Doubts[i]; d.Call == 0 && !c.hasOutcome() {
 			if err := c.dateBy(ctx, d); err != nil {
 				return err
 			}
 		}
 	}
+	for i := range c.found.Answers {
+		if err := c.dateByAnswer(ctx, &c.found.Answers[i]); err != nil {
+			return err
+		}
+	}
 	return c.dateByRenewal(ctx)
+}
+
+// isSuspect reports whether there is a sign that the commit may have been planned on a stale read.
+func (c *commit) isSuspect() bool { return c.view.Renewed.Position != 0 || c.hasHeardDoubts() }
+
+// mayOvertake reports whether some node may know of something that bears on the commit, and that has yet to reach the log or this node.
+func (c *commit) mayOvertake() bool {
+	return c.Directory.Version() >= rollcall.Version &&
+		(c.view.Cancellable || c.view.Changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)))
 }
 
 // tags appends those that a doubt about the commit may have.
@@ -101,14 +119,14 @@ func (c *commit) widenSpan(ctx context.Context, firstByte time.Duration, from re
 	return c.look(ctx, max(c.span.To(), c.view.KeyAt))
 }
 
-// logNotices puts the cancellations among the commit's doubts in the log, unless they are there.
+// logNotices puts the cancellations among the commit's doubts in the log, unless they are there, and the take-backs too.
 func (c *commit) logNotices(ctx context.Context) error {
 	var notices []arrival.Doubt
 	var ops submit.Ops
-	for _, n := range c.doubts {
+	for _, n := range c.found.Doubts {
 		ends := func(d arrival.Doubt) bool { return d.Ends(&n) }
 		switch {
-		case n.Call == 0, slices.ContainsFunc(c.doubts, ends), slices.ContainsFunc(notices, ends):
+		case n.Call == 0, slices.ContainsFunc(c.found.Doubts, ends), slices.ContainsFunc(notices, ends):
 		case c.view.HasNotice(n.Call, n.After):
 			c.withdrawNotice(n)
 		default:
@@ -117,14 +135,18 @@ func (c *commit) logNotices(ctx context.Context) error {
 			ops.Add(noticeOp(c.session, &event.Notice{Call: n.Call}))
 		}
 	}
-	if notices == nil {
+	for i := range c.found.TakeBacks {
+		ops.Add(Receipt{session: c.session, read: c.found.TakeBacks[i].Receipt}.op(event.KindBroken))
+	}
+	count := len(notices) + len(c.found.TakeBacks)
+	if count == 0 {
 		return nil
 	}
 	if err := c.Sequencer.SubmitAll(ctx, &ops, false); err != nil {
 		return err
 	}
 	var last readgate.Position
-	for i := range notices {
+	for i := range count {
 		if ops.Answer(i).Status == sequencer.Shed {
 			return errShed
 		}

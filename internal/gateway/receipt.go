@@ -11,6 +11,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/rollcall"
 )
 
 // A Receipt stands for a recorded read whose answer is still to be written.
@@ -120,6 +121,9 @@ func (g *Gateway) AnnounceProof(r Receipt) {
 // the read replace older ones, so losing this step can only cause a rejection.
 // Most reads have nothing to replace, and then the log need not hear of it.
 func (g *Gateway) Settle(receipt Receipt, delivered bool) {
+	if delivered {
+		g.noteAnswer(&receipt)
+	}
 	switch {
 	case !delivered, receipt.sight == Unseen:
 		g.retract(receipt, event.KindBroken)
@@ -136,17 +140,22 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 // TakeBack says that a read's answer was written, and did not reach its client.
 // The read then permits no write, and what it replaced counts again.
 func (g *Gateway) TakeBack(receipt Receipt) {
-	if receipt.again.Fetch {
-		receipt.read.Again = new(receipt.again)
-		g.retract(receipt, event.KindBroken)
+	if !receipt.again.Fetch {
+		return
 	}
+	var fetch event.RequestID
+	if receipt.read.Again = new(receipt.again); receipt.fetch {
+		fetch = receipt.read.RequestID
+	}
+	logged := g.roll.NoteTakeBack(rollcall.TakeBack{Session: receipt.session, Receipt: receipt.read})
+	g.Sequencer.Retract(receipt.op(event.KindBroken), fetch, logged)
 }
 
 // retract tells the log that a read's answer failed: it was never begun (KindWithdrawn), or may not have arrived (KindBroken).
 func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 	switch {
 	case receipt.recorded && receipt.fetch:
-		g.Sequencer.Retract(receipt.op(kind), receipt.read.RequestID)
+		g.Sequencer.Retract(receipt.op(kind), receipt.read.RequestID, nil)
 	case receipt.recorded:
 		g.Sequencer.Post(receipt.op(kind))
 	case receipt.fetch:

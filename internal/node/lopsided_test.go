@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow(t *testing.T) {
@@ -24,8 +23,9 @@ func TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLo
 				commit := s.Go(fmt.Sprint("agent put plan x key=k node=", a))
 				time.Sleep(hop)
 				s.on(b, "agent get plan => v2 2")
-				got := commit()
-				knownbug.Open(s.t, "kb8-first-byte-window", !strings.HasPrefix(got, "accepted"), "a write that was sent before the fetch got %s", got)
+				if got := commit(); strings.HasPrefix(got, "accepted") {
+					s.t.Errorf("a write that was sent before the fetch got %s", got)
+				}
 			})
 		})
 	}

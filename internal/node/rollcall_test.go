@@ -118,17 +118,21 @@ func TestAgentThatReadsAgainWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
 	})
 }
 
-func TestOnlyCommitsAfterARenewalAskAndOnlyFromVersion8(t *testing.T) {
-	for version, want := range map[cluster.Version]int{7: 0, 8: 2} {
+func TestOnlyCommitsAfterARenewalOrARecentFetchAskAndOnlyFromVersion8(t *testing.T) {
+	for version, want := range map[cluster.Version]int{7: 0, 8: 4} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3, Version: version}, func(s *stage) {
+				s.Run(readAndDecided)
 				sent := s.measure(func() {
-					s.Run(readAndDecided)
 					s.turnAway(0)
 					s.Run(`agent get plan => v3 2
+						sleep 5s
 						agent put plan 3 key=l => accepted v4
 						agent get plan => v4 3
 						agent put plan 4 key=m => accepted v5
+						agent get plan => v5 4
+						sleep 5s
+						agent put plan 5 key=n => accepted v6
 						sleep 5s`)
 				})
 				if sent[rpc.RollCall].frames != want || (sent[rpc.Doubts].frames == 0) != (want == 0) {

@@ -44,6 +44,7 @@ func (v *View) Fields(c *wire.Codec) {
 	wire.Int(c, &v.KeyAt)
 	wire.Optional(c, &v.Outcome) // last, because it has added fields
 	v.Renewed.Added(c, 128)      // a number that those will not reach
+	v.Cancellable = c.Added(129, v.Cancellable)
 }
 
 // A ViewRequest says whose view to take, and when.
@@ -125,6 +126,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
 		kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads)
+		v.Cancellable = v.Cancellable && r.store.Directory.Version() >= 8
 		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position

@@ -16,6 +16,11 @@ const (
 	MaxBlindSpell = 100 * time.Millisecond
 	// RollCallWait is how long a commit waits to hear what another node has seen. That node is then not waited for until it has answered.
 	RollCallWait = 150 * time.Millisecond
+	// BriefRollCall takes its place for a commit that shows no sign of a stale plan, so that the loss of a node holds up few.
+	BriefRollCall = MaxBlindSpell
+	// NewsWithin is how long after a session's last fetch or accepted commit its commits hold a roll call. By then a dropped
+	// answer is in the log, and a copy from before that time has been decided or told of.
+	NewsWithin = AnswerWithin
 	// PromptAnswer is how soon after its read was placed an answer must be complete to need no second record.
 	PromptAnswer = 50 * time.Millisecond
 )

@@ -34,6 +34,8 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		{MaxBlindSpell + AskTimeout, KeepEnded, "one lost question leaves a commit without the reads at its arrival"},
 		{HoldReadsAfter + AskTimeout, KeepEnded, "one lost question leaves a slow upload without the reads at its arrival"},
 		{KeepEnded, IdleSessionAge, "a session leaves memory, and with it the ended reads that a commit in flight needs"},
+		{DroppedWithin, NewsWithin, "a commit overtakes a take-back"},
+		{RequestTimeout, NewsWithin, "a retry overtakes a first copy that another gateway is still judging"},
 		{MaxBlindSpell, RollCallWait, "a node that has not stalled is left out of a roll call"},
 		{SettleWait + RollCallWait + AskTimeout, KeepEnded, "a silent node leaves a commit without the reads at its arrival"},
 		{MinHedge, StakeWait, "one silent replica makes fetches end their connections"},

@@ -162,9 +162,12 @@ func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
 }
 
 // Retract posts an operation which says that a fetch has failed, and accounts
-// for the fetch only when that is in the log.
-func (c *Client) Retract(op *sequencer.Op, fetch event.RequestID) {
-	c.enqueue((&Ops{failed: fetch}).Add(op), false)
+// for the fetch only when that is in the log. Then it calls then, which may be nil and must not block.
+// With 0 for the fetch it accounts for none, and may drop the operation as Post does.
+func (c *Client) Retract(op *sequencer.Op, fetch event.RequestID, then func()) {
+	if w := (&Ops{failed: fetch, then: then}).Add(op); !c.enqueue(w, false) {
+		w.finish(ErrFull)
+	}
 }
 
 // Barrier returns a position that covers every answer given before the call.

@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -76,4 +77,32 @@ func (t *Table) HiddenCopy(e Entry, sender uint64, own *Hidden, now time.Time) (
 		}
 	}
 	return nil
+}
+
+// A Step is something under way in the node's server, for which a roll call waits.
+type Step struct {
+	Began time.Time
+	Done  <-chan struct{}
+}
+
+// ShortPosts returns the posts that could be the notices of some tags' senders, and whose bodies are still to be read.
+// Many clients send a head and its body apart.
+func (t *Table) ShortPosts(tags []Tag, maxBytes int) (posts []Step) {
+	if !t.AnyHidden() {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, tag := range tags {
+		sender := binary.LittleEndian.Uint64(tag.ID[:])
+		if tag != NoticesFrom(sender) {
+			continue
+		}
+		for _, h := range t.hidden[sender] {
+			if h.Body && h.entry.Length <= maxBytes {
+				posts = append(posts, Step{t.Time(h.entry.Span.firstByte), h.shown})
+			}
+		}
+	}
+	return posts
 }

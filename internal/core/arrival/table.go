@@ -1,7 +1,6 @@
 package arrival
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +49,7 @@ type Table struct {
 	sightings             [sightingKinds]sightings
 	news                  News
 	newsCame              chan struct{}
-	reader                atomic.Pointer[func(context.Context)]
+	reader                atomic.Pointer[Reader]
 }
 
 // A firstCopy is the earliest of the named entries that have one key.

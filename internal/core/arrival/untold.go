@@ -86,12 +86,19 @@ func (t *Table) Copies(tags []Tag) (doubts []Doubt) {
 	return doubts
 }
 
-// SetReader gives the table the function that AwaitEntered calls.
-func (t *Table) SetReader(await func(context.Context)) { t.reader.Store(&await) }
+// A Reader does the work of NoticesInHand.
+type Reader func(context.Context, []Tag) []Doubt
 
-// AwaitEntered returns once the requests that lay in the node's sockets have been entered, or ctx has ended.
-func (t *Table) AwaitEntered(ctx context.Context) {
+// SetReader gives the table the node's server.
+func (t *Table) SetReader(r Reader) { t.reader.Store(&r) }
+
+// AwaitEntered returns once all that lay in the node's sockets has been dealt with or entered, or ctx has ended.
+func (t *Table) AwaitEntered(ctx context.Context) { t.NoticesInHand(ctx, nil) }
+
+// NoticesInHand waits as AwaitEntered does, and returns the notices with some tags that the node is still serving. They lack After.
+func (t *Table) NoticesInHand(ctx context.Context, tags []Tag) []Doubt {
 	if await := t.reader.Load(); await != nil {
-		(*await)(ctx)
+		return (*await)(ctx, tags)
 	}
+	return nil
 }

@@ -41,6 +41,8 @@ type View struct {
 	Offer event.OfferID
 	// Renewed is the latest renewal since Progress, whatever the view's position. Fields leaves it to the message that has the view.
 	Renewed event.Renewal
+	// Cancellable is set if a notice could undo one of the reads. Fields leaves it out too.
+	Cancellable bool
 }
 
 // HasNotice reports whether a call has been cancelled since a log time.
@@ -121,7 +123,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
-			since = append(since, read)
+			since, v.Cancellable = append(since, read), v.Cancellable || r.undoable
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
@@ -130,7 +132,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
-				v.Reads = append(v.Reads, s.counted(r, from, offer))
+				v.Reads, v.Cancellable = append(v.Reads, s.counted(r, from, offer)), v.Cancellable || r.undoable
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
@@ -16,45 +17,95 @@ import (
 // a second, in a cluster of any size. The commits that come meanwhile share the next call.
 const callGap = 250 * time.Microsecond
 
-// A call is one question to every other node.
+// A call is one question to every node, this one included.
 type call struct {
 	question
-	done chan struct{} // closed once the fields below are final
+	oldest time.Time     // the earliest first byte of its commits
+	done   chan struct{} // closed once the fields below are final
+	// prompt ends once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
+	prompt    context.Context
+	endPrompt context.CancelFunc
 
-	mu       sync.Mutex
-	awaited  int
-	answered []uint64 // the witnesses that have
-	found    map[arrival.Tag][]arrival.Doubt
+	mu        sync.Mutex
+	awaited   [paces]int
+	answered  []uint64 // the witnesses that have
+	found     map[arrival.Tag][]arrival.Doubt
+	takeBacks []TakeBack
+	answers   []Answer
+}
+
+// An Inquiry is one commit's part of a call.
+type Inquiry struct {
+	Session   readgate.ID
+	FirstByte time.Time
+	Tags      []arrival.Tag
+	// Brief leaves out a node that takes over timing.BriefRollCall, or did so the last time.
+	Brief bool
+}
+
+// Findings are what the nodes know of one commit.
+type Findings struct {
+	Doubts    []arrival.Doubt
+	TakeBacks []TakeBack
+	// Answers has those that are sure to have been written after its first byte.
+	Answers []Answer
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
 // It leaves out a node that takes over timing.RollCallWait, and fails only if ctx ends.
 func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
-	c := r.join(tags)
-	select {
-	case <-c.done:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	found, err := r.AskFor(ctx, Inquiry{FirstByte: time.Now(), Tags: tags})
+	return found.Doubts, err
+}
+
+// AskFor is Ask for a session's commit.
+func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
+	c := r.join(q.Session, q.FirstByte, q.Tags)
+	var done <-chan struct{} = c.done
+	if q.Brief {
+		done = c.prompt.Done()
 	}
-	doubts := r.table.Heard(time.Now(), tags)
-	for _, tag := range tags {
+	select {
+	case <-done:
+	case <-ctx.Done():
+		return found, ctx.Err()
+	}
+	doubts := r.table.Heard(time.Now(), q.Tags)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, tag := range q.Tags {
 		doubts = append(doubts, c.found[tag]...)
 	}
 	// A witness's own word replaces what was heard of it. It has the exact date, or knows that the copy has had a final answer.
-	return slices.DeleteFunc(doubts, func(d arrival.Doubt) bool {
+	found.Doubts = slices.DeleteFunc(doubts, func(d arrival.Doubt) bool {
 		return d.Call == 0 && !d.Dated && slices.Contains(c.answered, d.Witness)
-	}), nil
+	})
+	for _, t := range c.takeBacks {
+		if t.Session == q.Session {
+			found.TakeBacks = append(found.TakeBacks, t)
+		}
+	}
+	for _, a := range c.answers {
+		if a.Session == q.Session && a.Written > r.table.Since(q.FirstByte) {
+			found.Answers = append(found.Answers, a)
+		}
+	}
+	return found, nil
 }
 
-func (r *Roll) join(tags []arrival.Tag) *call {
+func (r *Roll) join(session readgate.ID, firstByte time.Time, tags []arrival.Tag) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.next == nil {
-		r.next = &call{done: make(chan struct{}), answered: []uint64{r.witness}, found: map[arrival.Tag][]arrival.Doubt{}}
+		r.next = &call{oldest: firstByte, done: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		r.next.prompt, r.next.endPrompt = context.WithCancel(context.Background())
 		go r.start(r.next, r.lastCall.Add(time.Duration(len(r.others()))*callGap))
 	}
-	r.next.tags = append(r.next.tags, tags...)
-	return r.next
+	c := r.next
+	if c.tags, c.sessions = append(c.tags, tags...), append(c.sessions, session); firstByte.Before(c.oldest) {
+		c.oldest = firstByte
+	}
+	return c
 }
 
 func (r *Roll) start(c *call, at time.Time) {
@@ -64,68 +115,109 @@ func (r *Roll) start(c *call, at time.Time) {
 	r.mu.Lock()
 	r.next, r.lastCall = nil, time.Now()
 	peers := r.others()
-	awaited := make([]bool, len(peers))
+	expected := make([]pace, len(peers))
+	c.awaited[prompt] = 1
 	for i, p := range peers {
-		if awaited[i] = !p.absent; awaited[i] {
-			c.awaited++
-		}
+		expected[i] = p.pace()
+		c.awaited[expected[i]]++
 	}
 	r.mu.Unlock()
-	if c.awaited == 0 {
-		close(c.done)
-		return
-	}
+	began := time.Now()
+	brief := time.AfterFunc(timing.BriefRollCall, func() {
+		if time.Since(began) < timing.BriefRollCall+timing.MaxDatingError { // or this node has stalled itself
+			c.endPrompt()
+		}
+	})
+	defer brief.Stop()
+	c.age = time.Since(c.oldest) + timing.PromptAnswer // a witness counts it from when the question comes
 	for i, p := range peers {
-		r.put(c, p, awaited[i])
+		r.put(c, p, expected[i])
 	}
+	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
+	defer cancel()
+	came := time.Now()
+	c.take(r.testify(ctx, &c.question, came), r.table.Since(came), r.table.Since(came), prompt)
+	<-c.prompt.Done()
 }
 
 // put asks one peer.
-func (r *Roll) put(c *call, p *peer, awaited bool) {
+func (r *Roll) put(c *call, p *peer, expected pace) {
 	asked := time.Now()
 	r.endpoint.Ask(timing.RollCallWait, p.address, rpc.RollCall, &c.question, func(reply rpc.Reply) {
-		var answer report
+		var answer testimony
 		took := time.Since(asked)
 		switch {
 		case reply.Into(&answer) == nil:
-			// The question came at some time in the round trip. As in submit's dating the latest is taken, within a
-			// bound, so that a commit which was sent to two nodes at once does not seem older than the fetch before it.
-			c.take(&answer, r.table.Since(asked)+min(took, timing.MaxDatingError), awaited)
-		case !awaited:
+			// The question came at some time in the round trip. For a copy the latest is taken, within a bound as in
+			// submit's dating, so that a commit which was sent to two nodes at once does not seem older than the fetch before it.
+			earliest := r.table.Since(asked)
+			latest := earliest + min(took, timing.MaxDatingError)
+			if term, _, by := r.sequencer.LogTime(asked); term != 0 && term == answer.term {
+				earliest += min(took, max(0, answer.came-by))
+			}
+			p.slow.Store(took > timing.BriefRollCall)
+			c.take(&answer, earliest, latest, expected)
+		case expected == absent:
 		case took > timing.RollCallWait+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
-			go r.put(c, p, true)
+			go r.put(c, p, expected)
 		default:
 			r.mu.Lock()
 			p.absent = true
 			r.startTelling(p)
 			r.mu.Unlock()
-			c.take(&report{}, 0, true)
+			c.take(&testimony{}, 0, 0, expected)
 		}
 	})
 }
 
-// take adds an answer whose times count from a given one, unless the call is over.
-func (c *call) take(answer *report, from time.Duration, awaited bool) {
+// take adds the answer to a question that came between two times, unless the call is over.
+func (c *call) take(answer *testimony, earliest, latest time.Duration, expected pace) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.awaited == 0 {
+	if c.awaited[prompt]+c.awaited[slow] == 0 {
 		return
 	}
-	c.answered = append(c.answered, answer.witness)
+	c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
 	for _, d := range answer.doubts {
-		d.FirstByte += from
+		d.FirstByte += latest
 		c.found[d.Tag] = append(c.found[d.Tag], d)
 	}
-	if awaited {
-		if c.awaited--; c.awaited == 0 {
+	for _, a := range answer.answers {
+		a.Written += earliest
+		c.answers = append(c.answers, a)
+	}
+	if c.awaited[expected]--; c.awaited[prompt] == 0 {
+		if c.endPrompt(); c.awaited[slow] == 0 {
 			close(c.done)
 		}
 	}
 }
 
 // answer passes on what the node has heard too, since the asker may be cut off from the witness, or have restarted since that died.
-func (r *Roll) answer(ctx context.Context, q *question) (*report, error) {
+func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 	came := time.Now()
-	r.table.AwaitEntered(ctx)
-	return r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came), nil
+	t := r.testify(ctx, q, came)
+	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came).doubts...)
+	t.term, t.came, _ = r.sequencer.LogTime(came)
+	return t, nil
+}
+
+// testify waits for the node to read its sockets, and returns what it then knows beside its table.
+func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testimony {
+	after := r.directory.Stamp().Time
+	t := &testimony{report: report{r.witness, r.table.NoticesInHand(ctx, q.tags)}}
+	for i := range t.doubts {
+		t.doubts[i].Witness, t.doubts[i].After = r.witness, after
+	}
+	sessions := make(map[readgate.ID]bool, len(q.sessions))
+	for _, session := range q.sessions {
+		if !sessions[session] {
+			sessions[session], t.takeBacks = true, r.takeBacks.appendOf(t.takeBacks, session)
+		}
+	}
+	t.answers = r.answers.writtenAfter(r.table.Since(came)-q.age, sessions)
+	for i := range t.answers {
+		t.answers[i].Written -= r.table.Since(came)
+	}
+	return t
 }

@@ -1,7 +1,8 @@
 // Package rollcall brings what one node doubts to the commits at all the others; see arrival.Doubt.
 //
 // A node tells every other of each doubt, and goes on trying until they have it. That costs nothing while there is none, but
-// news takes time. So a commit that a doubt is likely to bear on also asks every node, and waits for all that answer.
+// news takes time. So a commit that could overtake such news also asks every node, and waits for all that answer. They tell it of
+// their answers to its session too; see answers.go.
 //
 // Nothing here needs a leader, since most doubts arise for want of one. Nothing is sent before the cluster speaks version 8.
 // journal/roll-call.md has the options that lost.
@@ -11,8 +12,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"readgate"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
@@ -32,6 +35,8 @@ type Roll struct {
 	table     *arrival.Table
 	self      cluster.NodeID
 	witness   uint64 // stands for this process
+	answers   answers
+	takeBacks takeBacks
 
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
@@ -52,6 +57,27 @@ type peer struct {
 	absent  bool
 	told    int  // it has the outbox up to this number
 	telling bool // a goroutine is in tell
+
+	slow atomic.Bool // its last answer took over timing.BriefRollCall
+}
+
+// A pace says which commits wait for a peer.
+type pace uint8
+
+const (
+	prompt pace = iota // all
+	slow               // all but brief ones
+	absent             // none
+	paces
+)
+
+func (p *peer) pace() pace {
+	if p.absent {
+		return absent
+	} else if p.slow.Load() {
+		return slow
+	}
+	return prompt
 }
 
 // New registers a roll's handlers, and starts it. It stops with the sequencer's client.
@@ -97,10 +123,38 @@ func (r *report) Fields(c *wire.Codec) {
 	wire.Slice(c, &r.doubts)
 }
 
-// A question asks for the doubts that have some tags.
-type question struct{ tags []arrival.Tag }
+// A question asks for the doubts that have some tags, for some sessions' take-backs, and for their answers up to some age.
+type question struct {
+	tags     []arrival.Tag
+	sessions []readgate.ID
+	age      time.Duration
+}
 
-func (q *question) Fields(c *wire.Codec) { wire.Slice(c, &q.tags) }
+func (q *question) Fields(c *wire.Codec) {
+	wire.Slice(c, &q.tags)
+	for i := range wire.Len(c, &q.sessions) {
+		c.Array(q.sessions[i][:])
+	}
+	wire.Int(c, &q.age)
+}
+
+// A testimony answers a question. Its times count from when that came.
+type testimony struct {
+	report
+	takeBacks []TakeBack
+	answers   []Answer
+	// By then the clock of term's leader had reached came.
+	term uint64
+	came time.Duration
+}
+
+func (t *testimony) Fields(c *wire.Codec) {
+	t.report.Fields(c)
+	wire.Slice(c, &t.takeBacks)
+	wire.Slice(c, &t.answers)
+	wire.Int(c, &t.term)
+	wire.Int(c, &t.came)
+}
 
 // copies returns the node's own copies that have some tags, placed as well as it now can.
 func (r *Roll) copies(tags []arrival.Tag) []arrival.Doubt {

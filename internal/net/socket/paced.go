@@ -32,6 +32,8 @@ type Listener interface {
 	// Flush returns once Pacing.Ready has been given all that has come so far, also on connections that are
 	// yet to be accepted. Each connection must be parked before the next is accepted.
 	Flush()
+	// CatchUp is Flush, but leaves what has come to the next beat if one is due, and so splits no batch.
+	CatchUp()
 }
 
 // A Conn is a paced connection. One goroutine at a time may use it, and any may close it.

@@ -123,13 +123,26 @@ func (l *pacedListener) Behind(t time.Time) bool {
 func (l *pacedListener) Flush() { l.flushTo(l.come()) }
 
 func (l *pacedListener) flushTo(come uint64) {
+	l.awaitParked(come)
+	l.poller.hurry()
+}
+
+// CatchUp implements Listener.
+func (l *pacedListener) CatchUp() {
+	if come := l.come(); l.seenTo.Load() < come {
+		l.poller.refresh(0) // which wakes Accept
+		l.awaitParked(come)
+	}
+	l.poller.awaitHandOver()
+}
+
+func (l *pacedListener) awaitParked(come uint64) {
 	for l.seenTo.Load() < come && !l.waits() {
 		time.Sleep(time.Millisecond)
 		if l.hungUp.Load() { // it is closed, and the kernel has dropped any that were left
 			come = min(come, l.taken.Load())
 		}
 	}
-	l.poller.hurry()
 }
 
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {

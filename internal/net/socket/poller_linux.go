@@ -32,6 +32,8 @@ type poller struct {
 	earliest int64 // the poll after which their input came
 	pausing  bool  // the alarm is set, so the next beat will hand those over
 	holding  bool  // the last beat has left them to finishBeat
+	// handed, unless it is nil, is closed when they have been handed over.
+	handed chan struct{}
 }
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
@@ -93,6 +95,22 @@ func (p *poller) hurry() {
 	p.handOver()
 }
 
+// awaitHandOver polls, and returns once what is ready has been handed over.
+func (p *poller) awaitHandOver() {
+	p.mu.Lock()
+	if p.poll(); !p.pausing {
+		p.handOver()
+	}
+	if len(p.unparked) > 0 && p.handed == nil {
+		p.handed = make(chan struct{})
+	}
+	handed := p.handed
+	p.mu.Unlock()
+	if handed != nil {
+		<-handed
+	}
+}
+
 // readyAtNextBeat hands over a connection whose next request came before it was parked, or whose deadline has passed.
 // Its input came after the poll since.
 func (p *poller) readyAtNextBeat(owner any, since int64) {
@@ -152,6 +170,10 @@ func (p *poller) handOver() {
 		p.Ready(p.unparked, p.timeOf(p.earliest))
 		clear(p.unparked)
 		p.unparked = p.unparked[:0]
+	}
+	if p.handed != nil {
+		close(p.handed)
+		p.handed = nil
 	}
 }
 

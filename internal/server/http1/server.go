@@ -198,6 +198,18 @@ func (s *Server) Behind(t time.Time) socket.Listener {
 	return nil
 }
 
+// CatchUp is socket.Listener.CatchUp for every listener.
+func (s *Server) CatchUp() {
+	s.mu.Lock()
+	listeners := s.listeners
+	s.mu.Unlock()
+	for _, ln := range listeners {
+		if paced, ok := ln.(socket.Listener); ok {
+			paced.CatchUp()
+		}
+	}
+}
+
 // Running returns a context that ends when Shutdown begins.
 func (s *Server) Running() context.Context { return s.running }
 

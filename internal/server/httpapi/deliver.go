@@ -35,6 +35,7 @@ func (x *exchange) writeLast() delivery.Write {
 	// A write to a client that has gone succeeds, so look first. Looking
 	// afterwards would mistake a client that read and left for one that did not.
 	by := time.Now().Add(timing.MaxBlindSpell)
+	x.cohort = x.server.unwatched.enter()
 	if x.conn.HasLeft() {
 		x.answer.Break()
 	}

@@ -47,6 +47,7 @@ type exchange struct {
 
 	answer answer
 	unsent unsent
+	cohort *cohort // set once an answer that shows reads is being written
 	event  Event
 }
 
@@ -96,7 +97,7 @@ func unreadable(err error) *api.Problem {
 // conclude does all that follows an answer, and leaves the connection to its next request.
 func (x *exchange) conclude() {
 	assert.That(x.next.state == running, "a request ends with no step left")
-	c := x.conn
+	c, cohort := x.conn, x.cohort
 	if c.Followed() {
 		fileFollowers(x)
 	}
@@ -114,6 +115,7 @@ func (x *exchange) conclude() {
 	c.exchange = nil
 	x.release()
 	c.Next(keep)
+	cohort.leave()
 }
 
 func (x *exchange) release() {

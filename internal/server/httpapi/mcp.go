@@ -83,6 +83,7 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 	if x.change.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
+	defer x.takeInHand(body)()
 	if p := x.filing.recallFirstCopy(x, body); p != nil {
 		return p
 	}

@@ -168,7 +168,10 @@ func TestWhichNoticesAFullNodeTakes(t *testing.T) {
 					full.do("POST /s/a/mcp", longNotice, bearer).want(429, readgate.Overloaded)
 					sound.do("POST /s/b/mcp", toolCall(1, "read", readBudget), bearer).ok()
 					full.do("POST /s/b/mcp", cancelFirst+strings.Repeat(" ", 100_000), bearer).want(429, readgate.Overloaded)
+					sound.do("POST /s/c/mcp", toolCall(1, "read", readBudget), bearer).ok()
+					full.do("POST /s/c/mcp", strings.Repeat(" ", 50_000)+cancelFirst+strings.Repeat(" ", 50_000), bearer).want(429, readgate.Overloaded)
 					time.Sleep(10 * time.Second)
+					sound.do("PUT /s/c/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 					sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 					sound.do("PUT /s/b/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 					return

@@ -125,6 +125,10 @@ type Server struct {
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
 	keptNotices, keptCopies keptHeads
 	pendingNotices          pendingNotices
+
+	// See witness.go.
+	unwatched unwatched
+	inHand    noticesInHand
 }
 
 // New returns a server that is ready for Mount, Observe and then Serve.
@@ -159,9 +163,8 @@ func New(cfg Config) *Server {
 		Logger:         cfg.Logger,
 	})
 	s.streams = s.http1.Running()
-	s.arrivals.SetReader(func(ctx context.Context) {
-		s.awaitUnread(ctx, time.Now().Add(-timing.MaxDatingError), arrival.Unread{})
-	})
+	s.unwatched.current.Store(newCohort())
+	s.arrivals.SetReader(s.testify)
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
 	s.denials.lines.Interval = denialGap
 	s.mountAdmin()

@@ -24,13 +24,18 @@ var (
 	noticeID     = regexp.MustCompile(`"requestId"\s*:\s*(-?\d[\d.eE+-]*|"(?:[^"\\]|\\.)*")\s*[,}]`)
 )
 
-// Ends is given a post that there is no room for. It keeps the start and the end, where clients put a call's ID.
+// Ends is given a post that there is no room for. It keeps the start and the end, where clients put a call's ID, and any cancellations.
 type Ends struct {
 	start, end []byte
 	length     int
+	// cancels is set once noticeMethod has matched, and cancelled has the IDs that noticeID has.
+	cancels   bool
+	cancelled []string
 }
 
 func (e *Ends) Write(p []byte) (int, error) {
+	e.findNotices(slices.Concat(e.end, p[:min(len(p), endBytes)]))
+	e.findNotices(p)
 	e.start = append(e.start, p[:min(len(p), endBytes-len(e.start))]...)
 	last := p[max(0, len(p)-endBytes):]
 	e.end = append(append(e.end[:0], e.end[max(0, len(e.end)+len(last)-endBytes):]...), last...)
@@ -39,7 +44,7 @@ func (e *Ends) Write(p []byte) (int, error) {
 }
 
 // Post returns the post if it is short. For a long call of a tool it returns one that Refuse
-// answers alike, and which is good for nothing else. Otherwise it returns the cancellations in its ends, or nil.
+// answers alike, and which is good for nothing else. Otherwise it returns its cancellations, or nil.
 func (e *Ends) Post() []byte {
 	if e.length <= endBytes {
 		return e.start
@@ -58,13 +63,22 @@ func (e *Ends) Post() []byte {
 	return marshal(&m)
 }
 
-func (e *Ends) notices() []byte {
-	var notices [][]byte
-	for _, id := range append(noticeID.FindAllSubmatch(e.start, -1), noticeID.FindAllSubmatch(e.end, -1)...) {
-		notices = append(notices, fmt.Appendf(nil, `{"method":"notifications/cancelled","params":{"requestId":%s}}`, id[1]))
+func (e *Ends) findNotices(text []byte) {
+	e.cancels = e.cancels || noticeMethod.Match(text)
+	for _, match := range noticeID.FindAllSubmatch(text, maxBatchMessages) {
+		if id := string(match[1]); len(e.cancelled) < maxBatchMessages && len(id) <= endBytes && !slices.Contains(e.cancelled, id) {
+			e.cancelled = append(e.cancelled, id)
+		}
 	}
-	if notices == nil || !noticeMethod.Match(e.start) && !noticeMethod.Match(e.end) {
+}
+
+func (e *Ends) notices() []byte {
+	if !e.cancels || e.cancelled == nil {
 		return nil
+	}
+	var notices [][]byte
+	for _, id := range e.cancelled {
+		notices = append(notices, fmt.Appendf(nil, `{"method":"notifications/cancelled","params":{"requestId":%s}}`, id))
 	}
 	return slices.Concat([]byte("["), bytes.Join(notices, []byte(",")), []byte("]"))
 }

@@ -1,0 +1,120 @@
+package rollcall
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// Only the node that served a fetch knows when its answer was written, and it is the first to know if the client dropped it.
+
+// maxAnswers is about what a node writes in a second at the peak. A commit that asks later than that has only its session's renewal to go by.
+const maxAnswers = 1 << 15
+
+// An Answer is a fetch that some node has delivered.
+type Answer struct {
+	Session readgate.ID
+	// First and Last are the positions of its records.
+	First, Last readgate.Position
+	Renews      bool
+	// Written is when its last write began, at the earliest. It counts as arrival.Doubt.FirstByte does.
+	Written time.Duration
+}
+
+// Fields implements wire.Message.
+func (a *Answer) Fields(c *wire.Codec) {
+	c.Array(a.Session[:])
+	wire.Int(c, &a.First)
+	wire.Int(c, &a.Last)
+	c.Bool(&a.Renews)
+	wire.Int(c, &a.Written)
+}
+
+// answers is a ring of the node's latest.
+type answers struct {
+	mu    sync.Mutex
+	ring  []notedAnswer
+	count int
+}
+
+type notedAnswer struct {
+	Answer
+	noted time.Duration // which orders the ring, and is after Written
+}
+
+// NoteAnswer says that a fetch has been delivered.
+func (r *Roll) NoteAnswer(a Answer) {
+	all := &r.answers
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if len(all.ring) < maxAnswers {
+		all.ring = append(all.ring, notedAnswer{})
+	}
+	all.ring[all.count%maxAnswers] = notedAnswer{a, r.table.Since(time.Now())}
+	all.count++
+}
+
+// writtenAfter returns some sessions' answers from after a time.
+func (all *answers) writtenAfter(since time.Duration, sessions map[readgate.ID]bool) (found []Answer) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for back := range all.ring {
+		a := &all.ring[(all.count-1-back)%maxAnswers]
+		if a.noted <= since {
+			break
+		} else if a.Written > since && sessions[a.Session] {
+			found = append(found, a.Answer)
+		}
+	}
+	return found
+}
+
+// A TakeBack is the body of a KindBroken that a node has yet to see in the log. It does no harm to log it twice.
+type TakeBack struct {
+	Session readgate.ID
+	Receipt event.Receipt
+}
+
+// Fields implements wire.Message.
+func (t *TakeBack) Fields(c *wire.Codec) {
+	c.Array(t.Session[:])
+	c.Nested(&t.Receipt)
+}
+
+type takeBacks struct {
+	mu        sync.Mutex
+	bySession map[readgate.ID][]*TakeBack
+}
+
+// NoteTakeBack has a take-back shown to those who ask, until the result is called.
+func (r *Roll) NoteTakeBack(t TakeBack) (logged func()) {
+	all := &r.takeBacks
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.bySession == nil {
+		all.bySession = map[readgate.ID][]*TakeBack{}
+	}
+	t.Receipt.Subject = t.Receipt.Subject.Clone()
+	all.bySession[t.Session] = append(all.bySession[t.Session], &t)
+	return func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		rest := slices.DeleteFunc(all.bySession[t.Session], func(other *TakeBack) bool { return other == &t })
+		if all.bySession[t.Session] = rest; len(rest) == 0 {
+			delete(all.bySession, t.Session)
+		}
+	}
+}
+
+func (all *takeBacks) appendOf(found []TakeBack, session readgate.ID) []TakeBack {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range all.bySession[session] {
+		found = append(found, *t)
+	}
+	return found
+}

@@ -1,0 +1,136 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/arrival"
+	"readgate/internal/server/mcpapi"
+)
+
+// This file is the server's part in a roll call. A client may drop an answer or cancel a call, and at once commit at
+// another node. So before this node says what it knows, it looks at all that has reached its host.
+
+// testify waits until all that has come so far has been read. It returns the notices with some tags that are still being served.
+func (s *Server) testify(ctx context.Context, tags []arrival.Tag) []arrival.Doubt {
+	awaitEach(ctx, s.unwatched.sofar())
+	s.http1.CatchUp()
+	s.awaitUnread(ctx, time.Now().Add(1), arrival.Unread{})
+	awaitEach(ctx, s.arrivals.ShortPosts(tags, maxNoticeBytes))
+	return s.inHand.under(tags)
+}
+
+// awaitEach waits for some steps that should take no time. It gives up on one that has stalled.
+func awaitEach(ctx context.Context, steps []arrival.Step) {
+	for _, step := range steps {
+		select {
+		case <-step.Done:
+		case <-time.After(timing.MaxBlindSpell - time.Since(step.Began)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// unwatched counts the answers that have been written, and whose connections are not yet back with the poller. A reset shows only there.
+type unwatched struct {
+	current atomic.Pointer[cohort]
+	mu      sync.Mutex
+	closed  []arrival.Step
+}
+
+// A cohort is the answers from between two roll calls. While it is current, it counts itself too.
+type cohort struct {
+	left atomic.Int64
+	done chan struct{}
+}
+
+func newCohort() *cohort {
+	c := &cohort{done: make(chan struct{})}
+	c.left.Store(1)
+	return c
+}
+
+func (u *unwatched) enter() *cohort {
+	for {
+		c := u.current.Load()
+		if n := c.left.Load(); n > 0 && c.left.CompareAndSwap(n, n+1) {
+			return c
+		}
+	}
+}
+
+// leave may be called on nil.
+func (c *cohort) leave() {
+	if c != nil && c.left.Add(-1) == 0 {
+		close(c.done)
+	}
+}
+
+// sofar returns steps that end once all the present answers have left.
+func (u *unwatched) sofar() []arrival.Step {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.closed = slices.DeleteFunc(u.closed, func(s arrival.Step) bool {
+		select {
+		case <-s.Done:
+			return true
+		default:
+			return time.Since(s.Began) > timing.MaxBlindSpell
+		}
+	})
+	if u.current.Load().left.Load() > 1 {
+		c := u.current.Swap(newCohort())
+		u.closed = append(u.closed, arrival.Step{Began: time.Now(), Done: c.done})
+		c.leave()
+	}
+	return slices.Clone(u.closed)
+}
+
+// noticesInHand has the cancellations of the posts that are being served.
+type noticesInHand struct {
+	mu    sync.Mutex
+	byTag map[arrival.Tag][]*[]arrival.Doubt
+}
+
+// takeInHand enters a post's cancellations. Call the result once they have been served or kept.
+func (x *exchange) takeInHand(post []byte) (done func()) {
+	if !bytes.Contains(post, []byte("cancelled")) && !bytes.Contains(post, []byte(`\u006`)) { // which begins any escape of those letters
+		return func() {}
+	}
+	var notices []arrival.Doubt
+	tag, n := arrival.Tag{ID: readgate.SessionID(x.caller.Session)}, &x.server.inHand
+	for _, call := range mcpapi.Cancelled(mcpapi.Notices(post, maxNoticeBytes), x.req.Header.Peek(mcpClientHeader)) {
+		notices = append(notices, arrival.Doubt{Tag: tag, Call: call, Serial: rand.Uint64()})
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.byTag == nil {
+		n.byTag = map[arrival.Tag][]*[]arrival.Doubt{}
+	}
+	n.byTag[tag] = append(n.byTag[tag], &notices)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.byTag[tag] = slices.DeleteFunc(n.byTag[tag], func(other *[]arrival.Doubt) bool { return other == &notices }); len(n.byTag[tag]) == 0 {
+			delete(n.byTag, tag)
+		}
+	}
+}
+
+func (n *noticesInHand) under(tags []arrival.Tag) (found []arrival.Doubt) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, tag := range tags {
+		for _, notices := range n.byTag[tag] {
+			found = append(found, *notices...)
+		}
+	}
+	return found
+}
