@@ -93,8 +93,8 @@ type commit struct {
 	// span is where in the order it arrived. barrier brings the span's end, and is set once the commit has had to wait.
 	span    arrival.Span
 	barrier *Arrival
-	// asked is set once the other nodes have been, and found is what they know; see elsewhere.go.
-	asked bool
+	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
+	asked time.Time
 	found rollcall.Findings
 	// born is the log time from which its timing.CommitLifetime counts.
 	born time.Duration

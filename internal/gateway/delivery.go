@@ -73,7 +73,7 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 		}
 	}
 	for i := range d.receipts {
-		d.receipts[i].writeBegan = time.Now()
+		d.receipts[i].beginWrite()
 	}
 	//sim:plant kb10-node-dies-answering insert log.Announce(d.receipts...)
 	if d.answer.Wrote(write()) == delivery.Stalled {

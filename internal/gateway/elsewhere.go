@@ -19,19 +19,13 @@ import (
 // a notice or a take-back is logged before the commit.
 
 // consult comes before each judgement, since a new view may give new cause. It may take another view.
-func (c *commit) consult(ctx context.Context) (err error) {
+func (c *commit) consult(ctx context.Context) error {
 	if c.Forced || c.order != nil {
 		return nil
 	}
-	if !c.asked && (c.isSuspect() || c.mayOvertake()) {
+	for c.asked.IsZero() && (c.isSuspect() || c.mayOvertake()) || c.awaitsAnswer() {
 		//sim:probe commit asked the other nodes
-		c.asked = true
-		c.beforeWaiting()
-		q := rollcall.Inquiry{Session: c.session, FirstByte: c.firstByte(&c.span), Tags: c.tags(nil, true), Brief: !c.isSuspect()}
-		if c.found, err = c.roll.AskFor(ctx, q); err != nil {
-			return err
-		}
-		if err := c.logNotices(ctx); err != nil {
+		if err := c.ask(ctx); err != nil {
 			return err
 		}
 	}
@@ -48,6 +42,20 @@ func (c *commit) consult(ctx context.Context) (err error) {
 		}
 	}
 	return c.dateByRenewal(ctx)
+}
+
+func (c *commit) ask(ctx context.Context) (err error) {
+	if c.beforeWaiting(); !c.asked.IsZero() {
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+	c.asked = time.Now()
+	q := rollcall.Inquiry{Session: c.session, FirstByte: c.firstByte(&c.span), Tags: c.tags(nil, true), Brief: !c.isSuspect()}
+	if c.found, err = c.roll.AskFor(ctx, q); err != nil {
+		return err
+	}
+	return c.logNotices(ctx)
 }
 
 // isSuspect reports whether there is a sign that the commit may have been planned on a stale read.

@@ -149,6 +149,7 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.ShownDoc
 
 // describe completes the receipt of a read that has been placed.
 func (r *Reading) describe(version readgate.Position) {
+	r.roll = r.g.roll
 	r.again = event.Again{First: r.result.Position, Version: version, Fetch: r.replaces, Call: r.call}
 }
 

@@ -33,6 +33,7 @@ type Receipt struct {
 	renews     bool
 	writeBegan time.Time
 	lastRecord readgate.Position
+	roll       *rollcall.Roll // is told of that write. It is set with again
 	// The request came no earlier than arrived, and its latest record counts from placedAt. round is how long its first record took.
 	arrived, placedAt time.Time
 	round             time.Duration
@@ -122,7 +123,7 @@ func (g *Gateway) AnnounceProof(r Receipt) {
 // Most reads have nothing to replace, and then the log need not hear of it.
 func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	if delivered {
-		g.noteAnswer(&receipt)
+		receipt.beginWrite()
 	}
 	switch {
 	case !delivered, receipt.sight == Unseen:

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
@@ -20,7 +22,7 @@ func (g *Gateway) renewal(r *Receipt) event.Renewal {
 	if !r.renews || g.Directory.Version() < rollcall.Version {
 		return event.Renewal{}
 	}
-	term, written, _ := g.Sequencer.LogTime(orNow(r.writeBegan))
+	term, written, _ := g.Sequencer.LogTime(r.writeBegan)
 	return event.Renewal{Position: max(r.again.First, r.lastRecord), Term: term, Written: written}
 }
 
@@ -44,21 +46,38 @@ func (c *commit) dateByRenewal(ctx context.Context) error {
 	return c.widenSpan(ctx, c.span.FirstByte(), renewed.Position-1)
 }
 
-// noteAnswer keeps the time at which a delivered fetch was written.
-func (g *Gateway) noteAnswer(r *Receipt) {
-	if r.again.Fetch {
-		g.roll.NoteAnswer(rollcall.Answer{
-			Session: r.session, First: r.again.First, Last: max(r.again.First, r.lastRecord), Renews: r.renews, Written: g.arrivals.Since(orNow(r.writeBegan)),
-		})
+// beginWrite notes the time at which the last write of a read's answer begins, unless that has been done.
+func (r *Receipt) beginWrite() {
+	if !r.writeBegan.IsZero() {
+		return
 	}
+	if r.writeBegan = time.Now(); r.again.Fetch {
+		r.roll.NoteAnswer(rollcall.Answer{Session: r.session, First: r.again.First, Last: max(r.again.First, r.lastRecord), Renews: r.renews}, r.writeBegan)
+	}
+}
+
+// permits reports whether a read is a fetch that lets the commit write or copy a shard.
+func (c *commit) permits(r *session.Counted) bool {
+	return r.Fetched && r.Version != 0 && r.Version != r.AsOf &&
+		slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.Shard == r.Name || w.From == r.Name })
+}
+
+// awaitsAnswer reports whether the commit rests on a fetch whose answer no node had written at the last roll call, and may yet.
+func (c *commit) awaitsAnswer() bool {
+	if c.asked.IsZero() || c.hasOutcome() || c.asked.Sub(c.firstByte(&c.span)) > timing.UnwrittenFor {
+		return false
+	}
+	recent := c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.UnwrittenFor))
+	unwritten := func(at readgate.Position) bool {
+		return at > recent && !slices.ContainsFunc(c.found.Answers, func(a rollcall.Answer) bool { return a.First == at || a.Last == at })
+	}
+	return unwritten(c.view.Renewed.Position) || slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return unwritten(r.AsOf) && c.permits(&r) })
 }
 
 // dateByAnswer has the commit judged from before a fetch that was written after it arrived, if that could help it.
 // Another is left alone, since a later record may be of a fetch that the agent did have.
 func (c *commit) dateByAnswer(ctx context.Context, a *rollcall.Answer) error {
-	permits := func(r session.Counted) bool {
-		return r.AsOf == a.First && r.Fetched && slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.Shard == r.Name || w.From == r.Name })
-	}
+	permits := func(r session.Counted) bool { return r.AsOf == a.First && c.permits(&r) }
 	if a.Written <= c.span.FirstByte() || c.hasOutcome() || !a.Renews && !slices.ContainsFunc(c.view.Reads, permits) {
 		return nil
 	}

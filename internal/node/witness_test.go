@@ -49,3 +49,19 @@ func TestFirstFetchPermitsAWriteOnlyIfItWasWrittenBeforeThatArrived(t *testing.T
 		})
 	}
 }
+
+func TestFirstFetchThatIsWrittenAfterACommitsRollCallPermitsItNothing(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		_, a, b := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		g, receipt := s.fetch(a, agentsPlan)
+		time.Sleep(2 * hop)
+		commit := s.begin(b, "agent put plan blind key=k")
+		time.Sleep(20 * hop)
+		g.Settle(receipt, true)
+		g.Announce(receipt)
+		if got := commit(); got != "unread_target plan" {
+			s.t.Errorf("the blind write got %s", got)
+		}
+	})
+}

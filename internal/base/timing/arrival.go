@@ -21,6 +21,8 @@ const (
 	// NewsWithin is how long after a session's last fetch or accepted commit its commits hold a roll call. By then a dropped
 	// answer is in the log, and a copy from before that time has been decided or told of.
 	NewsWithin = AnswerWithin
+	// UnwrittenFor is how long the answer to a fetch may still be unwritten, after the time that a node gives to its record.
+	UnwrittenFor = PromptAnswer + MaxDatingError
 	// PromptAnswer is how soon after its read was placed an answer must be complete to need no second record.
 	PromptAnswer = 50 * time.Millisecond
 )

@@ -15,7 +15,7 @@ import (
 // maxAnswers is about what a node writes in a second at the peak. A commit that asks later than that has only its session's renewal to go by.
 const maxAnswers = 1 << 15
 
-// An Answer is a fetch that some node has delivered.
+// An Answer is a fetch that some node has answered.
 type Answer struct {
 	Session readgate.ID
 	// First and Last are the positions of its records.
@@ -36,37 +36,44 @@ func (a *Answer) Fields(c *wire.Codec) {
 
 // answers is a ring of the node's latest.
 type answers struct {
-	mu    sync.Mutex
-	ring  []notedAnswer
-	count int
+	mu     sync.Mutex
+	ring   []notedAnswer
+	count  int
+	latest time.Duration
 }
 
 type notedAnswer struct {
 	Answer
-	noted time.Duration // which orders the ring, and is after Written
+	noted time.Duration // which orders the ring, and is not before Written
 }
 
-// NoteAnswer says that a fetch has been delivered.
-func (r *Roll) NoteAnswer(a Answer) {
+// NoteAnswer says that the last write of a fetch's answer begins.
+func (r *Roll) NoteAnswer(a Answer, now time.Time) {
+	a.Written = r.table.Since(now)
 	all := &r.answers
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if len(all.ring) < maxAnswers {
 		all.ring = append(all.ring, notedAnswer{})
 	}
-	all.ring[all.count%maxAnswers] = notedAnswer{a, r.table.Since(time.Now())}
+	all.latest = max(all.latest, a.Written)
+	all.ring[all.count%maxAnswers] = notedAnswer{a, all.latest}
 	all.count++
 }
 
 // writtenAfter returns some sessions' answers from after a time.
 func (all *answers) writtenAfter(since time.Duration, sessions map[readgate.ID]bool) (found []Answer) {
+	var wanted [256]bool // by a byte of the ID, which spares most answers the map
+	for session := range sessions {
+		wanted[session[len(session)/2]] = true
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for back := range all.ring {
 		a := &all.ring[(all.count-1-back)%maxAnswers]
 		if a.noted <= since {
 			break
-		} else if a.Written > since && sessions[a.Session] {
+		} else if wanted[a.Session[len(a.Session)/2]] && sessions[a.Session] {
 			found = append(found, a.Answer)
 		}
 	}

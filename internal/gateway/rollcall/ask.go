@@ -47,7 +47,7 @@ type Inquiry struct {
 type Findings struct {
 	Doubts    []arrival.Doubt
 	TakeBacks []TakeBack
-	// Answers has those that are sure to have been written after its first byte.
+	// Answers has those of its session from timing.UnwrittenFor before its first byte on.
 	Answers []Answer
 }
 
@@ -86,7 +86,7 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 		}
 	}
 	for _, a := range c.answers {
-		if a.Session == q.Session && a.Written > r.table.Since(q.FirstByte) {
+		if a.Session == q.Session {
 			found.Answers = append(found.Answers, a)
 		}
 	}
@@ -129,7 +129,7 @@ func (r *Roll) start(c *call, at time.Time) {
 		}
 	})
 	defer brief.Stop()
-	c.age = time.Since(c.oldest) + timing.PromptAnswer // a witness counts it from when the question comes
+	c.age = time.Since(c.oldest) + timing.UnwrittenFor + timing.PromptAnswer // a witness counts it from when the question comes
 	for i, p := range peers {
 		r.put(c, p, expected[i])
 	}
