@@ -33,6 +33,7 @@ type Listener interface {
 	// yet to be accepted. Each connection must be parked before the next is accepted.
 	Flush()
 	// CatchUp is Flush, but leaves what has come to the next beat if one is due, and so splits no batch.
+	// It waits only a moment for connections to be accepted.
 	CatchUp()
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -123,21 +124,21 @@ func (l *pacedListener) Behind(t time.Time) bool {
 func (l *pacedListener) Flush() { l.flushTo(l.come()) }
 
 func (l *pacedListener) flushTo(come uint64) {
-	l.awaitParked(come)
+	l.awaitParked(come, math.MaxInt64)
 	l.poller.hurry()
 }
 
 // CatchUp implements Listener.
 func (l *pacedListener) CatchUp() {
 	if come := l.come(); l.seenTo.Load() < come {
-		l.poller.refresh(0) // which wakes Accept
-		l.awaitParked(come)
+		l.poller.refresh(0)                        // which wakes Accept
+		l.awaitParked(come, timing.MaxDatingError) // a node that is out of descriptors accepts none
 	}
 	l.poller.awaitHandOver()
 }
 
-func (l *pacedListener) awaitParked(come uint64) {
-	for l.seenTo.Load() < come && !l.waits() {
+func (l *pacedListener) awaitParked(come uint64, within time.Duration) {
+	for began := time.Now(); l.seenTo.Load() < come && !l.waits() && time.Since(began) < within; {
 		time.Sleep(time.Millisecond)
 		if l.hungUp.Load() { // it is closed, and the kernel has dropped any that were left
 			come = min(come, l.taken.Load())
