@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
@@ -52,10 +53,28 @@ func (c *commit) ask(ctx context.Context) (err error) {
 	}
 	c.asked = time.Now()
 	q := rollcall.Inquiry{Session: c.session, FirstByte: c.firstByte(&c.span), Tags: c.tags(nil, true), Brief: !c.isSuspect()}
-	if c.found, err = c.roll.AskFor(ctx, q); err != nil {
+	for {
+		if c.found, err = c.roll.AskFor(ctx, q); err != nil {
+			return err
+		}
+		if !c.doubtsForgiven() || c.found.Silent || time.Since(c.asked) > timing.AskTimeout { // a node's slow moment should reject nobody
+			break
+		} else if !wait.For(ctx, timing.MaxDatingError) {
+			return ctx.Err()
+		}
+	}
+	if err := c.logNotices(ctx); err != nil || !c.doubtsForgiven() {
 		return err
 	}
-	return c.logNotices(ctx)
+	if err := c.closeSpan(ctx); err != nil {
+		return err
+	}
+	return c.look(ctx, max(c.span.To(), c.view.KeyAt))
+}
+
+// doubtsForgiven reports whether a node that has not answered may know that the commit was planned on its session's forgiven read.
+func (c *commit) doubtsForgiven() bool {
+	return c.found.Missing && c.view.Forgiven != nil && (c.hasCopies() || c.view.Cancellable) && (c.Echo == 0 || c.Echo != c.view.Offer)
 }
 
 // isSuspect reports whether there is a sign that the commit may have been planned on a stale read.

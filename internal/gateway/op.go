@@ -91,7 +91,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decision) {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Hash, j.outcome.Undelivered = event.Highway, c.lacksDelivery(j.outcome.Verdict)
-	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
+	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room), Remembered: c.Directory.Version() >= 8}
 	if c.Echo == c.view.Offer {
 		decision.Echoed = c.Echo
 	}

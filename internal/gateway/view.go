@@ -52,6 +52,9 @@ func (c *commit) adoptView(ctx context.Context) error {
 	if err := c.awaitHangUp(ctx); err != nil || c.order != nil {
 		return err
 	}
+	if c.doubtsForgiven() {
+		c.view.CountForgiven()
+	}
 	c.view.Echo(c.Echo)
 	c.setAsideRepeats()
 	c.setAsideRefusals()

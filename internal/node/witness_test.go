@@ -65,3 +65,32 @@ func TestFirstFetchThatIsWrittenAfterACommitsRollCallPermitsItNothing(t *testing
 		}
 	})
 }
+
+func TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent(t *testing.T) {
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				leader, lost, next := s.roles()
+				s.Run(readAndDecided)
+				lose(s, lost)
+				s.on(next, "other get plan => v3 2", "other put more x => accepted v4", "agent get plan => v3 2")
+				s.Run("sleep 10s")
+				s.on(next, "agent put plan old key=k => stale_read plan:v1>v3", "agent put plan old key=l => stale_read plan:v1>v3")
+				s.on(leader, "owner put plan 3 => accepted v5")
+				s.on(next, "agent get plan => v5 3", "agent put plan new key=m => accepted v6")
+			})
+		})
+	}
+}
+
+func TestCancellationThatDiesWithItsNodeLetsNoUnrejectedPlanPass(t *testing.T) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		leader, lost, next := s.roles()
+		s.Run(readAndDecided)
+		g, receipt := s.fetch(leader, gateway.ReadRequest{Session: "agent", Shard: "plan", Call: 1})
+		g.Announce(receipt)
+		g.Settle(receipt, true)
+		s.Kill(lost)
+		s.on(next, "agent put plan old => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new => accepted v4")
+	})
+}

@@ -45,6 +45,14 @@ func (v *View) Fields(c *wire.Codec) {
 	wire.Optional(c, &v.Outcome) // last, because it has added fields
 	v.Renewed.Added(c, 128)      // a number that those will not reach
 	v.Cancellable = c.Added(129, v.Cancellable)
+	if c.Added(130, v.Forgiven != nil) {
+		if c.Reading() {
+			v.Forgiven = new(session.Forgiven)
+		}
+		v.Forgiven.Fields(c)
+	} else {
+		v.Forgiven = nil
+	}
 }
 
 // A ViewRequest says whose view to take, and when.

@@ -180,6 +180,8 @@ type Decision struct {
 	Echoed OfferID
 	// Handoff is set in Compacted and Copied.
 	Handoff *Handoff
+	// Remembered has the session keep the position of a rejection. Version 7 never set it, and stored none.
+	Remembered bool
 }
 
 // Fields implements wire.Message.
@@ -224,6 +226,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 	if c.Added(12, d.Handoff != nil) {
 		wire.Optional(c, &d.Handoff)
 	}
+	d.Remembered = c.Added(13, d.Remembered)
 }
 
 // A Hash is a way to make a request's digest.

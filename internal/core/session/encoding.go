@@ -29,6 +29,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.replacedMarksFields(c)
 	s.refusalFields(c)
 	s.renewalFields(c)
+	s.forgivingFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

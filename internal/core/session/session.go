@@ -92,6 +92,7 @@ type State struct {
 	annex
 	subjects int // distinct among the records
 	pruning
+	forgiving
 	active   cluster.Stamp     // of the last event
 	reset    readgate.Position // of the last reset
 	accepted readgate.Position // of the last accepted commit

@@ -43,6 +43,8 @@ type View struct {
 	Renewed event.Renewal
 	// Cancellable is set if a notice could undo one of the reads. Fields leaves it out too.
 	Cancellable bool
+	// Forgiven is as in forgiven.go, whatever the view's position, or nil. Nor is that in Fields.
+	Forgiven *Forgiven
 }
 
 // HasNotice reports whether a call has been cancelled since a log time.
@@ -107,7 +109,7 @@ func (s *State) Between(from, to readgate.Position) (v View, ok bool) {
 func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Counted) bool {
 	*v = View{
 		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched, Renewed: s.renewal(),
-		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
+		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited, Forgiven: s.forgiven(),
 	}
 	if s.pruned {
 		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended

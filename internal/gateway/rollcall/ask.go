@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -26,12 +27,13 @@ type call struct {
 	prompt    context.Context
 	endPrompt context.CancelFunc
 
-	mu        sync.Mutex
-	awaited   [paces]int
-	answered  []uint64 // the witnesses that have
-	found     map[arrival.Tag][]arrival.Doubt
-	takeBacks []TakeBack
-	answers   []Answer
+	mu            sync.Mutex
+	awaited       [paces]int
+	nodes, silent int
+	answered      []uint64 // the witnesses that have
+	found         map[arrival.Tag][]arrival.Doubt
+	takeBacks     []TakeBack
+	answers       []Answer
 }
 
 // An Inquiry is one commit's part of a call.
@@ -49,6 +51,8 @@ type Findings struct {
 	TakeBacks []TakeBack
 	// Answers has those of its session from timing.UnwrittenFor before its first byte on.
 	Answers []Answer
+	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
+	Missing, Silent bool
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
@@ -73,6 +77,7 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 	doubts := r.table.Heard(time.Now(), q.Tags)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	found.Missing, found.Silent = len(c.answered) < c.nodes, c.silent > 0
 	for _, tag := range q.Tags {
 		doubts = append(doubts, c.found[tag]...)
 	}
@@ -121,6 +126,7 @@ func (r *Roll) start(c *call, at time.Time) {
 		expected[i] = p.pace()
 		c.awaited[expected[i]]++
 	}
+	c.nodes, c.silent = 1+len(peers), c.awaited[silent]
 	r.mu.Unlock()
 	began := time.Now()
 	brief := time.AfterFunc(timing.BriefRollCall, func() {
@@ -146,8 +152,8 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 	r.endpoint.Ask(timing.RollCallWait, p.address, rpc.RollCall, &c.question, func(reply rpc.Reply) {
 		var answer testimony
 		took := time.Since(asked)
-		switch {
-		case reply.Into(&answer) == nil:
+		switch err := reply.Into(&answer); {
+		case err == nil:
 			// The question came at some time in the round trip. For a copy the latest is taken, within a bound as in
 			// submit's dating, so that a commit which was sent to two nodes at once does not seem older than the fetch before it.
 			earliest := r.table.Since(asked)
@@ -157,14 +163,20 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			}
 			p.slow.Store(took > timing.BriefRollCall)
 			c.take(&answer, earliest, latest, expected)
-		case expected == absent:
+		case expected >= absent:
 		case took > timing.RollCallWait+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
 			go r.put(c, p, expected)
 		default:
+			broken := errors.Is(err, rpc.ErrUnreachable) && took < timing.RollCallWait // there is no connection
 			r.mu.Lock()
-			p.absent = true
+			p.absent, p.silent = true, p.silent || broken
 			r.startTelling(p)
 			r.mu.Unlock()
+			if broken {
+				c.mu.Lock()
+				c.silent++
+				c.mu.Unlock()
+			}
 			c.take(&testimony{}, 0, 0, expected)
 		}
 	})
@@ -177,7 +189,9 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	if c.awaited[prompt]+c.awaited[slow] == 0 {
 		return
 	}
-	c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
+	if answer.witness != 0 {
+		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
+	}
 	for _, d := range answer.doubts {
 		d.FirstByte += latest
 		c.found[d.Tag] = append(c.found[d.Tag], d)
@@ -185,6 +199,9 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	for _, a := range answer.answers {
 		a.Written += earliest
 		c.answers = append(c.answers, a)
+	}
+	if expected == silent {
+		c.silent--
 	}
 	if c.awaited[expected]--; c.awaited[prompt] == 0 {
 		if c.endPrompt(); c.awaited[slow] == 0 {

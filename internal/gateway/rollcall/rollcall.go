@@ -55,6 +55,7 @@ type peer struct {
 	gone bool // it is no longer in the map
 	// absent is set from when it fails to answer until it next does so in time. It is still asked, but not waited for.
 	absent  bool
+	silent  bool // it is absent, and has no connection or has let timing.AskTimeout pass
 	told    int  // it has the outbox up to this number
 	telling bool // a goroutine is in tell
 
@@ -68,13 +69,17 @@ const (
 	prompt pace = iota // all
 	slow               // all but brief ones
 	absent             // none
+	silent             // none, and they take the side that rejects
 	paces
 )
 
 func (p *peer) pace() pace {
-	if p.absent {
+	switch {
+	case p.silent:
+		return silent
+	case p.absent:
 		return absent
-	} else if p.slow.Load() {
+	case p.slow.Load():
 		return slow
 	}
 	return prompt

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -98,6 +99,7 @@ func (r *Roll) tell(p *peer) {
 		err := r.endpoint.Call(r.running, timing.AskTimeout, p.address, rpc.Doubts, news, &rpc.None{})
 		r.mu.Lock()
 		p.absent = err != nil || p.absent && time.Since(began) > timing.RollCallWait // or commits would wait for it in vain
+		p.silent = errors.Is(err, rpc.ErrUnreachable)
 		if err != nil {
 			gap = max(gap, timing.RetellEvery)
 		} else {

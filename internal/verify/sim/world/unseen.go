@@ -105,7 +105,8 @@ func (u *unseeing) dropFetch() {
 		u.put(u.target)
 	}
 	// Once both sides have ended their streams, no kernel sends a reset. A node that has been told to close waits with its end only if it needs proof.
-	if chance(0.4) && (!u.connections().saysClose || u.stale && !fetch.followed) {
+	shutsDown := chance(0.4) && (!u.connections().saysClose || u.stale && !fetch.followed)
+	if shutsDown {
 		conn.CloseWrite()
 		time.Sleep(spread(time.Microsecond, time.Millisecond))
 	}
@@ -115,7 +116,11 @@ func (u *unseeing) dropFetch() {
 	}
 	if !open {
 		sent[0].Unseen = u.faults == nil // a fault may lose the news
-		time.Sleep(200 * time.Millisecond)
+		// A roll call finds a reset as soon as it has reached the host, unless the connection is serving another request.
+		atOnce := !lost && !shutsDown && !fetch.followed
+		for i := 0; i < 200 && (!atOnce || conn.Trace().HungUp.IsZero()); i++ {
+			time.Sleep(time.Millisecond)
+		}
 		u.put(u.target)
 	}
 }

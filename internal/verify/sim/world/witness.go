@@ -160,6 +160,9 @@ func (w *world) witnessArrival(x *exchange, trace kernel.Trace) {
 // of Raft. That is timing.PromptAnswer before its last write, or longer where the round before was as slow, or half as slow near the deadline.
 func (w *world) recordedAfter(x *exchange) time.Time {
 	took := x.written.Sub(x.begun)
+	if w.faults == nil && x.Kind == history.Get && took <= timing.PromptAnswer { // it has one record, and a roll call tells when it was written
+		return x.written.Add(-w.blindFor(x))
+	}
 	round := took / 2
 	if took > time.Second {
 		round = took * 2 / 3
