@@ -17,7 +17,7 @@ const (
 	// RollCallWait is how long a commit waits to hear what another node has seen. That node is then not waited for until it has answered.
 	RollCallWait = 150 * time.Millisecond
 	// BriefRollCall takes its place for a commit that shows no sign of a stale plan, so that the loss of a node holds up few.
-	BriefRollCall = MaxBlindSpell
+	BriefRollCall = 50 * time.Millisecond
 	// NewsWithin is how long after a session's last fetch or accepted commit its commits hold a roll call. By then a dropped
 	// answer is in the log, and a copy from before that time has been decided or told of.
 	NewsWithin = AnswerWithin
