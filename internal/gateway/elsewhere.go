@@ -82,8 +82,12 @@ func (c *commit) isSuspect() bool { return c.view.Renewed.Position != 0 || c.has
 
 // mayOvertake reports whether some node may know of something that bears on the commit, and that has yet to reach the log or this node.
 func (c *commit) mayOvertake() bool {
+	changed := c.view.Changed
+	if len(c.view.Reads)+len(c.searches) == 0 && c.scope() != readgate.ScopeCommit { // it has written only blindly since its last reset
+		changed = c.view.Reset
+	}
 	return c.Directory.Version() >= rollcall.Version &&
-		(c.view.Cancellable || c.view.Changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)))
+		(c.view.Cancellable || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)))
 }
 
 // tags appends those that a doubt about the commit may have.
