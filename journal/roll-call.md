@@ -1,6 +1,7 @@
 # What one node doubts, all nodes act on
 
-Chosen: **a node tells every other node of each doubt, and a commit that rests on a replaced stale read also asks them all.**
+Chosen: **a node tells every other node of each doubt, and a commit that could overtake such news also asks them all.**
+At first only a commit after a replaced stale read asked. The sections up to "Widened" describe that first form.
 A doubt is the first copy of a commit that has no outcome, or a cancellation that is not in the log. The code is `internal/gateway/rollcall` and `internal/gateway/elsewhere.go`.
 
 ## The problem
@@ -58,15 +59,43 @@ The independent check's totals hardly move, since nearly all that it provokes is
 | was still cut off from all others, or paused, when the commit came | 7 | 10 |
 | had just come back, or could be reached through a third node | 4 | 0 |
 
+## Widened
+A commit that rested on a first fetch asked nobody, and overtook resets and notices that lay in another node's sockets.
+
+- **More commits ask:** any within 4 s of its session's last fetch or accept, and any whose session has a read that MCP can cancel. Later than that a small answer's reset is in the log, and an earlier copy has been decided or told of.
+- **Every node testifies, the commit's own too.** It waits for its written answers to be back with the poller, polls, and waits until all that has been read. It used to pass over the last 20 ms. The input goes with the next beat, so no batch is split.
+- **It hands over what it has not logged:** the notices that it is serving, and the bodies of its take-backs. The commit's node logs them. Waiting for the witness to do that would lock an agent out while the witness is cut off from the leader.
+- **It says when it wrote the session's answers,** from a ring of its last 32,768. An answer can be written after the call, so a commit asks again, for up to 70 ms, until each recent fetch that it rests on has been named.
+- **A missing node makes a forgiven read count.** That is a stale read which a fetch replaced with no rejection since the last accept. The session stores one, and the position of its last rejection. A commit with a key or a cancellable read is rejected for it, and passes after any new fetch.
+  A node that has a connection gets 500 ms first, so that a slow moment rejects nobody. This is the option that lost above, and its price stands: an agent that refreshes a stale read loses its first attempt for as long as a node of the map is away.
+
+Three nodes on loopback, at a load of about 150 on 32 cores, one run of each build, side by side. The commit goes to another node with no pause. The wait for a node was then 100 ms.
+
+| blind writes accepted after a first fetch | before | after |
+|---|---|---|
+| whose socket was closed unread | 48 of 100 | 0 of 100 |
+| whose socket was shut down and closed | 32 of 100 | 0 of 100 |
+| whose cancellation had just been sent | 29 of 100 | 0 of 100 |
+| *An honest agent's rejections* | 0 of 100 | 0 of 100 |
+| *The median time of its commits* | 2.2 ms | 2.8 ms |
+
+The independent check of records counted 53 stale accepts after a failed copy or notice before, and 12 after, in one run of each under 11 faults. The cost in CPU at the peak, and in large clusters, has not been measured.
+
+These commits first waited 150 ms for a lost node, and then 100 ms. Both failed `TestLosingAFollowerPausesNobody`, which allows 150 ms in all. They now wait 50 ms, and not at all for a node whose last answer took longer.
+Sessions with no reads asked too at first, and blind writers of one shard were slower to work off their backlog after an outage.
+Widening the span, in place of storing the forgiven read, was not built: replaced reads are kept for a second, so an agent that thinks would get an `unread_target` that names the wrong shards.
+
 ## What remains
 In each pair, every node that can be reached sees the same bytes at the same times. The first history must be accepted, or no agent would get through while a node is away.
 
 | must be accepted | looks the same |
 |---|---|
-| A node is dead, paused or cut off. An agent is rejected, fetches, plans again and commits. | Before the fetch it sent that commit to the node that is away, or after the fetch it cancelled the call there. |
+| A node is dead, paused or cut off. An agent is rejected, fetches, plans again and commits. | Before the fetch it also sent the old plan to the node that is away, and now retries it. Or it cancelled the fetch there. |
 | An agent has a request under way whose key has not come. It fetches, plans again and commits. | That request is the first copy of the commit. |
 
-A node that takes over 150 ms to answer counts as away. So does one that is back and has yet to answer the empty call, which can take 600 ms after its connection is made again.
+One more pair is alike, but could be rejected: with a node away, an agent writes a shard twice under rule 5, or its second write is a retry from before the first. Rejecting it would suspend rule 5 for as long as a node is away. That has not been attempted.
+
+A node that takes over 150 ms to answer counts as away, or over 50 ms for a commit with no renewal and no doubt. So does one that is back and has yet to answer the empty call, which can take 600 ms after its connection is made again.
 A node that is slow, but answers within 150 ms, [limits each hot shard](bugs/slow-node-throttles-hot-shard.md) to about one commit for each of its round trips.
 A refused notice [can stop a second call](bugs/spent-notice-comes-back.md) with the same ID.
 The bugs' files list smaller cases that are not alike, and that are still open.

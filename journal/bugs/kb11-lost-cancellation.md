@@ -13,22 +13,25 @@ Status: narrowed, still open.
 A notice that got 503 before its sender was known was [lost without any death](token-loses-cancellation.md).
 
 **Second fix.** A node [tells the others](../roll-call.md) of a notice that it has refused or is slow to log, and a commit after a replaced stale read asks them. The commit's own node then logs the notice first.
-So a notice outlives its node, and the bound of 1,024 kept posts. A full node also finds a notice in the first or last 2 KiB of a long post.
+So a notice outlives its node, and the bound of 1,024 kept posts.
+
+**Third fix.** Every commit whose session has a read that can be cancelled [asks all nodes](../roll-call.md#widened), and gets the notices that lay in their sockets or are being served. Writes right behind a notice fell from 29 of 100 to none.
+While a node is away, a stale read that was replaced before any rejection counts once more, so the script shows 0 of 1. A full node finds a notice anywhere in a long post.
 
 **What stays open.** A notice that gets 503, or no answer, is lost if its node reaches no other before the commit comes. To the other nodes these two histories are the same:
-1. The agent read the answer, sent no notice, and commits. This must be accepted.
-2. The agent cancelled the call at a node that was cut off and then died, and commits.
+1. The agent was rejected, read again, sent no notice, and commits. This must be accepted.
+2. The agent was rejected, and cancelled the new read at a node that was cut off and then died, and commits.
 
+A first fetch that is cancelled there likewise permits a blind write.
 Rejecting both while a node is silent would lock MCP agents out for as long as it is down. Keeping the notice on that node's disk helps only if the node is back before the commit, which comes within seconds, and would put a sync on the path of a request. It was not built.
 
 These are not alike, and are open:
 - A commit with another token overtakes a notice whose sender no node has identified yet. An unchecked token must not cancel a session's reads.
 - A commit at another node overtakes a notice that a node [without the cluster's naming](notice-cancels-other-sessions.md) has yet to identify, if the session's name depends on that naming.
-- A commit that rests only on first fetches asks nobody. It can overtake the news if it is sent before the notice has an answer, or just as a cut heals.
-- The notice is in the middle of a post of over 4 KiB that meets a full node.
+- A commit that rests only on first fetches overtakes a notice whose node takes over 50 ms to answer.
 - Its node has died or already kept 1,024, and the session's next commit comes over ten minutes or 32,768 doubts later.
 
 **Cost.** A refusal of a small MCP post waits for its body.
 
-**Tests.** `TestABusyNodeTakesACancellation` is in `internal/server/httpapi`. So are `TestWhichNoticesOutlastAnOutage` and `TestWhichNoticesAFullNodeTakes`. `TestACancellationThatGot503` and `TestCommitLogsTheNoticeThatAnotherNodeCannot` are in `internal/node`.
+**Tests.** `TestABusyNodeTakesACancellation` is in `internal/server/httpapi`. So are `TestNoCommitOvertakesANoticeThatIsBeingServed`, `TestWhichNoticesOutlastAnOutage` and `TestWhichNoticesAFullNodeTakes`. `TestACancellationThatGot503` and `TestCommitLogsTheNoticeThatAnotherNodeCannot` are in `internal/node`.
 `TestACancellationAtANodeThatStaysCutOff` is expected to fail, and so is `TestWhichCommitsOvertakeAKeptNotice` with another token.

@@ -15,10 +15,13 @@ Status: narrowed, still open.
 **Second fix.** Nodes [tell each other of first copies, and a commit asks for them](../roll-call.md), so a retry at any node is dated by its first copy. Stale retries at another node fell from 29 of 30 to none.
 A node also identifies a copy that got 503 for want of the tokens, as soon as it can, so the retry may have another token.
 
-**What is left.** A retry is a new arrival if its first copy went to a node that has been dead, paused or cut off ever since. The others then see the same bytes as for a first copy that was planned after the fetch, which must be accepted. Rejecting that one too would not help, as the agent's next fetch and commit look the same again.
+**Third fix.** A commit [also asks](../roll-call.md#widened) within 4 s of any fetch or sibling, so a retry no longer overtakes the news of a copy that was blind, or older than that sibling.
+And while a node is away, a stale read that was replaced before any rejection counts once more. That rejects a retry whose first copy went to that node, and costs an honest agent one attempt.
 
-The rest is not alike, and is open. A commit that rests on no renewal asks nobody, so it can overtake the news: for a moment after a refusal, for 500 ms while the copy is being uploaded, and for as long as the other node's gateway works on it.
-That needs a sibling that was accepted in between, or a first copy that was blind. Closing it would have every commit ask.
+**What is left.** An agent is rejected, sends the old plan under a new key to a node that is dead, paused or cut off, fetches, and retries. The others see the same bytes as from an agent that is rejected, fetches and plans again, which must be accepted.
+A retry whose first copy went to such a node can also overwrite a sibling, or pass on a first fetch.
+
+These are not alike, and are open. The same two can happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
 
 At the same node a retry is dated by its first copy [once that copy's key has come](late-retry-overtakes-first-copy.md), also in [a post that was refused](second-unread-post-forgotten.md). An MCP post has its key in its body, so a retry [waits 2 s](two-long-posts-share-a-date.md) for one whose upload is under way, and is new after that. So is the retry of a copy that is [pipelined](pipelined-first-copy-overtaken.md) behind a slow request, if the node has not read that far.
 A first copy that the node is [held up in reading](retry-overtakes-held-up-copy.md) is waited for, with two exceptions.
@@ -28,5 +31,5 @@ The same holds for a retry at another node, if the copy's node [lacked the namin
 
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
-**Test.** `rollcall_test.go`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
+**Test.** `rollcall_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
 So do `TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead` and `TestRetryIsDatedByAPostThatNeverShowedItsKey` in `internal/server/httpapi`. There `TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified` and `TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify` show the second fix.

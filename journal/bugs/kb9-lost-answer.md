@@ -14,6 +14,8 @@ Status: narrowed, still open.
 
 **Second fix.** A fetch that would replace another version now helps only with [proof](../delivery.md), and no fetch is spared. Stale commits after an unread or twice dropped answer fell from 60 of 60 to none.
 
+**Third fix.** A commit that closely follows a fetch [asks every node](../roll-call.md#widened). Each first looks at its sockets, and the commit logs the take-backs that they have. Blind writes at another node, right behind a close, fell from 80 of 200 to none.
+
 **What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
 - A library read the answer and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
   The independent test of the connectors, by a model, had 4 of 4 stale writes accepted that way, after a pause of 0.8 s. Its requests are those of a client with no timeout, so no fix is possible in the node.
@@ -22,9 +24,14 @@ Status: narrowed, still open.
 These permit a write after a fetch that needs no proof, and end no stale read:
 - The answer lies unread in an open socket, or is dropped after more than 1 s, or 25 s for a download.
 - The client asked for `Connection: close` under TLS.
-- A commit at another node overtakes the take-back. This one is not alike, since the fetch's node has the reset. A [roll call](../roll-call.md) could ask that node, but a client that keeps its connection sends no news, so every commit that closely follows a first fetch would have to ask. That was not built. The same client would still pass if it closed a moment later.
-  So can a conditional GET, whose 304 then counts as a fetch. One that followed the drop at once did so in 1 of 600 tries.
+
+Those are alike too: a client that has read its answer and keeps the connection sends nothing more than one that has not read it. Only `Connection: close` on every fetch would tell them apart.
+That was not built. The client closes first, so it would hold a port for a minute for each fetch, and a client that always resets could never write.
+
+These are not alike, and are open. The write is blind, and not stale:
+- A commit overtakes the take-back if the fetch's node takes over 50 ms to answer, if the connection is still serving a pipelined request, or if a download is dropped over 4 s after its end.
+- So can a conditional GET, whose 304 then counts as a fetch. One that followed the drop at once did so in 1 of 600 tries.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 
-**Tests.** `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
+**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
