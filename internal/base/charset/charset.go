@@ -179,7 +179,7 @@ func Refit(contentType string, content []byte) string {
 	case name == "utf-8":
 		fits = vectored.Valid(content)
 	case name == "" && !strings.HasPrefix(contentType, "text/"):
-		needsNone := isJSON(contentType) || contentType == "application/octet-stream" || isASCII(content) || !looksUTF8(content)
+		needsNone := isJSON(contentType) || contentType == "application/octet-stream" || isASCII(content) || isBinary(contentType) || !looksUTF8(content)
 		fits = needsNone && !isUnlabelledWideText(contentType, content)
 	case marked != "", name == "utf-16", name == "utf-32": // these names say that a mark gives the byte order
 		fits = name == marked
@@ -240,6 +240,20 @@ func unlabelled(contentType string) string {
 // isJSON reports whether a type is JSON's, which is UTF-8 by definition.
 func isJSON(contentType string) bool {
 	return contentType == "application/json" || strings.HasSuffix(contentType, "+json")
+}
+
+// isBinary reports whether a type is of a format that has no charset, though a file of it may happen to be valid UTF-8.
+// Under a type that is not known, such content is taken for text.
+func isBinary(contentType string) bool {
+	mediaType, _, _ := strings.Cut(contentType, ";")
+	family, format, _ := strings.Cut(strings.ToLower(strings.TrimSpace(mediaType)), "/")
+	switch format[strings.LastIndexAny(format, "+.-")+1:] { // as in svg+xml, vnd.google.protobuf and x-tar
+	case "xml", "json", "mpegurl":
+		return false
+	case "pdf", "protobuf", "proto", "msgpack", "cbor", "bson", "avro", "parquet", "bittorrent", "wasm", "zip", "gzip", "zstd", "tar":
+		return family != "text"
+	}
+	return family == "image" || family == "audio" || family == "video" || family == "font"
 }
 
 func isASCII(content []byte) bool {

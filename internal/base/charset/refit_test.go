@@ -20,6 +20,11 @@ func TestRefitChangesACharsetOnlyWhereTheBytesShowAnother(t *testing.T) {
 		{"application/json", "\xff\xfe1\x00", "application/json; charset=utf-16"},
 		{"application/json; charset=utf-16", "1", "application/json; charset=utf-8"},
 		{"application/x-yaml", "café", "application/x-yaml; charset=utf-8"},
+		{"application/pdf", "%PDF-1.1\n%¥±ë\n", "application/pdf"},
+		{"Application/PDF; version=1.1", "%¥±ë", "Application/PDF; version=1.1"},
+		{"image/x-portable-graymap", "P5 2 1 255 é", "image/x-portable-graymap"},
+		{"application/x-protobuf", "\n\x05café", "application/x-protobuf"},
+		{"image/svg+xml", "<svg>é</svg>", "image/svg+xml; charset=utf-8"},
 		{"application/x-yaml", "tea", "application/x-yaml"},
 		{"application/x-data", "é\x00", "application/x-data"},
 		{"application/json", `"café"`, "application/json"},
@@ -30,5 +35,11 @@ func TestRefitChangesACharsetOnlyWhereTheBytesShowAnother(t *testing.T) {
 		if got := charset.Refit(c.kept, []byte(c.content)); got != c.want {
 			t.Errorf("%s for %q became %s", c.kept, c.content, got)
 		}
+	}
+}
+
+func TestTextThatIsAddedGivesABinaryTypeNoCharset(t *testing.T) {
+	if got := new(charset.Survey).Label("application/pdf", []byte("%PDF-1.1\n%¥±ë\n")); got != "application/pdf" {
+		t.Error("the type became", got)
 	}
 }

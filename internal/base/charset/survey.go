@@ -49,7 +49,7 @@ func (s *Survey) Garbles(contentType string, content []byte, added ...[]byte) bo
 // Label returns the type under which clients read UTF-8 content as it was meant. Many take
 // text without a charset for Latin-1. A type that cannot mislead them is returned as it is.
 func (s *Survey) Label(contentType string, content []byte) string {
-	if !Foreign(contentType) && (of(contentType) != "" || isJSON(contentType) || s.isASCII(content) || !s.isUTF8(content)) {
+	if !Foreign(contentType) && (of(contentType) != "" || isJSON(contentType) || s.isASCII(content) || isBinary(contentType) || !s.isUTF8(content)) {
 		return contentType
 	}
 	return unlabelled(contentType) + utf8Parameter
