@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,9 +23,10 @@ import (
 const (
 	// maxMigrating bounds the memory, of which each partition takes about 60 MB.
 	maxMigrating = 8
-	// manyTombstones are worth a flush, so that they need not be moved again.
+	// manyTombstones in a partition are worth a line in the log.
 	manyTombstones = 1 << 20
-	// someTombstones in a partition are worth a compaction. Pebble would leave their tables until as much had been written again.
+	// someTombstones in a partition are worth a flush, so that they need not be moved again, and a compaction.
+	// Pebble would leave their tables until as much had been written again.
 	someTombstones = 16 << 10
 )
 
@@ -41,11 +43,12 @@ func (m *migration) Fields(c *wire.Codec) {
 
 // migrateTombstones moves the tombstones of the replicas that have no set on disk. Nothing else is running.
 func (s *Store) migrateTombstones() error {
+	makeRoom := sync.OnceValue(s.deleteAbandoned)
 	var group errgroup.Group
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxMigrating, 1+int(s.MemoryBytes>>27)))
 	for _, r := range s.replicas() {
 		if !r.hadTombstones {
-			group.Go(r.migrateTombstones)
+			group.Go(func() error { return r.migrateTombstones(makeRoom) })
 		}
 	}
 	if err := group.Wait(); err != nil || !slices.ContainsFunc(s.replicas(), func(r *replica) bool { return r.migration.uncompacted }) {
@@ -69,10 +72,22 @@ func (s *Store) migrateTombstones() error {
 
 var errNotSaved = errors.New("the moved tombstones could not be saved")
 
-func (r *replica) migrateTombstones() error {
+// deleteAbandoned deletes the files that no record names, as a move that was killed leaves them.
+func (s *Store) deleteAbandoned() error {
+	if !s.flush() {
+		return errNotSaved
+	}
+	return s.tombstones.DeleteUnheld()
+}
+
+// migrateTombstones calls makeRoom before it moves the first.
+func (r *replica) migrateTombstones(makeRoom func() error) error {
 	moved := 0
 	err := r.tombstones.Import(context.Background(), func(add func(readgate.ID, tombstone.Kind) error) error {
 		return r.eachOldTombstone(func(id readgate.ID, kind tombstone.Kind) error {
+			if err := makeRoom(); err != nil {
+				return err
+			}
 			if moved++; moved == manyTombstones {
 				r.store.Env.Logger.Info("moving a partition's tombstones out of the database, which is done once", "partition", r.number)
 			}
@@ -92,7 +107,7 @@ func (r *replica) migrateTombstones() error {
 	if _, err := r.checkpoint(); err != nil {
 		return err
 	}
-	if moved >= manyTombstones && !r.store.flush() {
+	if moved >= someTombstones && !r.store.flush() {
 		return errNotSaved
 	}
 	return nil

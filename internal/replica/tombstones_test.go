@@ -167,11 +167,13 @@ func TestLostTombstonesAreNotAbsentAndComeFromAPeerThatHasYetToMakeThem(t *testi
 
 // asFormat6 gives the store's partition the records of an earlier format in place of its set.
 func (s *loneStore) asFormat6(records map[string][]byte) {
-	r := s.replica()
+	replicas := s.replicas()
 	s.must(s.Close())
 	db, err := openDatabase(s.Env, s.DatabaseBytes)
 	s.must(err)
-	s.must(db.DeleteRange(r.key(tombstoneRecords), r.key(tombstoneRecords+1), pebble.NoSync))
+	for _, r := range replicas {
+		s.must(db.DeleteRange(r.key(tombstoneRecords), r.key(tombstoneRecords+1), pebble.NoSync))
+	}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		s.must(db.Set([]byte(key), records[key], pebble.NoSync))
 	}

@@ -108,6 +108,9 @@ func (s *Store) Drop(partition int) {
 	delete(s.parked, partition)
 }
 
+// DeleteUnheld frees the disk at once, for a caller that cannot wait for Run.
+func (s *Store) DeleteUnheld() error { return s.deleteUnheld() }
+
 // deleteUnheld deletes the files that nothing holds.
 func (s *Store) deleteUnheld() error {
 	s.naming.Lock()
