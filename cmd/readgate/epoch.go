@@ -119,8 +119,7 @@ func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 				return err
 			}
 			if keeps {
-				cmd.PrintErrln("Epoch 0 was retired before. The tombstones that it has gained since then stay: to drop them, run this again after readgate cluster upgrade finalize.")
-				return nil
+				return errors.New("epoch 0 is retired already, and that is now complete, but the tombstones that it has gained since then stay: to drop them, run this again after readgate cluster upgrade finalize")
 			}
 			cmd.PrintErrln("Retired. Every node refuses its tokens, and its tombstones will go within a minute.")
 			return nil

@@ -9,8 +9,8 @@ Status: fixed.
 **Cause.** The operators' keys go on making tombstones in epoch 0, but a replica ignored the retirement of an epoch that it knew as retired.
 
 **Fix.** From version 8 on, each retirement of epoch 0 drops what it has then. The event says so in an added field, so that replicas of both builds apply an event of version 7 alike.
-Before `finalize` a repeat only completes the first retirement, and the command says that the later tombstones stay.
+Before `finalize` a repeat only completes the first retirement, and the command says that the later tombstones stay. At first it still exited with 0, which a script took for a success. It now exits with 1.
 
 **Cost.** As with the first retirement, an operator's key from before it is new again once its outcome has expired. A restore by a continuous backup keeps those keys, which errs toward refusing.
 
-**Test.** `TestEpochZeroCanBeRetiredAgain` in `internal/node`.
+**Test.** `TestEpochZeroCanBeRetiredAgain` in `internal/node`, and `TestARetirementThatCanDropNothingNewFails` in `cmd/readgate`.
