@@ -32,6 +32,7 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/monitor"
 	"readgate/internal/server/operator"
 )
 
@@ -190,7 +191,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	go o.obeyInit(ctx, n, logger)
 	go o.noteJoining(ctx, n, logger)
-	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), n.Check, n.Spared, logger
+	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), monitor.Check(n), n.Spared, logger
 	config.Naming, config.WithinRate = n.Naming, n.Gateway().WithinRate
 	go n.ShareRates(ctx)
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving, Apart: n.Apart}

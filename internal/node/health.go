@@ -55,6 +55,7 @@ type Effect int
 const (
 	Notable   Effect = iota // an operator should know
 	Unready                 // no other node may be taken down
+	Withdrawn               // its pod leaves the Service, which holds up a rollout; see monitor.Check
 	Unserving               // agents are better off on another node
 )
 
@@ -112,13 +113,13 @@ func (n *Node) Check(effect Effect) Reasons {
 		return known.With(effect)
 	}
 	timeout := readyTimeout
-	if effect == Unserving { // a slow cluster still serves
+	if effect > Unready { // a slow cluster still serves
 		timeout = timing.StalledAfter
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	at, err := n.sequencer.Barrier(ctx)
-	for effect < Unserving && (len(n.store.Lacking(at)) > 0 || !n.holder.Usage().Whole) && ctx.Err() == nil {
+	for effect <= Unready && (len(n.store.Lacking(at)) > 0 || !n.holder.Usage().Whole) && ctx.Err() == nil {
 		wait.For(ctx, 5*time.Millisecond)
 	}
 	return n.reasons(at, err == nil).With(effect)

@@ -70,5 +70,5 @@ Where the code falls short, the promise stays, and the shortfall is in [the know
 | XO12 | No running node needs `cluster.secret`; every pod has it. No token is stored; each node has `admin.token`. | **Pods do keep the secret.** The second sentence was about issued tokens. | Both pages are corrected. The first is open as [pods-hold-the-secret](pods-hold-the-secret.md). |
 | XO13 | A cluster does not slow as it ages, and a rebuild ends under load; age costs CPU, moves may wait, and no soak with a wipe has passed. | The measurements stand, so **age still costs some CPU**. **A move to a slow node can wait** while the log is over its budget. This row rests on the pages' figures, and not on the code. | Both are known issues, as the soak was. |
 
-**Reproduced since.** XO4 is open as [ready-with-no-node-to-spare](ready-with-no-node-to-spare.md), XO2 as [rollout-passes-unwell-pod](rollout-passes-unwell-pod.md), and X11 and XA22 as [observed-hot-shard-gets-503](observed-hot-shard-gets-503.md).
+**Reproduced since.** XO4 is open as [ready-with-no-node-to-spare](ready-with-no-node-to-spare.md), XO2 became [rollout-passes-unwell-pod](rollout-passes-unwell-pod.md), and X11 and XA22 became [observed-hot-shard-gets-503](observed-hot-shard-gets-503.md).
 All three windows of XA13 are in [kb8-first-byte-window](kb8-first-byte-window.md). Each has a test.

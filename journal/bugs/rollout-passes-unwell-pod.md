@@ -1,6 +1,6 @@
 # rollout-passes-unwell-pod
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that compared the promises with the code; see XO2 in [contradictions](contradictions.md).
 
@@ -8,10 +8,11 @@ Status: open.
 
 **Cause.** One probe both paces disruptions and fills the Service. `exchange.serving` passes these nodes on purpose, since full disks would otherwise take all pods out of the Service at once.
 
-**What is left to try.** Give pods one signal for their Service and another for disruptions. No fix has been attempted.
+**Fix.** One pod that is not ready uses up the disruption budget, and the Service can spare one. So a node that is unwell asks the others for their reasons, by the dashboard's question, and just one fails `/servez`: the first that is behind, or else the first that is unwell.
+None does so if a pod is out already. A second signal would need a controller, or a pod that may write to the API server.
 
-**What a user can do.** Read `cluster status` before an upgrade or a drain.
+**Cost.** The Service sends no new connections to that pod. An unwell node asks every other at each probe.
+The last pod never withdraws. Nor does any while all are behind at once, since the others may still be starting, and the Service would be empty.
 
-**Test.** `TestAPodWhoseDiskIsNearlyFullHoldsUpARollout` and `TestAPodThatHasFallenBehindHoldsUpARollout` in `internal/server/httpapi` are marked as expected to fail. Each showed the bug in 30 runs of 30.
-The first has a real node, and the second gives the server the reason `catching_up`. They show only the probe's answer, and no rollout was run.
-`TestAPodIsReadyOnceItHasCaughtUpAndWhileItServes` requires those same answers for the Service's sake, so a fix must point the marked tests at its signal for disruptions.
+**Test.** `TestAPodWhoseDiskIsNearlyFullHoldsUpARollout` in `internal/server/httpapi`, and `TestAPodThatHasFallenBehindHoldsUpARollout` in `internal/node`. They show only the node's answer, and no rollout was run.
+Both had one node before, whose withdrawal would have emptied its Service with no next pod to protect. They now have three.

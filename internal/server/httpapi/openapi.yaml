@@ -790,7 +790,7 @@ paths:
     get:
       operationId: checkServing
       tags: *operators
-      summary: Check that a pod is ready. The node has caught up since it started, and can serve now.
+      summary: Check that a pod is ready. The node has caught up since it started, can serve now, and is not holding up a rollout.
       security: []
       responses: *healthy
 components:

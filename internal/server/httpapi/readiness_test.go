@@ -1,7 +1,9 @@
 package httpapi_test
 
 import (
-	"sync/atomic"
+	"fmt"
+	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,12 +14,14 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/monitor"
 	"readgate/internal/verify/knownbug"
 )
 
 // probesOf returns a function that gets one of a node's health checks.
 func probesOf(t *testing.T, n *node.Node) func(path string) answer {
-	dial := listenOnPipes(t, httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: n.Check}))
+	monitor.New(n, slog.New(slog.DiscardHandler))
+	dial := listenOnPipes(t, httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: monitor.Check(n)}))
 	return func(path string) answer { return answerOn(t, dial(head("GET "+path, "Connection: close"))) }
 }
 
@@ -44,24 +48,46 @@ func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestAPodWhoseDiskIsNearlyFullHoldsUpARollout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := nodetest.Start(t, nodetest.Options{Configure: func(cfg *node.Config) { cfg.FS = nearlyFull{cfg.FS} }}).Nodes[0]
-		time.Sleep(10 * time.Second)
-		equal(t, "whether the disk is nearly full", n.Reasons().Has(node.DiskFull), true)
-		probe := probesOf(t, n)
-		probe("/readyz").want(503, readgate.Unavailable)
-		status := probe("/servez").status
-		knownbug.Open(t, "rollout-passes-unwell-pod", status == 503, "the pod's probe got %d", status)
-	})
-}
-
-func TestAPodThatHasFallenBehindHoldsUpARollout(t *testing.T) {
-	var check atomic.Value
-	check.Store(unwellFor())
-	s := serve(t, httpapi.Config{Gateway: newStub(), Check: func(e node.Effect) node.Reasons { return check.Load().(func(node.Effect) node.Reasons)(e) }})
-	s.do("GET", "/servez", "").ok()
-	check.Store(unwellFor(node.CatchingUp))
-	s.do("GET", "/readyz", "").want(503, readgate.Unavailable)
-	status := s.do("GET", "/servez", "").status
-	knownbug.Open(t, "rollout-passes-unwell-pod", status == 503, "the pod's probe got %d", status)
+	for name, tc := range map[string]struct {
+		nodes      int
+		full, down []int
+		want       string
+	}{
+		"one of three":       {3, []int{1}, nil, "[200 503 200]"},
+		"all three":          {3, []int{0, 1, 2}, nil, "[503 200 200]"},
+		"another pod is out": {3, []int{1}, []int{2}, "[200 200]"},
+		"the only pod":       {1, []int{0}, nil, "[200]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var full []int
+				c := nodetest.Start(t, nodetest.Options{Nodes: tc.nodes, Configure: func(cfg *node.Config) {
+					if slices.Contains(full, int(cfg.ID)) {
+						cfg.FS = nearlyFull{cfg.FS}
+					}
+				}})
+				full = tc.full
+				for _, i := range full {
+					c.Stop(i)
+					c.Restart(i)
+					c.AwaitReady()
+				}
+				for _, i := range tc.down {
+					c.Stop(i)
+				}
+				time.Sleep(10 * time.Second)
+				var probes []func(string) answer
+				for _, n := range c.Nodes[:tc.nodes-len(tc.down)] {
+					probes = append(probes, probesOf(t, n))
+				}
+				probes[full[0]]("/readyz").want(503, readgate.Unavailable)
+				var statuses []int
+				for _, probe := range probes {
+					statuses = append(statuses, probe("/servez").status)
+					probe("/routez").ok()
+				}
+				equal(t, "the pods' probes", fmt.Sprint(statuses), tc.want)
+			})
+		})
+	}
 }

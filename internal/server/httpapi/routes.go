@@ -89,13 +89,13 @@ func (x *exchange) alive() *api.Problem {
 func (x *exchange) ready() *api.Problem { return x.freeOf(node.Unready) }
 
 // serving answers a pod's readiness probe, which both paces a rollout and fills the Service. So it waits for the node
-// to catch up once. After that it asks only whether the node serves, or full disks would take all pods out at once.
+// to catch up once. After that only one of the unwell nodes that serve fails it, or full disks would take all pods out at once.
 func (x *exchange) serving() *api.Problem {
 	if !x.server.caughtUp.Load() && !x.server.cfg.Check(node.Unready).LeftToOperator() {
 		return x.ready()
 	}
 	x.server.caughtUp.Store(true)
-	return x.freeOf(node.Unserving)
+	return x.freeOf(node.Withdrawn)
 }
 
 // freeOf answers 200 unless the node is stopping, or has a reason with an effect.
