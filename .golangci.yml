@@ -180,12 +180,17 @@ linters:
       forbid:
         - pattern: ^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|context\.With(Timeout|Deadline).*|fmt\.(Print|Scan).*)$
           msg: the core has no clock, and no input or output
+        - pattern: ^(renameio\..*|(os|os\.Root|syscall|unix|vfs\.FS|vfs\.Default)\.Rename.*)$
+          msg: a loss of power undoes a bare rename; use package durable
   exclusions:
     presets:
       - std-error-handling # Close, Flush and printing may go unchecked
     rules:
       - linters: [forbidigo]
+        text: the core has no clock
         path-except: ^internal/(core|net/wire)/
+      - linters: [forbidigo]
+        path: ^internal/storage/durable/
       - linters: [forbidigo]
         path: _test\.go$
       # These methods say the same on every type that has them.

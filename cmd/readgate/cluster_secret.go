@@ -47,7 +47,8 @@ func clusterRotateCommand() *cobra.Command {
 
 It writes a new cluster.secret and admin.token into a new directory, and moves every
 node to them. The old ones then admit nobody, and nor do the keys that the nodes had.
-Issued tokens are not affected.
+Issued tokens are not affected. Whatever uses the old admin token is refused from then on:
+a readgate backup --follow that does so exits, and must be started with the new one.
 
 It needs the first admin token. If it fails, run it again with the same directory and token.`,
 		Example: "  readgate cluster rotate secrets-2 --token-file secrets/admin.token",
@@ -71,7 +72,8 @@ It needs the first admin token. If it fails, run it again with the same director
 		if err := r.Run(cmd.Context()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "The cluster's secret and admin token are now those in %s. Replace every copy of earlier ones.\n", args[0])
+		fmt.Fprintf(cmd.OutOrStdout(), "The cluster's secret and admin token are now those in %s. Replace every copy of earlier ones.\n"+
+			"Start again whatever ran with the old token, such as readgate backup --follow.\n", args[0])
 		return nil
 	}
 	return cmd

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"readgate/internal/node"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/raftlog"
 )
 
@@ -112,7 +112,7 @@ func bringOutNote(path string, owner []byte) error {
 		if bytes.HasPrefix(found, owner) {
 			return nil
 		}
-		err = os.Rename(path, putBy(path, found))
+		err = os.Rename(path, putBy(path, found)) //nolint:forbidigo // no note outlives a boot
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -125,7 +125,7 @@ func bringOutNote(path string, owner []byte) error {
 		own = slices.Concat(owner, make([]byte, raftlog.NoteBytes))
 	}
 	raftlog.RevokeNote(own[len(owner):])
-	return renameio.WriteFile(path, own, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, own, 0o600)
 }
 
 func (t *tuning) noteDirectory() string {

@@ -11,12 +11,12 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"readgate/internal/base/textfile"
 	"readgate/internal/cli/enroll"
 	"readgate/internal/core/cluster"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
 )
@@ -93,8 +93,8 @@ func (f noteFile) leave(note []byte) error {
 	}
 	line := slices.Concat([]byte(f.owner), base64.StdEncoding.AppendEncode(nil, note), []byte("\n"))
 	raftlog.RevokeNote(note)
-	if err := renameio.WriteFile(f.path, line, 0o600, renameio.WithTempDir(filepath.Dir(f.path))); err != nil {
+	if err := durable.WriteFile(f.path, line, 0o600); err != nil {
 		return fmt.Errorf("--note-file: %w", err)
 	}
-	return pebbledb.SyncDir(vfs.Default, filepath.Dir(f.path))
+	return nil
 }

@@ -56,7 +56,7 @@ func setAside(files vfs.FS, dir string, names []string, kept *label) error {
 			return err
 		}
 	}
-	return errors.Join(files.Rename(home, files.PathJoin(dir, innerDir)), pebbledb.SyncDir(files, dir))
+	return errors.Join(files.Rename(home, files.PathJoin(dir, innerDir)), pebbledb.SyncDir(files, dir)) //nolint:forbidigo // a move between directories, which are synced here
 }
 
 // setAsideWithin is setAside for a directory in which the node goes on.
@@ -134,7 +134,7 @@ func setOneAside(files vfs.FS, dir, name string) error {
 	for i := 2; slices.Contains(taken, free); i++ {
 		free = fmt.Sprint(files.PathBase(path), ".", i)
 	}
-	if err := files.Rename(path, files.PathJoin(aside, free)); err != nil {
+	if err := files.Rename(path, files.PathJoin(aside, free)); err != nil { //nolint:forbidigo // a move between directories, which are synced here
 		return err
 	}
 	return errors.Join(pebbledb.SyncDir(files, aside), pebbledb.SyncDir(files, files.PathDir(path)), pebbledb.SyncDir(files, dir))
@@ -147,7 +147,7 @@ func moveAll(files vfs.FS, from, to string, names, givenUp []string) error {
 	}
 	for _, name := range names {
 		if path := files.PathJoin(from, name); !isAbsent(files, path) {
-			if err := files.Rename(path, files.PathJoin(to, name)); err != nil && (!pebbledb.Unreadable(err) || !slices.Contains(givenUp, name)) {
+			if err := files.Rename(path, files.PathJoin(to, name)); err != nil && (!pebbledb.Unreadable(err) || !slices.Contains(givenUp, name)) { //nolint:forbidigo // a move between directories, which are synced here
 				return err
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
 )
@@ -197,7 +198,7 @@ func writeFileFor(files vfs.FS, dir, name string, content func(path string) []by
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return errors.Join(files.Rename(path+".new", path), pebbledb.SyncDir(files, dir))
+	return durable.Rename(files, dir, name+".new", name)
 }
 
 // syncNames makes a directory's own name durable, and the names in it.

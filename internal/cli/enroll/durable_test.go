@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"readgate/internal/storage/durable"
 )
 
 func TestEveryNameInAHomeIsSynced(t *testing.T) {
@@ -20,7 +22,8 @@ func TestEveryNameInAHomeIsSynced(t *testing.T) {
 		}
 		return nil
 	}))
-	defer func() { files = vfs.Default }()
+	durable.Directories = files
+	defer func() { files, durable.Directories = vfs.Default, vfs.Default }()
 
 	home, err := NewHome(filepath.Join(t.TempDir(), "lib", "readgate"))
 	if err != nil {

@@ -16,9 +16,9 @@ import (
 
 	"github.com/BurntSushi/toml"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -135,13 +135,10 @@ func (h *Home) SaveConfig(settings map[string]any) error {
 	if err := writePrivate(h.draft(), append(text, mark...)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(h.draft(), h.Config), pebbledb.SyncDir(files, h.Dir))
+	return durable.Rename(files, h.Dir, filepath.Base(h.draft()), filepath.Base(h.Config))
 }
 
 // writePrivate replaces a file atomically and durably.
 func writePrivate(path string, data []byte) error {
-	if err := renameio.WriteFile(path, data, 0o600, renameio.IgnoreUmask()); err != nil {
-		return err
-	}
-	return pebbledb.SyncDir(files, filepath.Dir(path))
+	return durable.WriteFile(path, data, 0o600)
 }

@@ -74,10 +74,19 @@ func (s *Secret) SaveIn(dir string) error {
 	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil {
 		return err
 	}
-	if err := saveAdminToken(token, s.AdminToken); err != nil {
+	if err := s.save(secret); err != nil { // first, since the other file can be made from it
 		return err
 	}
-	return s.save(secret)
+	return s.CompleteIn(dir)
+}
+
+// CompleteIn writes the admin token into a directory that has the secret, unless that has such a file.
+func (s *Secret) CompleteIn(dir string) error {
+	token := filepath.Join(dir, AdminTokenName)
+	if _, err := os.Lstat(token); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return saveAdminToken(token, s.AdminToken)
 }
 
 func (s *Secret) save(path string) error {

@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 
 	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/server/operator"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -250,10 +250,7 @@ func (c *Cluster) writeJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(c.Dir, name), append(text, '\n'), 0o644); err != nil {
-		return err
-	}
-	return pebbledb.SyncDir(vfs.Default, c.Dir)
+	return durable.WriteFile(filepath.Join(c.Dir, name), append(text, '\n'), 0o644)
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

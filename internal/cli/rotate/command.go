@@ -84,7 +84,7 @@ func (r *Rotation) survey(ctx context.Context) (err error) {
 func (r *Rotation) makeSecret(context.Context) (err error) {
 	if r.secret != nil {
 		fmt.Fprintf(r.Out, "%s has a secret, so no new one is made.\n", r.Dir)
-		return nil
+		return r.secret.CompleteIn(r.Dir)
 	}
 	latest, seeds := 0, []string(nil)
 	for i, s := range r.states {

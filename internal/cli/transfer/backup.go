@@ -16,6 +16,7 @@ import (
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/objects"
 )
 
@@ -30,7 +31,7 @@ func Backup(ctx context.Context, client *admin.Client, file string, progress Pro
 	if file, err = destination(file); err != nil {
 		return contents, err
 	}
-	err = objects.WriteFile(file, func(out io.Writer) (err error) {
+	err = durable.Stream(file, func(out *os.File) (err error) {
 		contents, err = BackupTo(ctx, client, out, progress)
 		return err
 	})

@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"strings"
 
-	"github.com/google/renameio/v2"
+	"readgate/internal/storage/durable"
 )
 
 // BasesFile is the name of the file in which a directory keeps its Bases. No file of this name is imported.
 const BasesFile = ".readgate-versions"
+
+// isBasesFile also knows the draft of one, which a command that is killed may leave.
+func isBasesFile(name string) bool { return strings.TrimRight(name, "0123456789") == BasesFile }
 
 // Bases says which version of each shard a directory's file was made from: the one that was
 // exported, or last imported. An import replaces only that version, so it erases nobody's work.
@@ -45,10 +48,7 @@ func ReadBases(path string) (Bases, error) {
 // Write puts the bases in a file durably, whole or not at all.
 func (b Bases) Write(path string) error {
 	encoded, _ := json.MarshalIndent(storedBases{basesFormat, b}, "", " ") // strings and bytes always encode
-	if err := renameio.WriteFile(path, append(encoded, '\n'), 0o666); err != nil {
-		return err
-	}
-	return syncOpened(os.Open(filepath.Dir(path)))
+	return durable.WriteFile(path, append(encoded, '\n'), 0o666)
 }
 
 func baseOf(content []byte) []byte {

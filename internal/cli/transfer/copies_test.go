@@ -26,6 +26,7 @@ import (
 	"readgate/internal/server/backups"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/objects"
 )
 
@@ -37,7 +38,7 @@ func addRival(t *testing.T, place *continuous.Place) {
 	_, err := fmt.Sscanf(last[:16]+last[strings.LastIndex(last, "-"):], "%d-%x", &after, &lineage)
 	must(t, err)
 	name := fmt.Sprintf("segments/%016d-%016d-%s-%016x", after+1, after, time.Now().UTC().Format("20060102T150405.000Z"), lineage)
-	must(t, objects.WriteFile(filepath.Join(place.Name, name), func(file io.Writer) error {
+	must(t, durable.Stream(filepath.Join(place.Name, name), func(file *os.File) error {
 		packed, _ := zstd.NewWriter(file)
 		span := &archive.Span{After: after, Last: archive.Anchor{Position: after + 1, Sum: 1}}
 		return errors.Join(archive.NewWriter(packed, archive.Header{ID: lineage, Position: after + 1, Partitions: 16, Span: span}).End(nil), packed.Close())

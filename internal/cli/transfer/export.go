@@ -106,7 +106,7 @@ var errReservedName = errors.New("an export keeps its record of versions under t
 
 // create never replaces a file: two names may be one to the file system.
 func create(root *os.Root, name string, content []byte) error {
-	if slices.Contains(strings.Split(name, "/"), BasesFile) {
+	if slices.ContainsFunc(strings.Split(name, "/"), isBasesFile) {
 		return errReservedName
 	}
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL

@@ -68,7 +68,7 @@ func (t *Tree) scan(ctx context.Context, folder string, exclude []string) error 
 		switch {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
-		case excluded, entry.Name() == BasesFile:
+		case excluded, isBasesFile(entry.Name()):
 		case entry.IsDir():
 			err = t.scan(ctx, folder+entry.Name()+"/", exclude)
 		default:

@@ -20,7 +20,7 @@ import (
 	"readgate/internal/server/backups"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
-	"readgate/internal/storage/objects"
+	"readgate/internal/storage/durable"
 )
 
 // Two clusters commit in the same millisecond only by chance. So these tests
@@ -53,7 +53,7 @@ func TestACopyWhoseLastCommitIsATwinIsRefusedThePlace(t *testing.T) {
 	in, err := archive.NewReader(bytes.NewBufferString(asBatch(t, last)))
 	must(t, err)
 	in.Header.Span.Last = twin
-	must(t, objects.WriteFile(last, func(file io.Writer) error {
+	must(t, durable.Stream(last, func(file *os.File) error {
 		packed, _ := zstd.NewWriter(file)
 		out := archive.NewWriter(packed, in.Header)
 		return errors.Join(out.End(in.Each(out.Write)), packed.Close())

@@ -2,13 +2,11 @@ package access
 
 import (
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"readgate"
+	"readgate/internal/storage/durable"
 )
 
 // A tableFile has the node's last copy of the table, for a start without a quorum. Its time is the copy's asOf, to within a minute.
@@ -40,7 +38,7 @@ func (s *Store) save() error {
 		return nil
 	}
 	if cached.version != f.version {
-		if err := renameio.WriteFile(f.name, cached.content, 0o600, renameio.WithTempDir(filepath.Dir(f.name))); err != nil {
+		if err := durable.WriteFile(f.name, cached.content, 0o600); err != nil {
 			return err
 		}
 		f.version, f.asOf = cached.version, time.Time{}

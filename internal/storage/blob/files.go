@@ -154,7 +154,7 @@ func (d directory) create(number uint32, spare *segment) (*segment, vfs.File, er
 	path := d.file(seg.name, segmentSuffix)
 	if spare != nil {
 		seg.fileBytes = spare.fileBytes
-		if err := d.fs.Rename(d.file(spare.name, segmentSuffix), path); err != nil {
+		if err := d.fs.Rename(d.file(spare.name, segmentSuffix), path); err != nil { //nolint:forbidigo // one sync below serves this and a new file
 			return nil, nil, err
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -27,27 +27,6 @@ const (
 	syncBytes = 16 << 20
 )
 
-// WriteFile makes or replaces a file that only its owner can read, and syncs it. If write fails, any file of that name stays as it was.
-func WriteFile(file string, write func(io.Writer) error) error {
-	return writeFile(file, func(pending *os.File) error { return write(pending) })
-}
-
-func writeFile(file string, write func(*os.File) error) error {
-	dir := filepath.Dir(file)
-	pending, err := renameio.NewPendingFile(file, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = pending.Cleanup() }()
-	if err := write(pending.File); err != nil {
-		return err
-	}
-	if err := pending.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return pebbledb.SyncDir(vfs.Default, dir)
-}
-
 type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
@@ -57,7 +36,7 @@ func (f folder) put(ctx context.Context, name string, content io.Reader, _ int64
 		return Object{}, err
 	}
 	var info fs.FileInfo
-	err := writeFile(f.path(name), func(file *os.File) (err error) {
+	err := durable.Stream(f.path(name), func(file *os.File) (err error) {
 		for err == nil {
 			if _, err = io.CopyN(file, progressReader{ctx, content}, syncBytes); err == nil {
 				err = file.Sync()

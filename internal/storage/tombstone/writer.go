@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/base/assert"
-	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/durable"
 )
 
 const (
@@ -47,10 +47,7 @@ func (d *draft) end(failure error) error {
 	if err := errors.Join(failure, d.file.Close()); err != nil {
 		return errors.Join(err, files.Remove(path+draftSuffix))
 	}
-	if err := files.Rename(path+draftSuffix, path); err != nil {
-		return err
-	}
-	return pebbledb.SyncDir(files, d.store.Dir)
+	return durable.Rename(files, d.store.Dir, d.name+draftSuffix, d.name)
 }
 
 // A writer makes a run.

@@ -1,0 +1,55 @@
+package rotate
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"readgate/internal/cli/enroll"
+	"readgate/internal/node"
+	"readgate/internal/storage/durable"
+)
+
+// secretIn takes a run as far as its secret.
+func secretIn(t *testing.T, dir string) (*enroll.Secret, error) {
+	r := Rotation{Dir: dir, Out: io.Discard, nodes: make([]node.Summary, 1), states: []state{{ClusterID: "c"}}}
+	r.secret, _ = enroll.ReadSecret(filepath.Join(dir, enroll.SecretName))
+	err := r.makeSecret(t.Context())
+	return r.secret, err
+}
+
+func TestARunThatEndedBetweenItsTwoFilesIsCompleted(t *testing.T) {
+	dir := t.TempDir()
+	durable.Directories = errorfs.Wrap(vfs.Default, errorfs.ErrInjected)
+	_, err := secretIn(t, dir)
+	durable.Directories = vfs.Default
+	if left, _ := os.ReadDir(dir); err == nil || len(left) != 1 {
+		t.Fatalf("the first run left %v: %v", left, err)
+	}
+	secret, err := secretIn(t, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if token, err := os.ReadFile(filepath.Join(dir, enroll.AdminTokenName)); string(token) != secret.AdminToken+"\n" {
+		t.Fatalf("the token's file has %q: %v", token, err)
+	}
+}
+
+func TestNoSecretPassesThroughTheTemporaryDirectory(t *testing.T) {
+	dir, temporary, untouched := t.TempDir(), t.TempDir(), time.Unix(1e9, 0)
+	t.Setenv("TMPDIR", temporary)
+	if err := os.Chtimes(temporary, untouched, untouched); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := secretIn(t, dir); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(temporary); err != nil || !info.ModTime().Equal(untouched) {
+		t.Fatal("a file was made in $TMPDIR", err)
+	}
+}
