@@ -262,6 +262,6 @@ Its 24.6 million requests had no violation and one needless rejection. There was
 | row | result | what is known |
 |---|---|---|
 | the reads' p99, and the commits' | 237 and 503 ms in minute 15. Reads also had 123 ms in minute 16, and 103 in minute 54 | In minute 15 the probe's own sync took 408 ms, and in minute 54 it took 95. In minute 16 the host withheld 260 s of CPU from the machine. That fits, and proves nothing |
-| the database | 120 bytes an attempt, of 32 | The record of commits is in the database, and the soak left it the default budget of 4 GiB. So it never stopped growing, and no run could have passed this row |
+| the database | 120 bytes an attempt, of 32 | The record of commits is in the database, and the soak left it the default budget of 4 GiB. So it was still growing, as it is meant to |
 
 The soak now gives the record a small budget, like all else that has one. The row's limit is the same.
