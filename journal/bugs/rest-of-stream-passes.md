@@ -55,3 +55,6 @@ A 429 or 503 waits for a slow stream for a second, and then for its next bytes.
 
 **Tests.** They are in `internal/server/httpapi/spent_test.go`. `TestTheRestOfAStreamIsRefusedWhereverItGoes` was marked as expected to fail, and now runs on three nodes.
 `TestTheRestOfAStreamIsRefusedThoughItsNodeDiedAtOnce` marks what is open. The simulation allows that 400 only for a PUT beside a chunked one of the same session and shard whose end the node may not know of, and once at each node.
+
+**Four seeds after the fix.** Seeds 456, 466, 492 and 508 failed at `8532b0e9`. In each a PUT with a length was still in flight when its session sent a chunked one for the same shard and hung up, and the first got the 400.
+The simulation allowed that only if the chunked one had been sent first. But a retry can overtake its first copy, so no node can tell the two orders apart, and the simulation already allowed either for two chunked ones. It now does for these too. The four seeds pass with only that change.

@@ -10,13 +10,13 @@ import (
 // A node may take a PUT for the rest of a chunked one that the session has sent for that shard, unless it knows of that one's final answer.
 // Its final answer to a later chunked one, or its refusal, ends that doubt, so that a program which sends its content again gets through.
 
-// streams are one session's chunked PUTs of one shard.
+// streams are one session's chunked PUTs of one shard, and its others that have had no answer.
 type streams []*stream
 
 // toldAfter is how long an upload takes before other nodes hear of it. Word of its end may then be lost.
 const toldAfter = 50 * time.Millisecond
 
-// A stream is one of those, or a PUT with a length that follows them.
+// A stream is one of those. Only a chunked one casts doubt on others.
 type stream struct {
 	at *incarnation
 	// dropped reports whether the node has closed its connection.
@@ -38,17 +38,16 @@ func (w *world) noteStream(conn *connection, session string, r *request) {
 	}
 	write := [2]string{session, r.op.Writes[0].Shard}
 	r.stream = &stream{at: conn.process, sent: time.Now(), measured: !r.chunked, dropped: func() bool { return conn.Trace().Closed }}
-	if all := w.streams[write].with(r.stream); r.chunked {
-		w.streams[write] = all
-	}
+	w.streams[write] = w.streams[write].with(r.stream)
 }
 
 func (all streams) with(s *stream) streams {
+	all = slices.DeleteFunc(all, func(other *stream) bool { return other.measured && other.answered })
 	for _, other := range all {
-		if !s.measured {
+		if !s.measured { // no node can tell which of two requests in flight was sent first
 			other.rivals = append(other.rivals, s)
 		}
-		if other.final && (!other.told || other.at == s.at) || slices.Contains(other.settledAt, s.at) {
+		if other.measured || other.final && (!other.told || other.at == s.at) || slices.Contains(other.settledAt, s.at) {
 			continue
 		}
 		if s.rivals = append(s.rivals, other); other.answered || other.dropped() {
