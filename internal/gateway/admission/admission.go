@@ -25,6 +25,7 @@
 //     cluster, such as a failover, thus causes waits and no refusals. The exceptions are
 //     a burst of large bodies, or of one session's costly requests: see [Pass.HoldUpload] and sessionTurn.
 //   - Requests that wait for their clients hold at most half of present: see [Controller.BeginStall].
+//   - So do those that are held for turns: see [Pass.BeginTurnHold].
 //   - Waits cannot form a cycle. A request that waits holds no work, and one that holds
 //     buffers never waits for more.
 //
@@ -146,6 +147,7 @@ type Controller struct {
 	reads  [sessionSlots]atomic.Uint64
 	debts  debts
 	stalls stalls
+	turns  heldForTurns
 }
 
 // New returns a controller with nothing charged.

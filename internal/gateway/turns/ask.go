@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/rpc"
 )
 
@@ -49,7 +50,10 @@ func (c *Carrier) Value(key any) any {
 // ask waits for the keeper's answer. If the request's client is patient, that may take up to mostExtra longer than r.Timeout.
 func (c *Client) ask(ctx context.Context, r Request, mostExtra time.Duration) Answer {
 	requester, extra, token := c.patience(ctx)
-	if r.Extra, r.Token = min(extra, mostExtra), token; r.Extra == 0 {
+	r.Extra, r.Token = min(extra, mostExtra), token
+	end := fitHold(admission.From(ctx), &r)
+	defer end()
+	if r.Extra == 0 {
 		answer, _ := c.call(&r, r.Timeout, ctx.Done(), nil)
 		return answer
 	}
@@ -63,6 +67,23 @@ func (c *Client) ask(ctx context.Context, r Request, mostExtra time.Duration) An
 		requester.Extend(deadline.Add(min(time.Since(began), extra)))
 	}
 	return answer
+}
+
+// fitHold shortens a request's hold to what the node has room for. Call end after the hold.
+func fitHold(pass *admission.Pass, r *Request) (end func()) {
+	hold := admission.NoHold
+	if r.Extra > 0 {
+		hold = admission.PatientHold
+	} else if r.Timeout > 0 {
+		hold = admission.UsualHold
+	}
+	if hold, end = pass.BeginTurnHold(hold); hold < admission.PatientHold {
+		r.Extra = 0
+	}
+	if hold < admission.UsualHold {
+		r.Timeout = 0
+	}
+	return end
 }
 
 // patience returns how long after the deadline of ctx the request's client still waits.
