@@ -77,6 +77,7 @@ func (c *commit) pursue() {
 	}
 	again := g.newCommit(request, nil)
 	again.Key, again.key, again.digest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, true
+	again.room.request = c.requestDigest() // its own writes have no content
 	again.span.Reached(c.span.From())
 	go func() {
 		defer g.pursuedWrites.Add(-writes)

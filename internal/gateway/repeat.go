@@ -40,10 +40,13 @@ func occasionOf(r *session.Counted) (o occasion) {
 
 // requestDigest is the same at every node. It has the session, since a fork's copy of a read is no request of its own.
 func (c *commit) requestDigest() string {
-	h := hasher{kind: event.SHA256}
-	sum := c.digestBy(h)
-	sum = h.hash(append(sum[:], c.session[:]...))
-	return string(sum[:])
+	if c.room.request == "" {
+		h := hasher{kind: event.SHA256}
+		sum := c.digestBy(h)
+		sum = h.hash(append(sum[:], c.session[:]...))
+		c.room.request = string(sum[:])
+	}
+	return c.room.request
 }
 
 // firstSent returns when a refused copy of the commit's request had arrived, or the end of the order if none is known.
