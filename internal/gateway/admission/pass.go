@@ -76,14 +76,6 @@ func (p *Pass) Committing() {
 	}
 }
 
-// Waited returns how long the request has stood in queues.
-func (p *Pass) Waited() time.Duration {
-	if p == nil {
-		return 0
-	}
-	return p.waited
-}
-
 // TryWork is Work without the wait. If it reports false, the request holds no work.
 func (p *Pass) TryWork(cost int) bool {
 	if p.free() || cost <= p.cost {

@@ -20,6 +20,14 @@ const lookAheadBytes = 1024
 // A request that was pipelined has the time of the one ahead of it.
 func (c *Conn) Arrived() time.Time { return c.arrived }
 
+// LastArrived returns when the bytes came that were last taken from the socket, or now if that does not date them.
+func (c *Conn) LastArrived(now time.Time) time.Time {
+	if dated, ok := c.socket.(socket.Dated); ok {
+		return dated.Arrived()
+	}
+	return now
+}
+
 // Began returns when the latest request's first bytes were taken from the socket.
 func (c *Conn) Began() time.Time { return c.began }
 

@@ -178,7 +178,11 @@ func (b *batch) parse(c readyConn) {
 	b.turnTo(x)
 	x.filing.unread = c.unread
 	x.mark(takenUp, b.receivedAt)
+	x.budget.open(c.Conn)
 	p := x.readHead(b.parser)
+	if !x.suitsRound() {
+		x.GoAlone()
+	}
 	if p == nil {
 		p = x.route()
 	}

@@ -72,7 +72,6 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		x.req.MakeLast()
 		return nil, p
 	}
-	x.budget.restart(x.pass.Waited())
 	return x.body.bytes(), x.confirmToken()
 }
 
@@ -84,11 +83,15 @@ func tooLarge(limitBytes int) *api.Problem {
 func (x *exchange) fill(n int) *api.Problem {
 	var transfer *admission.Transfer
 	defer func() { transfer.End() }()
+	x.budget.pause()
+	defer x.budget.start()
 	for body := x.body.bytes(); len(body) < n; body = x.body.bytes() {
 		if len(body) == cap(body) {
 			transfer.End() // a wait for memory is not the client's doing
 			transfer = nil
-			if p := x.growBody(2*cap(body), n); p != nil {
+			x.budget.start()
+			p := x.growBody(2*cap(body), n)
+			if x.budget.pause(); p != nil {
 				return p
 			}
 			continue
@@ -131,7 +134,6 @@ func (x *exchange) growBody(n, mostBytes int) *api.Problem {
 	case chunked && x.pass.HoldSoFar(room):
 	default:
 		x.GoAlone()
-		x.budget.restart(x.pass.Waited()) // the part that has come may have taken long
 		err = x.pass.HoldUpload(x.ctx, max(room, mostBytes), room, x.arrive)
 	}
 	if err != nil {

@@ -5,16 +5,19 @@ import (
 	"time"
 
 	"readgate/internal/gateway/turns"
+	"readgate/internal/server/http1"
 	"readgate/internal/server/schedule"
 )
 
 // A budget is the time that the node has for one request. The time that the client
-// takes, to send the request or to take the answer, is not charged to it.
+// takes, to send the request or to take the answer, is not charged to it. All other time is.
 type budget struct {
 	clock   *schedule.Clock
 	carrier turns.Carrier
-	waited  time.Duration // for the cluster's naming, and for the table of tokens
-	date    []byte        // for the answer's Date header
+	conn    *http1.Conn
+	began   time.Time // its arrival, moved on by the time that the client has taken to send it
+	paused  time.Time
+	date    []byte // for the answer's Date header
 }
 
 // init returns the request's context, which has whatever deadline the budget has at the time.
@@ -23,18 +26,32 @@ func (b *budget) init(clock *schedule.Clock, request turns.Requester) context.Co
 	return &b.carrier
 }
 
-// start sets the deadline, once the request's head has come.
-func (b *budget) start() { b.set(b.clock.At(time.Now())) }
+// open begins the budget of the request that has come on a connection, paused until start.
+func (b *budget) open(conn *http1.Conn) {
+	b.conn, b.began = conn, conn.Arrived()
+	if conn.Followed() { // its client chose to wait for the answers ahead of it
+		b.began = conn.Began()
+	}
+	b.paused = b.began
+}
 
-// restart sets a new deadline after an upload. What the request has waited to be identified, and to be admitted, stays spent.
-func (b *budget) restart(queued time.Duration) { b.set(b.clock.Before(queued + b.waited)) }
+// pause comes before reading from the client.
+func (b *budget) pause() { b.paused = time.Now() }
+
+// start sets the deadline after a pause. That was the client's time until its last bytes came, and then the node's:
+// they may have lain in the socket of a stalled process. But no stall takes the last quarter of the time, so that the work can be done.
+func (b *budget) start() {
+	now := time.Now()
+	used, lain := b.paused.Sub(b.began), min(now.Sub(b.conn.LastArrived(now)), now.Sub(b.paused))
+	b.began = now.Add(-max(used, min(used+lain, b.clock.Timeout-b.clock.Timeout/4)))
+	b.set(b.clock.At(b.began))
+}
 
 func (b *budget) set(moment *schedule.Moment) {
 	b.carrier.Context, b.date = moment.Deadline, moment.Date
 }
 
-// charge notes a wait that restart must not forgive.
-func (b *budget) charge(began time.Time) { b.waited += time.Since(began) }
+func (b *budget) charge(time.Time) {}
 
 // exclude calls f, which waits for the client, and moves the deadline by the time that it took.
 func (b *budget) exclude(f func()) {

@@ -38,7 +38,7 @@ func (x *exchange) changes() *api.Problem {
 			return p
 		}
 	}
-	until := time.Now().Add(wait - x.budget.waited)
+	until := x.budget.began.Add(wait)
 	time.Sleep(min(time.Until(until), time.Until(x.conn.nextPage)))
 	if err := x.caller.Gateway.AwaitTurnToFollow(x.ctx, x.caller.Session, q.Prefix); err != nil {
 		return api.ProblemOf(err)

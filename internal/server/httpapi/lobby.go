@@ -54,6 +54,16 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 	return nil
 }
 
+// suitsRound reports whether the request's deadline is near that of its batch's round. After a stall it may not be.
+func (x *exchange) suitsRound() bool {
+	round := x.batch.deadline
+	if round == nil || round == x.budget.bare() {
+		return true
+	}
+	deadline, _ := round.Deadline()
+	return deadline.Sub(x.budget.deadline()).Abs() <= maxDeadlineSpread/2
+}
+
 // queueForWork sees to a request whose handler has stopped in inTurn.
 func (b *batch) queueForWork(x *exchange) {
 	asleep, err := x.pass.Queue(x.ctx, x.next.cost, b.turnFrom(x))

@@ -31,7 +31,7 @@ func (x *exchange) session() *api.Problem {
 			return p
 		}
 	}
-	began := time.Now().Add(-x.budget.waited)
+	began := x.budget.began
 	w := &waiter{until: began.Add(wait), answerBy: began.Add(max(timeout, wait+timeout/4))}
 	memory, p := x.look()
 	if p != nil {

@@ -14,7 +14,7 @@ const momentsPerTimeout = 128
 // Date header, so that none of them pays for a timer or formats a time.
 type Clock struct {
 	Timeout time.Duration
-	current atomic.Pointer[Moment]
+	recent  [momentsPerTimeout]atomic.Pointer[Moment]
 }
 
 // A Moment is what the requests that arrive close together share.
@@ -22,17 +22,18 @@ type Moment struct {
 	Deadline context.Context
 	Date     []byte
 
-	until  time.Time
-	cancel context.CancelFunc // unused: the deadline frees the context
+	from, until time.Time
+	cancel      context.CancelFunc // unused: the deadline frees the context
 }
 
-// At returns the moment of a request that has just arrived.
-func (c *Clock) At(now time.Time) *Moment {
-	if t := c.current.Load(); t != nil && now.Before(t.until) {
+// At returns the moment of a request that arrived at some time.
+func (c *Clock) At(arrived time.Time) *Moment {
+	slot := &c.recent[uint64(arrived.UnixNano())/uint64(c.Timeout/momentsPerTimeout+1)%momentsPerTimeout]
+	if t := slot.Load(); t != nil && !arrived.Before(t.from) && arrived.Before(t.until) {
 		return t
 	}
-	t := c.newMoment(now)
-	c.current.Store(t) // of two that race, either will do
+	t := c.newMoment(arrived)
+	slot.Store(t) // of two that race, either will do
 	return t
 }
 
@@ -45,7 +46,7 @@ func (c *Clock) Before(ago time.Duration) *Moment {
 }
 
 func (c *Clock) newMoment(now time.Time) *Moment {
-	t := &Moment{until: now.Add(c.Timeout / momentsPerTimeout), Date: now.UTC().AppendFormat(nil, http.TimeFormat)}
+	t := &Moment{from: now, until: now.Add(c.Timeout / momentsPerTimeout), Date: now.UTC().AppendFormat(nil, http.TimeFormat)}
 	t.Deadline, t.cancel = context.WithDeadline(context.Background(), now.Add(c.Timeout))
 	return t
 }

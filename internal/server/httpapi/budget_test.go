@@ -1,0 +1,121 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/gateway"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/httpapi"
+)
+
+// stalledPipes are those of a node that does not run until some time. Like sockets, they know when their bytes came.
+type stalledPipes struct {
+	pipes
+	from, until time.Time
+}
+
+type stalledPipe struct {
+	net.Conn
+	of      stalledPipes
+	arrived time.Time
+}
+
+func (l stalledPipes) Accept() (net.Conn, error) {
+	c, err := l.pipes.Accept()
+	return &stalledPipe{Conn: c, of: l}, err
+}
+
+func (c *stalledPipe) Arrived() time.Time { return c.arrived }
+
+func (c *stalledPipe) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		if c.arrived = time.Now(); !c.arrived.Before(c.of.from) {
+			time.Sleep(time.Until(c.of.until))
+		}
+	}
+	return n, err
+}
+
+// slowToBegin is a gateway that takes a while before it reads a body, and then never decides the commit.
+type slowToBegin struct {
+	*gateway.Gateway
+	takes time.Duration
+}
+
+func (g slowToBegin) Remember(_ context.Context, _ string, w gateway.Waiter) error {
+	if g.takes > 0 {
+		w.BeforeWait()
+		time.Sleep(g.takes)
+	}
+	return nil
+}
+
+func (slowToBegin) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
+	<-ctx.Done()
+	return readgate.Outcome{}, &readgate.Refusal{Code: readgate.Unavailable, Detail: "No time is left."}
+}
+
+func TestOnlyTheClientsOwnTimeDelaysItsAnswer(t *testing.T) {
+	const timeout, second = timing.RequestTimeout, time.Second
+	get, upload := head("GET "+bobsPlan), head("PUT "+bobsPlan, "Content-Length: 1")
+	for name, c := range map[string]struct {
+		first, rest             string // the rest is sent after 2 s
+		stallFrom, stallUntil   time.Duration
+		beforeBody, outage, due time.Duration
+	}{
+		"a stall before a read":  {first: get, stallUntil: second, due: timeout},
+		"a stall before a write": {first: upload + "x", stallUntil: second, due: timeout},
+		"a stall before a body":  {first: upload, rest: "x", stallFrom: second, stallUntil: 3 * second, due: 2*second + timeout},
+		"a long stall":           {first: upload + "x", stallUntil: 9 * second, due: 9*second + timeout/4},
+		"a slow head":            {first: get[:5], rest: get[5:], due: 2*second + timeout},
+		"a slow body":            {first: upload, rest: "x", due: 2*second + timeout},
+		"a quarantine":           {first: upload + "x", beforeBody: 3500 * time.Millisecond, due: timeout},
+		"a wait before the 100":  {first: head("PUT "+bobsPlan, "Content-Length: 1", "Expect: 100-continue") + "x", outage: 2 * second, due: timeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+				for _, i := range []int{1, 2} {
+					cluster.Net.Pause(nodetest.Address(i))
+					resume := func() { cluster.Net.Resume(nodetest.Address(i)) }
+					if c.outage == 0 {
+						t.Cleanup(resume)
+					} else {
+						time.AfterFunc(c.outage, resume)
+					}
+				}
+				began := time.Now()
+				ln := stalledPipes{make(pipes), began.Add(c.stallFrom), began.Add(c.stallUntil)}
+				s := httpapi.New(httpapi.Config{Gateway: slowToBegin{cluster.Nodes[0].Gateway(), c.beforeBody}, Tokens: httpapi.TokensOptional, Check: unwellFor()})
+				go func() { _ = s.Serve(ln) }()
+				t.Cleanup(func() { _ = s.Shutdown(context.Background()) })
+				client, server := net.Pipe()
+				defer client.Close()
+				ln.pipes <- server
+				if _, _ = io.WriteString(client, c.first); c.rest != "" {
+					time.Sleep(2 * second)
+					_, _ = io.WriteString(client, c.rest)
+				}
+				in := bufio.NewReader(client)
+				resp, err := http.ReadResponse(in, nil)
+				if err == nil && resp.StatusCode == http.StatusContinue {
+					resp, err = http.ReadResponse(in, nil)
+				}
+				answerOf(t, resp, err).want(http.StatusServiceUnavailable, readgate.Unavailable)
+				if took := time.Since(began); (took - c.due).Abs() > timeout/100 {
+					t.Errorf("the answer took %v, and was due after %v", took, c.due)
+				}
+			})
+		})
+	}
+}
