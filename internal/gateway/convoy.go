@@ -10,6 +10,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -48,6 +49,7 @@ func (c *commit) joinsConvoy() bool {
 }
 
 // join adds a rider to the convoy of the first of its shards that has one, or starts a convoy.
+// That convoy takes over the claims on its other shards. Two that shared a shard would each need a turn.
 func (cs *convoys) join(g *Gateway, r *rider) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -60,30 +62,58 @@ func (cs *convoys) join(g *Gateway, r *rider) {
 		go v.run()
 	}
 	v.waiting = append(v.waiting, r)
-	cs.claim(v, r)
+	for id := range r.claims {
+		if cs.byShard[id] != v {
+			delete(cs.byShard, id)
+		}
+	}
+	cs.claim(v, r.claims)
 }
 
-func (cs *convoys) claim(v *convoy, r *rider) {
-	if cs.byShard == nil {
-		cs.byShard = map[readgate.ID]*convoy{}
-	}
+// claims yields the shards whose other commits should join the rider's convoy.
+func (r *rider) claims(yield func(readgate.ID) bool) {
 	for i := range r.legs {
-		if l := &r.legs[i]; l.claims && cs.byShard[l.id] == nil {
-			cs.byShard[l.id], v.claimed = v, append(v.claimed, l.id)
+		if r.legs[i].claims && !yield(r.legs[i].id) {
+			return
 		}
 	}
 }
 
-// board takes a convoy's waiting riders aboard, and leaves it only their shards. If it then has no riders, it must end.
+// claim gives a convoy those of some shards that no other has.
+func (cs *convoys) claim(v *convoy, shards iter.Seq[readgate.ID]) {
+	if cs.byShard == nil {
+		cs.byShard = map[readgate.ID]*convoy{}
+	}
+	for id := range shards {
+		if cs.byShard[id] == nil {
+			cs.byShard[id], v.claimed = v, append(v.claimed, id)
+		}
+	}
+}
+
+// board takes a convoy's waiting riders aboard, and leaves it only their shards and those of its last turn. If it then has no riders, it must end.
 func (cs *convoys) board(v *convoy) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for _, id := range v.claimed {
-		delete(cs.byShard, id)
+		if cs.byShard[id] == v {
+			delete(cs.byShard, id)
+		}
 	}
 	v.riders, v.waiting, v.claimed = append(v.riders, v.waiting...), nil, v.claimed[:0]
 	for _, r := range v.riders {
-		cs.claim(v, r)
+		cs.claim(v, r.claims)
+	}
+	if len(v.riders) > 0 {
+		cs.claim(v, slices.Values(v.lastTurn))
+	}
+}
+
+// noteTurn remembers the shards of the riders that have just had their turn.
+func (v *convoy) noteTurn(aboard []*rider) {
+	v.lastTurn = v.lastTurn[:0]
+	for _, r := range aboard {
+		v.lastTurn = slices.AppendSeq(v.lastTurn, r.claims)
 	}
 }
 
@@ -92,6 +122,9 @@ type convoy struct {
 	// These need the lock of convoys.
 	waiting []*rider
 	claimed []readgate.ID
+
+	// lastTurn are the shards that it claimed then. Without them it would split whenever its next riders happened to lack one.
+	lastTurn []readgate.ID
 
 	riders []*rider // oldest first
 	// doubted are riders whose writes or parts did not fit the result of earlier riders. Those may
@@ -352,6 +385,7 @@ func (v *convoy) submit(ctx context.Context) error {
 	if len(kept) == len(aboard) {
 		return nil
 	}
+	v.noteTurn(aboard)
 	if v.riders = append(kept, v.riders[len(aboard):]...); placed == len(aboard) {
 		for _, l := range v.lanes {
 			l.placed()

@@ -15,7 +15,7 @@ import (
 )
 
 // syncTimes holds how long each node's syncs take. One that is in progress follows a change.
-type syncTimes [5]atomic.Int64
+type syncTimes [12]atomic.Int64
 
 func (d *syncTimes) set(takes time.Duration, nodes ...int) {
 	for _, i := range nodes {

@@ -5,6 +5,7 @@ package sequencer
 // such race until its deadline. So a commit that has been sent back before may insist. If it loses again, it takes
 // a ticket, and the shards that it lost on are written by no commit with a later ticket, or with none, until it is placed.
 // A convoy has one ticket for all its riders: they add their contended shards to it, and go ahead with it.
+// If its first rider leaves, as the oldest does at its deadline, the next inherits the ticket. Or the convoy would go to the back each time.
 // A commit that rests on a search reserves its folders in the same way; see folders.go.
 //
 // Tickets are in one order, so no two commits wait for each other. This only ever sends a commit back,
@@ -27,9 +28,12 @@ const (
 
 	maxTickets         = 4096
 	maxShardsPerTicket = 16
+	maxHeirsPerTicket  = 64
 )
 
 type ticket struct {
+	key            bundle.Tag   // of its commit
+	heirs          []bundle.Tag // the keys of the riders that have fallen in behind that
 	number         uint64
 	renewed, until time.Duration // in log time
 	shards         []bundle.Tag
@@ -43,6 +47,7 @@ type ticket struct {
 type precedence struct {
 	issued  uint64
 	byKey   map[bundle.Tag]*ticket
+	byHeir  map[bundle.Tag]*ticket
 	byShard map[bundle.Tag][]*ticket
 	// wide are those that have folders.
 	wide []*ticket
@@ -59,6 +64,9 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 		return
 	}
 	own := p.byKey[c.key.tag]
+	if own == nil && c.seat != 0 && c.follows == 0 {
+		own = p.inherit(c.key.tag)
+	}
 	rank := own
 	if c.follows != 0 && c.follows == p.rider && p.convoy != nil && (own == nil || p.convoy.number < own.number) {
 		rank = p.convoy
@@ -74,7 +82,7 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 	case r.Status == Placed && own != nil:
 		p.release(own)
 		p.releaseFolders(own)
-		delete(p.byKey, c.key.tag)
+		p.forget(own)
 	case r.Status == Moved && insists:
 		for _, i := range r.Moved {
 			check := c.checks[i]
@@ -98,11 +106,35 @@ func (s *Sequencer) fallIn(c *evidence) {
 		return
 	}
 	p.rider = c.seat
+	if t := p.convoy; p.byHeir[c.key.tag] != t && len(t.heirs) < maxHeirsPerTicket {
+		p.byHeir[c.key.tag], t.heirs = t, append(t.heirs, c.key.tag)
+	}
 	for _, check := range c.checks {
 		if s.writes.last(check.tag) > check.asOf || p.byShard[check.tag] != nil {
 			p.add(p.convoy, check.tag)
 		}
 	}
+}
+
+// inherit gives a convoy's new first rider the ticket that it has fallen in behind, if that still stands.
+func (p *precedence) inherit(key bundle.Tag) *ticket {
+	t := p.byHeir[key]
+	if t != nil {
+		p.forget(t)
+		t.key, p.byKey[key] = key, t
+	}
+	return t
+}
+
+// forget takes a ticket from its commit and from its heirs.
+func (p *precedence) forget(t *ticket) {
+	delete(p.byKey, t.key)
+	for _, heir := range t.heirs {
+		if p.byHeir[heir] == t {
+			delete(p.byHeir, heir)
+		}
+	}
+	t.heirs = nil
 }
 
 // reserved returns the checks of the shards that an operation writes, and that a ticket ahead of its own has.
@@ -127,10 +159,10 @@ func (p *precedence) renew(key bundle.Tag, now time.Duration) *ticket {
 			return nil
 		}
 		if p.byKey == nil {
-			p.byKey, p.byShard = map[bundle.Tag]*ticket{}, map[bundle.Tag][]*ticket{}
+			p.byKey, p.byHeir, p.byShard = map[bundle.Tag]*ticket{}, map[bundle.Tag]*ticket{}, map[bundle.Tag][]*ticket{}
 		}
 		p.issued++
-		t = &ticket{number: p.issued, renewed: now}
+		t = &ticket{key: key, number: p.issued, renewed: now}
 		p.byKey[key] = t
 	}
 	t.renewed, t.until = now, max(t.until, now+min(max(ticketLease, 2*(now-t.renewed)), maxTicketLease))
@@ -161,7 +193,7 @@ func (p *precedence) release(t *ticket) {
 
 // expire releases the shards of tickets whose leases have run out. Each keeps its number for a while, in case its commit is only slow.
 func (p *precedence) expire(now time.Duration) {
-	for key, t := range p.byKey {
+	for _, t := range p.byKey {
 		if t.until < now {
 			p.release(t)
 		}
@@ -169,7 +201,7 @@ func (p *precedence) expire(now time.Duration) {
 			p.releaseFolders(t)
 		}
 		if t.renewed+maxTicketLease < now {
-			if delete(p.byKey, key); t == p.convoy {
+			if p.forget(t); t == p.convoy {
 				p.convoy = nil // nothing would release a shard that is added now
 			}
 		}
