@@ -79,6 +79,8 @@ func (s *Sequencer) giveWay(o *claims, r *Result) {
 		}
 	}
 	switch {
+	case r.Status == Placed && own != nil && len(o.marks) == 0 && own.heirs != nil:
+		// A rider that has left is still judged under its key, and writes nothing. Its convoy needs the ticket.
 	case r.Status == Placed && own != nil:
 		p.release(own)
 		p.releaseFolders(own)
