@@ -51,8 +51,6 @@ func (b *budget) set(moment *schedule.Moment) {
 	b.carrier.Context, b.date = moment.Deadline, moment.Date
 }
 
-func (b *budget) charge(time.Time) {}
-
 // exclude calls f, which waits for the client, and moves the deadline by the time that it took.
 func (b *budget) exclude(f func()) {
 	used := b.clock.Timeout - time.Until(b.deadline())

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"path"
 	"strings"
-	"time"
 
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
@@ -70,8 +69,6 @@ func (i identifying) BeforeWait() {
 		i.x.arrive()
 	}
 }
-
-func (i identifying) Waited(since time.Time) { i.x.budget.charge(since) }
 
 const metricsPath = "/metrics"
 

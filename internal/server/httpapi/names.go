@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"strings"
-	"time"
 
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
@@ -23,11 +22,11 @@ func (s *Server) CheckNames(ctx context.Context, names ...string) error {
 
 // settleSession identifies a caller again, by a table that is new enough to tell its session's name from a token.
 func (x *exchange) settleSession() (p *api.Problem) {
-	w, began := identifying{x}, time.Now()
+	w := identifying{x}
 	w.BeforeWait()
 	err := x.server.tokens.Settle(x.ctx, x.caller.Session)
 	x.caller.Session = ""
-	if w.Waited(began); err != nil {
+	if err != nil {
 		return api.ProblemOf(err)
 	}
 	x.token, p = x.server.identity.Identify(x.ctx, new(x.head()), &x.caller, w)
@@ -38,7 +37,6 @@ func (x *exchange) settleSession() (p *api.Problem) {
 func (i identifying) Check(name string) error {
 	if !i.x.server.tokens.IsSettled(name) {
 		i.BeforeWait()
-		defer i.Waited(time.Now())
 	}
 	return i.x.server.CheckNames(i.x.ctx, name)
 }

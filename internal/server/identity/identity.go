@@ -51,8 +51,6 @@ type Resolver struct {
 type Waiter interface {
 	// BeforeWait comes before a wait for the cluster.
 	BeforeWait()
-	// Waited follows that wait.
-	Waited(since time.Time)
 }
 
 // Unhurried is the Waiter of a head whose request has been answered.
@@ -60,9 +58,6 @@ type Unhurried struct{}
 
 // BeforeWait implements Waiter.
 func (Unhurried) BeforeWait() {}
-
-// Waited implements Waiter.
-func (Unhurried) Waited(time.Time) {}
 
 // Identify fills in a caller's grant, session, scope and links. It returns the head's token, also beside a problem with that token.
 func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w Waiter) (Token, *api.Problem) {
@@ -197,10 +192,8 @@ func (r *Resolver) AwaitNaming(ctx context.Context, route Route, w Waiter) (clus
 		if naming, known := r.Naming(); known || route.isOperators() {
 			return naming, nil
 		}
-		began := time.Now()
 		w.BeforeWait()
-		known := r.pollNaming(ctx)
-		if w.Waited(began); !known {
+		if !r.pollNaming(ctx) {
 			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet: send the same request again, to any node, with the same Idempotency-Key if it had one.")
 		}
 	}

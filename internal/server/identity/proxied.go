@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"strings"
-	"time"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/server/api"
@@ -78,7 +77,6 @@ func (r *Resolver) checkProxy(ctx context.Context, s signs, route Route, w Waite
 	}
 	// No agent repeats a request after a 400, so the node first makes sure that the setting has not just been changed.
 	w.BeforeWait()
-	defer w.Waited(time.Now())
 	if err := r.refreshSettings(ctx); err != nil {
 		return api.ProblemOf(err)
 	}

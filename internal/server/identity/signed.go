@@ -75,7 +75,7 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 		w.BeforeWait()
 		signer, err = r.Tokens.FindSigner(ctx, signature, h.Peer.searcher(), now)
 		h.Peer.misSigned = signer == nil && (err == nil || h.Peer.misSigned)
-		if w.Waited(now); err != nil {
+		if err != nil {
 			return Token{}, api.ProblemOf(err)
 		}
 	}

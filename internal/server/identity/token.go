@@ -65,9 +65,8 @@ func (r *Resolver) LookUp(ctx context.Context, t Token, route Route, w Waiter) (
 		return grant, nil
 	}
 	w.BeforeWait()
-	asked, restoring := time.Now(), r.Cluster.Restoring()
+	restoring := r.Cluster.Restoring()
 	grant, err := t.authenticate(ctx, r.Tokens, route, now)
-	w.Waited(asked)
 	switch unknown, suspended := errors.Is(err, access.ErrUnknownToken), errors.Is(err, access.ErrSuspendedToken); {
 	case (unknown || suspended) && restoring != nil && !route.isOperators():
 		return nil, api.ProblemOf(restoring) // the restore may bring the token
