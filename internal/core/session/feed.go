@@ -18,6 +18,13 @@ func (r *record) continues(old *record) bool {
 	return r.fetched && r.began != 0 && r.began <= old.version+1 && old.version <= r.version && old.last < r.first
 }
 
+// awaitsEarlierPage reports whether there is a gap between a page and an older read, which a page that has yet to be settled may close.
+// The pages between them must stay until then. That one's receipt resumes this one.
+func (r *record) awaitsEarlierPage(records []record) bool {
+	return r.feed && slices.ContainsFunc(records, func(old record) bool { return old.last < r.first && old.version+1 < r.began }) &&
+		slices.ContainsFunc(records, func(page record) bool { return page.last < r.first && page.requestID != 0 })
+}
+
 // A FeedStake is what a page of the feed needs to know beyond its Stake.
 type FeedStake struct {
 	// Decided is set if the oldest read of that feed has had a decision.

@@ -87,7 +87,9 @@ func (a *annex) settled(r *record) {
 // resumePages has each page that was recorded after a position, and is settled, replace what it now can.
 func (s *State) resumePages(records []record, after readgate.Position) []record {
 	for {
-		i := slices.IndexFunc(records, func(r record) bool { return s.extra(&r).page != nil && r.first > after })
+		i := slices.IndexFunc(records, func(r record) bool {
+			return (s.extra(&r).page != nil || r.feed && r.requestID == 0) && r.first > after
+		})
 		if i < 0 {
 			return records
 		}

@@ -209,7 +209,9 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 // replace ends those of a subject's records that a settled read replaces, and puts the read among the rest.
 func (s *State) replace(records []record, read record) []record {
 	s.keepReplaced(&read, records)
-	records = s.end(records, read.answered(), func(old *record) bool { return s.replacesWhole(&read, old) })
+	if !read.awaitsEarlierPage(records) {
+		records = s.end(records, read.answered(), func(old *record) bool { return s.replacesWhole(&read, old) })
+	}
 	s.cutReaches(records, &read)
 	for i := range s.endedAfter(read.answered()) {
 		if old := &s.ended[i]; s.shortens(&read, old) {
