@@ -161,7 +161,7 @@ func (t *Text) breach(question readgate.Question, s span) (advice string) {
 // TookInWork returns the most that TookIn costs for two texts, beyond the questions, in the units of WorkOn.
 func (t *Text) TookInWork(earlier *Text) int {
 	const passes, lineWork = 2, 64
-	return passes*(len(t.content)+len(earlier.content)) + lineWork*(bytes.Count(t.content, []byte("\n"))+bytes.Count(earlier.content, []byte("\n")))
+	return passes*(len(t.content)+len(earlier.content)) + lineWork*(markdownLines(t.content)+markdownLines(earlier.content))
 }
 
 // TookIn reports whether a part may have text that stood outside it in an earlier version,
@@ -186,10 +186,10 @@ func surplus(text, other []byte) map[string]int {
 	if bytes.Equal(text, other) {
 		return lines
 	}
-	for line := range strings.Lines(string(text)) {
+	for line := range strings.Lines(string(withLineFeeds(text))) {
 		lines[line]++
 	}
-	for line := range strings.Lines(string(other)) {
+	for line := range strings.Lines(string(withLineFeeds(other))) {
 		if lines[line]--; lines[line] <= 0 {
 			delete(lines, line)
 		}

@@ -73,3 +73,16 @@ func TestASectionWhoseLinesEndInCRCanBeEdited(t *testing.T) {
 		t.Error("an edit has joined the next heading to its section's last line")
 	}
 }
+
+func TestASectionTakesInTextWhateverEndsItsLines(t *testing.T) {
+	for _, ending := range []string{"\n", "\r\n", "\r"} {
+		with := func(lines ...string) *Text { return textOf(strings.Join(lines, ending) + ending) }
+		earlier := with("## A", "one", "## B", "two", "# C", "three")
+		if !with("# A", "one", "## B", "two", "# C", "three").TookIn(earlier, "section=A") {
+			t.Errorf("with %q a raised heading took in nothing", ending)
+		}
+		if with("## A", "more", "## B", "two", "# C", "three").TookIn(earlier, "section=A") {
+			t.Errorf("with %q an edit within the section took in text", ending)
+		}
+	}
+}
