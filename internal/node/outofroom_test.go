@@ -31,9 +31,9 @@ func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
 		for id := range 3 {
 			refusedAt(id)
 		}
-		s.Run("ann get a => v1 one\nann delete a => accepted v3")
+		s.Run("ann get a => v1 one\nann delete a => unavailable")
 		fill(1, false)
-		s.Run("ann put c one => accepted v4")
+		s.Run("ann put c one => accepted v3")
 		s.Crash(1)
 		time.Sleep(10 * time.Second)
 		refusedAt(2)

@@ -2,7 +2,7 @@ package replica
 
 // Tombstones cannot be dropped, so commits would in the end fill any disk, and a node whose disk is full exits.
 // While the other replicas have room that costs only the node. Otherwise the node asks all gateways to refuse
-// agents' commits, which leaves the operator a cluster in which to delete shards or retire epochs.
+// agents' commits, which leaves the operator a cluster in which to add space or retire epochs.
 
 import (
 	"context"
