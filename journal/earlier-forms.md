@@ -107,3 +107,5 @@ Of the other 78 plants, 44 fell to one of seeds 1 to 12, and 9 to a test.
 |---|---|
 | not found by 12 seeds; a few tests were tried on the first two | `doubt-overlooks-own-write`, `shutdown-hides-unread-answer`, `damaged-tombstones-forgotten` |
 | not run | `horizon-not-saved`, `sleeper-joins-late`, `blind-write-widens`, `unrecorded-refusal`, `unread-source-moved`, `own-read-of-source-counts`, `insert-on-newer-text`, `index-on-newer-text`, `invalid-accepted`, `unrecorded-hit`, `hit-current-when-recorded`, `unchecked-folders`, `only-hits-checked`, `deleted-match-overlooked`, `claims-before-the-bundle`, `skipped-payload-placed`, `payloads-out-of-order`, `follower-misses-claimed-writes`, `empty-part`, `entry-applied-in-part`, `bundle-deleted-before-its-time`, `expired-history-kept` |
+
+A later seed showed what `1517a64c` can hide: [give-up-empties-most-members](bugs/give-up-empties-most-members.md).

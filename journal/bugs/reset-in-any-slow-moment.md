@@ -39,3 +39,5 @@ The node has the same bytes, the same count of packets and the same stamp. In th
 
 **Tests.** `TestAResetThatWaitsAtANodeOfABusyClusterEndsEarlierReads` in `internal/node` and `TestBytesAreNotDatedLongBeforeTheirConnectionWasOpened` failed before.
 `TestAResetAtAPausedNodeEndsEarlierReads` in `internal/verify/faulttest` is marked as expected to fail.
+
+**Seed 401754 at `9f6e412f`** looks like one more case, and is not fixed. A reset took 2.4 s, and was dated from 0.75 s before it was sent. The session's own edit of a part fell in that time. The next commit was rejected for another part, which had been read before that time, but which the edit had moved on. The checker allows only for reads that were made in it.
