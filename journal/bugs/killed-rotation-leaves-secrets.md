@@ -14,3 +14,8 @@ The command and the manual also say now that a backup's follower which uses the 
 **Cost.** None.
 
 **Test.** `TestARunThatEndedBetweenItsTwoFilesIsCompleted` and `TestNoSecretPassesThroughTheTemporaryDirectory` in `internal/cli/rotate`.
+
+**What the independent test of this fix found,** by a model.
+- `import-takes-draft-of-versions`: a draft's name has two dots, and the import looked for one. So it still committed the draft, and passed over a user's `.readgate-versions2`. That is fixed; see `TestADraftOfTheVersionsIsNoShardAndAUsersFileIs`.
+- A rerun from a read-only folder that lacks `admin.token` now fails, with the file's name, before any node changes. That is left, since the command is to leave the token there.
+- A kill can leave a draft of a secret beside its file, readable only by its owner. Nothing deletes it.

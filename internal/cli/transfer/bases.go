@@ -16,7 +16,9 @@ import (
 const BasesFile = ".readgate-versions"
 
 // isBasesFile also knows the draft of one, which a command that is killed may leave.
-func isBasesFile(name string) bool { return strings.TrimRight(name, "0123456789") == BasesFile }
+func isBasesFile(name string) bool {
+	return name == BasesFile || strings.TrimRight(name, "0123456789") == "."+BasesFile
+}
 
 // Bases says which version of each shard a directory's file was made from: the one that was
 // exported, or last imported. An import replaces only that version, so it erases nobody's work.
