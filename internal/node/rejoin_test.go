@@ -338,6 +338,8 @@ func TestAReplicaWhoseCommitsWereLostStops(t *testing.T) {
 				other := 0 + 1 + 2 + 3 - a - b - c
 				s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 				old := map[int]*vfs.MemFS{a: s.copyOfDisk(a), b: s.copyOfDisk(b), c: s.copyOfDisk(c)}
+				earlier := s.Cluster.Script() // which knows only v1, since versions go back when most disks are old
+				earlier.Run("witness get plan => v1 1")
 				s.Run("owner put plan 2 => accepted v2 \n sleep 11s")
 				s.isolate(other)
 				s.Crash(a, b, c)
@@ -345,7 +347,7 @@ func TestAReplicaWhoseCommitsWereLostStops(t *testing.T) {
 					s.Disks[i] = disk
 					s.Restart(i)
 				}
-				s.Script = s.Cluster.Script() // versions go back, since most disks are old
+				s.Script = earlier
 				s.on(a, "sleep 15s", "auditor get plan => v1 1")
 				if restarted {
 					s.Crash(other)

@@ -50,7 +50,8 @@ func (c *trial) versionsOf(shard string) []readgate.Position {
 }
 
 // beneathFloors returns the path of a copy of a history, which has the version that each floor stood for. The checker holds those
-// to the commits and the contents, so a lost commit still shows. No fetch may be below the floor once one has shown that.
+// to the commits and the contents, so a lost commit still shows. No GET or HEAD may be below the floor once one has shown that,
+// and the agents must have had commits accepted above it.
 func (c *trial) beneathFloors(path string) string {
 	floors, versions := c.floors(), map[string][]readgate.Position{}
 	if floors == nil {
@@ -77,13 +78,17 @@ func (c *trial) beneathFloors(path string) string {
 	must(c.t, err)
 
 	var lastBelow, firstAbove, op history.Op
+	acceptsAbove := 0
 	for err = ops.Read(&op); err == nil; err = ops.Read(&op) {
 		switch below := op.Version < slices.Min(floors); {
-		case op.Kind != history.Get || op.Status != http.StatusOK && op.Status != http.StatusNotFound:
+		case op.Kind != history.Get && op.Kind != history.Head || op.Status != http.StatusOK && op.Status != http.StatusNotFound:
 		case below && op.StartNanos > lastBelow.StartNanos:
 			lastBelow = op
 		case !below && (firstAbove.EndNanos == 0 || op.EndNanos < firstAbove.EndNanos):
 			firstAbove = op
+		}
+		if op.Kind == history.Commit && op.Status == http.StatusOK && op.Position > slices.Min(floors) {
+			acceptsAbove++
 		}
 		lower(op.Shard, &op.Version)
 		for i := range op.Stale {
@@ -96,6 +101,9 @@ func (c *trial) beneathFloors(path string) string {
 		c.t.Fatal(err)
 	} else if firstAbove.EndNanos < lastBelow.StartNanos {
 		c.t.Errorf("the floors are %v, and %v came after %v", floors, lastBelow, firstAbove)
+	}
+	if c.t.Logf("%d commits were accepted above the floor", acceptsAbove); acceptsAbove == 0 {
+		c.t.Fail()
 	}
 	return out.Name()
 }
