@@ -32,6 +32,7 @@ import (
 //
 // The requests are get, head, list, search, feed, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT, insert SHARD LINE TEXT, duplicate FROM TO and delete.
+// "patchitem SHARD PATCH" is a JSON Patch that names an item by its index.
 // "keep NAME..." is a reset that keeps reads, and "copy SESSION [NAME...]" a fork or a join.
 // "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
 // "sleep DURATION" and comments. The options are:
@@ -421,6 +422,8 @@ func (r *request) write(words []string) readgate.Write {
 		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: spelledOut.Replace(words[2]), New: spelledOut.Replace(words[3])}}
 	case "merge":
 		w.Kind, w.Content = readgate.Merge, []byte(words[2])
+	case "patchitem":
+		w.Kind, w.Content, w.Whole = readgate.Patch, []byte(words[2]), true
 	case "takeline":
 		w.Kind, w.Edits = readgate.TakeLine, []readgate.Replacement{{Old: words[2], New: words[3]}}
 	case "add":

@@ -82,6 +82,53 @@ func TestACloseInGoodOrderCountsHoweverLateTheNodeLooks(t *testing.T) {
 	c.want(Taken)
 }
 
+// A waiting listener is unpaced too. Its connections call a function before each short wait, such as that for a reset.
+type waiting struct {
+	net.Listener
+	begins func(*net.TCPConn)
+}
+
+type waitingConn struct {
+	*net.TCPConn
+	begins func(*net.TCPConn)
+}
+
+func (l waiting) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return waitingConn{conn.(*net.TCPConn), l.begins}, nil
+}
+
+func (c waitingConn) SetReadDeadline(deadline time.Time) error {
+	if !deadline.IsZero() && time.Until(deadline) <= resetWithin {
+		c.begins(c.TCPConn)
+	}
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+func TestAShutdownHidesNoResetThatFollowsIt(t *testing.T) {
+	clients := make(chan net.Conn, 1)
+	closeUnread := func(server *net.TCPConn) {
+		select {
+		case client := <-clients:
+			_ = client.Close()
+		default:
+			return
+		}
+		raw, _ := server.SyscallConn()
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) { // until the reset has come
+			_ = raw.Control(func(fd uintptr) { _, err = unix.Getpeername(int(fd)) })
+		}
+	}
+	c := connectBy(t, nil, func(ln net.Listener) net.Listener { return waiting{ln, closeUnread} })
+	c.send("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+	clients <- c.socket
+	_ = c.socket.(*net.TCPConn).CloseWrite()
+	c.want(Reset)
+}
+
 func TestALastAnswerThatNeverArrivedIsLostThoughItsClientCloses(t *testing.T) {
 	c := connect(t, nil, true)
 	conn := c.socket.(*net.TCPConn)
