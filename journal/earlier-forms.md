@@ -103,9 +103,27 @@ The two that excuse accepts are rules of the manual. Their cases were counted, a
 
 Of the other 78 plants, 44 fell to one of seeds 1 to 12, and 9 to a test.
 
-| | plants |
-|---|---|
-| not found by 12 seeds; a few tests were tried on the first two | `doubt-overlooks-own-write`, `shutdown-hides-unread-answer`, `damaged-tombstones-forgotten` |
-| not run | `horizon-not-saved`, `sleeper-joins-late`, `blind-write-widens`, `unrecorded-refusal`, `unread-source-moved`, `own-read-of-source-counts`, `insert-on-newer-text`, `index-on-newer-text`, `invalid-accepted`, `unrecorded-hit`, `hit-current-when-recorded`, `unchecked-folders`, `only-hits-checked`, `deleted-match-overlooked`, `claims-before-the-bundle`, `skipped-payload-placed`, `payloads-out-of-order`, `follower-misses-claimed-writes`, `empty-part`, `entry-applied-in-part`, `bundle-deleted-before-its-time`, `expired-history-kept` |
+Of the last 25, 24 are now found by the tests that `scripted.go` names. Four of those needed a new test.
+**`sleeper-joins-late` is not found**, and no seed was run on it. A thousand queries that began to wait around commits missed it, on a network with jitter and on one that reorders. That test was dropped.
 
 A later seed showed what `1517a64c` can hide: [give-up-empties-most-members](bugs/give-up-empties-most-members.md).
+
+## A second reader
+
+These are the verdicts of a second reader, a model, on four changes to existing tests. Each is compared with the form at `d6ae0848`.
+
+| change | verdict |
+|---|---|
+| `5b885231`, the fault test of a vouch | **Tightened.** Nothing demanded that the agents get any commit accepted after the vouch, and only GETs were held to the floor. Both are now checked, and a run had 850 such accepts. One difference remains: the earlier witnesses get 410 where they got 409 or 200, since a vouch now prunes them. |
+| `5b885231`, `TestAReplicaWhoseCommitsWereLostStops` | **It was looser, and is tightened.** Its new script took any version for `v1`. It again demands the one that the old disks had. |
+| `5b885231`, the other scripts | The commit only adds demands. A floor in a script is still any new version that is not lower, where `d6ae0848` named the very version. |
+| `9fac2d6e` | Stricter than its parent, by reading. `d6ae0848` had no `refusals.go`, so these excuses only limit a check that is new. |
+| `6f5f7da3` | Stricter than its parent, by reading, but `d6ae0848` had no such excuse. It covers only the new 400, by its text, beside another stream of that session and shard. It can hide a needless refusal, and no accept. Left. |
+| `dc349060` | Stricter: 800 ms for 1 s, and a new test. |
+
+## Property tests
+
+| test | what was run | temporary changes that it finds with its default seeds |
+|---|---|---|
+| `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | 100 seeds in each scope found no bug. It has one node behind a proxy, with no turns, conditions or replays. | An S3 listing records its objects in another session. An MCP read counts like a HEAD. |
+| `TestARevertLosesNoTextOfOthers` | 1,200 seeds found [a bug that is fixed](bugs/revert-erases-copy-moved-on.md), and [one that is open](bugs/revert-erases-short-copied-line.md). | The session's shards are not linked by text. Outside sources are not linked. |

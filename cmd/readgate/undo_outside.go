@@ -23,7 +23,7 @@ type readStep struct {
 	at   int
 }
 
-// outsideSources returns the shards that the session had read when it wrote some holders, and that may have lost text for good.
+// outsideSources returns the shards that the session had read, and that may have lost some holders' text for good.
 func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardRevert) (sources []*shardRevert, err error) {
 	if r.read == nil { // a later call has no new holder, and what a commit had read never changes
 		if r.read, err = r.readBefore(ctx, holders); err != nil {
@@ -44,7 +44,8 @@ type pastReads struct {
 	sessions map[string]bool
 }
 
-// readBefore returns those of the commits that wrote some holders.
+// readBefore returns those of all the session's commits, if there is any holder. Text may have come to a holder
+// through other shards, after the read of its source had ended.
 func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) (*pastReads, error) {
 	writers := map[readgate.Position][]*shardRevert{}
 	for _, s := range holders {
@@ -55,6 +56,11 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 	own := map[string]*shardRevert{}
 	for _, s := range r.shards {
 		own[s.first.Shard] = s
+		for _, position := range s.made {
+			if writers[position] == nil && len(holders) > 0 {
+				writers[position] = []*shardRevert{}
+			}
+		}
 	}
 	// written has the holders of each commit in turn, so a source's readers are a stretch of it.
 	var written []*shardRevert

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"readgate/internal/verify/knownbug"
 )
 
 func formTask(id int) string {
@@ -140,4 +142,25 @@ func TestARevertCostsCommitsPlusReads(t *testing.T) {
 	if got := sent.Load(); got < reads || got > 10*reads {
 		t.Errorf("the node named %d shards %d times", reads, got)
 	}
+}
+
+func TestARevertKeepsACopyThatWasMovedOnAfterAReset(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	commitAs(t, "rogue", `{"shard": "tmp", "copy": "open"}`, "open")
+	act(t, "bob", "DELETE", "open", "")
+	resetRogue(t)
+	moveAs(t, "rogue", "tmp", "doing")
+	typeIn(t, "", "moved from open.*Reverted 0 shards", revertRogue...)
+	expectShards(t, map[string]string{"doing": "Book the hall"})
+}
+
+func TestARevertKeepsACopiedShortLineThatAnotherHasCut(t *testing.T) {
+	serveInMemory(t, nil)
+	const rest = "- Book the band\n- Hire sixty chairs\n- Print the menus\n- Order the cake\n"
+	typeIn(t, rest+"- Pay Ann\n", "", "put", "todo")
+	commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, "# Doing\n"+rest+"- Pay Ann\n"), "todo")
+	act(t, "bob", "PUT", "todo", rest)
+	said := typeIn(t, "", "Reverted", revertRogue...)
+	knownbug.Open(t, "revert-erases-short-copied-line", strings.Contains(said, "Reverted 0 shards"), "the revert said: %s", said)
 }

@@ -18,7 +18,7 @@ import (
 	"readgate/internal/server/httpapi"
 )
 
-var protocolSeeds = flag.Uint64("protocol-seeds", 6, "how many random histories to play by each protocol, in each scope")
+var protocolSeeds = flag.Uint64("protocol-seeds", 12, "how many random histories to play by each protocol, in each scope")
 
 // A deed is a request that all three protocols can make.
 type deed struct{ verb, shard, source, content, key string }
