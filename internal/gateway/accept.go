@@ -18,7 +18,7 @@ import (
 
 // Small content and small changes go in the log. The rest is staged as a blob.
 const (
-	maxInlineBytes = 1 << 10
+	MaxInlineBytes = 1 << 10
 	maxDeltaBytes  = 8 << 10
 	// A shard's chain is the deltas since its last whole body. It may have one delta for each bytesPerDepth of content,
 	// but its limit is between minDepth and maxDepth. The blob that ends a chain thus adds about bytesPerDepth to each
@@ -130,7 +130,7 @@ func (t *target) revise(r *room, by author, maxBytes int) *event.Revision {
 	}
 	size, base := len(t.content), &t.base
 	rev.Bytes, rev.ContentType = size, t.contentType(by.forced)
-	if size <= min(maxInlineBytes, maxBytes) {
+	if size <= min(MaxInlineBytes, maxBytes) {
 		rev.Form, rev.Data, rev.Checksum = event.Inline, t.content, xxh3.Hash(t.content)
 		return rev
 	}

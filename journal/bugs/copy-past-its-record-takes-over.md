@@ -14,6 +14,6 @@ With neither, the follower exits, and names `--continue-after` with the place's 
 
 **What lost.** Refusing every follower that has been away for longer than the record is simpler, but at the peak that is 45 minutes. The follower's reports cannot serve as marks: they come after the upload, and name no place.
 
-**Cost.** One small commit for each object. The cluster keeps 256 marks, so a follower may need the flag if another has been restarted about a hundred times while it was away.
+**Cost.** One small commit for each object. The cluster keeps [60 marks](damaged-marks-stop-all-followers.md), so a follower may need the flag if another has been restarted about thirty times while it was away.
 
 **Test.** `TestOnlyTheOriginalGoesOnFromAPlaceThatEndsBeforeItsRecord` in `internal/cli/transfer` failed before.

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/record"
+	"readgate/internal/gateway"
 	"readgate/internal/server/backups"
 )
 
@@ -17,7 +18,8 @@ import (
 // the object has. So any cluster that has the mark has that history too, however little of it is still on record.
 
 // mostMarks bounds those that are kept. A follower needs three, and may leave two behind each time that it starts.
-const mostMarks = 256
+// They never become a body, since no command could replace one of which every copy is damaged.
+const mostMarks = gateway.MaxInlineBytes / len("0123456789abcdef\n")
 
 func markOf(object string) string { return fmt.Sprintf("%016x", xxh3.HashString(object)) }
 
