@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,6 +162,12 @@ func TestAClusterFormsThoughItsFounderIsEmptiedAsTheOnlyVoter(t *testing.T) {
 
 // Node 3 knows only of a cluster that has not formed, and node 0 has only its word.
 func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *testing.T) {
+	var refused atomic.Bool
+	t.Cleanup(func() {
+		if !refused.Load() {
+			t.Error("no delay left the founder as the only voter that it knows of")
+		}
+	})
 	for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(after.String(), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 4, Configure: func(c *node.Config) { c.PreferMember = c.ID < 3 }}, func(s *stage) {
@@ -178,7 +185,9 @@ func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *
 				s.Net.Heal()
 				s.Restart(0)
 				time.Sleep(10 * time.Second)
-				t.Log("the vouch gave:", s.vouch(0, 0)) // either answer is safe
+				if strings.Contains(fmt.Sprint(s.vouch(0, 0)), consensus.ErrNoLog.Error()) {
+					refused.Store(true)
+				}
 				time.Sleep(10 * time.Second)
 				s.restart(1, 2)
 				if got := s.Do("auditor get plan node=1"); !strings.HasSuffix(got, " 1") {
