@@ -29,7 +29,7 @@ func (o *nodeOptions) startWithNote(cfg node.Config) (n *node.Node, closeIt func
 	if err != nil {
 		return nil, nil, err
 	}
-	cfg.NoteLasts, cfg.Birth, cfg.NoteAt = file.path != "", birthOf, o.noteAt
+	cfg.NoteLasts, cfg.Birth = file.path != "", birthOf
 	cfg.Note = func() []byte {
 		memory, err := o.openNote()
 		if err != nil {
@@ -88,21 +88,6 @@ func (o *nodeOptions) placeOfNote(nodeDir string) (path string, owner []byte, er
 }
 
 func putBy(path string, owner []byte) string { return fmt.Sprintf("%s-%x", path, owner[:16]) }
-
-// noteAt returns a copy of the note for the node in a directory, or nil.
-func (o *nodeOptions) noteAt(nodeDir string) []byte {
-	path, owner, err := o.placeOfNote(nodeDir)
-	if err != nil {
-		return nil
-	}
-	for _, file := range []string{path, putBy(path, owner)} {
-		found, _ := os.ReadFile(file) // to have no note is always safe
-		if note, ok := bytes.CutPrefix(found, owner); ok {
-			return note
-		}
-	}
-	return nil
-}
 
 // bringOutNote makes the file at path an owner's. Another's note is put by, under a name of its own. When
 // that owner returns, its note still shows how far its disk had come, but no longer that it is the latest.

@@ -43,9 +43,7 @@ type Config struct {
 	// A start that is refused does not call it.
 	Note func() []byte
 	// Birth, if set, returns a text that a file keeps for life and that no copy of it has, or "" if there is none.
-	// NoteAt must then return a copy of the note that this host has for the node in some Dir, or nil.
-	Birth  func(path string) string
-	NoteAt func(dir string) []byte
+	Birth func(path string) string
 	// NoteLasts is the caller's word that after Close it passes the note on, even to another boot or host.
 	NoteLasts bool
 	Network   transport.Network

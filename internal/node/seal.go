@@ -49,7 +49,8 @@ func (n *Node) checkSeal() error {
 	// A cluster on one host that is copied to another path and other ports is a second cluster, and stands in for nothing.
 	own := n.sealFor(path)
 	second := n.cfg.OneHost && found.Dir != own.Dir && found.Address != own.Address
-	if found.Births != own.Births && !second && n.log.Doubt(n.cfg.NoteAt(found.Dir)) {
+	if found.Births != own.Births && !second {
+		n.log.Doubt()
 		n.cfg.Logger.Warn("this directory is a copy, and may be older than the one that the node last ran on")
 	}
 	return n.renewSeal()

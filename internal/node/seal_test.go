@@ -29,7 +29,7 @@ func (c *copier) play(t *testing.T, options nodetest.Options, test func(*stage, 
 		}
 		birth, memory, file := fmt.Sprint(c.births[cfg.ID]), cfg.Note, c.noteFiles[cfg.ID]
 		c.memory[cfg.ID], c.noteFiles[cfg.ID] = memory, nil
-		cfg.Birth, cfg.NoteAt = func(string) string { return birth }, func(string) []byte { return slices.Clone(memory()) }
+		cfg.Birth = func(string) string { return birth }
 		cfg.Note = func() []byte {
 			raftlog.AdoptNote(memory(), file)
 			return memory()
@@ -108,17 +108,6 @@ func moves(t *testing.T, options nodetest.Options, test func(*stage, *copier)) {
 	})
 }
 
-func TestDirectoriesThatAreMovedWithinABootNeedNoOperator(t *testing.T) {
-	t.Parallel()
-	for _, nodes := range []int{1, 3} {
-		moves(t, nodetest.Options{Nodes: nodes}, func(s *stage, c *copier) {
-			s.shutDown(s.all()...)
-			c.putBack(s.all()...)
-			s.putBack(s.copiesOfDisks())
-		})
-	}
-}
-
 func TestDirectoriesThatAreMovedOneAtATimeNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{2, 3} {
@@ -134,10 +123,18 @@ func TestDirectoriesThatAreMovedOneAtATimeNeedNoOperator(t *testing.T) {
 }
 
 func TestDirectoriesThatAreAllMovedToOtherHostsGoOnByAVouch(t *testing.T) {
+	copiesGoOnByAVouch(t, (*stage).evict)
+}
+
+func TestDirectoriesThatAreAllCopiedWithinABootGoOnByAVouch(t *testing.T) {
+	copiesGoOnByAVouch(t, (*stage).shutDown)
+}
+
+func copiesGoOnByAVouch(t *testing.T, stop func(*stage, ...int)) {
 	t.Parallel()
 	for _, nodes := range []int{1, 2, 3} {
 		moves(t, nodetest.Options{Nodes: nodes}, func(s *stage, c *copier) {
-			s.evict(s.all()...)
+			stop(s, s.all()...)
 			c.putBack(s.all()...)
 			s.putBack(s.copiesOfDisks())
 			for i := range nodes/2 + 1 {

@@ -17,10 +17,9 @@ An honest move still gets going:
 |---|---|
 | by a rename, or with its volume | as before, since the files are the same |
 | a minority of the voters at a time, or one of two | by its peers |
-| on the same host, before it reboots | by the note for the path that the seal names, if the copy has all which that note has seen |
-| a single node or most voters at once, to other hosts or across a reboot | by a vouch, and so in quarantine |
+| a single node or most voters at once | by a vouch, and so in quarantine |
 
-The note says whether it has only ever seen a doubted copy. Otherwise a second start, or copying once more, would pass on the note of the first.
+At first a host's note could clear a copy. That [lost commits](stale-note-clears-old-copy.md), and was removed.
 
 **What lost.**
 - The time of a file's last change would also show a copy that is written over the original. But `chown` sets it, and Kubernetes may run that at each mount. Making the seal anew does the same work.
@@ -28,7 +27,7 @@ The note says whether it has only ever seen a doubted copy. Otherwise a second s
 - Counting a copy as a disk that has forgotten needs no new field. But peers would ignore it at a new address, and one of a pair could not be moved without a vouch.
 - Waiting for an operator after every reboot of all hosts closes the rest too. But every single node would then need a vouch after each reboot, and an operator who is always asked will automate the answer.
 
-**Cost.** The last row of the table, two syncs at each start and stop, and a flag in a heartbeat's reply and in the note.
+**Cost.** The last row of the table, two syncs at each start and stop, and a flag in a heartbeat's reply.
 
 **What remains.** Take two histories.
 

@@ -19,8 +19,7 @@ const (
 	// noteGrants is how many fit. Before one drops out, so many other nodes have become voters
 	// that the process which it refused has too short a log for any vote.
 	noteGrants = 16
-	// These follow every group of fields that a rejoin.Note may gain.
-	ofCopyGroup  = 254
+	// adoptedGroup follows every group of fields that a rejoin.Note may gain.
 	adoptedGroup = 255
 )
 
@@ -34,10 +33,9 @@ type note struct {
 	record     uint64     // the number of the log's last record
 	generation Generation // the furthest that the disk has been
 	adopted    bool       // it was kept elsewhere, and no process has used it since
-	ofCopy     bool       // it knows how far the disk has come only from a copy, which may have been old
 
 	memory  []byte
-	doubted bool // this process runs on such a copy
+	doubted bool // this process runs on a copy of files, which may be old
 }
 
 func (n *note) Fields(c *wire.Codec) {
@@ -50,7 +48,6 @@ func (n *note) Fields(c *wire.Codec) {
 	wire.Int(c, &n.record)
 	n.generation.Fields(c)
 	n.Note.Fields(c)
-	n.ofCopy = c.Added(ofCopyGroup, n.ofCopy)
 	n.adopted = c.Added(adoptedGroup, n.adopted)
 }
 
@@ -100,10 +97,7 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	defer l.mu.Unlock()
 	found := readNote(memory)
 	record := l.note.record
-	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory, doubted: l.note.doubted, ofCopy: l.note.doubted}
-	if l.lacks(found) && !found.adopted { // so the note goes on speaking of the disk before
-		l.note.ofCopy = found.ofCopy
-	}
+	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory, doubted: l.note.doubted}
 	l.note.Vouch = found.Vouch
 	l.note.keep(found.Grants)
 	if l.note.keep(l.roster.Grants); found.serial == 0 {
@@ -112,8 +106,9 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	// A kill can leave the log one record ahead. If it is further, it has run without this note, or the
 	// note was last kept for another disk. The note then grants nothing, but still shows a disk to be old.
 	// The same holds if the right disk is back: it has all that the one before it was known to lack.
-	// A note that was kept elsewhere may have been put back, so it is no bound for a disk that lacks what it saw, or for a copy.
-	mayBeOld := found.adopted && (record < found.record || l.durable.Lacks(found.Written) || l.note.doubted)
+	// A note that was kept elsewhere may have been put back, so it is no bound for a disk that lacks what it saw.
+	// No note is one for a copy: the original may have gone on at another path or on another host.
+	mayBeOld := l.note.doubted || found.adopted && (record < found.record || l.durable.Lacks(found.Written))
 	if record > found.record+1 || l.isBack(found) || mayBeOld {
 		found.Covered, found.Tenure = nil, 0
 		found.Forgot = l.synced.Epoch < found.generation.Epoch || l.durable.Last.Before(found.Bound.Last)
@@ -124,25 +119,16 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	return &found.Note
 }
 
-// lacks reports whether a note has seen the disk further along. It requires l.mu.
-func (l *Log) lacks(n note) bool {
-	return l.durable.Lacks(n.Written) || l.durable.Last.Before(n.Bound.Last)
-}
-
 // isBack reports whether the disk has all that a note's last one was known to lack. It requires l.mu.
 func (l *Log) isBack(n note) bool {
 	return n.Forgot && n.Written.Last.Before(n.Bound.Last) && !l.durable.Last.Before(n.Bound.Last)
 }
 
-// Doubt takes in that the log's files are copies, given the host's note for their original, or nil.
-// It reports false if that shows them to be as far as the original is. Call it before KeepNote.
-func (l *Log) Doubt(original []byte) bool {
+// Doubt takes in that the log's files are copies. Call it before KeepNote.
+func (l *Log) Doubt() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n := readNote(original)
-	ranWithout := l.note.record > n.record+1 && !l.isBack(n)
-	l.note.doubted = n.serial == 0 || n.adopted || n.ofCopy || ranWithout || l.lacks(n)
-	return l.note.doubted
+	l.note.doubted = true
 }
 
 // Doubted reports whether the log is a copy that may be old.
@@ -156,10 +142,7 @@ func (l *Log) Doubted() bool {
 func (l *Log) EndDoubt() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.note.doubted || l.note.ofCopy {
-		l.note.doubted, l.note.ofCopy = false, false
-		l.writeNote()
-	}
+	l.note.doubted = false
 }
 
 // RevokeNote takes from a note the right to resume member IDs, since the node has run without it.

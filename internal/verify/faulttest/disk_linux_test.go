@@ -330,6 +330,7 @@ func TestAFullDisk(t *testing.T) {
 		}
 		c.t.Cleanup(func() { must(c.t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
 		must(c.t, os.CopyFS(dir, os.DirFS(data)))
+		must(c.t, os.RemoveAll(filepath.Join(dir, "raft", "seal"))) // the small disk stands for its own, and not for a copy
 		c.start(victim)
 		c.recovers()
 
