@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,6 +21,8 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/access"
+	"readgate/internal/verify/knownbug"
 )
 
 // These show that every kept version keeps all its copies, through damage and through moves.
@@ -179,6 +182,29 @@ func TestAShardWhoseOnlyCopyIsDamagedIsNamedAndCanBeDeleted(t *testing.T) {
 		}
 		s.Run("agent delete plan => accepted v2 \n agent put plan LONG => accepted v3")
 		s.AwaitReady()
+	})
+}
+
+func TestTokensCanBeIssuedThoughEveryCopyOfTheirTableIsDamaged(t *testing.T) {
+	play(t, nodetest.Options{}, func(s *stage) {
+		issue := func() error {
+			ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+			defer cancel()
+			_, _, err := access.NewStore(s.Nodes[0].Gateway(), "").Issue(ctx, access.Grant{Holder: "holder", Admin: true})
+			return err
+		}
+		for range 20 {
+			s.must(issue())
+		}
+		s.Stop(0)
+		s.eachSegment(0, func(f vfs.File, contents []byte) {
+			_, err := f.WriteAt(bytes.ReplaceAll(contents, []byte(`"tokens"`), []byte(`"t!kens"`)), 0)
+			s.must(err)
+		})
+		s.Restart(0)
+		time.Sleep(time.Minute)
+		err := issue()
+		knownbug.Open(s.t, "damaged-tokens-need-restore", err == nil, "issuing a token gave: %v", err)
 	})
 }
 

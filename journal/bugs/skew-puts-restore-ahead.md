@@ -1,6 +1,6 @@
 # skew-puts-restore-ahead
 
-Status: fixed where the backup shows the skew. The rest is a limit of the idea.
+Status: fixed where the backup shows the skew. It is open for clocks within two minutes of each other, and a limit of the idea for any greater skew.
 
 **Found by** reading the fix of [standby-restored-later-goes-back](standby-restored-later-goes-back.md), by a model.
 
@@ -16,7 +16,10 @@ The new cluster began 2^44 above the backup, which is 51 days ahead, so versions
 **Siblings.** Two restores that are closer in time than their clocks are apart can still start in the wrong order, if the second loads an older backup. Neither knows of the other.
 A cluster that a wrong clock has put far ahead stays above later restores until the clocks reach it. The docs make the promise only for a right time.
 
-**Why no node can close those.** In one history a backup is restored once, at noon by its hosts' clocks. In another, it has just been restored on other hosts, whose clocks said a minute past, and that cluster has been lost.
+**Left to try.** Keep a restored cluster shut until its clock is two minutes past its floor. Any restore that begins after it has served then starts higher, if the two clocks are within two minutes of each other. Every restore would take at least that long.
+The independent test of the fixes to copied directories and continuous backups, by a model, proposed that. It pointed out that the argument below holds only if skew has no bound.
+
+**Why no node can close those for unbounded skew.** In one history a backup is restored once, at noon by its hosts' clocks. In another, it has just been restored on other hosts, whose clocks said a minute past, and that cluster has been lost.
 The new nodes have the same file and the same clocks, and the first history must be served. Whatever floor they choose, the other hosts' clocks may have been further ahead. A vouch that loses the entries with an earlier floor is alike.
 Writing each floor into the place was weighed. It does nothing for a file, a pipe or a copy of the place, and a restore needs no right to write there. The quarantine refuses those sessions' commits, whatever the clocks say.
 

@@ -19,9 +19,11 @@ The founder's case is closed: [only a command founds a cluster](../founding.md),
 
 **What remains.** The serving side has the same disks and hears the same messages in both histories.
 
-| case | the history that must be served | the one that looks the same |
+| case | the history that the vouch is for | the one that looks the same |
 |---|---|---|
 | vouch | The hosts of B and C are destroyed. A new host joins as B, and the operator vouches, so that it and A go on with what A has. | B and C are only cut off from A, and commit with each other. |
+
+This is a trade-off, and no impossibility. No promise covers a cluster that has lost two of its three members, so the first history could be refused. The independent test of the fixes to copied directories and continuous backups, by a model, pointed that out.
 
 **Attempts that lost.** These were weighed, and not built.
 - Refusing the vouch whenever the old host and the absent voters could be a majority would close the first case. It would also leave only a backup after the loss of two hosts, and so lose every commit since, where the vouch loses almost none.
