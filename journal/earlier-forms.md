@@ -92,6 +92,9 @@ The two that excuse accepts are rules of the manual. Their cases were counted, a
 | `61605159` | One unanswered stream excused every later 400. | It does so until its node has answered a later stream. |
 | `mayPredate`, `asksAgain` | [Both could hide a stale accept.](answers.md#what-the-checker-excused) | Narrowing them led to two wrong accepts: [repeat-outlives-its-memory](bugs/repeat-outlives-its-memory.md) and [lagging-replay-is-no-read](bugs/lagging-replay-is-no-read.md). |
 
+**Left to do.** The independent test of the fixes to streams and tools, by a model, judged `internal/verify/sim/world/streams.go` looser since `baffd3a3`. Any answered upload that took 50 ms excuses one 400 at each other node, even with no fault. A PUT with a length is also excused beside a stream that is still live.
+Neither has been tightened, so the simulation can miss those needless refusals. `TestParallelUploadsOfOneShardAreLeftToRule12` covers the second case.
+
 ### Plants
 
 [A review](strictness.md#the-plants-on-one-build) had left 88 plants unfound or untried. Keeping a seed for each would not last, since any change of the product makes it another run. So a plant can now be put under an ordinary test.

@@ -188,18 +188,32 @@ func (g *Gateway) fetchedBeneath(ctx context.Context, listing Receipt, by readga
 	if err != nil {
 		return false
 	}
-	var newFrom readgate.Position
-	if listing.IsUnfollowed() { // the fetch may be another command's
-		newFrom = listing.again.First
-		for i := range view.Reads {
-			if r := &view.Reads[i]; r.Subject == listing.read.Subject {
-				newFrom = min(newFrom, r.Version)
-			}
+	listed := listing.again.First
+	for i := range view.Reads {
+		if r := &view.Reads[i]; r.Subject == listing.read.Subject {
+			listed = min(listed, r.Version)
 		}
 	}
 	return slices.ContainsFunc(view.Reads, func(r session.Counted) bool {
-		return r.Fetched && !r.Listing && r.AsOf > listing.again.First && r.Version >= newFrom && strings.HasPrefix(r.Name, listing.read.Subject.Name)
+		return r.Fetched && !r.Listing && r.AsOf > listing.again.First && strings.HasPrefix(r.Name, listing.read.Subject.Name) &&
+			(!listing.IsUnfollowed() || r.Version > listed && g.isNewTo(ctx, listing.session, r.Name, listed, by)) // the fetch may be another command's
 	})
+}
+
+// isNewTo reports whether a shard is known to have been absent from a session's listing, and written only by others since.
+func (g *Gateway) isNewTo(ctx context.Context, session readgate.ID, shard string, listed, by readgate.Position) bool {
+	changes, err := g.Partitions.History(ctx, readgate.ShardID(shard), by, math.MaxInt)
+	if err != nil {
+		return false
+	}
+	for _, c := range changes {
+		if c.Version <= listed {
+			return c.Deleted
+		} else if readgate.SessionID(c.Session) == session {
+			return false
+		}
+	}
+	return len(changes) == 1 && changes[0].Only // or else a version that was listed may have been trimmed
 }
 
 // lastDecided returns a position after which a read's session has had no decision, and the position as of which that is so. The

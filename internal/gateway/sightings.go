@@ -4,14 +4,30 @@ import (
 	"context"
 	"time"
 
+	"readgate"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
+	"readgate/internal/replica"
 )
 
 // Sightings holds a roll call, and returns the latest word of each arrival.Sighting that has one of some tags and is not over.
 func (g *Gateway) Sightings(ctx context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
 	doubts, err := g.roll.Ask(ctx, tags)
 	return arrival.Latest(doubts), refusal(err)
+}
+
+// IsKeyUsed reports whether a session's key has had an outcome. No sighting bears on a commit with that key, since it writes nothing.
+func (g *Gateway) IsKeyUsed(ctx context.Context, session, key string) (bool, error) {
+	at, err := g.barrier(ctx)
+	if err != nil {
+		return false, refusal(err)
+	}
+	id := readgate.SessionID(session)
+	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: id, Key: readgate.KeyID(id, key).In(readgate.EpochOf(session)), AtLeast: at})
+	if err != nil {
+		return false, refusal(err)
+	}
+	return view.Outcome != nil || view.Expired, nil
 }
 
 // retellAfterRestarts has a node that has restarted told of the uploads that it broke off. It stops with the sequencer's client.

@@ -16,7 +16,7 @@ A first fix doubted a chunked body too. It kept one entry for a session and shar
 - Such an upload, and an empty body, asks all nodes once it has come whole. A short body with a length asks only if its node has news.
 - A body is no rest if it starts as a chunked first copy did and does not repeat that start, or if it is too long for what a stated length had left.
 - A first copy that is still coming is given 250 ms to end, so parallel uploads are mostly left to rule 12.
-- The refusal ends the doubt at all nodes. A doubt lasts for ten minutes.
+- The refusal ends the doubt at all nodes, [except for an empty body](refused-rest-lets-empty-pass.md). A doubt lasts for ten minutes.
 
 One sibling was found: a stream that is refused as too large, and cut off while its client still sends. Its rest may be small enough, so that cut counts as a break.
 Nodes tell and ask each other only in version 8.

@@ -46,6 +46,7 @@ type Gateway interface {
 	Arrive(began time.Time) *gateway.Arrival
 	Arrivals() *arrival.Table
 	Sightings(context.Context, ...arrival.Tag) ([]arrival.Doubt, error)
+	IsKeyUsed(ctx context.Context, session, key string) (bool, error)
 	SpanSince(firstByte time.Time) arrival.Span
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed, []gateway.Receipt, error)

@@ -174,3 +174,23 @@ func TestATransferThatCannotBeFollowedListsAgainAfterARejection(t *testing.T) {
 	sync("/team/hall-ann")
 	s.awaitNothingStale("bob")
 }
+
+func TestAFetchOfAKnownNameDoesNotShowATransfersListing(t *testing.T) {
+	for name, fetched := range map[string]string{"its own": "mine", "one that was listed": "old", "one that was rewritten": "edited"} {
+		t.Run(name, func(t *testing.T) {
+			s := serveS3(t, httpapi.Config{})
+			s.do("PUT", annsShards+"team/edited", "1").ok()
+			s.do("PUT", annsShards+"team/old", "1").ok()
+			s.do("GET", "/s/bob/v1/shards?prefix=team/", "").ok()
+			s.do("PUT", "/s/bob/v1/shards/notes", "the hall is free").ok()
+			if fetched == "mine" {
+				s.do("PUT", "/s/bob/v1/shards/team/mine", "1").ok()
+			}
+			s.do("PUT", annsShards+"team/edited", "2").ok()
+			s.do("PUT", annsShards+"team/hall-ann", "mine").ok()
+			s.as("bob", "none").do("GET", "/team", "", "User-Agent: aws-cli/2.9.19 command/s3.sync", "Connection: close").ok()
+			s.do("GET", "/s/bob/v1/shards/team/"+fetched, "").ok()
+			s.rejectBob() // which waits for the listing to be settled
+		})
+	}
+}

@@ -108,7 +108,7 @@ func (u *upload) end(x *exchange, p *api.Problem) {
 		u.Stage = max(u.Stage, arrival.Stopped)
 		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	} else {
-		if u.Stage == arrival.Pending && u.Reached > 0 {
+		if u.Stage == arrival.Pending && (u.Reached > 0 || p != nil && p.Code == readgate.TooLarge) {
 			x.conn.refusedMidway = true
 			x.server.spent.Store(x.conn, new(*u))
 		}
@@ -151,7 +151,8 @@ func mayBeRest(first *arrival.Sighting, body []byte) bool {
 }
 
 // checkWhole is for content that has no digest. No library retries after its refusal, so the
-// next body is the program's own doing, and the same uploads cast no doubt on that.
+// next body is the program's own doing, and the same uploads cast no doubt on that,
+// unless it is empty: the refused body has used up the stream.
 func (x *exchange) checkWhole(body []byte) *api.Problem {
 	chunked := x.req.Length == http1.Chunked
 	if len(body) == 0 && (chunked || new(meaning.Request{Header: x.req.Header}).HidesSpentStream()) {
@@ -163,20 +164,39 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 	}
 	others, p := x.askForUploads(body)
 	if len(body) == 0 && len(others) > 0 {
-		return meaning.SpentStream()
+		return x.unlessKeyIsUsed(meaning.SpentStream())
 	}
 	for _, d := range others {
 		first := d.Sighting
 		parallel := first.Stage == arrival.Pending && d.Dated && !first.HungUp
-		if mayBeRest(&first, body) && (chunked || !parallel) {
-			p = meaning.RestOfStream()
-		} else if !isRewound(&first, body) {
+		switch {
+		case mayBeRest(&first, body) && (chunked || !parallel):
+			if p = x.unlessKeyIsUsed(meaning.RestOfStream()); p != nil && retryable(p.Status) {
+				return p // a proxy may send the same rest again
+			}
+			first.Stage = arrival.Whole
+		case isRewound(&first, body):
+			first.Stage = arrival.Over
+		default:
 			continue
 		}
-		first.Stage = arrival.Over
 		x.server.arrivals.SightAndShare(time.Now(), d.Tag, first)
 	}
 	return p
+}
+
+// unlessKeyIsUsed drops a doubt of the body if the request can write nothing, and may be owed its first outcome.
+func (x *exchange) unlessKeyIsUsed(doubt *api.Problem) *api.Problem {
+	key, _ := x.idempotencyKey()
+	if key == "" {
+		return doubt
+	}
+	if used, err := x.server.cfg.Gateway.IsKeyUsed(x.ctx, x.caller.Session, key); err != nil {
+		return api.ProblemOf(err)
+	} else if used {
+		return nil
+	}
+	return doubt
 }
 
 // uploadTags appends those under which an earlier copy of the request may have been entered.

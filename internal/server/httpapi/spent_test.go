@@ -26,6 +26,8 @@ func (s *stub) Sightings(_ context.Context, tags ...arrival.Tag) ([]arrival.Doub
 	return arrival.Latest(s.arrivals.Heard(time.Now(), tags)), nil
 }
 
+func (*stub) IsKeyUsed(context.Context, string, string) (bool, error) { return false, nil }
+
 func streamOf(text string, headers ...string) string {
 	return head(putPlan, append(headers, asChunks)...) + fmt.Sprintf("%x\r\n%s\r\n", len(text), text)
 }
@@ -255,4 +257,53 @@ func TestTheRestOfAStreamIsRefusedIfItOvertakesItsStart(t *testing.T) {
 		got := answerOn(t, start(t, dial, streamOf("second half")+lastChunk)).status
 		equal(t, "the status of the rest", got, 400)
 	})
+}
+
+func TestAnEmptyBodyIsRefusedAfterTheRestOfItsStreamWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dial := dialThree(t)
+		defer start(t, dial[0], head(putPlan, "Content-Length: 100000")+"first half, ").Close()
+		time.Sleep(time.Second)
+		c.Kill(0)
+		answerOn(t, start(t, dial[1], bufferOf("second half"))).want(400, api.BadRequest)
+		for _, node := range []int{2, 1, 2} {
+			answerOn(t, start(t, dial[node], bufferOf(""))).want(400, api.BadRequest)
+		}
+		answerOn(t, start(t, dial[2], bufferOf("a new text"))).ok()
+	})
+}
+
+func TestTheRestOfAFileThatWasCutOffAsTooLargeIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, httpapi.Config{Gateway: newStub()})
+		defer start(t, dial, head(putPlan, fmt.Sprint("Content-Length: ", readgate.MaxShardBytes+1))+"the start").Close()
+		time.Sleep(2 * time.Minute) // its client reads no answer until it has sent all
+		answerOn(t, start(t, dial, bufferOf("the end"))).want(400, api.BadRequest)
+		answerOn(t, start(t, dial, bufferOf("a new text"))).ok()
+	})
+}
+
+func TestAKeysOutcomeOutranksTheDoubtOfItsStream(t *testing.T) {
+	const key = "Idempotency-Key: k"
+	text := strings.Repeat("row\n", 1000)
+	for name, c := range map[string]struct {
+		retry string
+		want  int
+	}{
+		"the same request":      {streamOf(text, key), 200},
+		"its rest":              {streamOf(text[2000:], key), 422},
+		"a rest with a new key": {streamOf(text[2000:], key+"2"), 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, dial := dialThree(t)
+				answerOn(t, start(t, dial[0], streamOf(text, key)+lastChunk)).ok()
+				broken := start(t, dial[0], streamOf(text[:2000], key))
+				time.Sleep(time.Second)
+				equal(t, "Close", broken.Close(), nil)
+				time.Sleep(time.Second)
+				equal(t, "the status", answerOn(t, start(t, dial[1], c.retry+lastChunk)).status, c.want)
+			})
+		})
+	}
 }
