@@ -64,9 +64,6 @@ func (c *commit) checkQuotas(ctx context.Context, changes []quota.Change) (*read
 // mostAdded returns the bytes that a rider's write adds. An add's few digits are left out.
 func (t *target) mostAdded() int {
 	added := len(t.Content)
-	if t.Kind == readgate.Put {
-		added -= t.base.Size()
-	}
 	for _, e := range t.Edits {
 		added += len(e.New) - len(e.Old)
 	}

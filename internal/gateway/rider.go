@@ -69,7 +69,8 @@ func (c *commit) tiedToVersion(s *subject) bool {
 		return s.counted || s.Listing || s.replaced
 	}
 	t := c.targetOf(s)
-	return t == nil || c.sources != nil || !t.restsOnNothingCurrent()
+	return t == nil || c.sources != nil || !t.restsOnNothingCurrent() ||
+		t.Kind == readgate.Put && c.Space.Limits(c.judgedBy.Quotas, t.Shard) // what it adds depends on the version
 }
 
 func (c *commit) targetOf(s *subject) *target {

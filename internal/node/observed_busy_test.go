@@ -95,3 +95,35 @@ func TestEachObservedWriteOfABusyShardIsMadeOnTheOneBefore(t *testing.T) {
 		}
 	})
 }
+
+// A write is charged for what it adds to the version on which it was judged, so it must be made on that one.
+func TestObservedWritersOfABusyShardKeepToItsQuota(t *testing.T) {
+	quota := func(s *cluster.Settings) { s.Rules.Quotas = "q/=10KiB" }
+	play(t, nodetest.Options{Nodes: 3, Found: quota}, func(s *stage) {
+		s.choose(0, cluster.Observe, "true")
+		commit := func(session string, writes ...readgate.Write) bool {
+			outcome, err := s.Nodes[0].Gateway().Commit(s.t.Context(), gateway.CommitRequest{Session: session, Writes: writes})
+			return err == nil && outcome.Verdict == readgate.Accepted
+		}
+		long, until := []byte(strings.Repeat("x", 6000)), time.Now().Add(time.Second)
+		commit("first", readgate.Write{Shard: "q/hot", Content: long})
+		s.Net.SetConditions(slow(2 * hop))
+		var writers sync.WaitGroup
+		for i := range 8 {
+			writers.Go(func() {
+				for ; time.Now().Before(until); time.Sleep(time.Millisecond) {
+					commit(fmt.Sprint("writer", i), readgate.Write{Shard: "q/hot", Content: long})
+				}
+			})
+		}
+		moved := 0
+		for ; time.Now().Before(until); time.Sleep(time.Millisecond) {
+			if commit("mover", readgate.Write{Shard: "q/hot", Content: []byte("x")}, readgate.Write{Shard: fmt.Sprint("q/", moved), Content: long[:5900]}) {
+				moved++
+			}
+		}
+		if writers.Wait(); moved > 3 {
+			s.t.Errorf("%d shards of 5,900 bytes were added under a quota of 10 KiB", moved)
+		}
+	})
+}

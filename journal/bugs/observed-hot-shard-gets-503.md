@@ -17,3 +17,5 @@ On five nodes of one busy machine, 200 writers sent whole writes, appends and ed
 **Cost.** The `current` in a `would_be` may be a few versions older than the one that the write replaced.
 
 **Tests.** `TestObservedWritersOfOneShardAreAllAnsweredInTime` failed before. `TestEachObservedWriteOfABusyShardIsMadeOnTheOneBefore` checks every version's content.
+
+**A bug in the fix.** Its independent test, by a model, found `observed-riders-pass-quota`: a folder with a quota of 100 KiB held 5.2 MiB after 8 s. A whole write was charged for what it added to the version on which it was judged, and then made on a shorter one. Under a folder's quota such a write now takes a round of its own again. `TestObservedWritersOfABusyShardKeepToItsQuota` shows it.

@@ -6,6 +6,7 @@ package quota
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -178,4 +179,9 @@ func (s *Space) EachCounted(quotas cluster.Quotas, visit func(q cluster.Quota, u
 			}
 		}
 	}
+}
+
+// Limits reports whether a shard lies in a folder that has a quota.
+func (s *Space) Limits(quotas cluster.Quotas, shard string) bool {
+	return slices.ContainsFunc(s.foldersOf(quotas), func(f *folder) bool { return strings.HasPrefix(shard, f.name) })
 }
