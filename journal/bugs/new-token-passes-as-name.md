@@ -11,6 +11,8 @@ On three real processes, 19 of 20 new tokens were stored, for up to 1.04 s. It d
 
 **Fix.** Those names now get the check that an operator's names get. A node that meets a name of a token's form for the first time fetches the table before it answers. The request leaves its batch for that, and a commit keeps its time of arrival.
 
-**Cost.** One fetch of the table at each node for each new name of that form. Other names pay nothing more.
+**A bug in the first fix.** Its independent test, by a model, found `lookalike-names-settle-singly`: each name cost a fetch of 50 ms, so a commit of 200 got 503. One fetch now serves all names of a request.
+
+**Cost.** One fetch of the table for a request that brings its node a new name of that form. Other names pay nothing more.
 
 **Test.** `TestATokenThatAnotherNodeHasJustIssuedIsNoShardsName` in `internal/server/httpapi`.

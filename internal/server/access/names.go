@@ -62,12 +62,12 @@ func (s *Store) IsSettled(name string) bool {
 	})
 }
 
-// Settle fetches the table, unless a name is settled.
-func (s *Store) Settle(ctx context.Context, name string) error {
+// Settle fetches the table, unless a name is settled, or the copy is newer than a time by which the name had come.
+func (s *Store) Settle(ctx context.Context, name string, came time.Time) error {
 	if s.IsSettled(name) {
 		return nil
 	}
-	if err := s.refreshAtOnce(ctx, time.Now()); err != nil {
+	if err := s.refreshAtOnce(ctx, came); err != nil {
 		return err
 	}
 	s.settled.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"readgate/internal/base/assert"
 	"readgate/internal/gateway/admission"
@@ -33,6 +34,8 @@ type exchange struct {
 	token  identity.Token // kept so that it can be checked again
 	caller api.Caller
 	filing filing
+	// namesCame is when the first of its names was checked for tokens. One fetch of their table serves them all.
+	namesCame time.Time
 
 	// What it may use.
 	pass     admission.Pass

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"strings"
+	"time"
 
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
@@ -14,7 +15,11 @@ func (s *Server) CheckNames(ctx context.Context, names ...string) error {
 	if !access.HasSecret(all) {
 		return nil
 	}
-	if err := s.tokens.Settle(ctx, all); err != nil || !s.tokens.Betrays(all) {
+	return s.checkName(ctx, all, time.Now())
+}
+
+func (s *Server) checkName(ctx context.Context, name string, came time.Time) error {
+	if err := s.tokens.Settle(ctx, name, came); err != nil || !s.tokens.Betrays(name) {
 		return err
 	}
 	return api.TokenInName()
@@ -24,7 +29,7 @@ func (s *Server) CheckNames(ctx context.Context, names ...string) error {
 func (x *exchange) settleSession() (p *api.Problem) {
 	w := identifying{x}
 	w.BeforeWait()
-	err := x.server.tokens.Settle(x.ctx, x.caller.Session)
+	err := x.server.tokens.Settle(x.ctx, x.caller.Session, time.Now())
 	x.caller.Session = ""
 	if err != nil {
 		return api.ProblemOf(err)
@@ -38,5 +43,8 @@ func (i identifying) Check(name string) error {
 	if !i.x.server.tokens.IsSettled(name) {
 		i.BeforeWait()
 	}
-	return i.x.server.CheckNames(i.x.ctx, name)
+	if i.x.namesCame.IsZero() {
+		i.x.namesCame = time.Now()
+	}
+	return i.x.server.checkName(i.x.ctx, name, i.x.namesCame)
 }

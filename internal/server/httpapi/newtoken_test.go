@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"crypto/rand"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -29,5 +30,10 @@ func TestATokenThatAnotherNodeHasJustIssuedIsNoShardsName(t *testing.T) {
 			other.do(named.Replace(request[0]), named.Replace(request[1]), agent).want(400, api.BadName)
 		}
 		other.do("PUT /s/a/v1/shards/keys/rg_"+strings.Repeat("A", 26), "", agent).ok()
+		var writes []string
+		for range 200 {
+			writes = append(writes, `{"shard": "rg_`+rand.Text()+`", "content": ""}`)
+		}
+		other.do("POST /s/a/v1/commits", `{"writes": [`+strings.Join(writes, ",")+`]}`, agent).ok()
 	})
 }
