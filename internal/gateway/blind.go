@@ -127,7 +127,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	//sim:plant blind-commit-decides false
 	b.Undecided = someBlind && allCouldBe
 	if d.Effect == event.Accepted {
-		b.Ends = c.appendExcused(c.appendChosen(slices.Clip(c.repeated)))
+		b.Ends = c.appendChosen(slices.Clip(c.repeated))
 		// If the session's own write changes whether an add would fit, nothing shows it the new answer. So
 		// its read of the old fact ends, and is not advanced.
 		d.Advanced = slices.DeleteFunc(d.Advanced, func(a event.Advance) bool {

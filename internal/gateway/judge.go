@@ -31,8 +31,6 @@ type subject struct {
 	unseen        bool         // a parallel take may have brought its text; see taken.go
 	rides         bool         // it is left to a convoy; see rider.go
 	vacant        bool         // it is a take's new name, which is used only if it has nothing to throw away
-	// answeredAt is a version whose writers' answers have replaced its reads; see refusalparallel.go.
-	answeredAt readgate.Position
 }
 
 // moved reports whether the subject is known to have changed since it was read.
@@ -44,7 +42,7 @@ func (s *subject) stale() bool {
 	//sim:plant parallel-rejects false
 	//sim:plant parallel-hides-others true 2
 	parallel := s.head.Own && s.head.Before <= s.Version
-	return s.moved() && (!parallel || s.replaced && !s.vacant || s.overtaken) && s.answeredAt != s.head.Version
+	return s.moved() && (!parallel || s.replaced && !s.vacant || s.overtaken)
 }
 
 // overtaken reports whether the session itself wrote a subject by the end of the commit's span, while an older read of
@@ -259,9 +257,6 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 	if ask != nil {
 		c.beforeAsking()
 		err = c.refresh(ctx, ask, 0)
-	}
-	for i := 0; i < len(c.subjects) && err == nil; i++ {
-		err = c.excuseRefusals(ctx, &c.subjects[i])
 	}
 	if err == nil {
 		err = c.checkParts(ctx)

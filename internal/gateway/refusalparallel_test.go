@@ -31,3 +31,15 @@ func TestAnEarlierAgentsRefusalDoesNotBindTheNext(t *testing.T) {
 		knownbug.Open(t, "late-refusal-binds-next-agent", got == "accepted v3", "got %s", got)
 	})
 }
+
+func TestAParallelWriteReplacesARefusalsReadOfItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		script := newPartsReader(t).script
+		script.Run(`owner put money {"n":1}    => accepted v1
+			bob arrive good
+			bob add money /z 1              => edit_mismatch
+			bob add money /n 1 arrival=good => accepted v2`)
+		got := script.Do("bob append log x")
+		knownbug.Open(t, "sibling-stales-refusal", got == "accepted v3" && script.Do("bob reads") == "none", "got %s", got)
+	})
+}

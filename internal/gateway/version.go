@@ -68,9 +68,6 @@ func (c *commit) revealMismatches(ctx context.Context, o *event.Outcome) error {
 				return errUnavailable
 			}
 		}
-		if asOf, err = c.dateTold(ctx, readgate.Read{Subject: t.Subject, Version: version}, asOf); err != nil {
-			return errUnavailable
-		}
 		return c.reveal(ctx, []event.Fact{{Subject: t.Subject, Version: version}}, asOf)
 	})
 }

@@ -1,6 +1,6 @@
 # sibling-stales-refusal
 
-Status: fixed.
+Status: open.
 
 **Found by** the independent test of parallel calls and connectors, by a model.
 
@@ -8,9 +8,9 @@ Status: fixed.
 
 **Cause.** A write ends the refusals' reads in its view. This one was recorded after the write had arrived.
 
-**Fix.** A later commit excuses a refusal's read of a whole shard if only its own memory has written that since, and its accept ends the read. A version that a replay tells of after such a write is not excused.
+**Attempts.** In `e5c813c2` a later commit excused a refusal's read of a whole shard if only its own session had written that since. A version that a replay tells of after such a write must not be excused, so that read was marked with an `AsOf` of 0. The false position [erased a write](replay-hides-older-read.md), and both were undone. A safe excuse needs a flag of its own in the recorded read, which was not built.
 Ending the read with the write's own decision would miss a refusal that is recorded after it, and would lengthen every blind commit.
 
-**Cost.** One more look-up, for a commit that would have been rejected. [sibling-stales-finding](sibling-stales-finding.md) has the cases that remain.
+**Cost.** One rejection. An agent that reads again gets through.
 
-**Test.** `rule12-parallel-refusals.txt` in `internal/gateway/testdata`.
+**Test.** `TestAParallelWriteReplacesARefusalsReadOfItsShard`, marked.
