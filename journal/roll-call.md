@@ -81,6 +81,17 @@ Three nodes on loopback, at a load of about 150 on 32 cores, one run of each bui
 
 The independent check of records counted 53 stale accepts after a failed copy or notice before, and 12 after, in one run of each under 11 faults. The cost in CPU at the peak, and in large clusters, has not been measured.
 
+The independent test of the fixes to retries and lost answers, by a model, measured the cost with 150 agents. Each figure is from one run.
+
+| commits' p99 | before (27f78995) | after |
+|---|---|---|
+| with no fault | 20 ms | 25 ms |
+| with a follower killed | 15 ms | 19 ms |
+| with a follower paused | 18 ms | 55 ms |
+| with a follower that stutters for 300 ms | 160 ms | 284 ms, which is over the promised 250 ms |
+
+With a node down, `peak-working-set` had 14 to 16% needless rejections, and 8% fewer accepts.
+
 These commits first waited 150 ms for a lost node, and then 100 ms. Both failed `TestLosingAFollowerPausesNobody`, which allows 150 ms in all. They now wait 50 ms, and not at all for a node whose last answer took longer.
 Sessions with no reads asked too at first, and blind writers of one shard were slower to work off their backlog after an outage.
 Widening the span, in place of storing the forgiven read, was not built: replaced reads are kept for a second, so an agent that thinks would get an `unread_target` that names the wrong shards.

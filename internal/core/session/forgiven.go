@@ -2,7 +2,7 @@ package session
 
 // A fetch can replace a stale read before any commit has been rejected for it. The agent may then still hold a plan from that read,
 // and not know that it is stale. While a node is silent, nobody can tell whether that node has had the plan's first copy, or the fetch's
-// cancellation. So the session keeps one such read, until it has had an accepted commit, or a rejection and then a fetch.
+// cancellation. So the session keeps one such read, until it has had an accepted commit, or a rejection and then a fetch or an echo.
 
 import (
 	"cmp"
@@ -48,11 +48,12 @@ func (s *State) wasRejected() bool { return s.rejected > max(s.accepted, s.reset
 
 // noteForgiven comes before an event is applied.
 func (s *State) noteForgiven(e *Event) {
+	if s.wasRejected() && (e.kind == event.KindRead && e.read.Fetch || e.kind == event.KindDecision && e.Decision.Echoed != 0) {
+		s.lastForgiven = nil
+	}
 	switch {
 	case e.kind == event.KindDecision && e.Decision.Effect == event.Rejected && e.Decision.Remembered:
 		s.rejected = e.at
-	case e.kind == event.KindRead && e.read.Fetch && s.wasRejected():
-		s.lastForgiven = nil
 	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal) && !s.wasRejected() && s.forgiven() == nil:
 		s.lastForgiven = s.staleReplacedBy(&e.read.Receipt)
 	}
