@@ -20,6 +20,9 @@ spec:
       expression: request.userInfo.username in ['system:serviceaccount:kube-system:statefulset-controller', 'system:kube-controller-manager']
     - name: of-a-ready-pod
       expression: oldObject.status.?conditions.orValue([]).exists(c, c.type == 'Ready' && c.status == 'True')
+    # One deletion may be checked twice, and by the second time the budget may have missed that very pod.
+    - name: not-begun
+      expression: "!has(oldObject.metadata.deletionTimestamp)"
   validations:
     # A pod beyond those that are expected is being scaled away.
     - expression: params.status.disruptionsAllowed > 0 || int(oldObject.metadata.labels['apps.kubernetes.io/pod-index']) >= params.status.expectedPods
