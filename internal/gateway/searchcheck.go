@@ -240,8 +240,13 @@ func (r *searchRead) changedByOthers(ctx context.Context, w *searchWork, shard r
 func appendStaleSearches(stale []readgate.Stale, searches []*searchRead) []readgate.Stale {
 	for _, r := range searches {
 		i, named := slices.BinarySearchFunc(stale, r.Subject, func(s readgate.Stale, search readgate.Subject) int { return s.Compare(search) })
-		if r.stale != nil && !named {
-			stale = slices.Insert(stale, i, readgate.Stale{Read: r.Read, Current: r.stale.Version, By: r.stale.By})
+		if r.stale == nil {
+			continue
+		}
+		if entry := (readgate.Stale{Read: r.Read, Current: r.stale.Version, By: r.stale.By}); !named {
+			stale = slices.Insert(stale, i, entry)
+		} else if r.Question == readgate.Feed && r.Version < stale[i].Version { // the follower must go on from its lowest
+			stale[i] = entry
 		}
 	}
 	return stale

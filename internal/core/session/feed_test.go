@@ -35,3 +35,20 @@ func TestPagesOfTheFeedMayBeSettledInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+// A short page may end before an earlier one that was lost.
+func TestMergedPagesOfTheFeedKeepTheLowestVersion(t *testing.T) {
+	feed, h := readgate.Subject{Name: "log/", Listing: true, Question: readgate.Feed}, &event.Header{MaxReads: 100}
+	var s State
+	for i := range readgate.Position(3 * maxPerSubject) {
+		page, kind := record{version: 30 + i, began: 30 + i, first: 100 + 2*i, last: 100 + 2*i, fetched: true, requestID: event.RequestID(1 + i)}, event.KindBroken
+		if i == 1 {
+			page.version, page.began, kind = 20, 1, event.KindDelivered
+		}
+		s.insert(s.about(feed, page))
+		s.Settle(h, page.last+1, kind, &event.Receipt{Subject: feed, RequestID: page.requestID})
+	}
+	if !slices.ContainsFunc(s.recordsOf(feed), func(r record) bool { return r.version == 20 }) {
+		t.Errorf("the short page is forgotten: %+v", s.recordsOf(feed))
+	}
+}

@@ -482,6 +482,9 @@ func (s *State) mergeOldest(records []record) []record {
 	a, b := &records[i], &records[i+1]
 	s.merge(a, b)
 	s.widen(a, b)
+	if a.feed { // a later page may have been shorter
+		a.version = min(a.version, b.version)
+	}
 	if a.decided == 0 || b.decided == 0 {
 		a.decided = 0
 	} else {
