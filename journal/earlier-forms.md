@@ -130,3 +130,7 @@ These are the verdicts of a second reader, a model, on four changes to existing 
 |---|---|---|
 | `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | 100 seeds in each scope found no bug. It has one node behind a proxy, with no turns, conditions or replays. | An S3 listing records its objects in another session. An MCP read counts like a HEAD. |
 | `TestARevertLosesNoTextOfOthers` | 1,200 seeds found [a bug that is fixed](bugs/revert-erases-copy-moved-on.md), and [one that is open](bugs/revert-erases-short-copied-line.md). | The session's shards are not linked by text. Outside sources are not linked. |
+
+### What `mayHaveRetold` can hide
+
+`e5c813c2` added `mayHaveRetold` to `internal/verify/check/parts.go`. The independent test of the fixes to parallel refusals, by a model, judged that it cannot hide a stale accept. It can hide a needless rejection: any refused edit of a shard excuses any editable part of it that was read, even before a reset. It has not been narrowed.

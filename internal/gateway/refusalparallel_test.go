@@ -43,3 +43,33 @@ func TestAParallelWriteReplacesARefusalsReadOfItsShard(t *testing.T) {
 		knownbug.Open(t, "sibling-stales-refusal", got == "accepted v3" && script.Do("bob reads") == "none", "got %s", got)
 	})
 }
+
+func TestAToldVersionOutlastsTheParallelAcceptThatMadeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		script := newPartsReader(t).script
+		script.Run(`owner put money {"n":1}                       => accepted v1
+			bob get money                                           => v1 {"n":1}
+			bob arrive slow
+			bob add money /n 1 scope=commit                         => accepted v2
+			bob add money /n 1 version=v1 scope=commit arrival=slow => stale_read money:v1>v2
+			ann add money /n 100                                    => accepted v3`)
+		got := script.Do("bob put report x scope=commit")
+		knownbug.Open(t, "sibling-hides-told-version", got == "stale_read money:v2>v3", "got %s", got)
+	})
+}
+
+func TestARefusalOutlastsAResetThatArrivedBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		script := newPartsReader(t).script
+		script.Run(`owner put money {"n":1} => accepted v1
+			bob get money                 => v1 {"n":1}
+			sleep 500ms
+			bob send slow
+			sleep 500ms
+			bob add money /hotel 1        => edit_mismatch
+			bob reset sent=slow           => done
+			owner put money {"hotel":1}   => accepted v2`)
+		got := script.Do("bob put report x")
+		knownbug.Open(t, "slow-reset-hides-refusal", got == "stale_read money:v1>v2", "got %s", got)
+	})
+}
