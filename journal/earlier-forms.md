@@ -134,3 +134,7 @@ These are the verdicts of a second reader, a model, on four changes to existing 
 ### What `mayHaveRetold` can hide
 
 `e5c813c2` added `mayHaveRetold` to `internal/verify/check/parts.go`. The independent test of the fixes to parallel refusals, by a model, judged that it cannot hide a stale accept. It can hide a needless rejection: any refused edit of a shard excuses any editable part of it that was read, even before a reset. It has not been narrowed.
+
+Two more verdicts, from the independent test of the fixes to resets, by a model. Neither has been acted on.
+- `54ea812f` is too loose. A later copy should lower only `earliest`, but it also clears `bounded`. And the checker's `readsKeptFor` is still 1 s, though nodes now keep up to 256 replaced reads for 5 s.
+- `6b02d8a1` is sound, but a little wide. Any later chunked PUT excuses the 400, even one that reached no node.

@@ -869,3 +869,14 @@ The README had 3 tasks a minute at 30 attempts, which was with `--turns=false` a
 | `e30db6b8` | 10,839 / 11,425 / 11,443 | 803 / 704 / 709 | 39 / 35 / 32 | 80 / 83 / 49 |
 
 The rate and the CPU are level. The p99 of commits is about half as high again in each pair. [The roll call](roll-call.md) after a rejection is the likely cause, but it was not timed alone.
+
+## `18a80ae8`: with the wider roll call
+
+The method was the same. No run had an error or a violation. Two runs of `d6ae0848` kept the target waits, and none of `18a80ae8` did.
+
+| build | accepts/s | µs per accept | p99 of reads, ms | median of commits, ms | p99 of commits, ms |
+|---|---|---|---|---|---|
+| `d6ae0848` | 10,982 / 11,556 / 11,760 | 844 / 795 / 726 | 35 / 24 / 20 | 14 / 12 / 12 | 59 / 42 / 38 |
+| `18a80ae8` | 11,079 / 11,435 / 11,711 | 916 / 868 / 841 | 31 / 23 / 22 | 25 / 22 / 22 | 62 / 52 / 52 |
+
+The rate is level. An accept takes 9 to 16% more CPU, and the median commit 10 to 12 ms longer. These agents commit within 4 s of their reads, so each commit now holds a roll call. That is the likely cause, but it was not timed alone, nor on many nodes.
