@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"readgate/internal/net/socket"
@@ -141,18 +143,21 @@ func (c *connection) encode(frames [][]byte, mayBlock bool) {
 		c.unanswered.CompareAndSwap(0, 1)
 	}
 	c.socket.hold(mayBlock)
-	if c.write(c.w, frames...) != nil {
-		c.close()
-	}
+	c.noteWrite(c.write(c.w, frames...))
 }
 
 // drain writes what is left of the frames that were encoded. It requires c.writing.
 func (c *connection) drain(frames [][]byte) {
 	writes, err := c.socket.drain()
-	if err != nil {
+	c.noteWrite(err)
+	c.traffic.add(frames, writes)
+}
+
+// noteWrite closes the connection if a write has failed. If the peer has ended it, that is left to the reader, which may not have had its last frames yet.
+func (c *connection) noteWrite(err error) {
+	if err != nil && !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
 		c.close()
 	}
-	c.traffic.add(frames, writes)
 }
 
 // review is called at each patrol. It closes a connection that has gone silent, and reports whether a beat is due.
