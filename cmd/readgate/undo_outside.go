@@ -62,7 +62,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 			}
 		}
 	}
-	// written has the holders of each commit in turn, so a source's readers are a stretch of it.
+	// written has the holders of each commit in turn, so a source's readers are the rest of it. A copy can be moved on after its read has ended.
 	var written []*shardRevert
 	var steps []readStep
 	var besides string // a commit mostly has the reads of the one before
@@ -70,7 +70,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 		steps = append(steps, readStep{fmt.Sprint(operator.CommitPath, "?position=", position, besides), len(written)})
 		written, besides = append(written, writers[position]...), fmt.Sprint("&besides=", position)
 	}
-	firstRead, lastRead, ended := map[string]int{}, map[string]int{}, map[string]int{}
+	firstRead := map[string]int{}
 	var mu sync.Mutex
 	read, sessions := map[string]*shardRevert{}, map[string]bool{}
 	err := inParallel(ctx, steps, func(ctx context.Context, step readStep) error {
@@ -79,9 +79,6 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 		mu.Lock()
 		defer mu.Unlock()
 		sessions[grounds.Session] = true
-		for _, name := range grounds.Ended {
-			ended[name] = max(ended[name], step.at)
-		}
 		for _, input := range grounds.Reads {
 			if input.Listing || input.Read == 0 {
 				continue
@@ -90,7 +87,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}, inside: own[input.Name]}
 				firstRead[input.Name] = step.at
 			}
-			firstRead[input.Name], lastRead[input.Name] = min(firstRead[input.Name], step.at), max(lastRead[input.Name], step.at)
+			firstRead[input.Name] = min(firstRead[input.Name], step.at)
 			if source := read[input.Name]; !slices.Contains(source.displaced, input.Read) {
 				source.displaced = append(source.displaced, input.Read)
 			}
@@ -102,10 +99,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 	}
 	var sources []shardRevert
 	for _, name := range slices.Sorted(maps.Keys(read)) {
-		if ended[name] <= lastRead[name] {
-			ended[name] = len(written)
-		}
-		read[name].readers = written[firstRead[name]:ended[name]]
+		read[name].readers = written[firstRead[name]:]
 		sources = append(sources, *read[name])
 	}
 	return &pastReads{sources, sessions}, nil

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -15,14 +14,13 @@ import (
 )
 
 // Grounds are a commit and the reads that it rested on. A read has Changes if its subject has changed since the commit.
+// If the query has besides, the reads of that commit are left out.
 type Grounds struct {
 	Commit
 	Reads []Read `json:"reads"`
 	// Omitted counts the reads for which the record had no room. If Unknown is set, there may have been any others.
 	Omitted int  `json:"omitted_reads,omitzero"`
 	Unknown bool `json:"reads_unknown,omitzero"`
-	// If the query has besides, the reads of that commit are left out, and Ended are the shards which only that one had read.
-	Ended []string `json:"ended_reads,omitzero"`
 }
 
 func (o *routes) commitAt(ctx context.Context, text string) (*record.Commit, error) {
@@ -65,7 +63,7 @@ func (o *routes) grounds(r *http.Request) (any, error) {
 			return nil, err
 		} else if other.ReadSet != nil {
 			c.ReadSet = new(*c.ReadSet)
-			c.ReadSet.Reads, grounds.Ended = readsBesides(c.ReadSet.Reads, other.ReadSet.Reads)
+			c.ReadSet.Reads = readsBesides(c.ReadSet.Reads, other.ReadSet.Reads)
 		}
 	}
 	inputs, err := o.Inputs(ctx, c)
@@ -73,25 +71,19 @@ func (o *routes) grounds(r *http.Request) (any, error) {
 	return grounds, err
 }
 
-// readsBesides returns the reads that are not among some others, and the shards that only those are of. Both are in a read set's order.
-func readsBesides(reads, others []record.Read) (fresh []record.Read, ended []string) {
-	lacked := map[string]bool{}
+// readsBesides returns the reads that are not among some others. Both are in a read set's order.
+func readsBesides(reads, others []record.Read) (fresh []record.Read) {
 	for rest := reads; len(rest)+len(others) > 0; {
 		switch {
 		case len(rest) > 0 && len(others) > 0 && rest[0].Read == others[0].Read:
 			rest, others = rest[1:], others[1:]
 		case len(others) == 0 || len(rest) > 0 && rest[0].Compare(others[0].Subject) <= 0:
 			fresh, rest = append(fresh, rest[0]), rest[1:]
-		case others[0].Listing:
-			others = others[1:]
 		default:
-			lacked[others[0].Name], others = true, others[1:]
+			others = others[1:]
 		}
 	}
-	for _, read := range reads {
-		delete(lacked, read.Name) // it has another version or part
-	}
-	return fresh, slices.Sorted(maps.Keys(lacked))
+	return fresh
 }
 
 func readsOf(inputs []readgate.Stale) []Read {
