@@ -6,8 +6,10 @@ Status: open.
 
 **How it shows.** A session fetches one shard at two nodes, and commits once the second fetch is answered. The first is answered 7 ms later. The rejection, which had other grounds too, names the read that the second had replaced.
 
-**Cause,** inferred from the trace. A commit that came before the answer of a replacing fetch is [judged from before that fetch](kb8-first-byte-window.md). So it also loses the help of any later fetch that its agent did have.
+**Cause.** A commit that came before the answer of a replacing fetch is [judged from before that fetch](kb8-first-byte-window.md). So it also loses the help of any later fetch that its agent did have.
 
-**What is left to try.** Set aside only the unanswered fetch. No fix has been attempted, and the checker still flags it.
+**What is left to try.** Have `dateByAnswer` and `dateByRenewal` set aside only the unanswered fetch. No fix has been attempted.
 
-**Test.** None. The seed repeats only at that commit.
+**The checker is looser for it.** The seed is one that CI runs, so `countedBeforeOpenFetch` excuses this shape. Delete it with the fix. A second reader, a model, found that it cannot hide a wrong accept, and narrowed it to fetches that were answered.
+
+**Test.** None shows the bug itself. The seed does so at `18a80ae8` too.
