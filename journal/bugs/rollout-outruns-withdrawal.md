@@ -1,6 +1,6 @@
 # rollout-outruns-withdrawal
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the fixes to rollouts and rotations, by a model.
 
@@ -8,6 +8,9 @@ Status: open.
 
 **Cause.** An unwell pod [withdraws](rollout-passes-unwell-pod.md) only while no other is out. The new pod is ready after one probe, and the unwell one is unready only after three, or 4 to 6 s.
 
-**What is left to try.** `minReadySeconds: 10` on the StatefulSet. First check in Kubernetes' source which versions heed it in a rollout under the policy `Parallel`. No fix has been attempted.
+**Fix.** The StatefulSet has `minReadySeconds: 15`. By then the unwell pod is unready, and the admission policy holds the rollout.
+Kubernetes used to ignore that field under the policy `Parallel`. Its `stateful_set_control.go` now waits for it on both paths of a rolling update, and a real controller of version 1.34.3 did so. The chart needs 1.35.
 
-**Test.** None yet.
+**Cost.** A rollout takes 15 s longer for each pod. A disruption budget has no such field, so evictions get no pause.
+
+**Test.** `TestARolloutGivesAnUnwellPodTimeToWithdraw` in `internal/verify/charttest` runs Kubernetes' own controller, and failed before.

@@ -145,8 +145,13 @@ func (c *controlPlane) awaitImages(want string) {
 
 func (c *controlPlane) setReady(ready string, ordinals ...int) {
 	c.t.Helper()
+	c.setReadySince(time.Now().Add(-time.Minute), ready, ordinals...)
+}
+
+func (c *controlPlane) setReadySince(since time.Time, ready string, ordinals ...int) {
+	c.t.Helper()
 	for _, i := range ordinals {
-		patch := fmt.Sprintf(`{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": %q, "lastTransitionTime": %q}]}}`, ready, time.Now().Add(-time.Minute).Format(time.RFC3339))
+		patch := fmt.Sprintf(`{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": %q, "lastTransitionTime": %q}]}}`, ready, since.Format(time.RFC3339))
 		if status, answer := c.call("PATCH", podsPath+"/"+nameOf(i)+"/status", patch); status != http.StatusOK {
 			c.t.Fatalf("%d %s", status, answer)
 		}
@@ -201,6 +206,25 @@ func TestARolloutStopsNoSecondPod(t *testing.T) {
 		c.setReady("True", 2)
 		c.call("PATCH", setPath+"/scale", `{"spec": {"replicas": 0}}`)
 		c.awaitImages("")
+	})
+}
+
+func TestARolloutGivesAnUnwellPodTimeToWithdraw(t *testing.T) {
+	needsControlPlane(t)
+	isolated(t, func() {
+		const withdrawal = 8 * time.Second // three probes that are 2 s apart, and one more for slack
+		c := startControlPlane(t)
+		c.deploy("install", "--set", "image=a,insecureAgents=true")
+		c.awaitImages("aaa")
+		c.setReady("True", 0, 1, 2)
+		c.deploy("upgrade", "--reuse-values", "--set", "image=b")
+		c.awaitImages("aab")
+		returned := time.Now()
+		c.setReadySince(returned, "True", 2)
+		c.awaitImages("abb")
+		if took := time.Since(returned); took < withdrawal {
+			t.Errorf("pod 1 was replaced %v after pod 2 had returned", took)
+		}
 	})
 }
 

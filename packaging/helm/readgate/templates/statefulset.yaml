@@ -9,6 +9,8 @@ spec:
   serviceName: {{ .Release.Name }}-peers
   # No pod is ever ready alone.
   podManagementPolicy: Parallel
+  # An unwell pod withdraws only once the others are back, and turns unready three probes later. A rollout must wait for that.
+  minReadySeconds: 15
   {{- if .Values.manualRollout }}
   updateStrategy: {type: OnDelete, rollingUpdate: null}
   {{- end }}
