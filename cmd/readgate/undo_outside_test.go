@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-
-	"readgate/internal/verify/knownbug"
 )
 
 func formTask(id int) string {
@@ -156,11 +154,32 @@ func TestARevertKeepsACopyThatWasMovedOnAfterAReset(t *testing.T) {
 }
 
 func TestARevertKeepsACopiedShortLineThatAnotherHasCut(t *testing.T) {
-	serveInMemory(t, nil)
 	const rest = "- Book the band\n- Hire sixty chairs\n- Print the menus\n- Order the cake\n"
-	typeIn(t, rest+"- Pay Ann\n", "", "put", "todo")
-	commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, "# Doing\n"+rest+"- Pay Ann\n"), "todo")
-	act(t, "bob", "PUT", "todo", rest)
-	said := typeIn(t, "", "Reverted", revertRogue...)
-	knownbug.Open(t, "revert-erases-short-copied-line", strings.Contains(said, "Reverted 0 shards"), "the revert said: %s", said)
+	for name, c := range map[string]struct{ others, copied, added string }{
+		"with the whole list":         {rest, rest, ""},
+		"by itself":                   {rest, "", ""},
+		"another is added":            {rest, "", "- Call Bob\n"},
+		"one that begins alike stays": {rest + "- Pay Cat\n", "", ""},
+		"all begin alike":             {rest + "- Pay Cat\n", "", "- Pay Dan\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			serveInMemory(t, nil)
+			typeIn(t, c.others+"- Pay Ann\n", "", "put", "todo")
+			commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, "# Doing\n"+c.copied+"- Pay Ann\n"), "todo")
+			act(t, "bob", "PUT", "todo", c.others+c.added)
+			typeIn(t, "", "Reverted 0 shards", revertRogue...)
+			expectShards(t, map[string]string{"doing": "Pay Ann"})
+		})
+	}
+}
+
+func TestARevertKeepsACopyThatHasMovedBackToItsSource(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+	act(t, "bob", "DELETE", "open", "")
+	resetRogue(t)
+	moveAs(t, "rogue", "doing", "open")
+	typeIn(t, "", "", revertRogue...)
+	expectShards(t, map[string]string{"open": "Book the hall"})
 }

@@ -29,9 +29,11 @@ type desk struct {
 // own returns the name that a session has in this history alone.
 func (d *desk) own(session string) string { return fmt.Sprint(session, d.seed) }
 
-// newLine has five words, since a shorter line by itself links no shard that the session has only read.
 func (d *desk) newLine(session string) string {
-	line := fmt.Sprintf("w%x w%x w%x w%x today\n", d.Uint32(), d.Uint32(), d.Uint32(), d.Uint32())
+	line := "today\n"
+	for range 1 + d.IntN(5) {
+		line = fmt.Sprintf("w%x %s", d.Uint32(), line)
+	}
 	d.byRogue[line] = session == "rogue"
 	return line
 }

@@ -50,6 +50,7 @@ type shardRevert struct {
 	lost        overlap.Loss
 	gained      overlap.Text
 	lostUnknown bool // a displaced version is no longer kept
+	regained    bool // it has gained text that another had taken out of it
 	// movedTo may have its lost text. origins are the deleted shards that it is the new name of.
 	movedTo, origins []*shardRevert
 	readers          []*shardRevert // of an outside shard: those that were written after a read of it

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"readgate"
 	"readgate/internal/base/charset"
@@ -34,7 +35,9 @@ func (r *sessionRevert) linkOutside(ctx context.Context) error {
 	if r.outside, err = r.outsideSources(ctx, unexplained); err == nil {
 		err = inParallel(ctx, r.outside, r.compare)
 	}
-	link(r.outside, unexplained)
+	if link(r.outside, unexplained); err == nil {
+		err = r.linkRoundTrips(ctx)
+	}
 	holdLinked(slices.Concat(r.shards, r.outside))
 	return err
 }
@@ -68,7 +71,8 @@ func link(sources, holders []*shardRevert) {
 			return cmp.Or(unlike(a)-unlike(b), paired[a]-paired[b], cmp.Compare(distance(a), distance(b)), cmp.Compare(a.first.Shard, b.first.Shard))
 		})
 		for _, source := range found {
-			if source.Doc.inside == s { // text that comes back to its own shard has not moved
+			if source.Doc.inside == s {
+				s.regained = true
 				continue
 			}
 			source.Doc.movedTo = append(source.Doc.movedTo, s)
@@ -81,6 +85,38 @@ func link(sources, holders []*shardRevert) {
 	}
 }
 
+// linkRoundTrips is for the text that the session has put back in the shard from which another had taken it.
+// That has only moved if the session had it in another shard before, which may be why it was taken.
+func (r *sessionRevert) linkRoundTrips(ctx context.Context) error {
+	index := overlap.NewIndex[*shardRevert]()
+	var last readgate.Position
+	for _, source := range r.outside {
+		if s := source.inside; s != nil && s.regained {
+			index.Add(source, source.lost)
+			last = max(last, s.made[0])
+		}
+	}
+	var mu sync.Mutex
+	return inParallel(ctx, r.shards, func(ctx context.Context, stop *shardRevert) error {
+		early, _ := slices.BinarySearch(stop.made, last)
+		for _, version := range stop.made[:early] {
+			text, _, err := r.textOf(ctx, stop.first.Shard, version)
+			if err != nil {
+				return err
+			}
+			found, _ := index.Sources(text, func(a, b *shardRevert) int { return cmp.Compare(a.first.Shard, b.first.Shard) })
+			mu.Lock()
+			for _, source := range found {
+				if s := source.Doc.inside; version < s.made[0] {
+					source.Doc.movedTo = append(source.Doc.movedTo, s)
+				}
+			}
+			mu.Unlock()
+		}
+		return nil
+	})
+}
+
 // compare works out what text the session has put in a shard, and what text of others the shard no longer has.
 func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 	if s.State == operator.UndoNeedless {
@@ -88,21 +124,16 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 	}
 	var failed error
 	text := func(version readgate.Position) (_ overlap.Text, known bool) {
-		text, err := r.textOf(ctx, s.first.Shard, version)
-		if p, ok := errors.AsType[*api.Problem](err); ok && (p.Code == api.NotFound || p.Code == readgate.VersionGone) {
-			return nil, p.Code == api.NotFound
-		}
+		text, known, err := r.textOf(ctx, s.first.Shard, version)
 		failed = errors.Join(failed, err)
-		return text, true
+		return text, known
 	}
 	var before, now overlap.Text
 	for _, version := range s.displaced {
 		displaced, known := text(version)
 		before, s.lostUnknown = overlap.Union(before, displaced), s.lostUnknown || !known
 	}
-	if s.readers != nil {
-		s.lost.Of = len(before)
-	} else { // by its version, since another agent may be changing it
+	if s.readers == nil { // by its version, since another agent may be changing it
 		now, _ = text(s.version)
 		s.gained = now.Without(before)
 	}
@@ -112,16 +143,22 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 	case !goesBack && (s.readers != nil || s.State == operator.UndoOvertaken):
 		now, _ = text(0)
 	}
-	s.lost.Text = before.Without(now)
+	if s.lost.Text = before.Without(now); s.readers != nil {
+		s.lost.Of, s.lost.OldValues = len(before), before.OldValues(now)
+	}
 	return failed
 }
 
-func (r *sessionRevert) textOf(ctx context.Context, shard string, version readgate.Position) (overlap.Text, error) {
+// textOf returns the text of a version, which is not known if that is no longer kept.
+func (r *sessionRevert) textOf(ctx context.Context, shard string, version readgate.Position) (_ overlap.Text, known bool, _ error) {
 	content, err := r.nodes.download(ctx, fmt.Sprint(named(operator.ShardPath, shard), "&version=", version))
+	if p, ok := errors.AsType[*api.Problem](err); ok && (p.Code == api.NotFound || p.Code == readgate.VersionGone) {
+		return nil, p.Code == api.NotFound, nil
+	}
 	if marked := charset.Marked(content); marked != "" {
 		if text, ok := charset.Decode("text/plain; charset="+marked, content); ok {
 			content = text
 		}
 	}
-	return overlap.Of(content), err
+	return overlap.Of(content), true, err
 }

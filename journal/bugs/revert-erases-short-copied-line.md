@@ -1,14 +1,22 @@
 # revert-erases-short-copied-line
 
-Status: open.
+Status: fixed.
 
-**Found by** the property test of reverts, written by a model, while its lines had four words. They now have five.
+**Found by** the property test of reverts, written by a model, while its lines had four words. They were then given five, which hid it. They now have two to six.
 
 **How it showed.** The session copied a shard's text in among other text, and another agent then cut one short line from the source. The revert deleted the copy, so that no current shard had the line. Both shards' histories still had it.
 
-**Cause.** A shard that the session has only read is a source if it has lost a line of five words, or a third of its text.
+**Cause.** A shard that the session has only read was a source only if it had lost a line of five words, or a third of its text.
 
-**Why it is open.** No fix has been tried. Counting every short line would also hold a shard in which the session wrote `status: open`, once any shard that it had read loses that line. `TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource` forbids that.
-Left to try: count a short line if the holder also has a third of the text that the source had when it was read.
+**Fix.** A lost line of any length makes it a source, unless that is the old value of a field. Then the shard has just one line that begins with the same word, and that line is new.
+So a shard in which the session wrote `status: open` still goes back when one that it had read moves on to `status: done`.
 
-**Test.** `TestARevertKeepsACopiedShortLineThatAnotherHasCut` in `cmd/readgate`.
+**What lost.** These were weighed, and not built.
+- Counting every short line would leave most of a task board in place. `TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource` forbids that.
+- Counting it only if the holder has a third of the source's text misses a line that was copied by itself.
+
+**What remains.** A list that loses `Pay Ann` and gains `Pay Bob`, with no other such line, has the same versions as one in which that line was edited. It is taken as edited.
+
+**Cost.** A revert leaves a shard that shares a short line by chance with one that has lost it, such as a heading.
+
+**Test.** `TestARevertKeepsACopiedShortLineThatAnotherHasCut` and `TestARevertLosesNoTextOfOthers` in `cmd/readgate`.

@@ -16,8 +16,10 @@ const (
 // A Loss is the text that has left a document.
 type Loss struct {
 	Text Text
-	// Of, if not 0, is the number of pieces that the document had. Only a long line, or a third of those, then shows where its text went.
+	// Of, if not 0, is the number of pieces that the document had. Only a line, or a third of those, then shows where its text went.
 	Of int
+	// OldValues are the lines that do not show it by themselves.
+	OldValues Text
 }
 
 // An Index has what each of some documents has lost.
@@ -52,7 +54,7 @@ func (x *Index[D]) Sources(gained Text, prefer func(a, b D) int) (sources []Sour
 		shared, explained, certain := 0, 0, false
 		for _, p := range loss.Text {
 			if rest.has(p) {
-				shared, certain = shared+1, certain || p&kindMask > shortLine || p&kindMask == shortLine && loss.Of == 0
+				shared, certain = shared+1, certain || p&kindMask != pair && !loss.OldValues.has(p)
 			} else if gained.has(p) {
 				explained++ // by an earlier source, so it speaks neither for this one nor against it
 			}
