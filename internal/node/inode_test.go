@@ -112,15 +112,20 @@ func (s *stage) stopsOnceAtMost() {
 	}
 }
 
-func TestADamagedInodeStopsANodeOnceAtMost(t *testing.T) {
+func TestADamagedInodeStopsANodeOnceAtMost(t *testing.T) { strikeInodes(t, syscall.EBADMSG, 0) }
+
+func TestAnInodeInABadSectorStopsANodeOnceAtMost(t *testing.T) { strikeInodes(t, syscall.EIO, 1) }
+
+// strikeInodes tries every kind of file. The short tests take half of them each.
+func strikeInodes(t *testing.T, errno syscall.Errno, half int) {
 	t.Parallel()
-	for _, patterns := range []string{
+	for i, patterns := range []string{
 		"tombstones/*.run", "blobs/*.segment", "blobs/*.index", "partitions/*.sst", "partitions/MANIFEST-*", "partitions/LOCK", "raft/*.segment", "raft/tally",
 		"node.json", "partitions.flushes", "REPLICATED", "raft", "partitions", "blobs", "tombstones", "copies",
 		"partitions/*.sst tombstones/*.run", "node.json raft/tally blobs/*.segment blobs/*.index REPLICATED",
 	} {
-		for name, errno := range map[string]syscall.Errno{"checksum": syscall.EBADMSG, "sector": syscall.EIO} {
-			t.Run(patterns+" "+name, func(t *testing.T) {
+		if !testing.Short() || i%2 == half {
+			t.Run(patterns, func(t *testing.T) {
 				bad := &badInodes{errno: errno}
 				play(t, nodetest.Options{Nodes: 3, Configure: bad.configure}, func(s *stage) {
 					s.Run("owner put plan " + marked("plan") + " => accepted v1")
