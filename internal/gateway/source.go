@@ -57,14 +57,14 @@ func sourcesOf(targets []*target) (sources []*source) {
 }
 
 // appendUnreadSources adds the sources that the session has not fetched. Whether they exist makes
-// no difference, or the answer would tell the session so without a read.
+// no difference, even to their place in the list, or the answer would tell the session so without a read.
 func (c *commit) appendUnreadSources(unread []string) []string {
 	for _, s := range c.sources {
 		//sim:plant unread-source-copied false
 		//sim:plant unread-source-moved skip if c.targetOf(s.subject) != nil
 		//sim:plant own-read-of-source-counts insert if s.subject.reads == nil && c.Take == nil { if _, r, err := c.Gateway.Read(context.Background(), ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: s.Shard}); err == nil { c.Announce(r); c.Settle(r, true) } }
-		if c.Take == nil && !c.Forced && (s.subject.unseen || !c.claimFetch(s.subject.reads)) && !slices.Contains(unread, s.Shard) {
-			unread = append(unread, s.Shard)
+		if c.Take == nil && !c.Forced && (s.subject.unseen || !c.claimFetch(s.subject.reads)) {
+			unread = append(slices.DeleteFunc(unread, func(name string) bool { return name == s.Shard }), s.Shard)
 		}
 	}
 	return unread

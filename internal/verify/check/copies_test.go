@@ -53,3 +53,23 @@ func TestOnlyAParallelCopyOfUnseenTextMakesItsTargetUnread(t *testing.T) {
 		"the copy was not parallel":       {options: calm, script: script(3000, 4000)},
 	})
 }
+
+func TestAnUnreadTargetTellsNothingOfAMovesSource(t *testing.T) {
+	move := put("ann", 0, "z").changing(history.Change{From: "x"}).unread("z")
+	move.Shards = append(move.Shards, "x")
+	move.Writes = append(move.Writes, history.Write{Shard: "x", Delete: true})
+	for name, c := range map[string]struct {
+		gone string
+		last op
+		want check.Kind
+	}{
+		"accepted once the source has gone": {gone: "x", last: put("ann", 3, "y")},
+		"rejected then":                     {"x", put("ann", 0, "y").stale("x", 1, 2), check.UnjustifiedRejection},
+		"accepted once the target has":      {"z", put("ann", 3, "y"), check.StaleAccepted},
+	} {
+		report := play(readgate.ScopeSession, []op{put("bob", 1, "x", "z"), move, remove("bob", 2, c.gone), c.last})
+		if report.OK() != (c.want == "") || c.want != "" && report.Found[c.want] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}

@@ -146,7 +146,7 @@ func (h *heritage) addSure(k *commit, from *memory) {
 	for shard, questions := range from.parts {
 		for q, reads := range questions {
 			for _, r := range reads.closed {
-				if !k.named.has(subjectAsked(shard, q)) || r.end >= k.start || from.partMayBeGone(r, k, nil) {
+				if !r.sure || !k.named.has(subjectAsked(shard, q)) || r.end >= k.start || from.partMayBeGone(r, k, nil) {
 					continue
 				}
 				page, replaced := r.page, false

@@ -32,11 +32,16 @@ func (m *memory) refusalReads(id opID) (reads []read) {
 		return reads
 	}
 	for _, w := range d.writes {
-		if refused || v == unreadTarget && slices.Contains(d.shards, w.shard) || v == staleRead && w.named {
+		if refused || v == unreadTarget && m.saysExists(d, w.shard) || v == staleRead && w.named {
 			add(subjectOf(w.shard, false))
 		}
 	}
 	return reads
+}
+
+// saysExists reports whether an unread_target tells that a shard exists. It names a copy's source either way.
+func (m *memory) saysExists(d *detail, shard nameID) bool {
+	return slices.Contains(d.shards, shard) && !m.isSource(&commit{detail: d}, shard)
 }
 
 // mayHaveTold reports whether a refusal's read can be an entry of a stale_read.
@@ -121,7 +126,7 @@ func (m *memory) checkRefusal(refusal *commit) {
 	for _, w := range refusal.writes {
 		sh := &m.shards[w.shard]
 		switch {
-		case refusal.verdict == unreadTarget && slices.Contains(refusal.shards, w.shard) && !m.needsNoRead(w) && !m.mayBeUnproved(refusal):
+		case refusal.verdict == unreadTarget && m.saysExists(refusal.detail, w.shard) && !m.needsNoRead(w) && !m.mayBeUnproved(refusal):
 			if m.presenceDuring(sh, refusal.span, m.clock) == present {
 				m.checkTold(refusal, sh, func(v *version) bool { return v.presence == absent })
 			}
