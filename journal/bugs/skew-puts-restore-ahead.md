@@ -1,6 +1,6 @@
 # skew-puts-restore-ahead
 
-Status: fixed where the backup shows the skew. It is open for clocks within two minutes of each other, and a limit of the idea for any greater skew.
+Status: fixed where the backup or the restore's second clock shows the skew. The rest is open, and for a restore it is a limit of the idea. A vouch goes by one node's clock.
 
 **Found by** reading the fix of [standby-restored-later-goes-back](standby-restored-later-goes-back.md), by a model.
 
@@ -16,8 +16,11 @@ The new cluster began 2^44 above the backup, which is 51 days ahead, so versions
 **Siblings.** Two restores that are closer in time than their clocks are apart can still start in the wrong order, if the second loads an older backup. Neither knows of the other.
 A cluster that a wrong clock has put far ahead stays above later restores until the clocks reach it. The docs make the promise only for a right time.
 
-**Left to try.** Keep a restored cluster shut until its clock is two minutes past its floor. Any restore that begins after it has served then starts higher, if the two clocks are within two minutes of each other. Every restore would take at least that long.
-The independent test of the fixes to copied directories and continuous backups, by a model, proposed that. It pointed out that the argument below holds only if skew has no bound.
+**A second fix.** A restore has two clocks, the command's and the node's, and went by the command's though it saw them differ by up to a minute. It now starts by the faster, and waits until the slower has come as far.
+So restores are in order if either clock of each is right. `--trust-clock` says which that is, and waits for nothing.
+
+**Weighed, and not built.** A restored cluster could stay shut until its clock is two minutes past its floor. The independent test of the fixes to copied directories and continuous backups, by a model, proposed that.
+It would order sites whose clocks are that close, but nothing bounds or measures the distance between two sites' clocks. So the promise would still rest on them, and every restore would be two minutes longer.
 
 **Why no node can close those for unbounded skew.** In one history a backup is restored once, at noon by its hosts' clocks. In another, it has just been restored on other hosts, whose clocks said a minute past, and that cluster has been lost.
 The new nodes have the same file and the same clocks, and the first history must be served. Whatever floor they choose, the other hosts' clocks may have been further ahead. A vouch that loses the entries with an earlier floor is alike.
@@ -26,6 +29,6 @@ Writing each floor into the place was weighed. It does nothing for a file, a pip
 No other source can take the clock's place. Let one file be restored on two sites that never meet, X and then Y, or Y and then X. Without a clock each site has the same input in both orders, so it chooses its floor alike, and in one order the later is not the higher.
 The only other way to keep promise 3 is to show an earlier session no version at all, by refusing reads in a quarantine. But a session that has been refused stays pruned, and a pruned session must be able to read.
 
-**Cost.** Such a restore waits for two minutes at most.
+**Cost.** Such a restore waits for two minutes at most, and any other for as long as its two clocks differ.
 
-**Test.** `TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores` in `internal/cli/transfer`, which failed before. `TestASecondRestoreOfOneBackupStartsHigherThoughItsClockIsBehind` is marked for the rest.
+**Test.** `TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores` and `TestOneRightClockOfTwoKeepsRestoresInOrder` in `internal/cli/transfer`, which failed before. `TestASecondRestoreOfOneBackupStartsHigherThoughItsClockIsBehind` is marked for the rest.

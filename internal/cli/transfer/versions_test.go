@@ -135,3 +135,18 @@ func TestAnAgentThatWasSilentAllThroughTheQuarantineCommitsOnNoLostRead(t *testi
 	s.want("", "a-new-agent", "PUT", "other", "rests on nothing")
 	knownbug.Open(t, "silent-agent-commits-after-lift", s.do("ann", "PUT", "plan", "rests on the budget").code != "", "its commit was accepted")
 }
+
+// The node's clock is the test's own. Whichever of the two is right, the next restore starts higher, and the last started lower.
+func TestOneRightClockOfTwoKeepsRestoresInOrder(t *testing.T) {
+	file, header := newSite(t, nodetest.Options{}).backup()
+	for _, lead := range []time.Duration{2 * time.Second, -2 * time.Second} {
+		s, began := foundFor(t, file, nodetest.Options{}), time.Now()
+		floor := decode[operator.Begun](t, s.begin("", file, began.Add(lead), false)).Floor
+		for _, right := range []time.Duration{0, lead} {
+			last, next := operator.FloorAt(began.Add(right), header.Header), operator.FloorAt(time.Now().Add(right+time.Millisecond), header.Header)
+			if floor < last || floor > next {
+				t.Errorf("with the command %v ahead and the right time %v, the floor %d is not from %d to %d", lead, right, floor, last, next)
+			}
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
@@ -77,9 +78,15 @@ func (o *routes) begin(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "Give the time as now, in milliseconds since 1970.")
 	}
-	now := time.UnixMilli(millis)
-	if err := checkClock(now, b.Header, r.URL.Query().Get("trust-clock") == "true"); err != nil {
+	now, trusted := time.UnixMilli(millis), r.URL.Query().Get("trust-clock") == "true"
+	if err := checkClock(now, b.Header, trusted); err != nil {
 		return nil, err
+	}
+	// Either clock may be the right one. So the floor goes by the faster, and the run waits until the slower has come as far.
+	var nodeLead time.Duration
+	if !trusted {
+		nodeLead = time.Since(now)
+		now = now.Add(max(nodeLead, 0))
 	}
 	if moment, err := parseVersion(r.URL.Query().Get("moment")); err == nil {
 		if _, err := o.checkMoment(r.Context(), moment); err != nil {
@@ -91,6 +98,9 @@ func (o *routes) begin(r *http.Request) (any, error) {
 	floor, err := o.floorOfRun(ctx, backups.RunShard(markOf(cmp.Or(r.URL.Query().Get("run"), r.URL.RawQuery))), FloorAt(now, b.Header))
 	if err == nil {
 		err = o.node.Advance(ctx, consensus.Begin(floor))
+	}
+	if err == nil && !wait.For(ctx, nodeLead.Abs()) {
+		err = ctx.Err()
 	}
 	return Begun{floor}, err
 }

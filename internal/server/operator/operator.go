@@ -60,6 +60,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })
 	server.MountJSON("POST "+FoundPath, o.found)
+	server.MountJSONWithin("POST "+BeginPath, timeout+clockSkew, o.begin)
 	server.MountJSONWithin("DELETE "+LostBundlesPath, timeout, o.giveUpBundles)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
@@ -74,7 +75,6 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"POST " + RestorePath:      o.restoreBatch,
 		"DELETE " + ShardPath:      o.remove,
 		"POST " + RevertPath:       o.revert,
-		"POST " + BeginPath:        o.begin,
 		"POST " + OpenPath:         o.open,
 		"DELETE " + QuarantinePath: o.liftQuarantine,
 		"PATCH " + SettingsPath:    o.changeSettings,
