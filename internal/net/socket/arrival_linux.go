@@ -13,7 +13,7 @@ import (
 // the process is paused. The kernel stamps them, but where it has joined several packets it keeps
 // only the last one's time. So the stamp is trusted only if the socket was seen to be empty shortly
 // before it, or if the bytes are known to have come in one packet. Otherwise the bytes count as having come at once after that look,
-// or after their connection was opened.
+// or after their connection was opened. A poll that has seen the first of them takes the place of a later stamp.
 
 // pulseEvery is how often a poller looks at its sockets when none has an event.
 const pulseEvery = timing.MaxBlindSpell / 5
@@ -36,9 +36,28 @@ func (p *poller) keepPulse() {
 type unread struct {
 	// notified is the last poll before the first that has reported input since the last read, or 0.
 	notified atomic.Int64
-	// The reader owns these. All that it last took had come after since. left is set if it may not have taken all.
-	since int64
-	left  bool
+	// That first poll began at seenFrom, unless this is 0, and had seen the input by seenBy.
+	seenFrom, seenBy atomic.Int64
+	// The reader owns these. All that it last took had come after since, and was taken by takenBy. left is set if it may not have taken all.
+	since, takenBy int64
+	left           bool
+}
+
+// see notes a poll that has reported input.
+func (u *unread) see(from, by time.Duration) {
+	if u.seenFrom.Load() == 0 {
+		u.seenBy.Store(int64(by))
+		u.seenFrom.Store(int64(from))
+	}
+}
+
+// took follows a read that took input. It returns a time by which that had begun to come.
+func (u *unread) took(now int64) (by int64) {
+	if by = now; u.seenFrom.Swap(0) > u.takenBy { // an earlier poll may have seen what the last read took
+		by = min(now, u.seenBy.Load())
+	}
+	u.takenBy = now
+	return by
 }
 
 // beforeTaking comes before each system call that takes input, or finds that there is none.
@@ -88,6 +107,9 @@ func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 	latest, unused := now, c.arrived.IsZero() && c.unsentAtMost == 0
 	if !stamp.IsZero() {
 		latest = now.Add(-max(0, now.Sub(stamp)))
+	}
+	if seen := c.poller.timeOf(c.unread.took(int64(now.Sub(c.poller.began)))); seen.Before(latest) {
+		latest = seen
 	}
 	switch {
 	case latest.Before(since): // the stamp is on the wall clock, which may have been set

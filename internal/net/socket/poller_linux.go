@@ -143,8 +143,13 @@ func (p *poller) poll() (events int) {
 	now := time.Since(p.began)
 	for n := len(p.events); n == len(p.events) && p.watching > 0; events += n {
 		n = p.sockets.Poll(p.events[:])
+		by := time.Since(p.began)
 		for _, e := range p.events[:n] {
-			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events, p.polled.Load()) {
+			d := p.watched[e.Fd]
+			if d != nil && e.Events&kernel.Input != 0 {
+				d.unread.see(now, by)
+			}
+			if d != nil && d.notify(e.Events, p.polled.Load()) {
 				p.unpark(d.owner, p.polled.Load())
 			}
 		}
