@@ -28,10 +28,15 @@ func SentBy(c net.Conn, t time.Time) (sent bool) {
 }
 
 // Ending tells more of a connection that its other side has ended: whether that left
-// bytes unacknowledged, and whether it has sent a reset that no read has reported yet.
+// bytes unacknowledged, and whether it has sent a reset. Only a Conn remembers one that has been reported before.
+// It may be called from any goroutine.
 func Ending(c net.Conn) (unacknowledged, reset bool) {
 	_ = control(c, func(fd uintptr) { // one that this side has closed shows neither
 		unacknowledged, reset = kernel.Unacknowledged(int(fd)), kernel.TakeReset(int(fd))
+		if paced, ok := c.(*pacedConn); ok {
+			reset = reset || paced.reset.Load()
+			paced.reset.Store(reset)
+		}
 	})
 	return unacknowledged, reset
 }

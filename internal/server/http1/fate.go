@@ -135,6 +135,16 @@ func (c *Conn) checkAcknowledged(now slot) {
 	}
 }
 
+// CheckReset reports the fate of the watched answers at once, if the client has reset the connection.
+// While a pipelined request is being served, nothing else looks for that. It may be called from any goroutine.
+func (c *Conn) CheckReset() {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	if _, reset := socket.Ending(c.socket); reset {
+		c.reportLocked(Reset)
+	}
+}
+
 // noteRequest is called when a request begins that was not seen to be pipelined. If it had followed the answer,
 // it would have acknowledged all of it. That costs a system call, so it is checked only where the client owes proof.
 func (c *Conn) noteRequest() {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/prefetch"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
@@ -24,8 +25,9 @@ type conn struct {
 	stall    admission.Stall
 	account  admission.Account // of its last request, and most likely of its next
 
-	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
-	hidden  *arrival.Hidden // see filing.go
+	watched   gateway.Watch   // the lock of http1.Conn.Watch guards it
+	pipelined []readgate.ID   // and these; see pipelines
+	hidden    *arrival.Hidden // see filing.go
 
 	peer     identity.Peer
 	command  atomic.Pointer[gateway.Command] // set if the connection is a tool's; see s3tools.go

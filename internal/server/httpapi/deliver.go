@@ -5,6 +5,7 @@ package httpapi
 import (
 	"time"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/delivery"
 	"readgate/internal/server/api"
@@ -58,12 +59,17 @@ func (c *conn) settle(caller *api.Caller) {
 		if command := c.command.Load(); command != nil {
 			command.NoteAnswer()
 		}
-		c.Watch(func() { caller.Delivery.Settle(caller.Gateway, &c.watched) })
+		c.Watch(func() {
+			if caller.Delivery.Settle(caller.Gateway, &c.watched); c.Followed() {
+				c.server.pipelines.add(c, readgate.SessionID(caller.Session))
+			}
+		})
 	}
 }
 
 // Learn implements http1.Owner.
 func (c *conn) Learn(fate http1.Fate) {
+	c.server.pipelines.remove(c, len(c.pipelined))
 	if command := c.command.Load(); command != nil {
 		c.watched.End(command, fate)
 	} else {

@@ -128,6 +128,7 @@ type Server struct {
 
 	// See witness.go.
 	unwatched unwatched
+	pipelines pipelines
 	inHand    noticesInHand
 }
 

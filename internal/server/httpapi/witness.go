@@ -21,6 +21,9 @@ import (
 // testify waits until all that has come so far has been read. It returns the notices with some tags that are still being served.
 func (s *Server) testify(ctx context.Context, tags []arrival.Tag) []arrival.Doubt {
 	awaitEach(ctx, s.unwatched.sofar())
+	for _, c := range s.pipelines.of(tags) {
+		c.CheckReset()
+	}
 	s.http1.CatchUp()
 	s.awaitUnread(ctx, time.Now().Add(1), arrival.Unread{})
 	awaitEach(ctx, s.arrivals.ShortPosts(tags, maxNoticeBytes))
@@ -91,6 +94,57 @@ func (u *unwatched) sofar() []arrival.Step {
 		c.leave()
 	}
 	return slices.Clone(u.closed)
+}
+
+// pipelines has the connections that went on to a pipelined request, by the sessions whose answers await their fate there.
+type pipelines struct {
+	mu        sync.Mutex
+	bySession map[readgate.ID][]*conn
+}
+
+// maxPipelinedSessions bounds those for which one connection is listed. It watches no more answers than that.
+const maxPipelinedSessions = 257
+
+// add and remove require the lock of the connection's watch.
+func (p *pipelines) add(c *conn, session readgate.ID) {
+	if i := slices.Index(c.pipelined, session); i >= 0 {
+		c.pipelined = append(slices.Delete(c.pipelined, i, i+1), session)
+		return
+	}
+	if len(c.pipelined) == maxPipelinedSessions {
+		p.remove(c, 1)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bySession == nil {
+		p.bySession = map[readgate.ID][]*conn{}
+	}
+	c.pipelined, p.bySession[session] = append(c.pipelined, session), append(p.bySession[session], c)
+}
+
+// remove takes a connection off the lists of its oldest sessions.
+func (p *pipelines) remove(c *conn, sessions int) {
+	if sessions == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, session := range c.pipelined[:sessions] {
+		rest := slices.DeleteFunc(p.bySession[session], func(other *conn) bool { return other == c })
+		if p.bySession[session] = rest; len(rest) == 0 {
+			delete(p.bySession, session)
+		}
+	}
+	c.pipelined = slices.Delete(c.pipelined, 0, sessions)
+}
+
+func (p *pipelines) of(tags []arrival.Tag) (found []*conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, tag := range tags {
+		found = append(found, p.bySession[tag.ID]...)
+	}
+	return found
 }
 
 // noticesInHand has the cancellations of the posts that are being served.
