@@ -15,7 +15,7 @@ We built the last, and accept the second too, for tokens from before an upgrade 
 
 **What the shard has.** Our first plan was the tokens themselves, less the admins'. But HMAC uses a key only through the states of two hashes after their first block, as RFC 2104 notes.
 Those 64 bytes sign S3 requests and do not give the token back, so a disk yields no Bearer token, no reset and no admin route, and no kind of token needs an exception.
-They are taken from Go's marshalled SHA-256, and a test compares the result with `crypto/hmac`. The shard is written in the table's own commit, under the table's condition. A snapshot skips it, and the continuous backup drops its writes.
+They are taken from Go's marshalled SHA-256, and a test compares the result with `crypto/hmac`. The shard is written in the table's own commit, under the table's condition. A snapshot skips it, and the continuous backup drops its writes. Since version 8 [its entries are sealed](bugs/disk-can-sign-s3-requests.md).
 
 **Which token signed?** The access key names the session, so the node has to try them: the one that this key used last, the one that the last search found, and then all, newest first.
 One try takes 0.37 µs, or 4.3 µs for a token's first of the day. By those figures a full table of 20,000 takes 7 ms, or 87 ms. One search runs at a time, so wrong signatures take one core at most.

@@ -27,6 +27,7 @@ func TestANewHostThatHasNoQuorumRefusesARetiredToken(t *testing.T) {
 	must(t, stop(syscall.SIGTERM))
 	s.join(1, 1)
 	s.start(1)
+	expectAnswer(t, http.MethodPost, s.url(1)+"/v1/admin/vouch?node=1&give_up=true", "", http.StatusBadRequest)
 	status, _ := insist(t, http.MethodGet, s.url(1)+"/v1/cluster", "")
 	knownbug.Open(t, "join-revives-admin-token", status == http.StatusUnauthorized, "the retired token got %d", status)
 }

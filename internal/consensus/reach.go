@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -61,5 +62,25 @@ func (o *leaderState) reviewReach() {
 		o.Logger.Warn("handing over the lead, as another member hears nodes that this one does not", "peer", heir.Node())
 		o.raft.TransferLeader(uint64(heir))
 		o.outheard = 0
+	}
+}
+
+// Heard returns the addresses of the other nodes that are not silent, or nil if ctx ends first. It needs no leader and no map.
+func (p *Peer) Heard(ctx context.Context) map[cluster.NodeID]string {
+	found := make(chan map[cluster.NodeID]string, 1)
+	p.post(func() {
+		heard := map[cluster.NodeID]string{}
+		for id, last := range p.hosts.Sightings() {
+			if id != p.Self.ID && time.Since(last.At) < timing.SilentAfter {
+				heard[id] = last.Address
+			}
+		}
+		found <- heard
+	})
+	select {
+	case heard := <-found:
+		return heard
+	case <-ctx.Done():
+		return nil
 	}
 }

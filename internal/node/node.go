@@ -76,6 +76,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
+	rpc.OnCall(n.endpoint, rpc.Consult, n.tokens.consultations.answer)
 	rpc.OnCall(n.endpoint, rpc.Ping, answerPing)
 	rpc.OnCall(n.endpoint, rpc.Ability, n.answerAbility)
 	serveDemands(n.endpoint)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,8 @@ const (
 )
 
 type tokenCopies struct {
-	refresh atomic.Pointer[func(context.Context) error]
+	refresh       atomic.Pointer[func(context.Context) error]
+	consultations errands
 }
 
 // A refreshCall has the epoch of the map whose nodes are being asked.
@@ -66,4 +68,35 @@ func (n *Node) RefreshTokens(ctx context.Context) error {
 		})
 	}
 	return calls.Wait()
+}
+
+// OnConsult has the handler answer the questions of Consult from now on.
+func (n *Node) OnConsult(handler func(question []byte) ([]byte, error)) {
+	n.tokens.consultations.handler.Store(&handler)
+}
+
+// Consult puts a question to the other members that this node hears from, or to all that it hears from if
+// it has no leader. It returns their answers, and whether every other member has given one.
+func (n *Node) Consult(ctx context.Context, question []byte) (answers [][]byte, complete bool) {
+	m := n.directory.Map()
+	_, led := n.directory.Leader()
+	isMember := func(id cluster.NodeID) bool { return m != nil && m.Node(id) != nil && m.Node(id).MemberID != 0 }
+	answered := map[cluster.NodeID]bool{n.cfg.ID: true}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for id, address := range n.peer.Heard(ctx) {
+		if led && m != nil && !isMember(id) {
+			continue
+		}
+		calls.Go(func() {
+			var answer opaque
+			if n.endpoint.Call(ctx, refreshTimeout, address, rpc.Consult, new(opaque(question)), &answer) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers, answered[id] = append(answers, answer), true
+			}
+		})
+	}
+	calls.Wait()
+	return answers, m != nil && !slices.ContainsFunc(m.Nodes, func(peer cluster.Node) bool { return peer.MemberID != 0 && !answered[peer.ID] })
 }

@@ -1,6 +1,6 @@
 # join-revives-admin-token
 
-Status: fixed, but open for a host that has never reached a quorum.
+Status: fixed, but open for a host that reaches no node which knows of the retirement.
 
 **Found by** the independent test of the operator's tools, by a model.
 
@@ -16,9 +16,12 @@ and is then checked like an issued one: against a fresh table before anything is
 **What lost.** A node cannot take a token that differs from its peers' for a retired one: each node may be given its own, and they differ during every replacement.
 A token of its own for each new host would break every script that uses the first token at any node.
 
-**What is left.** A host that has never reached a quorum takes its file's token for a vouch and for its status. That needs `token retire`, and a `cluster.secret` that still has the old token. After a rotation such a host is admitted by nobody, and [the old token is always retired](rotate-rerun-keeps-old-token.md).
+**A later fix.** Without a quorum such a host still took the token, also for a vouch for other nodes' disks. At version 8 a node that has no fresh table now asks every node that it hears from, before it serves any operator's route.
+One answer that the token is retired is enough, and is remembered. That costs such a request a round trip, or half a second if a peer hangs. On real processes, with one of three members up, a new host gave the token 401 for its status and for a vouch.
+
+**What is left.** A host that has heard from nobody shows its file's token its status, which has nothing of the cluster's, and takes no vouch, since it knows no voters. One that hears only from nodes which missed the retirement takes a vouch too. That needs `token retire`, and a `cluster.secret` that still has the old token. After a rotation such a host is admitted by nobody, and [the old token is always retired](rotate-rerun-keeps-old-token.md).
 While the host reaches no peer that has a copy of the table, no fix is possible. Its files are the same whether or not the token was retired, and if it was not, the host must take the vouch that brings an emptied cluster back.
-If it does reach such a peer, it could ask that for the retired hashes before it takes a vouch. That has not been tried.
 
 **Tests.** `TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken` in `cmd/readgate`, and `TestARetiredTokenDoesNothingOnANodeThatHasNoTable` in `internal/server/access`.
+`TestANodeWithoutTheTableAsksItsPeersWhetherATokenHasEnded` in `internal/server/httpapi` has the later fix.
 `TestANewHostThatHasNoQuorumRefusesARetiredToken` in `cmd/readgate` is marked as a known bug.

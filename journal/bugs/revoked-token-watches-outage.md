@@ -10,9 +10,12 @@ Status: bounded, and open for the first two hours.
 
 **Fix.** The copy serves for two hours. Its file's time says how old it is after a restart. The first admin token works however long the outage is.
 
+**A later fix.** At version 8 the node [asks the nodes that it reaches](join-revives-admin-token.md), and refuses a token that is missing from a later copy than its own.
+
 **What is left.** Within those hours two histories are the same to the node. In one it is cut off, and the others have revoked the token. In the other the whole cluster is down, and the token is that of the monitoring, which must be served.
 A revocation could wait out the bound, as it does for other requests, but would then take hours whenever a node is down.
 
 **Cost.** After two hours without a quorum, issued tokens get 503 for metrics too.
 
 **Tests.** `TestANodeThatIsCutOffEndsItsTrustInARevokedToken` in `internal/server/access`. `TestARevokedTokenCannotWatchANodeThatIsCutOff` there is marked as a known bug.
+`TestANodeWithoutTheTableAsksItsPeersWhetherATokenHasEnded` in `internal/server/httpapi` has the later fix.

@@ -96,6 +96,8 @@ const (
 
 	Plea // from a node that is out of room, to every node
 
+	Consult // a question about tokens that does not go through the log
+
 	kinds
 )
 

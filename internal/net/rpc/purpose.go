@@ -83,4 +83,5 @@ var kindNames = map[Kind]string{
 	RollCall:       "roll_call",
 	Plea:           "plea",
 	Tokens:         "tokens",
+	Consult:        "consult",
 }

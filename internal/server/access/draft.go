@@ -18,6 +18,7 @@ type draft struct {
 	roomBytes int
 	ended     []sequencer.Token // the tokens that this version revokes or retires
 	signers   []*Signer         // of those that it issues
+	reseals   bool              // it retires a token, under which the signers may be sealed
 }
 
 // newDraft starts from a version's content, less the tokens that expired long ago.
@@ -110,6 +111,7 @@ func (d *draft) resumeAll() error {
 }
 
 func (d *draft) retire(sum digest) error {
+	d.reseals = true
 	isIt := func(other []byte) bool { return bytes.Equal(other, sum[:]) }
 	switch {
 	case slices.ContainsFunc(d.Retired, isIt):

@@ -19,13 +19,16 @@ const firstHolder = "admin"
 func (s *Store) setFirst(secret string) {
 	s.first.Store(&Grant{Holder: firstHolder, Admin: true, source: source{s, digestOf(secret)}})
 	s.signers.first.Store(newSigner(secret))
+	s.keyring.setOwn(sealingKeyOf(secret))
 	s.firstBytes.Store(int64(len(secret)))
 }
 
 // ReplaceFirst has the node honour another first admin token in place of its own, if it has one.
 func (s *Store) ReplaceFirst(secret string) {
 	if s.first.Load() != nil && s.firstOf(digestOf(secret)) == nil {
-		s.setFirst(secret)
+		if s.setFirst(secret); s.shards.Speaks() >= consultVersion {
+			_ = s.keyring.save() // peers have the old key too, and so does the token's retirement
+		}
 	}
 }
 
@@ -66,6 +69,7 @@ func (s *Store) Retire(ctx context.Context, secret string) error {
 	if by := GrantOf(ctx); by != nil && by.source.sum == sum {
 		return errRetiresItself
 	}
+	s.keyring.add(sealingKeyOf(secret)) // if every node has restarted with another token, none has it
 	if err := s.update(ctx, func(d *draft) error { return d.retire(sum) }); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/wait"
 )
 
@@ -43,10 +44,14 @@ func (s *Store) lastCopy() *snapshot {
 
 // Follow keeps the copy of the table fresh until ctx ends, even if no request uses it.
 func (s *Store) Follow(ctx context.Context) {
+	var traded readgate.Position // a version of the table whose signers the node has the key for
 	for {
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, MaxTableAge)
 		_ = s.refresh(attempt, began.Add(-refreshAge/2))
+		if version := s.cache.Load().version; version != traded && attempt.Err() == nil && s.tradeKeys(attempt) {
+			traded = version
+		}
 		cancel()
 		_ = s.save() // it is tried again in a second
 		select {

@@ -19,11 +19,13 @@ type tableFile struct {
 
 // KeepIn has the store go on from the copy in a file, and keep its copies there. Call it before any request.
 func (s *Store) KeepIn(file string) {
-	s.file.name = file
+	if s.file.name = file; file != "" {
+		s.keyring.keepIn(file + ".keys")
+	}
 	// A file that is missing or damaged is as good as none: it will be written again.
 	content, _ := os.ReadFile(file)
 	if info, err := os.Stat(file); err == nil {
-		index, _ := indexOf(readgate.Document{Exists: true, Content: content})
+		index, _ := s.indexOf(readgate.Document{Exists: true, Content: content})
 		s.saved.Store(&snapshot{asOf: info.ModTime(), index: index})
 	}
 }

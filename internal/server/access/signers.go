@@ -1,7 +1,7 @@
 package access
 
 // An S3 client never sends its secret. It signs with it, and a token's hash cannot check that. So the cluster
-// keeps each token's sigv4.Root in readgate.SignersShard, which is in no backup and no listing. A root only
+// keeps each token's sigv4.Root, sealed, in readgate.SignersShard, which is in no backup and no listing. A root only
 // tells which token made a signature. What that token allows is in the table, as for any other request.
 //
 // The shard is written only in the table's own commits, so a copy of it is current while the table's version stands.
@@ -14,23 +14,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"readgate"
 	"readgate/internal/base/recent"
 	"readgate/internal/server/sigv4"
 )
 
-const (
-	// signerBytes is the size of an entry in the shard: a token's hash, and then its root.
-	signerBytes = 3 * len(digest{})
-	// keptEnded is how many roots outlast their tokens. An agent is then told that its token is revoked, and not that it signs wrongly.
-	keptEnded = 4096
-)
+// keptEnded is how many roots outlast their tokens. An agent is then told that its token is revoked, and not that it signs wrongly.
+const keptEnded = 4096
 
 // A Signer is a token that may have made an S3 signature.
 type Signer struct {
 	token digest
 	sigv4.Signer
+	sealed []byte // in place of the root, if the node lacks its key
 }
+
+func (s *Signer) isSealed() bool { return s.sealed != nil }
 
 func newSigner(secret string) *Signer {
 	return &Signer{token: digestOf(secret), Signer: sigv4.Signer{Root: sigv4.RootOf(secret)}}
@@ -39,23 +40,8 @@ func newSigner(secret string) *Signer {
 // A signerList has those of a version of the table, or of a later one, oldest first.
 type signerList struct {
 	table readgate.Position
+	keys  int // how many the node had to open them with
 	all   []*Signer
-}
-
-func decodeSigners(content []byte) (all []*Signer) {
-	for e := range slices.Chunk(content[:len(content)-len(content)%signerBytes], signerBytes) {
-		const n = len(digest{})
-		all = append(all, &Signer{token: digest(e), Signer: sigv4.Signer{Root: sigv4.Root{digest(e[n:]), digest(e[2*n:])}}})
-	}
-	return all
-}
-
-func encodeSigners(all []*Signer) []byte {
-	content := make([]byte, 0, len(all)*signerBytes)
-	for _, s := range all {
-		content = append(append(append(content, s.token[:]...), s.Root[0][:]...), s.Root[1][:]...)
-	}
-	return content
 }
 
 // signersAfter returns the list that goes with a draft, given the one before.
@@ -85,6 +71,7 @@ type signers struct {
 	found     atomic.Pointer[Signer] // by the last search; a fleet's sessions mostly share a token
 	searching chan struct{}          // a lock, so that wrong signatures take one core at most
 	senders   lanes                  // of those who wait for that
+	trading   singleflight.Group
 
 	mu    sync.RWMutex
 	byKey recent.Map[string, *Signer] // nil for an access key that has signed with no token
@@ -92,14 +79,15 @@ type signers struct {
 
 // signersOf returns the list for a version of the table.
 func (s *Store) signersOf(ctx context.Context, table readgate.Position) (*signerList, error) {
-	if list := s.signers.list.Load(); list.table >= table {
+	keys := s.keyring.state().keys
+	if list := s.signers.list.Load(); list.table >= table && (list.keys == keys || !slices.ContainsFunc(list.all, (*Signer).isSealed)) {
 		return list, nil
 	}
 	doc, _, err := s.shards.Latest(ctx, readgate.SignersShard)
 	if err != nil {
 		return nil, err
 	}
-	list := &signerList{table, decodeSigners(doc.Content)}
+	list := &signerList{table, keys, decodeSigners(doc.Content, s.keyring.all())}
 	s.signers.list.Store(list) // if that replaces a newer one, the next caller fetches again
 	return list, nil
 }
@@ -107,7 +95,7 @@ func (s *Store) signersOf(ctx context.Context, table readgate.Position) (*signer
 // signerAmong tries the last first.
 func signerAmong(signature *sigv4.Signature, signers ...*Signer) *Signer {
 	for _, s := range slices.Backward(signers) {
-		if s != nil && signature.By(&s.Signer) {
+		if s != nil && !s.isSealed() && signature.By(&s.Signer) {
 			return s
 		}
 	}
@@ -167,10 +155,27 @@ func (s *Store) FindSigner(ctx context.Context, signature *sigv4.Signature, send
 			err = search(s.cache.Load().version)
 		}
 	}
+	if signer == nil && err == nil && s.lacksKey() {
+		complete, _, _ := s.signers.trading.Do("", func() (any, error) { return s.tradeKeys(ctx), nil })
+		if err = search(s.cache.Load().version); signer == nil && err == nil && !complete.(bool) && s.lacksKey() {
+			err = errNoKey
+		}
+	}
 	if err == nil && (signer != nil || s.cache.Load().version == 0) { // a wrong signature must not push out a right one's signer
 		s.signers.note(signature.AccessKey, signer)
 	}
 	return signer, err
+}
+
+var errNoKey = &readgate.Refusal{
+	Code:   readgate.Unavailable,
+	Detail: "This node cannot check every S3 signature until another node answers: send the same request again.",
+}
+
+// lacksKey reports whether the root of a token that is in force is still sealed.
+func (s *Store) lacksKey() bool {
+	grants := s.cache.Load().grants
+	return slices.ContainsFunc(s.signers.list.Load().all, func(signer *Signer) bool { return signer.isSealed() && grants[signer.token] != nil })
 }
 
 func (s *Store) search(ctx context.Context, signature *sigv4.Signature, table readgate.Position) (*Signer, error) {

@@ -1,25 +1,173 @@
 package access_test
 
 import (
+	"bufio"
 	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/valyala/fasthttp"
 
 	"readgate"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/access"
 	"readgate/internal/server/sigv4"
-	"readgate/internal/verify/knownbug"
 )
 
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func signedWith(t *testing.T, secret, region string) *sigv4.Signature {
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/b/k", nil)
+	must(t, err)
+	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	must(t, v4.NewSigner().SignHTTP(t.Context(), aws.Credentials{AccessKeyID: "ann", SecretAccessKey: secret}, r, "UNSIGNED-PAYLOAD", "s3", region, time.Now()))
+	var h fasthttp.RequestHeader
+	var sent bytes.Buffer
+	must(t, r.Write(&sent))
+	must(t, h.Read(bufio.NewReader(&sent)))
+	signature, err := sigv4.Parse(&h, "")
+	must(t, err)
+	must(t, signature.Cover(&h, r.URL.Path, ""))
+	return signature
+}
+
+// A fleet is a real cluster whose stores can be started again, with their files.
+type fleet struct {
+	*nodetest.Cluster
+	t   *testing.T
+	dir string
+}
+
+func withFleet(t *testing.T, options nodetest.Options, play func(*testing.T, *fleet)) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) { play(t, &fleet{nodetest.Start(t, options), t, dir}) })
+}
+
+func (f *fleet) store(node int, firstToken string) *access.Store {
+	s := access.NewStore(f.Nodes[node].Gateway(), firstToken)
+	s.KeepIn(filepath.Join(f.dir, fmt.Sprint(node)))
+	s.Join(f.Nodes[node])
+	return s
+}
+
+func (f *fleet) storesRootOf(secret string) bool {
+	stored, _, err := f.Nodes[0].Gateway().Latest(f.t.Context(), readgate.SignersShard)
+	must(f.t, err)
+	root := sigv4.RootOf(secret)
+	return bytes.Contains(stored.Content, root[0][:]) || bytes.Contains(stored.Content, root[1][:])
+}
+
+// recognises checks whether a store knows a secret's signature. One that does could make it too.
+func (f *fleet) recognises(s *access.Store, secret string, want bool) {
+	f.t.Helper()
+	signer, err := s.FindSigner(f.t.Context(), signedWith(f.t, secret, "auto"), "", time.Now())
+	if err != nil || (signer != nil) != want {
+		f.t.Errorf("found a signer: %t, want %t (%v)", signer != nil, want, err)
+	}
+}
+
+// thief has node 0's shards and files, and a guess at its first admin token, but no peers.
+func (f *fleet) thief(guess string) *access.Store {
+	s := access.NewStore(f.Nodes[0].Gateway(), guess)
+	s.KeepIn(filepath.Join(f.dir, "0"))
+	return s
+}
+
 func TestWhatANodeStoresCannotSign(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := nodetest.Start(t, nodetest.Options{})
-		_, secret := issue(t, storesOf(c)[0], "a")
-		stored, _, err := c.Nodes[0].Gateway().Latest(t.Context(), readgate.SignersShard)
-		if err != nil {
-			t.Fatal(err)
+	withFleet(t, nodetest.Options{}, func(t *testing.T, f *fleet) {
+		_, secret := issue(t, f.store(0, "old"), "a")
+		if f.storesRootOf(secret) {
+			t.Error("a shard has the token's root in the clear")
 		}
-		root := sigv4.RootOf(secret)
-		knownbug.Open(t, "disk-can-sign-s3-requests", !bytes.Contains(stored.Content, root[0][:]), "a shard has the token's root in the clear")
+		f.recognises(f.thief(""), secret, false)
+		f.recognises(f.store(0, "old"), secret, true)
+
+		must(t, f.store(0, "new").Retire(t.Context(), "old"))
+		f.recognises(f.thief("old"), secret, false)
+		f.recognises(f.store(0, "new"), secret, true)
+
+		f.store(0, "new").ReplaceFirst("newest") // by a rotation that gets no further
+		f.recognises(f.store(0, "newest"), secret, true)
+	})
+}
+
+func TestNodesWithDifferentFirstTokensCheckAllSignatures(t *testing.T) {
+	withFleet(t, nodetest.Options{Nodes: 3}, func(t *testing.T, f *fleet) {
+		stores := []*access.Store{f.store(0, "zero"), f.store(1, "one"), f.store(2, "")}
+		var secrets []string
+		for _, s := range append(stores, stores[1]) {
+			_, secret := issue(t, s, "a")
+			if secrets = append(secrets, secret); f.storesRootOf(secret) {
+				t.Error("a shard has the token's root in the clear")
+			}
+			for _, s := range stores {
+				f.recognises(s, secrets[0], true)
+				f.recognises(s, secret, true)
+			}
+		}
+		f.Stop(1)
+		f.store(2, "")
+		time.Sleep(5 * time.Second)
+		f.recognises(f.store(0, "zero"), secrets[3], true)
+	})
+}
+
+func TestSignaturesAreCheckedWhileTheFirstTokenIsReplaced(t *testing.T) {
+	withFleet(t, nodetest.Options{Nodes: 3}, func(t *testing.T, f *fleet) {
+		f.store(1, "old")
+		f.store(2, "old")
+		_, secret := issue(t, f.store(0, "old"), "a")
+		for node := range 3 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+			f.store(node, "new").Follow(ctx)
+			cancel()
+		}
+		f.recognises(f.store(0, "new"), secret, true)
+	})
+}
+
+func TestARootWhoseKeyIsAwayIsKept(t *testing.T) {
+	withFleet(t, nodetest.Options{Nodes: 3}, func(t *testing.T, f *fleet) {
+		_, early := issue(t, f.store(2, "two"), "a") // no other node has a server yet
+		f.Stop(2)
+		time.Sleep(5 * time.Second)
+		s := f.store(0, "zero")
+		f.store(1, "one")
+		if _, err := s.FindSigner(t.Context(), signedWith(t, early, "auto"), "", time.Now()); err == nil {
+			t.Error("a signature was judged while its key was away")
+		}
+		_, late := issue(t, s, "a")
+		f.recognises(s, late, true)
+		f.Restart(2)
+		f.store(2, "two")
+		time.Sleep(5 * time.Second)
+		f.recognises(s, early, true)
+		f.recognises(s, "wrong", false)
+	})
+}
+
+func TestRootsAreNotSealedAtVersion7(t *testing.T) {
+	withFleet(t, nodetest.Options{Version: 7}, func(t *testing.T, f *fleet) {
+		_, secret := issue(t, f.store(0, "root"), "a")
+		stored, _, err := f.Nodes[0].Gateway().Latest(t.Context(), readgate.SignersShard)
+		sum, root := sha256.Sum256([]byte(secret)), sigv4.RootOf(secret)
+		if err != nil || !bytes.Equal(stored.Content, slices.Concat(sum[:], root[0][:], root[1][:])) {
+			t.Errorf("the shard has %x (%v)", stored.Content, err)
+		}
+		f.recognises(f.store(0, "root"), secret, true)
 	})
 }

@@ -63,7 +63,10 @@ type Store struct {
 	fetched  time.Time     // when the last fetch began, whatever came of it
 	flights  flights
 
+	heardEnded sync.Map // the token and listedMillis of each question that a peer has answered with its end
+
 	signers signers
+	keyring keyring
 	settled settled
 	changes changes
 	peers   Peers // nil for a store that is alone
@@ -215,12 +218,9 @@ func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Tim
 		next.listedAsOf = asOf
 	}
 	if doc.Version > next.version {
-		index, err := indexOf(doc)
+		index, err := s.indexOf(doc)
 		if err != nil {
 			return err
-		}
-		for sum, grant := range index.grants {
-			grant.source = source{s, sum}
 		}
 		if next.version == 0 {
 			next.firstMet = time.Now()

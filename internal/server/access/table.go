@@ -124,7 +124,7 @@ type index struct {
 	epochs             epochs
 }
 
-func indexOf(doc readgate.Document) (index, error) {
+func (s *Store) indexOf(doc readgate.Document) (index, error) {
 	t, err := decodeTable(doc)
 	if err != nil {
 		return index{}, err
@@ -134,6 +134,7 @@ func indexOf(doc readgate.Document) (index, error) {
 		if e.Suspended {
 			x.suspended[digest(e.SHA256)] = true
 		} else {
+			e.source = source{s, digest(e.SHA256)}
 			x.grants[digest(e.SHA256)] = &e.Grant
 		}
 	}

@@ -161,13 +161,16 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		Shard: tableShard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
 	}}
 	var signers []*Signer
-	if d.signers != nil {
+	keys := s.keyring.state().keys
+	if d.signers != nil || d.reseals && s.shards.Speaks() >= consultVersion {
 		old, err := s.signersOf(ctx, base.version)
 		if err != nil {
 			return nil, err
 		}
 		signers = d.signersAfter(old.all)
-		writes = append(writes, readgate.Write{Shard: readgate.SignersShard, ContentType: "application/octet-stream", Content: encodeSigners(signers)})
+	}
+	if signers != nil {
+		writes = append(writes, readgate.Write{Shard: readgate.SignersShard, ContentType: "application/octet-stream", Content: encodeSigners(signers, s.keyFor(ctx, signers))})
 	}
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
@@ -187,7 +190,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		return nil, err
 	}
 	if signers != nil {
-		s.signers.list.Store(&signerList{outcome.Position, signers})
+		s.signers.list.Store(&signerList{outcome.Position, keys, signers})
 	}
 	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began, listed)
 }

@@ -4,11 +4,13 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"readgate"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
 )
 
 func TestARetirementThatWasAnsweredOutlivesACrash(t *testing.T) {
@@ -24,5 +26,40 @@ func TestARetirementThatWasAnsweredOutlivesACrash(t *testing.T) {
 		start(c.Nodes[1].Gateway()).do("GET /v1/cluster", "", old).ok()
 		pipeNode(t, c.Nodes[0], 0).do("POST /v1/admin/tokens/retire", `{"secret": "old"}`, asAdmin).want(204, "")
 		start(tableLost{c.Nodes[1].Gateway()}).do("GET /v1/cluster", "", old).want(503, readgate.Unavailable)
+	})
+}
+
+func TestANodeWithoutTheTableAsksItsPeersWhetherATokenHasEnded(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+		start := func(g api.Gateway, first, file string) *pipedNode {
+			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired, AdminToken: first, TokensFile: filepath.Join(dir, file), Status: func() any { return 0 }})
+			operator.Mount(server, c.Nodes[1])
+			return &pipedNode{server, t, listenOnPipes(t, server)}
+		}
+		informed := pipeNode(t, c.Nodes[0], 0)
+		kept, _ := informed.issue(0)
+		revoked, revoke := informed.issue(0)
+		away := start(c.Nodes[1].Gateway(), "old", "saved")
+		time.Sleep(time.Second)
+		equal(t, "the error of stopping", away.Shutdown(t.Context()), nil)
+		start(tableLost{c.Nodes[1].Gateway()}, "old", "none")
+		time.Sleep(time.Second)
+		revoke()
+		informed.do("POST /v1/admin/tokens/retire", `{"secret": "old"}`, asAdmin).want(204, "")
+
+		for _, file := range []string{"none", "saved"} {
+			for _, line := range []string{"GET /v1/cluster", "POST " + operator.VouchPath + "?node=2", "DELETE " + operator.LostBundlesPath, "GET /debug/pprof/heap"} {
+				start(tableLost{c.Nodes[1].Gateway()}, "old", file).do(line, "", "Authorization: Bearer old").want(401, api.Unauthorized)
+			}
+		}
+		back := start(tableLost{c.Nodes[1].Gateway()}, "root", "saved")
+		back.do("GET /v1/cluster", "", asAdmin).ok()
+		back.do("GET /v1/cluster", "", kept).ok()
+		back.do("GET /v1/cluster", "", revoked).want(401, api.Unauthorized)
+		c.Stop(0)
+		back.do("GET /v1/cluster", "", kept).ok()
+		back.do("GET /v1/cluster", "", revoked).want(401, api.Unauthorized)
 	})
 }

@@ -57,6 +57,20 @@ func (r *Resolver) tokenOf(h *Head, secret *claim, required bool) (Token, *api.P
 
 // LookUp returns what a token that Identify has accepted allows now, which may be long after its request's first byte.
 func (r *Resolver) LookUp(ctx context.Context, t Token, route Route, w Waiter) (*access.Grant, *api.Problem) {
+	grant, p := r.lookUpHere(ctx, t, route, w)
+	if p == nil && route.isOperators() && !grant.Holds() { // some of those routes never check it against a fresh table
+		if w.BeforeWait(); r.Tokens.EndedElsewhere(ctx, grant) {
+			return nil, t.unknown()
+		}
+	}
+	return grant, p
+}
+
+func (t *Token) unknown() *api.Problem {
+	return api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", t.source)
+}
+
+func (r *Resolver) lookUpHere(ctx context.Context, t Token, route Route, w Waiter) (*access.Grant, *api.Problem) {
 	if t.Secret == "" && t.signer == nil {
 		return anyone, nil
 	}
@@ -71,7 +85,7 @@ func (r *Resolver) LookUp(ctx context.Context, t Token, route Route, w Waiter) (
 	case (unknown || suspended) && restoring != nil && !route.isOperators():
 		return nil, api.ProblemOf(restoring) // the restore may bring the token
 	case unknown:
-		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", t.source)
+		return nil, t.unknown()
 	case suspended:
 		return nil, api.Problemf(api.Unauthorized, "The token in %s is suspended since the cluster was restored or lost part of its log: stop and ask your operator to resume it.", t.source)
 	case errors.Is(err, access.ErrExpiredToken):

@@ -1,0 +1,66 @@
+package access
+
+import (
+	"context"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire"
+)
+
+// Stores consult each other outside the log, for what they need without a quorum (hearsay.go), and for what no shard may hold (keyring.go).
+
+// consultVersion is the first in which they do, and in which roots are sealed.
+const consultVersion cluster.Version = 8
+
+// A question has a token or some keys.
+type question struct {
+	token digest
+	// listedMillis is the time of the asker's copy of the table, which lists the token. It is 0 for a first admin token.
+	listedMillis int64
+	keys         []sealingKey
+}
+
+func (q *question) Fields(c *wire.Codec) {
+	c.Array(q.token[:])
+	wire.Int(c, &q.listedMillis)
+	wire.Slice(c, &q.keys)
+}
+
+type answer struct {
+	ended bool
+	keys  []sealingKey
+}
+
+func (a *answer) Fields(c *wire.Codec) {
+	c.Bool(&a.ended)
+	wire.Slice(c, &a.keys)
+}
+
+// consult returns the peers' answers, and whether every member's is among them.
+func (s *Store) consult(ctx context.Context, q *question) (answers []answer, complete bool) {
+	if s.peers == nil || s.shards.Speaks() < consultVersion {
+		return nil, true
+	}
+	ctx, cancel := briefly(ctx, 2*refreshTimeout)
+	defer cancel()
+	encoded, complete := s.peers.Consult(ctx, wire.Marshal(q))
+	for _, e := range encoded {
+		var a answer
+		if wire.Unmarshal(e, &a) == nil {
+			answers = append(answers, a)
+		}
+	}
+	return answers, complete && len(answers) == len(encoded)
+}
+
+func (s *Store) answer(encoded []byte) ([]byte, error) {
+	var q question
+	if err := wire.Unmarshal(encoded, &q); err != nil {
+		return nil, err
+	}
+	if q.token != (digest{}) {
+		return wire.Marshal(&answer{ended: s.knowsEnded(&q)}), nil
+	}
+	s.keyring.add(q.keys...)
+	return wire.Marshal(&answer{keys: s.keyring.all()}), s.keyring.save()
+}
