@@ -142,7 +142,8 @@ func (o *leaderState) tick() {
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
 	o.cut = max(o.cut, o.cutIndex())
-	if !o.reconfigure() && !o.dropSpentGroup() {
+	// Placement goes by the map's version, which this node speaks only once its label has it.
+	if !o.reconfigure() && !o.dropSpentGroup() && o.Directory.Version() >= o.current.Version {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
 	}
 	for _, n := range o.next.AllNodes() {

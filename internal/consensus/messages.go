@@ -62,6 +62,9 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	p.generation.Fields(c)
 	p.committed.Fields(c)
 	wire.Int(c, &p.poll)
+	if c.Added(1, p.report.Current != cluster.PartitionSet{}) {
+		c.Array(p.report.Current[:])
+	}
 }
 
 // A heartbeatReply answers a heartbeat.

@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,7 +8,6 @@ import (
 
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // A fedDisk is nearly full once a link has carried fedDiskBytes.
@@ -51,21 +48,5 @@ func TestARebuildStopsAsSoonAsTheDiskIsNearlyFull(t *testing.T) {
 		if stored := (shards - s.usage(2).MissingBlobs) * bodyBytes; stored > 2*fedDiskBytes {
 			s.t.Errorf("it stored %d bytes, with room for %d", stored, fedDiskBytes)
 		}
-	})
-}
-
-func TestARebuiltNodeIsReadyOnceItHasTheCurrentVersions(t *testing.T) {
-	const bodyBytes = 64 << 10
-	link := newSlowLink(2)
-	play(t, nodetest.Options{Nodes: 3, Configure: link.attach}, func(s *stage) {
-		random, half := rand.NewChaCha8([32]byte{}), make([]byte, bodyBytes/2)
-		for range 40 {
-			_, _ = random.Read(half)
-			s.mustAccept(fmt.Sprintf("agent put plan %x", half))
-		}
-		s.emptyBehind(link)
-		s.AwaitReady()
-		carried := link.carried.Load()
-		knownbug.Open(s.t, "rebuild-waits-for-old-versions", carried < 30*bodyBytes, "for a shard of %d bytes it fetched %d", bodyBytes, carried)
 	})
 }

@@ -28,17 +28,19 @@ const shortageLogBytes = 400 << 10
 
 func playShortage(t *testing.T, test func(shortage)) {
 	smallLog := func(cfg *node.Config) { cfg.LogBytes = shortageLogBytes }
-	play(t, nodetest.Options{Nodes: 6, Configure: smallLog}, func(s *stage) {
-		leader, a, b := s.roles()
-		others := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })
-		short, m := shortage{s, leader, others[0], others[1:], "doc"}, s.Nodes[leader].Gateway().Directory.Map()
-		for slices.ContainsFunc(others, func(i int) bool {
-			return !m.Partitions[m.PartitionOf(readgate.ShardID(short.shard))].Holds(cluster.NodeID(i))
-		}) {
-			short.shard += "x"
-		}
-		test(short)
-	})
+	play(t, nodetest.Options{Nodes: 6, Configure: smallLog}, func(s *stage) { test(s.shortage()) })
+}
+
+func (s *stage) shortage() shortage {
+	leader, a, b := s.roles()
+	others := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })
+	short, m := shortage{s, leader, others[0], others[1:], "doc"}, s.Nodes[leader].Gateway().Directory.Map()
+	for slices.ContainsFunc(others, func(i int) bool {
+		return !m.Partitions[m.PartitionOf(readgate.ShardID(short.shard))].Holds(cluster.NodeID(i))
+	}) {
+		short.shard += "x"
+	}
+	return short
 }
 
 // fill commits more than twice the log's budget, at a pace that checkpoints keep up with. It returns the first refusal.

@@ -209,10 +209,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	r.resize(e.Owner, now, rev.Shard, rev.Form != event.Deleted, rev.Bytes)
 	r.linkBytes -= now.linkBytes()
 	if rev.Form != event.Delta {
-		if b, missing := r.missing[now.blob]; missing && now.staged {
-			b.ended = e.Position
-			r.missing[b.id] = b
-		}
+		r.missAsOld(&now.chain, e.Position)
 		if now.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
 			old := r.encode(&oldChain{now.chain, h.Time})

@@ -28,7 +28,7 @@ func (h *heldAttachment) Fields(c *wire.Codec) {
 // asMissing describes the blob for repair. Each replica expires attachments at its own
 // time, so repair must give up on one that all the others lack, as it does with an old version.
 func (h *heldAttachment) asMissing() missingBlob {
-	return missingBlob{id: h.Blob, version: h.decided.Position, ended: h.decided.Position, bytes: h.Bytes, due: time.Now().Add(repairAfter)}
+	return missingBlob{id: h.Blob, version: h.decided.Position, ended: h.decided.Position, attachment: true, bytes: h.Bytes, due: time.Now().Add(repairAfter)}
 }
 
 func (r *replica) attachmentKey(id blob.ID) []byte { return r.key(attachments, wire.Marshal(&id)...) }
@@ -74,8 +74,7 @@ func (s *Store) expireAttachments(r *replica, before time.Duration) error {
 		return held.decided.Time >= before || r.with(func() {
 			//sim:probe attachment expired
 			r.delete(key)
-			delete(r.missing, held.Blob)
-			delete(r.shelved, held.Blob)
+			r.doWithout(held.Blob)
 			s.blobs.Delete(held.Blob)
 		}) == nil
 	})

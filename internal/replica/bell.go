@@ -37,8 +37,11 @@ func (b bell) awaitOr(ctx context.Context, timeout <-chan time.Time) bool {
 }
 
 // bells has one for each worker.
-type bells struct{ follow, keep, collect, warm, place, repair, losses, sweep, meter, reclaim bell }
+type bells struct {
+	follow, keep, collect, warm, place, losses, sweep, meter, reclaim bell
+	repair                                                            [stages]bell
+}
 
 func newBells() bells {
-	return bells{newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell()}
+	return bells{newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), [stages]bell{newBell(), newBell()}}
 }

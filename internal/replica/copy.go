@@ -174,6 +174,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 			reached += bytes
 			if s.headway.copied(number, reached); !had {
 				s.countFetched(bytes)
+				s.advanceFirstStage()
 			}
 		},
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,10 +16,10 @@ import (
 // them again by a search of its own records, a page at a time, as repair gets through the list.
 //
 // Invariant: a blob that the replica keeps and the node lacks is listed, shelved, or still to be found by
-// the search under way or the next. In the first and the last case earliestMissing covers it.
+// its stage's search under way or the next. In the first and the last case that stage's earliest covers it.
 
 const (
-	// Store.MemoryBytes over missingShare is for the lists, and as much again for the pages that are being fetched.
+	// Store.MemoryBytes over missingShare is for a stage's lists, and as much again for its pages that are being fetched.
 	missingShare, bytesPerMissingBlob = 32, 320
 	// A page ends at searchPageBytes of blobs, and looks at searchPageRecords at most.
 	searchPageBytes, searchPageRecords = 4 << 20, 16 << 10
@@ -32,7 +33,8 @@ type missingBlob struct {
 	version readgate.Position // the one that names it
 	bytes   int64
 	// ended is the version that superseded the chain, or 0 while it is the shard's current one.
-	ended readgate.Position
+	ended      readgate.Position
+	attachment bool
 
 	due   time.Time     // for the next try
 	pause time.Duration // before that
@@ -54,8 +56,25 @@ type unlisted struct {
 	sought tally  // by the search under way
 	next   []byte // the key at which that goes on
 	later  tally  // left out since it began
-	// unknownLosses is the count of Store.unknownLosses that it has taken into account. Store.repair owns it.
-	unknownLosses int64
+}
+
+// A shortfall is a replica's missing blobs of one stage. The replica's mutex guards all but the atomics.
+type shortfall struct {
+	listed map[blob.ID]missingBlob
+	unlisted
+	// earliest is no later than the version of any of them, or 0 if there is none.
+	earliest atomic.Uint64
+	// denied is set while there are some, and its sources have denied having any of them.
+	denied atomic.Bool
+}
+
+func (m *shortfall) mayInclude(id blob.ID) bool {
+	_, listed := m.listed[id]
+	return listed || m.sought.earliest != 0 || m.later.earliest != 0
+}
+
+func (t *tally) subtract(b missingBlob) {
+	t.blobs, t.bytes = max(0, t.blobs-1), max(0, t.bytes-b.bytes)
 }
 
 // earlier returns the earlier of two versions, where 0 is none.
@@ -70,29 +89,67 @@ func (r *replica) has(id blob.ID) bool { return r.store.blobs.Claim(id, r.claim)
 
 // miss notes a missing blob.
 func (r *replica) miss(b missingBlob) {
-	if len(r.missing) < r.store.maxListed() {
+	if len(r.missing[b.stage()].listed) < r.store.maxListed() {
 		r.list(b)
 		return
 	}
 	//sim:probe missing blob left off the list
 	//sim:plant unlisted-blob-forgotten skip
-	r.leaveOut(tally{1, b.bytes, b.version})
+	r.leaveOut(b.stage(), tally{1, b.bytes, b.version})
 }
 
 func (r *replica) list(b missingBlob) {
-	r.missing[b.id] = b
-	r.announceMissing(b.version)
+	r.missing[b.stage()].listed[b.id] = b
+	r.announceMissing(b.stage(), b.version)
 }
 
-func (r *replica) leaveOut(t tally) {
-	later := &r.unlisted.later
+func (r *replica) listed(id blob.ID) (b missingBlob, listed bool) {
+	if b, listed = r.missing[currentBlobs].listed[id]; !listed {
+		b, listed = r.missing[oldBlobs].listed[id]
+	}
+	return b, listed
+}
+
+// doWithout stops the tries for a blob.
+func (r *replica) doWithout(id blob.ID) {
+	for st := range stages {
+		delete(r.missing[st].listed, id)
+	}
+	delete(r.shelved, id)
+}
+
+func (r *replica) leaveOut(st stage, t tally) {
+	later := &r.missing[st].later
 	*later = tally{later.blobs + t.blobs, later.bytes + t.bytes, earlier(later.earliest, t.earliest)}
-	r.announceMissing(t.earliest)
+	r.announceMissing(st, t.earliest)
 }
 
-func (r *replica) announceMissing(version readgate.Position) {
-	r.earliestMissing.Store(uint64(earlier(readgate.Position(r.earliestMissing.Load()), version)))
-	r.store.bells.repair.ring()
+func (r *replica) announceMissing(st stage, version readgate.Position) {
+	earliest := &r.missing[st].earliest
+	earliest.Store(uint64(earlier(readgate.Position(earliest.Load()), version)))
+	r.store.bells.repair[st].ring()
+}
+
+// missAsOld passes the blob of a chain that has just been superseded to the second stage, if it is missing.
+func (r *replica) missAsOld(ch *chain, ended readgate.Position) {
+	m := &r.missing[currentBlobs]
+	if !ch.staged || !m.mayInclude(ch.blob) {
+		return
+	}
+	was, listed := m.listed[ch.blob]
+	delete(m.listed, ch.blob)
+	b, lacked := r.lack(ch, ended)
+	switch {
+	case !lacked:
+		return
+	case listed:
+		b.due = was.due
+	case m.later.blobs > 0:
+		m.later.subtract(b)
+	default:
+		m.sought.subtract(b)
+	}
+	r.miss(b)
 }
 
 // lack returns a chain's blob, if it has one and that is missing.
@@ -123,28 +180,32 @@ func (r *replica) needHistory() {
 
 // mayLack reports whether a blob that the node does not have may be one that the replica is still to fetch.
 func (r *replica) mayLack(id blob.ID) bool {
-	_, listed := r.missing[id]
-	return listed || r.unlisted.sought.earliest != 0 || r.unlisted.later.earliest != 0
+	_, shelved := r.shelved[id]
+	return shelved || r.missing[currentBlobs].mayInclude(id) || r.missing[oldBlobs].mayInclude(id)
 }
 
 // lacking returns about how many blobs the replica lacks, and their bytes.
 func (r *replica) lacking() (blobs, bytes int64) {
-	for _, b := range r.missing {
-		bytes += b.bytes
+	for st := range stages {
+		m := &r.missing[st]
+		for _, b := range m.listed {
+			bytes += b.bytes
+		}
+		blobs, bytes = blobs+int64(len(m.listed))+m.sought.blobs+m.later.blobs, bytes+m.sought.bytes+m.later.bytes
 	}
-	u := &r.unlisted
-	return int64(len(r.missing)) + u.sought.blobs + u.later.blobs, bytes + u.sought.bytes + u.later.bytes
+	return blobs, bytes
 }
 
 // reviewMissing forgets the listed blobs that have arrived, and returns those that it is time to fetch.
 // It also reports whether to search for more, which would be useless while those that are listed cannot be had.
-func (r *replica) reviewMissing() (due []missingBlob, search bool) {
+func (r *replica) reviewMissing(st stage) (due []missingBlob, search bool) {
 	_ = r.with(func() { // a replica that has gone misses nothing
-		unlisted := earlier(r.unlisted.sought.earliest, r.unlisted.later.earliest)
+		m := &r.missing[st]
+		unlisted := earlier(m.sought.earliest, m.later.earliest)
 		earliest, now, denied, waiting := unlisted, time.Now(), true, 0
-		for id, b := range r.missing {
+		for id, b := range m.listed {
 			if r.has(id) {
-				delete(r.missing, id)
+				delete(m.listed, id)
 				continue
 			}
 			earliest, denied = earlier(earliest, b.version), denied && b.denied
@@ -155,26 +216,28 @@ func (r *replica) reviewMissing() (due []missingBlob, search bool) {
 				waiting++
 			}
 		}
-		r.earliestMissing.Store(uint64(earliest))
+		m.earliest.Store(uint64(earliest))
 		search = unlisted != 0 && waiting < r.store.maxListed()
-		r.stranded.Store(len(r.missing) > 0 && denied && !search)
-		if len(r.missing) == 0 {
-			r.missing = map[blob.ID]missingBlob{} // a map keeps the memory of its largest page
+		m.denied.Store(len(m.listed) > 0 && denied && !search)
+		if len(m.listed) == 0 {
+			m.listed = map[blob.ID]missingBlob{} // a map keeps the memory of its largest page
 		}
 	})
 	return due, search
 }
 
-// searchedTables are the tables that name blobs, in the order of a search. Current versions are
-// needed first, and a chain that is superseded meanwhile moves to a table that is still to come.
-var searchedTables = map[table]table{heads: superseded, superseded: attachments}
+// These give the tables that name each stage's blobs, in the order of a search.
+var (
+	firstSearched = [stages]table{currentBlobs: heads, oldBlobs: superseded}
+	nextSearched  = map[table]table{heads: attachments}
+)
 
 // searchMissing lists the next page of the unlisted blobs, and returns them. The caller does not hold mu.
-func (r *replica) searchMissing() (page []missingBlob) {
+func (r *replica) searchMissing(st stage) (page []missingBlob) {
 	begins := false
 	_ = r.with(func() { // nothing is found in a replica that has gone
-		if u := &r.unlisted; u.next == nil {
-			u.sought, u.later, u.next, begins = u.later, tally{}, r.key(heads), true
+		if u := &r.missing[st]; u.next == nil {
+			u.sought, u.later, u.next, begins = u.later, tally{}, r.key(firstSearched[st]), st == currentBlobs
 		}
 	})
 	//sim:plant search-misses-unsaved-heads false
@@ -185,7 +248,7 @@ func (r *replica) searchMissing() (page []missingBlob) {
 	for looked, more := 0, true; more && looked < searchPageRecords && len(page) < room && pageBytes < searchPageBytes; looked += recordsPerLock {
 		more = false
 		_ = r.with(func() {
-			more = r.searchOn(func(b missingBlob) {
+			more = r.searchOn(st, func(b missingBlob) {
 				page, pageBytes = append(page, b), pageBytes+b.bytes
 			})
 		})
@@ -194,8 +257,8 @@ func (r *replica) searchMissing() (page []missingBlob) {
 }
 
 // searchOn looks at the next few records, and reports whether there are more.
-func (r *replica) searchOn(found func(missingBlob)) (more bool) {
-	u := &r.unlisted
+func (r *replica) searchOn(st stage, found func(missingBlob)) (more bool) {
+	u := &r.missing[st]
 	t, from, left := table(u.next[1]), u.next, recordsPerLock
 	var h head
 	var old oldChain
@@ -224,15 +287,15 @@ func (r *replica) searchOn(found func(missingBlob)) (more bool) {
 		case t == attachments && r.decode(value, &held):
 			b, lacked = held.asMissing(), !r.has(held.Blob)
 		}
-		_, listed := r.missing[b.id]
+		_, listed := r.listed(b.id)
 		if _, shelved := r.shelved[b.id]; lacked && !listed && !shelved {
 			r.list(b)
-			u.sought.blobs, u.sought.bytes = max(0, u.sought.blobs-1), max(0, u.sought.bytes-b.bytes)
+			u.sought.subtract(b)
 			found(b)
 		}
 		return r.err == nil
 	})
-	if following, ok := searchedTables[t]; ok && u.next == nil {
+	if following, ok := nextSearched[t]; ok && u.next == nil {
 		u.next = r.key(following)
 	}
 	if u.next == nil {

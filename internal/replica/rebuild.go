@@ -73,7 +73,7 @@ func (s *Store) bytesLeft() (left int64) {
 		return -1
 	}
 	for _, r := range s.replicas() {
-		if r.earliestMissing.Load() != 0 {
+		if !r.whole(r.position()) {
 			left += r.lackingBytes()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
 )
@@ -32,38 +33,50 @@ const (
 	minBlobBytes = 1 << 10
 )
 
-// A repairer is the room that all of a node's fetches share.
+// A repairer fetches the blobs of one stage, in the room that all of a node's fetches share.
 type repairer struct {
 	*Store
+	stage         stage
 	network, disk *semaphore.Weighted
 }
 
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
-// Replicas take turns, a page each, so that one which lacks a single blob never waits long.
 func (s *Store) repair(ctx context.Context) {
-	p := repairer{s, semaphore.NewWeighted(stridesOnTheWay * strideWeight), semaphore.NewWeighted(unsyncedBytes)}
+	network, disk := semaphore.NewWeighted(stridesOnTheWay*strideWeight), semaphore.NewWeighted(unsyncedBytes)
+	var workers sync.WaitGroup
+	for st := range stages {
+		workers.Go(func() { repairer{s, st, network, disk}.run(ctx) })
+	}
+	workers.Wait()
+}
+
+// run has replicas take turns, a page each, so that one which lacks a single blob never waits long.
+func (p repairer) run(ctx context.Context) {
 	var searching atomic.Bool
-	for s.bells.repair.await(ctx) && (searching.Swap(false) || wait.For(ctx, reviewEvery)) {
-		if s.Directory.Map() == nil || s.lagging() {
-			s.bells.repair.ring()
+	for bell := p.bells.repair[p.stage]; bell.await(ctx) && (searching.Swap(false) || wait.For(ctx, reviewEvery)); {
+		if p.Directory.Map() == nil || p.lagging() {
+			bell.ring()
 			continue // what it lacks may have been trimmed by the time it has caught up
 		}
 		var turns errgroup.Group
 		turns.SetLimit(repairWorkers)
-		for _, r := range s.replicas() {
+		for _, r := range p.replicas() {
 			if r.hasShelved.Load() {
-				s.bells.repair.ring()
+				bell.ring()
 				r.unshelve()
 			}
-			if r.countUnknownLosses(); r.earliestMissing.Load() != 0 {
-				s.bells.repair.ring() // so that it looks again, until none is missing
+			if p.stage == currentBlobs {
+				r.countUnknownLosses()
+			}
+			if r.missing[p.stage].earliest.Load() != 0 {
+				bell.ring() // so that it looks again, until none is missing
 				turns.Go(func() error {
 					searching.CompareAndSwap(false, p.repairPage(ctx, r))
 					return nil
 				})
 			}
 		}
-		if _ = turns.Wait(); s.LowDisk() { // no turn fails
+		if _ = turns.Wait(); p.LowDisk() { // no turn fails
 			wait.For(ctx, idleReviewEvery)
 		}
 	}
@@ -71,16 +84,18 @@ func (s *Store) repair(ctx context.Context) {
 
 // repairPage fetches a replica's listed blobs that are due, and then a page of the unlisted. It reports whether it got to those.
 func (p repairer) repairPage(ctx context.Context, r *replica) (searched bool) {
-	due, search := r.reviewMissing()
+	due, search := r.reviewMissing(p.stage)
 	if len(due) > 0 && p.fetchAll(ctx, r, due) {
-		_, search = r.reviewMissing()
+		_, search = r.reviewMissing(p.stage)
 	}
-	if search = search && !p.LowDisk() && ctx.Err() == nil; search {
-		p.fetchAll(ctx, r, r.searchMissing())
-		r.reviewMissing()
+	if search = search && p.mayFetch() && ctx.Err() == nil; search {
+		p.fetchAll(ctx, r, r.searchMissing(p.stage))
+		r.reviewMissing(p.stage)
 	}
 	return search
 }
+
+func (p repairer) mayFetch() bool { return !p.LowDisk() && !p.givesWay(p.stage) }
 
 // fetchAll fetches blobs in batches, as there is room. It reports whether it got to them all.
 func (p repairer) fetchAll(ctx context.Context, r *replica, blobs []missingBlob) bool {
@@ -94,7 +109,7 @@ func (p repairer) fetchAll(ctx context.Context, r *replica, blobs []missingBlob)
 		for ; len(blobs) > 0 && (ids == nil || bytes+blobs[0].bytes <= p.stride.Bytes()); blobs = blobs[1:] {
 			ids, bytes = append(ids, blobs[0].id), bytes+max(blobs[0].bytes, minBlobBytes)
 		}
-		if p.LowDisk() || p.disk.Acquire(ctx, min(bytes, unsyncedBytes)) != nil {
+		if !p.mayFetch() || p.disk.Acquire(ctx, min(bytes, unsyncedBytes)) != nil {
 			return false
 		}
 		fetches.Go(func() {
@@ -113,16 +128,25 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 	if err := p.network.Acquire(ctx, weight); err != nil {
 		return err
 	}
+	if !p.mayFetch() { // it has waited behind others
+		p.network.Release(weight)
+		return nil
+	}
+	before := p.Directory.Map()
 	sources, began := p.router.Sources(r.number, false), time.Now()
 	fetched, left, err := p.stager.Fetch(ctx, sources, ids, bytes)
 	fetchedBytes := bytes * int64(len(fetched)) / int64(len(ids))
 	p.stride.Took(fetchedBytes, time.Since(began))
 	p.network.Release(weight)
-	partition := &p.Directory.Map().Partitions[r.number]
+	after := p.Directory.Map()
+	partition := &after.Partitions[r.number]
 	// Another node would be no better off with a blob that its sources lack.
 	denied := errors.Is(err, staging.ErrNoBlob)
-	if (len(fetched) > 0 || denied) && partition.Incoming == p.Self.ID {
+	if (len(fetched) > 0 || denied) && partition.Incoming == p.Self.ID || len(fetched) > 0 && after.Fills(p.Self.ID, r.number) {
 		p.headway.advance()
+	}
+	if len(fetched) > 0 && p.stage == currentBlobs && inFirstStage(partition, r) {
+		p.advanceFirstStage()
 	}
 	if len(fetched) > 0 {
 		//sim:probe blob repaired
@@ -138,9 +162,10 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 	})
 	// The blob may have been stored on a majority that is now down. A replica then goes on waiting for
 	// it, so that no move starts from its incomplete copy. A node to which the partition is moving need
-	// not wait: its move began with half of the replicas up, or with a whole one.
+	// not wait: its move began with half of the replicas up, or with a whole one. But sources that are
+	// themselves filling say nothing of what a node that is down has.
 	down := p.down(r.number, sources)
-	enough := (len(sources) > 0 || down == 0) && (2*down <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
+	enough := (anyFilled(before, r.number, sources) && anyFilled(after, r.number, sources) || down == 0) && (2*down <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
 	_ = r.with(func() { // a replica that has gone misses nothing
 		for _, id := range left {
 			r.failed(id, denied && enough, denied && down == 0)
@@ -149,13 +174,20 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 	return err
 }
 
+// anyFilled reports whether one of some sources is a replica of a partition that is not filling.
+func anyFilled(m *cluster.Map, partition int, sources []string) bool {
+	return slices.ContainsFunc(m.Partitions[partition].Replicas, func(id cluster.NodeID) bool {
+		return !m.Fills(id, partition) && slices.Contains(sources, m.Node(id).Address)
+	})
+}
+
 // suspectUnwanted leaves to the sweep those of some fetched blobs that were trimmed on their way, or whose replica has gone.
 func (r *replica) suspectUnwanted(ids []blob.ID) {
 	unwanted := ids
 	_ = r.with(func() {
 		unwanted = nil
 		for _, id := range ids {
-			if _, listed := r.missing[id]; !listed {
+			if _, listed := r.listed(id); !listed {
 				unwanted = append(unwanted, id)
 			}
 		}
@@ -192,12 +224,12 @@ func (r *replica) unshelve() {
 // that none is down. Each replica trims history by itself, so an old version that is denied is given up. If a replica
 // that is down may have it, it is shelved: it is tried again once all are up, and holds up no move meanwhile.
 func (r *replica) failed(id blob.ID, denied, byAll bool) {
-	b, missing := r.missing[id]
+	b, missing := r.listed(id)
 	if !missing {
 		return
 	}
 	if denied && b.ended != 0 {
-		if delete(r.missing, id); !byAll {
+		if r.doWithout(id); !byAll {
 			r.shelved[id] = b
 			r.hasShelved.Store(true)
 		}
@@ -210,5 +242,5 @@ func (r *replica) failed(id blob.ID, denied, byAll bool) {
 		b.reported = true
 	}
 	b.due, b.denied, b.deniedByAll = time.Now().Add(b.pause), denied, byAll
-	r.missing[id] = b
+	r.missing[b.stage()].listed[id] = b
 }

@@ -22,19 +22,22 @@ func TestAMissingBlobIsDatedByItsOwnVersionAndNotByItsDeltas(t *testing.T) {
 
 func TestASearchFindsEveryUnlistedBlobSavedOrNot(t *testing.T) {
 	s := newScript(t)
-	r, blobs := s.replica(), s.maxListed()+2*recordsPerLock
+	r, blobs := s.replica(), 2*(s.maxListed()+2*recordsPerLock)
 	for i := range blobs {
 		name := fmt.Sprint("plan", i/2) // so that half of them are history
 		shard := readgate.ShardID(name)
 		s.next(event.KindRevision, shard, &event.Revision{Shard: name, Form: event.Staged, Blob: blob.ID{Shard: shard, Nonce: uint64(i)}, Bytes: 20_000})
 	}
-	if counted, _ := r.lacking(); len(r.missing) > s.maxListed() || counted != int64(blobs) {
-		t.Fatalf("of %d blobs it lists %d and counts %d", blobs, len(r.missing), counted)
-	}
-	for r.searchMissing(); r.unlisted.next != nil; {
-		r.searchMissing()
-	}
-	if counted, _ := r.lacking(); len(r.missing) != blobs || counted != int64(blobs) {
-		t.Errorf("of %d blobs it has found %d, and counts %d", blobs, len(r.missing), counted)
+	for st := range stages {
+		m := &r.missing[st]
+		if counted, _ := r.lacking(); len(m.listed) > s.maxListed() || counted != int64(blobs) {
+			t.Fatalf("of %d blobs stage %d lists %d, and it counts %d", blobs, st, len(m.listed), counted)
+		}
+		for r.searchMissing(st); m.next != nil; {
+			r.searchMissing(st)
+		}
+		if counted, _ := r.lacking(); len(m.listed) != blobs/2 || counted != int64(blobs) {
+			t.Errorf("of %d blobs stage %d has found %d, and it counts %d", blobs, st, len(m.listed), counted)
+		}
 	}
 }

@@ -54,10 +54,9 @@ type replica struct {
 	nameLog      nameLog
 	tallies      []*folderTally
 	lineage      lineage
-	folders      [16]*recentFolder // by their IDs
-	missing      map[blob.ID]missingBlob
+	folders      [16]*recentFolder       // by their IDs
+	missing      [stages]shortfall       // see missing.go
 	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go
-	unlisted     unlisted                // see missing.go
 	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed   bool // see usedkeys.go
@@ -75,12 +74,10 @@ type replica struct {
 	saved atomic.Uint64
 	// assignment is nil until the node has seen a map that gives it the partition, in this incarnation.
 	assignment atomic.Pointer[assignment]
-	// earliestMissing is no later than the version of any missing blob, or 0 if there is none.
-	earliestMissing atomic.Uint64
+	// unknownLosses is the count of Store.unknownLosses that it has taken into account. The first stage's repairer owns it.
+	unknownLosses int64
 	// hasShelved is set if shelved may not be empty.
 	hasShelved atomic.Bool
-	// stranded is set while it misses blobs, and its sources have denied having any of them.
-	stranded atomic.Bool
 
 	// untidy is set by a checkpoint, which has all that the last collection changed.
 	untidy atomic.Bool
@@ -104,12 +101,15 @@ type inbox struct {
 
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
-	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), missing: map[blob.ID]missingBlob{}, shelved: map[blob.ID]missingBlob{}}
+	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), shelved: map[blob.ID]missingBlob{}}
+	for st := range stages {
+		r.missing[st].listed = map[blob.ID]missingBlob{}
+	}
 	r.backlog.buckets = new([backlogBuckets]bucket)
 	if !r.get(r.key(checkpoints), &r.at) {
 		return nil, r.err
 	}
-	r.claim, r.unlisted.unknownLosses = s.newClaim(number), s.unknownLosses.Load()
+	r.claim, r.unknownLosses = s.newClaim(number), s.unknownLosses.Load()
 	r.progress.Store(&progress{index: r.at.index})
 	r.progress.Load().reach(r.at.stamp)
 	r.news.since = r.at.stamp.Position

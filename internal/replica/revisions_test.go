@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"math"
 	"sync"
 	"testing"
@@ -77,8 +78,13 @@ func TestManyBlobsOfAShardAreLookedForInOnePass(t *testing.T) {
 	s := newScript(t)
 	r := s.replica()
 	s.rewrite(versions)
+	listed := func() map[blob.ID]missingBlob {
+		all := maps.Clone(r.missing[oldBlobs].listed)
+		maps.Copy(all, r.missing[currentBlobs].listed)
+		return all
+	}
 	lose := func() {
-		s.must(r.with(func() { clear(r.missing) }))
+		s.must(r.with(func() { clear(r.missing[currentBlobs].listed); clear(r.missing[oldBlobs].listed) }))
 		for nonce := range uint64(versions + 1) { // no version has the first
 			s.lost(blob.ID{Shard: hot, Nonce: nonce})
 		}
@@ -86,7 +92,7 @@ func TestManyBlobsOfAShardAreLookedForInOnePass(t *testing.T) {
 		var counting sync.WaitGroup
 		counting.Go(func() { s.countLosses(ctx) })
 		for missing := 0; missing < versions; time.Sleep(time.Millisecond) {
-			s.must(r.with(func() { missing = len(r.missing) }))
+			s.must(r.with(func() { missing = len(listed()) }))
 		}
 		stop()
 		counting.Wait()
@@ -94,12 +100,12 @@ func TestManyBlobsOfAShardAreLookedForInOnePass(t *testing.T) {
 	if blocks := s.blocksRead(lose); blocks > 6*versions { // each blob also takes one lookup
 		t.Errorf("%d blobs took %d blocks", versions, blocks)
 	}
-	for id, b := range r.missing {
+	for id, b := range listed() {
 		if version := readgate.Position(id.Nonce); b.version != version || b.ended != (version+1)%(versions+1) || b.bytes < 2000 {
 			t.Fatalf("the blob of version %d is missed as %+v", version, b)
 		}
 	}
-	if len(r.missing) != versions {
-		t.Errorf("it misses %d blobs", len(r.missing))
+	if len(listed()) != versions {
+		t.Errorf("it misses %d blobs", len(listed()))
 	}
 }

@@ -66,14 +66,18 @@ func (s *Store) lost(id blob.ID) {
 // lostUnknown has every replica search for what it lacks. It does not block.
 func (s *Store) lostUnknown() {
 	s.unknownLosses.Add(1)
-	s.bells.repair.ring()
+	s.bells.repair[currentBlobs].ring()
 }
 
 // countUnknownLosses has the replica search for missing blobs, if lostUnknown has been called since it last checked.
 func (r *replica) countUnknownLosses() {
-	if count := r.store.unknownLosses.Load(); count != r.unlisted.unknownLosses {
-		r.unlisted.unknownLosses = count
-		_ = r.with(func() { r.leaveOut(tally{earliest: 1}) }) // a replica that has gone misses nothing
+	if count := r.store.unknownLosses.Load(); count != r.unknownLosses {
+		r.unknownLosses = count
+		_ = r.with(func() { // a replica that has gone misses nothing
+			for st := range stages {
+				r.leaveOut(st, tally{earliest: 1})
+			}
+		})
 	}
 }
 
@@ -124,7 +128,7 @@ func (s *Store) countLossesOf(ids []blob.ID) (again []blob.ID) {
 // missIfKept lists a lost blob as missing, if the replica still keeps its chain. It reports false
 // if the chain has been superseded since it was found, and must be looked up again.
 func (r *replica) missIfKept(b missingBlob) bool {
-	if _, known := r.missing[b.id]; known {
+	if _, known := r.listed(b.id); known {
 		return true
 	}
 	if r.get(r.attachmentKey(b.id), new(heldAttachment)) {

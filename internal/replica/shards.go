@@ -295,13 +295,15 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	if !errors.Is(err, blob.ErrNotFound) {
 		return data, err
 	}
-	err = ErrGone
-	_ = r.with(func() { // if the replica has gone, so has the blob
-		if h := r.head(id.Shard); r.mayLack(id) || h.staged && h.blob == id {
-			err = route.ErrBehind
-		}
+	gone := false
+	_ = r.with(func() { // a replica that has gone cannot tell
+		h := r.head(id.Shard)
+		gone = !r.mayLack(id) && (!h.staged || h.blob != id) && !r.has(id) // it may just have come
 	})
-	return nil, err
+	if gone {
+		return nil, ErrGone
+	}
+	return nil, route.ErrBehind
 }
 
 // maxHistory is the most versions that History returns.

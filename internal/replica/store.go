@@ -16,7 +16,7 @@
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	the record    logbook.go, logbooksearch.go, logbooktrim.go
-//	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
+//	placing       copy.go, spool.go, missing.go, stages.go, repair.go, rebuild.go, scrub.go
 //	collecting    collect.go, prune.go, cutoff.go, trim.go, reach.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
@@ -132,6 +132,8 @@ type Store struct {
 	holds    holds
 	losses   losses
 	searches [cluster.MaxPartitions]searches
+	// firstStageAdvanced is when the node last fetched something for a copy's first stage; see stages.go.
+	firstStageAdvanced atomic.Pointer[time.Time]
 	// droppedSheetBytes have been dropped since reclaimSheets was last told. Store.collectAll owns it.
 	droppedSheetBytes int64
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
@@ -313,7 +315,9 @@ func (s *Store) publish(r *replica) {
 	s.held.Add(1)
 	s.bells.follow.ring()
 	s.bells.warm.ring()
-	s.bells.repair.ring()
+	for _, bell := range s.bells.repair {
+		bell.ring()
+	}
 }
 
 // withdraw takes a replica out of service. Its last checkpoint stays on disk.
@@ -377,27 +381,24 @@ func (s *Store) Holdings(report *cluster.Report) {
 		if report.Stored.Add(r.number); report.Durable == 0 || saved < report.Durable {
 			report.Durable = saved
 		}
-		if m != nil && r.vouches(&m.Partitions[r.number]) {
+		switch {
+		case m == nil:
+		case r.vouches(oldBlobs, &m.Partitions[r.number]):
 			report.Whole.Add(r.number)
+		case s.Directory.Version() >= 8 && r.vouches(currentBlobs, &m.Partitions[r.number]):
+			report.Current.Add(r.number)
 		}
-		if r.stranded.Load() {
+		if r.stranded() {
 			report.Stranded = append(report.Stranded, r.number)
 		}
 	}
 	report.Stuck = m != nil && s.headway.review(m, s.Self.ID, report.Whole)
 }
 
-// vouches reports whether a newcomer has all that was staged without it, or another replica all that it knows of.
-func (r *replica) vouches(p *cluster.Partition) bool {
+// vouches reports whether, up to a stage, a newcomer has all that was staged without it, or another replica all that it knows of.
+func (r *replica) vouches(upTo stage, p *cluster.Partition) bool {
 	t, self := r.assignment.Load(), r.store.Self.ID
-	return t.answers(p, self) && r.tombstones.Whole() && r.whole(t.since) && (p.Incoming == self || r.whole(r.position()))
-}
-
-// whole reports whether the replica has every event and blob up to a position.
-// It takes no lock, since Raft's goroutine calls it.
-func (r *replica) whole(at readgate.Position) bool {
-	earliest := r.earliestMissing.Load()
-	return r.position() >= at && (earliest == 0 || readgate.Position(earliest) > at)
+	return t.answers(p, self) && r.tombstones.Whole() && r.complete(upTo, t.since) && (p.Incoming == self || r.complete(upTo, r.position()))
 }
 
 // Usage is what a store holds.

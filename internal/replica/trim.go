@@ -143,8 +143,7 @@ func (r *replica) dropChain(old *trimmedChain) {
 	}
 	r.at.historyBytes, r.at.revisionBytes = r.at.historyBytes-old.bytes, r.at.revisionBytes-old.recordBytes
 	if old.staged {
-		delete(r.missing, old.blob)
-		delete(r.shelved, old.blob)
+		r.doWithout(old.blob)
 		r.store.blobs.Delete(old.blob)
 	}
 }

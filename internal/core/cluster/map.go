@@ -59,6 +59,9 @@ type Node struct {
 	LentVote bool
 	// Version is the latest that this incarnation can speak, or 0 if it has never reported one. It is coded like PreferMember.
 	Version Version
+	// Filling holds the partitions of which it is a replica, but has yet to fetch the old versions.
+	// It is empty before version 8, and is coded like Drains.
+	Filling PartitionSet
 }
 
 // Drained reports whether an operator wants the node to have no work for now.
@@ -156,6 +159,12 @@ func (m *Map) Node(id NodeID) *Node {
 		return nil
 	}
 	return &m.Nodes[i]
+}
+
+// Fills reports whether a node is a replica of a partition whose old versions it has yet to fetch.
+func (m *Map) Fills(id NodeID, partition int) bool {
+	n := m.Node(id)
+	return n != nil && n.Filling.Has(partition)
 }
 
 // AllNodes returns the map's nodes, and none of a nil map.
@@ -289,6 +298,11 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(50, len(m.Periods) > 0) {
 		wire.Slice(c, &m.Periods)
+	}
+	if c.Added(55, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Filling != PartitionSet{} })) {
+		for i := range m.Nodes {
+			c.Array(m.Nodes[i].Filling[:])
+		}
 	}
 }
 

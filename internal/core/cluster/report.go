@@ -44,6 +44,8 @@ type Report struct {
 	Durable uint64
 	// Whole holds those of them that are up to date and lack no body.
 	Whole PartitionSet
+	// Current holds those that lack only old versions. It is empty before version 8, and Fields leaves it to the heartbeat to code.
+	Current PartitionSet
 	// Stranded lists those that lack only bodies which their sources have denied having.
 	Stranded []int
 	// WholeGroups lists the groups of which its disk has every bundle that the log names, from the cut up to that map at least.

@@ -22,8 +22,19 @@ type tally struct {
 	share    float64 // the number of replicas that its weight entitles it to
 	replicas int
 	partners map[*member]int // the number of partitions held together with each
-	// The moves in which it takes a copy, and those in which it may be copied from.
-	copying, serving int
+	// pressing is without the moves that wait only for old versions. Those give way to a new copy.
+	moves, pressing load
+}
+
+// A load counts the moves in which a node takes a copy, and those in which it may be copied from.
+type load struct{ copying, serving int }
+
+// loadFor returns the node's moves that hold up a new one, which takes a partition from a node or from none.
+func (t *tally) loadFor(from *member) load {
+	if from != nil && from.gone {
+		return t.pressing
+	}
+	return t.moves
 }
 
 // The cluster's imbalance is the sum over its nodes of replicas²/weight. Moves
@@ -57,11 +68,19 @@ func settled(replicas []cluster.NodeID) cluster.Partition {
 func (p *plan) endMoves() {
 	for i := range p.Partitions {
 		part := &p.Partitions[i]
-		if p.endMove(part, func(to *member) bool { return to.whole.Has(i) }); part.Incoming == cluster.NoNode {
+		if part.Incoming == cluster.NoNode {
 			continue
 		}
+		to := p.member(part.Incoming)
+		if p.endMove(part, func(to *member) bool { return to.whole.Has(i) || p.endsEarly(i, to) }); part.Incoming == cluster.NoNode {
+			if part.Holds(to.ID) && !to.whole.Has(i) {
+				to.filling.Add(i)
+			}
+			continue
+		}
+		p.redirect(i)
 		other := func(m *member) bool { return m.takes() && !m.stuck && !part.Holds(m.ID) }
-		if to := p.member(part.Incoming); to.stuck && !to.reborn && p.short(part) && slices.ContainsFunc(p.members, other) {
+		if to.stuck && !to.reborn && p.short(part) && slices.ContainsFunc(p.members, other) {
 			*part, p.changed = settled(part.Replicas), true
 		}
 	}
@@ -127,11 +146,17 @@ func (p *plan) tallyMove(i int) {
 		if slices.Contains(to.stranded, i) {
 			return // it has nothing to copy, perhaps for ever
 		}
-		if to.copying++; to.stuck {
+		pressing := 1
+		if to.current.Has(i) {
+			pressing = 0
+		}
+		to.pressing.copying += pressing
+		if to.moves.copying++; to.stuck {
 			return // it puts no load on them
 		}
-		for _, id := range part.Replicas {
-			p.member(id).serving++
+		for _, m := range p.membersOf(part.Replicas) {
+			m.moves.serving++
+			m.pressing.serving += pressing
 		}
 	}
 }
@@ -205,7 +230,7 @@ func (p *plan) balance() {
 	takers := filter(p.members, (*member).takes)
 	for len(takers) > 0 {
 		to := slices.MinFunc(takers, func(a, b *member) int { return cmp.Compare(a.costOfOneMore(), b.costOfOneMore()) })
-		if i, from := p.bestReplicaFor(to); from == nil || to.stuck && to.copying >= p.movesPerNode {
+		if i, from := p.bestReplicaFor(to); from == nil || to.stuck && to.moves.copying >= p.movesPerNode {
 			takers = slices.DeleteFunc(takers, func(m *member) bool { return m == to })
 		} else if !p.move(i, from, to) {
 			return
@@ -250,8 +275,8 @@ func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
 // that has not formed has no data, and so no pace to keep.
 func (p *plan) move(i int, from, to *member) bool {
 	// Any replica may be the source, so each bears a fraction of the move.
-	busy := func(m *member) bool { return m.live && m.serving >= p.movesPerNode*p.Settings.Replicas }
-	if p.Formed && !p.founding && (to.copying >= p.movesPerNode || slices.ContainsFunc(p.holders[i], busy)) {
+	busy := func(m *member) bool { return m.live && m.loadFor(from).serving >= p.movesPerNode*p.Settings.Replicas }
+	if p.Formed && !p.founding && (to.loadFor(from).copying >= p.movesPerNode || slices.ContainsFunc(p.holders[i], busy)) {
 		return false
 	}
 	if p.sparesTheRest(i, from, to) {
@@ -284,7 +309,7 @@ func (p *plan) sparesTheRest(i int, from, to *member) bool {
 	live, moves := filter(p.members, isLive), 0
 	for _, m := range live {
 		if !m.stuck {
-			moves += m.copying
+			moves += m.pressing.copying
 		}
 	}
 	return neighbours(from, live) == 0 && moves*nodesPerMove >= len(live)

@@ -83,6 +83,7 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 	p.arrangeGroups()
 	p.waitForStopped()
 	p.endMoves()
+	p.noteFilling()
 	p.weigh()
 	for i := range p.Partitions {
 		p.mend(i)
@@ -155,12 +156,14 @@ type member struct {
 	// These come from a live node's report.
 	running, offer cluster.MemberID
 	epoch          uint64
-	whole          cluster.PartitionSet
+	whole, current cluster.PartitionSet
+	kept           cluster.PartitionSet // those that it need not copy
 	wholeGroups    []cluster.GroupID
 	stranded       []int
 	full, stuck    bool
 
-	groups int // that it will hold once the moves in progress are done
+	filling cluster.PartitionSet // its Filling in the next map
+	groups  int                  // that it will hold once the moves in progress are done
 	tally
 }
 
@@ -231,11 +234,14 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		m.stuck, m.stranded, m.wholeGroups = r.Stuck, r.Stranded, r.WholeGroups
 		m.full = r.Full && p.Formed // until then there are no bodies to make room for
 		if !h.BehindCut {           // or a move would give up a durable copy for one that is not
-			m.whole = r.Whole
+			m.whole, m.current = r.Whole, r.Current
+		}
+		if !h.BehindCut || !m.reborn {
+			m.kept = r.Stored
 		}
 		now := r.Node
 		now.ID, now.MemberID, now.Host = n.ID, n.MemberID, cmp.Or(now.Host, n.Host)
-		now.Leaving, now.Drains, now.LentVote = n.Leaving, n.Drains, n.LentVote
+		now.Leaving, now.Drains, now.LentVote, now.Filling = n.Leaving, n.Drains, n.LentVote, n.Filling
 		if n.Host != 0 && n.Host != now.Host {
 			p.Replaced = append(p.Replaced, n.Host)
 		}

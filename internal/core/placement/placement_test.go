@@ -205,6 +205,28 @@ func TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy(t *testing.T) {
 	}
 }
 
+func TestMovesThatWaitForOldVersionsHoldUpNoRebuild(t *testing.T) {
+	w := newWorld(t, 3, 3, cluster.MaxPartitions)
+	w.settle()
+	newcomer := w.add("")
+	newcomer.slow = true
+	if w.settle(); w.moves > 0 {
+		t.Fatal("a node that is up gave its copy up for one without old versions")
+	}
+	w.hosts[2].down = true
+	if w.settle(); w.loads()[2] != 0 || w.m.Node(3).Filling.Len() != cluster.MaxPartitions {
+		t.Fatalf("the loads are %v, and the newcomer fills %d", w.loads(), w.m.Node(3).Filling.Len())
+	}
+	var stored cluster.Map
+	if err := wire.Unmarshal(wire.Marshal(w.m), &stored); err != nil || !slices.Equal(stored.Nodes, w.m.Nodes) {
+		t.Errorf("the map was stored as %+v: %v", stored.Nodes, err)
+	}
+	newcomer.slow = false
+	if w.settle(); w.m.Node(3).Filling.Len() > 0 {
+		t.Error("a whole node is still listed as filling")
+	}
+}
+
 func TestAMoveThatIsStuckOnAFullNodeHoldsUpNoRebuild(t *testing.T) {
 	w := newWorld(t, 5, 3, cluster.MaxPartitions)
 	cramped := w.add("")
@@ -274,6 +296,7 @@ func TestAnyHistorySettles(t *testing.T) {
 			"join":    func(t *rapid.T) { w.add(rapid.SampledFrom(zones).Draw(t, "zone")) },
 			"stop":    func(t *rapid.T) { w.hosts[pick(t)].down = true },
 			"stall":   func(t *rapid.T) { w.hosts[pick(t)].stalled = true },
+			"slow":    func(t *rapid.T) { w.hosts[pick(t)].slow = true },
 			"fill":    func(t *rapid.T) { w.hosts[pick(t)].report.Full = true },
 			"restart": func(t *rapid.T) { w.restart(pick(t)) },
 			"groups":  func(t *rapid.T) { w.choose(cluster.Groups, fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "groups"))) },
@@ -289,7 +312,7 @@ func TestAnyHistorySettles(t *testing.T) {
 			},
 		})
 		for _, h := range w.hosts {
-			h.down, h.stalled, h.report.Full = false, false, false
+			h.down, h.stalled, h.slow, h.report.Full = false, false, false, false
 		}
 		for i := range replicas {
 			w.add(zones[len(zones)-1-i%len(zones)])

@@ -36,6 +36,8 @@ type host struct {
 	down    bool
 	stalled bool // it reports, but gets no further with its copies
 	lacking bool // each of its replicas lacks a body
+	// slow is set while it gets no further with old versions, so only the copies that were whole before are so.
+	slow bool
 }
 
 // zones gives each node's zone by ID, repeating.
@@ -132,7 +134,8 @@ func (w *world) follow(h *host) {
 	if n := w.m.Node(r.Node.ID); n != nil && n.MemberID == r.Offer {
 		r.Node.MemberID, r.Offer = r.Offer, w.newMemberID(n.ID)
 	}
-	r.Whole, r.WholeGroups = cluster.PartitionSet{}, nil
+	was := r.Whole
+	r.Whole, r.Current, r.Stored, r.WholeGroups = cluster.PartitionSet{}, cluster.PartitionSet{}, cluster.PartitionSet{}, nil
 	if !h.stalled {
 		r.WholeGroups = w.m.GroupsOf(r.Node.ID)
 	}
@@ -141,7 +144,11 @@ func (w *world) follow(h *host) {
 			r.Stuck = h.stalled
 		}
 		if slices.Contains(p.Replicas, r.Node.ID) && !h.lacking || p.Incoming == r.Node.ID && !h.stalled {
-			r.Whole.Add(i)
+			if r.Stored.Add(i); h.slow && !was.Has(i) {
+				r.Current.Add(i)
+			} else {
+				r.Whole.Add(i)
+			}
 		}
 	}
 }
@@ -198,7 +205,9 @@ func (w *world) checkStep(next *cluster.Map) {
 	for i, p := range next.Partitions {
 		w.checkPartition(i, next)
 		if p.Incoming != cluster.NoNode {
-			copying[p.Incoming]++
+			if !w.hosts[p.Incoming].report.Current.Has(i) {
+				copying[p.Incoming]++
+			}
 			if w.m.Formed && p.Since == next.Epoch && w.m.Partitions[i].Incoming != p.Incoming && copying[p.Incoming] > placement.DefaultMovesPerNode {
 				w.t.Fatalf("node %d copies %d partitions at once", p.Incoming, copying[p.Incoming])
 			}
@@ -206,12 +215,20 @@ func (w *world) checkStep(next *cluster.Map) {
 	}
 }
 
+// mayEndEarly reports whether a newcomer has the current versions, replaces a node that is gone, and is the only replica to lack the old ones.
+func (w *world) mayEndEarly(i int, next *cluster.Map) bool {
+	move, replicas := w.m.Partitions[i], next.Partitions[i].Replicas
+	return w.hosts[move.Incoming].report.Current.Has(i) && move.Outgoing != cluster.NoNode && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter &&
+		slices.ContainsFunc(replicas, func(id cluster.NodeID) bool { return placement.Live(w.health()[id]) && w.hosts[id].report.Whole.Has(i) }) &&
+		(!w.m.Formed || !slices.ContainsFunc(replicas, func(id cluster.NodeID) bool { return next.Fills(id, i) != (id == move.Incoming) }))
+}
+
 func (w *world) checkPartition(i int, next *cluster.Map) {
 	w.t.Helper()
 	old, p := w.m.Partitions[i], next.Partitions[i]
 	if !slices.Equal(p.Replicas, old.Replicas) {
 		h := w.hosts[old.Incoming]
-		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
+		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i, next) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
 			w.t.Fatalf("partition %d went from %+v to %+v without a whole copy", i, old, p)
 		}
 		w.moves++

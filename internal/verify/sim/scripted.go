@@ -69,7 +69,7 @@ var scripted = map[string]string{
 	"swept-attachment":                    "node TestALongRejectionIsReplayedWholeForAsLongAsItsKeyIsHeld",
 	"absent-node-passes-for-able":         "node TestANodeThatIsDownKeepsAnUpgradeOpenUntilItIsRemoved",
 	"left-relay-placed-nothing":           "node TestAReadThatWasPlacedThroughALostRelayIsAnsweredByThatRecord",
-	"unlisted-blob-forgotten":             "node TestARebuiltNodeIsReadyOnceItHasTheCurrentVersions",
+	"unlisted-blob-forgotten":             "replica TestASearchFindsEveryUnlistedBlobSavedOrNot",
 	"swap-beside-a-twin":                  "node TestAReplacedHostOfAPairElectsNoSecondLeader",
 	"unfenced-twin":                       "node TestAReplacedHostOfAPairElectsNoSecondLeader",
 	"search-of-several-positions":         "node TestAScanTakesAShardAsItStoodAtItsPosition",
