@@ -1,6 +1,6 @@
 # KB13
 
-Status: open.
+Status: a limit of the idea.
 
 **Found by** the authors of the read rules. [Several agents under one session name](../shared-names.md) has the trials and their figures.
 
@@ -11,6 +11,7 @@ Status: open.
 2. One agent fetches it twice, as parallel tool calls do, writes it, and then writes it again. Rule 5 promises this agent both accepts.
 
 The argument was checked again against the rules as they are now, and stands: no rule looks at anything but the session's name and the order of its requests.
+The roll call does not change that: every answer is delivered in both histories, and no request is a retry.
 Five stricter rules were tried before. The only one that saved the updates, judging by connection, rejects any client with a pool.
 
 **Why it is not refused either.** Two refusals were weighed.

@@ -1,6 +1,6 @@
 # KB14
 
-Status: narrowed, still open.
+Status: fixed for a proxy that shows itself. The rest is a limit of the idea.
 
 **Found by** the fault tests behind HAProxy and nginx, written by a model.
 
@@ -13,8 +13,12 @@ Status: narrowed, still open.
 **What is left** is a proxy that adds no header, a cluster with `--behind-http-proxy`, and a TCP relay that turns a reset into an orderly close.
 nginx always does that, and HAProxy once either side has shut its end down. The node gets the same bytes at the same times in two histories, one of which it must accept:
 
-- The agent read the answer and then wrote, or it had hung up, or it had sent the write before the answer came.
-- The agent sent two equal appends, or the proxy sent one twice.
+| must be accepted | looks the same |
+|---|---|
+| An agent is rejected, fetches, reads the answer and writes. | It had hung up, and the proxy read the answer. Or it had sent the write before the answer came, and the proxy held that back. |
+| An agent sends two equal appends without a key. | The proxy sends one twice. |
+
+Only the proxy has the fact, so a roll call cannot bring it.
 
 **What failed.** To refuse requests from a proxy that sends no `Proxy-Held` would miss HAProxy's defaults, which add no header at all. [Proxies](../proxies.md) has an attempt to make HAProxy notice a hang-up. nginx's `$pipe` could mark a request that came in one read with the one before, but not one that came a moment later, and HAProxy 2.6 has nothing like it. I did not build that.
 

@@ -1,6 +1,6 @@
 # commit-delayed-in-network
 
-Status: narrowed, still open.
+Status: fixed where the hang-up is behind the commit. The rest is a limit of the idea.
 
 **Found by** the independent test of recorded histories, by a model.
 
@@ -10,7 +10,12 @@ Status: narrowed, still open.
 
 **Fix.** If a connection has been quiet for half a second and the session has read elsewhere since, the node acknowledges at once, waits two round trips and a millisecond, and looks for a hang-up. A commit or reset whose client has gone is not begun, with or without a key. The script now shows 0 of 12.
 
-**What is left.** If the client keeps the connection open, or its FIN is lost too, the node sees the same bytes at the same times as for a commit that was planned after the fetch. Rejecting both would lock out every agent that reads on one connection and commits on another, since its next attempt looks the same.
+**What is left.** The client keeps the connection open, or its FIN is lost too. Every node then sees the same bytes at the same times in these two histories:
+
+1. An agent is rejected. It fetches on one connection, plans again, and commits on another that has been quiet.
+2. It sends its old plan on that quiet connection, and the network holds it. It fetches, and the plan then arrives.
+
+The first must be accepted, since that agent's next attempt looks the same. A roll call adds nothing, because no node has had a byte of the commit before the fetch.
 
 TCP's timestamps do not tell the two apart either. A segment that is sent again carries the time of that sending, so after a drop it looks new.
 They would show a packet that waited in a queue, but only if the client sends them and no relay ends the connection, and a node would have to capture packets to read them.

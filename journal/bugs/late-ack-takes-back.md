@@ -27,6 +27,7 @@ If so, the node did what [the guarantees](../../docs/guarantees.md#when-a-fetch-
 The second commit must be rejected, and its node may be unable to reach this one by then.
 
 **What is left to try.** A later request on that connection proves the delivery, so the node could then undo the take-back. But that has left a read of version 0, which only a fetch after a decision replaces, and which may stand for other lost answers too. An undo needs an event that ends just one answer's share of it. That was not built.
+Showing the take-back only to roll calls, and logging it when the connection ends, would need no undo. But it would be lost if the node died meanwhile, and the second commit would pass. That trades a needless rejection for a wrong accept, so it was not built either.
 The checker has been left as strict as it was, since a client's record does not show a lost acknowledgement.
 
 **Test.** `TestAnswerThatIsAcknowledgedLatePermitsAWrite` is marked as expected to fail.

@@ -21,7 +21,7 @@ A refused `initialize` or `tools/list` got a JSON-RPC error, which the SDK raise
 
 **What is left.** These still get an HTTP status:
 
-- A cancellation in an outage. A 202 would say that it holds on every node. Other notifications, such as `initialized`, ask for nothing and get 202.
+- A cancellation in an outage. A 202 would say that it holds on every node, which a node that is cut off cannot bring about. A notification has no ID, so no answer inside a 200 can refuse it. Other notifications, such as `initialized`, ask for nothing and get 202.
 - A post that the node passes over, if it is over 2 KiB and is not one call of a tool with its ID near the start or last.
 - A batch that has a cancellation, or [over eight messages](unchecked-posts-take-memory.md).
 - Any post behind a proxy that reaches no node. The proxy does not read JSON-RPC, so no fix is possible there.

@@ -1,6 +1,6 @@
 # one-notice-cancels-many
 
-Status: narrowed, still open.
+Status: (a) is fixed. (b) is a limit of the idea, and only rejects.
 
 **Found by** the independent check of a record against the promises, by a model.
 
@@ -15,6 +15,7 @@ Status: narrowed, still open.
 2. Two clients of one session, each with its own count, read X and Y. The first gives up on X, and cancels it.
 
 In the second, sparing X lets the session overwrite text that it never saw. Undoing the newest two only moves the line to three clients. So both are undone, and the agent gets through once it has read again.
+The connection does not tell them apart either: a library reads an answer that its caller has given up on, and then uses that connection again. Nor does time, since no timeout is known.
 A client whose IDs differ, as JSON-RPC requires, or that sends the `Mcp-Session-Id` which it was given, never meets this.
 
 **Cost.** One more event for a refused commit.
