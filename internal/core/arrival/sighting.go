@@ -30,6 +30,8 @@ type Sighting struct {
 	HungUp bool
 	// Start is the hash of an upload's first bytes, and LengthBytes is 0 if it is chunked.
 	Start, LengthBytes uint64
+	// Key is the hash of an upload's key, which may be empty.
+	Key uint64
 }
 
 // A SightingKind says what was seen. The zero value is for a Doubt that is no Sighting.
@@ -66,6 +68,7 @@ func (s *Sighting) Fields(c *wire.Codec) {
 	c.Bool(&s.HungUp)
 	wire.Int(c, &s.Start)
 	wire.Int(c, &s.LengthBytes)
+	wire.Int(c, &s.Key)
 	if s.Kind >= sightingKinds {
 		c.Fail()
 	}

@@ -46,7 +46,7 @@ type upload struct {
 func (u *upload) noteHead(x *exchange) {
 	if length := x.req.Length; (length == http1.Chunked || length > bufferedBytes) && x.event.Kind == KindCommit &&
 		strings.HasPrefix(x.target.path, shardsPath) && (x.req.Header.IsPut() || x.req.Header.IsPost()) {
-		u.Serial, u.LengthBytes = rand.Uint64()|1, uint64(max(0, length))
+		u.Serial, u.LengthBytes, u.Key = rand.Uint64()|1, uint64(max(0, length)), x.keyHash()
 	}
 }
 
@@ -163,40 +163,47 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 		return nil
 	}
 	others, p := x.askForUploads(body)
-	if len(body) == 0 && len(others) > 0 {
-		return x.unlessKeyIsUsed(meaning.SpentStream())
+	isRest := func(d *arrival.Doubt) bool {
+		parallel := d.Sighting.Stage == arrival.Pending && d.Dated && !d.Sighting.HungUp
+		return len(body) == 0 || mayBeRest(&d.Sighting, body) && (chunked || !parallel)
+	}
+	others = slices.DeleteFunc(others, func(d arrival.Doubt) bool { return !isRest(&d) && !isRewound(&d.Sighting, body) })
+	if len(others) == 0 {
+		return p
+	}
+	used, err := x.isKeyUsed()
+	if err != nil {
+		return api.ProblemOf(err) // the doubts stay, since a proxy may send the same rest again
 	}
 	for _, d := range others {
 		first := d.Sighting
-		parallel := first.Stage == arrival.Pending && d.Dated && !first.HungUp
 		switch {
-		case mayBeRest(&first, body) && (chunked || !parallel):
-			if p = x.unlessKeyIsUsed(meaning.RestOfStream()); p != nil && retryable(p.Status) {
-				return p // a proxy may send the same rest again
-			}
-			first.Stage = arrival.Whole
-		case isRewound(&first, body):
-			first.Stage = arrival.Over
-		default:
+		case used && (isRest(&d) || first.Key != x.keyHash()): // it is not refused, so the rest may be yet to come
 			continue
+		case len(body) == 0:
+			return meaning.SpentStream()
+		case isRest(&d):
+			first.Stage, p = arrival.Whole, meaning.RestOfStream()
+		default:
+			first.Stage = arrival.Over
 		}
 		x.server.arrivals.SightAndShare(time.Now(), d.Tag, first)
 	}
 	return p
 }
 
-// unlessKeyIsUsed drops a doubt of the body if the request can write nothing, and may be owed its first outcome.
-func (x *exchange) unlessKeyIsUsed(doubt *api.Problem) *api.Problem {
+// isKeyUsed reports whether the request can write nothing, and may be owed its first outcome.
+func (x *exchange) isKeyUsed() (bool, error) {
 	key, _ := x.idempotencyKey()
 	if key == "" {
-		return doubt
+		return false, nil
 	}
-	if used, err := x.server.cfg.Gateway.IsKeyUsed(x.ctx, x.caller.Session, key); err != nil {
-		return api.ProblemOf(err)
-	} else if used {
-		return nil
-	}
-	return doubt
+	return x.server.cfg.Gateway.IsKeyUsed(x.ctx, x.caller.Session, key)
+}
+
+func (x *exchange) keyHash() uint64 {
+	key, _ := x.idempotencyKey()
+	return xxh3.HashString(key)
 }
 
 // uploadTags appends those under which an earlier copy of the request may have been entered.

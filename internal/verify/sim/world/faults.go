@@ -203,9 +203,17 @@ func (w *world) partition() {
 			}
 		}
 	}
+	w.cut = true
 	time.Sleep(span())
 	w.logf("the network is whole")
-	w.net.Heal()
+	w.mendCuts()
+}
+
+func (w *world) mendCuts() {
+	if w.net.Heal(); w.cut {
+		w.apartFor(0)
+	}
+	w.cut = false
 }
 
 // maxStraggle is the longest that a message can be overtaken for.
@@ -225,6 +233,6 @@ func (w *world) degradeNetwork() {
 			w.net.SetPath(h.name, to.name, c)
 		}
 	}
-	time.Sleep(span())
+	time.Sleep(w.apartFor(span()))
 	w.net.SetConditions(w.network)
 }

@@ -135,7 +135,7 @@ func (w *world) rewindUnseen() {
 			d.stopSomehow()
 		}
 		h.disk.files, h.lost, h.tainted = image, true, false
-		w.net.Heal()
+		w.mendCuts()
 		if chance(0.7) {
 			w.separate(knowing, append([]*host{h}, missing...))
 		} else {
@@ -147,7 +147,7 @@ func (w *world) rewindUnseen() {
 		time.Sleep(2*time.Second + span())
 	}
 	w.logf("the network is whole")
-	w.net.Heal()
+	w.mendCuts()
 }
 
 // slowDisks slows some hosts' syncs for a while, and returns at once.

@@ -126,7 +126,7 @@ func (w *world) rewindFounder() {
 		defer func() {
 			time.Sleep(2*time.Second + span())
 			w.logf("the network is whole")
-			w.net.Heal()
+			w.mendCuts()
 		}()
 	}
 	if !slices.Contains(w.hosts, founder) || !w.mayLose(founder) {

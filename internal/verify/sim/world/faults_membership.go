@@ -116,13 +116,13 @@ func (w *world) replaceHost() {
 		time.Sleep(pick(0, 0, spread(10*time.Microsecond, 100*time.Millisecond)))
 	case <-time.After(pick(span(), 10*time.Second, 10*time.Second)):
 	}
-	w.net.Heal()
+	w.mendCuts()
 	others = some(len(others), others)
 	half := (len(others) + rand.IntN(2)) / 2
 	w.separate(append([]*host{h}, others[:half]...), append([]*host{twin}, others[half:]...))
 	time.Sleep(2*time.Second + span())
 	w.logf("the network is whole")
-	w.net.Heal()
+	w.mendCuts()
 	time.Sleep(span())
 
 	pair := some(2, []*host{h, twin})
@@ -144,6 +144,7 @@ func (w *world) replaceHost() {
 // separate cuts all paths between two groups of hosts.
 func (w *world) separate(one, other []*host) {
 	w.logf("%v are cut off from %v", one, other)
+	w.cut = true
 	for _, a := range one {
 		for _, b := range other {
 			w.net.Partition([]string{a.name}, []string{b.name})

@@ -46,7 +46,7 @@ func (w *world) rewindStopped() {
 	image, sound := h.disk.image(), !h.tainted
 	stopped.release()
 	time.Sleep(pick(0, spread(50*time.Millisecond, 2*time.Second))) // in which it may hear from its deputy
-	w.net.Heal()
+	w.mendCuts()
 	w.separate(missing, append([]*host{stopped}, knowing...))
 	time.Sleep(spread(2*time.Second, 5*time.Second))
 	if sound && slices.Contains(w.hosts, h) && w.mayLose(h) {
@@ -54,11 +54,11 @@ func (w *world) rewindStopped() {
 		w.reach("disk from a clean stop put back")
 		h.powerOff()
 		h.disk.files, h.lost, h.tainted = image, true, false
-		w.net.Heal()
+		w.mendCuts()
 		w.separate(slices.DeleteFunc(append([]*host{stopped}, knowing...), func(other *host) bool { return other == h }), append([]*host{h}, missing...))
 		h.start()
 		time.Sleep(3*time.Second + span())
 	}
 	w.logf("the network is whole")
-	w.net.Heal()
+	w.mendCuts()
 }

@@ -72,7 +72,7 @@ func (w *world) loseSite() {
 		h.powerOff()
 		h.wipe()
 	}
-	w.net.Heal()
+	w.mendCuts()
 	w.drought = drought{}
 	vouches := w.vouchUntilLed()
 	vouches += w.giveUpLostBundles()

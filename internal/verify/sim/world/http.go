@@ -99,7 +99,8 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 	if op.Status = response.StatusCode; op.Kind <= history.Head {
 		op.Version = readgate.Position(version)
 	}
-	if r.stream.rightlyDoubted(op.Status, body) {
+	op.Replayed = response.Header.Get("Idempotent-Replayed") == "true"
+	if r.stream.rightlyDoubted(op.Status, op.Replayed, body) {
 		op.Code = "bad_request"
 		return a
 	}
@@ -109,7 +110,6 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 	if r.mcp && op.Status == http.StatusOK {
 		body = unwrapResult(op, body)
 	}
-	op.Replayed = response.Header.Get("Idempotent-Replayed") == "true"
 	switch {
 	case op.InFeed:
 		a.feed = w.decodeFeed(op, body)

@@ -71,6 +71,7 @@ func (w *world) tripAnswer() {
 }
 
 func (w *world) pauseProcess(l *incarnation, d time.Duration) {
+	w.apartFor(d)
 	l.HeldUntilNanos = max(l.HeldUntilNanos, time.Now().Add(d).UnixNano())
 	w.stallEnds[l.HeldUntilNanos] = true
 }

@@ -50,6 +50,9 @@ type world struct {
 	drought   drought
 	tormented bool // no more faults will begin
 
+	cut        bool      // some path may be
+	apartUntil time.Time // when the last pause, cut or bad network ends
+
 	finalizations int // that have been asked for, and not refused
 
 	mischief       mischief
