@@ -57,7 +57,7 @@ func (c *commit) ask(ctx context.Context) (err error) {
 		if c.found, err = c.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
-		if !c.doubtsForgiven() || c.found.Silent || time.Since(c.asked) > timing.AskTimeout { // a node's slow moment should reject nobody
+		if !c.doubtsForgiven() || !c.found.Missing || c.found.Silent || time.Since(c.asked) > timing.AskTimeout { // a node's slow moment should reject nobody
 			break
 		} else if !wait.For(ctx, timing.MaxDatingError) {
 			return ctx.Err()
@@ -72,13 +72,21 @@ func (c *commit) ask(ctx context.Context) (err error) {
 	return c.look(ctx, max(c.span.To(), c.view.KeyAt))
 }
 
-// doubtsForgiven reports whether a node that has not answered may know that the commit was planned on its session's forgiven read.
-func (c *commit) doubtsForgiven() bool {
-	return c.found.Missing && c.view.Forgiven != nil && (c.hasCopies() || c.view.Cancellable) && (c.Echo == 0 || c.Echo != c.view.Offer)
+// doubtsForgiven reports whether the commit may have been planned on its session's forgiven reads, though no node has said so.
+func (c *commit) doubtsForgiven() bool { return c.mayRestOnForgiven() && c.lacksWitness() }
+
+// lacksWitness reports whether the roll call has missed a process that has run since the first of the forgiven reads.
+func (c *commit) lacksWitness() bool { return c.found.Missing || c.view.Forgiven.From < c.found.Since }
+
+// mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
+func (c *commit) mayRestOnForgiven() bool {
+	return c.view.Forgiven != nil && (c.hasCopies() || c.view.Cancellable) && (c.Echo == 0 || c.Echo != c.view.Offer)
 }
 
 // isSuspect reports whether there is a sign that the commit may have been planned on a stale read.
-func (c *commit) isSuspect() bool { return c.view.Renewed.Position != 0 || c.hasHeardDoubts() }
+func (c *commit) isSuspect() bool {
+	return c.view.Renewed.Position != 0 || c.mayRestOnForgiven() || c.hasHeardDoubts()
+}
 
 // mayOvertake reports whether some node may know of something that bears on the commit, and that has yet to reach the log or this node.
 func (c *commit) mayOvertake() bool {

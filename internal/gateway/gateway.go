@@ -79,7 +79,7 @@ type Gateway struct {
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
-	g.roll = rollcall.New(cfg.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals)
+	g.roll = rollcall.New(&cfg.Partitions.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals)
 	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)

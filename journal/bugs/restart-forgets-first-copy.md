@@ -1,13 +1,16 @@
 # restart-forgets-first-copy
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the fixes to retries and lost answers, by a model.
 
 **How it showed.** An agent sent a stale plan to a paused node, and fetched. The node was killed and restarted. The retry was accepted, 3 times of 3.
 
-**Cause.** The new process answers the roll call, so the [forgiven read](../roll-call.md#widened) does not count. But it cannot know what came before it started.
+**Cause.** The new process answered the roll call, so the [forgiven read](../roll-call.md#widened) did not count. But it cannot know what came before it started.
 
-**Not built.** No fix has been attempted. A node could count as missing for any forgiven read from before its start. It would have to place that start in the log, and each restart would cost such agents a rejection.
+**Fix.** Each process takes one barrier as it starts, and gives that position in every roll call. It counts as missing if a forgiven read is from before then, or while it has yet to get the barrier.
+The start is compared with the read and not with the fetch, since the node may as well have restarted between the first copy and the fetch.
+
+**Cost.** After a restart, a clean one included, or after a node joins, an agent that refreshes a stale read from before then loses one attempt, if its commit has a key. It gets through after any new fetch.
 
 **Test.** `TestForgivenReadCountsThoughTheSilentNodeHasRestarted` in `internal/node`.

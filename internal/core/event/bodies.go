@@ -182,6 +182,8 @@ type Decision struct {
 	Handoff *Handoff
 	// Remembered has the session keep the position of a rejection. Version 7 never set it, and stored none.
 	Remembered bool
+	// SparesForgiven is set in an Accepted commit that was not judged by its session's forgiven reads. Version 7 had none.
+	SparesForgiven bool
 }
 
 // Fields implements wire.Message.
@@ -227,6 +229,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 		wire.Optional(c, &d.Handoff)
 	}
 	d.Remembered = c.Added(13, d.Remembered)
+	d.SparesForgiven = c.Added(14, d.SparesForgiven)
 }
 
 // A Hash is a way to make a request's digest.

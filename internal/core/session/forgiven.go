@@ -1,8 +1,8 @@
 package session
 
 // A fetch can replace a stale read before any commit has been rejected for it. The agent may then still hold a plan from that read,
-// and not know that it is stale. While a node is silent, nobody can tell whether that node has had the plan's first copy, or the fetch's
-// cancellation. So the session keeps one such read, until it has had an accepted commit, or a rejection and then a fetch or an echo.
+// and not know that it is stale. If a node is silent or has restarted, nobody can tell whether it has had the plan's first copy, or the fetch's
+// cancellation. So the session keeps such reads, until an accepted commit has cleared them, or it has had a rejection and then a fetch or an echo.
 
 import (
 	"cmp"
@@ -13,38 +13,72 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A Forgiven is such a read.
+// maxForgiven bounds them.
+const maxForgiven = 32
+
+// Forgiven has those reads. It is never changed, so views share it.
 type Forgiven struct {
-	readgate.Subject
-	Version, AsOf readgate.Position
-	Answer        readgate.Digest
-	// At is the position of the fetch that replaced it.
-	At readgate.Position
+	// A read of a whole shard is stale for good, so it stands for all the others. Those may not be stale, or may change back.
+	reads []forgivenRead
+	// From is the position of the earliest that they stand for.
+	From readgate.Position
+	// at is the position of the last fetch that replaced one, or of the last accept that spared them.
+	at readgate.Position
+}
+
+type forgivenRead struct {
+	event.Fact
+	asOf readgate.Position
 }
 
 // Fields implements wire.Message.
 func (f *Forgiven) Fields(c *wire.Codec) {
-	event.Subject(c, &f.Subject)
-	event.Answer(c, f.Subject, &f.Answer)
-	wire.Int(c, &f.Version)
-	wire.Int(c, &f.AsOf)
-	wire.Int(c, &f.At)
+	if c.Reading() {
+		f.reads = nil
+	}
+	for i := range wire.Len(c, &f.reads) {
+		f.reads[i].Fields(c)
+		wire.Int(c, &f.reads[i].asOf)
+	}
+	wire.Int(c, &f.From)
+	wire.Int(c, &f.at)
 }
 
-// forgiving is the part of a State that has it. Neither field means anything once it is from before the last accept or reset.
+// with adds a read that a fetch has replaced. It may be called on nil.
+func (f *Forgiven) with(read forgivenRead, fetch readgate.Position) *Forgiven {
+	if f == nil {
+		return &Forgiven{[]forgivenRead{read}, read.asOf, fetch}
+	}
+	next := &Forgiven{f.reads, min(f.From, read.asOf), max(f.at, fetch)}
+	switch {
+	case f.reads[0].Subject.Whole():
+	case !read.Subject.Whole() && len(f.reads) < maxForgiven:
+		next.reads = append(slices.Clip(f.reads), read)
+	case !read.Subject.Listing: // a part is replaced only if its shard has moved on
+		read.Subject.Question, read.Answer = "", ""
+		next.reads = []forgivenRead{read}
+	}
+	return next
+}
+
+// forgiving is the part of a State that has them. Neither field means anything once it is from before the last accept or reset.
 type forgiving struct {
-	lastForgiven *Forgiven // is never changed, so views share it
+	lastForgiven *Forgiven
 	rejected     readgate.Position
 }
 
+func (s *State) isRecent(at readgate.Position) bool {
+	return at >= max(1, s.accepted, s.reset) && !s.pruned
+}
+
 func (s *State) forgiven() *Forgiven {
-	if f := s.lastForgiven; f != nil && f.At > max(s.accepted, s.reset) && !s.pruned {
+	if f := s.lastForgiven; f != nil && s.isRecent(f.at) {
 		return f
 	}
 	return nil
 }
 
-func (s *State) wasRejected() bool { return s.rejected > max(s.accepted, s.reset) && !s.pruned }
+func (s *State) wasRejected() bool { return s.isRecent(s.rejected) }
 
 // noteForgiven comes before an event is applied.
 func (s *State) noteForgiven(e *Event) {
@@ -54,35 +88,56 @@ func (s *State) noteForgiven(e *Event) {
 	switch {
 	case e.kind == event.KindDecision && e.Decision.Effect == event.Rejected && e.Decision.Remembered:
 		s.rejected = e.at
-	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal) && !s.wasRejected() && s.forgiven() == nil:
-		s.lastForgiven = s.staleReplacedBy(&e.read.Receipt)
+	case e.kind == event.KindDecision && e.Decision.SparesForgiven:
+		s.spareForgiven(e.at)
+	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal) && !s.wasRejected():
+		s.forgive(&e.read.Receipt)
 	}
 }
 
-// staleReplacedBy returns the oldest read of something else that a fetch is about to replace, or nil.
-func (s *State) staleReplacedBy(receipt *event.Receipt) *Forgiven {
+// spareForgiven carries the reads past an accept, and with them any rejection that they have had.
+func (s *State) spareForgiven(accept readgate.Position) {
+	f := s.forgiven()
+	if f == nil {
+		return
+	}
+	if s.lastForgiven = (&Forgiven{f.reads, f.From, accept}); s.wasRejected() {
+		s.rejected = accept
+	}
+}
+
+// forgive keeps the reads of something else that a fetch is about to replace.
+func (s *State) forgive(receipt *event.Receipt) {
 	records := s.recordsOf(receipt.Subject)
 	i := slices.IndexFunc(records, func(r record) bool { return r.requestID == receipt.RequestID })
 	if i < 0 || records[i].feed {
-		return nil
+		return
 	}
-	for j := range i {
-		old, fetch := &records[j], &records[i]
-		same := old.version == fetch.version || receipt.Answer != "" && receipt.Answer == s.answer(old)
+	fetch := &records[i]
+	keep := func(old *record) {
+		subject := s.subject(old)
+		same := old.version == fetch.version || subject == receipt.Subject && receipt.Answer != "" && receipt.Answer == s.answer(old)
 		if fetch.replaces(old) && !same && !s.isFact(old) {
-			return &Forgiven{receipt.Subject.Clone(), old.version, old.first, s.answer(old), receipt.Renewal.Position}
+			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
+			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first}, receipt.Renewal.Position)
 		}
 	}
-	return nil
+	for j := range i {
+		keep(&records[j])
+	}
+	for part := range s.partsOf(receipt.Subject) {
+		keep(part)
+	}
 }
 
-// CountForgiven makes the view's forgiven read count again, unless it does.
+// CountForgiven makes the view's forgiven reads count again, unless they do.
 func (v *View) CountForgiven() {
-	f := v.Forgiven
-	read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.AsOf <= v.Progress}, AsOf: f.AsOf, Answer: f.Answer}
-	i, counts := slices.BinarySearchFunc(v.Reads, read, func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) })
-	if !counts {
-		v.Reads = slices.Insert(slices.Clip(v.Reads), i, read)
+	for _, f := range v.Forgiven.reads {
+		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer}
+		i, counts := slices.BinarySearchFunc(v.Reads, read, func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) })
+		if !counts {
+			v.Reads = slices.Insert(slices.Clip(v.Reads), i, read)
+		}
 	}
 }
 

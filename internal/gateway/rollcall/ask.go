@@ -31,6 +31,7 @@ type call struct {
 	awaited       [paces]int
 	nodes, silent int
 	answered      []uint64 // the witnesses that have
+	since         readgate.Position
 	found         map[arrival.Tag][]arrival.Doubt
 	takeBacks     []TakeBack
 	answers       []Answer
@@ -53,6 +54,8 @@ type Findings struct {
 	Answers []Answer
 	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
 	Missing, Silent bool
+	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
+	Since readgate.Position
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
@@ -77,7 +80,7 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 	doubts := r.table.Heard(time.Now(), q.Tags)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	found.Missing, found.Silent = len(c.answered) < c.nodes, c.silent > 0
+	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, c.since
 	for _, tag := range q.Tags {
 		doubts = append(doubts, c.found[tag]...)
 	}
@@ -192,6 +195,7 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	if answer.witness != 0 {
 		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
 	}
+	c.since = max(c.since, answer.since)
 	for _, d := range answer.doubts {
 		d.FirstByte += latest
 		c.found[d.Tag] = append(c.found[d.Tag], d)
@@ -222,7 +226,7 @@ func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 // testify waits for the node to read its sockets, and returns what it then knows beside its table.
 func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testimony {
 	after := r.directory.Stamp().Time
-	t := &testimony{report: report{r.witness, r.table.NoticesInHand(ctx, q.tags)}}
+	t := &testimony{report: report{r.witness, r.table.NoticesInHand(ctx, q.tags)}, since: readgate.Position(r.since.Load())}
 	for i := range t.doubts {
 		t.doubts[i].Witness, t.doubts[i].After = r.witness, after
 	}

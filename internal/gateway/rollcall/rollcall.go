@@ -10,6 +10,7 @@ package rollcall
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,8 @@ type Roll struct {
 	directory *cluster.Directory
 	table     *arrival.Table
 	self      cluster.NodeID
-	witness   uint64 // stands for this process
+	witness   uint64       // stands for this process
+	since     atomic.Int64 // a position by which it had started
 	answers   answers
 	takeBacks takeBacks
 
@@ -86,12 +88,30 @@ func (p *peer) pace() pace {
 }
 
 // New registers a roll's handlers, and starts it. It stops with the sequencer's client.
-func New(self cluster.NodeID, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table) *Roll {
-	r := &Roll{running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self, witness: rand.Uint64() | 1}
+func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table) *Roll {
+	r := &Roll{running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
+	r.since.Store(math.MaxInt64)
 	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
 	go r.spread()
+	go r.placeStart(self.Incarnation)
 	return r
+}
+
+// placeStart waits for a map that has this process, since the log can have had that only after its start.
+func (r *Roll) placeStart(incarnation uint64) {
+	for {
+		changed := r.directory.Changed()
+		if m := r.directory.Map(); m != nil && m.Node(r.self) != nil && m.Node(r.self).Incarnation == incarnation {
+			r.since.Store(int64(r.directory.Stamp().Position) + 1)
+			return
+		}
+		select {
+		case <-changed:
+		case <-r.running.Done():
+			return
+		}
+	}
 }
 
 // others returns the other nodes, or none before the cluster speaks Version. It requires r.mu, and the result is never changed.
@@ -149,8 +169,9 @@ type testimony struct {
 	takeBacks []TakeBack
 	answers   []Answer
 	// By then the clock of term's leader had reached came.
-	term uint64
-	came time.Duration
+	term  uint64
+	came  time.Duration
+	since readgate.Position // see Findings
 }
 
 func (t *testimony) Fields(c *wire.Codec) {
@@ -159,6 +180,7 @@ func (t *testimony) Fields(c *wire.Codec) {
 	wire.Slice(c, &t.answers)
 	wire.Int(c, &t.term)
 	wire.Int(c, &t.came)
+	wire.Int(c, &t.since)
 }
 
 // copies returns the node's own copies that have some tags, placed as well as it now can.
