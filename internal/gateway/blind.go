@@ -172,7 +172,7 @@ func (c *commit) tell(ctx context.Context, read event.Read) error {
 		return errUnavailable
 	}
 	if read.Fact.Subject.Listing && c.Take != nil && c.taking.named != nil { // which only version 8 has
-		return c.revealOfTake(ctx, nil, read.Outcome)
+		return c.revealOfTake(ctx, nil, read.Outcome, false)
 	}
 	return nil
 }

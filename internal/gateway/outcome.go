@@ -15,7 +15,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	if j.refusal != nil {
 		return readgate.Outcome{}, cmp.Or[error](c.reveal(ctx, j.reveals, at), j.refusal)
 	}
-	if err := cmp.Or(c.reveal(ctx, c.revealedBy(&j.outcome, at), at), c.revealMismatches(ctx, &j.outcome)); err != nil {
+	if err := cmp.Or(c.reveal(ctx, c.revealedBy(&j.outcome), at), c.revealMismatches(ctx, &j.outcome)); err != nil {
 		return readgate.Outcome{}, err
 	}
 	if j.outcome.Verdict == readgate.Accepted {
@@ -29,7 +29,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 		if err := c.tell(ctx, event.Read{Fact: j.outcome.Fact, Outcome: at}); err != nil {
 			return readgate.Outcome{}, err
 		}
-	} else if j.outcome.Verdict == readgate.OutOfBounds && !c.keepsReads() {
+	} else if j.outcome.Verdict != readgate.Accepted && j.outcome.Fact != nil {
 		// As a refusal's read, it is replaced by the same fetch as the read that implies it.
 		if err := c.reveal(ctx, []event.Fact{*j.outcome.Fact}, at); err != nil {
 			return readgate.Outcome{}, err

@@ -51,9 +51,9 @@ func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 	return j
 }
 
-// appendNews adds the version of a write's shard, unless a read that counts is stale whenever that would be.
+// appendNews adds the version of a write's shard.
 func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
-	if t.subject.counted && c.keepsReads() || c.Forced {
+	if c.Forced {
 		return news
 	}
 	told := event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version}
@@ -67,10 +67,10 @@ func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
 // scope commit, where a parallel accept retires them and no later read, nor if a reset may have ended them.
 func (c *commit) keepsReads() bool { return c.scope() == readgate.ScopeSession && !c.precedesReset() }
 
-// appendParts adds the parts to which an edit was held, unless their reads stand for that.
+// appendParts adds the parts to which an edit was held.
 func (c *commit) appendParts(news []event.Fact, t *target) []event.Fact {
 	for _, p := range t.subject.checkedParts() {
-		if subject := p.reads[0].Subject; !c.keepsReads() && slices.Contains(t.within, subject.Question) {
+		if subject := p.reads[0].Subject; slices.Contains(t.within, subject.Question) {
 			news = append(news, event.Fact{Subject: subject, Version: t.subject.parts.version, Answer: p.answer})
 		}
 	}
@@ -80,8 +80,8 @@ func (c *commit) appendParts(news []event.Fact, t *target) []event.Fact {
 // countsBy reports whether a read of the whole counts, whose version is from no later than a position. It is stale whenever one from there would be.
 func (s *subject) countsBy(at readgate.Position) bool { return s.counted && s.Version <= at }
 
-// revealedBy returns what an unread_target at a position tells of the shards that the commit writes. It tells nothing of a copy's source.
-func (c *commit) revealedBy(o *event.Outcome, at readgate.Position) (news []event.Fact) {
+// revealedBy returns what an unread_target tells of the shards that the commit writes. It tells nothing of a copy's source.
+func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
 	unproved := c.view.Partial && !c.hasOutcome() // see rejectUnproved, which looks at no shard
 	if o.Verdict != readgate.UnreadTarget || unproved || c.onlyRejects {
 		return nil
@@ -94,7 +94,7 @@ func (c *commit) revealedBy(o *event.Outcome, at readgate.Position) (news []even
 		delete(named, s.Shard)
 	}
 	for _, t := range c.targets {
-		if named[t.Shard] && !c.needsNoRead(t) && (!t.subject.countsBy(at) || !c.keepsReads()) {
+		if named[t.Shard] && !c.needsNoRead(t) {
 			news = append(news, existence(t.Shard, t.subject.head.Version))
 		}
 	}
@@ -108,7 +108,7 @@ func existence(shard string, version readgate.Position) event.Fact {
 
 // revealAgain records what the replay of a rejection tells, which is how its shards stood at its position.
 func (c *commit) revealAgain(ctx context.Context, o *event.Outcome, at readgate.Position) error {
-	news := c.revealedBy(o, at)
+	news := c.revealedBy(o)
 	facts := make([]*event.Fact, len(news))
 	for i := range news {
 		facts[i] = &news[i]
@@ -147,12 +147,41 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 	if forEach(news, func(f event.Fact) error { return c.confirm(ctx, f, asOf) }) != nil {
 		return errUnavailable
 	}
-	if c.Take != nil {
-		return c.revealOfTake(ctx, news, asOf)
-	} else if news[0].Subject.Question == readgate.Exists.Of("") {
+	if c.Take == nil && news[0].Subject.Question == readgate.Exists.Of("") {
 		c.addOccasions(news, asOf)
 	}
-	return c.recordRefusal(ctx, &event.Glimpse{Shown: news, AsOf: asOf, Refusal: true})
+	record := func(facts []event.Fact, implied bool) error {
+		if len(facts) == 0 {
+			return nil
+		} else if c.Take != nil {
+			return c.revealOfTake(ctx, facts, asOf, implied)
+		}
+		return c.recordRefusal(ctx, &event.Glimpse{Shown: facts, AsOf: asOf, Refusal: true, Implied: implied})
+	}
+	news, implied := c.splitImplied(news)
+	if err := record(news, false); err != nil {
+		return err
+	}
+	return record(implied, true)
+}
+
+// splitImplied takes out the facts for which reads in the commit's view can stand. They become reads only if a reset that is in flight ends those.
+func (c *commit) splitImplied(facts []event.Fact) (news, implied []event.Fact) {
+	if !c.keepsReads() {
+		return facts, nil
+	}
+	targets := make(map[string]*target, len(c.targets))
+	for _, t := range c.targets {
+		targets[t.Shard] = t
+	}
+	for _, f := range facts {
+		if t := targets[f.Subject.Name]; t != nil && (t.subject.countsBy(f.Version) || slices.Contains(t.within, f.Subject.Question)) {
+			implied = append(implied, f)
+		} else {
+			news = append(news, f)
+		}
+	}
+	return news, implied
 }
 
 // confirm fails unless a replica shows that a shard has a fact's version, or has been written after a position.

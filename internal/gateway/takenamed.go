@@ -21,8 +21,8 @@ func (c *commit) takeOccasion() *occasion {
 }
 
 // revealOfTake is reveal for an answer to a take that has looked at its folder.
-func (c *commit) revealOfTake(ctx context.Context, news []event.Fact, asOf readgate.Position) error {
-	glimpse := &event.Glimpse{AsOf: asOf, Refusal: true, OfTake: true, Ends: c.taking.named}
+func (c *commit) revealOfTake(ctx context.Context, news []event.Fact, asOf readgate.Position, implied bool) error {
+	glimpse := &event.Glimpse{AsOf: asOf, Refusal: true, OfTake: true, Ends: c.taking.named, Implied: implied}
 	for _, told := range news {
 		if told.Subject.Question == "" {
 			glimpse.Shown = append(glimpse.Shown, told)

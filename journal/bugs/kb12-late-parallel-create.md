@@ -16,4 +16,14 @@ The default scope, `session`, already rejects this history.
 
 **What is left.** "B is the rest of the first plan" and "B is a new task that only creates" are the same requests at the same times, and rule 8 demands 200 for the second. A half whose first byte came before A was decided is checked, and [dating](../dating.md) now finds more of those.
 
+| request, with the same bytes at the same time | must be accepted | should be rejected |
+|---|---|---|
+| `GET X` | The agent plans A. | It plans A and B. |
+| `PUT A`, 200 | It forgets, and gets a task that needs no read. | It keeps B to send. |
+| a teammate's `PUT X`, 200 | | |
+| `PUT B`, whose first byte comes after both answers | B rests on nothing. | B rests on the old X. |
+
+The two differ only in the agent's memory, of which no node has any record. No waiting time separates them, since either agent can be quick or slow.
+Scope `commit` is the operator's word that the first is what happens.
+
 **Test.** `TestSecondHalfOfAPlanIsCheckedAgainstItsReadsInScopeCommit` in `internal/node`.

@@ -19,6 +19,8 @@ type Glimpse struct {
 	// OfTake is set too if that write is a take. Of the earlier refusals' reads of shards it then replaces only Ends.
 	OfTake bool
 	Ends   []Told
+	// Implied is set on a refusal if the reads that its commit was judged by are stale whenever its own would be.
+	Implied bool
 }
 
 // A Told identifies a refusal's read.
@@ -49,5 +51,8 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 	}
 	if keeps := c.Added(3, g.KeepsOffer); c.Reading() {
 		g.KeepsOffer = keeps
+	}
+	if implied := c.Added(4, g.Implied); c.Reading() {
+		g.Implied = implied
 	}
 }

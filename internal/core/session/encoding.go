@@ -30,6 +30,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.refusalFields(c)
 	s.renewalFields(c)
 	s.forgivingFields(c)
+	s.impliedFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed
@@ -118,7 +119,7 @@ func (s *State) MemoryBytes() int {
 	}
 	return int(unsafe.Sizeof(*s)) + cap(s.pages.rest)*int(unsafe.Sizeof(page{})) +
 		room*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
-		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + cap(s.labels) + cap(s.extras)*extraBytes + s.answerBytes
+		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + cap(s.labels) + cap(s.extras)*extraBytes + s.answerBytes + s.impliedBytes()
 }
 
 // leadingName returns the name with which an encoded subject begins, and shares its memory.

@@ -13,6 +13,9 @@ const maxKeptGlimpse = 16
 // Glimpse records the versions that a page of the feed of changes shows, or a refusal. Each is a read like a HEAD.
 func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse) {
 	s.advance(h, at)
+	if g.Implied && s.hold(g) {
+		return
+	}
 	var intact readgate.Position
 	if g.Refusal {
 		intact = s.IntactSince()

@@ -11,8 +11,8 @@ import (
 // Unless the refusal has ended a read, the record's began is one past intact, which is what IntactSince was before it.
 func (s *State) refuse(at, intact readgate.Position, g *event.Glimpse, told event.Fact) {
 	asOf := g.AsOf
-	r := s.about(told.Subject, record{version: told.Version, first: asOf, last: at, decided: at, refetched: s.isRefetched(told.Subject), refusal: true})
-	if s.setAnswer(&r, told.Answer); !r.listing && !g.OfTake {
+	r := s.readOfRefusal(told, asOf, at)
+	if !r.listing && !g.OfTake {
 		s.endRefusals(told.Subject.Name, at, asOf)
 	}
 	if r.listing || !g.OfTake {
@@ -22,6 +22,12 @@ func (s *State) refuse(at, intact readgate.Position, g *event.Glimpse, told even
 		r.began = intact + 1
 	}
 	s.insert(r)
+}
+
+func (s *State) readOfRefusal(told event.Fact, asOf, at readgate.Position) record {
+	r := s.about(told.Subject, record{version: told.Version, first: asOf, last: at, decided: at, refetched: s.isRefetched(told.Subject), refusal: true})
+	s.setAnswer(&r, told.Answer)
+	return r
 }
 
 // IntactSince returns the position of the last change, apart from refusals that only added reads. A state that has been

@@ -30,7 +30,9 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	s.reset, s.resetFrom, s.changed = at, max(s.resetFrom, arrived), at
 	s.takenBack, s.offer = false, nil
 	//sim:plant reset-ends-later-reads insert arrived = at
-	s.retire(at, func(r *record) bool { return r.last <= arrived && !Names(kept, s.subject(r)) })
+	ends := func(r *record) bool { return r.last <= arrived && !Names(kept, s.subject(r)) }
+	s.releaseImplied(arrived, ends)
+	s.retire(at, ends)
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.last > arrived {

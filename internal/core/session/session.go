@@ -111,6 +111,7 @@ type State struct {
 	takenBack bool
 	offer     *offer        // the latest, unless it has been withdrawn
 	renewed   event.Renewal // see renewal.go
+	implied   []implied     // see implied.go
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended

@@ -24,7 +24,7 @@ func TestATakeThatPassesOverEveryLineHasReadThoseLines(t *testing.T) {
 		"accepted once another line has changed": {script: []op{stuck, take, board(2, "null null\nmore\n"), accepted}, fine: true},
 		"accepted once one of those has":         {script: []op{stuck, take, board(2, "null\n"), accepted}},
 		"rejected then":                          {script: []op{stuck, take, board(2, "null\n"), rejected}, fine: true},
-		"a fork is accepted while nothing has":   {script: []op{stuck, take, copyOf("kid", "ann"), put("kid", 3, "y")}, fine: true},
+		"a fork is accepted while nothing has":   {script: []op{get("cy", "x", 0), stuck, take, copyOf("kid", "ann"), put("kid", 3, "y")}, fine: true},
 		"rejected with no take":                  {script: []op{stuck, board(2, "null\n"), rejected}},
 		"it would have broken a document":        {script: []op{board(1, "[null,\n1]"), take, board(2, "[null,\n2]"), accepted}},
 	} {
