@@ -107,7 +107,7 @@ Neither has been tightened, so the simulation can miss those needless refusals. 
 Of the other 78 plants, 44 fell to one of seeds 1 to 12, and 9 to a test.
 
 Of the last 25, 24 are now found by the tests that `scripted.go` names. Four of those needed a new test.
-**`sleeper-joins-late` is not found**, and no seed was run on it. A thousand queries that began to wait around commits missed it, on a network with jitter and on one that reorders. That test was dropped.
+The last was `sleeper-joins-late`. A thousand queries that began to wait around commits missed it, on a network with jitter and on one that reorders. A test that holds one query up at each of its first steps finds it.
 
 A later seed showed what `1517a64c` can hide: [give-up-empties-most-members](bugs/give-up-empties-most-members.md).
 
@@ -129,7 +129,7 @@ These are the verdicts of a second reader, a model, on four changes to existing 
 | test | what was run | temporary changes that it finds with its default seeds |
 |---|---|---|
 | `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | 100 seeds in each scope found no bug. It has one node behind a proxy, with no turns, conditions or replays. | An S3 listing records its objects in another session. An MCP read counts like a HEAD. |
-| `TestARevertLosesNoTextOfOthers` | 1,200 seeds found [a bug that is fixed](bugs/revert-erases-copy-moved-on.md), and [one that is open](bugs/revert-erases-short-copied-line.md). | The session's shards are not linked by text. Outside sources are not linked. |
+| `TestARevertLosesNoTextOfOthers` | 1,200 seeds found [one bug](bugs/revert-erases-copy-moved-on.md) and [another](bugs/revert-erases-short-copied-line.md). With lines of any length, 1,500 found [a third](bugs/revert-erases-copy-moved-back.md). All are fixed. | The session's shards are not linked by text. Outside sources are not linked. |
 
 ### What `mayHaveRetold` can hide
 

@@ -62,6 +62,7 @@ var scripted = map[string]string{
 	"joined-packets-pass-for-one":         "net/socket TestBytesThatWaitInAStalledProcessAreDatedByTheFirstOfThem",
 	"group-dropped-early":                 "node TestAClosedGroupStillFeedsANodeThatIsBehind",
 	"second-founding":                     "node TestACommandCannotChangeTheSettingsOfAFirstDisk",
+	"sleeper-joins-late":                  "node TestAQueryThatIsSlowToWaitMissesNoCommit",
 	"overtaken-submission-placed":         "node TestACommitWithoutAKeyThatARelayPassesOnLateIsNotApplied",
 	"deleted-match-overlooked":            "node TestADeletedMatchIsNoticedAmongVeryManyWrites",
 	"kb10-node-dies-answering":            "node TestAFetchPermitsNoWriteIfItsNodeIsCutOffWhileItWritesTheAnswer",
