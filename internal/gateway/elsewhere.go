@@ -12,6 +12,7 @@ import (
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
 )
 
@@ -52,15 +53,20 @@ func (c *commit) ask(ctx context.Context) (err error) {
 		}
 	}
 	c.asked = time.Now()
-	q := rollcall.Inquiry{Session: c.session, FirstByte: c.firstByte(&c.span), Tags: c.tags(nil, true), Brief: !c.isSuspect()}
+	q := rollcall.Inquiry{Session: c.session, FirstByte: c.firstByte(&c.span), Tags: c.tags(nil, true), Brief: !c.isSuspect() && !c.view.Cancellable}
 	for {
 		if c.found, err = c.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
-		if !c.doubtsForgiven() || !c.found.Missing || c.found.Silent || time.Since(c.asked) > timing.AskTimeout { // a node's slow moment should reject nobody
+		if !c.doubtsForgiven() || !c.found.Missing || c.found.Silent || time.Since(c.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
 			break
 		} else if !wait.For(ctx, timing.MaxDatingError) {
 			return ctx.Err()
+		}
+	}
+	if c.found.Slow && !c.hasOutcome() {
+		if err := c.roll.Trace(ctx, q, c.asked, c.restsOn(), &c.found); err != nil {
+			return err
 		}
 	}
 	if err := c.logNotices(ctx); err != nil || !c.doubtsForgiven() {
@@ -70,6 +76,25 @@ func (c *commit) ask(ctx context.Context) (err error) {
 		return err
 	}
 	return c.look(ctx, max(c.span.To(), c.view.KeyAt))
+}
+
+// restsOn returns the positions of the fetches that help the commit, and whose nodes may know that they must not.
+func (c *commit) restsOn() []readgate.Position {
+	fetches := answeredAmong(c.view.Reads, c.permits)
+	if c.view.Cancellable && c.view.Renewed.Position != 0 {
+		fetches = append(fetches, c.view.Renewed.Position)
+	}
+	return fetches
+}
+
+// answeredAmong returns the positions of the reads that are no writes of the session, and were not shown by a rejection. wanted may be nil.
+func answeredAmong(reads []session.Counted, wanted func(*session.Counted) bool) (fetches []readgate.Position) {
+	for i := range reads {
+		if r := &reads[i]; r.AsOf != r.Version && !r.IsOffered() && (wanted == nil || wanted(r)) {
+			fetches = append(fetches, r.AsOf)
+		}
+	}
+	return fetches
 }
 
 // doubtsForgiven reports whether the commit may have been planned on its session's forgiven reads, though no node has said so.
@@ -95,7 +120,8 @@ func (c *commit) mayOvertake() bool {
 		changed = c.view.Reset
 	}
 	return c.Directory.Version() >= rollcall.Version &&
-		(c.view.Cancellable || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)))
+		(c.view.Cancellable || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)) ||
+			slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return c.permits(&r) })) // a download can be dropped much later
 }
 
 // tags appends those that a doubt about the commit may have.

@@ -2,10 +2,14 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/rollcall"
 )
 
 // A 304 or a diff counts as a fetch, though it has none or little of the content. So it may go only to a
@@ -20,12 +24,28 @@ func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgat
 // newestHeld returns the newest version of a shard, up to a limit, that a session has fetched or written.
 // It returns 0 unless that version is known to have been sent. Like a commit, it waits a little for word of a recent fetch.
 func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, atMost readgate.Position) (readgate.Position, error) {
+	// The roll call comes before the view, since no node tells of what has reached the log.
+	q := rollcall.Inquiry{Session: id, FirstByte: time.Now(), Tags: []arrival.Tag{{ID: id}}, Brief: true}
+	found, err := g.roll.AskFor(ctx, q)
+	if err != nil {
+		return 0, err
+	}
 	for p := g.newTimeout(); ; {
 		view, err := g.latestView(ctx, id)
 		if err != nil {
 			return 0, err
 		}
 		version, fetches := newestFetches(view.Reads, shard, atMost)
+		if found.Slow {
+			if err := g.roll.Trace(ctx, q, q.FirstByte, answeredAmong(fetches, nil), &found); err != nil {
+				return 0, err
+			}
+			found.Slow = false
+			continue
+		}
+		if mayUndo(&found, &view.View, shard) {
+			return 0, nil
+		}
 		settled, requestIDs := fetchesAmong(fetches, nil)
 		if settled || requestIDs == nil {
 			return version, nil
@@ -41,6 +61,14 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 			return 0, err
 		}
 	}
+}
+
+// mayUndo reports whether some node has a take-back or a notice that may be for a fetch of a shard, and that a view lacks.
+func mayUndo(found *rollcall.Findings, view *session.View, shard string) bool {
+	return slices.ContainsFunc(found.TakeBacks, func(t rollcall.TakeBack) bool { return t.Receipt.Subject.Name == shard }) ||
+		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool {
+			return n.Call != 0 && !view.HasNotice(n.Call, n.After) && !slices.ContainsFunc(found.Doubts, func(d arrival.Doubt) bool { return d.Ends(&n) })
+		})
 }
 
 // newestFetches returns the newest version of a shard, up to a limit, that any of some reads has fetched, and those reads.

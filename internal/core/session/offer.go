@@ -86,6 +86,9 @@ func (v *View) Echo(id event.OfferID) {
 	}
 }
 
+// IsOffered reports whether the read is one that the view's offer shows.
+func (c *Counted) IsOffered() bool { return c.Echo == confirmed }
+
 // Offers reports whether the view's offer shows just these subjects, at these versions.
 func (v *View) Offers(shown []event.Fact) bool {
 	matched := map[readgate.Subject]bool{} // a page of the feed may have given one a second read

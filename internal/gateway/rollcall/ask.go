@@ -35,6 +35,25 @@ type call struct {
 	found         map[arrival.Tag][]arrival.Doubt
 	takeBacks     []TakeBack
 	answers       []Answer
+	// These are for a call that traces fetches. heard is closed and replaced whenever a node has answered, or failed to.
+	heard     chan struct{}
+	forgotten readgate.Position
+}
+
+// A queue has the call that has yet to start, or nil. The one before it started at last.
+type queue struct {
+	next *call
+	last time.Time
+}
+
+func (c *call) traces() bool { return len(c.fetches) > 0 }
+
+// patience is how long the call waits for a node.
+func (c *call) patience() time.Duration {
+	if c.traces() {
+		return timing.AskTimeout
+	}
+	return timing.RollCallWait
 }
 
 // An Inquiry is one commit's part of a call.
@@ -54,6 +73,8 @@ type Findings struct {
 	Answers []Answer
 	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
 	Missing, Silent bool
+	// Slow is set if one that has not answered is not silent; see Trace.
+	Slow bool
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
 	Since readgate.Position
 }
@@ -67,7 +88,7 @@ func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, er
 
 // AskFor is Ask for a session's commit.
 func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
-	c := r.join(q.Session, q.FirstByte, q.Tags)
+	c := r.join(q, nil)
 	var done <-chan struct{} = c.done
 	if q.Brief {
 		done = c.prompt.Done()
@@ -77,15 +98,22 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 	case <-ctx.Done():
 		return found, ctx.Err()
 	}
-	doubts := r.table.Heard(time.Now(), q.Tags)
+	found.Doubts = r.table.Heard(time.Now(), q.Tags)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, c.since
+	found.Slow = len(c.answered)+c.silent < c.nodes
+	c.addTo(&found, q)
+	return found, nil
+}
+
+// addTo adds what the nodes have said of one inquiry. It requires c.mu.
+func (c *call) addTo(found *Findings, q Inquiry) {
 	for _, tag := range q.Tags {
-		doubts = append(doubts, c.found[tag]...)
+		found.Doubts = append(found.Doubts, c.found[tag]...)
 	}
 	// A witness's own word replaces what was heard of it. It has the exact date, or knows that the copy has had a final answer.
-	found.Doubts = slices.DeleteFunc(doubts, func(d arrival.Doubt) bool {
+	found.Doubts = slices.DeleteFunc(found.Doubts, func(d arrival.Doubt) bool {
 		return d.Call == 0 && !d.Dated && slices.Contains(c.answered, d.Witness)
 	})
 	for _, t := range c.takeBacks {
@@ -98,35 +126,42 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 			found.Answers = append(found.Answers, a)
 		}
 	}
-	return found, nil
 }
 
-func (r *Roll) join(session readgate.ID, firstByte time.Time, tags []arrival.Tag) *call {
+func (r *Roll) join(q Inquiry, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.next == nil {
-		r.next = &call{oldest: firstByte, done: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
-		r.next.prompt, r.next.endPrompt = context.WithCancel(context.Background())
-		go r.start(r.next, r.lastCall.Add(time.Duration(len(r.others()))*callGap))
+	calls, gap := &r.calls, time.Duration(len(r.others()))*callGap
+	if fetches != nil {
+		calls, gap = &r.traces, gap+traceGap
 	}
-	c := r.next
-	if c.tags, c.sessions = append(c.tags, tags...), append(c.sessions, session); firstByte.Before(c.oldest) {
-		c.oldest = firstByte
+	c := calls.next
+	if c == nil {
+		c = &call{oldest: q.FirstByte, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		c.prompt, c.endPrompt = context.WithCancel(context.Background())
+		calls.next = c
+		go r.start(calls, c, calls.last.Add(gap))
+	}
+	c.tags, c.sessions, c.fetches = append(c.tags, q.Tags...), append(c.sessions, q.Session), append(c.fetches, fetches...)
+	if q.FirstByte.Before(c.oldest) {
+		c.oldest = q.FirstByte
 	}
 	return c
 }
 
-func (r *Roll) start(c *call, at time.Time) {
+func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	if rest := time.Until(at); rest > 0 {
 		wait.For(r.running, rest)
 	}
 	r.mu.Lock()
-	r.next, r.lastCall = nil, time.Now()
+	calls.next, calls.last = nil, time.Now()
 	peers := r.others()
 	expected := make([]pace, len(peers))
 	c.awaited[prompt] = 1
 	for i, p := range peers {
-		expected[i] = p.pace()
+		if expected[i] = p.pace(); expected[i] == absent && c.traces() {
+			expected[i] = slow
+		}
 		c.awaited[expected[i]]++
 	}
 	c.nodes, c.silent = 1+len(peers), c.awaited[silent]
@@ -152,7 +187,7 @@ func (r *Roll) start(c *call, at time.Time) {
 // put asks one peer.
 func (r *Roll) put(c *call, p *peer, expected pace) {
 	asked := time.Now()
-	r.endpoint.Ask(timing.RollCallWait, p.address, rpc.RollCall, &c.question, func(reply rpc.Reply) {
+	r.endpoint.Ask(c.patience(), p.address, rpc.RollCall, &c.question, func(reply rpc.Reply) {
 		var answer testimony
 		took := time.Since(asked)
 		switch err := reply.Into(&answer); {
@@ -167,7 +202,7 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			p.slow.Store(took > timing.BriefRollCall)
 			c.take(&answer, earliest, latest, expected)
 		case expected >= absent:
-		case took > timing.RollCallWait+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
+		case took > c.patience()+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
 			go r.put(c, p, expected)
 		default:
 			broken := errors.Is(err, rpc.ErrUnreachable) && took < timing.RollCallWait // there is no connection
@@ -191,6 +226,10 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	defer c.mu.Unlock()
 	if c.awaited[prompt]+c.awaited[slow] == 0 {
 		return
+	}
+	if c.traces() {
+		close(c.heard)
+		c.heard, c.forgotten = make(chan struct{}), max(c.forgotten, answer.forgotten)
 	}
 	if answer.witness != 0 {
 		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
@@ -237,6 +276,9 @@ func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testim
 		}
 	}
 	t.answers = r.answers.writtenAfter(r.table.Since(came)-q.age, sessions)
+	if len(q.fetches) > 0 {
+		t.answers, t.forgotten = r.answers.appendOlder(t.answers, r.table.Since(came)-q.age, sessions, q.fetches)
+	}
 	for i := range t.answers {
 		t.answers[i].Written -= r.table.Since(came)
 	}

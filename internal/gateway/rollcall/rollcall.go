@@ -44,9 +44,7 @@ type Roll struct {
 	epoch uint64 // of the map that peers is from
 	peers []*peer
 	outbox
-	// next is the call that has yet to start, or nil. The one before it started at lastCall.
-	next     *call
-	lastCall time.Time
+	calls, traces queue
 }
 
 // A peer is one incarnation of another node. The roll's lock guards the fields that change.
@@ -149,10 +147,12 @@ func (r *report) Fields(c *wire.Codec) {
 }
 
 // A question asks for the doubts that have some tags, for some sessions' take-backs, and for their answers up to some age.
+// It may also ask for older answers, by the positions of their fetches.
 type question struct {
 	tags     []arrival.Tag
 	sessions []readgate.ID
 	age      time.Duration
+	fetches  []readgate.Position
 }
 
 func (q *question) Fields(c *wire.Codec) {
@@ -161,6 +161,9 @@ func (q *question) Fields(c *wire.Codec) {
 		c.Array(q.sessions[i][:])
 	}
 	wire.Int(c, &q.age)
+	for i := range wire.Len(c, &q.fetches) {
+		wire.Int(c, &q.fetches[i])
+	}
 }
 
 // A testimony answers a question. Its times count from when that came.
@@ -168,6 +171,7 @@ type testimony struct {
 	report
 	takeBacks []TakeBack
 	answers   []Answer
+	forgotten readgate.Position // the node may have answered fetches up to here that it cannot name
 	// By then the clock of term's leader had reached came.
 	term  uint64
 	came  time.Duration
@@ -178,6 +182,7 @@ func (t *testimony) Fields(c *wire.Codec) {
 	t.report.Fields(c)
 	wire.Slice(c, &t.takeBacks)
 	wire.Slice(c, &t.answers)
+	wire.Int(c, &t.forgotten)
 	wire.Int(c, &t.term)
 	wire.Int(c, &t.came)
 	wire.Int(c, &t.since)
