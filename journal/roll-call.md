@@ -96,6 +96,35 @@ These commits first waited 150 ms for a lost node, and then 100 ms. Both failed 
 Sessions with no reads asked too at first, and blind writers of one shard were slower to work off their backlog after an outage.
 Widening the span, in place of storing the forgiven read, was not built: replaced reads are kept for a second, so an agent that thinks would get an `unread_target` that names the wrong shards.
 
+## Tracing a fetch
+A commit did without a node after 50 ms, even the one that had served its fetch and alone knew of the drop. Waiting longer for every node would break the promised times.
+So if a node is slow, the commit asks all of them again for the fetches that it rests on, by position. It goes on once each has been named, which for the agents of sound nodes takes one more round trip. Otherwise it waits up to 500 ms.
+Rejecting in place of waiting was weighed, and [not built](bugs/kb9-lost-answer.md).
+
+A forgiven read now waits 150 ms for a slow node in place of 500, and then counts. That keeps the promised time, and costs rejections.
+
+Three nodes on loopback, at a load of about 115 on 32 cores, one run of each build:
+
+| | before (884f4ed1) | after |
+|---|---|---|
+| Blind writes accepted after a drop at a node that then stalls for 100 ms | 6 of 10 | 0 of 10 |
+| The same, for 300 ms | 10 of 10 | 0 of 10 |
+| The same with no stall, and a long poll pipelined behind the fetch | 10 of 10 | 0 of 10 |
+| Agents that refresh a stale read before every commit: p99 with no fault, and rejections | 83 ms, 0 of 796 | 70 ms, 0 of 842 |
+| The same beside a follower that stalls for 300 ms in every 600 | 376 ms, 0 of 430 | 206 ms, 56 of 626 |
+
+The independent check of records had one such rejection with no fault, in 156,739 requests on that machine.
+
+**The needless rejections with a node down have no safe fix that we found.** An agent refreshes a stale read and commits with a key; or it sent that commit to the missing node before the fetch. These are alike, and the second must be rejected.
+
+| idea | why not |
+|---|---|
+| Spare reads that were made after the node went silent. | A node that is cut off or paused still takes requests. |
+| Spare them if its host refuses connections. | A firewall between the nodes does that too, while agents still reach it. |
+| Spare commits without a key. | They are spared already, unless MCP can cancel the fetch. |
+
+Removing the node from the cluster ends them.
+
 ## What remains
 In each pair, every node that can be reached sees the same bytes at the same times. The first history must be accepted, or no agent would get through while a node is away.
 

@@ -118,8 +118,8 @@ func TestAgentThatReadsAgainWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
 	})
 }
 
-func TestOnlyCommitsAfterARenewalOrARecentFetchAskAndOnlyFromVersion8(t *testing.T) {
-	for version, want := range map[cluster.Version]int{7: 0, 8: 4} {
+func TestOnlyCommitsThatMayOvertakeNewsAskAndOnlyFromVersion8(t *testing.T) {
+	for version, want := range map[cluster.Version]int{7: 0, 8: 6} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3, Version: version}, func(s *stage) {
 				s.Run(readAndDecided)
@@ -133,6 +133,9 @@ func TestOnlyCommitsAfterARenewalOrARecentFetchAskAndOnlyFromVersion8(t *testing
 						agent get plan => v5 4
 						sleep 5s
 						agent put plan 5 key=n => accepted v6
+						agent get plan => v6 5
+						sleep 5s
+						agent put notes y key=o => accepted v7
 						sleep 5s`)
 				})
 				if sent[rpc.RollCall].frames != want || (sent[rpc.Doubts].frames == 0) != (want == 0) {

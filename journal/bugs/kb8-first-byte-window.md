@@ -1,6 +1,6 @@
 # kb8-first-byte-window
 
-Status: narrowed, still open.
+Status: open for packets that are joined in a stall of under 100 ms. The rest is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -18,19 +18,21 @@ Of stale commits that were begun just before their fetch's answer came, 57 of 21
 **Narrowed a fourth time.** Each node keeps the times of its last answers, and a commit that closely follows a fetch [asks for them](../roll-call.md#widened). That covers first fetches, changes of leader and accepted siblings.
 At the commit's own node the comparison is exact. At another its error is the question's way there, or the clocks' measure if that is better.
 
+**Narrowed a fifth time.** A commit [waits for the node](../roll-call.md#tracing-a-fetch) that served its fetch. Joined packets are dated by the first poll that saw any of them, if that is before the kernel's stamp.
+
 **Tried.** An event after each write would close the window, but an honest agent's commit would have to wait for it, or be taken for the earlier one. A prototype of that rejected 64 to 87% of a quick agent's commits.
 
 **What is left.** Each node knows the leader's clock only within a message's delay. Within that error these two are alike: the answer was written and the agent committed at once, which must be accepted; or the commit came first, and the messages took other times each way. So is an answer that was still in the network.
-The old window of 50 ms is not alike, and stays for a first fetch whose node takes over 50 ms to answer, or has since written 32,768 answers, or that was recorded twice and is written after the roll call. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late.
+The old window of 50 ms stays for a first fetch whose node cannot be reached, or has since written 32,768 answers, since no node then has the time. It also stays for one that was recorded twice and is written after the roll call. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late.
 
 **Two more windows** date a commit late. A model that compared the promises with the code named them; see XA13 in [contradictions](contradictions.md).
 - **The measure of the leader's clock, up to 20 ms.** A node's way to the leader took 30 ms for a minute, and the way back 1 ms. A fetch at another node, sent 1 ms after the commit, then let a stale write pass in 30 runs of 30, and a blind one too.
   The node cannot tell which way is slow, and stays up to `MaxDatingError` above the safe bound. Always taking the safe bound would close this, and reject a quick, honest agent where the way back is the slow one.
   The roll call has closed it for fetches, unless the way to their node is the slow one. It stays for siblings.
-- **Joined packets, up to 100 ms.** The kernel keeps only the last one's time, and `dateOf` trusts that within `MaxBlindSpell` of a look at the empty socket. Two bytes that were sent 33 ms apart were dated by the second in 30 runs of 30. That test shows the late date, and goes no further.
-  Dating all such input from that look would close this. It would cost a count of packets for each request, and some needless rejections. That has not been attempted either.
+- **Joined packets, until the next poll.** The kernel keeps only the last one's time, and `dateOf` trusts that within `MaxBlindSpell` of a look at the empty socket. Between two polls these are alike: an agent has its answer and sends a commit in two packets; or the first packet came before the answer. The first must be accepted, since a quick agent does that every time.
+  A node that stalls stretches the gap to 100 ms. It knows that it did not look, so it could reject. A bound of 40 ms was written and taken out again before it was measured. A span that starts early must count as vague, or rule 12 would excuse a commit that is not parallel. `isVague` goes by age, so every commit that waits 40 ms would lose rule 12. A fix needs the socket to say that its date is early.
 
 **Cost.** See [dating](../dating.md#what-it-costs).
 
 **Test.** `TestRequestsThatOvertakeACommitOnItsWayToTheLeaderAreLaterThanIt` and `TestCommitThatArrivesWhileAnotherRequestIsBeingStoredIsEarlierThanThat` in `internal/node` show the fixes, as do `TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt` and `TestFetchHelpsACommitAtAnotherNodeOnlyIfItWasWrittenFirst`. `TestFetchThatIsAnsweredWithinTheClocksErrorOfACommitsArrivalDoesNothingForIt` shows what is left.
-`witness_test.go` and `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there show the fourth fix. The joined packets are marked in `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket`.
+`witness_test.go` and `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there show the fourth fix. `TestJoinedPacketsAreDatedByThePollThatSawTheFirst` shows the fifth. What is left of the joined packets is marked in `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket`.

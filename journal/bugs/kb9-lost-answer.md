@@ -1,6 +1,6 @@
 # kb9-lost-answer
 
-Status: narrowed, still open.
+Status: fixed wherever a node that answers in time has seen the drop. The rest is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -16,6 +16,15 @@ Status: narrowed, still open.
 
 **Third fix.** A commit that closely follows a fetch [asks every node](../roll-call.md#widened). Each first looks at its sockets, and the commit logs the take-backs that they have. Blind writes at another node, right behind a close, fell from 80 of 200 to none.
 
+**Fourth fix.** Four ways remained to overtake a take-back. Each has a test that failed before.
+
+| the way | the fix |
+|---|---|
+| The fetch's node took over 50 ms to answer. | The commit [traces its fetch](../roll-call.md#tracing-a-fetch) and waits for that node. |
+| The connection was serving a pipelined request, so nothing looked for its reset. | A roll call looks at such connections of the sessions that it names. |
+| A download was dropped over 4 s after its end, when commits no longer asked. | A commit that needs a fetch always asks. |
+| A conditional GET or a diff took the dropped version for held, and counted as a fetch. | They hold a roll call too, and send the content in doubt. |
+
 **What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
 - A library read the answer and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
   The independent test of the connectors, by a model, had 4 of 4 stale writes accepted that way, after a pause of 0.8 s. Its requests are those of a client with no timeout, so no fix is possible in the node.
@@ -28,10 +37,16 @@ These permit a write after a fetch that needs no proof, and end no stale read:
 Those are alike too: a client that has read its answer and keeps the connection sends nothing more than one that has not read it. Only `Connection: close` on every fetch would tell them apart.
 That was not built. The client closes first, so it would hold a port for a minute for each fetch, and a client that always resets could never write.
 
-These are not alike, and are open. The write is blind, and not stale:
-- A commit overtakes the take-back if the fetch's node takes over 50 ms to answer, if the connection is still serving a pipelined request, or if a download is dropped over 4 s after its end.
-- So can a conditional GET, whose 304 then counts as a fetch. One that followed the drop at once did so in 1 of 600 tries.
+In these pairs a node has some sign of the loss, but the histories are alike to all that can be heard in time. The write is blind, and not stale.
+
+| must be accepted | looks the same |
+|---|---|
+| An agent reads an answer. Its node then dies, is cut off or stalls for over half a second, and the agent commits at another. | It had dropped the answer. |
+| An agent reads an answer and commits, and its acknowledgement is delayed or lost for under half a second. | The answer itself is being lost. |
+| An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. |
+
+Rejecting the first would cost a plan to every agent of a node that fails, and would lock out one that reads and commits at two nodes that cannot reach each other. The third is alike only because a node's memory of its answers is bounded.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 
-**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
+**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
