@@ -35,6 +35,9 @@ func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardReve
 		sources = append(sources, &s)
 	}
 	err = inParallel(ctx, sources, func(ctx context.Context, s *shardRevert) error { return r.trace(ctx, s, r.read.sessions) })
+	if len(r.read.unrecorded) > 0 { // a source with no name stands for whatever else was read
+		sources = append(sources, &shardRevert{readers: r.read.unrecorded, lostUnknown: true, Undo: operator.Undo{State: operator.UndoGone}})
+	}
 	return inState(sources, leftStates...), err
 }
 
@@ -42,6 +45,8 @@ func (r *sessionRevert) outsideSources(ctx context.Context, holders []*shardReve
 type pastReads struct {
 	shards   []shardRevert
 	sessions map[string]bool
+	// unrecorded are the holders that were written since the first commit whose reads are not all on record.
+	unrecorded []*shardRevert
 }
 
 // readBefore returns those of all the session's commits, if there is any holder. Text may have come to a holder
@@ -70,7 +75,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 		steps = append(steps, readStep{fmt.Sprint(operator.CommitPath, "?position=", position, besides), len(written)})
 		written, besides = append(written, writers[position]...), fmt.Sprint("&besides=", position)
 	}
-	firstRead := map[string]int{}
+	firstRead, firstUnrecorded := map[string]int{}, len(written)
 	var mu sync.Mutex
 	read, sessions := map[string]*shardRevert{}, map[string]bool{}
 	err := inParallel(ctx, steps, func(ctx context.Context, step readStep) error {
@@ -79,6 +84,9 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 		mu.Lock()
 		defer mu.Unlock()
 		sessions[grounds.Session] = true
+		if grounds.Unknown || grounds.Omitted > 0 {
+			firstUnrecorded = min(firstUnrecorded, step.at)
+		}
 		for _, input := range grounds.Reads {
 			if input.Listing || input.Read == 0 {
 				continue
@@ -102,7 +110,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 		read[name].readers = written[firstRead[name]:]
 		sources = append(sources, *read[name])
 	}
-	return &pastReads{sources, sessions}, nil
+	return &pastReads{sources, sessions, written[firstUnrecorded:]}, nil
 }
 
 // trace keeps those versions of a shard that was read which it no longer has, with any that one of some sessions replaced.

@@ -47,6 +47,8 @@ func (s *shardRevert) action() string {
 		return fmt.Sprintf("LEAVE: --valid does not allow version %d", s.target())
 	case s.State == operator.UndoTooLarge:
 		return "LEAVE: with the shards that it is linked to, it is too much for one commit"
+	case s.State == undoHeld && s.heldBy == "":
+		return "LEAVE: it may be linked to a shard whose read is not on record"
 	case s.State == undoHeld && s.isSource:
 		return fmt.Sprintf("LEAVE: it was moved, and is linked to %s, which is left", plain(s.heldBy))
 	case s.State == undoHeld:

@@ -45,13 +45,8 @@ func (r *sessionRevert) linkOutside(ctx context.Context) error {
 // link finds the sources of what some holders have gained, and leaves them with what those do not explain.
 func link(sources, holders []*shardRevert) {
 	index := overlap.NewIndex[*shardRevert]()
-	created := slices.DeleteFunc(slices.Clone(holders), func(s *shardRevert) bool { return s.target() != 0 })
 	for _, source := range sources {
-		if index.Add(source, source.lost); source.lostUnknown && source.readers == nil {
-			source.movedTo = append(source.movedTo, created...)
-		} else if source.lostUnknown && source.State == operator.UndoGone {
-			source.movedTo = slices.DeleteFunc(slices.Clone(source.readers), func(s *shardRevert) bool { return s.target() != 0 || s == source.inside })
-		}
+		index.Add(source, source.lost)
 	}
 	paired := map[*shardRevert]int{}
 	for _, s := range holders {
@@ -81,6 +76,15 @@ func link(sources, holders []*shardRevert) {
 				s.origins = append(s.origins, source.Doc)
 			}
 			paired[source.Doc]++
+		}
+	}
+	for _, source := range sources { // one that cannot be compared may be the source of any text that is left
+		if source.lostUnknown {
+			suspects := source.readers
+			if suspects == nil {
+				suspects = holders
+			}
+			source.movedTo = append(source.movedTo, slices.DeleteFunc(slices.Clone(suspects), func(s *shardRevert) bool { return len(s.gained) == 0 || s == source.inside })...)
 		}
 	}
 }
@@ -119,7 +123,7 @@ func (r *sessionRevert) linkRoundTrips(ctx context.Context) error {
 
 // compare works out what text the session has put in a shard, and what text of others the shard no longer has.
 func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
-	if s.State == operator.UndoNeedless {
+	if s.State == operator.UndoNeedless || s.first.Shard == "" {
 		return nil
 	}
 	var failed error

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/rand"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -22,4 +24,36 @@ func TestARevertKeepsAMovedCopyOfATrimmedSource(t *testing.T) {
 	moveAs(t, "rogue", "tmp", "doing")
 	typeIn(t, "", "", revertRogue...)
 	expectShards(t, map[string]string{"doing": "Book the hall"})
+}
+
+func TestARevertKeepsCopiesOfATrimmedSourceThatWasRewritten(t *testing.T) {
+	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
+	typeIn(t, undoneTask, "", "put", "open")
+	commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+	act(t, "bob", "PUT", "open", "Something else")
+	eventually(t, "the copied version is trimmed", func() bool {
+		typeIn(t, "", "", "put", "clock")
+		return !strings.Contains(typeIn(t, "", "", "history", "open"), "(put)")
+	})
+	typeIn(t, "", "Reverted 0 shards", revertRogue...)
+	expectShards(t, map[string]string{"doing": "Book the hall"})
+}
+
+func TestARevertKeepsWhatMayRestOnReadsThatAreNotOnRecord(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, undoneTask, "", "put", "open")
+	typeIn(t, "# Notes\n", "", "put", "notes")
+	act(t, "rogue", "PUT", "early", "Junk")
+	reads := []string{"notes", "open"}
+	for range 1200 { // these come first, and fill the read set's room
+		name := "a/"
+		for len(name) < 450 {
+			name += rand.Text()
+		}
+		reads = append(reads, name)
+	}
+	commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "copy": "open"}, {"shard": "notes", "content": %q}`, "# Notes\n"+undoneTask), reads...)
+	act(t, "bob", "DELETE", "open", "")
+	typeIn(t, "", "not on record.*Reverted 1 shard", revertRogue...)
+	expectShards(t, map[string]string{"doing": "Book the hall", "notes": "Book the hall"})
 }
