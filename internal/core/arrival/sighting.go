@@ -30,7 +30,7 @@ type Sighting struct {
 	HungUp bool
 	// Start is the hash of an upload's first bytes, and LengthBytes is 0 if it is chunked.
 	Start, LengthBytes uint64
-	// Key is the hash of an upload's key, which may be empty.
+	// Key is the hash of an upload's key, which may be empty, or of the path of a ToolLook.
 	Key uint64
 }
 
@@ -43,6 +43,7 @@ const (
 	NamelessUpload                         // the same, before its session is known
 	ToolWrite                              // a write by a command-line tool that has had no decision
 	StaleListing                           // a rejection that named a listing
+	ToolLook                               // a read or a listing by rclone. It is never shared, so only a node that asks for it hears of it
 	sightingKinds
 )
 

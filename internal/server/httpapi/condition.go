@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/s3api"
 )
 
 var fromFirstByte = regexp.MustCompile(`^(?i:bytes)[ \t]*=[ \t,]*0+-|^$`)
@@ -60,6 +61,7 @@ var codings = []string{"gzip", "br", "zstd", "deflate", "df", "compress"}
 
 func parseTag(tag string) (readgate.Position, bool) {
 	tag = strings.Trim(strings.TrimPrefix(tag, "W/"), `"\`)
+	tag, _, _ = strings.Cut(tag, s3api.TagNameMark)
 	ending := strings.TrimLeft(tag, "0123456789")
 	for word := range strings.FieldsFuncSeq(ending, func(r rune) bool { return strings.ContainsRune("-;:+_", r) }) {
 		if !slices.Contains(codings, strings.ToLower(word)) {

@@ -2,13 +2,18 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/recent"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/s3api"
@@ -16,12 +21,43 @@ import (
 
 func isRclone(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("rclone/")) }
 
-const rcloneTimeHeader = "X-Amz-Meta-Mtime"
+const (
+	rcloneTimeHeader = "X-Amz-Meta-Mtime"
+	rcloneSumHeader  = "X-Amz-Meta-Md5chksum"
+)
+
+// uploadsLikeRclone goes by the metadata. A program that sends back what a HeadObject gave it has the sum too.
+func uploadsLikeRclone(h *http1.Header) bool {
+	return len(h.Peek(rcloneTimeHeader)) > 0 && len(h.Peek(rcloneSumHeader)) == 0
+}
 
 // rcloneTime returns the header from which rclone takes an object's date. With Last-Modified
 // alone it could not tell two versions apart that have one size and are from the same second.
-func rcloneTime(written time.Time) (name, value string) {
+// It compares no sums if the dates are equal, as those of one commit are. So the digits below a millisecond come from the content's sum.
+func rcloneTime(written time.Time, sum []byte) (name, value string) {
+	written = written.Truncate(time.Millisecond).Add(time.Duration(binary.BigEndian.Uint32(sum)) % time.Millisecond)
 	return rcloneTimeHeader, fmt.Sprintf("%d.%09d", written.Unix(), written.Nanosecond())
+}
+
+// skipSettingTime serves the copy onto itself by which rclone sets the date of an unchanged object. No date is kept,
+// so that is a HEAD and no commit. But the run is one that writes, so its reads replace nothing.
+func (x *exchange) skipSettingTime() *api.Problem {
+	x.server.cfg.Gateway.NoteToolWrite(x.caller.Session)
+	x.endToolWrite(nil)
+	x.filing.complete(x)
+	x.fetch.glance = true
+	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
+}
+
+// sendUnchanged answers that copy.
+func (x *exchange) sendUnchanged(doc readgate.ShownDocument, written time.Time) *api.Problem {
+	if given := x.change.write[0].ContentType; given != "" && given != cmp.Or(doc.ContentType, textType) {
+		return api.Problemf(readgate.PreconditionFailed, "Nothing was written, because the object's type is not the one that rclone gave with its new date: upload it to change its type, or else run the command again.")
+	}
+	x.begin(http.StatusOK)
+	x.answer.setVersion(doc.Version)
+	x.send(s3api.ContentType, s3api.Copied(doc.Version, written))
+	return nil
 }
 
 // maxRejectedConns is how many of a session's are kept. One is enough while it stays open.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,6 +33,7 @@ type s3Request struct {
 
 	// These are from the head, for the answer.
 	part            s3api.Range
+	ifRange         string
 	unmodifiedSince time.Time
 	wantsChecksum   bool
 	fromRclone      bool
@@ -40,6 +42,7 @@ type s3Request struct {
 	nameless        bool
 	toolWrites      bool
 	startsOver      bool
+	setsTime        bool // see skipSettingTime
 
 	undecided arrival.Sighting // see beginToolWrite
 }
@@ -63,7 +66,7 @@ func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem)
 		}
 		path, r.host = "/"+bucket+t.whole, r.host[len(bucket)+1:]
 	}
-	r.mayBeRclone, r.NeedsKeepAlives = r.fromRclone || len(h.Peek(rcloneTimeHeader)) > 0, r.fromRclone && h.ConnectionClose() && !cfg.Gateway.BehindHTTPProxy()
+	r.mayBeRclone, r.NeedsKeepAlives = r.fromRclone || uploadsLikeRclone(h), r.fromRclone && h.ConnectionClose() && !cfg.Gateway.BehindHTTPProxy()
 	if p := r.Parse(h, path, t.query, c.server.namingSoFar().Query); p != nil {
 		if _, err := sigv4.Parse(h, t.query); err != nil { // the parameters of another version of the signature look like operations
 			p = api.Problemf(api.BadRequest, "The request was refused, because %v.", err)
@@ -78,6 +81,7 @@ func (c *conn) matchS3(h *http1.Header, t *target) (Kind, handler, *api.Problem)
 	case s3api.PutObject, s3api.CopyObject, s3api.DeleteObject:
 		return KindCommit, (*exchange).writeObject, nil
 	case s3api.ListObjects:
+		r.NeedsOwnTags = mayBeS3cmd(h)
 		for _, m := range mountsBeneath(cfg.ShardMounts, r.host, r.FolderPath(), r.Place) {
 			r.Inner = append(r.Inner, m.Path)
 		}
@@ -123,6 +127,8 @@ func (x *exchange) readObject() (p *api.Problem) {
 	if r.part, p = r.Range(h); p != nil {
 		return p
 	}
+	x.noteLook()
+	r.ifRange = string(h.Peek("If-Range"))
 	if wanted := x.condition(); wanted != nil {
 		x.fetch.wanted = *wanted
 	}
@@ -146,6 +152,12 @@ func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 		return nil
 	}
 	written := x.caller.Gateway.Written(x.ctx, &x.fetch.reading)
+	if r.setsTime {
+		return x.sendUnchanged(doc, written)
+	}
+	if r.ifRange != "" && strings.Trim(r.ifRange, `"`) != strconv.FormatUint(uint64(doc.Version), 10) {
+		r.part = nil // neither a date nor a weak tag proves that the client's bytes are of this version
+	}
 	part, contentRange, p := r.part.Of(doc.Content)
 	if !r.unmodifiedSince.IsZero() && written.Truncate(time.Second).After(r.unmodifiedSince) {
 		p = api.Problemf(readgate.PreconditionFailed, "The object has changed since the time in If-Unmodified-Since: get it without that header.")
@@ -165,13 +177,12 @@ func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 	}
 	x.answer.Set("Accept-Ranges", "bytes")
 	x.answer.Set("Last-Modified", written.UTC().Format(http.TimeFormat))
-	if r.fromRclone {
-		x.answer.Set(rcloneTime(written))
-	}
 	if r.fromS3cmd {
 		x.answer.Set("X-Amz-Meta-S3cmd-Attrs", "md5:"+hex.EncodeToString(x.md5Of(doc.Content)))
 	} else if r.fromRclone || x.req.IsHead { // it asks by a HEAD, also under another name. With no sum, --checksum compares only sizes
-		x.answer.Set("X-Amz-Meta-Md5chksum", base64.StdEncoding.EncodeToString(x.md5Of(doc.Content)))
+		sum := x.md5Of(doc.Content)
+		x.answer.Set(rcloneSumHeader, base64.StdEncoding.EncodeToString(sum))
+		x.answer.Set(rcloneTime(written, sum))
 	}
 	if r.wantsChecksum && contentRange == "" {
 		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
@@ -199,7 +210,7 @@ func (x *exchange) writeObject() *api.Problem {
 	case marker != nil:
 		return marker
 	case r.Operation == s3api.DeleteObject:
-		w.Kind = readgate.Delete
+		w.Kind, p = readgate.Delete, x.checkMoveOntoItself(w.Shard)
 	case r.Operation == s3api.CopyObject:
 		p = x.readSource(w)
 	default:
@@ -207,6 +218,8 @@ func (x *exchange) writeObject() *api.Problem {
 	}
 	if p != nil {
 		return p
+	} else if r.setsTime {
+		return x.skipSettingTime()
 	}
 	return x.commit(x.change.write[:], "")
 }
@@ -223,7 +236,11 @@ func (x *exchange) readSource(w *readgate.Write) *api.Problem {
 	if retyped {
 		w.ContentType = string(x.req.Header.ContentType())
 	}
-	return nil
+	if w.From != w.Shard {
+		return nil
+	}
+	x.target.s3.setsTime = x.target.s3.fromRclone && w.Condition == nil && w.FromCondition == nil
+	return x.checkCopyOntoItself(path, retyped)
 }
 
 func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Problem {
@@ -271,6 +288,7 @@ func (x *exchange) sendWritten(position readgate.Position) {
 }
 
 func (x *exchange) listObjects() *api.Problem {
+	x.noteLook()
 	unseen := x.isUnseenListing()
 	if x.target.s3.Sight == gateway.Unfollowed {
 		x.caller.Gateway = unfollowedRun{x.caller.Gateway}

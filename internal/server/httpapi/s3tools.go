@@ -27,10 +27,15 @@ const defaultToolExit = 750 * time.Millisecond
 
 func isAWSCLI(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("aws-cli/")) }
 
+// mayBeS3cmd holds for all of its requests, whatever its options.
+func mayBeS3cmd(h *http1.Header) bool {
+	return len(h.UserAgent()) == 0 && bytes.Contains(h.Peek("Authorization"), []byte(",SignedHeaders="))
+}
+
 // isS3cmd goes by its habits, since it gives no name. A program that signs by hand
 // may spell its signature alike, but seldom puts that before a header which it covers.
 func isS3cmd(h *http1.Header) bool {
-	if len(h.UserAgent()) > 0 || !bytes.Contains(h.Peek("Authorization"), []byte(",SignedHeaders=")) {
+	if !mayBeS3cmd(h) {
 		return false
 	} else if len(h.Peek("X-Amz-Meta-S3cmd-Attrs")) > 0 {
 		return true

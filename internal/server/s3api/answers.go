@@ -4,9 +4,12 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/xml"
+	"fmt"
 	"hash/crc32"
 	"strconv"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"readgate"
 )
@@ -26,6 +29,18 @@ func marshal(value any) []byte {
 func etag(version readgate.Shown) string {
 	return `"` + strconv.FormatUint(uint64(version), 10) + `"`
 }
+
+// listedTag is etag for a listing. All the shards of one commit have one version, so a client that needs it gets a hash of the name too.
+// There is no hyphen, since s3cmd would then ask for each MD5, and copy from a file that had that sum before it was overwritten.
+func (r *Request) listedTag(shard string, version readgate.Shown) string {
+	if !r.NeedsOwnTags {
+		return etag(version)
+	}
+	return fmt.Sprintf(`"%d%s%016x"`, uint64(version), TagNameMark, xxh3.HashString(shard))
+}
+
+// TagNameMark follows the version in a tag that also stands for a name.
+const TagNameMark = ".key."
 
 func date(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 

@@ -162,7 +162,7 @@ func (r *Request) describe(ctx context.Context, caller *api.Caller, page gateway
 	}
 	changes, p := caller.Glance(ctx, shards, page.Position)
 	for i, c := range changes {
-		l.Contents = append(l.Contents, object{l.encode(r.keyOf(shards[i])), date(c.Time), etag(c.Version), c.Bytes, "STANDARD"})
+		l.Contents = append(l.Contents, object{l.encode(r.keyOf(shards[i])), date(c.Time), r.listedTag(shards[i], c.Version), c.Bytes, "STANDARD"})
 	}
 	return p
 }

@@ -78,7 +78,9 @@ type Request struct {
 	// NeedsKeepAlives is set if the client is an rclone that keeps no connection, so that its listings replace nothing.
 	NeedsKeepAlives bool
 	Sight           gateway.Sight // of a listing
-	query           url.Values
+	// NeedsOwnTags is set if the client takes listed objects that have one tag for copies of each other.
+	NeedsOwnTags bool
+	query        url.Values
 }
 
 // Path returns /bucket/key.

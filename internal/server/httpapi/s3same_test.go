@@ -1,0 +1,141 @@
+package httpapi_test
+
+import (
+	"html"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/httpapi"
+)
+
+var twoBuckets = []httpapi.ShardMount{{Path: "/one/", Folder: "team/"}, {Path: "/two/", Folder: "team/"}}
+
+// writeTwins has ann make two shards of one size in one commit.
+func (s *s3Site) writeTwins(folder string) {
+	s.do("POST", "/s/ann/v1/commits", `{"writes": [{"shard": "`+folder+`/draft/budget", "content": "300"}, {"shard": "`+folder+`/live/budget", "content": "900"}]}`).ok()
+}
+
+func TestS3cmdTellsTheShardsOfOneCommitApart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	s := serveS3(t, httpapi.Config{})
+	s.writeTwins("team")
+	for _, flag := range []string{"--quiet", "--requester-pays"} {
+		local := t.TempDir() + "/"
+		equal(t, "the output", startS3cmd(t, s)("ann", "--quiet", flag, "sync", "s3://team/", local), "")
+		for name, want := range map[string]string{"draft/budget": "300", "live/budget": "900"} {
+			got, _ := os.ReadFile(local + name)
+			equal(t, name, string(got), want)
+		}
+	}
+}
+
+func TestATagFromS3cmdsListingNamesItsVersion(t *testing.T) {
+	ann := serveS3(t, httpapi.Config{}).as("ann", "none")
+	ann.writeTwins("team")
+	lookalike := ann
+	lookalike.tamper = func(r *http.Request) {
+		r.Header.Set("User-Agent", "")
+		r.Header.Set("Authorization", strings.ReplaceAll(r.Header.Get("Authorization"), ", ", ","))
+	}
+	tags := regexp.MustCompile(`<ETag>(.*?)<`).FindAllStringSubmatch(html.UnescapeString(lookalike.do("GET", "/team", "").ok().body), -1)
+	equal(t, "whether the tags are the same", tags[0][1] == tags[1][1], false)
+	ann.do("PUT", "/team/draft/budget", "200", "If-Match: "+tags[0][1]).ok()
+	ann.do("PUT", "/team/draft/budget", "100", "If-Match: "+tags[0][1]).is(412, "PreconditionFailed")
+}
+
+func TestRcloneTellsTheShardsOfOneCommitApart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s := startRclone(t), serveS3(t, httpapi.Config{})
+	for bucket, flag := range map[string]string{"plain": "-q", "renamed": "--user-agent=other"} {
+		s.writeTwins(bucket)
+		equal(t, "the output", run(s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}, "move", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"), "")
+		equal(t, bucket, s.do("GET", annsShards+bucket+"/live/budget", "").ok().body, "300")
+	}
+}
+
+func TestACopyOntoItsSourceIsRefused(t *testing.T) {
+	ann := serveS3(t, httpapi.Config{ShardMounts: twoBuckets}).as("ann", "none")
+	const source, replace = "X-Amz-Copy-Source: one/%61", "X-Amz-Metadata-Directive: REPLACE"
+	ann.do("PUT", "/one/a", "text").ok()
+	for _, path := range []string{"/one/a", "/two/a", "/team/a"} {
+		ann.do("PUT", path, "", source).is(400, "InvalidRequest", "itself")
+	}
+	ann.do("PUT", "/two/a", "", source, replace).is(400, "InvalidRequest", "itself")
+	ann.do("PUT", "/one/a", "", source, replace, "Content-Type: text/csv").ok()
+	equal(t, "the new type", ann.do("GET", "/one/a", "").ok().header.Get("Content-Type"), "text/csv")
+	ann.do("PUT", "/one/a", "", source, replace, "User-Agent: aws-cli/2.9.19 command/s3.mv").is(400, "InvalidRequest", "itself")
+}
+
+func TestRcloneDoesNotMoveAShardOntoItself(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s := startRclone(t), serveS3(t, httpapi.Config{ShardMounts: twoBuckets})
+	ann := s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}
+	s.do("PUT", annsShards+"team/open/task", "hall").ok()
+	for _, command := range []string{"move gate:one gate:two", "move --size-only gate:team gate:one", "move --size-only --fast-list gate:one gate:two", "moveto gate:one/open/task gate:team/open/task"} {
+		got := run(ann, strings.Fields(command)...)
+		equal(t, command+": "+got, strings.Contains(got, "under two names") && strings.Contains(got, "exit status"), true)
+		s.do("GET", annsShards+"team/open/task", "").ok()
+	}
+	equal(t, "the output of a real move", run(ann, "move", "gate:one/open", "gate:two/done"), "")
+	equal(t, "what is left", run(ann, "lsf", "-R", "--files-only", "gate:team"), "done/task\n")
+}
+
+func TestRclonesLookAtOneNodeStopsItsDeleteAtAnother(t *testing.T) {
+	nodes := nodetest.Start(t, nodetest.Options{Nodes: 3}).Nodes
+	at := func(i int) signer {
+		return serveS3On(t, httpapi.Config{Gateway: nodes[i].Gateway(), ShardMounts: twoBuckets}).as("ann", "none")
+	}
+	const rclone = "User-Agent: rclone/v1.73.3"
+	here, there := at(0), at(1)
+	here.do("PUT", "/one/task", "hall").ok()
+	here.do("HEAD", "/two/task", "", rclone).ok()
+	// A roll call leaves out a slow node, so the condition keeps the shard until that one has been heard.
+	for began := time.Now(); ; {
+		if a := there.do("DELETE", "/one/task", "", rclone, "If-None-Match: *"); a.status != 412 || time.Since(began) > 30*time.Second {
+			a.is(400, "InvalidRequest", "under two names")
+			break
+		}
+	}
+	there.do("DELETE", "/two/task", "", rclone).is(204, "")
+}
+
+func TestRcloneLeavesAnUnchangedObjectAlone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s, local := startRclone(t), serveS3(t, httpapi.Config{}), t.TempDir()
+	s.do("POST", "/s/ann/v1/commits", `{"writes": [{"shard": "team/budget", "content": "900"}]}`).ok()
+	before := s.do("GET", annsShards+"team/budget", "").ok().header.Get("ETag")
+	equal(t, "the error of writing", os.WriteFile(local+"/budget", []byte("900"), 0o600), nil)
+	for _, session := range []string{"ann", "bob", "cy"} {
+		equal(t, "the error of writing", os.WriteFile(local+"/"+session+".json", []byte("{}"), 0o600), nil)
+		equal(t, "the output", run(s3Call{Endpoint: s.url, Session: session, Secret: "none"}, "sync", local, "gate:team"), "")
+		equal(t, "the tag", s.do("GET", annsShards+"team/budget", "").ok().header.Get("ETag"), before)
+	}
+}
+
+func TestARangeOfAnotherVersionGetsTheWhole(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	ann := s.as("ann", "none")
+	old := ann.do("PUT", "/team/pay", "ann: 900").ok().header.Get("ETag")
+	current := ann.do("PUT", "/team/pay", "bob: 300").ok().header.Get("ETag")
+	date := ann.do("HEAD", "/team/pay", "").ok().header.Get("Last-Modified")
+	for _, validator := range []string{old, "W/" + current, date, "*"} {
+		for _, part := range []string{"Range: bytes=5-", "Range: bytes=99-", "Range: bytes=-3"} {
+			equal(t, validator, ann.do("GET", "/team/pay", "", part, "If-Range: "+validator).ok().body, "bob: 300")
+			equal(t, validator, s.do("GET", annsShards+"team/pay", "", part, "If-Range: "+validator).ok().body, "bob: 300")
+		}
+	}
+	equal(t, "the rest", ann.do("GET", "/team/pay", "", "Range: bytes=5-", "If-Range: "+current).is(206, "").body, "300")
+}
