@@ -56,9 +56,10 @@ type Doubts uint8
 
 // The doubts.
 const (
-	MayBeBase64 Doubts = 1 << iota // a model was shown the shard in base64, and writes it back so
-	MayBeDiff                      // the content is to be applied to the shard, and not to replace it
-	MayAddItem                     // the request adds an item to a collection, as a POST does in many services
+	MayBeBase64   Doubts = 1 << iota // a model was shown the shard in base64, and writes it back so
+	MayBeDiff                        // the content is to be applied to the shard, and not to replace it
+	MayAddItem                       // the request adds an item to a collection, as a POST does in many services
+	MayNotBeMerge                    // only its shape says that a patch is a merge patch
 )
 
 // A Replacement swaps Old, which must occur exactly once, for New.

@@ -37,6 +37,7 @@ func (t *target) patch(ctx context.Context) ([]byte, error) {
 	}
 	p, err := patch.Parse(t.Content, t.Kind == readgate.Merge)
 	if err == nil {
+		p.Guessed = t.Doubts&readgate.MayNotBeMerge != 0
 		text, err = p.Apply(ctx, text)
 	}
 	if err == nil && t.keepsCharset() {
@@ -48,6 +49,8 @@ func (t *target) patch(ctx context.Context) ([]byte, error) {
 	switch {
 	case err == nil, errors.Is(err, ctx.Err()):
 		return text, err
+	case errors.Is(err, patch.ErrAmbiguous):
+		return refuse(readgate.AmbiguousWrite, err, `send a JSON Patch in its square brackets, such as [{"op": "replace", "path": "/1/done", "value": true}], or the shard's whole content`)
 	case errors.Is(err, patch.ErrTooLarge):
 		return refuse(readgate.TooLarge, err, "send edits, or the shard's whole content")
 	}

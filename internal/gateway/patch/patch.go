@@ -29,8 +29,13 @@ const (
 // ErrTooLarge is wrapped by the error of a patch that is over a limit.
 var ErrTooLarge = errors.New("it is over a limit")
 
+// ErrAmbiguous is wrapped by the error of a guessed merge patch that is likely to mean something else.
+var ErrAmbiguous = errors.New("an object is taken for a merge patch")
+
 // A Patch is either kind, checked and ready to apply.
 type Patch struct {
+	// Guessed is set for a merge patch whose author has not named its kind. It may not put an object in place of the document, or of a list's items.
+	Guessed    bool
 	merge      jsontext.Value // or nil
 	operations []operation
 }
@@ -107,6 +112,12 @@ func (p *Patch) ReplacesWhole() bool {
 func (p *Patch) Apply(ctx context.Context, text []byte) ([]byte, error) {
 	start, end := valueIn(text)
 	d := &document{style: styleOf(text[start:end]), root: member{value: value{text: text[start:end]}}}
+	if p.Guessed {
+		if err := p.checkGuess(d); err != nil {
+			return nil, err
+		}
+		d.keepsLists = true
+	}
 	if p.merge != nil {
 		if err := d.merge(d.top(), &value{text: p.merge}); err != nil {
 			return nil, err
@@ -125,6 +136,21 @@ func (p *Patch) Apply(ctx context.Context, text []byte) ([]byte, error) {
 		return nil, errTooDeep
 	}
 	return append(patched, text[end:]...), nil
+}
+
+func (p *Patch) checkGuess(d *document) error {
+	if d.root.kind() != '{' {
+		return fmt.Errorf("%w, which would replace all of this document, since that is no object", ErrAmbiguous)
+	}
+	var lone operation
+	if isOperation := json.Unmarshal(p.merge, &lone) == nil && lone.check() == nil; !isOperation {
+		return nil
+	}
+	err := d.open(&d.root.value)
+	if err == nil && !slices.ContainsFunc(d.root.members, func(m *member) bool { return string(m.name) == "op" }) {
+		return fmt.Errorf("%w, but this one looks like one operation of a JSON Patch", ErrAmbiguous)
+	}
+	return err
 }
 
 // valueIn returns where the value of a JSON text starts and ends.
@@ -176,6 +202,9 @@ func (d *document) apply(o *operation) error {
 func (d *document) merge(at place, patch *value) error {
 	if patch.kind() != '{' {
 		return d.set(at, patch.text)
+	}
+	if d.keepsLists && at.kind() == '[' && len(bytes.Trim(at.text[1:], space)) > len("]") {
+		return fmt.Errorf("%w, which would replace the whole list %.80q with an object", ErrAmbiguous, at.name)
 	}
 	if at.kind() != '{' && d.isFresh {
 		at.value = value{text: []byte("{}")}

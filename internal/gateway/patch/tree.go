@@ -28,7 +28,8 @@ var (
 const space = " \t\r\n"
 
 type document struct {
-	root member
+	keepsLists bool // see Patch.Guessed
+	root       member
 	style
 	cost
 	// isFresh is set for an object that a merge patch adds. It is laid out once it is whole.

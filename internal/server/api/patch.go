@@ -10,14 +10,14 @@ import (
 )
 
 // PatchKindOf tells a patch's kind from its shape. An array would also be a merge patch, but one that replaces its whole document.
-func PatchKindOf(text []byte) (readgate.WriteKind, *Problem) {
+func PatchKindOf(text []byte) (readgate.WriteKind, readgate.Doubts, *Problem) {
 	switch jsontext.Value(text).Kind() {
 	case '[':
-		return readgate.Patch, nil
+		return readgate.Patch, 0, nil
 	case '{':
-		return readgate.Merge, nil
+		return readgate.Merge, readgate.MayNotBeMerge, nil
 	default:
-		return 0, Problemf(BadRequest, `Nothing was written, because the patch is no JSON object or array: send the members to change, such as {"status": "done"}, or the operations of a JSON Patch.`)
+		return 0, 0, Problemf(BadRequest, `Nothing was written, because the patch is no JSON object or array: send the members to change, such as {"status": "done"}, or the operations of a JSON Patch.`)
 	}
 }
 

@@ -187,7 +187,7 @@ func (j JSONWrite) Write() (readgate.Write, *Problem) {
 	case kind == readgate.Patch:
 		var p *Problem
 		w.Content = *j.Patch
-		if w.Kind, p = PatchKindOf(w.Content); p != nil {
+		if w.Kind, w.Doubts, p = PatchKindOf(w.Content); p != nil {
 			return w, p
 		}
 	case j.Copy != nil:

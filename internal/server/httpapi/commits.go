@@ -73,7 +73,7 @@ func (x *exchange) readPatch(request *meaning.Request, w *readgate.Write) *api.P
 	body, p := x.readChecked(request, readgate.MaxShardBytes)
 	if p == nil {
 		w.Content = api.WithoutBOM(body)
-		w.Kind, p = request.PatchKind(w.Content)
+		w.Kind, w.Doubts, p = request.PatchKind(w.Content)
 	}
 	return p
 }

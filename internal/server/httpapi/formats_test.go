@@ -132,3 +132,31 @@ func TestNoWriteLeavesAShardInvalid(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestAGuessedMergePatchReplacesNoDocumentOrList(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	const ann = "/s/ann/v1/shards/a"
+	for _, c := range []struct {
+		before, patch, merged string
+		isClear               bool
+	}{
+		{"\ufeff [1]", `{"id":2}`, "\ufeff {\"id\":2}", false},
+		{`[]`, `{}`, `{}`, false},
+		{`"text"`, `{"id":2}`, `{"id":2}`, false},
+		{`{"a":{"tasks":[1]}}`, `{"a":{"tasks":{"0":2}}}`, `{"a":{"tasks":{"0":2}}}`, false},
+		{`{"a":1}`, `{"op":"remove","path":"/a"}`, `{"a":1,"op":"remove","path":"/a"}`, false},
+		{`{"op":"add","path":""}`, `{"op":"remove","path":"/a"}`, `{"op":"remove","path":"/a"}`, true},
+		{`{"a":[1],"b":null,"c":[],"d":[1]}`, `{"a":[2],"b":{"x":1},"c":{"x":1},"d":null}`, `{"a":[2],"b":{"x":1},"c":{"x":1}}`, true},
+	} {
+		s.do("PUT", ann, c.before).ok()
+		if a := s.do("PATCH", ann, c.patch, "Content-Type: application/json"); c.isClear {
+			a.ok()
+		} else {
+			a.want(422, readgate.AmbiguousWrite)
+			s.do("POST", "/s/ann/v1/commits", `{"writes": [{"shard": "a", "patch": `+c.patch+`}]}`).want(422, readgate.AmbiguousWrite)
+			equal(t, "after the refusal", s.do("GET", ann, "").ok().body, c.before)
+			s.do("PATCH", ann, c.patch, asMerge).ok()
+		}
+		equal(t, c.patch, strings.ReplaceAll(s.do("GET", ann, "").ok().body, ": ", ":"), c.merged)
+	}
+}

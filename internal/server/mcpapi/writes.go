@@ -25,7 +25,7 @@ func (w write) Write() (readgate.Write, *api.Problem) {
 	w.JSONWrite.Shard = string(w.Shard)
 	decoded, p := w.WithoutPlaceholders().Write()
 	if !decoded.Literal && mayBeBase64(decoded.Content) {
-		decoded.Doubts = readgate.MayBeBase64
+		decoded.Doubts |= readgate.MayBeBase64
 	}
 	return decoded, p
 }
