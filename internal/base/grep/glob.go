@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"sync"
 
@@ -32,7 +33,7 @@ func globOf(prefix, text string, ignoreCase bool) *glob {
 		rest += "**"
 	}
 	rest = strings.TrimPrefix(strings.TrimPrefix(rest, "./"), "/")
-	g.whole = prefix != "" && strings.HasPrefix(rest, prefix)
+	g.whole = prefix != "" && (strings.HasPrefix(rest, prefix) || spellsPrefix(rest, prefix, ignoreCase))
 	plain := rest[:strings.IndexAny(rest+"*", `*?[{\`)]
 	if folder := prefix + plain[:strings.LastIndexByte(plain, '/')+1]; !negated && !ignoreCase && !g.whole && readgate.ValidPrefix(folder) {
 		g.folder = folder
@@ -45,6 +46,41 @@ func globOf(prefix, text string, ignoreCase bool) *glob {
 	return g
 }
 
+// spellsPrefix reports whether some choice among a glob's braces starts with the prefix, after any **/.
+func spellsPrefix(glob, prefix string, ignoreCase bool) bool {
+	// These are sets of how many characters of the prefix may have been spelt.
+	type group struct{ before, after []int }
+	spelt, groups, wanted := []int{0}, []group(nil), []rune(prefix)
+	for rest := []rune(glob); len(rest) > 0 && len(spelt)+len(groups) > 0; rest = rest[1:] {
+		switch c, top := rest[0], len(groups)-1; {
+		case c == '{':
+			groups = append(groups, group{before: spelt})
+		case c == ',' && top >= 0:
+			spelt, groups[top].after = groups[top].before, append(groups[top].after, spelt...)
+		case c == '}' && top >= 0:
+			spelt, groups = append(groups[top].after, spelt...), groups[:top]
+			slices.Sort(spelt)
+			spelt = slices.Compact(spelt)
+		case string(rest[:min(3, len(rest))]) == "**/" && slices.Contains(spelt, 0):
+			spelt, rest = []int{0}, rest[2:]
+		default:
+			if c == '\\' && len(rest) > 1 {
+				c, rest = rest[1], rest[1:]
+			}
+			var longer []int
+			for _, n := range spelt {
+				if c == wanted[n] || ignoreCase && strings.EqualFold(string(c), string(wanted[n])) {
+					longer = append(longer, n+1)
+				}
+			}
+			if spelt = longer; slices.Contains(spelt, len(wanted)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func compileGlob(text, expression string) (*regexp.Regexp, error) {
 	if tree, err := syntax.Parse(expression, syntax.Perl); err != nil || sizeOf(tree) > maxInstructions { // misplaced brackets can let a count through
 		return nil, fmt.Errorf(`%.80q is no glob, so write one like "*.md" or "specs/**/*.{md,txt}", with a backslash before a bracket or a brace that is part of a name`, text)
@@ -53,7 +89,7 @@ func compileGlob(text, expression string) (*regexp.Regexp, error) {
 }
 
 // globToken matches each piece of a glob.
-var globToken = regexp.MustCompile(`(?s)\*\*/|\*\*|\[[!^]?\]?[^\]]*\]|\\?.`)
+var globToken = regexp.MustCompile(`(?s)\*\*/|\*\*|\[[!^]?\]?(?:\[:\^?\w+:\]|[^\]])*\]|\\?.`)
 
 // translate returns a glob's regular expression, which is malformed if the glob is.
 func translate(glob string) string {
@@ -76,13 +112,39 @@ func translate(glob string) string {
 		case token == "}" && braces > 0:
 			braces--
 			return ")"
-		case strings.HasPrefix(token, "[!"):
-			return "[^" + token[2:]
 		case token[0] == '[':
-			return token
+			return translateClass(token)
 		}
 		return regexp.QuoteMeta(strings.TrimPrefix(token, `\`))
 	})
+}
+
+// translateClass returns a class less the slash, which only ** and a slash match.
+func translateClass(class string) string {
+	if strings.HasPrefix(class, "[!") || strings.HasPrefix(class, "[^") {
+		if class[2] == ']' || class[2] == '-' { // which stand for themselves only at the start
+			return `[^/\` + class[2:]
+		}
+		return "[^/" + class[2:]
+	}
+	tree, err := syntax.Parse(class, syntax.Perl)
+	if err != nil || tree.Op != syntax.OpCharClass {
+		return class
+	}
+	for i := 0; i < len(tree.Rune); i += 2 {
+		if first, last := tree.Rune[i], tree.Rune[i+1]; first <= '/' && '/' <= last {
+			var around []rune
+			if first < '/' {
+				around = append(around, first, '/'-1)
+			}
+			if last > '/' {
+				around = append(around, '/'+1, last)
+			}
+			tree.Rune = slices.Replace(tree.Rune, i, i+2, around...)
+			return tree.String()
+		}
+	}
+	return class
 }
 
 // matches takes a name beneath the prefix. A recorded glob that this build cannot compile matches all, which can only reject a commit.

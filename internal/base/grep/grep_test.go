@@ -203,3 +203,24 @@ func BenchmarkFind(b *testing.B) {
 		})
 	}
 }
+
+func TestGlobsWithTheirPrefixOrAClass(t *testing.T) {
+	names := []string{"p/q/-", "p/q/7.md", "p/q/a.md", "p/q/x-b", "p/q/x/b", "p/q/x/y/b"}
+	for glob, want := range map[string]string{
+		"{p/q/a.md,p/q/7.md}": "p/q/7.md p/q/a.md", "{x/b,p/{r,q}/a.md}": "p/q/a.md p/q/x/b", "{o,p}/q/a.md": "p/q/a.md", `p/\q/a.md`: "p/q/a.md",
+		"!{p/q/*,z}": "p/q/x/b p/q/x/y/b", "**/p/q/a.md": "p/q/a.md", "*/*/a.md": "", "{p,x}/*/b": "p/q/x/y/b", "P/q/a.md": "",
+		"./x[!a]b": "p/q/x-b", "./x[^-]b": "", "./x[!]]b": "p/q/x-b", "./x[+-9]b": "p/q/x-b", "./x[[:punct:]]b": "p/q/x-b",
+		"[[:digit:]].md": "p/q/7.md", "[![:digit:]].md": "p/q/a.md", "[a[:digit:]].md": "p/q/7.md p/q/a.md", "[a-]": "p/q/-",
+	} {
+		s := compiled(t, "p/q/", Query{Glob: glob})
+		if got := strings.Join(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !s.Selects(name) }), " "); got != want {
+			t.Errorf("%s selects %q, want %q", glob, got, want)
+		}
+	}
+	if s := compiled(t, "p/", Query{Glob: "P/[!b].md", IgnoreCase: true}); !s.Selects("p/a.md") || s.Selects("p/B.md") {
+		t.Error("case is not ignored")
+	}
+	if _, err := Compile("", Query{Glob: "[[:number:]]"}); err == nil {
+		t.Error("an unknown class passes")
+	}
+}
