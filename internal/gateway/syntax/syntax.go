@@ -5,10 +5,13 @@ package syntax
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -53,48 +56,85 @@ func YAML(text []byte) error {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("%.300s", err.Error())
-		} else if err := uniqueKeys(&document); err != nil {
+		} else if err := (identities{map[*yaml.Node]int{}, map[identity]int{}}).uniqueKeys(&document); err != nil {
 			return err
 		}
 	}
 }
 
+// identities numbers the keys of a document and their parts, so that equal ones have one number. It visits no node twice, however many aliases name it.
+type identities struct {
+	ofNode  map[*yaml.Node]int
+	ofValue map[identity]int
+}
+
+// An identity is what a reader compares a node by. A collection's value is made of its parts' numbers.
+type identity struct {
+	kind       yaml.Kind
+	tag, value string
+}
+
 // uniqueKeys finds a repeated key. The library does so only while it decodes into Go's values, where it compares every pair of keys.
-func uniqueKeys(n *yaml.Node) error {
-	var lines map[[2]string]int
+func (ids identities) uniqueKeys(n *yaml.Node) error {
+	var lines map[int]int
 	if n.Kind == yaml.MappingNode {
-		lines = map[[2]string]int{}
+		lines = map[int]int{}
 	}
 	for i, child := range n.Content {
-		if key, isScalar := keyOf(child, lines != nil && i%2 == 0); isScalar {
-			if first, repeated := lines[key]; repeated {
-				return fmt.Errorf("line %d: the key %.80q is already on line %d", child.Line, key[1], first)
+		if key := cmp.Or(child.Alias, child); lines != nil && i%2 == 0 && key.ShortTag() != "!!merge" {
+			id := ids.of(key)
+			if first, repeated := lines[id]; repeated && key.Kind == yaml.ScalarNode {
+				return fmt.Errorf("line %d: the key %.80q is already on line %d", child.Line, scalarValue(key), first)
+			} else if repeated {
+				return fmt.Errorf("line %d: the key, which is a collection, is already on line %d", child.Line, first)
 			}
-			lines[key] = child.Line
+			lines[id] = child.Line
 		}
-		if err := uniqueKeys(child); err != nil {
+		if err := ids.uniqueKeys(child); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// keyOf returns the tag and value by which a reader compares a node, if that is a key and a scalar. 1 and 01 are one key.
-func keyOf(n *yaml.Node, isKey bool) (key [2]string, isScalar bool) {
-	if isKey && n.Kind == yaml.AliasNode {
-		n = n.Alias
+func (ids identities) of(n *yaml.Node) int {
+	n = cmp.Or(n.Alias, n)
+	if id, seen := ids.ofNode[n]; seen {
+		return id
 	}
-	if !isKey || n.Kind != yaml.ScalarNode || n.ShortTag() == "!!merge" {
-		return key, false
+	id := len(ids.ofNode) + 1
+	ids.ofNode[n] = id // for a node that contains itself
+	key := identity{kind: n.Kind, tag: n.ShortTag()}
+	if n.Kind == yaml.ScalarNode {
+		key.value = scalarValue(n)
+	} else {
+		var parts []string
+		for i, child := range n.Content {
+			if part := strconv.Itoa(ids.of(child)); n.Kind == yaml.MappingNode && i%2 == 1 {
+				parts[i/2] += ":" + part
+			} else {
+				parts = append(parts, part)
+			}
+		}
+		if n.Kind == yaml.MappingNode {
+			slices.Sort(parts)
+		}
+		key.value = strings.Join(parts, ",")
 	}
-	key = [2]string{n.ShortTag(), n.Value}
+	id = cmp.Or(ids.ofValue[key], id)
+	ids.ofNode[n], ids.ofValue[key] = id, id
+	return id
+}
+
+// scalarValue has one spelling for each value, so 1 and 01 are one key.
+func scalarValue(n *yaml.Node) string {
 	var value any
-	if key[0] != "!!str" && len(n.Value) <= maxDecodedKeyBytes && n.Decode(&value) == nil {
+	if n.ShortTag() != "!!str" && len(n.Value) <= maxDecodedKeyBytes && n.Decode(&value) == nil {
 		if _, rounded := value.(float64); !rounded || strings.ContainsAny(n.Value, ".eE") { // an integer beyond 64 bits is decoded as a float
-			key[1] = fmt.Sprint(value)
+			return fmt.Sprint(value)
 		}
 	}
-	return key, true
+	return n.Value
 }
 
 // maxDecodedKeyBytes bounds the work for a key that many aliases name. No number or date is longer.

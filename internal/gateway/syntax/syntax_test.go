@@ -75,3 +75,16 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	}
 }
+
+func TestYAMLKeysThatAreCollections(t *testing.T) {
+	doubling := "? &a0 [x, x]\n"
+	for i := range 60 {
+		doubling += fmt.Sprintf("? &a%d [*a%d, *a%[2]d]\n", i+1, i)
+	}
+	check(t, YAML, map[string]string{
+		"[a, 1]: x\n? - 'a'\n  - 01\n: y\n": "line 2: the key", "{a: 1, b: [2]}: x\n{b: [2], a: 1}: y\n": "already on line 1", "[]: x\n[]: y\n": "already",
+		"a: &k [1]\n*k : x\n[1]: y\n": "already on line 2", "? &k [*k]\n? *k\n": "already", doubling + "? [*a59, *a59]\n": "already", doubling: "",
+		"[a, b]: x\n[b, a]: y\n{a: b}: z\n{b: a}: z\n[[a], b]: z\n[]: z\n{}: z\n[1]: z\n['1']: z\n!t [1]: z\n": "", "? &k [*k]\n? [1]\n": "",
+		"a: &a {x: 1}\nb:\n  <<: *a\n  <<: *a\n": "",
+	})
+}
