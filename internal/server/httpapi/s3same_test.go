@@ -11,6 +11,7 @@ import (
 
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 var twoBuckets = []httpapi.ShardMount{{Path: "/one/", Folder: "team/"}, {Path: "/two/", Folder: "team/"}}
@@ -138,4 +139,14 @@ func TestARangeOfAnotherVersionGetsTheWhole(t *testing.T) {
 		}
 	}
 	equal(t, "the rest", ann.do("GET", "/team/pay", "", "Range: bytes=5-", "If-Range: "+current).is(206, "").body, "300")
+}
+
+func TestAnRcloneWithAnotherNameMovesAShardOntoItself(t *testing.T) {
+	ann := serveS3(t, httpapi.Config{ShardMounts: twoBuckets}).as("ann", "none")
+	const renamed = "User-Agent: other"
+	ann.do("PUT", "/one/task", "hall").ok()
+	ann.do("HEAD", "/one/task", "", renamed).ok()
+	ann.do("HEAD", "/two/task", "", renamed).ok()
+	status := ann.do("DELETE", "/one/task", "", renamed).status
+	knownbug.Open(t, "move-between-two-names", status == 400, "the delete got %d", status)
 }
