@@ -17,6 +17,7 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 	if r.alone = !r.result.Replaceable; r.alone {
 		return
 	}
+	r.reached = max(r.reached, r.g.Sequencer.ReachedBy(r.arrived)) // for beginWrite
 	provable := r.replaces && !r.g.BehindHTTPProxy()
 	stake, known := r.stake(provable)
 	r.alone = stake.Alone

@@ -43,6 +43,9 @@ func (c *commit) dateByRenewal(ctx context.Context) error {
 	if renewed = c.view.Renewed; term != renewed.Term || latest >= renewed.Written {
 		return nil
 	}
+	if slices.ContainsFunc(c.found.Answers, func(a rollcall.Answer) bool { return a.Last == renewed.Position && c.hadLaterFetch(&a) }) {
+		return nil
+	}
 	return c.widenSpan(ctx, c.span.FirstByte(), renewed.Position-1)
 }
 
@@ -52,7 +55,7 @@ func (r *Receipt) beginWrite() {
 		return
 	}
 	if r.writeBegan = time.Now(); r.again.Fetch {
-		r.roll.NoteAnswer(rollcall.Answer{Session: r.session, First: r.again.First, Last: max(r.again.First, r.lastRecord), Renews: r.renews}, r.writeBegan)
+		r.roll.NoteAnswer(rollcall.Answer{Session: r.session, First: r.again.First, Last: max(r.again.First, r.lastRecord), Renews: r.renews, ReplacesAll: r.reached >= r.decided}, r.writeBegan)
 	}
 }
 
@@ -81,8 +84,26 @@ func (c *commit) dateByAnswer(ctx context.Context, a *rollcall.Answer) error {
 	if a.Written <= c.span.FirstByte() || c.hasOutcome() || !a.Renews && !slices.ContainsFunc(c.view.Reads, permits) {
 		return nil
 	}
-	if err := c.closeSpan(ctx); err != nil {
+	if err := c.closeSpan(ctx); err != nil || c.hadLaterFetch(a) {
 		return err
 	}
 	return c.widenSpan(ctx, c.span.FirstByte(), a.Last-1)
+}
+
+// hadLaterFetch reports whether a later fetch of an answer's shard or part was written before the commit arrived, and is known
+// to have been delivered. Unless a decision overtook it, that one replaces and permits all that the answer does.
+func (c *commit) hadLaterFetch(a *rollcall.Answer) bool {
+	isReadOf := func(a *rollcall.Answer, r *session.Counted) bool { // an offer's read can share a fetch's position
+		return r.AsOf == a.First && r.Fetched && r.Echo == 0 && !r.Listing
+	}
+	i := slices.IndexFunc(c.view.Reads, func(r session.Counted) bool { return isReadOf(a, &r) })
+	if i < 0 || c.found.Missing { // a missing node may have written another renewal, which the session has since forgotten
+		return false
+	}
+	return slices.ContainsFunc(c.view.Reads[i+1:], func(r session.Counted) bool {
+		inTime := func(later rollcall.Answer) bool {
+			return isReadOf(&later, &r) && later.ReplacesAll && later.Written <= c.span.FirstByte()
+		}
+		return r.Subject == c.view.Reads[i].Subject && r.RequestID == 0 && slices.ContainsFunc(c.found.Answers, inTime)
+	})
 }

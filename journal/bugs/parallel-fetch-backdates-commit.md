@@ -1,6 +1,6 @@
 # parallel-fetch-backdates-commit
 
-Status: open.
+Status: narrowed, still open.
 
 **Found by** the simulation: seed 554 at `cbef87f3`, with no fault.
 
@@ -8,8 +8,14 @@ Status: open.
 
 **Cause.** A commit that came before the answer of a replacing fetch is [judged from before that fetch](kb8-first-byte-window.md). So it also loses the help of any later fetch that its agent did have.
 
-**What is left to try.** Have `dateByAnswer` and `dateByRenewal` set aside only the unanswered fetch. No fix has been attempted.
+**Fix.** The commit is not judged from before that fetch if a later one of the same shard or part stands for it. That one must have been written before the commit arrived, and be known to have been delivered.
+The checker's excuse for this shape is gone.
 
-**The checker is looser for it.** The seed is one that CI runs, so `countedBeforeOpenFetch` excuses this shape. Delete it with the fix. A second reader, a model, found that it cannot hide a wrong accept, and narrowed it to fetches that were answered.
+**Failed attempt.** The first form let any such fetch stand. But one that arrived before the rejection replaces nothing, though it is recorded later, so a stale commit passed in a test. A node's word of an answer now says whether it arrived after the last decision.
 
-**Test.** None shows the bug itself. The seed does so at `18a80ae8` too.
+**What is left.** The commit still loses the help of a later fetch of another shard, or of a listing. So it does if a node misses the roll call, or if the first fetch's receipt is logged before the second's.
+To mend those, the span would have to be widened for one shard only. That was not built: a view, its decision and rule 12 all go by one span.
+
+**Cost.** One rejection, in those cases. An agent that reads again gets through.
+
+**Test.** `TestAFetchHelpsACommitThoughAnEarlierOneOfItsShardIsStillInFlight` and `TestAFetchFromBeforeTheRejectionDoesNotStandForOneInFlight` in `internal/node`. `TestAFetchHelpsACommitThoughANeedlessOneOfAnotherShardIsStillInFlight` is marked.

@@ -21,6 +21,8 @@ type Answer struct {
 	// First and Last are the positions of its records.
 	First, Last readgate.Position
 	Renews      bool
+	// ReplacesAll is set if it surely arrived after every decision that precedes its record, and so replaces all that those have decided.
+	ReplacesAll bool
 	// Written is when its last write began, at the earliest. It counts as arrival.Doubt.FirstByte does.
 	Written time.Duration
 }
@@ -31,6 +33,7 @@ func (a *Answer) Fields(c *wire.Codec) {
 	wire.Int(c, &a.First)
 	wire.Int(c, &a.Last)
 	c.Bool(&a.Renews)
+	c.Bool(&a.ReplacesAll)
 	wire.Int(c, &a.Written)
 }
 

@@ -114,13 +114,3 @@ func (m *memory) mayBePartial(cm *commit) bool {
 	}
 	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
 }
-
-// countedBeforeOpenFetch reports whether a read may have counted when a replacing fetch began that was still unanswered as a commit was sent.
-// The commit is judged from before such a fetch, so a later one does not help it; see journal/bugs/parallel-fetch-backdates-commit.md.
-func (m *memory) countedBeforeOpenFetch(sub *subject, cm *commit, isNamed func(*read) bool) bool {
-	return sub.reads.has(span{cm.firstSent, cm.firstSent}, func(open *read) bool {
-		earlier := *cm
-		earlier.firstSent = open.start
-		return open.sure && open.whole && !m.byTake(open) && !isNamed(open) && m.mayCount(sub, &earlier, isNamed)
-	})
-}

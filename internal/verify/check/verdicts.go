@@ -179,7 +179,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			needed = true
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
 			m.checkFirstRecord(sub, cm, e)
-		case m.Strict && !m.countedBeforeOpenFetch(sub, cm, isNamed):
+		case m.Strict:
 			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
 		}
 		// A failed fetch may count, but the agent cannot be relying on it.
