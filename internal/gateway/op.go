@@ -91,7 +91,9 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decision) {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Hash, j.outcome.Undelivered = event.Highway, c.lacksDelivery(j.outcome.Verdict)
-	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room), Remembered: c.Directory.Version() >= 8}
+	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
+	// These two say nothing against the agent's plans, and ask for no fetch.
+	decision.Remembered = c.Directory.Version() >= 8 && j.outcome.Verdict != readgate.NothingToTake && j.outcome.Verdict != readgate.OutOfBounds
 	if c.Echo == c.view.Offer {
 		decision.Echoed = c.Echo
 	}

@@ -108,3 +108,13 @@ func TestUnchangedPartsHideNoStaleReadWhileANodeIsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyTakeIsNoRejectionThatForgivesAStalePlan(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		_, lost, next := s.roles()
+		s.on(next, "owner put plan 1 => accepted v1", "agent get plan => v1 1", "agent put notes x => accepted v2",
+			"agent take queue/ mine/ key=t => nothing_to_take", "owner put plan 2 => accepted v3")
+		s.Kill(lost)
+		s.on(next, "agent get plan => v3 2", "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v4")
+	})
+}

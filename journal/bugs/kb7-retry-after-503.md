@@ -1,6 +1,6 @@
 # kb7-retry-after-503
 
-Status: narrowed, still open.
+Status: narrowed. Where the first copy's node cannot be reached, what is left is a limit of the idea. Some smaller cases are open.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -18,10 +18,22 @@ A node also identifies a copy that got 503 for want of the tokens, as soon as it
 **Third fix.** A commit [also asks](../roll-call.md#widened) within 4 s of any fetch or sibling, so a retry no longer overtakes the news of a copy that was blind, or older than that sibling.
 And while a node is away, a stale read that was replaced before any rejection counts once more. That rejects a retry whose first copy went to that node, and costs an honest agent one attempt.
 
-**What is left.** An agent is rejected, sends the old plan under a new key to a node that is dead, paused or cut off, fetches, and retries. The others see the same bytes as from an agent that is rejected, fetches and plans again, which must be accepted.
-A retry whose first copy went to such a node can also overwrite a sibling, or pass on a first fetch.
+**Fourth fix.** That read also counts [if it was of a part](whole-fetch-forgives-part.md), [after an accept that was not judged by it](accept-erases-forgiven-read.md), and [after its node has restarted](restart-forgets-first-copy.md).
+`nothing_to_take` and `out_of_bounds` no longer pass for the rejection, since they ask for no fetch. An agent that polled an empty queue had no protection at all.
 
-These are not alike, and are open. The same two can happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
+**What is left.** In each row a node is dead, paused or cut off, or has lost the first copy in a restart. Every node that can be reached gets the same bytes at the same times in both histories.
+
+| must be accepted | looks the same |
+|---|---|
+| An agent is rejected, fetches, plans again and commits. Otherwise no agent that reads again would get through. | Between the rejection and the fetch it sent an old plan under a new key to that node. The commit is its retry. |
+| An agent fetches a shard for the first time, and writes it (rule 6). | It sent that write blindly to that node before the fetch, and now retries it. |
+| An agent writes a shard, and writes it again with no fetch (rule 5). | It sent both writes at once, one of them to that node. The retry of that one overwrites its sibling. |
+
+Only the first row is forced by progress alone. The other two could be rejected, but only by giving up their rules for as long as any node is away.
+That was built for the third: with a silent node, a keyed PUT or DELETE that rested only on the session's own write got `unread_target`. An agent that read again got through.
+But the independent check of clients' records then failed, with 12 needless rejections in 84,671 requests under one kill, one pause and one cut. A shard's only writer, which is otherwise never rejected, would be refused at each such write. So the change was withdrawn.
+
+The following are not alike, and are open. The last two rows can also happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
 
 At the same node a retry is dated by its first copy [once that copy's key has come](late-retry-overtakes-first-copy.md), also in [a post that was refused](second-unread-post-forgotten.md). An MCP post has its key in its body, so a retry [waits 2 s](two-long-posts-share-a-date.md) for one whose upload is under way, and is new after that. So is the retry of a copy that is [pipelined](pipelined-first-copy-overtaken.md) behind a slow request, if the node has not read that far.
 A first copy that the node is [held up in reading](retry-overtakes-held-up-copy.md) is waited for, with two exceptions.
@@ -31,5 +43,5 @@ The same holds for a retry at another node, if the copy's node [lacked the namin
 
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
-**Test.** `rollcall_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
+**Test.** `rollcall_test.go`, `forgiven_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
 So do `TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead` and `TestRetryIsDatedByAPostThatNeverShowedItsKey` in `internal/server/httpapi`. There `TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified` and `TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify` show the second fix.

@@ -1,6 +1,6 @@
 # rest-of-stream-passes
 
-Status: fixed wherever a node that can be reached knows of the first copy. The rest is open.
+Status: fixed wherever a node that can be reached knows of the first copy. Where none does, it is a limit of the idea. A short rest with a length is open.
 
 **Found by** a model that read the manual's caveats against the promises.
 
@@ -36,17 +36,18 @@ Nodes tell and ask each other only in version 8.
 | option | why not |
 |---|---|
 | Refuse every body with no digest after an unanswered stream. | It would turn away each client that rewinds. |
-| While a node is silent, accept a stream only when the same bytes come a second time. | It would close the first row below. But chunked is how Node.js sends by default, and all those writes would fail for as long as one node is down. |
+| While a node is silent, accept a stream only when the same bytes come a second time. | It would close the first row below. But chunked is how Node.js sends by default, and all those writes would fail for as long as one node is down. An agent that reads again and writes a new text would never get through. |
+| While a node is silent, reject a stream with 409 unless its session has just been rejected and has read again. | This was not built. An agent that reads again would get through. But that second upload can break off just as the first could, so as many of the accepted streams would be rests as now. |
 | Delete the test of Node's order of headers for an empty body. | It is the only guard if the first copy's node cannot be reached. |
 
-**What is open.** In the first two rows, every node that can be reached gets the same bytes in both histories.
+**What is left.** In these two rows, every node that can be reached gets the same bytes in both histories.
 
 | must be stored | looks the same |
 |---|---|
 | A node is away. A client streams a short text to another. | That text is a rest. Its first copy went to no node, or to one that has been paused or cut off ever since, or that died within about 50 ms. |
 | An upload breaks off, and is sent again from its start. | The text had that start twice, and this is its rest from the second. |
 
-A rest of at most 64 KiB with a `Content-Length` can also overtake the news of its first copy, or pass for a parallel write while that copy's connection still looks open.
+One case is not alike, and is open. A rest of at most 64 KiB with a `Content-Length` can also overtake the news of its first copy, or pass for a parallel write while that copy's connection still looks open.
 To ask for it would put a roll call in every plain PUT. A first copy that gets 401 has no session, and casts no doubt.
 
 **Cost.** A chunked, empty or large PUT with no digest waits for a round trip to every node, and once for 150 ms if one is silent.
