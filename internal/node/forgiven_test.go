@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"readgate/internal/node/nodetest"
 )
@@ -116,5 +117,22 @@ func TestEmptyTakeIsNoRejectionThatForgivesAStalePlan(t *testing.T) {
 			"agent take queue/ mine/ key=t => nothing_to_take", "owner put plan 2 => accepted v3")
 		s.Kill(lost)
 		s.on(next, "agent get plan => v3 2", "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v4")
+	})
+}
+
+func TestForgivenReadCountsThoughTheSilentNodeHasBeenRemoved(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		leader, lost, next := s.roles()
+		s.Run(readAndDecided)
+		id := s.Nodes[lost].Gateway().Self
+		s.Kill(lost)
+		s.on(next, "agent get plan => v3 2")
+		s.must(s.Nodes[leader].Remove(s.t.Context(), id))
+		for began := time.Now(); s.Nodes[next].Gateway().Directory.Map().Node(id) != nil; s.Run("sleep 1s") {
+			if time.Since(began) > time.Minute {
+				s.t.Fatal("the node is still in the map")
+			}
+		}
+		s.on(next, "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v4")
 	})
 }

@@ -10,9 +10,10 @@ Status: fixed.
 
 **Fix.** Each process notes the position at which the map first has it, and gives that in every roll call. It counts as missing if a forgiven read is from before then, or while it has yet to be in the map.
 The start is compared with the read and not with the fetch, since the node may as well have restarted between the first copy and the fetch.
+One sibling was found: a dead node that is removed is no longer missed. So the others move their positions up when a node leaves the map.
 
 **Tried.** A process first took a barrier as it started. Its answer could come before the node had a map, which crashed the node in one test.
 
-**Cost.** After a restart, a clean one included, or after a node joins, an agent that refreshes a stale read from before then loses one attempt, if its commit has a key. It gets through after any new fetch.
+**Cost.** After a restart, a clean one included, or after a node joins or leaves, an agent that refreshes a stale read from before then loses one attempt, if its commit has a key. It gets through after any new fetch.
 
-**Test.** `TestForgivenReadCountsThoughTheSilentNodeHasRestarted` in `internal/node`.
+**Test.** `TestForgivenReadCountsThoughTheSilentNodeHasRestarted` and `TestForgivenReadCountsThoughTheSilentNodeHasBeenRemoved` in `internal/node`.

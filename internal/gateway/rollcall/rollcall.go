@@ -12,6 +12,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,7 @@ type Roll struct {
 	table     *arrival.Table
 	self      cluster.NodeID
 	witness   uint64       // stands for this process
-	since     atomic.Int64 // a position by which it had started
+	since     atomic.Int64 // a position by which it had started, and any removed node had left
 	answers   answers
 	takeBacks takeBacks
 
@@ -92,17 +93,20 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
 	go r.spread()
-	go r.placeStart(self.Incarnation)
+	go r.followMaps(self.Incarnation)
 	return r
 }
 
-// placeStart waits for a map that has this process, since the log can have had that only after its start.
-func (r *Roll) placeStart(incarnation uint64) {
+// followMaps keeps r.since. A map can have this process only after its start, and lack another node only after that one's end.
+func (r *Roll) followMaps(incarnation uint64) {
+	var last *cluster.Map
 	for {
 		changed := r.directory.Changed()
-		if m := r.directory.Map(); m != nil && m.Node(r.self) != nil && m.Node(r.self).Incarnation == incarnation {
-			r.since.Store(int64(r.directory.Stamp().Position) + 1)
-			return
+		if m := r.directory.Map(); m != last && m.Node(r.self) != nil && m.Node(r.self).Incarnation == incarnation {
+			if last == nil || slices.ContainsFunc(last.Nodes, func(n cluster.Node) bool { return m.Node(n.ID) == nil }) {
+				r.since.Store(int64(r.directory.Stamp().Position) + 1)
+			}
+			last = m
 		}
 		select {
 		case <-changed:
