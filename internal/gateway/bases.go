@@ -62,7 +62,7 @@ func (c *commit) unchargedBytes(t *target) int {
 	switch {
 	case t.needsBase():
 		return min(admission.SmallBytes, maxUnchargedBytes/len(c.targets))
-	case t.Kind == readgate.Put && len(t.Content) > MaxInlineBytes:
+	case t.Kind == readgate.Put && len(t.Content) > MaxInlineBytes && !c.OverDamage:
 		return maxDiffedBytes(len(t.Content))
 	}
 	return content.NoContent

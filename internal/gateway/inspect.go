@@ -1,14 +1,19 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
 
+	"github.com/zeebo/xxh3"
+
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
+	"readgate/internal/storage/delta"
 )
 
 // Nothing here is recorded as a read, so none of it may be shown to an agent as
@@ -140,4 +145,32 @@ func (g *Gateway) Latest(ctx context.Context, shard string) (readgate.Document, 
 		return readgate.Document{}, 0, refusal(err)
 	}
 	return r.doc.Owned(), r.result.Position, nil
+}
+
+// VersionWith returns a shard's current version if that has the size and checksum of some content, and otherwise 0. It reads no body.
+func (g *Gateway) VersionWith(ctx context.Context, shard string, held []byte) (readgate.Position, error) {
+	at, err := g.barrier(ctx)
+	if err != nil {
+		return 0, refusal(err)
+	}
+	id := readgate.ShardID(shard)
+	current, err := g.Partitions.Content(ctx, replica.ContentRequest{Shard: id, AtLeast: at, MaxBytes: content.NoContent})
+	if err != nil || current.Revision.Bytes != len(held) {
+		return 0, refusal(err)
+	}
+	same := current.Revision.Checksum == xxh3.Hash(held)
+	if current.Revision.Form == event.Delta {
+		last, err := g.Partitions.Content(ctx, replica.ContentRequest{Shard: id, Have: current.Revision.Base, Want: current.Version})
+		if err != nil {
+			return 0, refusal(err)
+		}
+		if same = last.Whole && bytes.Equal(last.Base, held); len(last.Deltas) > 0 {
+			patch, err := delta.Parse(last.Deltas[len(last.Deltas)-1])
+			same = err == nil && patch.Checksum == delta.ChecksumOf(held)
+		}
+	}
+	if !same {
+		return 0, nil
+	}
+	return current.Version, nil
 }

@@ -82,6 +82,8 @@ type CommitRequest struct {
 	// Forced marks an operator's commit, which rests on no reads, waits for no
 	// turn and may replace any shard. Session must be a system session that never reads.
 	Forced bool
+	// OverDamage is set if what its Puts replace may be unreadable, so that it is not to be fetched for a delta.
+	OverDamage bool
 	// RestoreFloor, in a commit of RestoreSession, is the floor that its run began with. It is refused once another run has raised that.
 	RestoreFloor readgate.Position
 	// Observe puts the commit in observe mode, even if the cluster is not.

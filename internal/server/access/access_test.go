@@ -45,6 +45,10 @@ func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.O
 
 var errDown = errors.New("no quorum")
 
+func (*cluster) VersionWith(context.Context, string, []byte) (readgate.Position, error) {
+	return 0, nil
+}
+
 func (*cluster) LostBefore() readgate.Position { return 0 }
 
 func (c *cluster) Speaks() core.Version { return cmp.Or(c.speaks, core.NewestVersion) }

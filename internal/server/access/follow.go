@@ -54,8 +54,10 @@ func (s *Store) Follow(ctx context.Context) {
 		}
 		cancel()
 		_ = s.save() // it is tried again in a second
+		s.mend(ctx)
 		select {
 		case <-ctx.Done():
+			_ = s.save()
 			return
 		case <-time.After(refreshAge - time.Since(began)):
 		}
@@ -65,8 +67,9 @@ func (s *Store) Follow(ctx context.Context) {
 // FollowOnceUsed is Follow for a node that needs no tokens. It fetches nothing until the node has met a table.
 // A request that has to fetch the table itself waits a round before its work, and perhaps another after it.
 func (s *Store) FollowOnceUsed(ctx context.Context) {
-	for s.cache.Load().version == 0 {
+	for s.cache.Load().version == 0 && s.saved.Load() == nil {
 		if !wait.For(ctx, refreshAge) {
+			_ = s.save()
 			return
 		}
 	}

@@ -3,11 +3,14 @@ package access
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate"
 	"readgate/internal/storage/durable"
 )
+
+const signersSuffix = ".signers"
 
 // A tableFile has the node's last copy of the table, for a start without a quorum. Its time is the copy's asOf, to within a minute.
 type tableFile struct {
@@ -15,18 +18,27 @@ type tableFile struct {
 	name    string
 	version readgate.Position
 	asOf    time.Time
+
+	// signers is what this node last wrote to that shard, and savedSigners what its file has; see mend.go.
+	signers      atomic.Pointer[[]byte]
+	savedSigners *[]byte
 }
 
 // KeepIn has the store go on from the copy in a file, and keep its copies there. Call it before any request.
 func (s *Store) KeepIn(file string) {
 	if s.file.name = file; file != "" {
 		s.keyring.keepIn(file + ".keys")
+		if content, err := os.ReadFile(file + signersSuffix); err == nil {
+			s.file.signers.Store(&content)
+			s.file.savedSigners = &content
+			s.doubted.Store(true)
+		}
 	}
 	// A file that is missing or damaged is as good as none: it will be written again.
 	content, _ := os.ReadFile(file)
 	if info, err := os.Stat(file); err == nil {
 		index, _ := s.indexOf(readgate.Document{Exists: true, Content: content})
-		s.saved.Store(&snapshot{asOf: info.ModTime(), index: index})
+		s.saved.Store(&snapshot{asOf: info.ModTime(), content: content, index: index})
 	}
 }
 
@@ -45,9 +57,17 @@ func (s *Store) save() error {
 		}
 		f.version, f.asOf = cached.version, time.Time{}
 	}
+	f.saveSigners()
 	if cached.asOf.Sub(f.asOf) > time.Minute {
 		f.asOf = cached.asOf
 		return os.Chtimes(f.name, cached.asOf, cached.asOf)
 	}
 	return nil
+}
+
+// saveSigners leaves a failure to the next call, since no answer rests on that file.
+func (f *tableFile) saveSigners() {
+	if content := f.signers.Load(); content != f.savedSigners && durable.WriteFile(f.name+signersSuffix, *content, 0o600) == nil {
+		f.savedSigners = content
+	}
 }

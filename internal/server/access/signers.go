@@ -84,7 +84,7 @@ func (s *Store) signersOf(ctx context.Context, table readgate.Position) (*signer
 		return list, nil
 	}
 	doc, _, err := s.shards.Latest(ctx, readgate.SignersShard)
-	if err != nil {
+	if s.doubt(err); err != nil {
 		return nil, err
 	}
 	list := &signerList{table, keys, decodeSigners(doc.Content, s.keyring.all())}

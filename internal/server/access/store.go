@@ -43,6 +43,7 @@ var ErrSuspendedToken = errors.New("the token is suspended")
 type Shards interface {
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
 	Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error)
+	VersionWith(ctx context.Context, shard string, content []byte) (readgate.Position, error)
 	LostBefore() readgate.Position
 	Speaks() cluster.Version
 }
@@ -62,6 +63,7 @@ type Store struct {
 	fetching chan struct{} // a lock, held while fetching; it guards fetched
 	fetched  time.Time     // when the last fetch began, whatever came of it
 	flights  flights
+	doubted  atomic.Bool // see mend.go
 
 	heardEnded sync.Map // the token and listedMillis of each question that a peer has answered with its end
 
@@ -199,7 +201,7 @@ func (s *Store) fetch(ctx context.Context) error {
 func (s *Store) fetchFrom(ctx context.Context, began time.Time) error {
 	listed := s.isListed()
 	doc, at, err := s.latestTable(ctx)
-	if err != nil {
+	if s.doubt(err); err != nil {
 		return err
 	}
 	return s.adopt(doc, at, began, listed)

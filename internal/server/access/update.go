@@ -157,9 +157,8 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	case len(refusals) == len(all):
 		return refusals, nil
 	}
-	writes := []readgate.Write{{
-		Shard: tableShard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
-	}}
+	writes := []readgate.Write{tableWrite(content)}
+	writes[0].Condition = readgate.Unchanged(base.version, base.content != nil)
 	var signers []*Signer
 	keys := s.keyring.state().keys
 	if d.signers != nil || d.reseals && s.shards.Speaks() >= consultVersion {
@@ -170,7 +169,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		signers = d.signersAfter(old.all)
 	}
 	if signers != nil {
-		writes = append(writes, readgate.Write{Shard: readgate.SignersShard, ContentType: "application/octet-stream", Content: encodeSigners(signers, s.keyFor(ctx, signers))})
+		writes = append(writes, signersWrite(encodeSigners(signers, s.keyFor(ctx, signers))))
 	}
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
@@ -191,8 +190,19 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	}
 	if signers != nil {
 		s.signers.list.Store(&signerList{outcome.Position, keys, signers})
+		if s.shards.Speaks() >= consultVersion {
+			s.file.signers.Store(&writes[1].Content)
+		}
 	}
 	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began, listed)
+}
+
+func tableWrite(content []byte) readgate.Write {
+	return readgate.Write{Shard: tableShard, ContentType: "application/json", Content: content}
+}
+
+func signersWrite(content []byte) readgate.Write {
+	return readgate.Write{Shard: readgate.SignersShard, ContentType: "application/octet-stream", Content: content}
 }
 
 // firstToExpire returns the right for a write of the changes that are not refused. While it lasts they all do,

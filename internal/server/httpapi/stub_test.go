@@ -298,6 +298,8 @@ func (*stub) BehindHTTPProxy() bool { return false }
 
 func (*stub) LostBefore() readgate.Position { return 0 }
 
+func (*stub) VersionWith(context.Context, string, []byte) (readgate.Position, error) { return 0, nil }
+
 func (*stub) Speaks() cluster.Version { return cluster.NewestVersion }
 
 func (*stub) InParts(string) bool { return false }
