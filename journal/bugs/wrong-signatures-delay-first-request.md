@@ -1,6 +1,6 @@
 # wrong-signatures-delay-first-request
 
-Status: fixed, but open for a flood of new connections from an agent's own address.
+Status: fixed, but open for the few requests that a flood from their own address overtakes.
 
 **Found by** reading the caveats in the docs, by a model.
 
@@ -18,9 +18,17 @@ These are the medians of nine first requests, in one run each, with 380 tokens a
 | uses new connections, from another address | 1.26 s | 9 ms |
 | uses new connections, from the agent's address | 1.31 s | 1.24 s |
 
-**What is left.** In the last row the node cannot tell the agent's request from the flood's until it has searched. That is so for all agents behind a balancer without the PROXY protocol.
+**A later fix.** For the last row, an address's newest request now goes first, so most of a flood waits behind itself until its deadline.
+These are 300 first requests in 18 s, on a real node on a busy machine. The flood is the same, and varies its region, which makes each search dearest:
+
+| order | median | mean | got 503, after 3.8 s |
+|---|---|---|---|
+| oldest first, one run | 822 ms | 842 ms | 0 |
+| newest first, two runs | 11 and 12 ms | 77 and 65 ms | 5 and 4 |
+
+**What is left.** A request that the flood overtakes may wait until its deadline. No order can spare all, since the node cannot tell the agent's request from the flood's until it has searched. That is so for all agents behind a balancer without the PROXY protocol.
 A token's ID in the access key would end the search, but every launcher would have to compose that key, and old keys would still need it.
 
 **Cost.** A lock for each address that is searching.
 
-**Tests.** `TestAFloodOfWrongSignaturesDelaysAnotherSenderByOneSearch` in `internal/server/access`. `TestAFloodOfWrongSignaturesFromAnAgentsOwnAddress` there is marked as a known bug.
+**Tests.** `TestAFloodOfWrongSignaturesDelaysAnotherSenderByOneSearch` in `internal/server/access`. `TestAFloodOfWrongSignaturesFromAnAgentsOwnAddress` there has the later fix, and marks what is left as a known bug.

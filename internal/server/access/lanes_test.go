@@ -2,6 +2,7 @@ package access_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -26,8 +27,8 @@ func (c slowSearch) Latest(ctx context.Context, shard string) (readgate.Document
 	return c.cluster.Latest(ctx, shard)
 }
 
-// waitBehindFlood returns how long a sender's search takes, once the sender "flood" has asked for 600.
-func waitBehindFlood(t *testing.T, sender string) time.Duration {
+// waitBehindFlood returns how long a sender's search takes, once the sender "flood" has asked for 600. With more, that asks for as many again just afterwards.
+func waitBehindFlood(t *testing.T, sender string, more bool) time.Duration {
 	c := new(cluster)
 	_, secret := issue(t, access.NewStore(c, ""), "a")
 	s := access.NewStore(slowSearch{c}, "")
@@ -37,6 +38,9 @@ func waitBehindFlood(t *testing.T, sender string) time.Duration {
 	defer flood.Wait()
 	for range 600 {
 		flood.Go(func() { search("flood") })
+		if more {
+			flood.Go(func() { time.Sleep(time.Millisecond); search("flood") })
+		}
 	}
 	synctest.Wait()
 	began := time.Now()
@@ -46,7 +50,7 @@ func waitBehindFlood(t *testing.T, sender string) time.Duration {
 
 func TestAFloodOfWrongSignaturesDelaysAnotherSenderByOneSearch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if waited := waitBehindFlood(t, "agent"); waited > 2*searchTime {
+		if waited := waitBehindFlood(t, "agent", false); waited > 2*searchTime {
 			t.Errorf("the agent waited for %v", waited)
 		}
 	})
@@ -54,7 +58,32 @@ func TestAFloodOfWrongSignaturesDelaysAnotherSenderByOneSearch(t *testing.T) {
 
 func TestAFloodOfWrongSignaturesFromAnAgentsOwnAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		waited := waitBehindFlood(t, "flood")
+		if waited := waitBehindFlood(t, "flood", false); waited > 2*searchTime {
+			t.Errorf("the agent waited for %v behind what came before it", waited)
+		}
+		waited := waitBehindFlood(t, "flood", true)
 		knownbug.Open(t, "wrong-signatures-delay-first-request", waited <= 2*searchTime, "the agent waited for %v", waited)
+	})
+}
+
+func TestSearchesThatGiveUpLeaveTheirLaneFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		_, secret := issue(t, access.NewStore(c, ""), "a")
+		s := access.NewStore(slowSearch{c}, "")
+		authenticate(t, s, secret, nil)
+		search := func(within time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			_, err := s.FindSigner(ctx, new(sigv4.Signature), "one", time.Now())
+			return err
+		}
+		var all sync.WaitGroup
+		for i := range 100 {
+			all.Go(func() { _ = search(time.Duration(i%10) * searchTime) }) // some give up just as their turn comes
+		}
+		if all.Wait(); !errors.Is(search(2*searchTime), errDown) {
+			t.Error("the next search got no turn")
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"container/list"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -92,7 +93,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
-	s.signers.searching, s.signers.senders.open = make(chan struct{}, 1), map[string]*lane{}
+	s.signers.searching, s.signers.senders.open = make(chan struct{}, 1), map[string]*list.List{}
 	s.signers.list.Store(new(signerList))
 	if adminSecret != "" {
 		s.setFirst(adminSecret)
