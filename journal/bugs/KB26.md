@@ -20,6 +20,9 @@ Status: fixed, but open for a relay's client that calls the node `localhost`.
 **What is left.** A client of that relay that writes `Host: localhost` sends the same bytes, from the same address, as a local client, who must be served without a token.
 Asking for a token on the operators' routes alone would not do: the agents' routes read and write every shard, and every command against `up` would need a token.
 
+The kernel knows who owns the other end of a local connection, so that was tried too. With HAProxy in TCP mode in front of `up`, run by the same user, its socket had the same user and control group as a local client's.
+To refuse other users would miss that relay, and would shut out local agents that run under an account of their own.
+
 **Cost.** A cluster that is meant to serve the network without tokens needs `--tokens optional`. One that is made with `cluster init` needs its admin token on loopback too.
 
 **Tests.** `TestUpRequiresTokensUntilItIsToldOtherwise` and `TestAProxyDoesNotOpenUpToTheNetwork` in `cmd/readgate`, and `TestAProxyDoesNotBringTheNetworkToLoopback` in `internal/server/httpapi`.

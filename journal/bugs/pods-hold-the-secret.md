@@ -5,6 +5,7 @@ Status: open.
 **Found by** the project, which documented it, and the review of the manual, by a model, which listed it as a leak.
 
 **How it shows.** The container that serves agents mounts `cluster.secret`. Whoever takes over one pod can add nodes, and has the admin token.
+The claim `data` has that token and the node's key too. So a snapshot of it gives every right, and opens [the sealed roots](disk-can-sign-s3-requests.md) beside them.
 
 **Cause.** A pod enrols itself, so that a lost volume is replaced with nobody called.
 

@@ -15,6 +15,9 @@ Status: bounded, and open for the first two hours.
 **What is left.** Within those hours two histories are the same to the node. In one it is cut off, and the others have revoked the token. In the other the whole cluster is down, and the token is that of the monitoring, which must be served.
 A revocation could wait out the bound, as it does for other requests, but would then take hours whenever a node is down.
 
+**Attempt.** A build that trusted its copy for only 2.5 s was run on three real nodes. Four seconds after two were killed, the third answered a `--metrics` token that was in force with 503, and only the first admin token with 200.
+So monitoring would go blind in every outage, or hold the token that has every right. That is worse than the bug, and it was not kept.
+
 **Cost.** After two hours without a quorum, issued tokens get 503 for metrics too.
 
 **Tests.** `TestANodeThatIsCutOffEndsItsTrustInARevokedToken` in `internal/server/access`. `TestARevokedTokenCannotWatchANodeThatIsCutOff` there is marked as a known bug.
