@@ -23,12 +23,12 @@ These are 300 first requests in 18 s, on a real node on a busy machine. The floo
 
 | order | median | mean | got 503, after 3.8 s |
 |---|---|---|---|
-| oldest first, one run | 822 ms | 842 ms | 0 |
-| newest first, two runs | 11 and 12 ms | 77 and 65 ms | 5 and 4 |
+| oldest first, two runs | 0.82 and 1.38 s | 0.84 and 1.41 s | 0 |
+| newest first, three runs | 11 to 17 ms | 65 to 132 ms | 4 to 8 |
 
 **What is left.** A request that the flood overtakes may wait until its deadline. No order can spare all, since the node cannot tell the agent's request from the flood's until it has searched. That is so for all agents behind a balancer without the PROXY protocol.
 A token's ID in the access key would end the search, but every launcher would have to compose that key, and old keys would still need it.
 
-**Cost.** A lock for each address that is searching.
+**Cost.** A lock for each address that is searching. In a flood, a few requests get 503 that used to be only slow.
 
 **Tests.** `TestAFloodOfWrongSignaturesDelaysAnotherSenderByOneSearch` in `internal/server/access`. `TestAFloodOfWrongSignaturesFromAnAgentsOwnAddress` there has the later fix, and marks what is left as a known bug.
