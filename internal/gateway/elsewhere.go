@@ -25,7 +25,7 @@ func (c *commit) consult(ctx context.Context) error {
 	if c.Forced || c.order != nil {
 		return nil
 	}
-	for c.asked.IsZero() && (c.isSuspect() || c.mayOvertake()) || c.awaitsAnswer() {
+	for c.asked.IsZero() && (c.isSuspect() || c.mayOvertake()) || c.awaitsAnswer() || c.awaitsLateAnswer() {
 		//sim:probe commit asked the other nodes
 		if err := c.ask(ctx); err != nil {
 			return err
@@ -76,6 +76,18 @@ func (c *commit) ask(ctx context.Context) (err error) {
 		return err
 	}
 	return c.look(ctx, max(c.span.To(), c.view.KeyAt))
+}
+
+// awaitsLateAnswer is awaitsAnswer for a fetch that is recent only by its second record.
+func (c *commit) awaitsLateAnswer() bool {
+	firstByte := c.firstByte(&c.span)
+	if len(c.view.Late) == 0 || c.asked.IsZero() || c.hasOutcome() || c.asked.Sub(firstByte) > timing.UnwrittenFor {
+		return false
+	}
+	recent := c.Sequencer.ReachedBy(firstByte.Add(-timing.UnwrittenFor))
+	return slices.ContainsFunc(c.view.Late, func(f session.LateFetch) bool {
+		return f.Last > recent && !c.found.Names(f.First) && slices.Contains(c.restsOn(), f.First)
+	})
 }
 
 // restsOn returns the positions of the fetches that help the commit, and whose nodes may know that they must not.

@@ -153,3 +153,22 @@ func TestCommitAfterAForgivenReadIsAnsweredInTimeBesideAStalledNode(t *testing.T
 		}
 	})
 }
+
+func TestFetchThatIsRecordedAgainAndWrittenAfterARollCallPermitsNothing(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		for node := range s.Nodes { // some have no replica of the session
+			g, receipt := s.fetch(0, gateway.ReadRequest{Session: fmt.Sprint("agent", node), Shard: "plan"})
+			for range 5 {
+				s.on(node, "other get nothing => v0 absent")
+				time.Sleep(timing.PromptAnswer)
+			}
+			s.must(g.Late(s.t.Context(), receipt))
+			time.Sleep(2 * hop)
+			commit := s.begin(node, fmt.Sprint("agent", node, " put plan blind key=k"))
+			g.Settle(receipt, true)
+			g.Announce(receipt)
+			s.expect(commit, "unread_target plan")
+		}
+	})
+}

@@ -23,6 +23,8 @@ type View struct {
 	Quarantined bool
 	// Partial is set if reads that have ended since the position asked for may be missing. Those that are there did count.
 	Partial bool
+	// Late is empty before version 8.
+	Late []session.LateFetch
 
 	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
 	// either Expired or was unused as of KeyAt.
@@ -52,6 +54,11 @@ func (v *View) Fields(c *wire.Codec) {
 		v.Forgiven.Fields(c)
 	} else {
 		v.Forgiven = nil
+	}
+	if c.Added(131, len(v.Late) > 0) {
+		wire.Slice(c, &v.Late)
+	} else {
+		v.Late = nil
 	}
 }
 
@@ -134,7 +141,11 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
 		kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads)
-		v.Cancellable = v.Cancellable && r.store.Directory.Version() >= 8
+		if r.store.Directory.Version() >= 8 {
+			v.Late = state.LateFetches()
+		} else {
+			v.Cancellable = false
+		}
 		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position

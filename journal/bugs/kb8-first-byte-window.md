@@ -18,12 +18,12 @@ Of stale commits that were begun just before their fetch's answer came, 57 of 21
 **Narrowed a fourth time.** Each node keeps the times of its last answers, and a commit that closely follows a fetch [asks for them](../roll-call.md#widened). That covers first fetches, changes of leader and accepted siblings.
 At the commit's own node the comparison is exact. At another its error is the question's way there, or the clocks' measure if that is better.
 
-**Narrowed a fifth time.** A commit [waits for the node](../roll-call.md#tracing-a-fetch) that served its fetch. Joined packets are dated by the first poll that saw any of them, if that is before the kernel's stamp.
+**Narrowed a fifth time.** A commit [waits for the node](../roll-call.md#tracing-a-fetch) that served its fetch, and for the answer to a fetch that has just been recorded again. Joined packets are dated by the first poll that saw any of them, if that is before the kernel's stamp.
 
 **Tried.** An event after each write would close the window, but an honest agent's commit would have to wait for it, or be taken for the earlier one. A prototype of that rejected 64 to 87% of a quick agent's commits.
 
 **What is left.** Each node knows the leader's clock only within a message's delay. Within that error these two are alike: the answer was written and the agent committed at once, which must be accepted; or the commit came first, and the messages took other times each way. So is an answer that was still in the network.
-The old window of 50 ms stays for a first fetch whose node cannot be reached, or has since written 32,768 answers, since no node then has the time. It also stays for one that was recorded twice and is written after the roll call. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late.
+The old window of 50 ms stays for a first fetch whose node cannot be reached, or has since written 32,768 answers, since no node then has the time. A node can also lose its core between reading the time and writing. A host that is suspended with an answer in hand does not see that it is late.
 
 **Two more windows** date a commit late. A model that compared the promises with the code named them; see XA13 in [contradictions](contradictions.md).
 - **The measure of the leader's clock, up to 20 ms.** A node's way to the leader took 30 ms for a minute, and the way back 1 ms. A fetch at another node, sent 1 ms after the commit, then let a stale write pass in 30 runs of 30, and a blind one too.
@@ -35,4 +35,4 @@ The old window of 50 ms stays for a first fetch whose node cannot be reached, or
 **Cost.** See [dating](../dating.md#what-it-costs).
 
 **Test.** `TestRequestsThatOvertakeACommitOnItsWayToTheLeaderAreLaterThanIt` and `TestCommitThatArrivesWhileAnotherRequestIsBeingStoredIsEarlierThanThat` in `internal/node` show the fixes, as do `TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt` and `TestFetchHelpsACommitAtAnotherNodeOnlyIfItWasWrittenFirst`. `TestFetchThatIsAnsweredWithinTheClocksErrorOfACommitsArrivalDoesNothingForIt` shows what is left.
-`witness_test.go` and `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there show the fourth fix. `TestJoinedPacketsAreDatedByThePollThatSawTheFirst` shows the fifth. What is left of the joined packets is marked in `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket`.
+`witness_test.go` and `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there show the fourth fix. `TestFetchThatIsRecordedAgainAndWrittenAfterARollCallPermitsNothing` and `TestJoinedPacketsAreDatedByThePollThatSawTheFirst` show the fifth. What is left of the joined packets is marked in `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket`.

@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 )
 
 // Late records a read again, because its answer has yet to be completed. Commits that have arrived by now were planned without
@@ -46,4 +47,25 @@ func shallowOnly(page *event.Reach) *event.Reach {
 		return &event.Reach{Shallow: true}
 	}
 	return nil
+}
+
+// A LateFetch has been recorded at First and again at Last, and no receipt has settled it. Its answer may be yet to be written.
+type LateFetch struct{ First, Last readgate.Position }
+
+// Fields implements wire.Message.
+func (f *LateFetch) Fields(c *wire.Codec) {
+	wire.Int(c, &f.First)
+	wire.Int(c, &f.Last)
+}
+
+// LateFetches returns those that the session has.
+func (s *State) LateFetches() (late []LateFetch) {
+	for p := range s.pages.all() {
+		for i := range p.records {
+			if r := &p.records[i]; r.late > r.first && r.fetched && r.requestID != 0 {
+				late = append(late, LateFetch{r.first, r.late})
+			}
+		}
+	}
+	return late
 }

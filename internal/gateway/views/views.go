@@ -90,7 +90,7 @@ func (t *Table) View(room *replica.ViewRoom, session, key readgate.ID, keyed boo
 			return
 		}
 		if v := room.New(); c.state.Fill(&v.View, c.through, c.through, room.Reads) && !v.Unsettled {
-			view, v.At, v.KeyAt = v, c.through, c.through
+			view, v.At, v.KeyAt, v.Late = v, c.through, c.through, c.state.LateFetches()
 		}
 	})
 	return view
