@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
@@ -135,23 +136,68 @@ func TestAnOldVersionThatTheLastReplicaHasGivenUpHoldsUpNoRebuild(t *testing.T) 
 }
 
 func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
+	t.Parallel()
+	for returns := range 2 { // one of them has been replaced by then
+		t.Run(fmt.Sprint("absent node ", returns), func(t *testing.T) {
+			playShortage(t, func(s shortage) {
+				s.on(s.survivor, "owner put "+s.shard+" "+marked("body")+" => accepted v1")
+				time.Sleep(time.Second)
+				s.Crash(s.lost...)
+				s.rot(s.survivor, "body")
+				if got := s.fill("short"); got != "" {
+					s.t.Fatal("a commit got", got)
+				}
+
+				back, mends := s.lost[returns], []func(){}
+				for _, i := range s.all() {
+					mends = append(mends, s.lose(rpc.Blob, i, back))
+				}
+				s.Restart(back)
+				time.Sleep(20 * time.Second) // in which it would sweep the body
+				for _, mend := range mends {
+					mend()
+				}
+				s.eventually("the body has three copies, and no custodian", func() bool {
+					m := s.Nodes[s.leader].Map()
+					return len(m.Custodians(m.PartitionOf(readgate.ShardID(s.shard)))) == 0 &&
+						len(slices.DeleteFunc(s.all(), func(i int) bool { return s.Nodes[i] == nil || s.copies(i, "body") == 0 })) >= 3
+				})
+				s.AwaitReady()
+				s.on(s.leader, "auditor get "+s.shard+" => v1 "+marked("body"))
+			})
+		})
+	}
+}
+
+func TestAPartitionWithNoReplicaUpStopsNoOther(t *testing.T) {
 	playShortage(t, func(s shortage) {
-		s.on(s.survivor, "owner put "+s.shard+" "+marked("body")+" => accepted v1")
-		time.Sleep(time.Second)
-		s.Crash(s.lost...)
-		s.rot(s.survivor, "body")
-		got := s.fill("short")
-		if got != "" {
+		s.on(s.survivor, "owner put "+s.shard+" one => accepted v1")
+		s.Crash(append([]int{s.survivor}, s.lost...)...)
+		m, named := s.Nodes[s.leader].Map(), 0
+		onLeader := func(id func(string) readgate.ID) (name string) {
+			for ; name == "" || !m.Partitions[m.PartitionOf(id(name))].Holds(cluster.NodeID(s.leader)); named++ {
+				name = fmt.Sprint("n", named)
+			}
+			return name
+		}
+		got, accepted := "", true
+		for i := 0; accepted && i < 6; i++ {
+			time.Sleep(10 * time.Second)
+			var writes []string
+			for range 200 {
+				writes = append(writes, fmt.Sprint("put ", onLeader(readgate.ShardID), " ", strings.Repeat("x", 1000)))
+			}
+			got = s.Do(fmt.Sprint(onLeader(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
+			accepted = strings.HasPrefix(got, "accepted")
+		}
+		if !accepted {
 			s.unserving(s.leader, node.LogFull)
 		}
-		knownbug.Open(s.t, "one-short-partition-stops-all", got == "", "a commit got %s", got)
+		knownbug.Open(s.t, "one-short-partition-stops-all", accepted, "a commit got %s", got)
 
 		s.Restart(s.lost[0])
 		s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
-		s.mustAccept(fmt.Sprint("owner put plan 1 node=", s.leader))
-		s.eventually("the body has three copies", func() bool {
-			return len(slices.DeleteFunc(s.all(), func(i int) bool { return i == s.lost[1] || s.copies(i, "body") == 0 })) >= 3
-		})
+		s.on(s.leader, "auditor get "+s.shard+" => v1 one")
 	})
 }
 

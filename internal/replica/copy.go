@@ -65,7 +65,7 @@ func (t *assignment) answers(p *cluster.Partition, self cluster.NodeID) bool {
 func (s *Store) place(ctx context.Context) {
 	// A partition with no live replica may still have keys: an unfinished copy, or
 	// a checkpoint that the log has left behind.
-	var erased [cluster.MaxPartitions]bool
+	var erased, keptBlobs [cluster.MaxPartitions]bool
 	var changed <-chan struct{}
 	for ; wait.For(ctx, reviewEvery); s.awaitPlacing(ctx, changed) {
 		changed = s.Directory.Changed()
@@ -77,6 +77,11 @@ func (s *Store) place(ctx context.Context) {
 		var lacking []int
 		for number, r := range s.live.Load()[:len(m.Partitions)] {
 			holds := m.Partitions[number].Holds(s.Self.ID)
+			if keeps := s.keepsBlobs(m, number); keeps != keptBlobs[number] {
+				if keptBlobs[number] = keeps; !keeps {
+					s.stager.Orphans.SuspectAll()
+				}
+			}
 			switch {
 			case holds && r != nil:
 				if p := &m.Partitions[number]; !r.assignment.Load().answers(p, s.Self.ID) {

@@ -133,7 +133,7 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 		return nil
 	}
 	before := p.Directory.Map()
-	sources, began := p.router.Sources(r.number, false), time.Now()
+	sources, began := p.blobSources(r.number), time.Now()
 	fetched, left, err := p.stager.Fetch(ctx, sources, ids, bytes)
 	fetchedBytes := bytes * int64(len(fetched)) / int64(len(ids))
 	p.stride.Took(fetchedBytes, time.Since(began))
@@ -197,18 +197,38 @@ func (r *replica) suspectUnwanted(ids []blob.ID) {
 	}
 }
 
-// down counts a partition's replicas that are neither this node nor among some sources.
-func (s *Store) down(partition int, sources []string) int {
-	all := s.Directory.Map().Partitions[partition].Replicas
-	if slices.Contains(all, s.Self.ID) {
-		return len(all) - len(sources) - 1
+// custodians returns a partition's custodians that are neither this node nor replicas.
+func (s *Store) custodians(m *cluster.Map, partition int) []cluster.NodeID {
+	return slices.DeleteFunc(m.Custodians(partition), func(id cluster.NodeID) bool {
+		return id == s.Self.ID || slices.Contains(m.Partitions[partition].Replicas, id)
+	})
+}
+
+// blobSources returns the addresses of a partition's other replicas, and then of its custodians, that the leader is hearing from.
+func (s *Store) blobSources(partition int) []string {
+	sources, m := s.router.Sources(partition, false), s.Directory.Map()
+	for _, id := range s.custodians(m, partition) {
+		if !slices.Contains(s.Peer.Silent(), id) {
+			sources = append(sources, m.Node(id).Address)
+		}
 	}
-	return len(all) - len(sources)
+	return sources
+}
+
+// down counts a partition's replicas and custodians that are neither this node nor among some sources.
+func (s *Store) down(partition int, sources []string) (down int) {
+	m := s.Directory.Map()
+	for _, id := range slices.Concat(m.Partitions[partition].Replicas, s.custodians(m, partition)) {
+		if id != s.Self.ID && (!slices.Contains(sources, m.Node(id).Address) || slices.Contains(s.Peer.Silent(), id)) {
+			down++
+		}
+	}
+	return down
 }
 
 // unshelve counts the shelved blobs as missing again, if every replica can now be asked.
 func (r *replica) unshelve() {
-	if r.store.down(r.number, r.store.router.Sources(r.number, true)) > 0 {
+	if r.store.down(r.number, r.store.blobSources(r.number)) > 0 {
 		return
 	}
 	_ = r.with(func() { // a replica that has gone misses nothing

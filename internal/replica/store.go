@@ -388,7 +388,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 		case s.Directory.Version() >= 8 && r.vouches(currentBlobs, &m.Partitions[r.number]):
 			report.Current.Add(r.number)
 		}
-		if r.stranded() {
+		if r.stranded() && r.tombstones.Whole() {
 			report.Stranded = append(report.Stranded, r.number)
 		}
 	}

@@ -46,7 +46,7 @@ func (s *Store) sweep(ctx context.Context) {
 }
 
 // cleared reports whether the sweep can leave a blob alone without a search of the database: the blob
-// has gone, its replica has claimed it, or its partition is still to be copied. A replica deletes the
+// has gone, its replica has claimed it, or its partition is still to be copied or in custody. A replica deletes the
 // blobs that it has claimed, and all blobs are checked again when a replica comes or goes.
 func (s *Store) cleared(m *cluster.Map, id blob.ID) bool {
 	partition := m.PartitionOf(id.Shard)
@@ -54,7 +54,13 @@ func (s *Store) cleared(m *cluster.Map, id blob.ID) bool {
 	if r := s.live.Load()[partition]; r != nil {
 		return !stored || claim == r.claim
 	}
-	return !stored || m.Partitions[partition].Holds(s.Self.ID)
+	return !stored || s.keepsBlobs(m, partition)
+}
+
+// keepsBlobs reports whether a map gives this node a partition, or custody of its blobs.
+func (s *Store) keepsBlobs(m *cluster.Map, partition int) bool {
+	self := m.Node(s.Self.ID)
+	return m.Partitions[partition].Holds(s.Self.ID) || self != nil && self.Custody.Has(partition)
 }
 
 // newClaim returns the claim for a partition's next replica. Should that repeat one that is still on a blob, the blob stays until a restart.
@@ -85,7 +91,7 @@ func (s *Store) sweepShard(m *cluster.Map, ids []blob.ID) {
 	for _, id := range ids {
 		_, isNamed := named[id]
 		switch {
-		case errors.Is(err, route.ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
+		case errors.Is(err, route.ErrNotHere) && !s.keepsBlobs(m, partition):
 			s.blobs.Delete(id)
 			s.lost(id) // a later map may have given the partition back meanwhile
 		case err != nil:

@@ -62,6 +62,8 @@ type Node struct {
 	// Filling holds the partitions of which it is a replica, but has yet to fetch the old versions.
 	// It is empty before version 8, and is coded like Drains.
 	Filling PartitionSet
+	// Custody holds the partitions whose bodies it keeps even if it is no replica, since they may be on no other node. It is like Filling.
+	Custody PartitionSet
 }
 
 // Drained reports whether an operator wants the node to have no work for now.
@@ -165,6 +167,16 @@ func (m *Map) Node(id NodeID) *Node {
 func (m *Map) Fills(id NodeID, partition int) bool {
 	n := m.Node(id)
 	return n != nil && n.Filling.Has(partition)
+}
+
+// Custodians returns the nodes that have custody of a partition's bodies.
+func (m *Map) Custodians(partition int) (ids []NodeID) {
+	for i := range m.Nodes {
+		if m.Nodes[i].Custody.Has(partition) {
+			ids = append(ids, m.Nodes[i].ID)
+		}
+	}
+	return ids
 }
 
 // AllNodes returns the map's nodes, and none of a nil map.
@@ -302,6 +314,11 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(55, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Filling != PartitionSet{} })) {
 		for i := range m.Nodes {
 			c.Array(m.Nodes[i].Filling[:])
+		}
+	}
+	if c.Added(56, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Custody != PartitionSet{} })) {
+		for i := range m.Nodes {
+			c.Array(m.Nodes[i].Custody[:])
 		}
 	}
 }

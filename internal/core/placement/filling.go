@@ -12,7 +12,7 @@ import (
 // A node does without an old version once its sources deny having it, and the absent replicas may then be replaced.
 // A denial from one that is filling does not count for that. So the last holder of an old version keeps its place.
 
-// fillingVersion is the first whose maps have cluster.Node.Filling.
+// fillingVersion is the first whose maps have cluster.Node.Filling and Custody.
 const fillingVersion = 8
 
 // endsEarly reports whether the move of partition i may end though its newcomer lacks old versions. That is only in place of a node

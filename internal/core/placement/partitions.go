@@ -71,10 +71,13 @@ func (p *plan) endMoves() {
 		if part.Incoming == cluster.NoNode {
 			continue
 		}
-		to := p.member(part.Incoming)
-		if p.endMove(part, func(to *member) bool { return to.whole.Has(i) || p.endsEarly(i, to) }); part.Incoming == cluster.NoNode {
+		to, custodian := p.member(part.Incoming), p.nextCustodian(i)
+		if p.endMove(part, func(to *member) bool { return to.whole.Has(i) || p.endsEarly(i, to) || p.rescues(i, to) }); part.Incoming == cluster.NoNode {
 			if part.Holds(to.ID) && !to.whole.Has(i) {
 				to.filling.Add(i)
+			}
+			if part.Holds(to.ID) && custodian != nil {
+				custodian.Custody.Add(i)
 			}
 			continue
 		}
@@ -165,7 +168,7 @@ func (p *plan) tallyMove(i int) {
 // not stay, or has two in one zone for no need.
 func (p *plan) mend(i int) {
 	holders := p.holders[i]
-	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && !copiable(i, holders) {
+	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && !p.copiable(i, holders) {
 		return
 	}
 	if len(holders) < p.Settings.Replicas {
@@ -188,11 +191,11 @@ func (p *plan) mend(i int) {
 
 // copiable reports whether a move of partition i can be expected to end. Half of the replicas have
 // all that was acknowledged between them. Fewer may lack a body, so one of them must say that it
-// does not. That is worth it only in place of a node that is gone, which keeps the log from being cut.
-func copiable(i int, holders []*member) bool {
+// does not, unless the move can leave a custodian. That is worth it only in place of a node that is gone, which keeps the log from being cut.
+func (p *plan) copiable(i int, holders []*member) bool {
 	return 2*count(holders, isLive) >= len(holders) ||
 		slices.ContainsFunc(holders, func(m *member) bool { return m.gone }) &&
-			slices.ContainsFunc(holders, func(m *member) bool { return m.live && m.whole.Has(i) })
+			slices.ContainsFunc(holders, func(m *member) bool { return m.whole.Has(i) || m.saved.Has(i) && p.imperilled(i) })
 }
 
 // bestHolder returns the node outside holders that best joins rest, or nil. For a partition

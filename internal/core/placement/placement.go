@@ -84,6 +84,7 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 	p.waitForStopped()
 	p.endMoves()
 	p.noteFilling()
+	p.endCustody()
 	p.weigh()
 	for i := range p.Partitions {
 		p.mend(i)
@@ -157,6 +158,7 @@ type member struct {
 	running, offer cluster.MemberID
 	epoch          uint64
 	whole, current cluster.PartitionSet
+	saved          cluster.PartitionSet // those that it has on disk up to the log's cut
 	kept           cluster.PartitionSet // those that it need not copy
 	wholeGroups    []cluster.GroupID
 	stranded       []int
@@ -234,14 +236,14 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		m.stuck, m.stranded, m.wholeGroups = r.Stuck, r.Stranded, r.WholeGroups
 		m.full = r.Full && p.Formed // until then there are no bodies to make room for
 		if !h.BehindCut {           // or a move would give up a durable copy for one that is not
-			m.whole, m.current = r.Whole, r.Current
+			m.whole, m.current, m.saved = r.Whole, r.Current, r.Stored
 		}
 		if !h.BehindCut || !m.reborn {
 			m.kept = r.Stored
 		}
 		now := r.Node
 		now.ID, now.MemberID, now.Host = n.ID, n.MemberID, cmp.Or(now.Host, n.Host)
-		now.Leaving, now.Drains, now.LentVote, now.Filling = n.Leaving, n.Drains, n.LentVote, n.Filling
+		now.Leaving, now.Drains, now.LentVote, now.Filling, now.Custody = n.Leaving, n.Drains, n.LentVote, n.Filling, n.Custody
 		if n.Host != 0 && n.Host != now.Host {
 			p.Replaced = append(p.Replaced, n.Host)
 		}
@@ -267,7 +269,7 @@ func (p *plan) remove() {
 		return
 	}
 	for i, n := range p.Nodes {
-		if n.Leaving && n.MemberID == 0 && len(p.GroupsOf(n.ID)) == 0 &&
+		if n.Leaving && n.MemberID == 0 && len(p.GroupsOf(n.ID)) == 0 && n.Custody.Len() == 0 &&
 			!slices.ContainsFunc(p.voters, func(s cluster.MemberID) bool { return s.Node() == n.ID }) &&
 			!slices.ContainsFunc(p.Partitions, func(part cluster.Partition) bool { return part.Holds(n.ID) }) {
 			p.Nodes, p.Removed, p.changed = slices.Delete(p.Nodes, i, i+1), append(p.Removed, n.ID), true

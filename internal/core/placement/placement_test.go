@@ -191,17 +191,26 @@ func TestANodeIsReplacedOnlyOnceItIsGone(t *testing.T) {
 	}
 }
 
-func TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy(t *testing.T) {
-	w := newWorld(t, 6, 3, cluster.MaxPartitions)
-	w.settle()
-	holders := w.m.Partitions[slices.IndexFunc(w.m.Partitions, func(p cluster.Partition) bool { return !slices.Contains(p.Replicas, w.members()[0]) })].Replicas
-	w.hosts[holders[0]].lacking, w.hosts[holders[1]].down, w.hosts[holders[2]].down = true, true, true
-	if w.settle(); w.loads()[holders[1]] == 0 || w.loads()[holders[2]] == 0 {
-		t.Fatalf("while the last replica lacks bodies, the loads are %v", w.loads())
-	}
-	w.hosts[holders[0]].lacking = false
-	if w.settle(); w.loads()[holders[1]]+w.loads()[holders[2]] > 0 {
-		t.Errorf("once it is whole, the loads are %v", w.loads())
+func TestNoBodyIsGivenUpByAPartitionWithoutAMajority(t *testing.T) {
+	for version, custodians := range map[cluster.Version]int{7: 0, 8: 1} {
+		w := newWorld(t, 6, 3, cluster.MaxPartitions)
+		w.m.Version = version
+		w.settle()
+		i := slices.IndexFunc(w.m.Partitions, func(p cluster.Partition) bool { return !slices.Contains(p.Replicas, w.members()[0]) })
+		absent := w.m.Partitions[i].Replicas[1:]
+		w.unfetchable.Add(i)
+		for _, id := range absent {
+			w.hosts[id].down, w.m.Node(id).Leaving = true, true
+		}
+		w.settle()
+		replaced := slices.DeleteFunc(slices.Clone(absent), w.m.Partitions[i].Holds)
+		if len(replaced) != custodians || !slices.Equal(w.m.Custodians(i), replaced) {
+			t.Fatalf("version %d has replaced %v, and the custodians are %v", version, replaced, w.m.Custodians(i))
+		}
+		w.unfetchable = cluster.PartitionSet{}
+		if w.settle(); len(w.m.Removed) != len(absent) {
+			t.Errorf("once it is whole, version %d has the loads %v and has removed %v", version, w.loads(), w.m.Removed)
+		}
 	}
 }
 
@@ -297,6 +306,7 @@ func TestAnyHistorySettles(t *testing.T) {
 			"stop":    func(t *rapid.T) { w.hosts[pick(t)].down = true },
 			"stall":   func(t *rapid.T) { w.hosts[pick(t)].stalled = true },
 			"slow":    func(t *rapid.T) { w.hosts[pick(t)].slow = true },
+			"lack":    func(t *rapid.T) { w.unfetchable.Add(rapid.IntRange(0, len(w.m.Partitions)-1).Draw(t, "partition")) },
 			"fill":    func(t *rapid.T) { w.hosts[pick(t)].report.Full = true },
 			"restart": func(t *rapid.T) { w.restart(pick(t)) },
 			"groups":  func(t *rapid.T) { w.choose(cluster.Groups, fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "groups"))) },
@@ -314,6 +324,7 @@ func TestAnyHistorySettles(t *testing.T) {
 		for _, h := range w.hosts {
 			h.down, h.stalled, h.slow, h.report.Full = false, false, false, false
 		}
+		w.unfetchable = cluster.PartitionSet{}
 		for i := range replicas {
 			w.add(zones[len(zones)-1-i%len(zones)])
 		}

@@ -28,6 +28,8 @@ type world struct {
 	voters []cluster.MemberID
 	random uint64
 	moves  int // completed
+	// unfetchable are the partitions that have a body which no live node has.
+	unfetchable cluster.PartitionSet
 }
 
 type host struct {
@@ -35,7 +37,6 @@ type host struct {
 	silent  time.Duration
 	down    bool
 	stalled bool // it reports, but gets no further with its copies
-	lacking bool // each of its replicas lacks a body
 	// slow is set while it gets no further with old versions, so only the copies that were whole before are so.
 	slow bool
 }
@@ -135,6 +136,7 @@ func (w *world) follow(h *host) {
 		r.Node.MemberID, r.Offer = r.Offer, w.newMemberID(n.ID)
 	}
 	was := r.Whole
+	r.Stranded = nil
 	r.Whole, r.Current, r.Stored, r.WholeGroups = cluster.PartitionSet{}, cluster.PartitionSet{}, cluster.PartitionSet{}, nil
 	if !h.stalled {
 		r.WholeGroups = w.m.GroupsOf(r.Node.ID)
@@ -143,10 +145,13 @@ func (w *world) follow(h *host) {
 		if p.Incoming == r.Node.ID {
 			r.Stuck = h.stalled
 		}
-		if slices.Contains(p.Replicas, r.Node.ID) && !h.lacking || p.Incoming == r.Node.ID && !h.stalled {
-			if r.Stored.Add(i); h.slow && !was.Has(i) {
+		if slices.Contains(p.Replicas, r.Node.ID) || p.Incoming == r.Node.ID && !h.stalled {
+			switch r.Stored.Add(i); {
+			case w.unfetchable.Has(i):
+				r.Stranded = append(r.Stranded, i)
+			case h.slow && !was.Has(i):
 				r.Current.Add(i)
-			} else {
+			default:
 				r.Whole.Add(i)
 			}
 		}
@@ -205,7 +210,7 @@ func (w *world) checkStep(next *cluster.Map) {
 	for i, p := range next.Partitions {
 		w.checkPartition(i, next)
 		if p.Incoming != cluster.NoNode {
-			if !w.hosts[p.Incoming].report.Current.Has(i) {
+			if r := w.hosts[p.Incoming].report; !r.Current.Has(i) && !slices.Contains(r.Stranded, i) {
 				copying[p.Incoming]++
 			}
 			if w.m.Formed && p.Since == next.Epoch && w.m.Partitions[i].Incoming != p.Incoming && copying[p.Incoming] > placement.DefaultMovesPerNode {
@@ -228,10 +233,17 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 	old, p := w.m.Partitions[i], next.Partitions[i]
 	if !slices.Equal(p.Replicas, old.Replicas) {
 		h := w.hosts[old.Incoming]
-		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i, next) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
+		inCustody := h != nil && h.report.Stored.Has(i) && slices.Contains(next.Custodians(i), old.Outgoing)
+		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i, next) && !inCustody || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
 			w.t.Fatalf("partition %d went from %+v to %+v without a whole copy", i, old, p)
 		}
 		w.moves++
+	}
+	lacks := func(id cluster.NodeID) bool { return !w.hosts[id].report.Whole.Has(i) }
+	for _, id := range w.m.Custodians(i) {
+		if !slices.Contains(next.Custodians(i), id) && slices.ContainsFunc(p.Replicas, lacks) {
+			w.t.Fatalf("node %d lost custody of partition %d, which is not whole", id, i)
+		}
 	}
 	all, live := slices.Clone(p.Replicas), 0
 	for _, id := range p.Replicas {
@@ -244,10 +256,11 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 		if h := w.hosts[p.Incoming]; h.report.Full && !h.down && w.m.Formed {
 			w.t.Fatalf("partition %d moves to a full node", i)
 		}
-		// Any half of the replicas has a node of each majority. Fewer must have a whole copy, and replace only one that is gone.
+		// Any half of the replicas has a node of each majority. Fewer must have a copy, in version 7 a whole one, and replace only one that is gone.
 		rescued := func() bool {
 			whole := func(id cluster.NodeID) bool {
-				return w.hosts[id].silent <= tickInterval && w.hosts[id].report.Whole.Has(i)
+				h := w.hosts[id]
+				return h.silent <= tickInterval && (h.report.Whole.Has(i) || next.Version >= 8 && h.report.Stored.Has(i))
 			}
 			return slices.ContainsFunc(p.Replicas, whole) && (p.Outgoing == cluster.NoNode || w.hosts[p.Outgoing].silent >= placement.DefaultGoneAfter)
 		}

@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"slices"
+
+	"readgate/internal/core/cluster"
+)
+
+// A partition without a live majority keeps the log from being cut, and in the end stops all requests. So it gets a new
+// replica even if no live one has all its bodies. The absent node that makes way may have the only copies of some. It stays
+// their custodian: it keeps them, and is asked for them, until every replica is whole. Such a move therefore erases no body.
+
+// imperilled reports whether partition i has neither a live majority nor a live replica that is whole.
+func (p *plan) imperilled(i int) bool {
+	replicas := p.membersOf(p.Partitions[i].Replicas)
+	return p.Version >= fillingVersion && 2*count(replicas, isLive) <= len(replicas) &&
+		!slices.ContainsFunc(replicas, func(m *member) bool { return m.whole.Has(i) })
+}
+
+// rescues reports whether the move of partition i must end though its newcomer lacks bodies that no live node may have.
+func (p *plan) rescues(i int, to *member) bool {
+	return (to.current.Has(i) || to.saved.Has(i) && slices.Contains(to.stranded, i)) && p.replacesGone(&p.Partitions[i]) && p.imperilled(i)
+}
+
+// nextCustodian returns the node that has to keep its bodies if the move of partition i ends now, or nil.
+func (p *plan) nextCustodian(i int) *member {
+	outgoing := p.Partitions[i].Outgoing
+	if outgoing == cluster.NoNode || !p.imperilled(i) && len(p.Custodians(i)) == 0 {
+		return nil
+	}
+	return p.member(outgoing)
+}
+
+// endCustody releases the custodians of partitions whose replicas are all whole.
+func (p *plan) endCustody() {
+	for _, m := range p.members {
+		var needed cluster.PartitionSet
+		for i := 0; i < len(p.Partitions) && needed != m.Custody; i++ {
+			if m.Custody.Has(i) && slices.ContainsFunc(p.Partitions[i].Replicas, func(id cluster.NodeID) bool { return !p.member(id).whole.Has(i) }) {
+				needed.Add(i)
+			}
+		}
+		if needed != m.Custody {
+			m.Custody, p.changed = needed, true
+		}
+	}
+}
