@@ -8,11 +8,53 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"readgate/internal/consensus"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
 )
+
+// Two members have saved a commit. Its bundle's holders have lost that, and are the only replicas of some partition.
+func TestMembersThatHaveSavedWhatIsGivenUpKeepTheirVotes(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		s.setGroups(1)
+		a, b, last := s.roles()
+		s.on(a, "ann put budget 900 => accepted v1", "sleep 25s")
+		holders, disks := s.Nodes[a].Map().Groups[0].Replicas, map[int]*vfs.MemFS{last: s.copyOfDisk(last)}
+		for _, id := range holders {
+			disks[int(id)] = s.copyOfDisk(int(id))
+		}
+		if disks[a] != nil || disks[b] != nil {
+			s.t.Fatalf("some of the holders %v are members", holders)
+		}
+		s.on(a, "ann put budget 800 + put extra x => accepted v2", "sleep 100ms")
+		for i, disk := range disks {
+			s.Crash(i)
+			s.Disks[i] = disk
+		}
+		time.Sleep(15 * time.Second)
+		for i := range disks {
+			s.Restart(i)
+		}
+		s.eventually("the bundles were given up", func() bool { return s.Nodes[a].GiveUpBundles(s.t.Context()) == nil })
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			for i, n := range s.Nodes {
+				if len(n.Failed()) > 0 {
+					s.stopsWith(i, consensus.ErrServedLost)
+					s.Restart(i)
+				}
+			}
+		}
+		s.AwaitReady()
+		for i := range s.Nodes {
+			s.on(i, "dan get budget => v3 900", "dan get extra => v3 absent")
+		}
+		s.on(a, "dan reset => done", "dan get budget => v3 900", "dan put budget 300 => accepted v4")
+	})
+}
 
 func TestLostBundlesCanBeGivenUpThoughPartitionsStoppedAtDifferentEntries(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {

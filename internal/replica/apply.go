@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/assert"
-	"readgate/internal/consensus"
 	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -30,7 +29,7 @@ func (s *Store) follow(ctx context.Context) {
 		stretch, err := log.Next(ctx, at.index(), &at.partitions)
 		switch {
 		case at.hasLost(s.Directory.Map()), err == nil && !at.leadsTo(stretch):
-			s.Env.Fatal(consensus.ErrDiverged)
+			s.Env.Fatal(s.diverged(ctx, at, err == nil && slices.ContainsFunc(stretch.Entries, at.showsLost)))
 			return
 		case errors.Is(err, feed.ErrCut):
 			//sim:probe replica behind the cut

@@ -17,7 +17,12 @@ type Loss struct {
 	// The log has no position between After and Before. Any of those may have been given out in the lost entries.
 	// Before is 0 from when an operator gives up the log's end until the quarantine. Those entries stay, and feeds pass them over.
 	After, Before readgate.Position
+	// GivenUp is set if an operator has given up the log's end, at a position where every partition had a replica.
+	// It is never set before version 8. Only the map codes it, after its losses.
+	GivenUp bool
 }
+
+func (l Loss) skips(position readgate.Position) bool { return l.After < position && position < l.Before }
 
 // Fields implements wire.Message.
 func (l *Loss) Fields(c *wire.Codec) {
@@ -64,7 +69,7 @@ func (m *Map) AfterLosses(losses []LossID, kept readgate.Position, wallMillis in
 	}
 	for _, id := range losses {
 		if m.lacks(id) {
-			next.Losses = append(next.Losses, Loss{id, kept, s.Floor})
+			next.Losses = append(next.Losses, Loss{ID: id, After: kept, Before: s.Floor})
 		}
 	}
 	return next
@@ -72,7 +77,12 @@ func (m *Map) AfterLosses(losses []LossID, kept readgate.Position, wallMillis in
 
 // Lost reports whether a position is one that a loss has skipped.
 func (m *Map) Lost(position readgate.Position) bool {
-	return m != nil && slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.After < position && position < l.Before })
+	return m != nil && slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.skips(position) })
+}
+
+// GaveUp is Lost for only the losses that are GivenUp.
+func (m *Map) GaveUp(position readgate.Position) bool {
+	return m != nil && slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.GivenUp && l.skips(position) })
 }
 
 // LostBefore returns the floor that the latest loss set, or 0.

@@ -321,6 +321,11 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 			c.Array(m.Nodes[i].Custody[:])
 		}
 	}
+	if c.Added(57, slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.GivenUp })) {
+		for i := range m.Losses {
+			c.Bool(&m.Losses[i].GivenUp)
+		}
+	}
 }
 
 // Fields implements wire.Message.
