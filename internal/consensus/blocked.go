@@ -46,7 +46,7 @@ func (o *leaderState) raiseBlocked(replicas []cluster.NodeID, saved []uint64) {
 }
 
 // lastCommonStop returns the latest position at which every partition has a blocked replica.
-// A node counts only if all its replicas are there: one that is past a loss keeps the whole node from running.
+// Before version 8 a node counts only if all its replicas are there: one that is past a loss then keeps the whole node from running.
 func lastCommonStop(m *cluster.Map, health map[cluster.NodeID]cluster.Health) (readgate.Position, error) {
 	var common []readgate.Position
 	needed := false
@@ -57,7 +57,7 @@ func lastCommonStop(m *cluster.Map, health map[cluster.NodeID]cluster.Health) (r
 			switch r := health[id].Report; {
 			case r == nil, health[id].Silent > timing.LiveWithin, !r.Stored.Has(number):
 			case r.Blocked && !m.Lost(r.BlockedAt+1): // or its feed has yet to see that the entry was given up
-				if blocked = true; r.Furthest == r.BlockedAt {
+				if blocked = true; r.Furthest == r.BlockedAt || r.Stopped.Has(number) {
 					stops = append(stops, r.BlockedAt)
 				}
 			default:

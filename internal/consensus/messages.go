@@ -65,6 +65,9 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	if c.Added(1, p.report.Current != cluster.PartitionSet{}) {
 		c.Array(p.report.Current[:])
 	}
+	if c.Added(2, p.report.Stopped != cluster.PartitionSet{}) {
+		c.Array(p.report.Stopped[:])
+	}
 }
 
 // A heartbeatReply answers a heartbeat.

@@ -70,6 +70,28 @@ func TestAMajorityServesWhenOneOfAPairLosesPowerWhileTheOtherIsStopped(t *testin
 	})
 }
 
+// Nodes 0 and 1 start on the same disks as in the test above, and hear the same.
+func TestAPairWaitsForAThirdThatMayHaveStoodIn(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.Kill(2)
+		time.Sleep(longEnoughForAPair)
+		s.evict(0)
+		snapshot := s.copyOfDisk(1)
+		s.Restart(2)
+		s.on(1, "owner put plan 2 within=30s => accepted v2")
+		s.Kill(2)
+		s.Crash(1)
+		s.Disks[1] = snapshot
+		s.Restart(0)
+		s.Restart(1)
+		s.on(1, "auditor get plan within=30s => unavailable")
+		s.waitsFor(1, 2)
+		s.restart(2)
+		s.on(1, "auditor get plan => v2 2")
+	})
+}
+
 func TestAMajorityOfFiveServesWhenAThirdRebootsWhileTwoAreDown(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")

@@ -4,21 +4,27 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 )
 
-// blockedAt reports whether the node's replicas are stuck at a bundle that every holder has lost.
-// It also returns their earliest and latest positions. The earliest is just before that bundle's
-// entry. After a restart some replicas may be further on, since each begins at its own checkpoint.
-func (s *Store) blockedAt() (first, last readgate.Position, blocked bool) {
+// reportBlocked says in a report whether the node's replicas are stuck at a bundle that every holder has lost, and where.
+// The earliest is just before that bundle's entry. After a restart some may be further on, since each begins at its own checkpoint.
+func (s *Store) reportBlocked(report *cluster.Report) {
 	if u := s.Peer.Feeds().Unreached(); u == nil || !u.Lost {
-		return 0, 0, false
+		return
 	}
 	var positions []readgate.Position
-	for _, r := range s.replicas() {
+	replicas := s.replicas()
+	for _, r := range replicas {
 		positions = append(positions, r.position())
 	}
 	if len(positions) == 0 {
-		return 0, 0, false
+		return
 	}
-	return slices.Min(positions), slices.Max(positions), true
+	report.Blocked, report.BlockedAt, report.Furthest = true, slices.Min(positions), slices.Max(positions)
+	for i, r := range replicas {
+		if positions[i] == report.BlockedAt && s.Directory.Version() >= 8 {
+			report.Stopped.Add(r.number)
+		}
+	}
 }

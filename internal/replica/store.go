@@ -371,7 +371,7 @@ func (s *Store) HoldsAll() bool {
 // present map, which is no earlier than the one whose epoch is in the report.
 func (s *Store) Holdings(report *cluster.Report) {
 	m := s.Directory.Map()
-	report.BlockedAt, report.Furthest, report.Blocked = s.blockedAt()
+	s.reportBlocked(report)
 	report.Full, report.Lags = s.stager.Full(), s.lag() > timing.LagAllowed/2
 	for _, r := range s.replicas() {
 		saved := r.saved.Load()

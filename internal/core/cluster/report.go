@@ -56,6 +56,8 @@ type Report struct {
 	// Furthest is then the position of the one that has come furthest.
 	Blocked             bool
 	BlockedAt, Furthest readgate.Position
+	// Stopped then holds the partitions that are at BlockedAt. It is like Current.
+	Stopped PartitionSet
 	// Full is set if its disk has no room for more partitions.
 	Full bool
 	// Stuck is set if the moves to it have stood still, and none has ended since.
