@@ -22,7 +22,9 @@ type Loss struct {
 	GivenUp bool
 }
 
-func (l Loss) skips(position readgate.Position) bool { return l.After < position && position < l.Before }
+func (l Loss) skips(position readgate.Position) bool {
+	return l.After < position && position < l.Before
+}
 
 // Fields implements wire.Message.
 func (l *Loss) Fields(c *wire.Codec) {
