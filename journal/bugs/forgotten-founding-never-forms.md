@@ -11,6 +11,7 @@ Status: open.
 
 **Attempts.** Two were weighed, and not built.
 - To found in spite of the note would found a second cluster where the first has served, its members are down, and the running nodes are new. The note would have to say that there was never a second voter.
+  Even that would prove nothing once the directory had gone on at another host, where the note does not follow it.
 - A restarted peer could show the first map from its log. But so would an old copy of its disk, and [such maps have misled nodes before](founders-old-disk-founds-again.md).
 
 **Test.** `TestAFoundingThatOnlyTheFoundersNoteRemembers` in `internal/node` is marked as expected to fail.

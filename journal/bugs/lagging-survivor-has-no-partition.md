@@ -17,6 +17,11 @@ A node now says so: once every other replica has answered for 10 s that it has n
 **Why it cannot be refused.** In one history a replica is away for a week, and the other two stay sound. In another, both lose their disks on the last day. Until then the two are the same.
 The first must be served all week, on a log that is cut. In the second, the commits were then only on the two disks that are gone. A spare node ends the danger once it has copied the partition, but the disks may go sooner.
 
+**An attempt that failed.** We kept the log for every replica that has a copy, however long it is away. The marked test then read its commit back. But three nodes with one down refused all requests once the log was at twice its budget.
+Nor did it end the loss. With a body of 4 KB in place of a small one, the read still got 503: the log has only a blob's name, and the blob had been on the two lost disks alone. To prevent that, such a commit would have to wait for all three replicas.
+
+A spare node now ends the danger sooner, since it [no longer waits for old versions](rebuild-waits-for-old-versions.md).
+
 **Not built: going on from the old checkpoint.** A vouch loses the end of the order, so what is left is a state that once existed. This would lose the middle of one partition's history, and keep half of each commit that also wrote to another.
 A backup is older, but whole. The old checkpoint is not erased.
 

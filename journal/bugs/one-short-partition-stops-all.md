@@ -15,22 +15,28 @@ Status: narrowed, still open.
 The move ends as any other, once the new copy has every event and body, and the old copy is kept until then. One move gives a partition of three its majority back, and the log is cut again.
 
 Only an old version may be left behind; see [rebuild-waits-for-trimmed-version](rebuild-waits-for-trimmed-version.md).
-A replica that lacks a body starts no move, or moves that cannot end would take the places of those that can.
+
+**It is also rebuilt if the last replica lacks a body,** from version 8. That is likely under load, since a body is acknowledged once two of three have it.
+The move ends once the newcomer has saved the records, and lacks only old versions or bodies that its sources deny. The absent node that it replaces becomes the partition's [custodian](../../internal/core/placement/custody.go).
+A custodian keeps its bodies and is asked for them, and is not removed, until every replica is whole. So the move erases no body. The newcomer is a full replica, so nothing is called off later, which is where the attempt below lost data.
+Shards whose bodies are away get 503, and the nodes that lack them are not ready, until one of the absent nodes is started.
+
+On six real processes, two were killed after they had stored bodies that the third replica missed. Before, the log was full after 149 commits of 200 KB. Now all 300 were accepted, and all 600 bodies were read once the two were back.
 
 **Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return. If the log fills within those 20 s and the time that the copies take, all requests are still refused until then.
 
-**What is left.** If no replica of a partition is up, or those that are lack a body, the log fills as before. We know of no safe fix that is left to try.
+**What is left.** If no replica of a partition is up, or those that are lack tombstones, the log fills as before. The one way that we know is the second log of the last point below, which has not been built.
 
 **An attempt that failed.** We built the likeliest one for a last replica that lacks a body. Its move began all the same, the unfinished copy counted toward the cut in place of the absent node's, and other nodes could copy from it.
 That ended the outage, and survived the loss of the last replica's disk. But when the newcomer was also away for 30 s, its move was called off, and it erased the only copy at its return.
-An acknowledged commit could then not be read with every node up, 3 times of 3, though only one disk had been lost. Today's rule kept it each time. To prevent that, such a move could never be called off, so a newcomer that dies or fills up would bring the outage back.
+An acknowledged commit could then not be read with every node up, 3 times of 3, though only one disk had been lost. Starting no move kept it each time. To prevent that, such a move could never be called off, so a newcomer that dies or fills up would bring the outage back.
 
 The other ways lose too.
 - Cutting the log behind the live replicas would leave acknowledged commits on a single disk, or on none.
 - The cure of [lagging-survivor-has-no-partition](lagging-survivor-has-no-partition.md) is to keep the log for longer. Here it has been kept until it is full.
-- Ending the move without the body would erase one of the two copies that the absent nodes may have.
+- Ending the move without the body would erase one of the two copies that the absent nodes may have, unless it leaves a custodian.
 - Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which is a second log.
 
-**Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy` in `internal/core/placement` has the rule.
-`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts the reason and that the body survives, and has the remaining outage marked as expected to fail.
+**Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestNoBodyIsGivenUpByAPartitionWithoutAMajority` in `internal/core/placement` has the rule.
+`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the remaining outage, marked as expected to fail.
 With the tester's script all 40 reads were served 25 s after the log had filled, and the two nodes held no partition.

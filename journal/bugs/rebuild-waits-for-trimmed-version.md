@@ -16,7 +16,7 @@ A replica now goes on waiting while a majority is down. `TestAnOldVersionOutlive
 
 **The option that lost.** The source could say that it has trimmed a version or given it up. It would have to remember that across restarts, and tell it from damage that this very request has found.
 
-**Siblings.** A last replica that is itself still looking for an old version starts no move, as with a current one. That is part of what is left of the earlier bug.
+**Siblings.** A last replica that is itself still looking for an old version started no move, as with a current one. The earlier bug's custodian has since ended that.
 
 **Cost.** If the last replica's copy of an old version is damaged and it has not yet noticed, the version goes with the absent nodes' copies. A current version never does.
 
