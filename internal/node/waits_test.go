@@ -80,8 +80,7 @@ func TestAPairWaitsForAThirdThatMayHaveStoodIn(t *testing.T) {
 		snapshot := s.copyOfDisk(1)
 		s.Restart(2)
 		s.on(1, "owner put plan 2 within=30s => accepted v2")
-		s.Kill(2)
-		s.Crash(1)
+		s.Crash(1, 2)
 		s.Disks[1] = snapshot
 		s.Restart(0)
 		s.Restart(1)
