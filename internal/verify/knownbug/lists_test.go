@@ -11,7 +11,7 @@ import (
 )
 
 // untested are the open bugs that have no test. Each one's file says why.
-var untested = []string{"KB24", "contradictions", "give-up-empties-most-members", "unread-target-in-a-slow-moment"}
+var untested = []string{"KB24", "contradictions", "unread-target-in-a-slow-moment"}
 
 func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 	root := os.DirFS("../../..")
