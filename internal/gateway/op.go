@@ -119,6 +119,7 @@ func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decis
 				continue
 			}
 			decision.Written = append(decision.Written, t.Shard)
+			c.noteBase(decision, t)
 			if t.subject.writtenByOthersAfter(decision.View) {
 				decision.Interrupted = append(decision.Interrupted, t.Shard)
 			}

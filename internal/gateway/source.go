@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 )
@@ -68,6 +69,13 @@ func (c *commit) appendUnreadSources(unread []string) []string {
 		}
 	}
 	return unread
+}
+
+// noteBase has a decision say from which shard's text the last of its written shards was made, if any.
+func (c *commit) noteBase(d *event.Decision, t *target) {
+	if (t.From != "" || t.changesBase() && t.base.Exists) && c.Directory.Version() >= 8 {
+		d.Bases = append(append(d.Bases, make([]string, len(d.Written)-1-len(d.Bases))...), cmp.Or(t.From, t.Shard))
+	}
 }
 
 // carry gives each copy the content of its source.

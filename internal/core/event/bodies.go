@@ -180,10 +180,12 @@ type Decision struct {
 	Echoed OfferID
 	// Handoff is set in Compacted and Copied.
 	Handoff *Handoff
-	// Remembered has the session keep the position of a rejection. Version 7 never set it, and stored none.
+	// Remembered has the session keep the position of a rejection, and the fetches that a write or an echo rests on. Version 7 never set it, and stored neither.
 	Remembered bool
 	// SparesForgiven is set in an Accepted commit that was not judged by its session's forgiven reads. Version 7 had none.
 	SparesForgiven bool
+	// Bases has, for each of Written, the shard whose text the new one was made from, or "". It may end early. Version 7 had none.
+	Bases []string
 }
 
 // Fields implements wire.Message.
@@ -230,6 +232,11 @@ func (d *Decision) Fields(c *wire.Codec) {
 	}
 	d.Remembered = c.Added(13, d.Remembered)
 	d.SparesForgiven = c.Added(14, d.SparesForgiven)
+	if c.Added(15, len(d.Bases) > 0) {
+		c.Strings(&d.Bases)
+	} else if c.Reading() {
+		d.Bases = nil
+	}
 }
 
 // A Hash is a way to make a request's digest.

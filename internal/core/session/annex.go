@@ -18,7 +18,7 @@ type annex struct {
 	// labels has each subject: the lengths of its name and of its question, those two, and then perhaps its ID.
 	labels []byte
 	extras []extra
-	// answerBytes is the total size of the searches' answers, which may be long.
+	// answerBytes is the total size of the searches' answers, which may be long, and of the grounds.
 	answerBytes int
 	// limitBytes is the size at which the annex is next compacted.
 	limitBytes int
@@ -36,6 +36,8 @@ type extra struct {
 	page *event.Reach
 	// answer is what a part's read showed, once it is settled.
 	answer readgate.Digest
+	// grounds are as in grounds.go.
+	grounds []ground
 }
 
 const (
@@ -99,8 +101,8 @@ func (a *annex) extra(r *record) extra {
 }
 
 func (a *annex) setExtra(r *record, x extra) {
-	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" {
-		a.extras = append(a.extras, x)
+	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" || len(x.grounds) > 0 {
+		a.extras, a.answerBytes = append(a.extras, x), a.answerBytes+len(x.grounds)*int(unsafe.Sizeof(ground{}))
 		if r.extra = uint32(len(a.extras)); r.isSearch() {
 			a.answerBytes += len(x.answer)
 		}

@@ -90,6 +90,7 @@ func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID)
 			}
 		}
 	}
+	s.undoGrounds(func(g ground) bool { return g.undoable && (g.call == call || g.call == anyCall) })
 	s.forgetNotices()
 	s.notices = append(s.notices, notice)
 }

@@ -19,9 +19,10 @@ type crowd struct {
 	writes uint8 // in a row and each paired with a fetch, if the record is of the session's own write
 }
 
-// merge adds another record's answer, marks and count of fetches to r, which is to stand for both.
+// merge adds another record's answer, grounds, marks and count of fetches to r, which is to stand for both.
 func (a *annex) merge(r, other *record) {
 	a.mergeAnswer(r, other)
+	a.addGrounds(r, a.grounds(other))
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted
 	r.refusal = r.refusal && other.refusal
 	if other.fetched {

@@ -31,6 +31,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.renewalFields(c)
 	s.forgivingFields(c)
 	s.impliedFields(c)
+	s.groundsFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

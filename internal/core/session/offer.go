@@ -104,18 +104,20 @@ func (v *View) Offers(shown []event.Fact) bool {
 }
 
 // redeem applies the echo of a commit that is decided at a position.
-func (s *State) redeem(at readgate.Position, id event.OfferID) {
+func (s *State) redeem(at readgate.Position, d *event.Decision) {
 	o := s.offerFor(at, at)
-	if o == nil || o.ID != id {
+	if o == nil || o.ID != d.Echoed {
 		return
 	}
 	//sim:probe receipt echoed
 	isReplaced := func(r *record) bool { return s.echoOf(o, r) == replaced }
 	for _, shown := range o.Shown {
+		grounds := s.groundsAmong(d, shown.Subject, buildsOn, isReplaced)
 		s.edit(shown.Subject, func(records []record) []record {
 			for i := range records {
 				if r := &records[i]; s.echoOf(o, r) == confirmed {
 					r.fetched, r.late = true, at
+					s.addGrounds(r, grounds)
 				}
 			}
 			return s.end(records, at, isReplaced)

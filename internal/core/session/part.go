@@ -110,11 +110,12 @@ func (s *State) keepReplacedParts(fetch *record) {
 
 // advanceParts replaces the validated reads of each part that a commit has changed with a read of its new answer (rule 5).
 // The new read has had a decision only if those that it replaces have.
-func (s *State) advanceParts(at readgate.Position, parts []event.Advance, validated func(*record) bool) {
-	for _, part := range parts {
+func (s *State) advanceParts(at readgate.Position, d *event.Decision, validated func(*record) bool) {
+	for _, part := range d.Advanced {
 		next := s.about(part.Subject, record{version: at, first: at, last: at, decided: at, fetched: part.Permits})
 		s.setAnswer(&next, part.Answer)
 		superseded := func(r *record) bool { return validated(r) || r.written() && s.answer(r) == part.Before }
+		s.addGrounds(&next, s.groundsAmong(d, part.Subject, buildsOn, func(r *record) bool { return r.part == next.part && superseded(r) }))
 		s.edit(part.Subject, func(records []record) []record {
 			if slices.ContainsFunc(records, func(r record) bool { return superseded(&r) && r.decided == 0 }) {
 				next.decided = 0

@@ -244,7 +244,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	// A read recorded while the commit was in flight was not validated, and stays as it is.
 	//sim:plant retirement-by-position true
 	validated := func(r *record) bool { return r.last <= d.View }
-	s.redeem(at, d.Echoed)
+	s.redeem(at, d)
 	switch {
 	case d.Effect == event.Copied:
 		s.adopt(at, d)
@@ -266,7 +266,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		if d.Effect == event.Accepted {
 			s.accepted = at
 			s.wrote(at, d, validated)
-			s.advanceParts(at, d.Advanced, validated)
+			s.advanceParts(at, d, validated)
 			if d.Blind != nil {
 				s.wroteBlind(at, d.Blind, validated)
 			}
@@ -323,13 +323,20 @@ func (s *State) Skip(decision readgate.Position) {
 // writes of parallel commits go too: under rule 12 the new version was made from theirs.
 // That is not so if another session wrote in between, as it can before a creation.
 func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*record) bool) {
-	for _, shard := range d.Written {
+	copied := s.groundsOfCopies(d)
+	for i, shard := range d.Written {
 		superseded := func(r *record) bool { return validated(r) || r.written() && !slices.Contains(d.Interrupted, shard) }
 		subject := readgate.Subject{Name: shard}
 		crowd, refetched, decided := s.crowdAfterWrite(subject), s.isRefetched(subject), s.decisionOfWrite(at, d, subject, superseded)
+		next := s.about(subject, record{version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd})
+		how := overwrites
+		if i < len(d.Bases) && d.Bases[i] == shard {
+			how = buildsOn
+		}
+		s.addGrounds(&next, append(s.groundsAmong(d, subject, how, superseded), copied[shard]...))
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
 		s.endParts(subject, at, superseded)
-		s.insert(s.about(subject, record{version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd}))
+		s.insert(next)
 	}
 }
 

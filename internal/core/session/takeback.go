@@ -11,11 +11,14 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// takeBack applies that news. If the fetch has been replaced or retired, nothing is left to do.
+// takeBack applies that news. If the fetch has been replaced or retired, only the records that rest on it are left; see grounds.go.
 //
 // If it has been settled, what it replaced is gone, so a read of version 0 stands in
 // for that. It is stale if anything could be, and the next fetch replaces it.
 func (s *State) takeBack(receipt *event.Receipt) {
+	if at := receipt.Again.First; s.undoGrounds(func(g ground) bool { return g.first <= at && at <= g.last }) {
+		s.takenBack = true
+	}
 	records := s.recordsOf(receipt.Subject)
 	i := slices.IndexFunc(records, func(r record) bool { return r.first == receipt.Again.First && r.fetched })
 	if i < 0 {

@@ -125,7 +125,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
-			since, v.Cancellable = append(since, read), v.Cancellable || r.undoable
+			since, v.Cancellable = append(since, read), v.Cancellable || s.mayBeUndone(&r.record)
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
@@ -134,7 +134,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
-				v.Reads, v.Cancellable = append(v.Reads, s.counted(r, from, offer)), v.Cancellable || r.undoable
+				v.Reads, v.Cancellable = append(v.Reads, s.counted(r, from, offer)), v.Cancellable || s.mayBeUndone(r)
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
 		}

@@ -33,6 +33,7 @@ import (
 // The requests are get, head, list, search, feed, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT, insert SHARD LINE TEXT, duplicate FROM TO and delete.
 // "patchitem SHARD PATCH" is a JSON Patch that names an item by its index.
+// "cancel ID" cancels a call, and "drop" resets the connection of the session's open answers.
 // "keep NAME..." is a reset that keeps reads, and "copy SESSION [NAME...]" a fork or a join.
 // "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
 // "sleep DURATION" and comments. The options are:
@@ -41,7 +42,8 @@ import (
 //	within=DURATION  the deadline, if not 4s
 //	answer=broken    of a read whose answer is cut short; "stalled" if it is never
 //	                 completed; "lost" if it is, but its gateway never says so;
-//	                 "unread" if it lies in an open socket; "dropped" if that is reset
+//	                 "unread" if it lies in an open socket; "dropped" if that is reset; "open" if it may yet be
+//	call=ID          of a get that can be cancelled
 //	proof=BOOL       whether a read must ask its client for proof
 //	after=N limit=N  of a listing; shallow=yes if only one level of it is to be shown
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
@@ -64,6 +66,7 @@ type Script struct {
 	sent      map[string]time.Time
 	hungUp    map[string]bool // by session
 	offers    map[string]event.OfferID
+	open      sync.Map // each session's *gateway.Watch
 }
 
 // Script returns a script that has seen no version.
@@ -138,6 +141,10 @@ func (s *Script) Do(line string) string {
 		do = r.copy
 	case "arrive":
 		do = r.arrive
+	case "cancel":
+		do = r.cancel
+	case "drop":
+		do = r.drop
 	case "send":
 		do = r.send
 	}
@@ -203,6 +210,7 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	before := r.raise(shard, 0)
 	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{
 		Session: r.session, Shard: shard, Question: readgate.Question(spelledOut.Replace(strings.Replace(question, ":", "=", 1))), Head: head,
+		Call: callID(r.options["call"]),
 	})
 	if err != nil {
 		return nil, err
@@ -257,6 +265,8 @@ func (r *request) deliver(ctx context.Context, receipts ...gateway.Receipt) erro
 		return d.Complete(ctx, r.gateway, delivery.Broken, delivery.Unknown)
 	case "lost":
 		return d.Complete(ctx, neverSettles{r.gateway}, delivery.Whole, delivery.Taken)
+	case "open":
+		return r.leaveOpen(ctx, &d)
 	case "unread":
 		return d.Complete(ctx, r.gateway, delivery.Whole, delivery.Unknown)
 	case "dropped":

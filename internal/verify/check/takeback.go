@@ -10,3 +10,27 @@ const lostAfter = 500 * time.Millisecond
 func (m *memory) mayBeTakenBack(r *read) bool {
 	return r.write == nil && (m.row(r.op).flag || r.whole && !m.Strict && r.end-r.start >= int64(lostAfter))
 }
+
+// mayHaveLostItsGround reports whether a write was made from the text of a fetch that may have been taken back after it.
+func (m *memory) mayHaveLostItsGround(r *read) bool {
+	seen := map[*read]bool{}
+	var lost func(*read) bool
+	lost = func(r *read) bool {
+		if r.write == nil {
+			return m.mayBeTakenBack(r)
+		} else if seen[r] {
+			return false
+		}
+		seen[r] = true
+		w, _ := r.write.write(r.subject.name())
+		base := r.subject
+		if w.change != nil && w.change.From != "" {
+			base = subjectOf(m.names.ids[w.change.From], false)
+		} else if !w.partial && !w.blind {
+			return false
+		}
+		sub := m.subject(base)
+		return sub.reads.has(m.unreset(sub, r.write), lost)
+	}
+	return lost(r)
+}

@@ -18,3 +18,15 @@ func TestOnlyAFetchThatMayHaveBeenTakenBackIsNamedWithVersion0(t *testing.T) {
 		"a slow one, of no fault": {options: calm, script: after(fetch.sent(2000, 900))},
 	})
 }
+
+func TestOnlyAWriteThatRestsOnADroppedFetchLosesItsRight(t *testing.T) {
+	after := func(second, write op) []op {
+		return []op{put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1), second.sent(3000, 1), write.sent(4000, 1), put("ann", 3, "x").unread("x").sent(9000, 1)}
+	}
+	fetch := get("ann", "x", 1)
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"an edit after a fetch":         {options: calm, script: after(fetch, edit("ann", 2, "x"))},
+		"an edit after a dropped fetch": {options: calm, fine: true, script: after(fetch.unseen(), edit("ann", 2, "x"))},
+		"a put after a dropped fetch":   {options: calm, script: after(fetch.unseen(), put("ann", 2, "x"))},
+	})
+}

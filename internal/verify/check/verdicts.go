@@ -177,6 +177,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		case counts:
 		case m.impliesAbsence(cm, e):
 			needed = true
+		case e.read == 0 && sub.writes.has(m.unretired(sub, cm), m.mayHaveLostItsGround):
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
 			m.checkFirstRecord(sub, cm, e)
 		case m.Strict:
@@ -252,7 +253,7 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 			needed = true
 		case m.resets.has(span{r.start, cm.end}, anything), r.write != nil && m.straddlesReset(r.write):
 			needed = true // it counts, but may be the earlier agent's
-		case unproved, m.mayBeDisowned(r, cm), m.mayHoldUnseenCopy(name, cm):
+		case unproved, m.mayBeDisowned(r, cm), m.mayHoldUnseenCopy(name, cm), r.write != nil && m.mayHaveLostItsGround(r):
 		case r.end < cm.earliest && (m.Strict || r.write != nil && !r.advanced): // word of a GET can be lost at any time
 			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
 		}
