@@ -180,6 +180,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		if c.leaveQueue != nil {
 			c.leaveQueue()
 		}
+		c.taking.endTry()
 		c.dropBarrier()
 		c.releaseTargets()
 	}()
@@ -238,6 +239,9 @@ func (c *commit) take(answer submit.Answer, err error) {
 	assert.That(!c.attempt.submitted, "an attempt has one answer")
 	c.attempt.submitted, c.attempt.answer, c.err = true, answer, err
 	c.bill.resent = c.bill.resent || answer.Resent
+	if c.taking != nil {
+		c.taking.answered = max(c.taking.answered, answer.Position)
+	}
 	if err == nil && answer.Status == sequencer.Placed {
 		c.payForLog(c.attempt)
 	}
@@ -277,9 +281,6 @@ func (c *commit) begin(ctx context.Context) error {
 
 // catchUp refreshes whatever the sequencer could not confirm.
 func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
-	if c.taking != nil {
-		c.taking.answered = max(c.taking.answered, answer.Position)
-	}
 	if !c.span.Closed() {
 		if answer.Status == sequencer.Behind {
 			barrier := answer.Barrier

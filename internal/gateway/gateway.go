@@ -66,6 +66,7 @@ type Gateway struct {
 	observedQueues queues.ByShard
 	watchers       *watchers.Table
 	convoys        convoys
+	takeQueues     takeQueues
 	lookouts       lookouts
 	texts          texts
 	unechoed       unechoed

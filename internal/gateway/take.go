@@ -42,6 +42,7 @@ type taking struct {
 	blocked string
 	// answered is the position of the sequencer's last answer.
 	answered readgate.Position
+	turn     *taker // while its queue may be waiting for it; see takequeue.go
 	passing  passing
 	// refused is the judgement, unless a read is stale, of a take that has found shards and can move none.
 	refused *judgement
@@ -65,10 +66,6 @@ func (c *commit) choose(ctx context.Context) (*judgement, error) {
 		return nil, nil
 	}
 	c.beforeWaiting()
-	c.bill.search = listingWork
-	if err := c.pay(ctx); err != nil {
-		return nil, err
-	}
 	k := c.taking
 	if k.passing.count == 0 {
 		k.passing.began = time.Now()
@@ -143,9 +140,16 @@ func (c *commit) search(ctx context.Context) (string, error) {
 			k.blocked = c.newName(name)
 		}
 		if fresh && k.next == "" {
+			k.endTry()
 			return "", nil
 		} else if !fresh {
+			again := k.listed != 0
 			k.listed, k.next, k.blocked, k.passing.listed = max(k.answered, c.Directory.Stamp().Position), "", "", nil
+			if shared, err := c.shareListing(ctx, again); err != nil {
+				return "", err
+			} else if fresh = shared; fresh {
+				continue
+			}
 		}
 		err := c.listCandidates(ctx)
 		if fresh = err == nil; errors.Is(err, replica.ErrGone) {
@@ -158,18 +162,26 @@ func (c *commit) search(ctx context.Context) (string, error) {
 }
 
 func (c *commit) listCandidates(ctx context.Context) error {
+	c.bill.search = listingWork
+	if err := c.pay(ctx); err != nil {
+		return err
+	}
 	k, limit := c.taking, firstCandidates
 	if k.lost || k.next != "" {
 		limit = laterCandidates
 	}
 	names, more, err := c.Partitions.Names(ctx, c.Take.From, k.next, limit, k.listed)
+	k.setCandidates(names, more)
+	return err
+}
+
+func (k *taking) setCandidates(names []string, more bool) {
 	if k.candidates, k.next = slices.Clone(names), ""; more {
 		k.next = names[len(names)-1]
 	}
 	if k.lost {
 		rand.Shuffle(len(names), func(i, j int) { k.candidates[i], k.candidates[j] = k.candidates[j], k.candidates[i] })
 	}
-	return err
 }
 
 // isFree reports whether a shard could be created under a name.
