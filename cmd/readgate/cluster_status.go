@@ -100,6 +100,8 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 		fmt.Fprint(out, "Not serving: the log is full.\n\n")
 	case len(s.Reasons.With(node.Unserving)) > 0:
 		fmt.Fprintf(out, "Node %d is not serving as it should, at position %d.\n\n", s.Node, s.Position)
+	case reasons.Has(node.OutOfRoom):
+		fmt.Fprint(out, "Not serving commits: a disk that the cluster needs is about to fill.\n\n")
 	case s.Quarantine:
 		fmt.Fprintf(out, "Serving at position %d, in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.\n\n", s.Position)
 	default:

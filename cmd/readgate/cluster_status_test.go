@@ -20,6 +20,7 @@ func TestTheStatusSaysServingOnlyIfNoReasonSaysOtherwise(t *testing.T) {
 		{reason(node.CatchingUp), nil, "Serving at"},
 		{reason(node.NoProgress), nil, "Node 0 is not serving"},
 		{nil, reason(node.LogFull), "Not serving"},
+		{reason(node.OutOfRoom), nil, "Not serving commits"},
 	} {
 		var out strings.Builder
 		must(t, printStatus(&out, &node.Status{Formed: true, Nodes: make([]node.Summary, 2), Reasons: c.own}, c.others))

@@ -38,7 +38,10 @@ const (
 
 // accept stores the blobs that the writes need, and returns a judgement with the events that apply the writes.
 func (c *commit) accept(ctx context.Context) (*judgement, error) {
-	if refusal, err := c.overQuota(ctx); refusal != nil || err != nil {
+	if refusal, err := c.overQuota(ctx); refusal != nil && c.riding { // it was charged the most that it can add
+		c.misfit = true
+		return nil, errOvertaken
+	} else if refusal != nil || err != nil {
 		return &judgement{refusal: refusal, unfit: true}, err
 	}
 	folders, touch := c.touched(), event.Event{}
@@ -103,7 +106,7 @@ func (t *target) unstaged() bool { return t.revision.Form == event.Staged && t.i
 func (g *Gateway) stage(ctx context.Context, unstaged []*target) error {
 	return forEach(unstaged, func(t *target) (err error) {
 		t.incarnations, err = g.Partitions.Stage(ctx, t.revision.Blob, t.content)
-		return err
+		return refuseIfNoRoom(err)
 	})
 }
 

@@ -216,6 +216,9 @@ func (c *commit) hasOutcome() bool { return c.view.Outcome != nil || c.view.Expi
 // prepare judges the commit, and makes the operation that orders the judgement.
 func (c *commit) prepare(ctx context.Context) error {
 	assert.That(!c.hasOutcome(), "a commit whose key has been used is not judged again")
+	if err := c.checkRoom(); err != nil {
+		return err
+	}
 	if err := c.consult(ctx); err != nil || c.hasOutcome() {
 		return err
 	}

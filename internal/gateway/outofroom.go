@@ -1,18 +1,33 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 
 	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/replica/staging"
 )
 
 // checkRoom refuses an agent's commit while a disk that the cluster needs is about to fill. A delete too takes room at first.
+// So does a barrier, so a refused commit must not ask for one. A reset goes on, as the reads do that it ends.
 func (c *commit) checkRoom() error {
 	node, out := c.Partitions.OutOfRoom()
-	if !out || c.Forced || readgate.IsSystemSession(c.CommitRequest.Session) {
+	if !out || c.Forced || c.order != nil && c.order.effect != event.Copied || readgate.IsSystemSession(c.CommitRequest.Session) {
 		return nil
 	}
 	return &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(
 		"The disk of node %d is about to fill, so commits are refused until an operator makes room; "+
 			"then send the same request again, with the same Idempotency-Key if it had one.", node)}
+}
+
+// refuseIfNoRoom names the cause if a blob could not be staged for want of room.
+func refuseIfNoRoom(err error) error {
+	full, is := errors.AsType[*staging.NoRoomError](err)
+	if !is {
+		return err
+	}
+	return &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(
+		"The disks of the nodes %v are nearly full, so this content cannot be stored until an operator makes room; "+
+			"then send the same request again, with the same Idempotency-Key if it had one.", full.Nodes)}
 }

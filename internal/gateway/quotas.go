@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"context"
+	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/replica"
@@ -61,11 +65,16 @@ func (c *commit) checkQuotas(ctx context.Context, changes []quota.Change) (*read
 	return c.Space.Check(ctx, c.judgedBy.Quotas, changes, since, c.beforeWaiting)
 }
 
-// mostAdded returns the bytes that a rider's write adds. An add's few digits are left out.
+// mostAdded returns the most bytes that a rider's write can add.
 func (t *target) mostAdded() int {
 	added := len(t.Content)
 	for _, e := range t.Edits {
-		added += len(e.New) - len(e.Old)
+		added += len(e.New) - len(e.Old) + strings.Count(e.New, "\n") // each may become CRLF
+	}
+	if t.Add != nil {
+		added += len(strconv.FormatInt(t.Add.Amount, 10)) + 1
+	} else if t.changesBase() && (charset.Foreign(t.base.ContentType) || charset.Foreign(t.givenType())) {
+		added += (utf8.UTFMax - 1) * t.base.Size() // it is converted to UTF-8
 	}
 	return added
 }

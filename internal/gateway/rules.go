@@ -75,9 +75,6 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 	if j, err := c.judgeByRestore(ctx); j != nil {
 		return j, err
 	}
-	if err := c.checkRoom(); err != nil {
-		return nil, err
-	}
 	return c.judge(ctx)
 }
 

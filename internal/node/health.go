@@ -40,6 +40,7 @@ const (
 	DiskStalled    ReasonCode = "disk_stalled"
 	DiskBehind     ReasonCode = "disk_behind"
 	DiskFull       ReasonCode = "disk_nearly_full"
+	OutOfRoom      ReasonCode = "out_of_room"
 	PartitionLost  ReasonCode = "partitions_lost"
 	BundleAway     ReasonCode = "bundle_out_of_reach"
 	TombstonesLost ReasonCode = "tombstones_lost"
@@ -67,7 +68,7 @@ var kinds = map[ReasonCode]struct {
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
-	InQuarantine: {Notable, false},
+	OutOfRoom: {Notable, true}, InQuarantine: {Notable, false},
 }
 
 // ReasonCodes returns all the codes.
@@ -175,6 +176,8 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	behind := len(lacking) - len(lost) - unmended
 	add(behind > 0, CatchingUp, "Node %d is catching up on %d partitions.%s", id, behind, describeRebuild(n.store.Rebuild()))
 	add(!held.Whole && !rs.Has(CatchingUp), CatchingUp, "Node %d is catching up on its groups' bundles, and knows of %d that it lacks.", id, held.Missing)
+	needed, out := n.store.OutOfRoom()
+	add(out, OutOfRoom, "Node %d refuses agents' commits, since the disk of node %d is about to fill: make room there.", id, needed)
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
 }

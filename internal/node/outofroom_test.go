@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -42,5 +44,41 @@ func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
 		if err != nil || outcome.Verdict != readgate.Accepted {
 			s.t.Fatalf("once there was room, its retry gave %+v and %v", outcome, err)
 		}
+	})
+}
+
+func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) {
+	var full atomic.Bool
+	var frames atomic.Int64
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) {
+		cfg.FS, cfg.Network = filling{cfg.FS, &full}, countedNetwork{cfg.Network, &frames}
+	}}, func(s *stage) {
+		_, follower, _ := s.roles()
+		g := s.Nodes[follower].Gateway()
+		s.Run("ann put a one => accepted v1\nbob get a => v1 one")
+		full.Store(true)
+		time.Sleep(10 * time.Second)
+		const commits, gap = 500, 10 * time.Millisecond
+		frames.Store(0)
+		time.Sleep(commits * gap)
+		idle := frames.Swap(0)
+		for i := range commits {
+			s.on(follower, fmt.Sprintf("bob put a two key=%d => unavailable", i))
+			time.Sleep(gap)
+		}
+		// Each of the two other nodes is told of a refused commit, and answers. A round of the log takes at least as many frames again.
+		if each := float64(frames.Load()-idle) / commits; each > 7 {
+			s.t.Errorf("a refused commit took %.1f frames", each)
+		}
+		if reasons := s.Nodes[follower].Reasons(); !reasons.Has(node.OutOfRoom) {
+			s.t.Errorf("the reasons are: %v", reasons)
+		}
+		ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+		defer cancel()
+		_, err := g.Commit(ctx, gateway.CommitRequest{Session: readgate.SystemSession("operator"), Forced: true, Writes: []readgate.Write{{Shard: "a", Content: make([]byte, 5000)}}})
+		if err == nil || !strings.Contains(err.Error(), "nodes [0 1 2] are nearly full") {
+			s.t.Errorf("an operator's write gave %v", err)
+		}
+		s.Run("bob reset => done\nbob reads => none")
 	})
 }

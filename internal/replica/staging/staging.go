@@ -30,6 +30,7 @@ package staging
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,6 +49,16 @@ const (
 	errLowDisk   rpc.Error = "the disk is nearly full"
 	errNotStaged rpc.Error = "the blob has not come"
 )
+
+// A NoRoomError says that a blob has no majority without some nodes, whose disks are nearly full.
+type NoRoomError struct{ Nodes []cluster.NodeID }
+
+func (e *NoRoomError) Error() string {
+	return fmt.Sprintf("the disks of the nodes %v are nearly full", e.Nodes)
+}
+
+// awaitRoomFor is how long a blob waits for such nodes, since a compaction can fill a disk for a moment.
+const awaitRoomFor = 2 * time.Second
 
 // stageTimeout is how long the holders have before they are asked whether a blob has reached them.
 const stageTimeout = 8 * timing.MinHedge
@@ -140,11 +151,15 @@ func (s *Stager) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, 
 	defer func() { s.RPC.Forget(st.calls...) }()
 	review := time.NewTicker(timing.MinHedge)
 	defer review.Stop()
+	began := time.Now()
 	for st.askHolders(); ; {
 		select {
 		case reply := <-st.replies:
 			st.hear(reply)
 		case <-review.C:
+			if err := st.lacksRoom(); err != nil && time.Since(began) >= awaitRoomFor {
+				return nil, err
+			}
 			st.askHolders()
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -172,6 +187,7 @@ type upload struct {
 type stagedAt struct {
 	address     string
 	sent        bool      // the blob may be on its way there, or there
+	full        bool      // its last answer was that it has no room
 	due         time.Time // for the next call
 	incarnation uint64    // in which the holder acknowledged it, or 0
 }
@@ -211,7 +227,8 @@ func (st *upload) call(h *stagedAt, kind rpc.Kind, request wire.Message) {
 
 func (st *upload) hear(reply rpc.Reply) {
 	var a ack
-	switch h, err := st.holder(reply.From), reply.Into(&a); {
+	h, err := st.holder(reply.From), reply.Into(&a)
+	switch h.full = errors.Is(err, errLowDisk); {
 	case err == nil:
 		h.incarnation = a.incarnation
 	case errors.Is(err, rpc.ErrUnreachable), errors.Is(err, errNotStaged):
@@ -219,6 +236,25 @@ func (st *upload) hear(reply rpc.Reply) {
 	default: // it has refused the blob, and is left in peace for a while
 		h.sent = false
 	}
+}
+
+// lacksRoom fails if the holders that have not refused the blob for want of room are too few.
+func (st *upload) lacksRoom() error {
+	m := st.Directory.Map()
+	var full []cluster.NodeID
+	var others []uint64
+	for _, id := range m.Partitions[st.partition].Holders() {
+		if node := m.Node(id); st.holder(node.Address).full {
+			full = append(full, id)
+		} else {
+			others = append(others, node.Incarnation)
+		}
+	}
+	if full == nil || m.Quorum(st.partition, others) {
+		return nil
+	}
+	slices.Sort(full)
+	return &NoRoomError{full}
 }
 
 func (st *upload) incarnations() (incarnations []uint64) {
