@@ -132,7 +132,7 @@ func (c *commit) mayOvertake() bool {
 		changed = c.view.Reset
 	}
 	return c.Directory.Version() >= rollcall.Version &&
-		(c.view.Cancellable || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)) ||
+		(c.view.Cancellable || changed != 0 && c.hasCopies() && c.arrivals.HasForgotten() || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)) ||
 			slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return c.permits(&r) })) // a download can be dropped much later
 }
 

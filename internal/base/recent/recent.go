@@ -32,9 +32,19 @@ func (m *Map[K, V]) Values(yield func(V) bool) {
 	}
 }
 
-// Put gives a key a value.
-func (m *Map[K, V]) Put(key K, value V) {
+// Put gives a key a value. It is for maps in which a missing entry does no harm.
+func (m *Map[K, V]) Put(key K, value V) { m.PutSparing(key, value, nil) }
+
+// PutSparing is Put, but shows spare each value that it is about to drop. Those that it spares stay, so it must bound them itself.
+func (m *Map[K, V]) PutSparing(key K, value V, spare func(V) bool) {
 	if m.young == nil || len(m.young) >= Capacity {
+		if spare != nil {
+			for oldKey, old := range m.old {
+				if _, replaced := m.young[oldKey]; !replaced && spare(old) {
+					m.young[oldKey] = old
+				}
+			}
+		}
 		m.young, m.old = map[K]V{}, m.young
 	}
 	m.young[key] = value

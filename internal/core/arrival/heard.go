@@ -75,9 +75,12 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 	all = slices.DeleteFunc(all, func(old heardDoubt) bool {
 		return d.Ends(&old.Doubt) || !d.Logged && !old.Logged && old.Witness == d.Witness && old.Call == d.Call
 	})
-	all = append(all[max(0, len(all)+1-maxPerTag):], heardDoubt{d, until})
+	if all = append(all, heardDoubt{d, until}); len(all) > maxPerTag {
+		t.forgetHeard(&all[0], now)
+		all = all[1:]
+	}
 	for number := range all { // all of them, so that the map drops none before the others
-		h.doubts.Put(slot{d.Tag, number}, all[number])
+		t.putHeard(h, slot{d.Tag, number}, all[number], now)
 	}
 	h.doubts.Delete(slot{d.Tag, len(all)})
 	h.until.Store(max(h.until.Load(), int64(until)))

@@ -2,6 +2,7 @@ package arrival
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,21 @@ func (k SightingKind) Tag(whose, subject uint64) Tag {
 type sightings struct {
 	until atomic.Int64 // when the last of them expires
 	byTag recent.Map[Tag, []sighted]
+	// dropped stands for all the tools' writes that there was no room to keep, and so is every session's.
+	dropped heardDoubt
 }
+
+func (k *sightings) noteDropped(all []sighted) {
+	for i := range all {
+		if s := &all[i]; s.Sighting.Kind == ToolWrite && s.Sighting.Stage != Over && s.until > k.dropped.until {
+			latest := Sighting{Kind: ToolWrite, Serial: math.MaxUint64 - uint64(s.until), Stage: Stopped}
+			k.dropped = heardDoubt{Doubt{Sighting: latest, FirstByte: s.until - keepSightingsFor, Dated: true}, s.until}
+		}
+	}
+}
+
+// isOfToolWrites reports whether a tag is of that kind, which is the only one without a subject.
+func (t *Tag) isOfToolWrites() bool { return !t.BySender && [8]byte(t.ID[8:]) == [8]byte{} }
 
 type sighted struct {
 	heardDoubt
@@ -181,13 +196,18 @@ func (t *Table) enterSighting(s sighted) {
 	}
 	all = slices.DeleteFunc(all, func(old sighted) bool { return old.isSightingOf(&s.Doubt) || old.until <= now })
 	if s.shared || s.Sighting.Stage != Over { // an older word of one that is shared may yet come
-		all = append(all[max(0, len(all)+1-maxPerTag):], s)
+		surplus := max(0, len(all)+1-maxPerTag)
+		kind.noteDropped(all[:surplus])
+		all = append(all[surplus:], s)
 	}
 	if len(all) == 0 {
 		kind.byTag.Delete(s.Tag)
 		return
 	}
-	kind.byTag.Put(s.Tag, all)
+	kind.byTag.PutSparing(s.Tag, all, func(old []sighted) bool {
+		kind.noteDropped(old)
+		return false
+	})
 	kind.until.Store(max(kind.until.Load(), int64(s.until)))
 	if isNews && s.Dated {
 		addNews(t, &t.news.Notices, s.Doubt)
@@ -201,6 +221,10 @@ func (t *Table) MayHaveSighted(now time.Time, kind SightingKind) bool {
 
 // appendSightings requires the table's lock.
 func (t *Table) appendSightings(doubts []Doubt, tag Tag, now time.Duration) []Doubt {
+	if d := t.sightings[ToolWrite].dropped; d.until > max(0, now) && tag.isOfToolWrites() {
+		d.Tag = tag
+		doubts = append(doubts, d.Doubt)
+	}
 	for kind := range t.sightings {
 		all, _ := t.sightings[kind].byTag.Get(tag)
 		for _, s := range all {

@@ -47,6 +47,7 @@ type Table struct {
 
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
+	forgetting            forgetting
 	news                  News
 	newsCame              chan struct{}
 	reader                atomic.Pointer[Reader]
@@ -150,7 +151,7 @@ func (t *Table) addClue(c Tag, span Span) {
 	if first, found := t.clues.Get(c); found && !expired(first, span) {
 		span = earlier(first, span)
 	}
-	t.clues.Put(c, span)
+	t.putClue(c, span)
 	t.anyClue.Store(true)
 }
 
@@ -181,7 +182,7 @@ func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (
 	addNews(t, &t.news.Refused, Tag{ID: key})
 	if first = pursue && !entry.pursued; first {
 		entry.pursued = true
-		t.named.Put(key, entry)
+		t.putNamed(key, entry)
 	}
 	return first
 }
@@ -200,7 +201,7 @@ func (t *Table) addNamed(key readgate.ID, entry firstCopy) firstCopy {
 		first.span = earlier(first.span, entry.span)
 		entry = first
 	}
-	t.named.Put(key, entry)
+	t.putNamed(key, entry)
 	return entry
 }
 

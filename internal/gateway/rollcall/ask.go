@@ -76,6 +76,7 @@ type Findings struct {
 	// Slow is set if one that has not answered is not silent; see Trace.
 	Slow bool
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
+	// It is also past all that they have had no room to keep.
 	Since readgate.Position
 }
 
@@ -99,9 +100,10 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 		return found, ctx.Err()
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
+	since := r.tableSince()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, c.since
+	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, max(c.since, since)
 	found.Slow = len(c.answered)+c.silent < c.nodes
 	c.addTo(&found, q)
 	return found, nil
@@ -258,6 +260,7 @@ func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 	came := time.Now()
 	t := r.testify(ctx, q, came)
 	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came).doubts...)
+	t.since = max(t.since, r.tableSince())
 	t.term, t.came, _ = r.sequencer.LogTime(came)
 	return t, nil
 }

@@ -74,8 +74,13 @@ func (r *rejectedRclones) noteRejection(session string, c *http1.Conn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if conns, _ := r.conns.Get(session); !slices.Contains(conns, c) {
-		r.conns.Put(session, append(conns[max(0, len(conns)+1-maxRejectedConns):], c))
+		conns = slices.DeleteFunc(slices.Clone(conns), (*http1.Conn).Ended)
+		r.conns.PutSparing(session, append(conns[max(0, len(conns)+1-maxRejectedConns):], c), anyOpen)
 	}
+}
+
+func anyOpen(conns []*http1.Conn) bool {
+	return slices.ContainsFunc(conns, func(c *http1.Conn) bool { return !c.Ended() })
 }
 
 // retrying reports whether one of them is still open.
@@ -83,7 +88,7 @@ func (r *rejectedRclones) retrying(session string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	conns, _ := r.conns.Get(session)
-	open := slices.ContainsFunc(conns, func(c *http1.Conn) bool { return !c.Ended() })
+	open := anyOpen(conns)
 	if !open {
 		r.conns.Delete(session)
 	}

@@ -1,0 +1,51 @@
+package node_test
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/recent"
+	"readgate/internal/core/arrival"
+	"readgate/internal/node/nodetest"
+)
+
+func TestRetryGainsNothingFromAFloodThatPushesOutItsFirstCopy(t *testing.T) {
+	for _, c := range []struct{ fetchesFirst, retriesThere bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				_, first, next := s.roles()
+				s.Run(readAndDecided)
+				g := s.Nodes[first].Gateway()
+				if g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k"); c.fetchesFirst {
+					s.on(next, "sleep 10ms", "agent get plan => v3 2")
+				}
+				flood := arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("batch")}
+				for i := range 2 * recent.Capacity {
+					g.Arrivals().Add(flood, strconv.Itoa(i))
+				}
+				if c.retriesThere {
+					next = first
+				}
+				s.on(next, "sleep 1s", "agent get plan => v3 2", "sleep 1s", "agent put plan old key=k => stale_read plan:v1>v3")
+				s.on(first, "agent get plan => v3 2", "agent put notes new key=l => accepted v4", "agent get plan => v3 2", "agent put notes newer key=m => accepted v5",
+					"owner put plan 3 => accepted v6", "agent get plan => v6 3", "agent put notes newest key=n => accepted v7")
+			})
+		})
+	}
+}
+
+func TestRetryAsksForAFirstCopyThatItsNodeHasHeardOfAndForgotten(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run(readAndDecided)
+		s.turnAway(first)
+		s.on(next, "sleep 100ms", "agent get plan => v3 2", "agent put notes y key=l => accepted v4", "sleep 5s")
+		for i := range 2 * recent.Capacity {
+			s.Nodes[next].Gateway().Arrivals().Hear(time.Now(), arrival.Doubt{Tag: arrival.Tag{ID: readgate.SessionID(strconv.Itoa(i))}})
+		}
+		s.on(next, "agent put order old key=k => stale_read plan:v1>v3")
+	})
+}
