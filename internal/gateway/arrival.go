@@ -74,6 +74,7 @@ func (g *Gateway) Arrive(began time.Time) *Arrival {
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	go func() {
 		defer close(a.done)
+		g.spareRoom(a.ctx)
 		answer, err := g.Sequencer.Submit(a.ctx, &sequencer.Op{}, nil)
 		a.end(answer.Barrier)
 		a.err = err

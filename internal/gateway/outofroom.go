@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/replica/staging"
 )
@@ -19,6 +22,16 @@ func (c *commit) checkRoom() error {
 	return &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(
 		"The disk of node %d is about to fill, so commits are refused until an operator makes room; "+
 			"then send the same request again, with the same Idempotency-Key if it had one.", node)}
+}
+
+// sparedRoundGap lies between the rounds in which requests' arrivals are placed while commits are refused.
+const sparedRoundGap = 500 * time.Millisecond
+
+// spareRoom has those share a few rounds of the log. A server asks for a barrier before it has the body, and so before the commit can be refused.
+func (g *Gateway) spareRoom(ctx context.Context) {
+	if _, out := g.Partitions.OutOfRoom(); out {
+		wait.For(ctx, time.Until(time.Now().Truncate(sparedRoundGap).Add(sparedRoundGap)))
+	}
 }
 
 // refuseIfNoRoom names the cause if a blob could not be staged for want of room.

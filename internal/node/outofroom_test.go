@@ -63,6 +63,7 @@ func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) 
 		time.Sleep(commits * gap)
 		idle := frames.Swap(0)
 		for i := range commits {
+			defer g.Arrive(time.Now()).Close() // as for a body that follows its head
 			s.on(follower, fmt.Sprintf("bob put a two key=%d => unavailable", i))
 			time.Sleep(gap)
 		}
