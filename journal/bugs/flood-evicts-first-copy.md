@@ -23,7 +23,7 @@ Until the node has had an answer from the leader it claims to know nothing, sinc
 
 **What is left.** A forgotten copy is now exactly one at a node that has died, so [kb7](kb7-retry-after-503.md)'s limit holds for it: another commit may have had the rejection, or have cleared the read.
 Dating every unknown key by the oldest dropped copy would close that, but would reject a new key after a fresh read too, for good.
-The rest of a broken-off upload passes for a whole body if 32,768 other slow or refused uploads come before a library's own retry. The side that rejects would refuse everybody's PUTs, and any holder could bring that about.
+The rest of a broken-off upload passes for a whole body if 32,768 other slow or refused uploads come before a library's own retry. That is a case of [rest-of-stream-passes](rest-of-stream-passes.md). The side that rejects would refuse everybody's PUTs, and any holder could bring that about.
 
 **Cost.** One needless rejection for a session whose fetch replaced a stale read from before a flood. One more round trip for some keyed commits, at a node that has had a flood.
 

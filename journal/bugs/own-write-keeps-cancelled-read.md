@@ -1,6 +1,6 @@
 # own-write-keeps-cancelled-read
 
-Status: fixed, from version 8.
+Status: fixed.
 
 **Found by** the independent test of the core, by a model, at `884f4ed1`.
 
@@ -9,7 +9,7 @@ Status: fixed, from version 8.
 **Cause.** Under rule 5 the append's record took the place of the fetch's, with no trace of it. The notice or the take-back found nothing to undo.
 
 **Fix.** A record that a decision makes keeps the fetches that it rests on, as its grounds: each one's position and call, and the oldest stale read that it replaced. When one is undone the record permits no write, and that read counts again.
-A decision now says from which shard's text each write was made.
+A decision now says from which shard's text each write was made. All this needs version 8.
 
 | record | rests on |
 |---|---|
