@@ -127,7 +127,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	//sim:plant blind-commit-decides false
 	b.Undecided = someBlind && allCouldBe
 	if d.Effect == event.Accepted {
-		b.Ends = c.appendChosen(slices.Clip(c.repeated))
+		b.Ends = c.appendAnswered(c.appendChosen(slices.Clip(c.repeated)))
 		// If the session's own write changes whether an add would fit, nothing shows it the new answer. So
 		// its read of the old fact ends, and is not advanced.
 		d.Advanced = slices.DeleteFunc(d.Advanced, func(a event.Advance) bool {
@@ -166,7 +166,7 @@ func (c *commit) sequelTo(t *target, seat int) readgate.Position {
 // It fails with a 503, whose retry is a replay and comes here again.
 func (c *commit) tell(ctx context.Context, read event.Read) error {
 	//sim:plant unrecorded-fact insert return nil
-	read.Receipt = event.Receipt{Subject: read.Fact.Subject, RequestID: newRequestID()}
+	read.Receipt, read.FirstHand = event.Receipt{Subject: read.Fact.Subject, RequestID: newRequestID()}, c.firstHand()
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindRead, c.session, &read)}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable

@@ -31,6 +31,8 @@ type subject struct {
 	unseen        bool         // a parallel take may have brought its text; see taken.go
 	rides         bool         // it is left to a convoy; see rider.go
 	vacant        bool         // it is a take's new name, which is used only if it has nothing to throw away
+	// answeredAt is a version whose writers' answers have replaced its reads; see refusalparallel.go.
+	answeredAt readgate.Position
 }
 
 // moved reports whether the subject is known to have changed since it was read.
@@ -42,7 +44,7 @@ func (s *subject) stale() bool {
 	//sim:plant parallel-rejects false
 	//sim:plant parallel-hides-others true 2
 	parallel := s.head.Own && s.head.Before <= s.Version
-	return s.moved() && (!parallel || s.replaced && !s.vacant || s.overtaken)
+	return s.moved() && (!parallel || s.replaced && !s.vacant || s.overtaken) && s.answeredAt != s.head.Version
 }
 
 // overtaken reports whether the session itself wrote a subject by the end of the commit's span, while an older read of
@@ -245,6 +247,9 @@ func (c *commit) judgeFact(ctx context.Context) (*judgement, error) {
 
 // stale returns the counted reads that are known to have moved on, and who moved them.
 func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) {
+	if err := c.lookAtTold(ctx); err != nil {
+		return nil, err
+	}
 	var ask []*subject
 	for i := range c.subjects {
 		s := &c.subjects[i]
@@ -260,6 +265,9 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 	}
 	if err == nil {
 		err = c.checkParts(ctx)
+	}
+	for i := 0; i < len(c.subjects) && err == nil; i++ {
+		err = c.excuseFacts(ctx, &c.subjects[i])
 	}
 	for i := range c.subjects {
 		stale = c.subjects[i].appendStale(stale)

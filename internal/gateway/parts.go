@@ -184,6 +184,7 @@ type checkedPart struct {
 	editable bool
 	searched int              // what an edit goes through in it
 	stale    *session.Counted // the oldest read that had another answer
+	answered bool             // it would be stale, but for excuseFacts
 }
 
 // check asks a version of a shard the questions of some reads.

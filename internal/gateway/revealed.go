@@ -201,6 +201,7 @@ func (c *commit) recordRefusal(ctx context.Context, refusal *event.Glimpse) erro
 	// The operation claims nothing. As a commit's, it tells the sequencer that a fetch now has something to replace.
 	claims := &sequencer.Commit{Began: c.Directory.Stamp().Time, Session: sequencer.Check{Subject: c.session}, Fenced: true, Key: sequencer.Check{AsOf: math.MaxInt64}}
 	rand.Read(claims.Key.Subject[:])
+	refusal.FirstHand = c.firstHand()
 	glimpse := event.New(event.KindGlimpse, c.session, refusal)
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: claims, Events: []event.Event{glimpse}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {

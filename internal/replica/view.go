@@ -60,6 +60,7 @@ func (v *View) Fields(c *wire.Codec) {
 	} else {
 		v.Late = nil
 	}
+	v.FirstHandFields(c, 135)
 }
 
 // A ViewRequest says whose view to take, and when.

@@ -13,5 +13,6 @@ Every accepted commit answers with `Shard-Version`, and under rule 5 that is the
 The record of commits would also have to leave the write out, or a continuous backup would have a version that the cluster lacks.
 
 **What is left to try.** Keep the version, and let a read of an absence stay current across versions that are all deletions. That changes what the leader and the replicas count as stale, and absent, present and absent again must remain a change.
+It was not built, because it would weaken the contract, by which a delete makes a version and a read is stale once its shard has a newer one.
 
 **Test.** `TestADeleteOfNothingRejectsNoReader`, which is marked as expected to fail. It first checks the two things that a fix must keep.

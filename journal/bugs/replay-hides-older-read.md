@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** That part of the commit is undone: the mark, and the excuse that needed it. A replay's read has its true `AsOf` again.
 
-**Cost.** sibling-stales-refusal, a needless rejection, is open again.
+**Cost.** sibling-stales-refusal, a needless rejection, was open again until it got a flag of its own.
 
 **Test.** `rule11-replay-hides-no-older-read.txt` in `internal/gateway/testdata` has the stale accept. The case with a join was run on real processes.

@@ -1,6 +1,6 @@
 # sibling-stales-finding
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of parallel calls and connectors, by a model.
 
@@ -8,8 +8,9 @@ Status: open.
 
 **Cause.** As in [sibling-stales-refusal](sibling-stales-refusal.md), the write's view lacks the read.
 
-**Attempts.** The excuse that was tried there was considered for these reads, and not built. A replay or a `join` can bring them after the session's own write, and their records do not say so. To excuse them would accept a commit that rests on an answer which is no longer true.
+**Fix.** These reads get the same flag and the same excuse, so one that a replay or a `join` brings after the write still rejects.
+"No line to take" is excused and not ended, since a write of its own session only moves that read on. It counts again once another session has written the shard.
 
-**Cost.** One rejection. An agent that reads again gets through.
+**Cost.** One more look at the shard, where the commit would have been rejected.
 
-**Test.** `TestAParallelWriteReplacesAFindingThatItMakesUntrue`, marked.
+**Test.** `rule12-parallel-writes-answer-facts.txt` in `internal/gateway/testdata`.

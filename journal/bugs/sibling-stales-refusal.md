@@ -1,6 +1,6 @@
 # sibling-stales-refusal
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of parallel calls and connectors, by a model.
 
@@ -8,9 +8,12 @@ Status: open.
 
 **Cause.** A write ends the refusals' reads in its view. This one was recorded after the write had arrived.
 
-**Attempts.** In `e5c813c2` a later commit excused a refusal's read of a whole shard if only its own session had written that since. A version that a replay tells of after such a write must not be excused, so that read was marked with an `AsOf` of 0. The false position [erased a write](replay-hides-older-read.md), and both were undone. A safe excuse needs a flag of its own in the recorded read, which was not built.
+**Fix.** A refusal's read now has a flag that says it is first-hand, and came from neither a replay nor a join. A later commit excuses such a read if only its own session has written the shard since, with no reset between, and its accept ends the read.
+The flag changes no version or position. It needs version 8.
+
+**Failed attempts.** In `e5c813c2` a replay's read was marked by an `AsOf` of 0 instead. That false position [erased a write](replay-hides-older-read.md), and was undone.
 Ending the read with the write's own decision would miss a refusal that is recorded after it, and would lengthen every blind commit.
 
-**Cost.** One rejection. An agent that reads again gets through.
+**Cost.** A commit looks such a shard up once or twice more. If another session writes it before the next accept, the read is still stale.
 
-**Test.** `TestAParallelWriteReplacesARefusalsReadOfItsShard`, marked.
+**Test.** `rule12-parallel-writes-answer-facts.txt` in `internal/gateway/testdata`.

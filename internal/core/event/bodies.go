@@ -106,6 +106,8 @@ type Read struct {
 	// Fact is set if the session is about to be told the outcome at position Outcome, and not the present.
 	Fact    *Fact
 	Outcome readgate.Position
+	// FirstHand is set if that is no replay. It needs version 8.
+	FirstHand bool
 	// Inherited is as in a Handoff, for a fact that is a listing.
 	Inherited readgate.Position
 	// FoundAt is set for what a search or a listing found at that position, before it could be recorded. Version is the one that it found.
@@ -137,6 +139,9 @@ func (r *Read) Fields(c *wire.Codec) {
 	}
 	if c.Added(5, r.Subject.Question == readgate.Feed) {
 		wire.Int(c, &r.Began)
+	}
+	if first := c.Added(6, r.FirstHand); c.Reading() {
+		r.FirstHand = first
 	}
 }
 

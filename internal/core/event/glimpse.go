@@ -21,6 +21,8 @@ type Glimpse struct {
 	Ends   []Told
 	// Implied is set on a refusal if the reads that its commit was judged by are stale whenever its own would be.
 	Implied bool
+	// FirstHand is set on a refusal that is no replay.
+	FirstHand bool
 }
 
 // A Told identifies a refusal's read.
@@ -54,5 +56,8 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 	}
 	if implied := c.Added(4, g.Implied); c.Reading() {
 		g.Implied = implied
+	}
+	if first := c.Added(5, g.FirstHand); c.Reading() {
+		g.FirstHand = first
 	}
 }

@@ -32,7 +32,7 @@ func (a *annex) isFact(r *record) bool {
 // that dates from that outcome or before.
 func (s *State) learn(at readgate.Position, read *event.Read) {
 	fact, outcome := read.Fact, read.Outcome
-	r := s.about(fact.Subject, record{version: cmp.Or(fact.Version, outcome), first: outcome, last: at})
+	r := s.about(fact.Subject, record{version: cmp.Or(fact.Version, outcome), first: outcome, last: at, firstHand: read.FirstHand})
 	s.setAnswer(&r, fact.Answer)
 	if r.listing {
 		s.setNames(&r, noNames(fact.Subject.Name))

@@ -24,7 +24,7 @@ func (a *annex) merge(r, other *record) {
 	a.mergeAnswer(r, other)
 	a.addGrounds(r, a.grounds(other))
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted
-	r.refusal = r.refusal && other.refusal
+	r.refusal, r.firstHand = r.refusal && other.refusal, r.firstHand && other.firstHand
 	if other.fetched {
 		r.crowd.spare = uint8(min(int(r.crowd.spare)+int(other.crowd.spare)+1, math.MaxUint8))
 	}

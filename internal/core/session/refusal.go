@@ -12,7 +12,7 @@ import (
 func (s *State) refuse(at, intact readgate.Position, g *event.Glimpse, told event.Fact) {
 	asOf := g.AsOf
 	r := s.readOfRefusal(told, asOf, at)
-	if !r.listing && !g.OfTake {
+	if r.firstHand = g.FirstHand; !r.listing && !g.OfTake {
 		s.endRefusals(told.Subject.Name, at, asOf)
 	}
 	if r.listing || !g.OfTake {
@@ -64,7 +64,7 @@ func (s *State) endMisfits(shard string, at, answered readgate.Position) {
 	})
 }
 
-// refusalFields codes which records are those of refusals. They are left out if there are none.
+// refusalFields codes which records are those of refusals, and which are first-hand. Each is left out if there are none.
 func (s *State) refusalFields(c *wire.Codec) {
 	each := func(visit func(*record)) {
 		for p := range s.pages.all() {
@@ -74,9 +74,12 @@ func (s *State) refusalFields(c *wire.Codec) {
 			s.eachReplaced(p.records, visit) // which nothing shares while they are read
 		}
 	}
-	present := false
-	each(func(r *record) { present = present || r.refusal })
+	present, firstHand := false, false
+	each(func(r *record) { present, firstHand = present || r.refusal, firstHand || r.firstHand })
 	if c.Added(18, present) {
 		each(func(r *record) { c.Bool(&r.refusal) })
+	}
+	if c.Added(26, firstHand) {
+		each(func(r *record) { c.Bool(&r.firstHand) })
 	}
 }

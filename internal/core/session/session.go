@@ -53,6 +53,7 @@ type record struct {
 	doubted   bool // see doubt
 	undoable  bool // it is a fetch that its client can cancel
 	refusal   bool // it is nothing but what the refusal of a write has told; see refusal.go
+	firstHand bool // see Counted.FirstHand
 	crowd     crowd
 }
 

@@ -75,6 +75,8 @@ type Counted struct {
 	Fetched   bool // it entitles the session to write the shard
 	Refetched bool // the session has fetched some version of the shard twice
 	Fact      bool // it is the answer to an add, a take or a refused write, which repeating that replaces
+	// FirstHand is set if it is a Fact that came from neither a replay nor a join. View.Fields leaves it to FirstHandFields.
+	FirstHand bool
 	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
@@ -159,7 +161,7 @@ func merge(many, few []Counted) []Counted {
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
 	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
 	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
-	if s.subjects > pageRecords {
+	if c.FirstHand = c.Fact && r.firstHand; s.subjects > pageRecords {
 		c.id = s.id(r)
 	}
 	return c
@@ -218,5 +220,17 @@ func (v *View) Fields(c *wire.Codec) {
 		wire.Int(c, &r.Crowd)
 		wire.Int(c, &r.Echo)
 		r.RequestID.Fields(c)
+	}
+}
+
+// FirstHandFields codes which of the reads are first-hand, as an added group with some number.
+func (v *View) FirstHandFields(c *wire.Codec, number uint8) {
+	present := c.Added(number, slices.ContainsFunc(v.Reads, func(r Counted) bool { return r.FirstHand }))
+	for i := range v.Reads {
+		if present {
+			c.Bool(&v.Reads[i].FirstHand)
+		} else if c.Reading() {
+			v.Reads[i].FirstHand = false
+		}
 	}
 }
