@@ -69,7 +69,7 @@ func (c *conn) settle(caller *api.Caller) {
 
 // Learn implements http1.Owner.
 func (c *conn) Learn(fate http1.Fate) {
-	c.server.pipelines.remove(c, len(c.pipelined))
+	defer c.server.pipelines.remove(c, len(c.pipelined)) // until then a roll call waits for this
 	if command := c.command.Load(); command != nil {
 		c.watched.End(command, fate)
 	} else {
