@@ -4,6 +4,7 @@ package main
 // source, or the session did so before --since. Such a source is outside, and so always left.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,9 @@ import (
 
 // A readStep is the request for how a commit's reads differ from those of the one before, and the number of writes before that commit.
 type readStep struct {
-	path string
-	at   int
+	path   string
+	at     int
+	commit readgate.Position
 }
 
 // outsideSources returns the shards that the session had read, and that may have lost some holders' text for good.
@@ -72,7 +74,7 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 	var steps []readStep
 	var besides string // a commit mostly has the reads of the one before
 	for _, position := range slices.Sorted(maps.Keys(writers)) {
-		steps = append(steps, readStep{fmt.Sprint(operator.CommitPath, "?position=", position, besides), len(written)})
+		steps = append(steps, readStep{fmt.Sprint(operator.CommitPath, "?position=", position, besides), len(written), position})
 		written, besides = append(written, writers[position]...), fmt.Sprint("&besides=", position)
 	}
 	firstRead, firstUnrecorded := map[string]int{}, len(written)
@@ -92,10 +94,13 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 				continue
 			}
 			if read[input.Name] == nil {
-				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}, inside: own[input.Name]}
+				read[input.Name] = &shardRevert{first: operator.Write{Shard: input.Name}, inside: own[input.Name], partsValidAt: map[readgate.Position]readgate.Position{}}
 				firstRead[input.Name] = step.at
 			}
 			firstRead[input.Name] = min(firstRead[input.Name], step.at)
+			if valid := read[input.Name].partsValidAt; input.Part != "" {
+				valid[input.Read] = min(cmp.Or(valid[input.Read], step.commit), step.commit)
+			}
 			if source := read[input.Name]; !slices.Contains(source.displaced, input.Read) {
 				source.displaced = append(source.displaced, input.Read)
 			}
@@ -124,6 +129,12 @@ func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[
 		return err
 	}
 	versions := history.Versions
+	for i, read := range s.displaced { // a part's read outlives its version, and the version that its commit met had that part too
+		met := slices.IndexFunc(versions, func(v operator.Change) bool { return v.Version < s.partsValidAt[read] })
+		if met >= 0 && read < versions[len(versions)-1].Version {
+			s.displaced[i] = versions[met].Version
+		}
+	}
 	for i, v := range versions[:len(versions)-1] {
 		if sessions[v.By] && !slices.Contains(s.displaced, versions[i+1].Version) {
 			s.displaced = append(s.displaced, versions[i+1].Version)

@@ -173,6 +173,24 @@ func TestARevertKeepsACopiedShortLineThatAnotherHasCut(t *testing.T) {
 	}
 }
 
+func TestARevertKeepsACopiedItemOfARenumberedList(t *testing.T) {
+	serveInMemory(t, nil)
+	const first = "1. Book the band\n2. Hire sixty chairs\n3. Print the menus\n4. Order the cake\n"
+	typeIn(t, first+"5. Pay Ann\n6. Call Bob\n", "", "put", "todo")
+	commitAs(t, "rogue", `{"shard": "doing", "content": "# Doing\n5. Pay Ann\n"}`, "todo")
+	act(t, "bob", "PUT", "todo", first+"5. Call Bob\n")
+	typeIn(t, "", "Reverted 0 shards", revertRogue...)
+}
+
+func TestAFieldThatIsSetAnewIsNoCopy(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, "status: done\n"+undoneTask, "", "put", "old")
+	typeIn(t, "title: cake\nstatus: open\n", "", "put", "task")
+	commitAs(t, "rogue", `{"shard": "task", "content": "title: cake\nstatus: done\n"}`, "old", "task")
+	act(t, "bob", "DELETE", "old", "")
+	typeIn(t, "", "Reverted 1 shard", revertRogue...)
+}
+
 func TestARevertKeepsACopyThatHasMovedBackToItsSource(t *testing.T) {
 	serveInMemory(t, nil)
 	typeIn(t, undoneTask, "", "put", "open")

@@ -49,12 +49,15 @@ type shardRevert struct {
 	// lost is the text of the displaced versions that the shard no longer has, and gained is what the session has put in it.
 	lost        overlap.Loss
 	gained      overlap.Text
-	lostUnknown bool // a displaced version is no longer kept
-	regained    bool // it has gained text that another had taken out of it
+	newValues   overlap.Text // those lines of gained that only set its fields anew
+	lostUnknown bool         // a displaced version is no longer kept
+	regained    bool         // it has gained text that another had taken out of it
 	// movedTo may have its lost text. origins are the deleted shards that it is the new name of.
 	movedTo, origins []*shardRevert
 	readers          []*shardRevert // of an outside shard: those that were written after a read of it
 	inside           *shardRevert   // of an outside shard: the session's changes to it that the revert covers, if any
+	// partsValidAt has, for each version of an outside shard of which a part was read, the first commit that rested on that.
+	partsValidAt map[readgate.Position]readgate.Position
 
 	heldBy   string // the shard that is left, if this one is undoHeld
 	isSource bool   // it is held because it was moved, and not because it may have another's text

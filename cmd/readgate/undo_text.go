@@ -24,6 +24,9 @@ func (r *sessionRevert) linkByText(ctx context.Context) error {
 		return err
 	}
 	link(r.shards, r.shards)
+	for _, s := range r.shards {
+		s.gained = s.gained.Without(s.newValues)
+	}
 	return r.linkOutside(ctx)
 }
 
@@ -104,7 +107,7 @@ func (r *sessionRevert) linkRoundTrips(ctx context.Context) error {
 	return inParallel(ctx, r.shards, func(ctx context.Context, stop *shardRevert) error {
 		early, _ := slices.BinarySearch(stop.made, last)
 		for _, version := range stop.made[:early] {
-			text, _, err := r.textOf(ctx, stop.first.Shard, version)
+			text, _, err := r.textOf(ctx, stop.first.Shard, version, overlap.Fields{})
 			if err != nil {
 				return err
 			}
@@ -127,34 +130,35 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 		return nil
 	}
 	var failed error
-	text := func(version readgate.Position) (_ overlap.Text, known bool) {
-		text, known, err := r.textOf(ctx, s.first.Shard, version)
+	text := func(version readgate.Position, fields overlap.Fields) (_ overlap.Text, known bool) {
+		text, known, err := r.textOf(ctx, s.first.Shard, version, fields)
 		failed = errors.Join(failed, err)
 		return text, known
 	}
 	var before, now overlap.Text
+	fieldsBefore, fieldsNow := overlap.Fields{}, overlap.Fields{}
 	for _, version := range s.displaced {
-		displaced, known := text(version)
+		displaced, known := text(version, fieldsBefore)
 		before, s.lostUnknown = overlap.Union(before, displaced), s.lostUnknown || !known
 	}
 	if s.readers == nil { // by its version, since another agent may be changing it
-		now, _ = text(s.version)
-		s.gained = now.Without(before)
+		now, _ = text(s.version, fieldsNow)
+		s.gained, s.newValues = now.Without(before), fieldsNow.SetOtherwiseIn(fieldsBefore)
 	}
 	switch goesBack := s.inside != nil && s.inside.State == operator.UndoPossible; {
 	case goesBack && s.inside.target() != 0:
-		now, _ = text(s.inside.target())
+		now, _ = text(s.inside.target(), fieldsNow)
 	case !goesBack && (s.readers != nil || s.State == operator.UndoOvertaken):
-		now, _ = text(0)
+		now, _ = text(0, fieldsNow)
 	}
 	if s.lost.Text = before.Without(now); s.readers != nil {
-		s.lost.Of, s.lost.OldValues = len(before), before.OldValues(now)
+		s.lost.Of, s.lost.OldValues = len(before), fieldsBefore.SetOtherwiseIn(fieldsNow)
 	}
 	return failed
 }
 
-// textOf returns the text of a version, which is not known if that is no longer kept.
-func (r *sessionRevert) textOf(ctx context.Context, shard string, version readgate.Position) (_ overlap.Text, known bool, _ error) {
+// textOf returns the text of a version, which is not known if that is no longer kept. It adds the version's fields.
+func (r *sessionRevert) textOf(ctx context.Context, shard string, version readgate.Position, fields overlap.Fields) (_ overlap.Text, known bool, _ error) {
 	content, err := r.nodes.download(ctx, fmt.Sprint(named(operator.ShardPath, shard), "&version=", version))
 	if p, ok := errors.AsType[*api.Problem](err); ok && (p.Code == api.NotFound || p.Code == readgate.VersionGone) {
 		return nil, p.Code == api.NotFound, nil
@@ -164,5 +168,6 @@ func (r *sessionRevert) textOf(ctx context.Context, shard string, version readga
 			content = text
 		}
 	}
+	fields.Add(content)
 	return overlap.Of(content), true, err
 }

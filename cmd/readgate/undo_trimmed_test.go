@@ -3,6 +3,8 @@ package main
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -56,4 +58,19 @@ func TestARevertKeepsWhatMayRestOnReadsThatAreNotOnRecord(t *testing.T) {
 	act(t, "bob", "DELETE", "open", "")
 	typeIn(t, "", "not on record.*Reverted 1 shard", revertRogue...)
 	expectShards(t, map[string]string{"doing": "Book the hall", "notes": "Book the hall"})
+}
+
+func TestAnOldReadOfAnUnchangedPartHoldsNothing(t *testing.T) {
+	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
+	const rules = "# Rules\nBe kind\n# Log\n"
+	typeIn(t, "", "", "cluster", "set", "--parts", "board")
+	typeIn(t, rules, "", "put", "board")
+	expectAnswer(t, http.MethodGet, os.Getenv("READGATE_URL")+"/s/rogue/v1/parts/board?section=Rules", "", http.StatusOK)
+	act(t, "bob", "PUT", "board", rules+"one\n")
+	eventually(t, "the version that was read is trimmed", func() bool {
+		typeIn(t, "", "", "put", "clock")
+		return !strings.Contains(typeIn(t, "", "", "history", "board"), "(put)")
+	})
+	commitAs(t, "rogue", `{"shard": "new", "content": "spam"}`)
+	typeIn(t, "", "Reverted 1 shard", revertRogue...)
 }

@@ -19,5 +19,6 @@ The other was the first for a node that already had a bound from its note or fro
 
 **Tests.** `TestVouchingAgainGivesUpNoLongerLog` in `internal/node`, and two scripts in `internal/core/rejoin`, one of which had asserted the old rule.
 The report's script expected service after the second vouch, so we had it then run the command that the status names. In that form it loses the commits with the earlier build, and keeps them now.
-`TestDoingAsEveryStatusAsksLosesNoCommitThatARunningNodeHas` follows the report step by step: it vouches again for every node that asks, and then needs all 20 commits, with no quarantine.
+`TestDoingAsEveryStatusAsksLosesNoCommitThatARunningNodeHas` follows the report step by step: it vouches again for every node that asks, and then needs all 20 commits.
 Since every vouch quarantines, the script's probe got 410, and its check of versions could not fail. Its replacement resets the probe's session first, and demands the last acknowledged content. It passes.
+A second reader, a model, found it stricter on loss. It does tolerate a quarantine after a vouch that has lost nothing.

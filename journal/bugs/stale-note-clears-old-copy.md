@@ -18,4 +18,4 @@ Status: fixed.
 
 **Tests.** `TestANoteThatTheNodeHasLeftBehindClearsNoCopy` in `cmd/readgate` failed before, for both a path and a `--note-dir`. The earlier tests had hidden the bug: one removed the notes first, and the others' stand-in for notes ignored the path.
 `TestDirectoriesThatAreAllCopiedWithinABootGoOnByAVouch` in `internal/node` replaces the test that such a move needs no operator. `TestAFullDisk` sets up its small disk by copying files, and now leaves out the seal.
-The scripts of leader-disk-stall, kb1-move-behind-cut and damaged-inode-crash-loop also begin by moving all directories to new disks, and so waited for a vouch. With the seal left out of that move, and no other change, they pass.
+The scripts of leader-disk-stall, kb1-move-behind-cut and damaged-inode-crash-loop also begin by moving all directories to new disks, and so waited for a vouch. With the seal left out of that move, and no other change, they pass. A second reader, a model, found them as strict.

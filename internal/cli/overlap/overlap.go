@@ -28,13 +28,6 @@ const longLineWords = 5
 
 func pieceOf(hash uint64, kind piece) piece { return piece(hash)&^kindMask | kind }
 
-// labelMask has the bits of a line's piece that stand for its first word.
-const labelMask piece = 1<<64 - 1<<40
-
-func lineOf(label []byte, hash uint64, kind piece) piece {
-	return piece(xxh3.Hash(label))&labelMask | pieceOf(hash, kind)&^labelMask
-}
-
 // Text is a set of pieces, in ascending order.
 type Text []piece
 
@@ -55,9 +48,9 @@ func Of(content []byte) Text {
 			previous, sum = xxh3.Hash(w), xxh3.HashSeed(w, sum)
 		}
 		if len(words) >= longLineWords {
-			text = append(text, lineOf(words[0], sum, longLine))
+			text = append(text, pieceOf(sum, longLine))
 		} else if len(words) > 0 {
-			text = append(text, lineOf(words[0], sum, shortLine))
+			text = append(text, pieceOf(sum, shortLine))
 		}
 	}
 	return Union(text)
@@ -78,19 +71,4 @@ func (t Text) has(p piece) bool {
 // Without returns the pieces that another text lacks.
 func (t Text) Without(other Text) Text {
 	return slices.Clone(slices.DeleteFunc(slices.Clone(t), other.has))
-}
-
-// OldValues returns the short lines that look like fields to which a later text gives another value, as "status: open" does
-// beside "status: done". The later text has just one line that begins with the same word, and that line is new.
-func (t Text) OldValues(later Text) Text {
-	labelled := map[piece][]piece{}
-	for _, p := range later {
-		if kind := p & kindMask; kind == shortLine || kind == longLine {
-			labelled[p&labelMask] = append(labelled[p&labelMask], p)
-		}
-	}
-	return slices.Clone(slices.DeleteFunc(slices.Clone(t), func(p piece) bool {
-		values := labelled[p&labelMask]
-		return p&kindMask != shortLine || len(values) != 1 || t.has(values[0])
-	}))
 }

@@ -1,0 +1,15 @@
+# shared-status-line-holds-revert
+
+Status: fixed.
+
+**Found by** the independent test of the fixes to rebuilds and reverts, by a model.
+
+**How it showed.** A session had read a finished task, and wrongly set 20 others to `status: done`. Once the first was deleted, `revert --session` left all 20.
+
+**Cause.** Since [the fix for short lines](revert-erases-short-copied-line.md), only a new value in the source excused such a line, and a deleted source has none.
+
+**Fix.** A field that the session has only set anew is no copy from a shard that it has only read.
+
+**Cost.** None.
+
+**Test.** `TestAFieldThatIsSetAnewIsNoCopy` in `cmd/readgate`.
