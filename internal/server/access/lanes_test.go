@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
 	"readgate/internal/server/sigv4"
 	"readgate/internal/verify/knownbug"
@@ -86,4 +87,39 @@ func TestSearchesThatGiveUpLeaveTheirLaneFree(t *testing.T) {
 			t.Error("the next search got no turn")
 		}
 	})
+}
+
+// A slowContext makes each wait of a search take searchTime.
+type slowContext struct{ context.Context }
+
+func (c slowContext) Done() <-chan struct{} {
+	time.Sleep(searchTime)
+	return c.Context.Done()
+}
+
+func TestRightSignaturesFromABusyAddressAllGetATurn(t *testing.T) {
+	for _, wrongOnes := range []int{0, 1} {
+		withFleet(t, nodetest.Options{}, func(t *testing.T, f *fleet) {
+			const workers = 10
+			s := f.store(0, "root")
+			_, secret := issue(t, s, "a")
+			var all sync.WaitGroup
+			for i := range workers {
+				isRight, signature := i >= wrongOnes, signedWith(t, secret, "auto")
+				if !isRight {
+					signature = signedWith(t, "wrong", "auto")
+				}
+				all.Go(func() {
+					for range 50 {
+						began := time.Now()
+						signer, err := s.FindSigner(slowContext{t.Context()}, signature, "fleet", began)
+						if waited := time.Since(began); isRight && (signer == nil || waited > 3*workers*searchTime) {
+							t.Errorf("beside %d that sign wrongly, a search took %v (%v)", wrongOnes, waited, err)
+						}
+					}
+				})
+			}
+			all.Wait()
+		})
+	}
 }

@@ -144,9 +144,9 @@ func (s *Store) outlastNoTable(ctx context.Context) {
 // Senders take turns at searching, so one that sends a flood delays another by one search.
 func (s *Store) FindSigner(ctx context.Context, signature *sigv4.Signature, sender string, now time.Time) (signer *Signer, err error) {
 	search := func(table readgate.Position) error {
-		return s.signers.senders.within(ctx, sender, func() (err error) {
+		return s.signers.senders.within(ctx, sender, func() (found bool, err error) {
 			signer, err = s.search(ctx, signature, table)
-			return err
+			return signer != nil, err
 		})
 	}
 	searched := s.cache.Load().version
