@@ -156,6 +156,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if config.ReplacedTokens, err = enroll.ReplacedTokens(string(o.adminTokenFile)); err != nil {
+		logger.Warn("cannot read the earlier admin tokens; if this node's data is from their time, it may be unable to check S3 signatures", "error", err)
+	}
 	certificate, err := o.watchCertificate(ctx, logger)
 	if err != nil {
 		return err

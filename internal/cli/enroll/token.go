@@ -11,15 +11,19 @@ import (
 
 // A rotation replaces the admin token in its second step, and retires the old one after its last. A run that
 // fails in between may have overwritten the operator's only copy, so each node keeps those that it has replaced.
+// That file is written first, so the node never lacks a token under which its data has been sealed.
 
-func (k *Keyring) replacedFile() string { return k.adminTokenFile + ".replaced" }
+const replacedSuffix = ".replaced"
 
 // ReplacedTokens returns the admin tokens that rotations have taken from the node.
-func (k *Keyring) ReplacedTokens() ([]string, error) {
-	if k.adminTokenFile == "" {
+func (k *Keyring) ReplacedTokens() ([]string, error) { return ReplacedTokens(k.adminTokenFile) }
+
+// ReplacedTokens returns the tokens that a file has had before its present one.
+func ReplacedTokens(adminTokenFile string) ([]string, error) {
+	if adminTokenFile == "" {
 		return nil, nil
 	}
-	return readTokens(k.replacedFile())
+	return readTokens(adminTokenFile + replacedSuffix)
 }
 
 func (k *Keyring) replaceAdminToken(token string) error {
@@ -32,7 +36,7 @@ func (k *Keyring) replaceAdminToken(token string) error {
 		return err
 	}
 	if len(present) > 0 && present[0] != token && !slices.Contains(replaced, present[0]) {
-		if err := writePrivate(k.replacedFile(), []byte(strings.Join(append(replaced, present[0]), "\n")+"\n")); err != nil {
+		if err := writePrivate(k.adminTokenFile+replacedSuffix, []byte(strings.Join(append(replaced, present[0]), "\n")+"\n")); err != nil {
 			return err
 		}
 	}

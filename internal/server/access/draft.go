@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
 	"time"
@@ -110,13 +109,16 @@ func (d *draft) resumeAll() error {
 	return nil
 }
 
+func (t *table) hasRetired(sum digest) bool {
+	return slices.ContainsFunc(t.Retired, func(other []byte) bool { return digest(other) == sum })
+}
+
 func (d *draft) retire(sum digest) error {
 	d.reseals = true
-	isIt := func(other []byte) bool { return bytes.Equal(other, sum[:]) }
 	switch {
-	case slices.ContainsFunc(d.Retired, isIt):
+	case d.hasRetired(sum):
 		return nil
-	case slices.ContainsFunc(d.Entries, func(e entry) bool { return isIt(e.SHA256) }):
+	case slices.ContainsFunc(d.Entries, func(e entry) bool { return digest(e.SHA256) == sum }):
 		return errRetiresIssued
 	}
 	err := d.makeRoomFor(sum[:])

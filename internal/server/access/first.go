@@ -32,6 +32,14 @@ func (s *Store) ReplaceFirst(secret string) {
 	}
 }
 
+// HadFirst names the node's earlier first admin tokens. They allow nothing, but its directory may be
+// from their time, and so be sealed under one. Call it before KeepIn.
+func (s *Store) HadFirst(secrets []string) {
+	for _, secret := range secrets {
+		s.keyring.add(sealingKeyOf(secret))
+	}
+}
+
 // firstOf returns the grant of the first admin token if that has a digest, or else nil.
 func (s *Store) firstOf(sum digest) *Grant {
 	if first := s.first.Load(); first != nil && first.source.sum == sum {

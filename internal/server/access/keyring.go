@@ -65,12 +65,13 @@ func (r *keyring) setOwn(key sealingKey) {
 	}
 }
 
-// keepIn passes over a file that is missing, damaged or another token's. Peers have its keys too.
+// keepIn passes over a file that is missing, damaged or under a token that the node does not know. Peers have its keys too.
 func (r *keyring) keepIn(file string) {
 	r.file = file
 	var kept answer
-	if sealed, err := os.ReadFile(file); err == nil && r.own != nil {
-		if plain, err := r.own.cipher().Open(nil, nil, sealed, nil); err == nil && wire.Unmarshal(plain, &kept) == nil {
+	sealed, _ := os.ReadFile(file)
+	for _, key := range r.all() {
+		if plain, err := key.cipher().Open(nil, nil, sealed, nil); err == nil && wire.Unmarshal(plain, &kept) == nil {
 			r.add(kept.keys...)
 		}
 	}
@@ -110,20 +111,26 @@ func (s *Store) tradeKeys(ctx context.Context) (complete bool) {
 }
 
 // keyFor returns the key under which to write some signers, or nil if there is none. It first tells a new one to the peers.
-func (s *Store) keyFor(ctx context.Context, signers []*Signer) *sealingKey {
+// A retired token may be in other hands, so its key is taken only for want of any other.
+func (s *Store) keyFor(ctx context.Context, d *draft, signers []*Signer) *sealingKey {
 	isSealed := slices.ContainsFunc(signers, (*Signer).isSealed)
 	if s.shards.Speaks() < consultVersion && !isSealed {
 		return nil
 	}
 	own := s.keyring.state().own
-	if own == nil || own != s.keyring.told.Load() {
+	isRetired := func(key sealingKey) bool { return d.hasRetired(key.token) }
+	ownWillDo := own != nil && !isRetired(*own)
+	if !ownWillDo || own != s.keyring.told.Load() {
 		s.tradeKeys(ctx)
 	}
-	switch others := s.keyring.all(); {
-	case own != nil:
+	all := s.keyring.all()
+	switch inForce := slices.DeleteFunc(slices.Clone(all), isRetired); {
+	case ownWillDo, own != nil && len(inForce) == 0:
 		return own
-	case len(others) > 0:
-		return &others[len(others)-1]
+	case len(inForce) > 0:
+		return &inForce[len(inForce)-1]
+	case len(all) > 0:
+		return &all[len(all)-1]
 	case isSealed:
 		return new(sealingKey) // which hides nothing, but lets those that are sealed stay so
 	}

@@ -16,18 +16,24 @@ import (
 // A root can sign, so the signers' shard has each one sealed. The key comes from a first admin
 // token, which is in no data directory, and whose bearer has no use for another's signature.
 
-type sealingKey [32]byte
+type sealingKey struct {
+	secret [32]byte
+	token  digest // from which it comes, and which may have been retired
+}
 
-func (k *sealingKey) Fields(c *wire.Codec) { c.Array(k[:]) }
+func (k *sealingKey) Fields(c *wire.Codec) {
+	c.Array(k.secret[:])
+	c.Array(k.token[:])
+}
 
 func sealingKeyOf(firstToken string) sealingKey {
-	key, err := hkdf.Key(sha256.New, []byte(firstToken), nil, "readgate signers", len(sealingKey{}))
+	key, err := hkdf.Key(sha256.New, []byte(firstToken), nil, "readgate signers", len(sealingKey{}.secret))
 	assert.That(err == nil, "a hash gives a key of its own length")
-	return sealingKey(key)
+	return sealingKey{[32]byte(key), digestOf(firstToken)}
 }
 
 func (k *sealingKey) cipher() cipher.AEAD {
-	block, _ := aes.NewCipher(k[:]) // the length is right
+	block, _ := aes.NewCipher(k.secret[:]) // the length is right
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
 }

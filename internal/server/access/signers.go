@@ -155,9 +155,9 @@ func (s *Store) FindSigner(ctx context.Context, signature *sigv4.Signature, send
 			err = search(s.cache.Load().version)
 		}
 	}
-	if signer == nil && err == nil && s.lacksKey() {
+	if signer == nil && err == nil && s.LacksKey() {
 		complete, _, _ := s.signers.trading.Do("", func() (any, error) { return s.tradeKeys(ctx), nil })
-		if err = search(s.cache.Load().version); signer == nil && err == nil && !complete.(bool) && s.lacksKey() {
+		if err = search(s.cache.Load().version); signer == nil && err == nil && !complete.(bool) && s.LacksKey() {
 			err = errNoKey
 		}
 	}
@@ -172,8 +172,8 @@ var errNoKey = &readgate.Refusal{
 	Detail: "This node cannot check every S3 signature until another node answers: send the same request again.",
 }
 
-// lacksKey reports whether the root of a token that is in force is still sealed.
-func (s *Store) lacksKey() bool {
+// LacksKey reports whether the root of a token that is in force is still sealed. Call it after FindSigner.
+func (s *Store) LacksKey() bool {
 	grants := s.cache.Load().grants
 	return slices.ContainsFunc(s.signers.list.Load().all, func(signer *Signer) bool { return signer.isSealed() && grants[signer.token] != nil })
 }

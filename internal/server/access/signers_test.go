@@ -171,3 +171,34 @@ func TestRootsAreNotSealedAtVersion7(t *testing.T) {
 		f.recognises(f.store(0, "root"), secret, true)
 	})
 }
+
+func TestRootsAreNotSealedUnderARetiredToken(t *testing.T) {
+	withFleet(t, nodetest.Options{Nodes: 3}, func(t *testing.T, f *fleet) {
+		stores := []*access.Store{f.store(0, "new"), f.store(1, "old"), f.store(2, "")}
+		_, early := issue(t, stores[0], "a")
+		for _, s := range stores {
+			must(t, s.Retire(t.Context(), "old"))
+			f.recognises(f.thief("old"), early, false)
+			_, late := issue(t, s, "a")
+			for _, secret := range []string{early, late} {
+				f.recognises(f.thief("old"), secret, false)
+				for _, s := range stores {
+					f.recognises(s, secret, true)
+				}
+			}
+		}
+	})
+}
+
+func TestAnEarlierFirstTokenOpensThePeersKeysAndAllowsNothing(t *testing.T) {
+	withFleet(t, nodetest.Options{Nodes: 3}, func(t *testing.T, f *fleet) {
+		f.store(0, "old")
+		_, secret := issue(t, f.store(1, "one"), "a")
+		alone := access.NewStore(f.Nodes[0].Gateway(), "new")
+		alone.HadFirst([]string{"oldest", "old", "newer"})
+		alone.KeepIn(filepath.Join(f.dir, "0"))
+		f.recognises(alone, secret, true)
+		f.recognises(alone, "old", false)
+		authenticate(t, alone, "old", access.ErrUnknownToken)
+	})
+}

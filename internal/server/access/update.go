@@ -169,7 +169,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		signers = d.signersAfter(old.all)
 	}
 	if signers != nil {
-		writes = append(writes, signersWrite(encodeSigners(signers, s.keyFor(ctx, signers))))
+		writes = append(writes, signersWrite(encodeSigners(signers, s.keyFor(ctx, d, signers))))
 	}
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{

@@ -76,6 +76,8 @@ type Config struct {
 	Tokens     TokenPolicy
 	AdminToken string // honoured besides the issued tokens, even without a quorum
 	TokensFile string // if set, keeps the hashes of the issued tokens for a start without a quorum
+	// ReplacedTokens were once the AdminToken. They are not honoured, but open what was sealed under them.
+	ReplacedTokens []string
 	// AllowedHosts are the names, besides loopback's, by which a request
 	// without a token may address a listener on loopback.
 	// A request that uses the node as a proxy may ask for these, and for OwnHost.
@@ -144,6 +146,7 @@ func New(cfg Config) *Server {
 		clock:     schedule.Clock{Timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
 		admission: admission.New(cfg.Admission),
 	}
+	s.tokens.HadFirst(cfg.ReplacedTokens)
 	s.tokens.KeepIn(cfg.TokensFile)
 	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
 	s.sleepers.server = s

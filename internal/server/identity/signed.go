@@ -27,6 +27,9 @@ const (
 	noKeyAdvice = "The request names no session: set the access key ID to a name that only this agent uses, such as its task's. A key from AWS or MinIO does not count, since a fleet shares it."
 	// Where connections name sessions, a fleet is likely to have one key.
 	keyAloneAdvice = "Neither the connection nor an access key alone names a session here: put /s/{session} in the endpoint, with a name that only this agent uses, and make that the access key too."
+	// The node cannot tell whether a signature is by one of those tokens, or by none.
+	sealedAdvice = "The signature is wrong, or cannot be checked: what checks some tokens' signatures is sealed under an earlier admin token, which no node has. " +
+		"Make your token the session token (AWS_SESSION_TOKEN) as well, or ask your operator to run `readgate token retire` with a file that has that admin token, or to issue you a new token."
 )
 
 func badSignature(code readgate.Code, err error) *api.Problem {
@@ -85,6 +88,8 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 			return Token{}, badSignature(api.Unauthorized, err)
 		}
 		return Token{signer: signer, signature: signature, source: "the secret access key"}, nil
+	case (required || !r.Tokens.StandsForNone(signature)) && r.Tokens.LacksKey():
+		return Token{}, api.Problemf(api.Unauthorized, sealedAdvice)
 	case required:
 		return Token{}, api.Problemf(api.Unauthorized, "The request is not signed with a token of this cluster: make your token the secret access key, "+
 			"and if it is from before a restore or an upgrade, the session token (AWS_SESSION_TOKEN) as well.")
