@@ -67,7 +67,7 @@ func ask(text string, q history.Question) answer {
 
 // locate returns where a part lies.
 func locate(text string, q history.Question) (extents []extent, result outcome) {
-	if !plain(text) {
+	if byLine := q.Kind == history.Lines || q.Kind == history.Line; !unmarkedUTF8(text) || !byLine && !plain(text) {
 		return nil, untold
 	}
 	switch q.Kind {
@@ -79,7 +79,7 @@ func locate(text string, q history.Question) (extents []extent, result outcome) 
 	case history.Lines, history.Line:
 		at := 0
 		for line := range strings.Lines(text) {
-			if strings.TrimSuffix(line, "\n") == q.Text || q.Kind == history.Lines && strings.Contains(line, q.Text) {
+			if strings.TrimRight(line, "\r\n") == q.Text || q.Kind == history.Lines && strings.Contains(line, q.Text) {
 				extents = append(extents, extent{at, at + len(line)})
 			}
 			at += len(line)
@@ -92,8 +92,10 @@ func locate(text string, q history.Question) (extents []extent, result outcome) 
 	return nil, untold
 }
 
-func plain(text string) bool {
-	return utf8.ValidString(text) && !strings.Contains(text, "\r") && !strings.HasPrefix(text, "\ufeff")
+func plain(text string) bool { return unmarkedUTF8(text) && !strings.Contains(text, "\r") }
+
+func unmarkedUTF8(text string) bool {
+	return utf8.ValidString(text) && !strings.HasPrefix(text, "\ufeff")
 }
 
 type heading struct {

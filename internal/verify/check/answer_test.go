@@ -29,7 +29,10 @@ func TestQuestionsAreAnsweredOrLeftUntold(t *testing.T) {
 		{`{"n": 1, "n": 2}`, history.Pointer, "/n", untold, ""},
 		{"```\n# A\n```\n", history.Section, "A", untold, ""},
 		{"A\n===\n", history.Outline, "", untold, ""},
-		{"a\r\n", history.Line, "a", untold, ""},
+		{"a\r\n", history.Line, "a", found, "a\r\n"},
+		{"a\rb\nc\r\n", history.Lines, "b", found, "a\rb\n"},
+		{"a\rb\n", history.Line, "a", missing, ""},
+		{"# A\r\n", history.Section, "A", untold, ""},
 	} {
 		want := answer{outcome: c.outcome}
 		if c.outcome == found {

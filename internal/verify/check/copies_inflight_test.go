@@ -21,3 +21,13 @@ func TestACopyInFlightDatesOneThatWasSentBeforeIt(t *testing.T) {
 		"it was sent after the answer":            {options: faults, script: copied(4100)},
 	})
 }
+
+func TestALaterCopyDoesNotExcuseForgettingAnIdleSessionsReads(t *testing.T) {
+	wrote, unread := put("ann", 1, "x").sent(1000, 1), put("ann", 2, "x").key("k").unread("x")
+	judged := unread.sent(99_000, 200).notBefore(98_990)
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"a later copy with no known span": {options: faulty, script: []op{wrote, judged, unread.replayed().sent(99_010, 200)}},
+		"a read in that copy's span":      {options: faulty, fine: true, script: []op{wrote, get("ann", "y", 0).sent(90_000, 1), judged, unread.replayed().sent(99_010, 200)}},
+		"an earlier copy":                 {options: faulty, fine: true, script: []op{wrote, judged, unread.replayed().sent(98_995, 300)}},
+	})
+}

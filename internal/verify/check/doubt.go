@@ -13,8 +13,11 @@ import (
 
 // These are from docs/guarantees.md.
 const (
-	// readsKeptFor is how long replaced reads are known.
+	// readsKeptFor is how long ended reads are known.
 	readsKeptFor = time.Second
+	// The last fewReplaced of an active session are known for replacedKeptFor, unless they were retired.
+	fewReplaced     = 256
+	replacedKeptFor = 5 * time.Second
 	// emptyKeptFor is how long a session that has no reads left is known.
 	emptyKeptFor = 30 * time.Second
 	// shortestOutage is less than a cluster takes to restart.
@@ -42,7 +45,8 @@ func (c *checker) dateByFirstCopies(attempts []*commit) {
 			kept := other.verdict == unknown || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
 			inFlight := other.start <= a.end && a.start <= other.end && other.sameRequest(a)
 			if kept && other.start <= a.end || inFlight {
-				a.earliest, a.bounded = min(a.earliest, other.earliest), a.bounded && other.bounded
+				a.earliest, a.shownEarliest = min(a.earliest, other.earliest), min(a.shownEarliest, other.shownEarliest)
+				a.bounded = a.bounded && (other.bounded || !kept && other.start > a.start)
 				a.firstSent = min(a.firstSent, other.firstSent)
 			}
 		}
@@ -94,11 +98,11 @@ func (m *memory) mayBePartial(cm *commit) bool {
 	switch {
 	case !cm.bounded && m.Doubt > 0 && took > shortestOutage: // nodes that have all restarted may know nothing of its arrival
 		return true
-	case cm.bounded && time.Duration(doubt.end-doubt.start) > emptyKeptFor:
+	case cm.bounded && time.Duration(cm.end-cm.shownEarliest) > emptyKeptFor:
 		return true
 	case m.Prunes && m.straddlesReset(cm): // it may have arrived while its session was pruned
 		return true
-	case m.Doubt == 0 && !m.Evicts && time.Duration(doubt.end-doubt.start) <= readsKeptFor:
+	case m.Doubt == 0 && !m.Evicts && (time.Duration(doubt.end-doubt.start) <= readsKeptFor || m.keepsReplaced(cm)):
 		return false
 	}
 	reads := func(id opID) bool {
@@ -113,4 +117,38 @@ func (m *memory) mayBePartial(cm *commit) bool {
 		return d != cm && (d.verdict == accepted || d.verdict == unknown || d.verdict.finding())
 	}
 	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
+}
+
+// keepsReplaced reports whether all the reads that ended in a commit's span of doubt were still among the few that are kept for longer.
+func (m *memory) keepsReplaced(cm *commit) bool {
+	doubt := cm.doubt()
+	if time.Duration(doubt.end-doubt.start) > replacedKeptFor || m.straddlesReset(cm) || m.retiring.has(doubt, anything) {
+		return false
+	}
+	reads, activeAt := 0, doubt.start
+	var recorded []span
+	note := func(during span, sure bool) (stop bool) {
+		if reads++; sure {
+			recorded = append(recorded, during)
+		}
+		return 2*reads > fewReplaced // a late answer is recorded again
+	}
+	for i := range m.subjects {
+		if sub := &m.subjects[i]; sub.reads.has(m.unretired(sub, cm), func(r *read) bool { return note(r.span, r.sure) }) {
+			return false
+		}
+	}
+	for shard, questions := range m.parts {
+		for q := range questions {
+			if m.mayCountPart(shard, q, cm, func(r *partRead) bool { return note(r.span, r.sure) }) {
+				return false
+			}
+		}
+	}
+	for _, during := range newTimeline(recorded).closed { // a session that is idle for longer may leave memory
+		if time.Duration(during.end-activeAt) <= readsKeptFor {
+			activeAt = max(activeAt, during.start)
+		}
+	}
+	return time.Duration(doubt.end-activeAt) <= readsKeptFor
 }

@@ -71,6 +71,25 @@ func TestUnreadTargetForAShardThatWasWrittenNeedsAReasonToHaveForgottenIt(t *tes
 	})
 }
 
+func TestAnActiveSessionsReplacedReadsAreKnownForFiveSeconds(t *testing.T) {
+	beside := func(tookMs, everyMs int64, others ...op) []op {
+		for at := int64(1); at < tookMs; at += everyMs {
+			others = append(others, get("ann", "y", 0).sent(9000+at, 1))
+		}
+		return append(others, put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1), put("ann", 0, "x").unread("x").sent(9000, tookMs))
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"a commit of 4 s":       {options: calm, script: beside(4000, 500)},
+		"one of 6 s":            {options: calm, fine: true, script: beside(6000, 500)},
+		"the session fell idle": {options: calm, fine: true, script: beside(4000, 1500)},
+		"it read very often":    {options: calm, fine: true, script: beside(4000, 10)},
+		"memory was short":      {options: pressed, fine: true, script: beside(4000, 500)},
+		"beside an accept":      {options: calm, script: beside(4000, 500, put("ann", 2, "z").sent(9100, 1))},
+		"which retired them":    {calm, readgate.ScopeCommit, true, beside(4000, 500, put("ann", 2, "z").sent(9100, 1))},
+		"beside a reset":        {options: calm, fine: true, script: beside(4000, 500, reset("ann").sent(9100, 1))},
+	})
+}
+
 func TestARejectionMayRestOnAReadThatEndedOnlyWithinItsSpanOfDoubt(t *testing.T) {
 	rejected := put("ann", 5, "y").key("k").stale("x", 1, 3).sent(9000, 10)
 	busy := put("ann", 5, "y").key("k").fails(http.StatusTooManyRequests, "overloaded")

@@ -47,8 +47,10 @@ type commit struct {
 	pending span
 	// earliest is where its span of doubt begins: the server cannot take it to have arrived before then.
 	earliest int64
-	// bounded is set if the history itself shows that.
+	// bounded is set if the history itself shows that, for every copy but those in flight that were sent after it.
 	bounded bool
+	// shownEarliest is earliest without the copies for which it does not.
+	shownEarliest int64
 	// firstSent is the start of the first copy that may have dated it.
 	firstSent int64
 	// These are set for a blind commit that rule 4 surely, or possibly, does not take for a decision.
@@ -110,7 +112,10 @@ func (c *checker) gatherCommits(s *session) {
 		case history.Commit:
 			a := &commit{span: c.spanOf(s, id), detail: c.detail(id), op: id, verdict: c.verdictOf(id), position: r.version, session: s, pending: c.pendingOf(s, id)}
 			a.earliest, a.bounded = c.earliestOf(s, id)
-			a.firstSent = a.start
+			a.firstSent, a.shownEarliest = a.start, a.start
+			if a.bounded {
+				a.shownEarliest = a.earliest
+			}
 			attempts = append(attempts, a)
 			if a.verdict == pruned {
 				prunings = append(prunings, a)

@@ -237,14 +237,17 @@ func (m *memory) mayCountPart(shard nameID, q history.Question, cm *commit, test
 	return reads != nil && reads.has(counted, test)
 }
 
+// mayPermit reports whether a read that counts for a commit may have shown it text to edit.
+func (m *memory) mayPermit(r *partRead, cm *commit) bool {
+	return (r.whole || m.mayBeEchoed(r.op, cm)) && r.start <= cm.arrivedBy() && (r.shown.outcome == found || r.shown.outcome == untold)
+}
+
 // permittedByPart reports whether an accepted write can be edits that lie inside parts which its session had read.
 func (m *memory) permittedByPart(cm *commit, w write) bool {
 	if !w.partial || w.blind || m.parts[w.shard] == nil {
 		return false
 	}
-	permits := func(r *partRead) bool {
-		return (r.whole || m.mayBeEchoed(r.op, cm)) && r.start <= cm.arrivedBy() && (r.shown.outcome == found || r.shown.outcome == untold)
-	}
+	permits := func(r *partRead) bool { return m.mayPermit(r, cm) }
 	old := m.shards[w.shard].met(cm)
 	for q := range m.parts[w.shard] {
 		if !permitsEdits(q) || !m.mayCountPart(w.shard, q, cm, permits) {
@@ -279,7 +282,7 @@ func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 		switch {
 		case e.Kind == history.Line && m.mayCountPart(name, anyLine, cm, anything):
 			needed = true
-		case m.mayHaveRetold(name, e.Question, cm) && mayDiffer(sh.askAt(e.read, e.Question)):
+		case m.mayHaveRetold(cm, e.staleEntry, e.Question) && mayDiffer(sh.askAt(e.read, e.Question)):
 			needed = true
 		case !m.mayCountPart(name, e.Question, cm, anything):
 			m.violation(UnjustifiedRejection, ops(cm.op), "no read of %v in %q counts", e.Question, m.name(name))
@@ -295,11 +298,25 @@ func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 	return needed
 }
 
-// mayHaveRetold reports whether a refused edit, whose read may count for a commit, may have been held to a part.
-func (m *memory) mayHaveRetold(shard nameID, q history.Question, cm *commit) bool {
-	sub, reads := m.subject(subjectOf(shard, false)), m.parts[shard][q]
-	return reads != nil && permitsEdits(q) && sub.reads.has(m.unretired(sub, cm), func(r *read) bool {
-		edits := func(w write) bool { return w.shard == shard && w.partial && !w.blind }
-		return r.refusal && r.op != cm.op && slices.ContainsFunc(m.detail(r.op).writes, edits) && reads.has(span{dawn, r.end}, anything)
+// mayHaveRetold reports whether an entry of a stale_read can be the read of a refused edit that was held to a part.
+func (m *memory) mayHaveRetold(cm *commit, e staleEntry, q history.Question) bool {
+	shard := e.subject.name()
+	sub := m.subject(subjectOf(shard, false))
+	edits := func(w write) bool { return w.shard == shard && w.partial && !w.blind }
+	return permitsEdits(q) && sub.reads.has(m.unretired(sub, cm), func(r *read) bool {
+		return r.refusal && !m.verdictOf(r.op).rejection() && slices.ContainsFunc(m.detail(r.op).writes, edits) &&
+			m.mayBeHeldTo(r.op, shard, q) && m.mayHaveTold(r, cm, e)
 	})
+}
+
+// mayBeHeldTo reports whether the read of a part may have permitted an attempt's edits.
+func (m *memory) mayBeHeldTo(id opID, shard nameID, q history.Question) bool {
+	attempt := &commit{span: m.spanOf(m.session, id), detail: m.detail(id), op: id, pending: allTime, earliest: never}
+	for _, other := range m.ops { // any of its copies may have dated it
+		if m.sameKey(other, id) {
+			earliest, _ := m.earliestOf(m.session, other)
+			attempt.earliest = min(attempt.earliest, earliest)
+		}
+	}
+	return m.mayCountPart(shard, q, attempt, func(r *partRead) bool { return m.mayPermit(r, attempt) })
 }

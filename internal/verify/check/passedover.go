@@ -14,7 +14,7 @@ const maxTakenBytes = 1024
 func (tk *take) fitsALine(text string) bool {
 	for line := range strings.Lines(text) {
 		taken := strings.TrimRight(strings.Replace(line, tk.Old, tk.New, 1), "\r\n")
-		if strings.Contains(line, tk.Old) && taken != "" && len(taken) <= maxTakenBytes && !strings.Contains(taken, tk.Old) {
+		if strings.Contains(line, tk.Old) && taken != "" && len(taken) <= maxTakenBytes && !strings.Contains(taken, tk.Old) && !strings.Contains(taken, "\r") {
 			return true
 		}
 	}

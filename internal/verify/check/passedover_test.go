@@ -25,6 +25,9 @@ func TestATakeThatPassesOverEveryLineHasReadThoseLines(t *testing.T) {
 		"accepted once one of those has":         {script: []op{stuck, take, board(2, "null\n"), accepted}},
 		"rejected then":                          {script: []op{stuck, take, board(2, "null\n"), rejected}, fine: true},
 		"a fork is accepted while nothing has":   {script: []op{get("cy", "x", 0), stuck, take, copyOf("kid", "ann"), put("kid", 3, "y")}, fine: true},
+		"a line with a CR inside is passed over": {script: []op{board(1, "a\rnull\n"), take, board(2, "a\rnull\nmore\n"), accepted}, fine: true},
+		"accepted once that line has changed":    {script: []op{board(1, "a\rnull\n"), take, board(2, "b\rnull\n"), accepted}},
+		"or one that ends in CRLF":               {script: []op{board(1, "null null\r\n"), take, board(2, "null\r\n"), accepted}},
 		"rejected with no take":                  {script: []op{stuck, board(2, "null\n"), rejected}},
 		"it would have broken a document":        {script: []op{board(1, "[null,\n1]"), take, board(2, "[null,\n2]"), accepted}},
 	} {
