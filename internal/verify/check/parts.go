@@ -305,7 +305,7 @@ func (m *memory) mayHaveRetold(cm *commit, e staleEntry, q history.Question) boo
 	edits := func(w write) bool { return w.shard == shard && w.partial && !w.blind }
 	return permitsEdits(q) && sub.reads.has(m.unretired(sub, cm), func(r *read) bool {
 		return r.refusal && !m.verdictOf(r.op).rejection() && slices.ContainsFunc(m.detail(r.op).writes, edits) &&
-			m.mayBeHeldTo(r.op, shard, q) && m.mayHaveTold(r, cm, e)
+			m.mayBeHeldTo(r.op, shard, q) && m.mayHaveMet(r, e)
 	})
 }
 

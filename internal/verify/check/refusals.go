@@ -53,7 +53,12 @@ func (m *memory) mayHaveTold(r *read, cm *commit, e staleEntry) bool {
 	if i, known := sh.search(e.current); m.Strict && m.verdictOf(r.op) == unreadTarget && known && sh.versions[i].presence == present {
 		return false // it told only that the shard exists
 	}
-	told := r.span
+	return m.mayHaveMet(r, e)
+}
+
+// mayHaveMet reports whether a refusal can have been of the version that an entry names.
+func (m *memory) mayHaveMet(r *read, e staleEntry) bool {
+	sh, told := &m.shards[e.subject.name()], r.span
 	if m.row(r.op).flag { // a replay tells of its outcome's time, and gives that position if the version is no longer kept
 		if _, known := sh.search(e.read); !known {
 			return true

@@ -32,11 +32,15 @@ func (w *world) slowDisk() {
 	h.disk.slowBy = 0
 }
 
+// roomForCommitsBytes is free space at which a node refuses bodies. With none it refuses all commits.
+const roomForCommitsBytes = 300 << 20
+
 func (w *world) fillDisks() {
 	hosts, full := w.victims(), chance(0.6)
-	w.logf("%v have nearly full disks; quite full: %v", hosts, full)
+	leftBytes := pick[uint64](0, roomForCommitsBytes)
+	w.logf("%v show %d bytes free; writes fail: %v", hosts, leftBytes, full)
 	for _, h := range hosts {
-		h.disk.nearlyFull, h.disk.full = true, full
+		h.disk.nearlyFull, h.disk.full, h.disk.leftBytes = true, full, leftBytes
 	}
 	time.Sleep(span())
 	for _, h := range hosts {
@@ -48,7 +52,7 @@ func (w *world) fillDisks() {
 func (w *world) loseOnlyRoom() {
 	loser, hosts := w.victim(), w.hosts
 	for _, h := range hosts {
-		h.disk.nearlyFull, h.disk.leftBytes = h != loser, 300<<20 // with less, all commits would be refused
+		h.disk.nearlyFull, h.disk.leftBytes = h != loser, roomForCommitsBytes
 	}
 	time.Sleep(span())
 	if w.spare() > 0 {

@@ -85,10 +85,6 @@ func (h *host) start() {
 			l.node = n
 			err = <-n.Failed()
 			l.excused = h.outgrown(err) || l.excused || h.barred(err) || h.gaveUp && errors.Is(err, consensus.ErrServedLost)
-			if h.gaveUp && errors.Is(err, consensus.ErrDiverged) {
-				h.wipe() // as it asks, since it had saved some of what was given up
-				l.excused = true
-			}
 		} else if h.outgrown(err) {
 			l.excused = true
 		} else if h.tainted && !l.excused {
