@@ -119,27 +119,30 @@ func TestAgentThatReadsAgainWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
 }
 
 func TestOnlyCommitsThatMayOvertakeNewsAskAndOnlyFromVersion8(t *testing.T) {
-	for version, want := range map[cluster.Version]int{7: 0, 8: 6} {
+	for version, peers := range map[cluster.Version]int{7: 0, 8: 2} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3, Version: version}, func(s *stage) {
 				s.Run(readAndDecided)
-				sent := s.measure(func() {
+				told := s.measure(func() {
 					s.turnAway(0)
-					s.Run(`agent get plan => v3 2
-						sleep 5s
-						agent put plan 3 key=l => accepted v4
-						agent get plan => v4 3
-						agent put plan 4 key=m => accepted v5
-						agent get plan => v5 4
-						sleep 5s
-						agent put plan 5 key=n => accepted v6
-						agent get plan => v6 5
-						sleep 5s
-						agent put notes y key=o => accepted v7
-						sleep 5s`)
+					s.Run("agent get plan => v3 2\nsleep 5s")
 				})
-				if sent[rpc.RollCall].frames != want || (sent[rpc.Doubts].frames == 0) != (want == 0) {
-					s.t.Errorf("the nodes sent %+v as questions, and %+v as news", sent[rpc.RollCall], sent[rpc.Doubts])
+				if (told[rpc.Doubts].frames == 0) != (peers == 0) || told[rpc.RollCall].frames > 0 {
+					s.t.Errorf("the nodes sent %+v as questions, and %+v as news", told[rpc.RollCall], told[rpc.Doubts])
+				}
+				for _, step := range []struct {
+					script string
+					calls  int
+				}{
+					{"agent put plan 3 key=l => accepted v4", 1},
+					{"agent get plan => v4 3\nagent put plan 4 key=m => accepted v5", 1},
+					{"agent get plan => v5 4\nsleep 5s\nagent put plan 5 key=n => accepted v6", 1},
+					{"agent get plan => v6 5\nsleep 5s\nagent put notes y key=o => accepted v7\nsleep 5s", 0},
+				} {
+					sent := s.measure(func() { s.Run(step.script) })
+					if sent[rpc.RollCall].frames != step.calls*peers || peers == 0 && sent[rpc.Doubts].frames > 0 {
+						s.t.Errorf("for %q the nodes sent %+v as questions, and %+v as news", step.script, sent[rpc.RollCall], sent[rpc.Doubts])
+					}
 				}
 			})
 		})

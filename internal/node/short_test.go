@@ -197,6 +197,7 @@ func TestAPartitionWithNoReplicaUpStopsNoOther(t *testing.T) {
 
 		s.Restart(s.lost[0])
 		s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
+		s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " put ", onLeader(readgate.ShardID), " 1 node=", s.leader))
 		s.on(s.leader, "auditor get "+s.shard+" => v1 one")
 	})
 }

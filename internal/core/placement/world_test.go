@@ -223,9 +223,17 @@ func (w *world) checkStep(next *cluster.Map) {
 // mayEndEarly reports whether a newcomer has the current versions, replaces a node that is gone, and is the only replica to lack the old ones.
 func (w *world) mayEndEarly(i int, next *cluster.Map) bool {
 	move, replicas := w.m.Partitions[i], next.Partitions[i].Replicas
-	return w.hosts[move.Incoming].report.Current.Has(i) && move.Outgoing != cluster.NoNode && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter &&
+	return next.Version >= 8 && w.hosts[move.Incoming].report.Current.Has(i) && move.Outgoing != cluster.NoNode && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter &&
 		slices.ContainsFunc(replicas, func(id cluster.NodeID) bool { return placement.Live(w.health()[id]) && w.hosts[id].report.Whole.Has(i) }) &&
 		(!w.m.Formed || !slices.ContainsFunc(replicas, func(id cluster.NodeID) bool { return next.Fills(id, i) != (id == move.Incoming) }))
+}
+
+// mayEndInCustody reports whether a newcomer has all the current bodies that it can get, and replaces a node that is gone and keeps its own.
+func (w *world) mayEndInCustody(i int, next *cluster.Map) bool {
+	move := w.m.Partitions[i]
+	r := &w.hosts[move.Incoming].report
+	return next.Version >= 8 && (r.Current.Has(i) || slices.Contains(r.Stranded, i)) &&
+		slices.Contains(next.Custodians(i), move.Outgoing) && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter
 }
 
 func (w *world) checkPartition(i int, next *cluster.Map) {
@@ -233,8 +241,7 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 	old, p := w.m.Partitions[i], next.Partitions[i]
 	if !slices.Equal(p.Replicas, old.Replicas) {
 		h := w.hosts[old.Incoming]
-		inCustody := h != nil && h.report.Stored.Has(i) && slices.Contains(next.Custodians(i), old.Outgoing)
-		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i, next) && !inCustody || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
+		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i, next) && !w.mayEndInCustody(i, next) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
 			w.t.Fatalf("partition %d went from %+v to %+v without a whole copy", i, old, p)
 		}
 		w.moves++
