@@ -115,13 +115,15 @@ func (m *memory) mayBeUnread(cm *commit) bool {
 }
 
 // mayReplace reports whether the answer to an attempt that writes a shard may end what a refusal has told of it.
-// One that was turned away unjudged does not, nor does one that tells the same again.
+// One that was turned away unjudged does not, nor does a rejection that tells the same again, or nothing of that shard.
 func (m *memory) mayReplace(id opID, refusal *commit, shard nameID) bool {
 	switch m.verdictOf(id) {
 	case pruned, refused:
 		return m.refusalReads(id) != nil
 	case unreadTarget:
-		return refusal.verdict != unreadTarget || !slices.Contains(m.detail(id).shards, shard)
+		return refusal.verdict != unreadTarget && m.saysExists(m.detail(id), shard)
+	case staleRead, notYourTurn:
+		return slices.ContainsFunc(m.refusalReads(id), func(r read) bool { return r.subject == subjectOf(shard, false) })
 	}
 	return true
 }

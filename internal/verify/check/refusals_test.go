@@ -73,6 +73,19 @@ func TestARefusalsReadEndsOnlyByAnAnswerThatTellsSomethingElse(t *testing.T) {
 	}
 }
 
+func TestARejectionForAnotherShardEndsNoRefusalsRead(t *testing.T) {
+	for name, rejected := range map[string][]op{
+		"stale_read":    {get("ann", "z", 1), put("bob", 3, "z"), put("ann", 0, "x").stale("z", 1, 3), get("ann", "z", 3)},
+		"unread_target": {put("ann", 0, "x", "z").unread("z")},
+		"not_your_turn": {put("ann", 0, "x").notYourTurn("x")},
+	} {
+		script := slices.Concat([]op{put("bob", 1, "x", "z"), put("ann", 0, "x").unread("x"), remove("bob", 2, "x")}, rejected, []op{put("ann", 4, "y")})
+		if report := play(readgate.ScopeSession, script); report.Found[check.StaleAccepted] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
+
 func TestARefusalJustifiesNoOtherRejection(t *testing.T) {
 	changed := func(by op) []op {
 		return []op{put("bob", 1, "x").sent(1000, 1), put("ann", 0, "x").unread("x").sent(2000, 1), by.sent(3000, 1), put("ann", 0, "y").stale("x", 1, 2).sent(4000, 1)}

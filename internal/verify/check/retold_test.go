@@ -24,7 +24,7 @@ func TestARefusedEditTellsOnlyOfThePartsThatPermittedIt(t *testing.T) {
 		"an accept": {readgate.ScopeCommit, put("ann", 3, "v"), put("ann", 4, "w")},
 	} {
 		told := func(fine bool, version readgate.Position, by ...op) timedCase {
-			rejected := put("ann", 0, "y").stale("x", version, 5).sent(6000, 1)
+			rejected := edit("ann", 0, "x").stale("x", version, 5).sent(6000, 1)
 			rejected.Stale[0].Part = q
 			return timedCase{calm, c.scope, fine, slices.Concat(by, []op{
 				put("bob", 1, "x").sent(1000, 1), get("bob", "x", 1).sent(1100, 1), put("bob", 2, "x").sent(1200, 1),
