@@ -1,0 +1,27 @@
+package check_test
+
+import (
+	"testing"
+
+	"readgate"
+	"readgate/internal/verify/check"
+)
+
+func TestAForgivenReadOutlastsOnlyAWriteThatWasNotJudgedByIt(t *testing.T) {
+	fetch, write, rejected := get("ann", "x", 3).sent(5000, 1), put("ann", 4, "x").sent(6000, 1), put("ann", 0, "y").stale("x", 1, 4)
+	after := func(between ...op) []op {
+		return append(between, put("ann", 1, "x").sent(1000, 1), get("bob", "x", 1).sent(2000, 1), put("bob", 3, "x").sent(3000, 1), rejected.key("k").sent(9000, 1))
+	}
+	away := check.Options{Evicts: true}
+	for name, c := range map[string]timedCase{
+		"a write without a key":     {options: away, fine: true, script: after(fetch, write)},
+		"and a rejection":           {options: away, fine: true, script: after(fetch, write, rejected.sent(7000, 1))},
+		"and a fetch after that":    {options: away, script: after(fetch, write, rejected.sent(7000, 1), get("ann", "x", 4).sent(8000, 1))},
+		"a write with a key":        {options: away, script: after(fetch, write.key("w"))},
+		"no fault":                  {options: calm, script: after(fetch, write)},
+		"a reset":                   {options: away, script: after(fetch, write, reset("ann").sent(7000, 1))},
+		"an accept in scope commit": {options: away, scope: readgate.ScopeCommit, script: after(fetch, write)},
+	} {
+		checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{name: c})
+	}
+}
