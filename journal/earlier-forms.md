@@ -21,7 +21,7 @@ Two of the four seeds were traced. In both, all nodes that were blocked had stop
 - In seed 1010 the only copy of one partition was on a node that also had a replica one position further.
 - In seed 1152 every replica of one partition was past the stop, though two of their three nodes were blocked. That fits their having copied it from the third, as a blocked replica does by itself. If so, that step destroys the replicas that a give-up needs.
 
-Left to try: keep a blocked replica's checkpoint until every partition is past the bundle, and let a node drop only the replicas that are past the loss.
+A node now drops only the replicas that are past the loss. Left to try: keep a blocked replica's checkpoint until every partition is past the bundle.
 
 ## How often the checker needs its excuses
 
@@ -47,7 +47,7 @@ Seeds 1 to 640 ran with consumers that never rest, and failed if a holder that w
 |---|---|---|
 | `7b9a7a7a`: a holder is started | No seed needed it, in 95 lost sites. | It stays, as the manual's step. |
 | `38d1892f`: consumers rest | Seeds 343 and 561 fail, and 90 audits pass. Their logs had 171,831 and 171,708 bytes. | **The test was wrong**, as above: that is the level at which seed 140's log stayed. These two were not traced. |
-| `1517a64c`: a diverged node is wiped | No seed needed it, in 7 give-ups. | **Still not shown either way**, and not narrowed. |
+| `1517a64c`: a diverged node is wiped | No seed needed it, in 7 give-ups. | **Not shown either way** then. The excuse has [since gone](#six-loose-checks). |
 | `c5d7725c`: an uneven stop ends the run | One seed ended so. | It hides [a bug that is open](bugs/uneven-stops-refuse-give-up.md). |
 | `739144a2`: the catch-up | It fails with 555 ms, as before. | The limit is now 800 ms: the first 500, and the three round trips that it had overlooked. |
 | `e1fe51ef`: the longest task | It is back, and passes. | Restored. |
@@ -92,8 +92,8 @@ The two that excuse accepts are rules of the manual. Their cases were counted, a
 | `61605159` | One unanswered stream excused every later 400. | It does so until its node has answered a later stream. |
 | `mayPredate`, `asksAgain` | [Both could hide a stale accept.](answers.md#what-the-checker-excused) | Narrowing them led to two wrong accepts: [repeat-outlives-its-memory](bugs/repeat-outlives-its-memory.md) and [lagging-replay-is-no-read](bugs/lagging-replay-is-no-read.md). |
 
-**Left to do.** The independent test of the fixes to streams and tools, by a model, judged `internal/verify/sim/world/streams.go` looser since `baffd3a3`. Any answered upload that took 50 ms excuses one 400 at each other node, even with no fault. A PUT with a length is also excused beside a stream that is still live.
-Neither has been tightened, so the simulation can miss those needless refusals. `TestParallelUploadsOfOneShardAreLeftToRule12` covers the second case.
+The independent test of the fixes to streams and tools, by a model, judged `internal/verify/sim/world/streams.go` looser since `baffd3a3`. Any answered upload that took 50 ms excused one 400 at each other node. Since `342cf05a` that needs a fault.
+A PUT with a length is still excused beside a stream that is live, so the simulation can miss that needless refusal. `TestParallelUploadsOfOneShardAreLeftToRule12` covers it.
 
 ### Plants
 
@@ -131,10 +131,44 @@ These are the verdicts of a second reader, a model, on four changes to existing 
 | `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | 100 seeds in each scope found no bug. It has one node behind a proxy, with no turns, conditions or replays. | An S3 listing records its objects in another session. An MCP read counts like a HEAD. |
 | `TestARevertLosesNoTextOfOthers` | 1,200 seeds found [one bug](bugs/revert-erases-copy-moved-on.md) and [another](bugs/revert-erases-short-copied-line.md). With lines of any length, 1,500 found [a third](bugs/revert-erases-copy-moved-back.md). All are fixed. | The session's shards are not linked by text. Outside sources are not linked. |
 
-### What `mayHaveRetold` can hide
+## Six loose checks
 
-`e5c813c2` added `mayHaveRetold` to `internal/verify/check/parts.go`. The independent test of the fixes to parallel refusals, by a model, judged that it cannot hide a stale accept. It can hide a needless rejection: any refused edit of a shard excuses any editable part of it that was read, even before a reset. It has not been narrowed.
+The independent tests of several fixes, by models, judged these too loose. Each change to the checker has a test that fails without it.
 
-Two more verdicts, from the independent test of the fixes to resets, by a model. Neither has been acted on.
-- `54ea812f` is too loose. A later copy should lower only `earliest`, but it also clears `bounded`. And the checker's `readsKeptFor` is still 1 s, though nodes now keep up to 256 replaced reads for 5 s.
-- `6b02d8a1` is sound, but a little wide. Any later chunked PUT excuses the 400, even one that reached no node.
+| check | what it let pass | now |
+|---|---|---|
+| `mayHaveRetold` | Any refused edit excused a rejection for any part of its shard that had ever been read. | The part's read must have been able to permit that edit, and the version must be one that the refusal met. |
+| `54ea812f` | A later copy with no known span excused an `unread_target` even in an idle session. | It only lowers the date. Just keeping `bounded` would have been looser still, since a bounded span of over 30 s is an excuse too. |
+| `readsKeptFor` | Replaced reads could be forgotten after 1 s. | They are held to 5 s while the session is active, has at most 128 reads and retires none. |
+| Takes and CRs | No line of a text with a CR was judged. A take that rightly passed over a line with one inside could be flagged. | Both are judged. |
+| `fillDisks` | A disk always showed no room, at which a node refuses every commit. | It shows none or 300 MiB. |
+| `1517a64c` | Any node that diverged after a give-up was wiped. | The excuse is gone, since [its bug](bugs/give-up-empties-most-members.md) is fixed. Without it 100 lost sites passed, with 15 give-ups. |
+
+A seventh came from [stale-read-keeps-refusal](bugs/stale-read-keeps-refusal.md): the checker let any rejection of a write end a refusal's read, which could hide a stale accept.
+
+The narrowed checker was tried on 269 simulated histories, 106 of them strict, and flagged none that the old one passes.
+A first form of `mayHaveRetold` had flagged one, in which a refused edit's part counted for a later edit of its shard. A part's own read counts there too, so the nodes were left as they are, and the manual now says so.
+`6b02d8a1` had let a chunked PUT that reached no node excuse a 400. Since `342cf05a` a node must have read it.
+
+**Left to do.** One strict history fails with both checkers, with an `unread_target` in scope `commit`. Runs without faults still stall at locks, and a barrier there took about 120 ms, so its node doubted a commit's arrival beside a parallel accept.
+The manual allows that rejection, but a strict check allows no doubt. Excusing every commit that took 100 ms would blind it to rule 12 for slow uploads, so the simulation would have to witness the delay.
+
+## The changes since `884f4ed1`
+
+These are the verdicts of a second reader, a model. The changes that are not listed only add demands, or turn an expected failure into an assertion.
+
+| change | verdict |
+|---|---|
+| `dd5ad7e9`: an unread source tells nothing | Sound. It convicts fewer accepts, since that answer is the same whether the source exists or not, and it excuses fewer rejections. |
+| `dd5ad7e9`: a fork surely gets only sure parts | Sound. The old form made a possible read into a sure one of version 0. No form follows a refusal's read into a fork. |
+| `2e27456c` | Stricter: an excuse is gone. |
+| `342cf05a`, the model of streams | Stricter in three ways. A replay now leaves a doubt standing, which is the fix itself. |
+| `11f5330d`: six frames of roll calls, for four | **It was looser, and is tightened.** One more commit asks on purpose, but a sum did not show which. Each commit is now counted. |
+| `52ed6635`, `7b48680c`: moves that end without a whole copy | **They were looser, and are tightened.** Any newcomer with a replica could end a move that left a custodian. It must now have all that it can fetch, the other node must be gone, and both ways need version 8. |
+| `7b48680c`, the test of a full log | **It was looser, and is tightened.** It again demands a commit once the log is cut. |
+| `52ed6635`: the marked test of an early `/readyz` is gone | Its successors demand the order of fetches and an early third copy. The old one asked for what `/readyz` must not say. The plant that it found is found by its new test. |
+| `1dccf367`: damaged inodes | The full run is the same. Under `-short`, and so under the race detector, each kind of file gets one of the two errors. |
+| `ac80c4cd`: a flood of signatures | Stricter: the old case is asserted, and a harder one is marked. |
+| `mayHaveLostItsGround` | Looser, since a take-back now reaches the writes that rest on its fetch. It excuses rejections and no accept. A history does not say when a fetch was dropped, so any earlier dropped one will do. Left. |
+
+`mayBeForgiven` is [a new excuse](bugs/checker-forgets-forgiven-read.md) by this reader, and nobody else has read it.
