@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"html"
 	"net/http"
 	"os"
@@ -83,7 +84,8 @@ func TestRcloneDoesNotMoveAShardOntoItself(t *testing.T) {
 	run, s := startRclone(t), serveS3(t, httpapi.Config{ShardMounts: twoBuckets})
 	ann := s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}
 	s.do("PUT", annsShards+"team/open/task", "hall").ok()
-	for _, command := range []string{"move gate:one gate:two", "move --size-only gate:team gate:one", "move --size-only --fast-list gate:one gate:two", "moveto gate:one/open/task gate:team/open/task"} {
+	for _, command := range []string{"move gate:one gate:two", "move --size-only gate:team gate:one", "move --size-only --fast-list gate:one gate:two", "moveto gate:one/open/task gate:team/open/task",
+		"move --disable copy --no-check-dest --s3-no-head gate:one gate:two"} {
 		got := run(ann, strings.Fields(command)...)
 		equal(t, command+": "+got, strings.Contains(got, "under two names") && strings.Contains(got, "exit status"), true)
 		s.do("GET", annsShards+"team/open/task", "").ok()
@@ -149,4 +151,116 @@ func TestAnRcloneWithAnotherNameMovesAShardOntoItself(t *testing.T) {
 	ann.do("HEAD", "/two/task", "", renamed).ok()
 	status := ann.do("DELETE", "/one/task", "", renamed).status
 	knownbug.Open(t, "move-between-two-names", status == 400, "the delete got %d", status)
+}
+
+func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s := startRclone(t), serveS3(t, httpapi.Config{})
+	ann := s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}
+	pairs := [][2]string{{"300", "900"}, {"900", "300"}, {"a stub", "a longer text"}, {"a longer text", "a stub"}}
+	for bucket, flag := range map[string]string{"plain": "-q", "renamed": "--user-agent=other", "closing": "--disable-http-keep-alives", "single": ""} {
+		var writes []string
+		for i, pair := range pairs {
+			target := fmt.Sprint(i)
+			if flag == "" {
+				target += ".final"
+			}
+			writes = append(writes, fmt.Sprintf(`{"shard": "%s/draft/%d", "content": %q}, {"shard": "%s/live/%s", "content": %q}`, bucket, i, pair[0], bucket, target, pair[1]))
+		}
+		s.do("POST", "/s/ann/v1/commits", `{"writes": [`+strings.Join(writes, ",")+`]}`).ok()
+		if flag != "" {
+			equal(t, "the output", run(ann, "move", "--update", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"), "")
+		}
+		for i, pair := range pairs {
+			target := fmt.Sprintf("%s/live/%d", bucket, i)
+			if flag == "" {
+				target += ".final"
+				equal(t, "the output", run(ann, "moveto", "--update", fmt.Sprintf("gate:%s/draft/%d", bucket, i), "gate:"+target), "")
+			}
+			equal(t, target, s.do("GET", annsShards+target, "").ok().body, pair[0])
+		}
+	}
+}
+
+const rclonesName = "User-Agent: rclone/v1.73.3"
+
+func (s signer) mtime(path string) string {
+	return s.do("HEAD", path, "", rclonesName).ok().header.Get("X-Amz-Meta-Mtime")
+}
+
+func TestATargetAtAnotherNodeLooksOlderThanItsSource(t *testing.T) {
+	nodes := nodetest.Start(t, nodetest.Options{Nodes: 3}).Nodes
+	here, there := serveS3On(t, httpapi.Config{Gateway: nodes[0].Gateway()}).as("ann", "none"), serveS3On(t, httpapi.Config{Gateway: nodes[1].Gateway()}).as("ann", "none")
+	here.writeTwins("team")
+	for source, target := range map[string]string{"draft": "live", "live": "draft"} {
+		// A roll call leaves out a slow node.
+		for began := time.Now(); here.mtime("/team/"+source+"/budget") <= there.mtime("/team/"+target+"/budget"); {
+			if time.Since(began) > 20*time.Second {
+				t.Fatalf("%s looks no older than %s", target, source)
+			}
+		}
+	}
+}
+
+func TestTheDateOfADownloadHidesItFromALaterUpdate(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	s.writeTwins("team")
+	skipped := 0
+	for source, target := range map[string]string{"draft": "live", "live": "draft"} {
+		if s.as("download-"+source, "none").mtime("/team/"+source+"/budget") <= s.as("upload-"+source, "none").mtime("/team/"+target+"/budget") {
+			skipped++
+		}
+	}
+	knownbug.Open(t, "rclone-update-drops-twin", skipped == 0, "%d of 2 uploads would be skipped", skipped)
+}
+
+func TestAToolDoesNotDeleteWhatItHasCopiedOntoItself(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	ann := s.as("ann", "none")
+	const aws = "User-Agent: aws-cli/1.29.0 botocore/1.31.0"
+	ann.do("PUT", "/team/done/task", "hall").ok()
+	if !testing.Short() {
+		got := startS3cmd(t, s)("ann", "mv", "--add-header=Cache-Control:no-cache", "s3://team/done/task", "s3://team/done/")
+		equal(t, got, strings.Contains(got, "already in place"), true)
+	}
+	ann.do("PUT", "/team/done/plan", "hall").ok()
+	ann.do("PUT", "/team/done/plan", "", aws, "X-Amz-Copy-Source: team/done/plan", "X-Amz-Metadata-Directive: REPLACE").ok()
+	ann.do("DELETE", "/team/done/plan", "", aws).is(400, "InvalidRequest", "already in place")
+	ann.do("DELETE", "/team/done/plan", "", "User-Agent: aws-cli/2.9.19 command/s3.rm").is(204, "")
+}
+
+func TestASlowRcloneThatCannotBeFollowedDoesNotMoveAShardOntoItself(t *testing.T) {
+	t.Parallel()
+	ann := serveS3(t, httpapi.Config{ShardMounts: twoBuckets}).as("ann", "none")
+	ann.do("PUT", "/one/task", "hall").ok()
+	ann.tamper = func(r *http.Request) { r.Close = true }
+	ann.do("GET", "/one", "", rclonesName).ok()
+	ann.do("GET", "/two", "", rclonesName).ok()
+	time.Sleep(5100 * time.Millisecond)
+	ann.do("DELETE", "/one/task", "", rclonesName).is(400, "InvalidRequest", "under two names")
+	ann.do("GET", "/one", "", rclonesName).ok()
+	ann.do("DELETE", "/one/task", "", rclonesName).is(204, "")
+}
+
+func TestRcloneMovesAFolderToItsParentByAnotherPath(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s := startRclone(t), serveS3(t, httpapi.Config{ShardMounts: twoBuckets})
+	s.do("PUT", annsShards+"team/open/task", "hall").ok()
+	equal(t, "the output", run(s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}, "move", "--fast-list", "gate:one/open", "gate:two"), "")
+	s.do("GET", annsShards+"team/task", "").ok()
+}
+
+func TestTwoNamesOfTheEndpointMakeNoSecondPath(t *testing.T) {
+	s := serveS3(t, httpapi.Config{ShardMounts: twoBuckets})
+	ann, aliased := s.as("ann", "none"), *s
+	site := *s.site
+	site.url = strings.Replace(s.url, "127.0.0.1", "localhost", 1)
+	aliased.site = &site
+	ann.do("PUT", "/one/task", "hall").ok()
+	aliased.as("ann", "none").do("HEAD", "/one/task", "", rclonesName).ok()
+	ann.do("DELETE", "/one/task", "", rclonesName).is(204, "")
 }
