@@ -53,7 +53,11 @@ func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, [
 	call := g.call(request.Call, request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Matches{}, nil, refusal(err)
-	} else if err := g.compile(ctx, request.Search); err != nil {
+	}
+	if g.Directory.Version() < 8 { // any node may have to check it
+		request.Search = request.Search.AsVersion7()
+	}
+	if err := g.compile(ctx, request.Search); err != nil {
 		return Matches{}, nil, refusal(err)
 	}
 	page, failure := g.findPage(ctx, &request)

@@ -11,6 +11,8 @@ type searchAnswer struct {
 	shown []shownShard
 	// through is the last name of a full page, which says nothing of later ones.
 	through string
+	// version8 says which meaning its glob had. That is no part of the question, so that a search in one meaning replaces that in the other.
+	version8 bool
 }
 
 type shownShard struct {
@@ -35,6 +37,7 @@ func (a *searchAnswer) fields(c *wire.Codec, of *grep.Search) {
 			a.shown[i].digest = withoutLines
 		}
 	}
+	a.version8 = c.Added(2, of.NeedsVersion8())
 }
 
 func (a *searchAnswer) encode(of *grep.Search) readgate.Digest {

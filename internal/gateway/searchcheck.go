@@ -70,7 +70,9 @@ func (g *Gateway) searchesAmong(reads []session.Counted, at readgate.Position, a
 		} else if r.search, err = grep.Of(r.Subject); err == nil {
 			c := wire.Reader([]byte(r.Answer))
 			r.answer.fields(&c, r.search)
-			err = c.Finish()
+			if err = c.Finish(); !r.answer.version8 {
+				r.search = r.search.AsVersion7()
+			}
 		}
 		if err != nil { // it stands for several answers
 			r.giveUp(at)
@@ -154,7 +156,7 @@ func (w *searchWork) listWritten(ctx context.Context, searches []*searchRead, at
 
 // check looks at the shards that have been written. If those were listed, they lack any that has been deleted.
 func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Position, written []string, listed bool) error {
-	defer func() { r.search, _ = grep.Of(r.Subject) }() // without its patterns, which may take megabytes
+	defer r.dropPatterns()
 	written, err := w.pick(ctx, r.search, written, len(written))
 	if err != nil {
 		return err
@@ -187,6 +189,13 @@ func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Posit
 	}
 	r.through = w.g.checkedSearches.raise(r.key, at)
 	return nil
+}
+
+// dropPatterns frees what the search has compiled, which may take megabytes.
+func (r *searchRead) dropPatterns() {
+	if r.search, _ = grep.Of(r.Subject); !r.answer.version8 { // it has succeeded before
+		r.search = r.search.AsVersion7()
+	}
 }
 
 // maxExcusedVersions bounds how far back a shard's history is searched for the session's own writes.

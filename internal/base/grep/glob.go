@@ -2,6 +2,7 @@ package grep
 
 import (
 	"fmt"
+	"math/big"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -23,17 +24,19 @@ type glob struct {
 	lastPart bool
 	// whole is set if it repeats the prefix, and so may be meant for whole names too.
 	whole bool
+	// version7 is set if it is taken as that version does: its classes go into the regular expression as they are, and only its very start can repeat the prefix.
+	version7 bool
 }
 
-func globOf(prefix, text string, ignoreCase bool) *glob {
-	g := &glob{prefix: prefix, folder: prefix}
+func globOf(prefix, text string, ignoreCase, version7 bool) *glob {
+	g := &glob{prefix: prefix, folder: prefix, version7: version7}
 	rest, negated := strings.CutPrefix(text, "!")
 	g.negated, g.lastPart = negated, !strings.Contains(rest, "/")
 	if strings.HasSuffix(rest, "/") {
 		rest += "**"
 	}
 	rest = strings.TrimPrefix(strings.TrimPrefix(rest, "./"), "/")
-	g.whole = prefix != "" && (strings.HasPrefix(rest, prefix) || spellsPrefix(rest, prefix, ignoreCase))
+	g.whole = prefix != "" && (strings.HasPrefix(rest, prefix) || !version7 && spellsPrefix(rest, prefix, ignoreCase))
 	plain := rest[:strings.IndexAny(rest+"*", `*?[{\`)]
 	if folder := prefix + plain[:strings.LastIndexByte(plain, '/')+1]; !negated && !ignoreCase && !g.whole && readgate.ValidPrefix(folder) {
 		g.folder = folder
@@ -42,40 +45,45 @@ func globOf(prefix, text string, ignoreCase bool) *glob {
 	if ignoreCase {
 		flags = "(?is)"
 	}
-	g.regexp = sync.OnceValues(func() (*regexp.Regexp, error) { return compileGlob(text, flags+"^"+translate(rest)+"$") })
+	g.regexp = sync.OnceValues(func() (*regexp.Regexp, error) { return compileGlob(text, flags+"^"+translate(rest, version7)+"$") })
 	return g
 }
 
-// spellsPrefix reports whether some choice among a glob's braces starts with the prefix, after any **/.
+// spellsPrefix reports whether some choice among a glob's braces starts with the prefix. A **/ may stand for any of its folders but the last.
 func spellsPrefix(glob, prefix string, ignoreCase bool) bool {
-	// These are sets of how many characters of the prefix may have been spelt.
-	type group struct{ before, after []int }
-	spelt, groups, wanted := []int{0}, []group(nil), []rune(prefix)
-	for rest := []rune(glob); len(rest) > 0 && len(spelt)+len(groups) > 0; rest = rest[1:] {
+	// These are bit sets of how many characters of the prefix may have been spelt.
+	type group struct{ before, after *big.Int }
+	spelt, groups, wanted := big.NewInt(1), []group(nil), []rune(prefix)
+	for rest := []rune(glob); len(rest) > 0 && spelt.Sign()+len(groups) > 0; rest = rest[1:] {
+		next := new(big.Int)
 		switch c, top := rest[0], len(groups)-1; {
 		case c == '{':
-			groups = append(groups, group{before: spelt})
+			groups, next = append(groups, group{spelt, next}), spelt
 		case c == ',' && top >= 0:
-			spelt, groups[top].after = groups[top].before, append(groups[top].after, spelt...)
+			groups[top].after.Or(groups[top].after, spelt)
+			next = groups[top].before
 		case c == '}' && top >= 0:
-			spelt, groups = append(groups[top].after, spelt...), groups[:top]
-			slices.Sort(spelt)
-			spelt = slices.Compact(spelt)
-		case string(rest[:min(3, len(rest))]) == "**/" && slices.Contains(spelt, 0):
-			spelt, rest = []int{0}, rest[2:]
+			next.Or(groups[top].after, spelt)
+			groups = groups[:top]
+		case string(rest[:min(3, len(rest))]) == "**/" && spelt.Sign() > 0:
+			next, rest = next.Set(spelt), rest[2:]
+			for n := int(spelt.TrailingZeroBits()) + 1; n < len(wanted); n++ {
+				if wanted[n-1] == '/' {
+					next.SetBit(next, n, 1)
+				}
+			}
 		default:
 			if c == '\\' && len(rest) > 1 {
 				c, rest = rest[1], rest[1:]
 			}
-			var longer []int
-			for _, n := range spelt {
-				if c == wanted[n] || ignoreCase && strings.EqualFold(string(c), string(wanted[n])) {
-					longer = append(longer, n+1)
+			for n := range spelt.BitLen() {
+				if spelt.Bit(n) == 1 && (c == wanted[n] || ignoreCase && strings.EqualFold(string(c), string(wanted[n]))) {
+					next.SetBit(next, n+1, 1)
 				}
 			}
-			if spelt = longer; slices.Contains(spelt, len(wanted)) {
-				return true
-			}
+		}
+		if spelt = next; spelt.Bit(len(wanted)) == 1 {
+			return true
 		}
 	}
 	return false
@@ -91,10 +99,15 @@ func compileGlob(text, expression string) (*regexp.Regexp, error) {
 // globToken matches each piece of a glob.
 var globToken = regexp.MustCompile(`(?s)\*\*/|\*\*|\[[!^]?\]?(?:\[:\^?\w+:\]|[^\]])*\]|\\?.`)
 
+var version7GlobToken = regexp.MustCompile(`(?s)\*\*/|\*\*|\[[!^]?\]?[^\]]*\]|\\?.`)
+
 // translate returns a glob's regular expression, which is malformed if the glob is.
-func translate(glob string) string {
-	braces := 0
-	return globToken.ReplaceAllStringFunc(glob, func(token string) string {
+func translate(glob string, version7 bool) string {
+	braces, tokens := 0, globToken
+	if version7 {
+		tokens = version7GlobToken
+	}
+	return tokens.ReplaceAllStringFunc(glob, func(token string) string {
 		switch {
 		case token == "**/":
 			return "(?:.*/)?"
@@ -112,6 +125,10 @@ func translate(glob string) string {
 		case token == "}" && braces > 0:
 			braces--
 			return ")"
+		case version7 && strings.HasPrefix(token, "[!"):
+			return "[^" + token[2:]
+		case version7 && token[0] == '[':
+			return token
 		case token[0] == '[':
 			return translateClass(token)
 		}

@@ -209,6 +209,7 @@ func TestGlobsWithTheirPrefixOrAClass(t *testing.T) {
 	for glob, want := range map[string]string{
 		"{p/q/a.md,p/q/7.md}": "p/q/7.md p/q/a.md", "{x/b,p/{r,q}/a.md}": "p/q/a.md p/q/x/b", "{o,p}/q/a.md": "p/q/a.md", `p/\q/a.md`: "p/q/a.md",
 		"!{p/q/*,z}": "p/q/x/b p/q/x/y/b", "**/p/q/a.md": "p/q/a.md", "*/*/a.md": "", "{p,x}/*/b": "p/q/x/y/b", "P/q/a.md": "",
+		"**/q/*.md": "p/q/7.md p/q/a.md", "p/**/q/a.md": "p/q/a.md", "**/{r,q}/x/b": "p/q/x/b", "**/*/a.md": "", "**/p/a.md": "",
 		"./x[!a]b": "p/q/x-b", "./x[^-]b": "", "./x[!]]b": "p/q/x-b", "./x[+-9]b": "p/q/x-b", "./x[[:punct:]]b": "p/q/x-b",
 		"[[:digit:]].md": "p/q/7.md", "[![:digit:]].md": "p/q/a.md", "[a[:digit:]].md": "p/q/7.md p/q/a.md", "[a-]": "p/q/-",
 	} {

@@ -1,7 +1,7 @@
 // Package grep says what a search finds in one shard: whether it selects the name, and which lines it shows.
 //
 // It is pure: an answer depends on nothing but the query, the name and the content. A session keeps only the
-// digests of what it was shown, so a change to what a query means makes those reads stale.
+// digests of what it was shown, so a query must be checked in the meaning that it had then: see AsVersion7.
 package grep
 
 import (
@@ -134,7 +134,7 @@ func Prepare(prefix string, q Query) (s *Search, _ error) {
 	}
 	s = &Search{Query: q, Subject: readgate.Subject{Name: prefix, Listing: true, Question: q.Question()}, Folder: prefix, After: string(after)}
 	if q.Glob != "" {
-		s.glob = globOf(prefix, q.Glob, q.IgnoreCase)
+		s.glob = globOf(prefix, q.Glob, q.IgnoreCase, false)
 		s.Folder = s.glob.folder
 	}
 	if q.ReadsContent() {
@@ -147,6 +147,20 @@ func Prepare(prefix string, q Query) (s *Search, _ error) {
 func Of(subject readgate.Subject) (*Search, error) {
 	return Prepare(subject.Name, QueryOf(subject.Question))
 }
+
+// AsVersion7 returns the search with the meaning that its glob has in version 7.
+func (s *Search) AsVersion7() *Search {
+	if s.glob == nil {
+		return s
+	}
+	old := *s
+	old.glob = globOf(s.Subject.Name, s.Glob, s.IgnoreCase, true)
+	old.Folder = old.glob.folder
+	return &old
+}
+
+// NeedsVersion8 reports whether version 7 might select other shards.
+func (s *Search) NeedsVersion8() bool { return s.glob != nil && !s.glob.version7 }
 
 // wideRange matches what may be the end of a range beyond ASCII. To ignore case, package regexp goes through each character of one, for up to 8 ms.
 var wideRange = regexp.MustCompile(`-(\\x\{|[^\x00-\x7f])`)
