@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** It is tried on whole names if any choice among its braces spells the prefix, also with escapes, after `**/`, or in another case under `ignore_case`. That takes one pass, and expands no braces. To try every glob so would let `*/a.md` match `claims/a.md`. Named classes work, and no range or negated class has the slash.
 
-**Cost.** During an upgrade, a node of `d6ae0848` still reads these globs in its own way.
+**Cost.** It [waits for `finalize`](braced-glob-passes-at-old-node.md).
 
 **Test.** `TestGlobsWithTheirPrefixOrAClass` in `internal/base/grep`.

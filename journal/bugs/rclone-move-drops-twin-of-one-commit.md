@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The digits below a millisecond come from the content's MD5, and every HeadObject has the `mtime`. A program may send that metadata back with an upload, so one that has the sum too is not taken for rclone's.
 
-More digits would put versions out of order for `--update`. A time that differs in each answer would make every object look changed to a cache.
+More digits would put versions out of order for `--update`. A time that differs in each answer would make every object look changed to a cache. These digits alone [broke `--update`](rclone-update-drops-twin.md).
 
 **Cost.** Two contents of one size and one millisecond still have one time once in a million. rclone's `--checksum` does not depend on times.
 

@@ -1,0 +1,17 @@
+# braced-glob-passes-at-old-node
+
+Status: fixed.
+
+**Found by** the independent test of the fixes to access and S3's tools, by a model.
+
+**How it showed.** In a rolling upgrade, a search for `{claims/7.md,claims/8.md}` at a new node went stale, and an old node accepted its commit. Also, `**/specs/*.md` matched under `specs/`, but not under `a/specs/`.
+
+**Cause.** [The fix of globs](braced-glob-with-prefix-finds-nothing.md) changed what a recorded search means, in every version. Its `**/` stood for none of the prefix's folders.
+
+**Fix.** Until `finalize`, every glob means what it does in version 7. Afterwards the recorded answer is marked, and one without the mark is checked in the old meaning. A mark in the question would have left an old, stale search with nothing that could replace it. `**/` may stand for any of the prefix's folders but the last.
+
+The checks of YAML keys and of guessed merge patches need no version: they only refuse a write, and nothing that is recorded changes its meaning.
+
+**Cost.** The fix of globs waits for `finalize`.
+
+**Test.** `TestAGlobKeepsItsMeaningThroughAnUpgrade` in `internal/gateway`, and `TestGlobsWithTheirPrefixOrAClass`.
