@@ -57,7 +57,7 @@ func lastCommonStop(m *cluster.Map, health map[cluster.NodeID]cluster.Health) (r
 			switch r := health[id].Report; {
 			case r == nil, health[id].Silent > timing.LiveWithin, !r.Stored.Has(number):
 			case r.Blocked && !m.Lost(r.BlockedAt+1): // or its feed has yet to see that the entry was given up
-				if blocked = true; r.Furthest == r.BlockedAt || r.Stopped.Has(number) {
+				if blocked = true; !health[id].BehindCut && (r.Furthest == r.BlockedAt || r.Stopped.Has(number)) {
 					stops = append(stops, r.BlockedAt)
 				}
 			default:

@@ -39,15 +39,7 @@ func TestMembersThatHaveSavedWhatIsGivenUpKeepTheirVotes(t *testing.T) {
 			s.Restart(i)
 		}
 		s.eventually("the bundles were given up", func() bool { return s.Nodes[a].GiveUpBundles(s.t.Context()) == nil })
-		for range 100 {
-			time.Sleep(100 * time.Millisecond)
-			for i, n := range s.Nodes {
-				if len(n.Failed()) > 0 {
-					s.stopsWith(i, consensus.ErrServedLost)
-					s.Restart(i)
-				}
-			}
-		}
+		s.restartThoseThatServedLost()
 		s.AwaitReady()
 		for i := range s.Nodes {
 			s.on(i, "dan get budget => v3 900", "dan get extra => v3 absent")
@@ -77,4 +69,55 @@ func TestLostBundlesCanBeGivenUpThoughPartitionsStoppedAtDifferentEntries(t *tes
 		err := s.Nodes[0].GiveUpBundles(s.t.Context())
 		knownbug.Open(s.t, "uneven-stops-refuse-give-up", !errors.Is(err, consensus.ErrUneven), "giving up gave %v", err)
 	})
+}
+
+func TestACrashJustAfterAGiveUpLosesNoPartition(t *testing.T) {
+	seldom := func(cfg *node.Config) { cfg.CheckpointEvery, cfg.Placement.GoneAfter = time.Minute, time.Hour }
+	play(t, nodetest.Options{Nodes: 6, Configure: seldom}, func(s *stage) {
+		s.setGroups(1)
+		a, _, last := s.roles()
+		time.Sleep(2 * time.Minute)
+		s.Crash(last)
+		disks := map[int]*vfs.MemFS{}
+		for i := range 16 {
+			s.on(a, fmt.Sprintf("ann put note%d x => accepted v%d", i, i+1))
+		}
+		time.Sleep(70 * time.Second)
+		for _, id := range s.Nodes[a].Map().Groups[0].Replicas {
+			disks[int(id)] = s.copyOfDisk(int(id))
+		}
+		s.on(a, "ann put extra x => accepted v17", "sleep 100ms")
+		for i, disk := range disks {
+			s.Crash(i)
+			s.Disks[i] = disk
+		}
+		time.Sleep(2 * time.Minute)
+		s.Restart(last)
+		for i := range disks {
+			s.Restart(i)
+		}
+		s.eventually("the bundles were given up", func() bool { return s.Nodes[a].GiveUpBundles(s.t.Context()) == nil })
+		s.Crash(last)
+		s.restartThoseThatServedLost()
+		s.Restart(last)
+		s.restartThoseThatServedLost()
+		s.AwaitReady()
+		for i := range 16 {
+			if got := s.Do(fmt.Sprint("dan get note", i, " node=", a)); !strings.HasSuffix(got, " x") {
+				s.t.Error("a read got", got)
+			}
+		}
+	})
+}
+
+func (s *stage) restartThoseThatServedLost() {
+	for range 100 {
+		time.Sleep(100 * time.Millisecond)
+		for i, n := range s.Nodes {
+			if n != nil && len(n.Failed()) > 0 {
+				s.stopsWith(i, consensus.ErrServedLost)
+				s.Restart(i)
+			}
+		}
+	}
 }

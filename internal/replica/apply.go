@@ -73,6 +73,7 @@ func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
 		if p.index >= index {
 			continue
 		}
+		p.applied.Store(index)
 		if p.index = index; stamp != (cluster.Stamp{}) {
 			p.reach(stamp)
 		}

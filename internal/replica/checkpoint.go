@@ -71,7 +71,7 @@ func (s *Store) keep(ctx context.Context) {
 			s.wakeKeepAt.Store(int64(fraction * wholeCycle))
 			s.bells.follow.ring()
 			due := start.Add(time.Duration(fraction * float64(length)))
-			for time.Now().Before(due) && s.cycleUsed() < s.wakeKeepAt.Load() {
+			for time.Now().Before(due) && s.cycleUsed() < s.wakeKeepAt.Load() && !s.saveNow.Load() {
 				// On a quiet node each wake-up takes several replicas, which then have little to save.
 				if !s.bells.keep.awaitFor(ctx, max(time.Until(due), length/wakeUpsPerCycle)) {
 					return false
@@ -92,6 +92,7 @@ func (s *Store) keep(ctx context.Context) {
 		for i, r := range replicas {
 			r.saved.Store(max(r.saved.Load(), indexes[i]))
 		}
+		s.saveNow.Store(false)
 		s.copies.CloseOlder(copyIdle)
 	}
 }

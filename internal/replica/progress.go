@@ -19,7 +19,8 @@ import (
 // no event in it. A replica that is no longer given events must therefore be closed first: it
 // would seem to go on.
 type progress struct {
-	index    uint64 // Store.applying guards it, once a replica is live
+	index    uint64        // Store.applying guards it, once a replica is live
+	applied  atomic.Uint64 // a copy of index, or 0 until that has moved
 	position atomic.Uint64
 	logTime  atomic.Int64
 }

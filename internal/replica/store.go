@@ -115,7 +115,9 @@ type Store struct {
 	// cycle is where the present cycle of checkpoints began, and wakeKeepAt the Store.cycleUsed at which the next one is due.
 	cycle      atomic.Pointer[cycle]
 	wakeKeepAt atomic.Int64
-	bells      bells
+	// saveNow ends the cycle of checkpoints without its pauses.
+	saveNow atomic.Bool
+	bells   bells
 
 	lastWrites  lastWrites
 	unnamed     unnamedBlobs
