@@ -68,6 +68,9 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	if c.Added(2, p.report.Stopped != cluster.PartitionSet{}) {
 		c.Array(p.report.Stopped[:])
 	}
+	if c.Added(3, p.report.Shelved != cluster.PartitionSet{}) {
+		c.Array(p.report.Shelved[:])
+	}
 }
 
 // A heartbeatReply answers a heartbeat.

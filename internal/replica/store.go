@@ -383,12 +383,16 @@ func (s *Store) Holdings(report *cluster.Report) {
 		if report.Stored.Add(r.number); report.Durable == 0 || saved < report.Durable {
 			report.Durable = saved
 		}
+		shelved := r.hasShelved.Load() // and again below, since a blob may pass either way meanwhile
 		switch {
 		case m == nil:
 		case r.vouches(oldBlobs, &m.Partitions[r.number]):
 			report.Whole.Add(r.number)
 		case s.Directory.Version() >= 8 && r.vouches(currentBlobs, &m.Partitions[r.number]):
 			report.Current.Add(r.number)
+		}
+		if (shelved || r.hasShelved.Load()) && s.Directory.Version() >= 8 {
+			report.Shelved.Add(r.number)
 		}
 		if r.stranded() && r.tombstones.Whole() {
 			report.Stranded = append(report.Stranded, r.number)

@@ -46,6 +46,8 @@ type Report struct {
 	Whole PartitionSet
 	// Current holds those that lack only old versions. It is empty before version 8, and Fields leaves it to the heartbeat to code.
 	Current PartitionSet
+	// Shelved holds those that do without old versions which a node that is down may have. They may be in Whole too. It is like Current.
+	Shelved PartitionSet
 	// Stranded lists those that lack only bodies which their sources have denied having.
 	Stranded []int
 	// WholeGroups lists the groups of which its disk has every bundle that the log names, from the cut up to that map at least.

@@ -8,7 +8,12 @@ import (
 
 // A partition without a live majority keeps the log from being cut, and in the end stops all requests. So it gets a new
 // replica even if no live one has all its bodies. The absent node that makes way may have the only copies of some. It stays
-// their custodian: it keeps them, and is asked for them, until every replica is whole. Such a move therefore erases no body.
+// their custodian: it keeps them, and is asked for them, until every replica has them all. Such a move therefore erases no body.
+//
+// A move may also end without old versions that only an absent node can have. It leaves a custodian in the same way.
+
+// hasAll reports whether the node's copy of partition i is whole, and does without nothing that an absent node may have.
+func (m *member) hasAll(i int) bool { return m.whole.Has(i) && !m.shelved.Has(i) }
 
 // imperilled reports whether partition i has neither a live majority nor a live replica that is whole.
 func (p *plan) imperilled(i int) bool {
@@ -25,18 +30,19 @@ func (p *plan) rescues(i int, to *member) bool {
 // nextCustodian returns the node that has to keep its bodies if the move of partition i ends now, or nil.
 func (p *plan) nextCustodian(i int) *member {
 	outgoing := p.Partitions[i].Outgoing
-	if outgoing == cluster.NoNode || !p.imperilled(i) && len(p.Custodians(i)) == 0 {
+	passedOn := slices.ContainsFunc(p.membersOf(p.Partitions[i].Next()), func(m *member) bool { return m.hasAll(i) })
+	if outgoing == cluster.NoNode || p.Version < fillingVersion || passedOn && !p.imperilled(i) && len(p.Custodians(i)) == 0 {
 		return nil
 	}
 	return p.member(outgoing)
 }
 
-// endCustody releases the custodians of partitions whose replicas are all whole.
+// endCustody releases the custodians of partitions whose replicas all have every body.
 func (p *plan) endCustody() {
 	for _, m := range p.members {
 		var needed cluster.PartitionSet
 		for i := 0; i < len(p.Partitions) && needed != m.Custody; i++ {
-			if m.Custody.Has(i) && slices.ContainsFunc(p.Partitions[i].Replicas, func(id cluster.NodeID) bool { return !p.member(id).whole.Has(i) }) {
+			if m.Custody.Has(i) && slices.ContainsFunc(p.Partitions[i].Replicas, func(id cluster.NodeID) bool { return !p.member(id).hasAll(i) }) {
 				needed.Add(i)
 			}
 		}
