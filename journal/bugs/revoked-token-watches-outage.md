@@ -8,7 +8,7 @@ Status: bounded, and open for the first two hours.
 
 **Cause.** So that an outage can be watched, those three go by the node's last copy of the table, which could have any age.
 
-**Fix.** The copy serves for two hours. Its file's time says how old it is after a restart. The first admin token works however long the outage is.
+**Fix.** The copy serves for two hours. After a restart [its files say](copied-directory-revokes-token.md) how old it is. The first admin token works however long the outage is.
 
 **A later fix.** At version 8 the node [asks the nodes that it reaches](join-revives-admin-token.md), and refuses a token that is missing from a later copy than its own.
 

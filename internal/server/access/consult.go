@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
@@ -15,14 +16,16 @@ const consultVersion cluster.Version = 8
 // A question has a token or some keys.
 type question struct {
 	token digest
-	// listedMillis is the time of the asker's copy of the table, which lists the token. It is 0 for a first admin token.
-	listedMillis int64
-	keys         []sealingKey
+	// A token that is issued, and so no first admin token, is in force in this edition of the table.
+	issued  bool
+	edition readgate.Position
+	keys    []sealingKey
 }
 
 func (q *question) Fields(c *wire.Codec) {
 	c.Array(q.token[:])
-	wire.Int(c, &q.listedMillis)
+	c.Bool(&q.issued)
+	wire.Int(c, &q.edition)
 	wire.Slice(c, &q.keys)
 }
 

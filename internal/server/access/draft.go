@@ -21,7 +21,7 @@ type draft struct {
 }
 
 // newDraft starts from a version's content, less the tokens that expired long ago.
-func newDraft(content []byte, speaks cluster.Version) (*draft, error) {
+func newDraft(content []byte, version readgate.Position, speaks cluster.Version) (*draft, error) {
 	t, err := decodeTable(readgate.Document{Exists: content != nil, Content: content})
 	if err != nil {
 		return nil, err
@@ -29,6 +29,9 @@ func newDraft(content []byte, speaks cluster.Version) (*draft, error) {
 	isNew := content == nil
 	if speaks >= registerVersion {
 		t.openRegister(isNew)
+	}
+	if speaks >= consultVersion {
+		t.Edition = max(t.Edition, version) + 1 // a mere count would go back when the end of the log is lost
 	}
 	longAgo := time.Now().Add(-expiredRetention)
 	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })

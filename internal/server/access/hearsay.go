@@ -6,26 +6,26 @@ import "context"
 
 // EndedElsewhere reports whether a peer knows that a grant's token has been retired or revoked. It needs no quorum.
 func (s *Store) EndedElsewhere(ctx context.Context, g *Grant) bool {
-	q := question{token: g.source.sum}
-	if !g.IsFirst() {
-		q.listedMillis = s.lastCopy().asOf.UnixMilli()
+	q := question{token: g.source.sum, issued: !g.IsFirst()}
+	if q.issued {
+		q.edition = s.lastCopy().edition
 	}
-	if asked, _ := s.heardEnded.Load(q.token); asked == q.listedMillis {
+	if asked, _ := s.heardEnded.Load(q.token); asked == q.edition {
 		return true
 	}
 	answers, _ := s.consult(ctx, &q)
 	for _, a := range answers {
 		if a.ended {
-			s.heardEnded.Store(q.token, q.listedMillis)
+			s.heardEnded.Store(q.token, q.edition)
 			return true
 		}
 	}
 	return false
 }
 
-// knowsEnded goes by clocks, since a saved copy has no position. If they differ, a token that was issued just before an outage may be refused during it.
 func (s *Store) knowsEnded(q *question) bool {
 	last := s.lastCopy()
-	isLater := q.listedMillis > 0 && last.grants != nil && last.asOf.UnixMilli() > q.listedMillis
-	return last.retired[q.token] || isLater && last.grants[q.token] == nil
+	revoked := last.edition > q.edition && last.grants[q.token] == nil
+	suspended := last.edition == q.edition && last.edition > 0 && last.suspended[q.token] // by a loss, which makes no edition
+	return last.retired[q.token] || q.issued && (revoked || suspended)
 }

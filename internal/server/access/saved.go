@@ -10,9 +10,10 @@ import (
 	"readgate/internal/storage/durable"
 )
 
-const signersSuffix = ".signers"
+const signersSuffix, timeSuffix = ".signers", ".time"
 
 // A tableFile has the node's last copy of the table, for a start without a quorum. Its time is the copy's asOf, to within a minute.
+// Copying a directory may make that later, so from consultVersion on it is also written in a file beside it.
 type tableFile struct {
 	mu      sync.Mutex
 	name    string
@@ -38,7 +39,12 @@ func (s *Store) KeepIn(file string) {
 	content, _ := os.ReadFile(file)
 	if info, err := os.Stat(file); err == nil {
 		index, _ := s.indexOf(readgate.Document{Exists: true, Content: content})
-		s.saved.Store(&snapshot{asOf: info.ModTime(), content: content, index: index})
+		written, _ := os.ReadFile(file + timeSuffix)
+		asOf, err := time.Parse(time.RFC3339Nano, string(written))
+		if err != nil || asOf.After(info.ModTime()) {
+			asOf = info.ModTime()
+		}
+		s.saved.Store(&snapshot{asOf: asOf, content: content, index: index})
 	}
 }
 
@@ -60,6 +66,10 @@ func (s *Store) save() error {
 	f.saveSigners()
 	if cached.asOf.Sub(f.asOf) > time.Minute {
 		f.asOf = cached.asOf
+		if s.shards.Speaks() >= consultVersion {
+			// It needs no sync: with an earlier time in it, or none, the copy is trusted for no longer than by its own.
+			_ = os.WriteFile(f.name+timeSuffix, cached.asOf.UTC().AppendFormat(nil, time.RFC3339Nano), 0o600)
+		}
 		return os.Chtimes(f.name, cached.asOf, cached.asOf)
 	}
 	return nil

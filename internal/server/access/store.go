@@ -66,7 +66,7 @@ type Store struct {
 	flights  flights
 	doubted  atomic.Bool // see mend.go
 
-	heardEnded sync.Map // the token and listedMillis of each question that a peer has answered with its end
+	heardEnded sync.Map // the token and edition of each question that a peer has answered with its end
 
 	signers signers
 	keyring keyring

@@ -69,6 +69,8 @@ type table struct {
 	Epochs  epochs   `json:"epochs,omitzero"`
 	// Register is nil before registerVersion.
 	Register *register `json:"register,omitempty"`
+	// Edition says which of two copies is later. It is 0 before consultVersion.
+	Edition readgate.Position `json:"edition,omitempty"`
 }
 
 // A storedTable keeps the suspended tokens in a list of their own. Its key is
@@ -79,7 +81,7 @@ type storedTable struct {
 }
 
 func (t *table) encode() ([]byte, error) {
-	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register}}
+	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register, Edition: t.Edition}}
 	for _, e := range t.Entries {
 		list := &stored.Entries
 		if e.Suspended {
@@ -122,6 +124,7 @@ type index struct {
 	grants             map[digest]*Grant // of the tokens that are not suspended
 	suspended, retired map[digest]bool
 	epochs             epochs
+	edition            readgate.Position
 }
 
 func (s *Store) indexOf(doc readgate.Document) (index, error) {
@@ -129,7 +132,7 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 	if err != nil {
 		return index{}, err
 	}
-	x := index{make(map[digest]*Grant, len(t.Entries)), map[digest]bool{}, map[digest]bool{}, t.Epochs}
+	x := index{make(map[digest]*Grant, len(t.Entries)), map[digest]bool{}, map[digest]bool{}, t.Epochs, t.Edition}
 	for _, e := range t.Entries {
 		if e.Suspended {
 			x.suspended[digest(e.SHA256)] = true

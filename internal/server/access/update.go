@@ -219,7 +219,7 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 
 // with returns the table's content after some changes, its draft, and why it left out any of them.
 func (s *snapshot) with(all []*change, speaks cluster.Version) (content []byte, d *draft, refusals map[*change]error, err error) {
-	d, err = newDraft(s.content, speaks)
+	d, err = newDraft(s.content, s.version, speaks)
 	if err != nil {
 		return nil, nil, nil, err
 	}
