@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica/staging"
@@ -258,7 +259,11 @@ func (r *replica) failed(id blob.ID, denied, byAll bool) {
 	b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)
 	var rev Revision
 	if byAll && b.pause == maxRepairPause && !b.reported && r.revision(id.Shard, r.head(id.Shard), b.version, &rev) {
-		r.store.Env.Logger.Error("no replica has this shard's content; delete the shard with `readgate rm`, and then write it anew", "shard", rev.Shard)
+		advice := "delete the shard with `readgate rm`, and then write it anew"
+		if readgate.IsSystemShard(rev.Shard) { // of which only the tokens and their signers have bodies
+			advice = "a node that has its current version in a file writes it anew, so start any node that is down, and if requests that need the shard still get 503, restore a backup"
+		}
+		r.store.Env.Logger.Error("no replica has this shard's content; "+advice, "shard", rev.Shard)
 		b.reported = true
 	}
 	b.due, b.denied, b.deniedByAll = time.Now().Add(b.pause), denied, byAll

@@ -6,7 +6,7 @@ Status: fixed, but open if every node's `tokens.json` is damaged or out of date 
 
 **How it shows.** The table of issued tokens is stored as a body once it is over 1 KiB. If every copy of that is damaged, no token can be issued. By the code, none can be checked or revoked either, and the shard of S3's signers has the same weakness.
 
-**Cause.** Each change reads the table first. The log advises `readgate rm`, but that refuses a system shard.
+**Cause.** Each change reads the table first. The log [advised `readgate rm`](log-advises-rm-of-tokens.md), but that refuses a system shard.
 
 **Fix.** Every node has the table in `tokens.json`, and at version 8 the node that last wrote the signers has those in `tokens.json.signers`.
 A node that cannot fetch either compares its copy with the size and checksum of the current version, which need no body. If they agree, it writes the copy again, on the condition of that version. So no ended token or epoch comes back, and a table from before a loss is written suspended.
