@@ -265,3 +265,12 @@ Its 24.6 million requests had no violation and one needless rejection. There was
 | the database | 120 bytes an attempt, of 32 | The record of commits is in the database, and the soak left it the default budget of 4 GiB. So it was still growing, as it is meant to |
 
 The soak now gives the record a small budget, like all else that has one. The row's limit is the same.
+
+Two runs followed with `--record-budget 16MiB`. **Both failed.**
+
+| build | what it shared | result |
+|---|---|---|
+| `cbef87f3`, 45 minutes | Its cores, with a run of all tests. That was our mistake | The database passed, with 7 bytes an attempt. It failed on the load, on waits of up to 229 s, on elections, and on memory, with 1,046 MiB of 1,024 |
+| `884f4ed1`, an hour | The disk, and at times its cores, with builds and tests | 24.7 million requests had no violation, and every row passed but the three on waits. Nine minutes missed a p99, the worst with 1,685 and 3,238 ms. The longest wait was 5.6 s |
+
+In five of those nine minutes the probe's own sync took 119 to 444 ms. The other four are not explained.

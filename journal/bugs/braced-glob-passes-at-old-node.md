@@ -15,3 +15,5 @@ The checks of YAML keys and of guessed merge patches need no version: they only 
 **Cost.** The fix of globs waits for `finalize`.
 
 **Test.** `TestAGlobKeepsItsMeaningThroughAnUpgrade` in `internal/gateway`, and `TestGlobsWithTheirPrefixOrAClass`.
+
+**A sibling, from reading.** This version searches text that version 7 passes over as undecodable. So a node that is not yet upgraded still overlooks a new match in such a shard, whichever node answered the search. That is left, since waiting for `finalize` would only have every node overlook it.
