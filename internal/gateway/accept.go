@@ -38,7 +38,12 @@ const (
 
 // accept stores the blobs that the writes need, and returns a judgement with the events that apply the writes.
 func (c *commit) accept(ctx context.Context) (*judgement, error) {
-	if refusal, err := c.overQuota(ctx); refusal != nil && c.riding { // it was charged the most that it can add
+	refusal, err := c.overQuota(ctx)
+	if refusal != nil && c.riding && !c.tight { // it was charged the most that it can add
+		c.tight = true
+		refusal, err = c.overQuota(ctx)
+	}
+	if refusal != nil && c.riding { // only a composed write is charged exactly
 		c.misfit = true
 		return nil, errOvertaken
 	} else if refusal != nil || err != nil {

@@ -125,6 +125,8 @@ type commit struct {
 	riding  bool
 	setDown int
 	misfit  bool // a write has not fitted, or a part has changed, while it rode
+	// tight is set if its folders lack room for the most that its riding writes can add. Its convoy then holds each to plainlyAdded.
+	tight bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the commit's claim that its token was in force, which the leader checks.

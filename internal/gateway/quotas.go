@@ -44,6 +44,8 @@ func (c *commit) overQuota(ctx context.Context) (*readgate.Refusal, error) {
 	for _, t := range c.targets {
 		change := quota.Change{Shard: t.Shard}
 		switch change.Bytes = int64(len(t.content) - t.base.Size()); {
+		case t.subject.rides && c.tight:
+			change.Bytes = int64(t.plainlyAdded())
 		case t.subject.rides: // its convoy has yet to compose it
 			change.Bytes = int64(t.mostAdded())
 		case t.Kind == readgate.Delete && t.base.Exists:
@@ -65,11 +67,25 @@ func (c *commit) checkQuotas(ctx context.Context, changes []quota.Change) (*read
 	return c.Space.Check(ctx, c.judgedBy.Quotas, changes, since, c.beforeWaiting)
 }
 
-// mostAdded returns the most bytes that a rider's write can add.
-func (t *target) mostAdded() int {
+// plainlyAdded returns the bytes that a rider's write adds if nothing is converted, and no number gets longer.
+func (t *target) plainlyAdded() int {
 	added := len(t.Content)
 	for _, e := range t.Edits {
-		added += len(e.New) - len(e.Old) + strings.Count(e.New, "\n") // each may become CRLF
+		added += len(e.New) - len(e.Old)
+	}
+	return added
+}
+
+// outgrewCharge reports whether a write that a convoy has composed adds more than the quota was asked for.
+func (c *commit) outgrewCharge(t *target) bool {
+	return c.tight && len(t.content)-t.base.Size() > t.plainlyAdded()
+}
+
+// mostAdded returns the most bytes that a rider's write can add.
+func (t *target) mostAdded() int {
+	added := t.plainlyAdded()
+	for _, e := range t.Edits {
+		added += strings.Count(e.New, "\n") // each may become CRLF
 	}
 	if t.Add != nil {
 		added += len(strconv.FormatInt(t.Add.Amount, 10)) + 1

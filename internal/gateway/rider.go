@@ -241,7 +241,7 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, index
 	adds := slices.DeleteFunc(slices.Clone(c.targets), func(t *target) bool { return !isAdd(t) })
 	for _, t := range append(adds, slices.DeleteFunc(slices.Clone(c.targets), isAdd)...) {
 		if s := t.subject; s.rides {
-			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, index) || c.checkFormat(t) != nil {
+			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, index) || c.checkFormat(t) != nil || c.outgrewCharge(t) {
 				return false
 			}
 			j.events = append(j.events, event.New(event.KindRevision, s.id, t.revision))

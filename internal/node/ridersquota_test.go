@@ -1,12 +1,19 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -31,4 +38,37 @@ func TestARiderIsHeldToWhatItAddsToAFolder(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One by one, these adds would need more syncs than a request can wait for.
+func TestAddsThatLengthenNothingRideInAFullFolder(t *testing.T) {
+	const agents, limit, syncTime = 300, 1 << 10, 30 * time.Millisecond
+	var slow atomic.Bool
+	slowLog := func(cfg *node.Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, "/raft/") && slow.Load() {
+				time.Sleep(syncTime)
+			}
+			return nil
+		}))
+	}
+	play(t, nodetest.Options{Nodes: 3, Configure: slowLog, Found: func(s *cluster.Settings) { s.Rules.Quotas = "q/=1KiB" }}, func(s *stage) {
+		s.Run(`owner put q/x {"n":900,"s":"` + strings.Repeat("e", limit-len(`{"n":900,"s":""}`)) + `"} => accepted v1`)
+		slow.Store(true)
+		var failed atomic.Int64
+		var team sync.WaitGroup
+		for i := range agents {
+			team.Go(func() {
+				if !strings.HasPrefix(s.Do(fmt.Sprintf("agent%d add q/x /n -1 key=k", i)), "accepted") {
+					failed.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		team.Wait()
+		if slow.Store(false); failed.Load() > 0 {
+			s.t.Errorf("%d of %d adds failed", failed.Load(), agents)
+		}
+		s.Run("ann add q/x /n 1000 key=k => over_quota")
+	})
 }

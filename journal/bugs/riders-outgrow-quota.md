@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The estimate is an upper bound. A rider that the quota would refuse on it is composed by itself, and charged exactly.
 
-**Cost.** Adds in a full folder do not ride.
+**Cost.** Adds in a full folder no longer rode, which caused [full-folder-starves-adds](full-folder-starves-adds.md).
 
 **Test.** `TestARiderIsHeldToWhatItAddsToAFolder`.
