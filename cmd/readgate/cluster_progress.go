@@ -50,7 +50,7 @@ func obstacleToRemoval(s *node.Status) string {
 		}
 	}
 	if able >= s.Replicas {
-		return ""
+		return describeLastHolders(s)
 	}
 	return fmt.Sprintf("Too few nodes can take over, so the removal waits: %s.", strings.Join(remedies, ", or "))
 }

@@ -69,14 +69,23 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 		if n.ID != s.Node {
 			reasons = append(reasons, n.Reasons...)
 		}
-		if own := &s.Usage.History; n.Usage != nil && !n.Usage.History.Whole && (own.Whole || n.Usage.History.Seconds < own.Seconds) {
-			*own = n.Usage.History
+		if n.Usage != nil {
+			s.Usage.History = shorterReach(s.Usage.History, n.Usage.History)
 		}
 		if n.Usage != nil && n.Usage.Record.Since > s.Usage.Record.Since {
 			s.Usage.Record = n.Usage.Record
 		}
 	}
 	return reasons
+}
+
+// shorterReach returns the shorter of two reaches, with the gaps of both.
+func shorterReach(a, b replica.Reach) replica.Reach {
+	if !b.Whole && (a.Whole || b.Seconds < a.Seconds) {
+		a, b = b, a
+	}
+	a.Away, a.Lost = a.Away || b.Away, a.Lost || b.Lost
+	return a
 }
 
 func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
@@ -136,18 +145,50 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	err := table.Flush()
 	printVersion(out, s)
 	printReasons(out, reasons)
-	printReach(out, s.Usage.History)
+	printHistory(out, s, reasons)
 	printRecord(out, s.Usage.Record)
 	printSettings(out, s.Settings)
 	return err
 }
 
+// printHistory says which old versions can be read, as far as the nodes know.
+func printHistory(out io.Writer, s *node.Status, reasons node.Reasons) {
+	reach, awaited := s.Usage.History, describeLastHolders(s)
+	switch {
+	case !reach.Whole:
+		printReach(out, reach)
+	case awaited == "" && !reach.Away && !reach.Lost && !reasons.Has(node.CatchingUp, node.PartitionLost):
+		fmt.Fprintln(out, "\nEvery old version is kept.")
+	default:
+		fmt.Fprintln(out)
+	}
+	if reach.Lost {
+		fmt.Fprintln(out, "Some old versions that histories list are on no replica any more.")
+	}
+	if awaited != "" {
+		fmt.Fprintln(out, awaited)
+	} else if reach.Away {
+		fmt.Fprintln(out, "Some old versions may be only on a node that is down.")
+	}
+}
+
+// describeLastHolders returns sentences on the nodes that are down and may have the only copies of bodies, or "".
+func describeLastHolders(s *node.Status) string {
+	var ids []cluster.NodeID
+	for _, m := range s.Nodes {
+		if m.LastHolder {
+			ids = append(ids, m.ID)
+		}
+	}
+	if ids == nil {
+		return ""
+	}
+	return fmt.Sprintf("Some content may be only on the nodes %v, which are down, and removals wait for it. Start them, or run readgate cluster remove for each, "+
+		"which gives up the old versions that only they have. Then use readgate rm on any shard that the logs say no replica has.", ids)
+}
+
 // printReach says how far back changes can be undone.
 func printReach(out io.Writer, reach replica.Reach) {
-	if reach.Whole {
-		fmt.Fprintln(out, "\nEvery old version is kept.")
-		return
-	}
 	fmt.Fprintf(out, "\nOld versions reach back %v.%s\n", time.Duration(reach.Seconds)*time.Second, map[replica.HistoryLimit]string{
 		replica.LimitedByBudget: " To reach --history-retention, raise --history-budget.",
 		replica.LimitedByDisk:   " To reach --history-retention, add disk.",
@@ -210,7 +251,8 @@ func clusterRemoveCommand() *cobra.Command {
 		Long: `Move everything off a node and forget it, while agents are served.
 
 The node may be up or lost for good. If it is up, leave it running: it stops by
-itself at the end. Its number and its key cannot be used again.`,
+itself at the end. If it is down, the old versions that only it has are given up.
+Its number and its key cannot be used again.`,
 		Args: cobra.ExactArgs(1),
 	}
 	connect := clientFlags(cmd)

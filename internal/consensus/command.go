@@ -61,7 +61,10 @@ func (o *leaderState) onCommand(r *command) error {
 		if !canDoWithout(m, n) {
 			return ErrTooFew
 		}
-		o.amend().Node(r.node).Leaving = true
+		n = o.amend().Node(r.node)
+		if n.Leaving = true; o.Directory.Version() >= 8 {
+			n.WrittenOff = o.next.Epoch
+		}
 	case r.verb == drain && r.drains > n.Drains:
 		o.amend().Node(r.node).Drains = r.drains
 	case r.verb == lead && r.term == o.term && n.MemberID != 0 && n.MemberID != o.memberID && o.well(n.MemberID):
@@ -97,9 +100,11 @@ func (p *Peer) command(ctx context.Context, next func(*cluster.Map) (*command, e
 }
 
 // Remove marks a node as leaving. The cluster then moves what it holds, and forgets it.
+// One that is down is written off, also if it was leaving already.
 func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 	err := p.command(ctx, func(m *cluster.Map) (*command, error) {
-		if n := m.Node(id); n != nil && n.Leaving || slices.Contains(m.Removed, id) {
+		lost := p.Directory.Version() >= 8 && id != p.Self.ID && slices.Contains(p.Silent(), id)
+		if n := m.Node(id); n != nil && n.Leaving && (!lost || n.WrittenOff != 0) || slices.Contains(m.Removed, id) {
 			return nil, nil
 		}
 		return &command{nodeRequest: nodeRequest{id}, verb: remove}, nil

@@ -57,6 +57,8 @@ type Summary struct {
 	// Stopping is set from the start of a clean stop until the node is back.
 	Stopping   bool `json:"stopping,omitempty"`
 	Partitions int  `json:"partitions"`
+	// LastHolder is set if it is down, and may have bodies that no node which is up has.
+	LastHolder bool `json:"last_holder,omitempty"`
 	// Version is the latest that it can speak, or could when it was last up.
 	Version cluster.Version `json:"version,omitempty"`
 }
@@ -139,7 +141,7 @@ func (n *Node) Status() Status {
 		s.Nodes = append(s.Nodes, Summary{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
 			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
-			Drained: peer.Drained(), Stopping: peer.Stopping, Version: peer.Version,
+			Drained: peer.Drained(), Stopping: peer.Stopping, Version: peer.Version, LastHolder: m.LastHolder(peer.ID, n.peer.Silent()),
 		})
 	}
 	return s

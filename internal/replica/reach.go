@@ -30,8 +30,11 @@ const (
 type Reach struct {
 	// Seconds is the time within which every change can be undone.
 	Seconds int64 `json:"seconds"`
-	// Whole is set if no version has ever been dropped.
+	// Whole is set if no version has ever been trimmed.
 	Whole bool `json:"whole,omitempty"`
+	// Some within that time may be only on a node that is down, if Away is set. Some are on no replica, if Lost is.
+	Away bool `json:"away,omitempty"`
+	Lost bool `json:"lost,omitempty"`
 	// LimitedBy is set while a version is missing that is younger than the retention.
 	LimitedBy HistoryLimit `json:"limited_by,omitempty"`
 }

@@ -166,10 +166,10 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 	// not wait: its move began with half of the replicas up, or with a whole one. But sources that are
 	// themselves filling say nothing of what a node that is down has.
 	down := p.down(r.number, sources)
-	enough := (anyFilled(before, r.number, sources) && anyFilled(after, r.number, sources) || down == 0) && (2*down <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
+	enough := (anyFilled(before, r.number, sources) && anyFilled(after, r.number, sources) || len(down) == 0) && (2*len(down) <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
 	_ = r.with(func() { // a replica that has gone misses nothing
 		for _, id := range left {
-			r.failed(id, denied && enough, denied && down == 0)
+			r.failed(id, denied && enough, down)
 		}
 	})
 	return err
@@ -216,35 +216,39 @@ func (s *Store) blobSources(partition int) []string {
 	return sources
 }
 
-// down counts a partition's replicas and custodians that are neither this node nor among some sources.
-func (s *Store) down(partition int, sources []string) (down int) {
+// down returns a partition's replicas and custodians that are not this node, nor among some sources, nor written off.
+func (s *Store) down(partition int, sources []string) (down []cluster.NodeID) {
 	m := s.Directory.Map()
 	for _, id := range slices.Concat(m.Partitions[partition].Replicas, s.custodians(m, partition)) {
-		if id != s.Self.ID && (!slices.Contains(sources, m.Node(id).Address) || slices.Contains(s.Peer.Silent(), id)) {
-			down++
+		n, silent := m.Node(id), slices.Contains(s.Peer.Silent(), id)
+		if id != s.Self.ID && (silent && n.WrittenOff == 0 || !silent && !slices.Contains(sources, n.Address)) {
+			down = append(down, id)
 		}
 	}
 	return down
 }
 
-// unshelve counts the shelved blobs as missing again, if every replica can now be asked.
+// unshelve counts the shelved blobs as missing again, if one of the nodes that were down no longer is.
 func (r *replica) unshelve() {
-	if r.store.down(r.number, r.store.blobSources(r.number)) > 0 {
-		return
-	}
+	down := r.store.down(r.number, r.store.blobSources(r.number))
 	_ = r.with(func() { // a replica that has gone misses nothing
+		if len(r.shelved) > 0 && !slices.ContainsFunc(r.shelvedFor, func(id cluster.NodeID) bool { return !slices.Contains(down, id) }) {
+			return
+		}
 		for _, b := range r.shelved {
 			r.miss(b)
 		}
 		clear(r.shelved)
+		r.shelvedFor = nil
 		r.hasShelved.Store(false)
 	})
 }
 
-// failed puts off the next try for a blob. denied says that enough replicas are up and all lack the blob, and byAll
-// that none is down. Each replica trims history by itself, so an old version that is denied is given up. If a replica
-// that is down may have it, it is shelved: it is tried again once all are up, and holds up no move meanwhile.
-func (r *replica) failed(id blob.ID, denied, byAll bool) {
+// failed puts off the next try for a blob. denied says that enough replicas are up and all lack the blob.
+// Each replica trims history by itself, so an old version that is denied is given up. If a node that is down may have it,
+// it is shelved: it is tried again once such a node is back. It holds up no move meanwhile, but a move then leaves a custodian.
+func (r *replica) failed(id blob.ID, denied bool, down []cluster.NodeID) {
+	byAll := denied && len(down) == 0
 	b, missing := r.listed(id)
 	if !missing {
 		return
@@ -252,7 +256,10 @@ func (r *replica) failed(id blob.ID, denied, byAll bool) {
 	if denied && b.ended != 0 {
 		if r.doWithout(id); !byAll {
 			r.shelved[id] = b
+			r.shelvedFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.shelvedFor, down))))
 			r.hasShelved.Store(true)
+		} else if !b.attachment {
+			r.lostTo = max(r.lostTo, b.ended)
 		}
 		return
 	}

@@ -57,6 +57,8 @@ type replica struct {
 	folders      [16]*recentFolder       // by their IDs
 	missing      [stages]shortfall       // see missing.go
 	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go
+	shelvedFor   []cluster.NodeID        // the nodes that were down when they were shelved
+	lostTo       readgate.Position       // the end of the latest old version that all have denied having
 	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed   bool // see usedkeys.go

@@ -424,6 +424,7 @@ func (s *Store) Usage() Usage {
 		Applied: readgate.Position(s.applied.Get()),
 	}
 	var latest trimmed
+	var away, lost bool
 	for _, r := range s.replicas() {
 		_ = r.with(func() { // a replica that has just gone counts for nothing
 			latest = trimmed{max(latest.to, r.horizon.to), max(latest.ended, r.horizon.ended)}
@@ -432,8 +433,10 @@ func (s *Store) Usage() Usage {
 			u.HistoryBytes += r.at.historyBytes
 			blobs, _ := r.lacking()
 			u.MissingBlobs += int(blobs)
+			away, lost = away || len(r.shelved) > 0, lost || r.lostTo > r.horizon.to
 		})
 	}
 	u.History = s.reach(latest)
+	u.History.Away, u.History.Lost = away, lost
 	return u
 }

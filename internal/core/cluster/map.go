@@ -64,6 +64,9 @@ type Node struct {
 	Filling PartitionSet
 	// Custody holds the partitions whose bodies it keeps even if it is no replica, since they may be on no other node. It is like Filling.
 	Custody PartitionSet
+	// WrittenOff is the epoch in which an operator last asked for its removal, until it reports that it has seen that map, and else 0.
+	// While it is silent meanwhile, it counts as lost for good, and nobody waits for its bodies. It is like Filling.
+	WrittenOff uint64
 }
 
 // Drained reports whether an operator wants the node to have no work for now.
@@ -177,6 +180,20 @@ func (m *Map) Custodians(partition int) (ids []NodeID) {
 		}
 	}
 	return ids
+}
+
+// LastHolder reports whether a node is one of those that are silent, and may have bodies that the others lack.
+func (m *Map) LastHolder(id NodeID, silent []NodeID) bool {
+	if !slices.Contains(silent, id) {
+		return false
+	}
+	for i, p := range m.Partitions {
+		filled := func(other NodeID) bool { return !slices.Contains(silent, other) && !m.Fills(other, i) }
+		if slices.Contains(p.Replicas, id) && (!slices.ContainsFunc(p.Replicas, filled) || len(m.Custodians(i)) > 0) {
+			return true
+		}
+	}
+	return m.Node(id).Custody.Len() > 0
 }
 
 // AllNodes returns the map's nodes, and none of a nil map.
@@ -324,6 +341,11 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(57, slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.GivenUp })) {
 		for i := range m.Losses {
 			c.Bool(&m.Losses[i].GivenUp)
+		}
+	}
+	if c.Added(58, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.WrittenOff != 0 })) {
+		for i := range m.Nodes {
+			wire.Int(c, &m.Nodes[i].WrittenOff)
 		}
 	}
 }

@@ -245,6 +245,9 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		now := r.Node
 		now.ID, now.MemberID, now.Host = n.ID, n.MemberID, cmp.Or(now.Host, n.Host)
 		now.Leaving, now.Drains, now.LentVote, now.Filling, now.Custody = n.Leaving, n.Drains, n.LentVote, n.Filling, n.Custody
+		if r.Epoch < n.WrittenOff {
+			now.WrittenOff = n.WrittenOff
+		}
 		if n.Host != 0 && n.Host != now.Host {
 			p.Replaced = append(p.Replaced, n.Host)
 		}

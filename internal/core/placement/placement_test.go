@@ -310,6 +310,11 @@ func TestAnyHistorySettles(t *testing.T) {
 			"fill":    func(t *rapid.T) { w.hosts[pick(t)].report.Full = true },
 			"restart": func(t *rapid.T) { w.restart(pick(t)) },
 			"groups":  func(t *rapid.T) { w.choose(cluster.Groups, fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "groups"))) },
+			"stop a last holder": func(t *rapid.T) {
+				i := rapid.IntRange(0, len(w.m.Partitions)-1).Draw(t, "partition")
+				id := rapid.SampledFrom(w.m.Partitions[i].Replicas).Draw(t, "replica")
+				w.lastHolder[i], w.hosts[id].down = id, true
+			},
 			"leave": func(t *rapid.T) {
 				if n := w.m.Node(pick(t)); n != nil {
 					n.Leaving = true

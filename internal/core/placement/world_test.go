@@ -30,6 +30,8 @@ type world struct {
 	moves  int // completed
 	// unfetchable are the partitions that have a body which no live node has.
 	unfetchable cluster.PartitionSet
+	// lastHolder is the only node that has some old version of a partition. While it is down, the others shelve that.
+	lastHolder map[int]cluster.NodeID
 }
 
 type host struct {
@@ -43,7 +45,7 @@ type host struct {
 
 // zones gives each node's zone by ID, repeating.
 func newWorld(t failer, nodes, replicas, partitions int, zones ...string) *world {
-	w := &world{t: t, hosts: map[cluster.NodeID]*host{}}
+	w := &world{t: t, hosts: map[cluster.NodeID]*host{}, lastHolder: map[int]cluster.NodeID{}}
 	var all []cluster.Node
 	for id := range cluster.NodeID(nodes) {
 		zone := ""
@@ -136,7 +138,14 @@ func (w *world) follow(h *host) {
 		r.Node.MemberID, r.Offer = r.Offer, w.newMemberID(n.ID)
 	}
 	was := r.Whole
-	r.Stranded = nil
+	r.Stranded, r.Shelved = nil, cluster.PartitionSet{}
+	for i, id := range w.lastHolder {
+		if w.hosts[id].down {
+			r.Shelved.Add(i)
+		} else {
+			delete(w.lastHolder, i) // the others fetch it
+		}
+	}
 	r.Whole, r.Current, r.Stored, r.WholeGroups = cluster.PartitionSet{}, cluster.PartitionSet{}, cluster.PartitionSet{}, nil
 	if !h.stalled {
 		r.WholeGroups = w.m.GroupsOf(r.Node.ID)
@@ -247,6 +256,9 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 		w.moves++
 	}
 	lacks := func(id cluster.NodeID) bool { return !w.hosts[id].report.Whole.Has(i) }
+	if id, only := w.lastHolder[i]; only && !p.Holds(id) && !slices.Contains(next.Custodians(i), id) {
+		w.t.Fatalf("node %d will erase the last copy of an old version of partition %d", id, i)
+	}
 	for _, id := range w.m.Custodians(i) {
 		if !slices.Contains(next.Custodians(i), id) && slices.ContainsFunc(p.Replicas, lacks) {
 			w.t.Fatalf("node %d lost custody of partition %d, which is not whole", id, i)
