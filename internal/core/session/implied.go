@@ -59,6 +59,14 @@ func (s *State) hold(g *event.Glimpse) bool {
 	return true
 }
 
+// lastHeld returns the position of the newest fact, or 0. A reset that came later must not be dated before it.
+func (s *State) lastHeld() readgate.Position {
+	if len(s.implied) == 0 {
+		return 0
+	}
+	return s.implied[len(s.implied)-1].told.Position
+}
+
 // hasReadOf reports whether any record of a subject, or of the whole of its shard, matches.
 func (s *State) hasReadOf(subject readgate.Subject, match func(*record) bool) bool {
 	matches := func(r record) bool { return match(&r) }

@@ -40,3 +40,16 @@ func TestImpliedRefusalsOutlastAnEarlierResetHoweverManyAndWhenReadBack(t *testi
 		}
 	}
 }
+
+// A gateway dates a reset only roughly, and early, if the view shows no change since that date.
+func TestAResetThatIsDatedByTheViewsLastChangeRevivesNoRefusal(t *testing.T) {
+	var s State
+	header, budget := &event.Header{MaxReads: 1000}, readgate.Subject{Name: "budget"}
+	s.Read(header, 2, 1, &event.Read{Receipt: event.Receipt{Subject: budget}})
+	s.Glimpse(header, 3, &event.Glimpse{Shown: []event.Fact{{Subject: budget, Version: 1}}, AsOf: 2, Refusal: true, Implied: true})
+	before, _ := s.View(3)
+	s.Decide(header, 4, &event.Decision{Effect: event.Reset, Dated: true, View: before.Changed})
+	if after, _ := s.View(4); len(after.Reads) != 0 {
+		t.Errorf("%+v count after the reset", after.Reads)
+	}
+}

@@ -30,7 +30,7 @@ type View struct {
 	// view's own position. Operators are shown it, and no verdict depends on it.
 	Progress readgate.Position
 	// These do not depend on the view's position either. Changed is the position of the latest change
-	// (see State.Changed), and Reset that of the latest reset. Up to Inherited, writes under the
+	// (see State.Changed) or held refusal, and Reset that of the latest reset. Up to Inherited, writes under the
 	// session's name may be an earlier agent's, and so are not excused as its own.
 	Changed, Reset, Inherited readgate.Position
 	// ResetFrom is the earliest position at which the latest reset may have arrived.
@@ -111,7 +111,7 @@ func (s *State) Between(from, to readgate.Position) (v View, ok bool) {
 func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Counted) bool {
 	*v = View{
 		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched, Renewed: s.renewal(),
-		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited, Forgiven: s.forgiven(),
+		Progress: max(s.accepted, s.reset), Changed: max(s.changed, s.lastHeld()), Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited, Forgiven: s.forgiven(),
 	}
 	if s.pruned {
 		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
