@@ -108,3 +108,21 @@ func TestAResetRevivesNoRefusalThatAWriteHasReplaced(t *testing.T) {
 			bob get money                 => v4 {"n":3}`)
 	})
 }
+
+func TestAToldVersionOutlastsTheResetOfAStaleRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newPartsReader(t).script.Run(`owner put money 1 => accepted v1
+			bob get money              => v1 1
+			owner put money 2          => accepted v2
+			sleep 500ms
+			bob send slow
+			sleep 500ms
+			bob put money 3 version=v1 => stale_read money:v1>v2
+			bob reads                  => money:v1
+			bob reset sent=slow        => done
+			owner put money 4          => accepted v3
+			bob put report x           => stale_read money:v2>v3
+			bob get money              => v3 4
+			bob put report x           => accepted v4`)
+	})
+}

@@ -32,7 +32,6 @@ func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 }
 
 // toldVersions returns the current versions that a stale_read shows for writes that named a wrong one.
-// It leaves out a shard that is named for a stale read which the session keeps.
 func (c *commit) toldVersions(o *event.Outcome) (told []toldVersion) {
 	if o.Verdict != readgate.StaleRead || c.onlyRejects || c.Forced {
 		return nil
@@ -42,7 +41,7 @@ func (c *commit) toldVersions(o *event.Outcome) (told []toldVersion) {
 			continue
 		}
 		i := slices.IndexFunc(o.Stale, func(s readgate.Stale) bool { return s.Subject == t.subject.Subject })
-		if i >= 0 && (!c.keepsReads() || !t.subject.stale() || !t.subject.countsBy(o.Stale[i].Current-1)) {
+		if i >= 0 {
 			told = append(told, toldVersion{t.subject, o.Stale[i].Current})
 		}
 	}
