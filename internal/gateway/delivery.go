@@ -193,7 +193,7 @@ type watchedRead struct {
 
 func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 	if surplus := len(w.reads) - maxWatchedReads; surplus > 0 {
-		end(log, w.reads[:surplus], delivery.Unknown)
+		end(log, w.reads[:surplus], delivery.Unknown, written)
 		w.reads = slices.Delete(w.reads, 0, surplus)
 	}
 	if w.reads == nil {
@@ -205,14 +205,17 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 }
 
 // End gives the watched answers their fate.
-func (w *Watch) End(log DeliveryLog, fate delivery.Fate) {
-	end(log, w.reads, fate)
+func (w *Watch) End(log DeliveryLog, fate delivery.Fate) { w.EndAt(log, fate, time.Now()) }
+
+// EndAt is End for a fate that may have come as early as some time.
+func (w *Watch) EndAt(log DeliveryLog, fate delivery.Fate, earliest time.Time) {
+	end(log, w.reads, fate, earliest)
 	*w = Watch{}
 }
 
-func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
+func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate, earliest time.Time) {
 	for i := range reads {
-		switch r := &reads[i]; r.answer.End(fate, time.Since(r.written)) {
+		switch r := &reads[i]; r.answer.End(fate, earliest.Sub(r.written)) {
 		case delivery.Written:
 			//sim:probe delivery proved
 			log.AnnounceProof(r.Receipt)

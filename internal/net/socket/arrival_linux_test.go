@@ -217,3 +217,25 @@ func TestBytesAreNotDatedLongBeforeTheirConnectionWasOpened(t *testing.T) {
 		t.Errorf("they are dated %v after the first was sent", arrived.Sub(first))
 	}
 }
+
+func TestResetThatComesInAStallIsDatedByTheLastPollBeforeIt(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	open := time.Now()
+	server.poller.hurry()
+
+	server.poller.mu.Lock()
+	_ = client.(*net.TCPConn).SetLinger(0)
+	_ = client.Close()
+	until(func() bool { _, reset := Ending(server); return reset })
+	resetBy := time.Now()
+	unpolled := LastSeenOpen(server)
+	server.poller.mu.Unlock()
+
+	server.poller.hurry()
+	server.poller.hurry()
+	for _, seen := range []time.Time{unpolled, LastSeenOpen(server)} {
+		if seen.Before(open) || seen.After(resetBy) {
+			t.Errorf("a reset that came within %v is dated at %v", resetBy.Sub(open), seen.Sub(open))
+		}
+	}
+}

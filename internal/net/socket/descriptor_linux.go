@@ -28,6 +28,8 @@ type descriptor struct {
 
 	in, out direction
 	unread  unread
+
+	endedAfter atomic.Int64 // the last poll before the one that reported the hang-up, or 0
 }
 
 // A direction is where a reader, or a writer, waits.
@@ -67,6 +69,7 @@ func (d *descriptor) afterHangUp(f func()) (stop func()) {
 // They are from after the start of the last poll.
 func (d *descriptor) notify(events uint32, lastPoll int64) (unparked bool) {
 	if events&kernel.Ended != 0 {
+		d.endedAfter.CompareAndSwap(0, lastPoll)
 		d.noteHangUp()
 	}
 	if events&kernel.Input != 0 {

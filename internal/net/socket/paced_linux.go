@@ -247,6 +247,11 @@ func (c *pacedConn) hasHungUp() bool {
 	return c.hungUp.Load()
 }
 
+func (c *pacedConn) lastSeenOpen() time.Time {
+	polled := c.poller.polled.Load() // first, since a poll reports its events before it counts as finished
+	return c.poller.timeOf(cmp.Or(c.endedAfter.Load(), polled))
+}
+
 func (c *pacedConn) stalled(bytes int) bool {
 	if c.unsentAtMost+bytes <= MaxUnsentBytes {
 		return false

@@ -23,6 +23,15 @@ const lookEvery = timing.MaxDatingError / 4
 // Dated is the part of a Conn that a connection from Polled has too.
 type Dated interface{ Arrived() time.Time }
 
+// LastSeenOpen returns the time of the last poll by which the other side had not ended c. The kernel
+// does not say when a reset came. For a connection from neither Paced nor Polled it returns the present.
+func LastSeenOpen(c net.Conn) time.Time {
+	if watched, ok := c.(interface{ lastSeenOpen() time.Time }); ok {
+		return watched.lastSeenOpen()
+	}
+	return time.Now()
+}
+
 // Polled stands in for Paced where the kernel does not say when bytes came. Its connections are only Dated: input
 // that may have waited for over timing.MaxDatingError counts as having come when its socket was last seen empty.
 // A listener that is not TCP's is returned as it is.
@@ -170,4 +179,8 @@ func (c *polledConn) Close() error {
 	delete(c.listener.conns, c)
 	c.listener.mu.Unlock()
 	return c.TCPConn.Close()
+}
+
+func (c *polledConn) lastSeenOpen() time.Time {
+	return c.listener.epoch.Add(time.Duration(c.empty.Load()))
 }

@@ -145,6 +145,9 @@ func (c *Conn) CheckReset() {
 	}
 }
 
+// LastSeenOpen returns a time before which the client had not reset the connection. A node that stalls notices a reset much later.
+func (c *Conn) LastSeenOpen() time.Time { return socket.LastSeenOpen(c.socket) }
+
 // noteRequest is called when a request begins that was not seen to be pipelined. If it had followed the answer,
 // it would have acknowledged all of it. That costs a system call, so it is checked only where the client owes proof.
 func (c *Conn) noteRequest() {

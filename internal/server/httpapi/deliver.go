@@ -71,8 +71,8 @@ func (c *conn) settle(caller *api.Caller) {
 func (c *conn) Learn(fate http1.Fate) {
 	defer c.server.pipelines.remove(c, len(c.pipelined)) // until then a roll call waits for this
 	if command := c.command.Load(); command != nil {
-		c.watched.End(command, fate)
+		c.watched.EndAt(command, fate, c.LastSeenOpen())
 	} else {
-		c.watched.End(c.server.cfg.Gateway, fate)
+		c.watched.EndAt(c.server.cfg.Gateway, fate, c.LastSeenOpen())
 	}
 }
