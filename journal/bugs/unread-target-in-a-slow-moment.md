@@ -1,6 +1,6 @@
 # unread-target-in-a-slow-moment
 
-Status: one cause is fixed. It is open until a long record no longer shows it.
+Status: open. One cause is fixed, and three more have marked tests. All of them only reject.
 
 **Found by** the independent check of the promises, by a model.
 
@@ -23,4 +23,23 @@ That fits the second row, if the woken node had been the leader. It does not fit
 **What was tried.** A build that logs each such verdict ran three more series of changes of `--groups`, with 20 more agents that only fetch and write.
 In a cluster without groups, a node was stopped for 30 ms around the fetch and the commit, 356 times. So it was for 10 ms around a commit of two packets, on connections that were unused or had had bodies of several sizes, 40 times. None showed it again.
 
-**Test.** `TestAQuickExchangeDatesAgainWhatASlowOneDatedLate` has that cause. What was seen has no test.
+**Test.** `TestAQuickExchangeDatesAgainWhatASlowOneDatedLate` has that cause.
+
+## What is left
+
+Later records had one to four such flags in most runs with faults. A model read the requests of 22 flagged sessions. A record does not show a span, so each is matched to a cause by its pattern alone.
+
+| sessions | pattern | cause |
+|---|---|---|
+| 10 | An accept, a fetch of a newer version, and `stale_read` for a commit with a key | A [forgiven read](../roll-call.md#widened), while a node is left out. The manual has this, and that check did not. |
+| 2 | `unread_target`, a `stale_read` for something else, and then one for the first shard | [A refusal's read](stale-read-keeps-refusal.md), which rightly counts. |
+| 6 | A commit waits 1 to 4 s in a fault and gets `stale_read`. The agent fetches, and its next commit is rejected for the same read. | The first commit's span began before the stale read. A read within a span rejects the commit, but only those from before it count as decided. So the fetch replaced nothing, however long it took. |
+| 1 | `unread_target` 20 ms after a fetch. The commit had also gone to a node that had started 0.6 s before. | That node told of its copy before it had caught up with the order. Such news may have been on its way for any time, so the span begins at the old position that it names. |
+| 3 | Others | Not traced. |
+
+The cause that was fixed also remains for as long as every exchange of a term is slow. With 60 ms each way, a node dates each fetch 40 ms late.
+
+**Why they stay.** A read within a span may have been made after the commit arrived, for another plan. If the rejection decided it, a fetch would let that plan pass. Deciding only the reads that the rejection names may be safe, and is the fix to try.
+To date a copy by when news of it came would let a stale retry pass whenever the news is slow. To trust a slow exchange would widen [the window of 20 ms](kb8-first-byte-window.md). None of these was built.
+
+**Tests.** `TestOneFetchMendsTheRejectionOfARetryWhoseFirstNodeWasCutOff`, `TestAFetchPermitsAWriteThatIsAlsoSentToANodeThatIsCutOff` and `TestAFetchPermitsAWriteAtANodeThatHasHeardItsLeaderOnlySlowly` in `internal/node` are marked. Each also demands that one more fetch gets the agent through.
