@@ -150,8 +150,7 @@ The narrowed checker was tried on 269 simulated histories, 106 of them strict, a
 A first form of `mayHaveRetold` had flagged one, in which a refused edit's part counted for a later edit of its shard. A part's own read counts there too, so the nodes were left as they are, and the manual now says so.
 `6b02d8a1` had let a chunked PUT that reached no node excuse a 400. Since `342cf05a` a node must have read it.
 
-**Left to do.** One strict history fails with both checkers, with an `unread_target` in scope `commit`. Runs without faults still stall at locks, and a barrier there took about 120 ms, so its node doubted a commit's arrival beside a parallel accept.
-The manual allows that rejection, but a strict check allows no doubt. Excusing every commit that took 100 ms would blind it to rule 12 for slow uploads, so the simulation would have to witness the delay.
+One strict history failed with both checkers, with an `unread_target` in scope `commit`. [The check was wrong](bugs/strict-check-allows-no-vague-span.md). Nobody but its author has read the new form.
 
 ## The changes since `884f4ed1`
 
@@ -171,4 +170,10 @@ These are the verdicts of a second reader, a model. The changes that are not lis
 | `ac80c4cd`: a flood of signatures | Stricter: the old case is asserted, and a harder one is marked. |
 | `mayHaveLostItsGround` | Looser, since a take-back now reaches the writes that rest on its fetch. It excuses rejections and no accept. A history does not say when a fetch was dropped, so any earlier dropped one will do. Left. |
 
-`mayBeForgiven` is [a new excuse](bugs/checker-forgets-forgiven-read.md) by this reader, and nobody else has read it.
+`mayBeForgiven` is [a new excuse](bugs/checker-forgets-forgiven-read.md) by this reader. Another model has judged it, and `mayReplace`.
+
+| question | verdict |
+|---|---|
+| May a rejection name a `read` that is older than the session's own write, and that write as `current`, as in seed 500418? | Yes. Promise 3 is about what a shard is shown to hold. That is `current`, which the checker still holds to it, while `read` only cites an earlier answer. Rule 5 ends the reads that a commit was checked against, and that write was not checked against this one. To name the write as `read` would say that nothing had moved. |
+| `mayBeForgiven` | It excuses no accept, and nothing in a strict check. **It was too narrow** for nodes that keep a forgiven read until a rejection names one, and that forgive a refusal's read too. It now follows both. It does not ask that the rejected commit have a key, since a history does not say which reads MCP can cancel. |
+| `mayReplace` | Stricter than before, but **still too loose, and tightened.** A write with a `version` ended a refusal's read by a `stale_read` that named only another shard. A 412, a 422 or an `out_of_bounds` of several writes is still taken to tell of all their shards. |

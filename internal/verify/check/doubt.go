@@ -48,6 +48,7 @@ func (c *checker) dateByFirstCopies(attempts []*commit) {
 				a.earliest, a.shownEarliest = min(a.earliest, other.earliest), min(a.shownEarliest, other.shownEarliest)
 				a.bounded = a.bounded && (other.bounded || !kept && other.start > a.start)
 				a.firstSent = min(a.firstSent, other.firstSent)
+				a.vague = a.vague || other.markedVague || other != a && other.start <= a.arrivedBy()
 			}
 		}
 	}
@@ -60,10 +61,10 @@ func (cm *commit) doubt() span { return span{min(cm.earliest, cm.start), cm.end}
 func (cm *commit) retried() bool { return cm.firstSent < cm.start }
 
 // mayBeDisowned reports whether a read may have lost its right to write by an accept in scope commit,
-// because that commit or this one was retried. A read that may have been retired permits nothing.
+// because that commit or this one was retried or had a vague span. A read that may have been retired permits nothing.
 func (m *memory) mayBeDisowned(r *read, cm *commit) bool {
 	return m.retiring.has(span{r.start, cm.end}, func(d *commit) bool {
-		return d != cm && (d.retried() || cm.retried() && d.end >= cm.firstSent)
+		return d != cm && (d.retried() || d.vague && d.start <= r.end || (cm.retried() || cm.vague) && d.end >= cm.firstSent)
 	})
 }
 

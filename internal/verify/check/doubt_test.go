@@ -308,3 +308,22 @@ func TestAReadThatAResetMayHaveSparedIsMovedOnButPermitsNothing(t *testing.T) {
 		"a write on its strength": {options: faulty, script: script(1500, put("ann", 3, "x").sent(9000, 10).notBefore(8000))},
 	})
 }
+
+func TestAParallelAcceptDisownsAFetchOnlyIfASpanWasVague(t *testing.T) {
+	vague := func(o op) op { o.Vague = true; return o }
+	inScope := func(fine bool, script ...op) timedCase {
+		return timedCase{calm, readgate.ScopeCommit, fine, append(script, put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1).pendingAt(2000))}
+	}
+	unread, sibling := put("ann", 0, "x").unread("x").sent(3000, 300).pendingAt(3020), put("ann", 2, "y").sent(3050, 10)
+	earlier := put("ann", 2, "y").sent(1900, 300).pendingAt(1920)
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"a slow upload":                   inScope(false, unread, sibling),
+		"a vague one":                     inScope(true, vague(unread), sibling),
+		"a copy that may have come first": inScope(true, unread.key("k"), unread.key("k").replayed().sent(3001, 300), sibling),
+		"one that came later":             inScope(false, unread.key("k"), unread.key("k").replayed().sent(3100, 300).pendingAt(3120), sibling),
+		"with no sibling":                 inScope(false, vague(unread)),
+		"a vague sibling after the fetch": inScope(false, unread, vague(sibling)),
+		"an accept around the fetch":      inScope(false, unread, earlier),
+		"a vague accept around the fetch": inScope(true, unread, vague(earlier)),
+	})
+}

@@ -3,7 +3,7 @@ package check
 import "readgate/internal/verify/history"
 
 // mayBeForgiven reports whether a rejection can name a read that a fetch had replaced, though the session has since written its shard.
-// While a node is left out, such a read outlasts the accepts that were not judged by it, until a rejection and then a fetch.
+// While a node is left out, such a read outlasts the accepts that were not judged by it, until a rejection has named it and a fetch has followed.
 func (m *memory) mayBeForgiven(sub *subject, cm *commit, isNamed func(*read) bool) bool {
 	if m.Strict {
 		return false
@@ -11,7 +11,7 @@ func (m *memory) mayBeForgiven(sub *subject, cm *commit, isNamed func(*read) boo
 	fetches := func(g *read) bool { return g.write == nil && m.row(g.op).kind == history.Get }
 	arrival, rejected := cm.doubt().start, dawn
 	if g, ok := sub.reads.lastBefore(arrival, func(g *read) bool { return fetches(g) && g.sure && g.whole }); ok {
-		if d, ok := m.deciding.lastBefore(g.start, func(d *commit) bool { return d.verdict == staleRead && !m.straddlesReset(d) }); ok {
+		if d, ok := m.deciding.lastBefore(g.start, func(d *commit) bool { return d.namesStale(sub.id) && !m.straddlesReset(d) }); ok {
 			rejected = d.firstSent
 		}
 	}
@@ -20,7 +20,7 @@ func (m *memory) mayBeForgiven(sub *subject, cm *commit, isNamed func(*read) boo
 		kept.start = max(kept.start, w.write.doubt().start)
 	}
 	return sub.reads.has(kept, func(r *read) bool {
-		return !r.refusal && isNamed(r) && sub.reads.has(span{r.start, cm.end}, func(g *read) bool {
+		return isNamed(r) && sub.reads.has(span{r.start, cm.end}, func(g *read) bool {
 			return g != r && fetches(g) && (!g.sure || !r.sure || g.version != r.version) && sub.writes.has(span{g.start, cm.end}, anything)
 		})
 	})

@@ -12,11 +12,18 @@ func TestAForgivenReadOutlastsOnlyAWriteThatWasNotJudgedByIt(t *testing.T) {
 	after := func(between ...op) []op {
 		return append(between, put("ann", 1, "x").sent(1000, 1), get("bob", "x", 1).sent(2000, 1), put("bob", 3, "x").sent(3000, 1), rejected.key("k").sent(9000, 1))
 	}
-	away := check.Options{Evicts: true}
+	away, gone := check.Options{Evicts: true}, get("ann", "x", 0).sent(5000, 1)
+	gone.Version = 3
 	for name, c := range map[string]timedCase{
-		"a write without a key":     {options: away, fine: true, script: after(fetch, write)},
-		"and a rejection":           {options: away, fine: true, script: after(fetch, write, rejected.sent(7000, 1))},
-		"and a fetch after that":    {options: away, script: after(fetch, write, rejected.sent(7000, 1), get("ann", "x", 4).sent(8000, 1))},
+		"a write without a key":  {options: away, fine: true, script: after(fetch, write)},
+		"and a rejection":        {options: away, fine: true, script: after(fetch, write, rejected.sent(7000, 1))},
+		"and a fetch after that": {options: away, script: after(fetch, write, rejected.sent(7000, 1), get("ann", "x", 4).sent(8000, 1))},
+		"a rejection for another shard": {options: away, fine: true, script: after(fetch, write, get("ann", "z", 0).sent(6200, 1), put("cy", 5, "z").sent(6400, 1),
+			put("ann", 0, "y").stale("z", 0, 5).sent(7000, 1), get("ann", "z", 5).sent(7500, 1), get("ann", "x", 4).sent(8000, 1))},
+		"a refusal's read": {options: away, fine: true, script: []op{
+			put("bob", 1, "x").sent(1000, 1), put("ann", 0, "x").unread("x").sent(2000, 1), remove("bob", 3, "x").sent(3000, 1),
+			gone, write, rejected.key("k").sent(9000, 1),
+		}},
 		"a write with a key":        {options: away, script: after(fetch, write.key("w"))},
 		"no fault":                  {options: calm, script: after(fetch, write)},
 		"a reset":                   {options: away, script: after(fetch, write, reset("ann").sent(7000, 1))},

@@ -53,6 +53,8 @@ type commit struct {
 	shownEarliest int64
 	// firstSent is the start of the first copy that may have dated it.
 	firstSent int64
+	// vague is set if any copy that may have been judged is marked so, or may have arrived behind another.
+	vague bool
 	// These are set for a blind commit that rule 4 surely, or possibly, does not take for a decision.
 	noDecision, mayBeNoDecision bool
 }
@@ -74,6 +76,10 @@ func (cm *commit) write(shard nameID) (write, bool) {
 		}
 	}
 	return write{}, false
+}
+
+func (d *detail) namesStale(id subjectID) bool {
+	return slices.ContainsFunc(d.stale, func(e staleEntry) bool { return e.subject == id })
 }
 
 func (c *checker) verdictOf(id opID) verdict {
@@ -112,7 +118,7 @@ func (c *checker) gatherCommits(s *session) {
 		case history.Commit:
 			a := &commit{span: c.spanOf(s, id), detail: c.detail(id), op: id, verdict: c.verdictOf(id), position: r.version, session: s, pending: c.pendingOf(s, id)}
 			a.earliest, a.bounded = c.earliestOf(s, id)
-			a.firstSent, a.shownEarliest = a.start, a.start
+			a.firstSent, a.shownEarliest, a.vague = a.start, a.start, a.markedVague
 			if a.bounded {
 				a.shownEarliest = a.earliest
 			}

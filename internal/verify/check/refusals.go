@@ -123,7 +123,7 @@ func (m *memory) mayReplace(id opID, refusal *commit, shard nameID) bool {
 	case unreadTarget:
 		return refusal.verdict != unreadTarget && m.saysExists(m.detail(id), shard)
 	case staleRead, notYourTurn:
-		return slices.ContainsFunc(m.refusalReads(id), func(r read) bool { return r.subject == subjectOf(shard, false) })
+		return slices.ContainsFunc(m.refusalReads(id), func(r read) bool { return r.subject == subjectOf(shard, false) && m.detail(id).namesStale(r.subject) })
 	}
 	return true
 }

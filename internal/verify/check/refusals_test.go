@@ -75,9 +75,10 @@ func TestARefusalsReadEndsOnlyByAnAnswerThatTellsSomethingElse(t *testing.T) {
 
 func TestARejectionForAnotherShardEndsNoRefusalsRead(t *testing.T) {
 	for name, rejected := range map[string][]op{
-		"stale_read":    {get("ann", "z", 1), put("bob", 3, "z"), put("ann", 0, "x").stale("z", 1, 3), get("ann", "z", 3)},
-		"unread_target": {put("ann", 0, "x", "z").unread("z")},
-		"not_your_turn": {put("ann", 0, "x").notYourTurn("x")},
+		"stale_read":     {get("ann", "z", 1), put("bob", 3, "z"), put("ann", 0, "x").stale("z", 1, 3), get("ann", "z", 3)},
+		"with a version": {get("ann", "z", 1), put("bob", 3, "z"), put("ann", 0, "x").restingOn(2).stale("z", 1, 3), get("ann", "z", 3)},
+		"unread_target":  {put("ann", 0, "x", "z").unread("z")},
+		"not_your_turn":  {put("ann", 0, "x").notYourTurn("x")},
 	} {
 		script := slices.Concat([]op{put("bob", 1, "x", "z"), put("ann", 0, "x").unread("x"), remove("bob", 2, "x")}, rejected, []op{put("ann", 4, "y")})
 		if report := play(readgate.ScopeSession, script); report.Found[check.StaleAccepted] == 0 {

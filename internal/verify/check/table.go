@@ -70,6 +70,7 @@ type detail struct {
 	take       *take
 
 	notBeforeNanos int64
+	markedVague    bool
 
 	history.Recovery
 	named selection
@@ -250,7 +251,7 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 }
 
 func (t *table) addDetail(key string, op *history.Op) uint32 {
-	d := &detail{key: key, notBeforeNanos: op.NotBeforeNanos, shards: convert(op.Shards, t.names.id), writes: convert(op.Writes, t.writeOf)}
+	d := &detail{key: key, notBeforeNanos: op.NotBeforeNanos, markedVague: op.Vague, shards: convert(op.Shards, t.names.id), writes: convert(op.Writes, t.writeOf)}
 	d.Recovery, d.named = op.Recovery, t.selectionOf(op.Handoff)
 	d.Shown = slices.Clone(d.Shown)
 	for _, s := range op.Stale {
@@ -305,7 +306,7 @@ func (t *table) op(id opID) history.Op {
 		op.Key, op.Position, op.Replayed = t.detail(id).key, r.version, r.flag
 	}
 	d := t.detail(id)
-	op.NotBeforeNanos, op.Shards = d.notBeforeNanos, convert(d.shards, t.name)
+	op.NotBeforeNanos, op.Vague, op.Shards = d.notBeforeNanos, d.markedVague, convert(d.shards, t.name)
 	op.Recovery, op.Handoff = d.Recovery, d.named.Handoff
 	op.Writes = convert(d.writes, func(w write) history.Write {
 		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content, Named: w.named, RestsOn: w.restsOn, Change: w.change}

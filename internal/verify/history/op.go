@@ -60,8 +60,10 @@ type Op struct {
 	// arrived, or 0 if the sender knows of none. A node's doubt goes back no further than
 	// the start of a read that it had answered by then, in the same process.
 	NotBeforeNanos int64
-	Status         int    // the HTTP status, or NoAnswer
-	Code           string // the problem's code, if any
+	// Vague marks a Commit whose node may not have learned within 100 ms how far the order had come at its first byte.
+	Vague  bool
+	Status int    // the HTTP status, or NoAnswer
+	Code   string // the problem's code, if any
 
 	// Shard is what a Get or a Head asked for, or the prefix of a List.
 	Shard string
@@ -234,6 +236,9 @@ func (op *Op) Fields(c *wire.Codec) {
 		wire.Int(c, &op.Position)
 		wire.Slice(c, &op.Matches)
 		c.Bool(&op.Unseen)
+	}
+	if vague := c.Added(21, op.Vague); c.Reading() {
+		op.Vague = vague
 	}
 	if c.Reading() && op.Kind == Copy && op.Handoff == nil {
 		c.Fail()

@@ -58,6 +58,9 @@ func (op *Op) request() string {
 	if op.NotBeforeNanos != 0 {
 		text += fmt.Sprintf(" dated from -%v", time.Duration(op.StartNanos-op.NotBeforeNanos))
 	}
+	if op.Vague {
+		text += " vague"
+	}
 	if op.PendingNanos != 0 {
 		text += fmt.Sprintf(" pending at +%v", time.Duration(op.PendingNanos-op.StartNanos))
 	}

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"time"
 
@@ -18,14 +19,16 @@ type exchange struct {
 	request
 	answer
 	conn *connection
-	// from and to are the request's offsets in its connection's stream.
-	from, to int
+	// from and to are the request's offsets in its connection's stream, and headTo is where its head ends.
+	from, headTo, to int
 	// taken is set if the client has read the whole answer, and mayBeTakenBack if the server has reason to doubt that.
 	taken, mayBeTakenBack bool
 
 	// The rest is from witness.go. Its first byte arrived at the host, the node had begun
 	// on it by reading its last, and the answer's last was written.
 	arrived, begun, written time.Time
+	// opened is when the node had read its head, and answered the requests ahead of it.
+	opened time.Time
 	// It is undelivered if its answer never left the node, and seemsTaken if a later request may pass for proof of that.
 	undelivered, seemsTaken bool
 }
@@ -67,6 +70,7 @@ func (c *client) write(conn *connection, r request) *exchange {
 	text, op := r.encode(c.session, c.connections().saysClose && !r.followed), r.op
 	c.noteStream(conn, c.session, &r)
 	x := &exchange{Op: &op, request: r, conn: conn, from: conn.sentBytes, to: conn.sentBytes + len(text)}
+	x.headTo = x.from + bytes.Index(text, []byte("\r\n\r\n")) + len("\r\n\r\n")
 	op.Session, op.StartNanos = c.session, c.clock.Nanos()
 	if op.Kind >= history.Commit {
 		// A node may not know how far the order had come at a request's arrival, but knows of all that came before a read that it has answered.

@@ -37,6 +37,7 @@ func (w *world) exchanges() (all []*exchange) {
 	}
 	slices.SortStableFunc(all, func(a, b *exchange) int { return cmp.Compare(a.StartNanos, b.StartNanos) })
 	markReplays(all)
+	w.markVague(all)
 	dateByBrokenPosts(all)
 	return w.spellOutFeeds(slices.DeleteFunc(all, func(x *exchange) bool { return x.Kind == notice }))
 }
@@ -111,7 +112,11 @@ func (w *world) witness(conn *connection) {
 			last, _ := trace.Writes.Of(end - 1)
 			x.written = last.At
 		}
-		if i > 0 {
+		head, _ := trace.Reads.Of(x.headTo - 1)
+		if x.opened = head.At; i > 0 {
+			if ahead := conn.exchanges[i-1].written; ahead.After(x.opened) && !x.opened.IsZero() {
+				x.opened = ahead
+			}
 			conn.exchanges[i-1].seemsTaken = !w.seenPipelined(conn.exchanges[i-1], x)
 		}
 		switch {
