@@ -36,6 +36,8 @@ type applied struct {
 	// recalled is the voter that was last given its vote back in its absence, until a map shows that it has started again.
 	// No snapshot has it, so a member may not know.
 	recalled cluster.MemberID
+	// resumed is the index of the quarantine that ended the latest give-up. No snapshot has it, as it matters only until the log is cut there.
+	resumed uint64
 
 	// windows have observed every committed entry. They are nil while the leaderState has them.
 	windows    *sequencer.Windows
@@ -88,6 +90,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 			return err
 		}
 		a.noteReturn(before)
+		a.noteGiveUp(before)
 		if batch.Header.Barrier < a.cluster.LostBefore() { // a gateway may know versions that the log has lost
 			a.reclaimWindows()
 		}

@@ -36,12 +36,28 @@ func (o *leaderState) blocked(id cluster.NodeID) bool {
 	return ok && r.Blocked
 }
 
-// raiseBlocked has those of a partition's replicas that are blocked count as having saved as much as the best.
+// raiseBlocked has those of a partition's replicas that are blocked count as having saved as much as the best that they can copy.
 func (o *leaderState) raiseBlocked(replicas []cluster.NodeID, saved []uint64) {
+	if !slices.ContainsFunc(replicas, o.blocked) {
+		return
+	}
+	var best uint64
+	for i, id := range replicas {
+		if o.healthOf(id).Silent <= timing.LiveWithin {
+			best = max(best, saved[i])
+		}
+	}
 	for i, id := range replicas {
 		if o.blocked(id) && saved[i] > 0 {
-			saved[i] = slices.Max(saved)
+			saved[i] = max(saved[i], best)
 		}
+	}
+}
+
+// noteGiveUp takes in a change of the map, which may be the quarantine that ends a give-up.
+func (a *applied) noteGiveUp(before *cluster.Map) {
+	if before != nil && !before.Covers(nil) && a.cluster.Covers(nil) {
+		a.resumed = a.index
 	}
 }
 

@@ -8,7 +8,16 @@ import (
 	"readgate/internal/core/cluster"
 )
 
-// cutIndex returns the index up to which the log may be dropped. The log is the only durable copy
+// cutIndex returns the index up to which the log may be dropped. That is never among entries that were given up:
+// a checkpoint of those is of no use, and the replicas that stopped before them may be the only ones left.
+func (o *leaderState) cutIndex() uint64 {
+	if index := o.savedIndex(); o.current.Covers(nil) && index >= o.applied.resumed {
+		return index
+	}
+	return 0
+}
+
+// savedIndex returns the index up to which the replicas can do without the log. The log is the only durable copy
 // of an event until a majority of its partition's replicas have saved it, so it is always kept for
 // those. Any other replica that the cut passes has to copy the partition whole, and is of no use if
 // that majority is lost. So the log is kept for the others too, but for fewer of them as it grows:
@@ -18,7 +27,7 @@ import (
 //   - Up to the budget, for all that have a copy.
 //   - Up to a quarter more, for those that have a copy and have been heard from lately. One absent node can take the
 //     log over its budget, and a healthy replica must not have to copy its partition just because it checkpoints last.
-func (o *leaderState) cutIndex() uint64 {
+func (o *leaderState) savedIndex() uint64 {
 	saved := func(id cluster.NodeID, partition int) uint64 {
 		if r, ok := o.reports[id]; ok && r.Node.Incarnation == o.current.Node(id).Incarnation && r.Stored.Has(partition) {
 			return r.Durable

@@ -2,12 +2,16 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire"
 )
 
 // diverged returns why the node must stop, now that some replicas have applied entries that the log lacks.
@@ -36,12 +40,22 @@ func (s *Store) diverged(ctx context.Context, at *cursor, logShowsLoss bool) err
 	return consensus.ErrServedLost
 }
 
-// dropGivenUp withdraws a replica, and erases its checkpoint unless that is from before the loss.
+// dropGivenUp withdraws a replica, and sets its checkpoint aside unless that is from before the loss.
 func (s *Store) dropGivenUp(r *replica, m *cluster.Map) {
 	s.membership.Lock() // no new copy can begin while it is live
 	if r.close(); s.live.Load()[r.number] == r && m.GaveUp(r.at.stamp.Position) {
-		s.erase(r.number)
+		s.setAside(r)
 	}
 	s.membership.Unlock()
 	s.withdraw(r)
+}
+
+// setAside keeps a closed replica from being loaded again. Its records stay until a peer offers a copy,
+// since the replica that stopped in time may have been lost meanwhile.
+func (s *Store) setAside(r *replica) {
+	batch := s.db.NewBatch()
+	err := errors.Join(batch.Delete(r.key(checkpoints), nil), batch.Set(r.key(givenUp), wire.Marshal(&r.at), nil), batch.Commit(pebble.NoSync), batch.Close())
+	if err != nil {
+		s.Env.Fatal(err)
+	}
 }

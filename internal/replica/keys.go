@@ -19,6 +19,7 @@ type table byte
 
 const (
 	checkpoints  table = 'c' // → checkpoint. A partition is on disk if and only if this is.
+	givenUp      table = 'g' // → checkpoint, in place of that one, if it is past a give-up; see diverged.go
 	sessions     table = 's' // session ID → cachedSession, unless that is in a page; see records.go
 	sessionParts table = 'b' // session ID, number → a part; see parts.go
 	cutoffs      table = 'i' // → cluster.Stamp; see prune.go
