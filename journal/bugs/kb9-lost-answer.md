@@ -1,6 +1,6 @@
 # kb9-lost-answer
 
-Status: fixed wherever a node that answers in time has seen the drop. The rest is a limit of the idea.
+Status: partly fixed. Some of the rest is a limit of the idea, and some is open.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -37,15 +37,16 @@ These permit a write after a fetch that needs no proof, and end no stale read:
 Those are alike too: a client that has read its answer and keeps the connection sends nothing more than one that has not read it. Only `Connection: close` on every fetch would tell them apart.
 That was not built. The client closes first, so it would hold a port for a minute for each fetch, and a client that always resets could never write.
 
-In these pairs a node has some sign of the loss, but the histories are alike to all that can be heard in time. The write is blind, and not stale.
+In three more cases a node has some sign of the loss. The write is blind, and not stale. This file called all three limits of the idea. The independent test of these fixes, by a model, showed that this claimed too much.
 
-| must be accepted | looks the same |
-|---|---|
-| An agent reads an answer. Its node then dies, is cut off or stalls for over half a second, and the agent commits at another. | It had dropped the answer. |
-| An agent reads an answer and commits, and its acknowledgement is delayed or lost for under half a second. | The answer itself is being lost. |
-| An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. |
+| must be accepted | must be rejected | are they alike? |
+|---|---|---|
+| An agent reads an answer. Its node then dies, is cut off or stalls for over half a second, and the agent commits at another. | It had dropped the answer. | Only while that node is away. One that comes back from a stall finds the reset, and [now heeds it](stall-ages-reset.md). |
+| An agent reads an answer and commits, and its acknowledgement is delayed or lost for under half a second. | The answer itself is being lost. | Only at that moment. Waiting up to half a second for the acknowledgement would tell them apart, so this is an open bug. |
+| An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. | Only because a node's memory is bounded. This is [an open bug](forgotten-answers-cut-trace-short.md). |
 
-Rejecting the first would cost a plan to every agent of a node that fails, and would lock out one that reads and commits at two nodes that cannot reach each other. The third is alike only because a node's memory of its answers is bounded.
+Rejecting the first would cost a plan to every agent of a node that fails, and would lock out one that reads and commits at two nodes that cannot reach each other.
+The wait in the second has not been built. A roll call would have to report each answer that is still unacknowledged, and a quick agent's commit on another connection would wait for its delayed ACK.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 

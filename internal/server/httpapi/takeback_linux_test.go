@@ -187,6 +187,16 @@ func TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing(t *testing.T) {
 	knownbug.ByChance(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
 }
 
+func TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing(t *testing.T) {
+	s, g := serveWatched(t)
+	w := s.dial("")
+	w.deafen()
+	w.say(head("GET /s/eve/v1/shards/budget"))
+	<-g.settled
+	got := s.do("PUT", "/s/eve/v1/shards/budget", "unseen").status
+	knownbug.ByChance(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
+}
+
 func TestAnswerThatEndsItsConnectionStandsIfItIsRead(t *testing.T) {
 	for _, budget := range []string{bobsBudget, "/s/eve/v1/shards/budget"} {
 		s, g := serveWatched(t)
