@@ -167,7 +167,9 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 		parallel := d.Sighting.Stage == arrival.Pending && d.Dated && !d.Sighting.HungUp
 		return len(body) == 0 || mayBeRest(&d.Sighting, body) && (chunked || !parallel)
 	}
-	others = slices.DeleteFunc(others, func(d arrival.Doubt) bool { return !isRest(&d) && !isRewound(&d.Sighting, body) })
+	others = slices.DeleteFunc(others, func(d arrival.Doubt) bool {
+		return isForOwnKey(&d.Sighting) && d.Sighting.Key != x.keyHash() || !isRest(&d) && !isRewound(&d.Sighting, body)
+	})
 	if len(others) == 0 {
 		return p
 	}
@@ -187,10 +189,22 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 		default:
 			first.Stage = arrival.Over
 		}
+		if first.Key != x.keyHash() && first.Key != xxh3.HashString("") {
+			x.server.arrivals.SightAndShare(time.Now(), d.Tag, forOwnKey(d.Sighting))
+		}
 		x.server.arrivals.SightAndShare(time.Now(), d.Tag, first)
 	}
 	return p
 }
+
+// forOwnKey returns what is left of a keyed upload's doubt, once a request without that key has been taken for its retry. It may have been
+// one, from a program that makes a key for each attempt, but the real one may be yet to come. Only such a sighting has an even serial.
+func forOwnKey(first arrival.Sighting) arrival.Sighting {
+	first.Serial, first.Stage = first.Serial&^1, max(first.Stage, arrival.Stopped)
+	return first
+}
+
+func isForOwnKey(s *arrival.Sighting) bool { return s.Serial&1 == 0 }
 
 // isKeyUsed reports whether the request can write nothing, and may be owed its first outcome.
 func (x *exchange) isKeyUsed() (bool, error) {
@@ -217,7 +231,7 @@ func (x *exchange) uploadTags(tags []arrival.Tag, nameless bool) []arrival.Tag {
 }
 
 func (x *exchange) withoutOwnUpload(uploads []arrival.Doubt) []arrival.Doubt {
-	return slices.DeleteFunc(uploads, func(d arrival.Doubt) bool { return d.Sighting.Serial == x.change.upload.Serial })
+	return slices.DeleteFunc(uploads, func(d arrival.Doubt) bool { return d.Sighting.Serial|1 == x.change.upload.Serial })
 }
 
 // hasHeardOfUploads reports whether this node has word of another upload of the request's session and shard.

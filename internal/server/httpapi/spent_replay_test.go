@@ -47,3 +47,43 @@ func TestAReplayEndsTheDoubtOfItsOwnCopy(t *testing.T) {
 		answerOn(t, start(t, dial[2], streamOf("a new text")+lastChunk)).ok()
 	})
 }
+
+func TestAReplayLeavesTheDoubtOfALongStreamAtItsOwnNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, dial := dialThree(t)
+		earlier := streamOf("an earlier text", "Idempotency-Key: k") + lastChunk
+		answerOn(t, start(t, dial[0], earlier)).ok()
+		broken := start(t, dial[0], streamOf(strings.Repeat("start\n", 400)))
+		time.Sleep(time.Second)
+		equal(t, "Close", broken.Close(), nil)
+		time.Sleep(time.Second)
+		answerOn(t, start(t, dial[0], earlier)).ok()
+		answerOn(t, start(t, dial[0], streamOf("the rest")+lastChunk)).want(400, api.BadRequest)
+	})
+}
+
+func TestAnotherKeyLeavesTheDoubtOfAStreamForItsOwn(t *testing.T) {
+	const key = "Idempotency-Key: k"
+	for name, c := range map[string]struct {
+		between string
+		status  int
+	}{
+		"with another text":   {streamOf("a status", "Idempotency-Key: l"), 400},
+		"with no key":         {streamOf("a status"), 400},
+		"with the same start": {streamOf("the start, and an end", "Idempotency-Key: l"), 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, dial := dialThree(t)
+				broken := start(t, dial[0], streamOf("the start, ", key))
+				time.Sleep(time.Second)
+				equal(t, "Close", broken.Close(), nil)
+				time.Sleep(time.Second)
+				equal(t, "the status", answerOn(t, start(t, dial[1], c.between+lastChunk)).status, c.status)
+				answerOn(t, start(t, dial[1], streamOf("a status", "Idempotency-Key: m")+lastChunk)).ok()
+				answerOn(t, start(t, dial[2], streamOf("the rest", key)+lastChunk)).want(400, api.BadRequest)
+				answerOn(t, start(t, dial[0], streamOf("the start, the rest", "Idempotency-Key: n")+lastChunk)).ok()
+			})
+		})
+	}
+}

@@ -10,7 +10,7 @@ import (
 
 // A node may take a PUT for the rest of a chunked one that the session has sent for that shard, unless it knows of that one's final answer.
 // Its final answer to a later chunked one, or its refusal, ends that doubt, so that a program which sends its content again gets through.
-// An answer that comes from a used key ends none.
+// An answer that comes from a used key ends none. Only a request with the key of an upload ends its doubt for that key.
 
 // streams are one session's chunked PUTs of one shard, and its others that have had no answer.
 type streams []*stream
@@ -39,6 +39,9 @@ type stream struct {
 	rivals, earlier streams
 	// settledAt has the processes that no longer have a reason to doubt others for it.
 	settledAt []*incarnation
+	// narrowedAt has those that may still doubt a request with its key.
+	narrowedAt []*incarnation
+	key        string
 }
 
 // noteStream comes as a request is sent.
@@ -47,7 +50,7 @@ func (w *world) noteStream(conn *connection, session string, r *request) {
 		return
 	}
 	write := [2]string{session, r.op.Writes[0].Shard}
-	r.stream = &stream{at: conn.process, sent: time.Now(), measured: !r.chunked, dropped: func() bool { return conn.Trace().Closed }}
+	r.stream = &stream{at: conn.process, key: r.op.Key, sent: time.Now(), measured: !r.chunked, dropped: func() bool { return conn.Trace().Closed }}
 	from := conn.sentBytes
 	r.stream.reached = func() bool { _, read := conn.Trace().Reads.Of(from); return read }
 	r.stream.away = func() bool {
@@ -72,7 +75,8 @@ func (all streams) with(s *stream) streams {
 		if !s.measured { // no node can tell which of two requests in flight was sent first
 			other.rivals = append(other.rivals, s)
 		}
-		if other.measured || other.final && (!other.told || other.at == s.at || !other.away()) || slices.Contains(other.settledAt, s.at) {
+		if other.measured || other.final && (!other.told || other.at == s.at || !other.away()) || slices.Contains(other.settledAt, s.at) ||
+			other.key != s.key && slices.Contains(other.narrowedAt, s.at) {
 			continue
 		}
 		if s.rivals = append(s.rivals, other); other.answered || other.dropped() {
@@ -92,7 +96,11 @@ func (s *stream) rightlyDoubted(status int, replayed bool, body []byte) bool {
 	used := replayed || usedKey.Match(body)
 	if doubted || s.final && !s.measured && !used {
 		for _, other := range s.earlier {
-			other.settledAt = append(other.settledAt, s.at)
+			if other.key == "" || other.key == s.key {
+				other.settledAt = append(other.settledAt, s.at)
+			} else {
+				other.narrowedAt = append(other.narrowedAt, s.at)
+			}
 		}
 	}
 	return doubted && slices.ContainsFunc(s.rivals, func(other *stream) bool { return other.reached() })
