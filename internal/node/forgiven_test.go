@@ -136,3 +136,101 @@ func TestForgivenReadCountsThoughTheSilentNodeHasBeenRemoved(t *testing.T) {
 		s.on(next, "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v4")
 	})
 }
+
+// withANodeLost plays a script, loses a follower, and plays the rest at another.
+func withANodeLost(t *testing.T, before string, after ...string) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run(before)
+		s.Kill(lost)
+		s.on(next, after...)
+	})
+}
+
+func TestForgivenReadCountsRightAfterAnAcceptThatWasNotHeldToIt(t *testing.T) {
+	withANodeLost(t, readAndDecided, "agent get plan => v3 2", "agent append log x => accepted v4", "agent put plan old key=k => stale_read plan:v1>v3")
+}
+
+func TestForgivenReadCountsAfterARestartWithNoSecondFetch(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run(readAndDecided)
+		s.Kill(lost)
+		s.on(next, "agent get plan => v3 2")
+		s.Restart(lost)
+		s.AwaitReady()
+		s.on(next, "sleep 2s", "agent put plan old key=k => stale_read plan:v1>v3")
+	})
+}
+
+func TestRejectionFromBeforeAnAcceptForgivesNoStalePlan(t *testing.T) {
+	withANodeLost(t, readAndDecided, "agent get plan => v3 2", "agent put plan new key=j => stale_read plan:v1>v3", "agent append log x => accepted v4",
+		"owner put plan 3 => accepted v5", "agent get plan => v5 3", "agent put plan old key=k => stale_read plan:v3>v5",
+		"agent get plan => v5 3", "agent put plan new key=l => accepted v6")
+}
+
+func TestRejectionForAnotherShardForgivesNoStalePlan(t *testing.T) {
+	const start = "owner put plan 1 => accepted v1 \n owner put news 1 => accepted v2 \n agent get plan => v1 1"
+	t.Run("unread_target", func(t *testing.T) {
+		withANodeLost(t, start, "agent put news x key=j => unread_target news", "agent get news => v2 1", "owner put plan 2 => accepted v3",
+			"agent get plan => v3 2", "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v4")
+	})
+	t.Run("stale_read", func(t *testing.T) {
+		withANodeLost(t, start, "agent get news => v2 1", "owner put news 2 => accepted v3", "agent put plan x key=j => stale_read news:v2>v3", "agent get news => v3 2",
+			"owner put plan 2 => accepted v4", "agent get plan => v4 2", "agent put plan old key=k => stale_read plan:v1>v4")
+	})
+	t.Run("after the fetch", func(t *testing.T) {
+		withANodeLost(t, readAndDecided, "agent get plan => v3 2", "owner put news 1 => accepted v4", "agent put news x => unread_target news",
+			"agent get news => v4 1", "agent put plan old key=k => stale_read plan:v1>v3")
+	})
+}
+
+func TestAgentWhoseShardsGoStaleByTurnsGetsThroughWhileANodeIsSilent(t *testing.T) {
+	withANodeLost(t, readAndDecided,
+		"owner put news 1 => accepted v4", "agent get news => v4 1", "agent get plan => v3 2", "agent put notes y key=i => stale_read plan:v1>v3",
+		"owner put news 2 => accepted v5", "agent get plan => v3 2", "agent get news => v5 2", "agent put notes y key=j => stale_read news:v4>v5",
+		"owner put plan 3 => accepted v6", "agent get news => v5 2", "agent get plan => v6 3", "agent put notes y key=k => accepted v7")
+}
+
+func TestResetThatKeepsAShardKeepsItsForgivenRead(t *testing.T) {
+	withANodeLost(t, readAndDecided, "agent get plan => v3 2", "agent keep plan => done", "agent put out old key=k => stale_read plan:v1>v3",
+		"agent get plan => v3 2", "agent put out new key=l => accepted v4")
+}
+
+func TestResetThatKeepsAnotherShardEndsAForgivenRead(t *testing.T) {
+	withANodeLost(t, readAndDecided, "agent get plan => v3 2", "agent keep notes => done", "agent put out new key=k => accepted v4")
+}
+
+func TestUnchangedPartsHideNoStaleListingWhileANodeIsSilent(t *testing.T) {
+	for parts, stale := range map[int]string{31: "locks/*>v4", 32: "locks/*>v4", 33: "plan:v1>v3"} {
+		t.Run(fmt.Sprint(parts, " parts"), func(t *testing.T) {
+			var text, reads string
+			for i := range parts {
+				text, reads = text+fmt.Sprintf(`a%02d\n`, i), reads+fmt.Sprintf(`agent get plan?lines:a%02d => v1 a%02[1]d\n`, i)+"\n"
+			}
+			withANodeLost(t, "owner put plan "+text+" => accepted v1\n"+reads+"agent list locks/ => none \n agent put notes x => accepted v2",
+				"owner put plan "+text+"z => accepted v3", "agent get plan => v3 "+text+"z", "owner put locks/owner x => accepted v4",
+				"agent list locks/ => locks/owner", "agent put locks/agent x key=k => stale_read "+stale,
+				"agent list locks/ => locks/owner", "agent put notes y key=l => accepted v5")
+		})
+	}
+}
+
+func TestStaleFactThatAFetchReplacedCountsWhileANodeIsSilent(t *testing.T) {
+	const decided = "\n agent put notes x => accepted v2"
+	t.Run("nothing_to_take", func(t *testing.T) {
+		withANodeLost(t, "owner put plan 1 => accepted v1 \n agent take queue/ mine/ key=t => nothing_to_take"+decided,
+			"owner put queue/a x => accepted v3", "agent list queue/ => queue/a", "agent put idle x key=k => stale_read queue/*>v3",
+			"agent list queue/ => queue/a", "agent put busy x key=l => accepted v4")
+	})
+	t.Run("out_of_bounds", func(t *testing.T) {
+		withANodeLost(t, `owner put n {"n":0} => accepted v1`+"\n agent add n /n -1 min=0 key=t => out_of_bounds n"+decided,
+			`owner put n {"n":5} => accepted v3`, `agent get n => v3 {"n":5}`, `agent put broke x key=k => stale_read n?add:{"pointer":"/n","amount":-1,"min":0}:v1>v3`,
+			"agent add n /n -1 min=0 key=u => accepted v4", "agent put rich x key=l => accepted v5")
+	})
+	t.Run("unread_target", func(t *testing.T) {
+		withANodeLost(t, "owner put lock 1 => accepted v1 \n agent put lock mine => unread_target lock"+decided,
+			"owner delete lock => accepted v3", "agent get lock => v3 absent", "agent put locked x key=k => stale_read lock?exists:v1>v3",
+			"agent put lock mine key=l => accepted v4")
+	})
+}

@@ -2,34 +2,45 @@ package session
 
 // A fetch can replace a stale read before any commit has been rejected for it. The agent may then still hold a plan from that read,
 // and not know that it is stale. If a node is silent or has restarted, nobody can tell whether it has had the plan's first copy, or the fetch's
-// cancellation. So the session keeps such reads, until an accepted commit has cleared them, or it has had a rejection and then a fetch or an echo.
+// cancellation. So the session keeps such reads, until an accepted commit has cleared them, or a rejection has named one and a fetch or an echo has followed.
 
 import (
 	"cmp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
-// maxForgiven bounds them.
-const maxForgiven = 32
+const (
+	// maxForgiven is how many are kept as they were. Past that, only a folder or a search that the session still has a read of adds one for long.
+	maxForgiven = 32
+	// maxSetbacks is how many attempts they may cost between two accepts. An agent with many busy shards finds a new one stale each time that it reads again.
+	maxSetbacks = 2
+)
 
 // Forgiven has those reads. It is never changed, so views share it.
 type Forgiven struct {
-	// A read of a whole shard is stale for good, so it stands for all the others. Those may not be stale, or may change back.
 	reads []forgivenRead
 	// From is the position of the earliest that they stand for.
 	From readgate.Position
-	// at is the position of the last fetch that replaced one, or of the last accept that spared them.
+	// at is the position of the last fetch that replaced one, or of the last accept or reset that spared them.
 	at readgate.Position
+	// named is set once a rejection has named one. The next fetch ends them.
+	named bool
 }
 
 type forgivenRead struct {
 	event.Fact
 	asOf readgate.Position
+	told bool // see Counted.Fact
 }
+
+// rejectsAll reports whether the read is stale for good, and for any commit. Others may not be stale, may change back, or may be set aside.
+func (r forgivenRead) rejectsAll() bool { return r.Subject.Whole() && !r.told }
 
 // Fields implements wire.Message.
 func (f *Forgiven) Fields(c *wire.Codec) {
@@ -39,32 +50,76 @@ func (f *Forgiven) Fields(c *wire.Codec) {
 	for i := range wire.Len(c, &f.reads) {
 		f.reads[i].Fields(c)
 		wire.Int(c, &f.reads[i].asOf)
+		c.Bool(&f.reads[i].told)
 	}
 	wire.Int(c, &f.From)
 	wire.Int(c, &f.at)
+	c.Bool(&f.named)
 }
 
 // with adds a read that a fetch has replaced. It may be called on nil.
 func (f *Forgiven) with(read forgivenRead, fetch readgate.Position) *Forgiven {
 	if f == nil {
-		return &Forgiven{[]forgivenRead{read}, read.asOf, fetch}
+		return &Forgiven{reads: []forgivenRead{read}, From: read.asOf, at: fetch}
 	}
-	next := &Forgiven{f.reads, min(f.From, read.asOf), max(f.at, fetch)}
+	next := &Forgiven{reads: f.reads, From: min(f.From, read.asOf), at: max(f.at, fetch)}
+	if f.isFull() && !read.Subject.Listing { // its shard has moved on, or it would not be kept
+		read.Subject.Question, read.Answer, read.told = "", "", false
+	}
+	i := slices.IndexFunc(f.reads, func(r forgivenRead) bool {
+		return r.Subject == read.Subject && r.told == read.told && r.Version <= read.Version
+	})
 	switch {
-	case f.reads[0].Subject.Whole():
-	case !read.Subject.Whole() && len(f.reads) < maxForgiven:
+	case f.isFull() && slices.ContainsFunc(f.reads, forgivenRead.rejectsAll), i >= 0 && read.Subject.Question == "": // another stands for it
+	case f.isFull() && i >= 0:
+		next.reads = slices.Clone(f.reads)
+		next.reads[i].Answer = Mixed
+	default:
 		next.reads = append(slices.Clip(f.reads), read)
-	case !read.Subject.Listing: // a part is replaced only if its shard has moved on
-		read.Subject.Question, read.Answer = "", ""
-		next.reads = []forgivenRead{read}
 	}
 	return next
+}
+
+func (f *Forgiven) isFull() bool { return len(f.reads) >= maxForgiven }
+
+// isEndedBy reports whether an event is what the agent was asked for, by a rejection that named one of the reads.
+func (f *Forgiven) isEndedBy(e *Event) bool {
+	if e.kind != event.KindRead {
+		return f.named && e.kind == event.KindDecision && e.Decision.Echoed != 0
+	}
+	isRetold := func(r forgivenRead) bool { return r.told && e.read.Fact != nil && r.Subject == e.read.Fact.Subject }
+	return f.named && (e.read.Fetch || slices.ContainsFunc(f.reads, isRetold))
+}
+
+// A rejection is a session's latest.
+type rejection struct {
+	at readgate.Position
+	// names has the sorted hashes of the shards and folders that it named, unless they were too many for its decision.
+	names   []uint64
+	tooMany bool
+	// setbacks counts the rejections since the last accept that were the first to name a forgiven read.
+	setbacks uint8
+}
+
+// Fields implements wire.Message.
+func (r *rejection) Fields(c *wire.Codec) {
+	wire.Int(c, &r.at)
+	for i := range wire.Len(c, &r.names) {
+		wire.Int(c, &r.names[i])
+	}
+	c.Bool(&r.tooMany)
+	wire.Int(c, &r.setbacks)
+}
+
+func (r *rejection) hasNamed(subject readgate.Subject) bool {
+	_, found := slices.BinarySearch(r.names, xxh3.HashString(subject.Name))
+	return found || r.tooMany
 }
 
 // forgiving is the part of a State that has them. Neither field means anything once it is from before the last accept or reset.
 type forgiving struct {
 	lastForgiven *Forgiven
-	rejected     readgate.Position
+	rejected     rejection
 }
 
 func (s *State) isRecent(at readgate.Position) bool {
@@ -78,31 +133,58 @@ func (s *State) forgiven() *Forgiven {
 	return nil
 }
 
-func (s *State) wasRejected() bool { return s.isRecent(s.rejected) }
+func (s *State) wasRejected() bool { return s.isRecent(s.rejected.at) }
+
+// wasRejectedFor reports whether the agent is taken to know that a read is stale.
+func (s *State) wasRejectedFor(r *record) bool {
+	return s.wasRejected() && (s.rejected.setbacks >= maxSetbacks || r.first <= s.rejected.at && s.rejected.hasNamed(s.subject(r)))
+}
 
 // noteForgiven comes before an event is applied.
 func (s *State) noteForgiven(e *Event) {
-	if s.wasRejected() && (e.kind == event.KindRead && e.read.Fetch || e.kind == event.KindDecision && e.Decision.Echoed != 0) {
+	if f := s.forgiven(); f != nil && f.isEndedBy(e) {
 		s.lastForgiven = nil
 	}
-	switch {
-	case e.kind == event.KindDecision && e.Decision.Effect == event.Rejected && e.Decision.Remembered:
-		s.rejected = e.at
-	case e.kind == event.KindDecision && e.Decision.SparesForgiven:
-		s.spareForgiven(e.at)
-	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal) && !s.wasRejected():
+	switch d := &e.Decision; {
+	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal):
 		s.forgive(&e.read.Receipt)
+	case e.kind != event.KindDecision:
+	case d.Effect == event.Rejected && d.Remembered:
+		s.noteRejection(e.at, d)
+	case d.SparesForgiven:
+		s.spareForgiven(e.at, func(readgate.Subject) bool { return true })
+	case d.Effect == event.Compacted && (d.Dated || d.View >= s.reset):
+		s.spareForgiven(e.at, func(subject readgate.Subject) bool { return Names(d.Handoff.Kept, subject) })
 	}
 }
 
-// spareForgiven carries the reads past an accept, and with them any rejection that they have had.
-func (s *State) spareForgiven(accept readgate.Position) {
+func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
+	var outcome event.Outcome
+	err := wire.Unmarshal(d.Outcome, &outcome)
+	r := rejection{at: at, tooMany: err != nil || outcome.Attached != nil}
+	for i := range outcome.Stale {
+		r.names = append(r.names, xxh3.HashString(outcome.Stale[i].Name))
+	}
+	for _, shard := range outcome.Shards {
+		r.names = append(r.names, xxh3.HashString(shard))
+	}
+	if slices.Sort(r.names); s.wasRejected() {
+		r.setbacks = s.rejected.setbacks
+	}
+	if f := s.forgiven(); f != nil && !f.named && slices.ContainsFunc(f.reads, func(read forgivenRead) bool { return r.hasNamed(read.Subject) }) {
+		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, r.setbacks+1
+	}
+	s.rejected = r
+}
+
+// spareForgiven carries some of the reads past an accept or a reset. In a full list any may stand for one of those.
+func (s *State) spareForgiven(at readgate.Position, spares func(readgate.Subject) bool) {
 	f := s.forgiven()
 	if f == nil {
 		return
 	}
-	if s.lastForgiven = (&Forgiven{f.reads, f.From, accept}); s.wasRejected() {
-		s.rejected = accept
+	if reads := slices.DeleteFunc(slices.Clone(f.reads), func(r forgivenRead) bool { return !f.isFull() && !spares(r.Subject) }); len(reads) > 0 {
+		s.lastForgiven = &Forgiven{reads, f.From, at, f.named}
 	}
 }
 
@@ -116,10 +198,11 @@ func (s *State) forgive(receipt *event.Receipt) {
 	fetch := &records[i]
 	keep := func(old *record) {
 		subject := s.subject(old)
-		same := old.version == fetch.version || subject == receipt.Subject && receipt.Answer != "" && receipt.Answer == s.answer(old)
-		if fetch.replaces(old) && !same && !s.isFact(old) {
+		same := old.version == fetch.version || s.isFact(old) && old.version > fetch.version ||
+			subject == receipt.Subject && receipt.Answer != "" && receipt.Answer == s.answer(old)
+		if fetch.replaces(old) && !same && !s.wasRejectedFor(old) {
 			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
-			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first}, receipt.Renewal.Position)
+			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, receipt.Renewal.Position)
 		}
 	}
 	for j := range i {
@@ -133,7 +216,7 @@ func (s *State) forgive(receipt *event.Receipt) {
 // CountForgiven makes the view's forgiven reads count again, unless they do.
 func (v *View) CountForgiven() {
 	for _, f := range v.Forgiven.reads {
-		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer}
+		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer, Fact: f.told}
 		i, counts := slices.BinarySearchFunc(v.Reads, read, func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) })
 		if !counts {
 			v.Reads = slices.Insert(slices.Clip(v.Reads), i, read)
@@ -146,7 +229,7 @@ func (s *State) forgivingFields(c *wire.Codec) {
 		s.forgiving = forgiving{}
 	}
 	if c.Added(20, s.wasRejected()) {
-		wire.Int(c, &s.rejected)
+		s.rejected.Fields(c)
 	}
 	if c.Added(21, s.forgiven() != nil) {
 		wire.Optional(c, &s.lastForgiven)
