@@ -11,7 +11,7 @@ Status: fixed.
 **Tried.** Holding commits without a key to it as well rejects the append. But those cannot be retries, so each such rejection is needless, and two tests of honest agents in `rollcall_test.go` failed.
 
 **Fix.** An accept ends the forgiven reads only if it was judged by them, or if its roll call missed nobody. Any other accept says in its decision that it spares them.
-It also spares the memory of a rejection, or an agent that logs each rejection before it fetches would never get through. A keyed commit asks the other nodes for as long as its session has such reads.
+It also spares the memory of a rejection, or an agent that logs each rejection before it fetches would never get through. That [went too far](spared-rejection-outlives-accepts.md) at first. A keyed commit asks the other nodes for as long as its session has such reads.
 In scope `commit` every accept still ends them, since it retires all reads.
 
 **Cost.** A session that has only committed without keys keeps such a read. Its first keyed commit is rejected once if a node is away or has restarted since.

@@ -21,6 +21,8 @@ And while a node is away, a stale read that was replaced before any rejection co
 **Fourth fix.** That read also counts [if it was of a part](whole-fetch-forgives-part.md), [after an accept that was not judged by it](accept-erases-forgiven-read.md), and [after its node has restarted](restart-forgets-first-copy.md).
 `nothing_to_take` and `out_of_bounds` no longer pass for the rejection, since they ask for no fetch. An agent that polled an empty queue had no protection at all.
 
+**Fifth fix.** A rejection excuses [only the reads that it named](unrelated-rejection-forgives-plan.md), and [the reads of outcomes and refusals](replaced-fact-is-not-forgiven.md) count once more too.
+
 **What is left.** In each row a node is dead, paused or cut off, or has lost the first copy in a restart. Every node that can be reached gets the same bytes at the same times in both histories.
 
 | must be accepted | looks the same |
