@@ -6,9 +6,8 @@ package session
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -112,7 +111,7 @@ func (r *rejection) Fields(c *wire.Codec) {
 }
 
 func (r *rejection) hasNamed(subject readgate.Subject) bool {
-	_, found := slices.BinarySearch(r.names, xxh3.HashString(subject.Name))
+	_, found := slices.BinarySearch(r.names, hashOfName(subject.Name))
 	return found || r.tooMany
 }
 
@@ -163,10 +162,10 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	err := wire.Unmarshal(d.Outcome, &outcome)
 	r := rejection{at: at, tooMany: err != nil || outcome.Attached != nil}
 	for i := range outcome.Stale {
-		r.names = append(r.names, xxh3.HashString(outcome.Stale[i].Name))
+		r.names = append(r.names, hashOfName(outcome.Stale[i].Name))
 	}
 	for _, shard := range outcome.Shards {
-		r.names = append(r.names, xxh3.HashString(shard))
+		r.names = append(r.names, hashOfName(shard))
 	}
 	if slices.Sort(r.names); s.wasRejected() {
 		r.setbacks = s.rejected.setbacks
@@ -234,4 +233,9 @@ func (s *State) forgivingFields(c *wire.Codec) {
 	if c.Added(21, s.forgiven() != nil) {
 		wire.Optional(c, &s.lastForgiven)
 	}
+}
+
+func hashOfName(name string) uint64 {
+	id := readgate.Subject{Name: name}.ID()
+	return binary.LittleEndian.Uint64(id[8:])
 }
