@@ -49,6 +49,7 @@ func (c *commit) noteEnd(err error) {
 	switch {
 	case !c.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError):
+		c.arrivals.NoteUndecided(c.session, c.keyHash)
 		if c.arrivals.Refuse(c.keyHash, c.digest, c.span, r.Code == readgate.Unavailable && c.checkRoom() == nil) {
 			c.pursue()
 		}

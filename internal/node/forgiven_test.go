@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestStalePartThatAWholeFetchReplacedCountsWhileANodeIsSilent(t *testing.T) {
@@ -232,5 +235,37 @@ func TestStaleFactThatAFetchReplacedCountsWhileANodeIsSilent(t *testing.T) {
 		withANodeLost(t, "owner put lock 1 => accepted v1 \n agent put lock mine => unread_target lock"+decided,
 			"owner delete lock => accepted v3", "agent get lock => v3 absent", "agent put locked x key=k => stale_read lock?exists:v1>v3",
 			"agent put lock mine key=l => accepted v4")
+	})
+}
+
+func TestAcceptSparesForgivenReadsWhileANodeHasAFirstCopy(t *testing.T) {
+	for name, accept := range map[string]string{"without a key": "agent append log x", "with another key": "agent put notes y key=j"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.Run(readAndDecided)
+				g := s.Nodes[0].Gateway()
+				g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
+				s.on(1, "sleep 1s", "agent get plan => v3 2", accept+" => accepted v4")
+				for i := range s.Nodes {
+					s.Kill(i)
+					s.Restart(i)
+					s.AwaitReady()
+				}
+				s.on(1, "sleep 2s", "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v5")
+			})
+		})
+	}
+}
+
+func TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterFetches(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1 \n agent put notes x => accepted v2")
+		s.Kill(lost)
+		s.Restart(lost)
+		s.AwaitReady()
+		s.on(next, "sleep 2s", "agent get plan => v1 1", "agent put notes y => accepted v3", "owner put plan 2 => accepted v4", "agent get plan => v4 2")
+		got := s.begin(next, "agent put plan old key=k")()
+		knownbug.Open(s.t, "accept-then-rollout-forgets-copy", strings.HasPrefix(got, "stale_read"), "the retry got %s", got)
 	})
 }

@@ -44,6 +44,8 @@ type Table struct {
 	// Clues have a bound of their own, so that requests with made-up tokens cannot push out named entries.
 	clues recent.Map[Tag, Span]
 	named recent.Map[readgate.ID, firstCopy] // by readgate.KeyID
+	// keysOf is by session; see undecided.go.
+	keysOf recent.Map[readgate.ID, []readgate.ID]
 
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
@@ -84,6 +86,7 @@ func (t *Table) Add(e Entry, keys ...string) {
 			t.addClue(tag, e.Span)
 		} else {
 			t.addNamed(tag.ID, firstCopy{span: e.Span})
+			t.noteUndecided(e.Session, tag.ID)
 		}
 		addNews(t, &t.news.Waiting, tag)
 	}

@@ -35,6 +35,7 @@ type call struct {
 	found         map[arrival.Tag][]arrival.Doubt
 	takeBacks     []TakeBack
 	answers       []Answer
+	undecided     []sessionKey
 	// These are for a call that traces fetches. heard is closed and replaced whenever a node has answered, or failed to.
 	heard     chan struct{}
 	forgotten readgate.Position
@@ -78,6 +79,8 @@ type Findings struct {
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
 	// It is also past all that they have had no room to keep.
 	Since readgate.Position
+	// Undecided has the keys of its session's first copies.
+	Undecided []readgate.ID
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
@@ -121,6 +124,11 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	for _, t := range c.takeBacks {
 		if t.Session == q.Session {
 			found.TakeBacks = append(found.TakeBacks, t)
+		}
+	}
+	for _, k := range c.undecided {
+		if k.session == q.Session {
+			found.Undecided = append(found.Undecided, k.key)
 		}
 	}
 	for _, a := range c.answers {
@@ -236,7 +244,7 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	if answer.witness != 0 {
 		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
 	}
-	c.since = max(c.since, answer.since)
+	c.since, c.undecided = max(c.since, answer.since), append(c.undecided, answer.undecided...)
 	for _, d := range answer.doubts {
 		d.FirstByte += latest
 		c.found[d.Tag] = append(c.found[d.Tag], d)
@@ -276,6 +284,9 @@ func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testim
 	for _, session := range q.sessions {
 		if !sessions[session] {
 			sessions[session], t.takeBacks = true, r.takeBacks.appendOf(t.takeBacks, session)
+			for _, key := range r.table.Undecided(session) {
+				t.undecided = append(t.undecided, sessionKey{session, key})
+			}
 		}
 	}
 	t.answers = r.answers.writtenAfter(r.table.Since(came)-q.age, sessions)

@@ -177,9 +177,17 @@ type testimony struct {
 	answers   []Answer
 	forgotten readgate.Position // the node may have answered fetches up to here that it cannot name
 	// By then the clock of term's leader had reached came.
-	term  uint64
-	came  time.Duration
-	since readgate.Position // see Findings
+	term      uint64
+	came      time.Duration
+	since     readgate.Position // see Findings
+	undecided []sessionKey
+}
+
+type sessionKey struct{ session, key readgate.ID }
+
+func (k *sessionKey) Fields(c *wire.Codec) {
+	c.Array(k.session[:])
+	c.Array(k.key[:])
 }
 
 func (t *testimony) Fields(c *wire.Codec) {
@@ -190,6 +198,7 @@ func (t *testimony) Fields(c *wire.Codec) {
 	wire.Int(c, &t.term)
 	wire.Int(c, &t.came)
 	wire.Int(c, &t.since)
+	wire.Slice(c, &t.undecided)
 }
 
 // copies returns the node's own copies that have some tags, placed as well as it now can.
