@@ -115,11 +115,6 @@ func (c *commit) doubtsForgiven() bool { return c.mayRestOnForgiven() && c.lacks
 // lacksWitness reports whether the roll call has missed a process that has run since the first of the forgiven reads.
 func (c *commit) lacksWitness() bool { return c.found.Missing || c.view.Forgiven.From < c.found.Since }
 
-// hasUndecidedSibling reports whether the roll call has found a first copy of another of the session's commits.
-func (c *commit) hasUndecidedSibling() bool {
-	return slices.ContainsFunc(c.found.Undecided, func(key readgate.ID) bool { return key != c.keyHash })
-}
-
 // mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
 func (c *commit) mayRestOnForgiven() bool {
 	return c.view.Forgiven != nil && (c.hasCopies() || c.view.Cancellable) && (c.Echo == 0 || c.Echo != c.view.Offer)

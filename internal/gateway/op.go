@@ -109,7 +109,7 @@ func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decis
 		}
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
-		decision.SparesForgiven = c.view.Forgiven != nil && !c.doubtsForgiven() && (c.asked.IsZero() || c.lacksWitness() || c.hasUndecidedSibling())
+		decision.SparesForgiven = c.view.Forgiven != nil && !c.doubtsForgiven() && (c.asked.IsZero() || c.lacksWitness() || !c.hasCopies() && len(c.found.Undecided) > 0)
 		spent := 0
 		for _, t := range c.targets {
 			//sim:plant blind-write-widens false 3

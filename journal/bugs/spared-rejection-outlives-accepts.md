@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The fix of [accept-erases-forgiven-read](accept-erases-forgiven-read.md) carried the session's rejection past such accepts, so that the next fetch would end the spared reads. But that rejection also excused every read that went stale later.
 
-**Fix.** The list of [forgiven reads](../roll-call.md#widened) itself notes that a rejection has named one of them. The session's rejection lapses at any accept.
+**Fix.** The list of [forgiven reads](../roll-call.md#widened) itself notes that it has had a rejection. The session's rejection lapses at any accept.
 
 **Cost.** While a node is away, an agent that has an accept between a rejection and its fetch is rejected again, if the shard changes in between too. It gets through if it fetches first.
 

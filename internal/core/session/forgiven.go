@@ -2,7 +2,7 @@ package session
 
 // A fetch can replace a stale read before any commit has been rejected for it. The agent may then still hold a plan from that read,
 // and not know that it is stale. If a node is silent or has restarted, nobody can tell whether it has had the plan's first copy, or the fetch's
-// cancellation. So the session keeps such reads, until an accepted commit has cleared them, or a rejection has named one and a fetch or an echo has followed.
+// cancellation. So the session keeps such reads, until an accepted commit has cleared them, or a fetch or an echo has followed a rejection; see Forgiven.named.
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ type Forgiven struct {
 	From readgate.Position
 	// at is the position of the last fetch that replaced one, or of the last accept or reset that spared them.
 	at readgate.Position
-	// named is set once a rejection has named one. The next fetch ends them.
+	// named is set once a rejection has named one, or any stale read. The next fetch ends them.
 	named bool
 }
 
@@ -96,7 +96,7 @@ type rejection struct {
 	// names has the sorted hashes of the shards and folders that it named, unless they were too many for its decision.
 	names   []uint64
 	tooMany bool
-	// setbacks counts the rejections since the last accept that were the first to name a forgiven read.
+	// setbacks counts the rejections since the last accept that have set Forgiven.named.
 	setbacks uint8
 }
 
@@ -151,9 +151,9 @@ func (s *State) noteForgiven(e *Event) {
 	case d.Effect == event.Rejected && d.Remembered:
 		s.noteRejection(e.at, d)
 	case d.SparesForgiven:
-		s.spareForgiven(e.at, func(readgate.Subject) bool { return true })
+		s.spareForgiven(e.at, func(r forgivenRead) bool { return !r.told || !slices.Contains(d.Written, r.Subject.Name) }) // a write ends its shard's facts
 	case d.Effect == event.Compacted && (d.Dated || d.View >= s.reset):
-		s.spareForgiven(e.at, func(subject readgate.Subject) bool { return Names(d.Handoff.Kept, subject) })
+		s.spareForgiven(e.at, func(r forgivenRead) bool { return Names(d.Handoff.Kept, r.Subject) })
 	}
 }
 
@@ -170,19 +170,20 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	if slices.Sort(r.names); s.wasRejected() {
 		r.setbacks = s.rejected.setbacks
 	}
-	if f := s.forgiven(); f != nil && !f.named && slices.ContainsFunc(f.reads, func(read forgivenRead) bool { return r.hasNamed(read.Subject) }) {
+	isNamed := func(read forgivenRead) bool { return r.hasNamed(read.Subject) }
+	if f := s.forgiven(); f != nil && !f.named && (outcome.Verdict == readgate.StaleRead || slices.ContainsFunc(f.reads, isNamed)) {
 		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, r.setbacks+1
 	}
 	s.rejected = r
 }
 
 // spareForgiven carries some of the reads past an accept or a reset. In a full list any may stand for one of those.
-func (s *State) spareForgiven(at readgate.Position, spares func(readgate.Subject) bool) {
+func (s *State) spareForgiven(at readgate.Position, spares func(forgivenRead) bool) {
 	f := s.forgiven()
 	if f == nil {
 		return
 	}
-	if reads := slices.DeleteFunc(slices.Clone(f.reads), func(r forgivenRead) bool { return !f.isFull() && !spares(r.Subject) }); len(reads) > 0 {
+	if reads := slices.DeleteFunc(slices.Clone(f.reads), func(r forgivenRead) bool { return !f.isFull() && !spares(r) }); len(reads) > 0 {
 		s.lastForgiven = &Forgiven{reads, f.From, at, f.named}
 	}
 }
