@@ -25,6 +25,8 @@ type Reading struct {
 	// Held is set by FinishRead if the read is conditional, and the session had been sent its version before.
 	Held bool
 	held readgate.Position // the newest version that it had been sent
+	// restsOn is what the read's record says of that, or of a diff's base.
+	restsOn event.Held
 	// Part is set by FinishRead if the read has a question.
 	Part part.Status
 
@@ -89,6 +91,10 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	}
 	if request.Conditional { // before this read is recorded, or it would count itself
 		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
+	}
+	r.restsOn = event.Held{}
+	if base := max(r.held, readgate.Position(request.DiffFrom)); base != 0 && g.Directory.Version() >= 8 {
+		r.restsOn = event.Held{Version: base, Diff: request.DiffFrom != 0}
 	}
 	if err := g.awaitTurnToRead(ctx, &r.Receipt, &request); err != nil {
 		return err
@@ -319,7 +325,7 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	}
 	if r.read.RequestID != 0 {
 		o.body = wire.Writer(o.body.Buffer()[:0])
-		read := event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call}
+		read := event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call, Held: r.restsOn}
 		if r.found != nil {
 			read.FoundAt, read.Version = r.found.AsOf, r.found.Version
 		}

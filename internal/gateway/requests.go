@@ -24,6 +24,8 @@ type ReadRequest struct {
 	Head bool
 	// Conditional is set if the content may be left out of the answer. It asks for Reading.Held.
 	Conditional bool
+	// DiffFrom is set if the answer may be a diff from that version, which the session holds.
+	DiffFrom readgate.Shown
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 	// Encoded is set if the content will be encoded or compared. Large content is then charged for that, and comes in one piece.

@@ -20,6 +20,8 @@ type Receipt struct {
 	Reach *Reach
 	// Again is set in a KindLate, and in a KindBroken that takes a delivery back. Format 5 lacked it.
 	Again *Again
+	// Nested has a take-back also reach a fetch that a cancellation could bring back. It needs version 8.
+	Nested bool
 	// Overtaken is set in a KindDelivered if the session may have had a decision between the request's
 	// arrival and its record. The order had reached Began by that arrival.
 	// In the Read of a feed, Began is the position that the page follows.
@@ -64,6 +66,9 @@ func (r *Receipt) Fields(c *wire.Codec) {
 		wire.Int(c, &r.Began)
 	}
 	r.Renewal.Added(c, 5)
+	if nested := c.Added(6, r.Nested); c.Reading() {
+		r.Nested = nested
+	}
 }
 
 func (r *Receipt) nameFields(c *wire.Codec) {
@@ -112,6 +117,15 @@ type Read struct {
 	Inherited readgate.Position
 	// FoundAt is set for what a search or a listing found at that position, before it could be recorded. Version is the one that it found.
 	FoundAt, Version readgate.Position
+	// Held needs version 8.
+	Held Held
+}
+
+// Held names a version of a shard that a session has fetched, and whose text an answer may therefore leave out. Zero names none.
+type Held struct {
+	Version readgate.Position
+	// Diff is set if the answer does that for a later version. Otherwise it does so for the same, as a 304.
+	Diff bool
 }
 
 // WasFound reports whether FoundAt and Version are set. The first search of a new cluster is at position 0.
@@ -142,6 +156,12 @@ func (r *Read) Fields(c *wire.Codec) {
 	}
 	if first := c.Added(6, r.FirstHand); c.Reading() {
 		r.FirstHand = first
+	}
+	if c.Added(7, r.Held.Version != 0) {
+		wire.Int(c, &r.Held.Version)
+		c.Bool(&r.Held.Diff)
+	} else if c.Reading() {
+		r.Held = Held{}
 	}
 }
 

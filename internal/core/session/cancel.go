@@ -198,6 +198,7 @@ func (s *State) summarize(sum *record, records []record) {
 			sum.version = r.version
 		}
 		s.widen(sum, r)
+		s.addGrounds(sum, s.grounds(r))
 		sum.first, sum.last, sum.decided = min(sum.first, r.first), max(sum.last, r.last), max(sum.decided, r.decided)
 		s.summarize(sum, s.replaced(r))
 	}

@@ -1,6 +1,6 @@
 package session
 
-// An append, an edit, a copy or an echo leaves a record of a text that the session was never sent whole. It knows that text only
+// An append, an edit, a copy, an echo, a diff or a 304 leaves a record of a text that the session was never sent whole. It knows that text only
 // through earlier fetches, whose answers its client may yet cancel or drop. So the record keeps those fetches as its grounds.
 // Once one of them is undone the record permits no write, and any stale read that the fetch had replaced counts again.
 
@@ -84,6 +84,13 @@ func (a *annex) appendGrounds(grounds []ground, r *record, how succession) []gro
 	for _, g := range a.grounds(r) {
 		add(g)
 	}
+	a.eachReplaced([]record{*r}, func(old *record) {
+		for _, g := range a.grounds(old) {
+			if g.renews && how != copies {
+				add(g)
+			}
+		}
+	})
 	if !r.undoable && (!r.fetched || r.written()) {
 		return grounds
 	}
@@ -134,6 +141,28 @@ func (s *State) groundsOfCopies(d *event.Decision) (byCopy map[string][]ground) 
 		byCopy[d.Written[i]] = s.groundsAmong(d, readgate.Subject{Name: source}, copies, func(r *record) bool { return r.fetched })
 	}
 	return byCopy
+}
+
+// restOnHeld has a new fetch rest on those of a version that its answer may leave out. If they have just been undone, it is no fetch.
+func (s *State) restOnHeld(r *record, held event.Held) {
+	if held.Version == 0 || !r.fetched || held.Diff != (r.version > held.Version) {
+		return
+	}
+	var grounds []ground
+	counts, fetched := false, false
+	for _, base := range s.recordsOf(readgate.Subject{Name: s.subject(r).Name}) {
+		if base.version > held.Version { // an earlier one may be shown as that version, after a restore
+			continue
+		}
+		if counts = true; base.fetched {
+			grounds, fetched = s.appendGrounds(grounds, &base, buildsOn), true
+		}
+	}
+	for i := range grounds {
+		grounds[i].noteReplaced(0, 0) // as in takeBack, that stands in for whatever r goes on to replace
+	}
+	s.addGrounds(r, grounds)
+	r.doubt(counts && !fetched)
 }
 
 // mayBeUndone reports whether a notice could change a record.

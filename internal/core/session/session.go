@@ -163,6 +163,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	if s.setReach(&r, read.Reach, nil); read.WasFound() {
 		s.backdate(&r, read)
 	}
+	s.restOnHeld(&r, read.Held)
 	s.insert(s.cancellable(r, read.Call))
 	s.enforceLimit(h.MaxReads)
 }

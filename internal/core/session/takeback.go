@@ -7,33 +7,61 @@ package session
 import (
 	"slices"
 
+	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
-// takeBack applies that news. If the fetch has been replaced or retired, only the records that rest on it are left; see grounds.go.
+// takeBack applies that news. If the fetch has been replaced or retired, only the records that rest on it or keep it are left; see grounds.go.
 //
 // If it has been settled, what it replaced is gone, so a read of version 0 stands in
 // for that. It is stale if anything could be, and the next fetch replaces it.
 func (s *State) takeBack(receipt *event.Receipt) {
-	if at := receipt.Again.First; s.undoGrounds(func(g ground) bool { return g.first <= at && at <= g.last }) {
+	at := receipt.Again.First
+	records := s.recordsOf(receipt.Subject)
+	if receipt.Nested {
+		for i := range records {
+			s.takeBackReplaced(&records[i], at)
+		}
+		for i := range s.ended { // a commit in flight may still be judged by these
+			if r := &s.ended[i].record; s.subject(r) == receipt.Subject {
+				s.takeBackReplaced(r, at)
+			}
+		}
+	}
+	standIns, found := s.takeBackAmong(records, at)
+	for _, r := range standIns {
+		s.insert(r)
+	}
+	if s.undoGrounds(func(g ground) bool { return g.first <= at && at <= g.last }) || found {
 		s.takenBack = true
 	}
-	records := s.recordsOf(receipt.Subject)
-	i := slices.IndexFunc(records, func(r record) bool { return r.first == receipt.Again.First && r.fetched })
+}
+
+// takeBackAmong doubts the fetch at a position, if it is among one subject's records. It returns the read that stands in, if any.
+func (a *annex) takeBackAmong(records []record, at readgate.Position) (standIns []record, found bool) {
+	i := slices.IndexFunc(records, func(r record) bool { return r.first == at && r.fetched })
 	if i < 0 {
-		return
+		return nil, false
 	}
-	s.takenBack = true
-	if fetch := &records[i]; fetch.requestID == 0 {
-		fetch.doubt(true)
-		standIn := s.about(receipt.Subject, record{last: fetch.first, decided: fetch.first})
-		if fetch.feed { // which has replaced nothing older than its page's start
-			standIn.version = max(1, fetch.began) - 1
-		}
-		s.setReach(&standIn, s.extra(fetch).reach, nil)
-		s.mergeAnswer(&standIn, fetch)
-		s.insert(standIn)
+	fetch := &records[i]
+	if fetch.doubt(true); fetch.requestID != 0 {
+		return nil, true
+	}
+	standIn := a.about(a.subject(fetch), record{last: fetch.first, decided: fetch.first})
+	if fetch.feed { // which has replaced nothing older than its page's start
+		standIn.version = max(1, fetch.began) - 1
+	}
+	a.setReach(&standIn, a.extra(fetch).reach, nil)
+	a.mergeAnswer(&standIn, fetch)
+	return []record{standIn}, true
+}
+
+// takeBackReplaced does that among the records that count again if r is cancelled.
+func (a *annex) takeBackReplaced(r *record, at readgate.Position) {
+	replaced := slices.Clone(a.replaced(r))
+	if standIns, found := a.takeBackAmong(replaced, at); found {
+		a.setReplaced(r, append(standIns, replaced...))
 	}
 }
 

@@ -44,6 +44,7 @@ import (
 //	                 completed; "lost" if it is, but its gateway never says so;
 //	                 "unread" if it lies in an open socket; "dropped" if that is reset; "open" if it may yet be
 //	call=ID          of a get that can be cancelled
+//	diff-from=V      of a get that may be answered with a diff; if-none-match=V if with a 304
 //	proof=BOOL       whether a read must ask its client for proof
 //	after=N limit=N  of a listing; shallow=yes if only one level of it is to be shown
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
@@ -208,9 +209,13 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	head := r.words[0] == "head"
 	shard, question, _ := strings.Cut(r.words[1], "?")
 	before := r.raise(shard, 0)
+	var diffFrom readgate.Shown
+	if from := r.tags("diff-from"); from != nil {
+		diffFrom = readgate.Shown(from.List[0])
+	}
 	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{
 		Session: r.session, Shard: shard, Question: readgate.Question(spelledOut.Replace(strings.Replace(question, ":", "=", 1))), Head: head,
-		Call: callID(r.options["call"]),
+		Call: callID(r.options["call"]), DiffFrom: diffFrom, Conditional: r.tags("if-none-match") != nil,
 	})
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func (c *Caller) FetchDeletion(ctx context.Context, shard string) (news bool, _ 
 	if !slices.ContainsFunc(standing.Reads, func(r readgate.ShownRead) bool { return !r.Listing && r.Name == shard && r.Current > r.Version }) {
 		return false, nil
 	}
-	doc, p := c.read(ctx, shard)
+	doc, p := c.read(ctx, shard, 0)
 	if doc.Exists {
 		c.Withhold()
 	}

@@ -38,7 +38,7 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Shown) (d
 	if p != nil {
 		return doc, "", p
 	}
-	if doc, p = c.read(ctx, shard); p != nil {
+	if doc, p = c.read(ctx, shard, old.Version); p != nil {
 		return doc, "", p
 	}
 	if !old.Exists || !doc.Exists {

@@ -19,8 +19,8 @@ const (
 )
 
 // read returns the current version of a shard, which may not exist, and records it for the session.
-func (c *Caller) read(ctx context.Context, shard string) (readgate.ShownDocument, *Problem) {
-	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, Call: c.Call, Arrived: c.Arrived})
+func (c *Caller) read(ctx context.Context, shard string, diffFrom readgate.Shown) (readgate.ShownDocument, *Problem) {
+	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, DiffFrom: diffFrom, Call: c.Call, Arrived: c.Arrived})
 	if p := c.took(ctx, receipt, err); p != nil {
 		return readgate.ShownDocument{}, p
 	}

@@ -30,7 +30,11 @@ func (m *memory) mayHaveLostItsGround(r *read) bool {
 			return false
 		}
 		sub := m.subject(base)
-		return sub.reads.has(m.unreset(sub, r.write), lost)
+		// A fetch that had been replaced by the time of the write is none of its grounds. But a fault may lose the word of that.
+		return sub.reads.has(m.unreset(sub, r.write), func(ground *read) bool {
+			return (ground.write != nil || m.mayBeTakenBack(ground)) && !seen[ground] &&
+				(!m.Strict || m.mayCount(sub, r.write, func(counted *read) bool { return counted == ground })) && lost(ground)
+		})
 	}
 	return lost(r)
 }

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 
 	"readgate/internal/verify/check"
@@ -28,5 +29,15 @@ func TestOnlyAWriteThatRestsOnADroppedFetchLosesItsRight(t *testing.T) {
 		"an edit after a fetch":         {options: calm, script: after(fetch, edit("ann", 2, "x"))},
 		"an edit after a dropped fetch": {options: calm, fine: true, script: after(fetch.unseen(), edit("ann", 2, "x"))},
 		"a put after a dropped fetch":   {options: calm, script: after(fetch.unseen(), put("ann", 2, "x"))},
+	})
+}
+
+func TestADroppedFetchThatWasReplacedIsNoGround(t *testing.T) {
+	fetch := get("ann", "x", 1)
+	before := []op{put("bob", 1, "x").sent(1000, 1), fetch.unseen().sent(2000, 1)}
+	after := []op{fetch.sent(60000, 1), edit("ann", 3, "x").sent(62000, 1), put("ann", 4, "x").unread("x").sent(99000, 1)}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"with a decision between the fetches": {options: calm, script: slices.Concat(before, []op{put("ann", 2, "y").sent(30000, 1)}, after)},
+		"with none":                           {options: calm, fine: true, script: slices.Concat(before, after)},
 	})
 }
