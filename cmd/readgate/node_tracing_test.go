@@ -82,6 +82,10 @@ func TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName(t *testing.T) {
 		answer, err := http.DefaultClient.Do(request)
 		must(t, err)
 		must(t, answer.Body.Close())
+		eventually(t, "the first request is logged, since those that follow it closely are not", func() bool {
+			log, _ := os.ReadFile(filepath.Join(dir, "node0.log"))
+			return strings.Contains(string(log), "a slow request")
+		})
 	}
 	must(t, stop(syscall.SIGINT))
 
