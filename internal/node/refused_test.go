@@ -83,7 +83,7 @@ func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing
 		s.Crash(refuser)
 		s.on(other, "sleep 2s", "agent get plan => v2 2")
 		got := s.Do(fmt.Sprint("agent put plan old key=k node=", other))
-		knownbug.Open(s.t, "kb7-retry-after-503", got != "accepted v3", "the stale plan got %q", got)
+		knownbug.ByChance(s.t, "kb7-retry-after-503", got != "accepted v3", "the stale plan got %q", got)
 	})
 }
 
