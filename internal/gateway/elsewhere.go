@@ -92,7 +92,7 @@ func (c *commit) awaitsLateAnswer() bool {
 
 // restsOn returns the positions of the fetches that help the commit, and whose nodes may know that they must not.
 func (c *commit) restsOn() []readgate.Position {
-	fetches := answeredAmong(c.view.Reads, c.permits)
+	fetches := append(answeredAmong(c.view.Reads, c.permits), c.grounds()...)
 	if c.view.Cancellable && c.view.Renewed.Position != 0 {
 		fetches = append(fetches, c.view.Renewed.Position)
 	}
@@ -133,7 +133,7 @@ func (c *commit) mayOvertake() bool {
 	}
 	return c.Directory.Version() >= rollcall.Version &&
 		(c.view.Cancellable || changed != 0 && c.hasCopies() && c.arrivals.HasForgotten() || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)) ||
-			slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return c.permits(&r) })) // a download can be dropped much later
+			slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return c.permits(&r) }) || len(c.grounds()) > 0) // a download can be dropped much later
 }
 
 // tags appends those that a doubt about the commit may have.

@@ -36,14 +36,15 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 			return 0, err
 		}
 		version, fetches := newestFetches(view.Reads, shard, atMost)
+		grounds := groundsOf(&view.View, func(name string) bool { return name == shard })
 		if found.Slow {
-			if err := g.roll.Trace(ctx, q, q.FirstByte, answeredAmong(fetches, nil), &found); err != nil {
+			if err := g.roll.Trace(ctx, q, q.FirstByte, append(answeredAmong(fetches, nil), grounds...), &found); err != nil {
 				return 0, err
 			}
 			found.Slow = false
 			continue
 		}
-		if mayUndo(&found, &view.View, shard) {
+		if mayUndo(&found, &view.View, shard, grounds) {
 			return 0, nil
 		}
 		settled, requestIDs := fetchesAmong(fetches, nil)
@@ -63,9 +64,12 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 	}
 }
 
-// mayUndo reports whether some node has a take-back or a notice that may be for a fetch of a shard, and that a view lacks.
-func mayUndo(found *rollcall.Findings, view *session.View, shard string) bool {
-	return slices.ContainsFunc(found.TakeBacks, func(t rollcall.TakeBack) bool { return t.Receipt.Subject.Name == shard }) ||
+// mayUndo reports whether some node has a take-back or a notice that may be for a fetch of a shard or one of its grounds, and that a view lacks.
+func mayUndo(found *rollcall.Findings, view *session.View, shard string, grounds []readgate.Position) bool {
+	undoes := func(t rollcall.TakeBack) bool {
+		return t.Receipt.Subject.Name == shard || t.Receipt.Again != nil && slices.Contains(grounds, t.Receipt.Again.First)
+	}
+	return slices.ContainsFunc(found.TakeBacks, undoes) ||
 		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool {
 			return n.Call != 0 && !view.HasNotice(n.Call, n.After) && !slices.ContainsFunc(found.Doubts, func(d arrival.Doubt) bool { return d.Ends(&n) })
 		})

@@ -61,6 +61,11 @@ func (v *View) Fields(c *wire.Codec) {
 		v.Late = nil
 	}
 	v.FirstHandFields(c, 135)
+	if c.Added(140, len(v.Grounds) > 0) { // a session has none before version 8
+		wire.Slice(c, &v.Grounds)
+	} else {
+		v.Grounds = nil
+	}
 }
 
 // A ViewRequest says whose view to take, and when.

@@ -45,6 +45,8 @@ type View struct {
 	Cancellable bool
 	// Forgiven is as in forgiven.go, whatever the view's position, or nil. Nor is that in Fields.
 	Forgiven *Forgiven
+	// Grounds are those of the reads that permit a write. Nor are they in Fields.
+	Grounds []Ground
 }
 
 // HasNotice reports whether a call has been cancelled since a log time.
@@ -125,6 +127,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 	var since []Counted // those that have ended since
 	for i := range s.endedAfter(from) {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
+			s.showGrounds(v, &r.record)
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
 			since, v.Cancellable = append(since, read), v.Cancellable || s.mayBeUndone(&r.record)
@@ -136,6 +139,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
+				s.showGrounds(v, r)
 				v.Reads, v.Cancellable = append(v.Reads, s.counted(r, from, offer)), v.Cancellable || s.mayBeUndone(r)
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
