@@ -43,6 +43,9 @@ One that broke off before its key dates the next keyed post of about its length,
 A copy that was refused before its token was known is filed under that token, so a retry with a new token is new until the node has identified the copy. It never does if the old token has ended, if the refusal was for too many connections, or past 1,024 such copies.
 The same holds for a retry at another node, if the copy's node [lacked the naming](copy-dates-other-sessions.md) on which its session's name depends.
 
+While the first copy's node is away, two other commits can clear the way for its retry. An accepted take [ends a stale `nothing_to_take`](replaced-fact-is-not-forgiven.md). A `stale_read` [lets the next fetch end all forgiven reads](unrelated-rejection-forgives-plan.md), even if it named none of them.
+`TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost` in `internal/node` shows both.
+
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
 **Test.** `rollcall_test.go`, `forgiven_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.

@@ -20,7 +20,7 @@ A decision now says from which shard's text each write was made. All this needs 
 
 **Not chosen.** The record could have taken over the one fetch's call and replaced reads. But with two fetches whose delivery only a sent set shows, a replica cannot tell which of them the write rested on. So any of its grounds undoes it.
 
-**What is left.** A commit that rests only on such a record does not trace the fetch to a slow node. It holds a roll call if a notice could undo the record, or its session has been active in the last 4 s. So a take-back that is not yet in the log can be overtaken in those other cases.
+**What it left.** A commit that rested only on such a record did not trace the fetch to a slow node. It held a roll call only if a notice could undo the record, or its session had been active in the last 4 s. See [grounds-are-not-traced](grounds-are-not-traced.md).
 
 **Cost.** A needless rejection if a session had two fetches of a version, and undoes one after its write. Past eight grounds the oldest are merged, and any notice undoes those.
 

@@ -14,6 +14,6 @@ More digits would put versions out of order for `--update`. A time that differs 
 
 **Cost.** Two contents of one size and one millisecond still have one time once in a million. rclone's `--checksum` does not depend on times.
 
-`aws s3 sync` reads only a listing, and skips an object of the same size unless it is newer than its target. No two dates are each later than the other, so nothing that we could show makes it copy in both directions. Its `mv` always copies.
+`aws s3 sync` reads only a listing, and skips an object of the same size unless it is newer than its target. No two dates are each later than the other, so nothing that we could show makes it copy in both directions. That is [open](aws-sync-skips-twin.md). Its `mv` always copies.
 
 **Test.** `TestRcloneTellsTheShardsOfOneCommitApart` in `internal/server/httpapi`.

@@ -1,6 +1,6 @@
 # rest-of-stream-passes
 
-Status: fixed wherever a node that can be reached knows of the first copy. Where none does, it is a limit of the idea. A short rest with a length is open.
+Status: narrowed. Where no node that can be reached knows of the first copy, it is a limit of the idea. A short rest with a length is open, and so is a rest after another write or a flood.
 
 **Found by** a model that read the manual's caveats against the promises.
 
@@ -49,6 +49,9 @@ Nodes tell and ask each other only in version 8.
 
 One case is not alike, and is open. A rest of at most 64 KiB with a `Content-Length` can also overtake the news of its first copy, or pass for a parallel write while that copy's connection still looks open.
 To ask for it would put a roll call in every plain PUT. A first copy that gets 401 has no session, and casts no doubt.
+
+Two more cases are open, though the node had seen the first copy. The doubt of an upload without a key [ends with the next write that fits](other-key-ends-doubt-of-stream.md), which may be another than its retry. And [a flood of uploads](flood-evicts-first-copy.md) pushes it out of the table.
+`TestAnotherWriteLeavesTheDoubtOfAStreamWithoutAKey` and `TestTheDoubtOfAStreamOutlastsAFloodOfBrokenUploads` show them.
 
 **Cost.** A chunked, empty or large PUT with no digest waits for a round trip to every node, and once for 150 ms if one is silent.
 After a broken upload, a new or a repetitive text gets one 400, now also as a buffer. So does a whole retry of a chunked body of which no byte had come, and a write after a slow upload whose node was lost just as it ended.

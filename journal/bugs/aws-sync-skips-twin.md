@@ -1,0 +1,13 @@
+# aws-sync-skips-twin
+
+Status: open.
+
+**Found by** a model, as a sibling of [rclone-move-drops-twin-of-one-commit](rclone-move-drops-twin-of-one-commit.md).
+
+**How it showed.** One commit wrote `300` to a shard in `draft/`, and `900` to its namesake in `live/`. With version 1.45.11 of the AWS CLI, `aws s3 sync` from the first folder to the second ended with status 0, and left `900`. It did copy a pair whose sizes differed.
+
+**Cause.** It reads only a listing, and skips an object of the same size unless that is newer than its target. A listing shows one date for all the shards of a commit.
+
+**Attempts.** None has been built. No two dates are each later than the other, so no fixed dates make it copy in both directions.
+
+**Test.** `TestAListingLetsTheAWSCLISyncTheShardsOfOneCommit` in `internal/server/httpapi`, which is marked as expected to fail. It applies the CLI's rule to a listing.
