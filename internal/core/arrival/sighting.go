@@ -45,7 +45,6 @@ const (
 	ToolWrite                              // a write by a command-line tool that has had no decision
 	StaleListing                           // a rejection that named a listing
 	ToolLook                               // a tool's use of a path. It is never shared, so only a node that asks for it hears of it
-	ToolDate                               // a date that rclone has been shown, which is not shared either. Reached is its last digits, and Key a hash of the content
 	sightingKinds
 )
 

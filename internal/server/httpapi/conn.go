@@ -34,7 +34,6 @@ type conn struct {
 	notS3cmd bool                            // see noteRejection
 	absent   string                          // see reportDeleted
 	last     string                          // see startsOver
-	listed   bool                            // see precedeSources
 
 	nextPage      time.Time // see pageGap
 	refusedMidway bool      // see noteCut

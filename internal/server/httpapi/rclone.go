@@ -3,6 +3,8 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,6 +29,14 @@ const (
 // uploadsLikeRclone goes by the metadata. A program that sends back what a HeadObject gave it has the sum too.
 func uploadsLikeRclone(h *http1.Header) bool {
 	return len(h.Peek(rcloneTimeHeader)) > 0 && len(h.Peek(rcloneSumHeader)) == 0
+}
+
+// rcloneTime returns the header from which rclone takes an object's date. With Last-Modified
+// alone it could not tell two versions apart that have one size and are from the same second.
+// It compares no sums if the dates are equal, as those of one commit are. So the digits below a millisecond come from the content's sum.
+func rcloneTime(written time.Time, sum []byte) (name, value string) {
+	written = written.Truncate(time.Millisecond).Add(time.Duration(binary.BigEndian.Uint32(sum)) % time.Millisecond)
+	return rcloneTimeHeader, fmt.Sprintf("%d.%09d", written.Unix(), written.Nanosecond())
 }
 
 // skipSettingTime serves the copy onto itself by which rclone sets the date of an unchanged object. No date is kept,

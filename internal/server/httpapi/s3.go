@@ -43,7 +43,6 @@ type s3Request struct {
 	toolWrites      bool
 	startsOver      bool
 	setsTime        bool // see skipSettingTime
-	comparesDates   bool // see rcloneTime
 
 	undecided arrival.Sighting // see beginToolWrite
 }
@@ -129,7 +128,6 @@ func (x *exchange) readObject() (p *api.Problem) {
 		return p
 	}
 	x.noteLook()
-	r.comparesDates = x.req.IsHead && (r.fromRclone || !namesSDK.Match(h.UserAgent()))
 	r.ifRange = string(h.Peek("If-Range"))
 	if wanted := x.condition(); wanted != nil {
 		x.fetch.wanted = *wanted
@@ -184,7 +182,7 @@ func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 	} else if r.fromRclone || x.req.IsHead { // it asks by a HEAD, also under another name. With no sum, --checksum compares only sizes
 		sum := x.md5Of(doc.Content)
 		x.answer.Set(rcloneSumHeader, base64.StdEncoding.EncodeToString(sum))
-		x.answer.Set(x.rcloneTime(written, sum))
+		x.answer.Set(rcloneTime(written, sum))
 	}
 	if r.wantsChecksum && contentRange == "" {
 		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
@@ -292,7 +290,6 @@ func (x *exchange) sendWritten(position readgate.Position) {
 
 func (x *exchange) listObjects() *api.Problem {
 	x.noteLook()
-	x.conn.listed = true
 	unseen := x.isUnseenListing()
 	if x.target.s3.Sight == gateway.Unfollowed {
 		x.caller.Gateway = unfollowedRun{x.caller.Gateway}
