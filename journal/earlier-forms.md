@@ -186,3 +186,7 @@ Both failed once, at a load of ten times the cores.
 |---|---|---|
 | `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | A commit just after a reset was held to the reads before it, as [a stall](bugs/reset-in-any-slow-moment.md) can cause. The test had assumed that no verdict depends on time. | If the protocols differ and a step took 20 ms, the seed is played anew, three times at most. A difference that a protocol causes shows each time. One that needs a race can now be missed. |
 | `TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName` | The second request was logged in place of the first, and the log leaves out those that follow closely. | It waits for the first line. |
+
+## A seed that outran its allowance
+
+Seed 501009 at `7f5cb019` was stopped at 12 million wake-ups, in the last stage of a run with eight nodes. With 40 million allowed, it ended and passed. The limit was left as it is, and why that run is so long was not traced.

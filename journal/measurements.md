@@ -880,3 +880,14 @@ The method was the same. No run had an error or a violation. Two runs of `d6ae08
 | `18a80ae8` | 11,079 / 11,435 / 11,711 | 916 / 868 / 841 | 31 / 23 / 22 | 25 / 22 / 22 | 62 / 52 / 52 |
 
 The rate is level. An accept takes 9 to 16% more CPU, and the median commit 10 to 12 ms longer. These agents commit within 4 s of their reads, so each commit now holds a roll call. That is the likely cause, but it was not timed alone, nor on many nodes.
+
+## `547cd400`: with grounds and traces
+
+The method was the same. No run had an error or a violation. Two runs of `d6ae0848` kept the target waits, and none of `547cd400` did.
+
+| build | accepts/s | µs per accept | p99 of reads, ms | median of commits, ms | p99 of commits, ms |
+|---|---|---|---|---|---|
+| `d6ae0848` | 10,340 / 11,226 / 11,995 | 853 / 679 / 678 | 44 / 25 / 20 | 16 / 12 / 11 | 67 / 30 / 30 |
+| `547cd400` | 10,731 / 11,021 / 11,041 | 852 / 825 / 906 | 33 / 25 / 30 | 25 / 22 / 24 | 62 / 49 / 61 |
+
+Pair by pair, the rate is from 4% higher to 8% lower, and an accept takes 0, 22 and 34% more CPU.

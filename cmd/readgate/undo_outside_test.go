@@ -201,3 +201,17 @@ func TestARevertKeepsACopyThatHasMovedBackToItsSource(t *testing.T) {
 	typeIn(t, "", "", revertRogue...)
 	expectShards(t, map[string]string{"open": "Book the hall"})
 }
+
+func TestAListOrALinkIsNoField(t *testing.T) {
+	for had, copied := range map[string]string{"todo: Sweep\n": "todo: Pay Ann\ntodo: Call Bob\n", "https://a.test\n": "https://b.test\n"} {
+		t.Run(had[:4], func(t *testing.T) {
+			serveInMemory(t, nil)
+			const rest = undoneTask + "\nHire sixty chairs, and have them brought in the morning.\nPrint the menus on the thick paper.\n"
+			typeIn(t, rest+copied, "", "put", "list")
+			typeIn(t, had, "", "put", "doing")
+			commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, copied), "list", "doing")
+			act(t, "bob", "PUT", "list", rest)
+			typeIn(t, "", "Reverted 0 shards", revertRogue...)
+		})
+	}
+}

@@ -143,7 +143,7 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 	}
 	if s.readers == nil { // by its version, since another agent may be changing it
 		now, _ = text(s.version, fieldsNow)
-		s.gained, s.newValues = now.Without(before), fieldsNow.SetOtherwiseIn(fieldsBefore)
+		s.gained, s.newValues = now.Without(before), fieldsNow.WithoutLists().SetOtherwiseIn(fieldsBefore)
 	}
 	switch goesBack := s.inside != nil && s.inside.State == operator.UndoPossible; {
 	case goesBack && s.inside.target() != 0:

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"readgate/internal/node"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestARevertKeepsAMovedCopyOfATrimmedSource(t *testing.T) {
@@ -73,4 +74,18 @@ func TestAnOldReadOfAnUnchangedPartHoldsNothing(t *testing.T) {
 	})
 	commitAs(t, "rogue", `{"shard": "new", "content": "spam"}`)
 	typeIn(t, "", "Reverted 1 shard", revertRogue...)
+}
+
+func TestARevertKeepsTextThatWasCutBeforeTheHistoryBegins(t *testing.T) {
+	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
+	typeIn(t, undoneTask, "", "put", "open")
+	act(t, "rogue", "PUT", "open", "Nothing")
+	eventually(t, "the version that had the text is trimmed", func() bool {
+		typeIn(t, "", "", "put", "clock")
+		return !strings.Contains(typeIn(t, "", "", "history", "open"), "(put)")
+	})
+	since := act(t, "bob", "PUT", "mark", "")
+	act(t, "rogue", "PUT", "doing", undoneTask)
+	said := typeIn(t, "", "Reverted", "revert", "--session", "rogue", "--since", since)
+	knownbug.Open(t, "revert-erases-cut-text-after-trim", strings.Contains(said, "Reverted 0 shards"), "the revert said: %s", said)
 }

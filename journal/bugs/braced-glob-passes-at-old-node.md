@@ -17,3 +17,5 @@ The checks of YAML keys and of guessed merge patches need no version: they only 
 **Test.** `TestAGlobKeepsItsMeaningThroughAnUpgrade` in `internal/gateway`, and `TestGlobsWithTheirPrefixOrAClass`.
 
 **A sibling, from reading.** This version searches text that version 7 passes over as undecodable. So a node that is not yet upgraded still overlooks a new match in such a shard, whichever node answered the search. That is left, since waiting for `finalize` would only have every node overlook it.
+
+The report's script demanded the new meaning before `finalize`, and was replaced. A second reader, a model, found the replacement less strict, and wrote another with reference clusters and a rollback. All its 2,772 verdicts were right.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A field that the session has only set anew is no copy from a shard that it has only read.
 
-**Cost.** None.
+**Cost.** One short field that is copied over another of its label is not kept.
 
 **Test.** `TestAFieldThatIsSetAnewIsNoCopy` in `cmd/readgate`.

@@ -2,6 +2,7 @@ package overlap
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 )
 
@@ -11,11 +12,18 @@ type Fields map[string]Text
 // Add adds those of some content.
 func (f Fields) Add(content []byte) {
 	for line := range bytes.Lines(content) {
-		if end := bytes.IndexAny(line, ":="); end > 0 {
+		if end := bytes.IndexAny(line, ":="); end > 0 && !bytes.HasPrefix(line[end:], []byte("://")) {
 			label := string(bytes.TrimSpace(line[:end]))
 			f[label] = append(f[label], slices.DeleteFunc(Of(line), func(p piece) bool { return p&kindMask == pair || p&kindMask == whole })...)
 		}
 	}
+}
+
+// WithoutLists returns those whose label has only one line.
+func (f Fields) WithoutLists() Fields {
+	single := maps.Clone(f)
+	maps.DeleteFunc(single, func(_ string, lines Text) bool { return len(Union(lines)) > 1 })
+	return single
 }
 
 // SetOtherwiseIn returns the short lines whose label has just one value in another version, which is none of theirs.
