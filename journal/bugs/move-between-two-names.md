@@ -12,7 +12,7 @@ Status: partly fixed.
 
 To refuse every delete of a shard with two paths would stop all deletes at a mount. To show another sum at each path would make rclone copy, but fail its check of each transfer.
 
-**What is open.** The move still deletes if rclone has another `--user-agent`, or if the node that saw the other name misses the roll call. Nor is a move stopped between two remotes that have the same endpoint and path. Its requests are those of a run that looks at an object twice and then deletes it on purpose, which must pass. That also holds with `--disable copy --no-check-dest --s3-no-head`, which gets, puts and deletes; [between two paths that is stopped](self-move-still-deletes.md). A look is kept for 10 minutes, and in a run that cannot be followed the two paths must be seen within 5 s of each other. A program that copies an object onto itself with new metadata and then deletes it is obeyed.
+**What is open.** The move still deletes if rclone has another `--user-agent`, or if the node that saw the other name misses the roll call. Nor is a move stopped between two remotes that have the same endpoint and path. Its requests are those of a run that looks at an object twice and then deletes it on purpose, which must pass. That also holds with `--disable copy --no-check-dest --s3-no-head`, which gets, puts and deletes; [between two paths that is stopped](self-move-still-deletes.md). A look is kept for 10 minutes, and in a run that cannot be followed the two paths must be seen within 5 s of each other. A program that copies an object onto itself with new metadata and then deletes it is obeyed. So is s3cmd or version 1 of the AWS CLI, if its delete comes over 5 s after the copy and that connection has ended.
 
 **Cost.** A roll call for each of rclone's deletes at a node with mounts. A session that has one rclone open on one name cannot delete with another by the second name.
 

@@ -1,6 +1,6 @@
 # rclone-update-asks-target-first
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** the second independent test of the fixes to S3's tools, by a model.
 
@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** That mechanism is gone, with its roll call on each HEAD. A version's date comes only from its commit's time and its content.
 
-**Cost.** It was a failed attempt at [rclone-update-drops-twin](rclone-update-drops-twin.md), which says what `--update` does without it, also with those flags.
+**What is open.** Those flags now make no difference: 9 of 20 are dropped with or without them, by [rclone-update-drops-twin](rclone-update-drops-twin.md). That record has the failed attempts.
 
-**Test.** `TestAVersionsDateNeverChanges` in `internal/server/httpapi`.
+**Test.** `TestAVersionsDateNeverChanges` in `internal/server/httpapi`. `TestRcloneUpdatesWithoutListingTheTarget` is expected to fail.

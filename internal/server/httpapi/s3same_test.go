@@ -264,3 +264,38 @@ func TestTwoNamesOfTheEndpointMakeNoSecondPath(t *testing.T) {
 	aliased.as("ann", "none").do("HEAD", "/one/task", "", rclonesName).ok()
 	ann.do("DELETE", "/one/task", "", rclonesName).is(204, "")
 }
+
+func TestANewConnectionDoesNotDeleteWhatWasJustCopiedOntoItself(t *testing.T) {
+	ann := serveS3(t, httpapi.Config{}).as("ann", "none")
+	const aws = "User-Agent: aws-cli/1.29.0 botocore/1.31.0"
+	for try := 0; ; try++ {
+		name := fmt.Sprint("team/plan", try)
+		ann.do("PUT", "/"+name, "hall").ok()
+		began := time.Now()
+		ann.do("PUT", "/"+name, "", aws, "X-Amz-Copy-Source: "+name, "X-Amz-Metadata-Directive: REPLACE").ok()
+		ann.client.CloseIdleConnections()
+		time.Sleep(100 * time.Millisecond)
+		if a := ann.do("DELETE", "/"+name, "", aws); time.Since(began) < 5*time.Second { // a later one is allowed
+			a.is(400, "InvalidRequest", "already in place")
+			return
+		}
+	}
+}
+
+func TestRcloneUpdatesWithoutListingTheTarget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s := startRclone(t), serveS3(t, httpapi.Config{})
+	dropped := 0
+	for source, target := range map[string]string{"one/draft": "one/live", "two/live": "two/draft"} {
+		bucket, _, _ := strings.Cut(source, "/")
+		s.writeTwins(bucket)
+		want := s.do("GET", annsShards+source+"/budget", "").ok().body
+		equal(t, "the output", run(s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}, "move", "--update", "--no-traverse", "gate:"+source, "gate:"+target), "")
+		if s.do("GET", annsShards+target+"/budget", "").ok().body != want {
+			dropped++
+		}
+	}
+	knownbug.Open(t, "rclone-update-asks-target-first", dropped == 0, "%d of 2 sources were not copied", dropped)
+}

@@ -43,14 +43,18 @@ func (x *exchange) copyOntoItself() arrival.Tag {
 }
 
 // checkDeleteOfCopy refuses the delete of a run that has made such a copy, at any node.
+// s3cmd renews its connection in the middle of a run, so a recent copy counts even if its connection has ended.
 func (x *exchange) checkDeleteOfCopy() *api.Problem {
 	if !x.hidesItsMoves() {
 		return nil
 	}
+	counts := func(d arrival.Doubt) bool {
+		return x.wasRunning(&d, time.Now()) || time.Since(x.server.arrivals.Time(d.FirstByte)) < unfollowedLook
+	}
 	copies, err := x.sightings(x.copyOntoItself())
 	if err != nil {
 		return api.ProblemOf(err)
-	} else if slices.ContainsFunc(copies, func(d arrival.Doubt) bool { return x.wasRunning(&d, time.Now()) }) {
+	} else if slices.ContainsFunc(copies, counts) {
 		return api.Problemf(api.BadRequest, "Nothing was deleted, because 's3:/%.600s' has just been copied to itself: "+
 			"if this is a move, it is already in place. Otherwise wait %v, and delete it by another command.", x.target.s3.Path(), unfollowedLook)
 	}

@@ -1,0 +1,15 @@
+# s3cmd-self-move-at-new-connection
+
+Status: fixed.
+
+**Found by** the second independent test of the fixes to S3's tools, by a model.
+
+**How it showed.** `s3cmd mv -r` of a folder onto itself, with new metadata, deleted 4 of 900 objects.
+
+**Cause.** s3cmd renews its connection after 800 requests. If that fell between a copy and its delete, [the guard](self-move-still-deletes.md) took the run for ended.
+
+**Fix.** A copy onto itself counts for 5 s at least, whatever becomes of its connection. A delete that comes later than that on a new connection [is obeyed](move-between-two-names.md), as another command's must be.
+
+**Cost.** After s3cmd or version 1 of the AWS CLI has changed an object's metadata, that session must wait 5 s before it deletes the object with one of them.
+
+**Test.** `TestANewConnectionDoesNotDeleteWhatWasJustCopiedOntoItself` in `internal/server/httpapi`.
