@@ -33,6 +33,7 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, kernel.Close(fd))
 	}
+	defer p.start()
 	return l, p.watch(&l.descriptor, fd)
 }
 

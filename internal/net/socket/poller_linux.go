@@ -36,7 +36,7 @@ type poller struct {
 	handed chan struct{}
 }
 
-// newPoller returns a poller that runs until the last of its descriptors is closed.
+// newPoller returns a poller that, once started, runs until the last of its descriptors is closed.
 func newPoller(pacing Pacing, listener *pacedListener) (*poller, error) {
 	sockets, err := kernel.NewEpoll()
 	if err != nil {
@@ -44,9 +44,13 @@ func newPoller(pacing Pacing, listener *pacedListener) (*poller, error) {
 	}
 	p := &poller{sockets: sockets, Pacing: pacing, listener: listener, began: time.Now(), closed: make(chan struct{})}
 	p.polled.Store(1) // 0 stands for no poll
+	return p, nil
+}
+
+// start comes after the listener is watched, since a stall can have that flushed at once.
+func (p *poller) start() {
 	go p.keepPulse()
 	go p.run()
-	return p, nil
 }
 
 func (p *poller) run() {

@@ -1,0 +1,15 @@
+# stall-at-start-ends-node
+
+Status: fixed.
+
+**Found by** `TestRealClientsProveTheirFetchesAfterAConflict`, which crashed once on an overloaded machine.
+
+**How it showed.** The process ended on a nil pointer as it began to listen.
+
+**Cause.** The poller ran before its listener had been given it. A stall in between had the listener flushed.
+
+**Fix.** The poller starts afterwards.
+
+**Cost.** None.
+
+**Test.** None aims at it, since a test cannot hold the process up between those two statements.
