@@ -131,3 +131,13 @@ func leadingName(encoded []byte) string {
 	c.Bytes(&name)
 	return borrow(name)
 }
+
+// eachStored visits every record, and those that it has replaced, in the order in which they are encoded.
+func (s *State) eachStored(visit func(*record)) {
+	for p := range s.pages.all() {
+		for i := range p.records {
+			visit(&p.records[i])
+		}
+		s.eachReplaced(p.records, visit) // which nothing shares while they are read
+	}
+}

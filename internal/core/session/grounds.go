@@ -231,14 +231,7 @@ func (s *State) undoGroundsOf(r *record, undone func(ground) bool) (back []recor
 
 // groundsFields codes the grounds of all records. They are left out if there are none.
 func (s *State) groundsFields(c *wire.Codec) {
-	each := func(visit func(*record)) {
-		for p := range s.pages.all() {
-			for i := range p.records {
-				visit(&p.records[i])
-			}
-			s.eachReplaced(p.records, visit) // which nothing shares while they are read
-		}
-	}
+	each := s.eachStored
 	present := false
 	if len(s.extras) > 0 {
 		each(func(r *record) { present = present || len(s.grounds(r)) > 0 })

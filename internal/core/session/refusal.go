@@ -66,14 +66,7 @@ func (s *State) endMisfits(shard string, at, answered readgate.Position) {
 
 // refusalFields codes which records are those of refusals, and which are first-hand. Each is left out if there are none.
 func (s *State) refusalFields(c *wire.Codec) {
-	each := func(visit func(*record)) {
-		for p := range s.pages.all() {
-			for i := range p.records {
-				visit(&p.records[i])
-			}
-			s.eachReplaced(p.records, visit) // which nothing shares while they are read
-		}
-	}
+	each := s.eachStored
 	present, firstHand := false, false
 	each(func(r *record) { present, firstHand = present || r.refusal, firstHand || r.firstHand })
 	if c.Added(18, present) {
