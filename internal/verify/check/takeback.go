@@ -5,6 +5,9 @@ import "time"
 // lostAfter is how long an answer can go unacknowledged before its server may take it back.
 const lostAfter = 500 * time.Millisecond
 
+// droppedWithin is how soon after an answer a reset of its connection takes it back.
+const droppedWithin = time.Second
+
 // mayBeTakenBack reports whether a read of version 0 may stand in for what a fetch replaced.
 // Its client dropped the answer, or a fault held that up for so long that it seemed lost.
 func (m *memory) mayBeTakenBack(r *read) bool {
@@ -32,6 +35,9 @@ func (m *memory) mayHaveLostItsGround(r *read) bool {
 		sub := m.subject(base)
 		// A fetch that had been replaced by the time of the write is none of its grounds. But a fault may lose the word of that.
 		return sub.reads.has(m.unreset(sub, r.write), func(ground *read) bool {
+			if !m.Strict && ground.write == nil && r.write.start-ground.end <= int64(droppedWithin) {
+				return true // a history does not show that a connection was reset after its answer had been read
+			}
 			return (ground.write != nil || m.mayBeTakenBack(ground)) && !seen[ground] &&
 				(!m.Strict || m.mayCount(sub, r.write, func(counted *read) bool { return counted == ground })) && lost(ground)
 		})

@@ -32,6 +32,17 @@ func TestOnlyAWriteThatRestsOnADroppedFetchLosesItsRight(t *testing.T) {
 	})
 }
 
+func TestAWriteCanOutrunTheResetOfItsFetchsConnection(t *testing.T) {
+	editAt := func(ms int64) []op {
+		return []op{put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1), edit("ann", 2, "x").sent(ms, 1), put("ann", 3, "x").unread("x").sent(9000, 1).notBefore(8990)}
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"just after it":  {options: faulty, fine: true, script: editAt(2100)},
+		"a second later": {options: faulty, script: editAt(3100)},
+		"with no fault":  {options: calm, script: editAt(2100)},
+	})
+}
+
 func TestADroppedFetchThatWasReplacedIsNoGround(t *testing.T) {
 	fetch := get("ann", "x", 1)
 	before := []op{put("bob", 1, "x").sent(1000, 1), fetch.unseen().sent(2000, 1)}
