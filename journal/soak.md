@@ -274,3 +274,6 @@ Two runs followed with `--record-budget 16MiB`. **Both failed.**
 | `884f4ed1`, an hour | The disk, and at times its cores, with builds and tests | 24.7 million requests had no violation, and every row passed but the three on waits. Nine minutes missed a p99, the worst with 1,685 and 3,238 ms. The longest wait was 5.6 s |
 
 In five of those nine minutes the probe's own sync took 119 to 444 ms. The other four are not explained.
+
+A third hour, at `4338bce4`, kept its data in memory, to rule out the shared disk. **It failed the same three rows**, in six of minutes 5 to 12, with a longest wait of 16 s. By our mistake another test had been given its cores from minute 4, and it ended in minute 15.
+The last 48 minutes kept every promised wait, the wipe included, and the history had no violation. That points away from the product, and proves nothing. The next run needs a machine to itself.
