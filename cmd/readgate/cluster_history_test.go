@@ -30,3 +30,12 @@ func TestTheStatusClaimsEveryOldVersionOnlyIfNoneIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusDoesNotPromiseOldVersionsOnceTheirHolderIsBeingRemoved(t *testing.T) {
+	for _, leaving := range []bool{false, true} {
+		s := node.Status{Nodes: []node.Summary{{ID: 3, Leaving: true}, {ID: 4, LastHolder: true, Leaving: leaving}}}
+		if got := describeLastHolders(&s); strings.Contains(got, "may save only its current versions") != leaving {
+			t.Errorf("with leaving %v, the status says %q", leaving, got)
+		}
+	}
+}

@@ -175,16 +175,20 @@ func printHistory(out io.Writer, s *node.Status, reasons node.Reasons) {
 // describeLastHolders returns sentences on the nodes that are down and may have the only copies of bodies, or "".
 func describeLastHolders(s *node.Status) string {
 	var ids []cluster.NodeID
+	var givenUp string
 	for _, m := range s.Nodes {
 		if m.LastHolder {
 			ids = append(ids, m.ID)
+		}
+		if m.LastHolder && m.Leaving {
+			givenUp = " If you have already run cluster remove for one while it was down, starting it may save only its current versions."
 		}
 	}
 	if ids == nil {
 		return ""
 	}
 	return fmt.Sprintf("Some content may be only on the nodes %v, which are down, and removals wait for it. Start them, or run readgate cluster remove for each, "+
-		"which gives up the old versions that only they have. Then use readgate rm on any shard that the logs say no replica has.", ids)
+		"which gives up the old versions that only they have. Then use readgate rm on any shard that the logs say no replica has.%s", ids, givenUp)
 }
 
 // printReach says how far back changes can be undone.

@@ -29,8 +29,10 @@ func (p *plan) rescues(i int, to *member) bool {
 
 // nextCustodian returns the node that has to keep its bodies if the move of partition i ends now, or nil.
 func (p *plan) nextCustodian(i int) *member {
-	outgoing := p.Partitions[i].Outgoing
-	passedOn := slices.ContainsFunc(p.membersOf(p.Partitions[i].Next()), func(m *member) bool { return m.hasAll(i) })
+	outgoing, next := p.Partitions[i].Outgoing, p.membersOf(p.Partitions[i].Next())
+	// A replica that is behind in the log has only all that it knows of, so its word does not outweigh another's shelved blobs.
+	passedOn := slices.ContainsFunc(next, func(m *member) bool { return m.hasAll(i) }) &&
+		!slices.ContainsFunc(next, func(m *member) bool { return m.shelved.Has(i) })
 	if outgoing == cluster.NoNode || p.Version < fillingVersion || passedOn && !p.imperilled(i) && len(p.Custodians(i)) == 0 {
 		return nil
 	}
