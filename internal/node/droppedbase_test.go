@@ -81,3 +81,20 @@ func TestEchoWaitsForTheSlowNodeThatServedItsBase(t *testing.T) {
 		return s.Do(fmt.Sprint("agent put plan blind key=k echo=o node=", b))
 	})
 }
+
+func TestOverwriteKeepsAStaleReadWhoseLaterFetchesAreAllUndone(t *testing.T) {
+	playDroppedFetch(t, "a dropped fetch", func(s *stage, dropped bool) string {
+		s.Run(readAndDecided + `
+			agent get plan call=1       => v3 2
+			agent append plan x         => accepted v4`)
+		drop := func() {}
+		if dropped {
+			g, fetch := s.answerFetch(0, agentsPlan)
+			drop = func() { g.TakeBack(fetch) }
+		}
+		s.Run("sleep 100ms \n agent put plan 0 => accepted v5")
+		drop()
+		s.Run("sleep 100ms \n agent cancel 1")
+		return s.Do("agent put order old")
+	})
+}

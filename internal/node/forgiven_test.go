@@ -275,3 +275,62 @@ func TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterFetches(t *testing.
 		knownbug.Open(s.t, "accept-then-rollout-forgets-copy", strings.HasPrefix(got, "stale_read"), "the retry got %s", got)
 	})
 }
+
+func TestAgentThatDoesOtherWorkBetweenAttemptsGetsThroughWhileANodeIsSilent(t *testing.T) {
+	for name, c := range map[string]struct{ afterFetch, afterRejection []string }{
+		"an append":            {nil, []string{"agent append log x"}},
+		"a put":                {nil, []string{"agent put notes y"}},
+		"a reset":              {nil, []string{"agent keep plan"}},
+		"a fetch and a put":    {nil, []string{"agent get notes", "agent put notes y key=n#"}},
+		"a second busy shard":  {[]string{"agent append log x", "owner put news text#", "agent get news"}, nil},
+		"appends on each side": {[]string{"agent append log x"}, []string{"agent append log y"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3}, nil, func(s *stage) {
+				_, lost, next := s.roles()
+				s.Run(readAndDecided)
+				s.Kill(lost)
+				for i, want := range []string{"stale_read", "stale_read", "accepted", "stale_read", "stale_read", "accepted"} {
+					do := func(steps ...string) (got string) {
+						for _, step := range steps {
+							got = s.begin(next, strings.ReplaceAll(step, "#", fmt.Sprint(i)))()
+							s.Run("sleep 100ms")
+						}
+						return got
+					}
+					do("owner put plan text#", "agent get plan")
+					do(c.afterFetch...)
+					if got := do("agent put out# x key=k#"); !strings.HasPrefix(got, want) {
+						s.t.Fatalf("attempt %d got %s, want %s", i, got, want)
+					}
+					do(c.afterRejection...)
+				}
+			})
+		})
+	}
+}
+
+func TestResetThatKeepsAnotherShardEndsManyForgivenReads(t *testing.T) {
+	for _, shards := range []int{31, 40} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			playOn(t, []int{3}, nil, func(s *stage) {
+				_, lost, next := s.roles()
+				for i := range shards {
+					s.Do(fmt.Sprint("agent get f", i))
+				}
+				s.Run("agent put notes x => accepted v1")
+				for i := range shards {
+					s.Run(fmt.Sprintf("owner put f%d x => accepted v%d \n agent get f%[1]d => v%[2]d x", i, i+2))
+				}
+				s.Run("sleep 100ms \n agent keep notes => done \n sleep 100ms")
+				s.Kill(lost)
+				got := s.begin(next, "agent put out x key=k")()
+				if accepted := strings.HasPrefix(got, "accepted"); shards > 31 {
+					knownbug.Open(s.t, "full-list-outlives-reset", accepted, "the commit got %s", got)
+				} else if !accepted {
+					s.t.Errorf("the commit got %s", got)
+				}
+			})
+		})
+	}
+}

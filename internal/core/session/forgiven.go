@@ -17,7 +17,7 @@ import (
 const (
 	// maxForgiven is how many are kept as they were. Past that, only a folder or a search that the session still has a read of adds one for long.
 	maxForgiven = 32
-	// maxSetbacks is how many attempts they may cost between two accepts. An agent with many busy shards finds a new one stale each time that it reads again.
+	// maxSetbacks is how many attempts in a row they may cost. An agent with many busy shards finds a new one stale each time that it reads again.
 	maxSetbacks = 2
 )
 
@@ -96,8 +96,13 @@ type rejection struct {
 	// names has the sorted hashes of the shards and folders that it named, unless they were too many for its decision.
 	names   []uint64
 	tooMany bool
-	// setbacks counts the rejections since the last accept that have set Forgiven.named.
+	// setbacks counts the rejections that have set Forgiven.named. It means nothing once counted is from before the last accept or reset.
 	setbacks uint8
+	counted  readgate.Position
+	// unheeded is set until the agent reads again. An accept before that is of other work, such as a line in a log.
+	unheeded bool
+	// keyed is set if the rejected commit had a key. An accept without one is then of other work too.
+	keyed bool
 }
 
 // Fields implements wire.Message.
@@ -108,6 +113,9 @@ func (r *rejection) Fields(c *wire.Codec) {
 	}
 	c.Bool(&r.tooMany)
 	wire.Int(c, &r.setbacks)
+	wire.Int(c, &r.counted)
+	c.Bool(&r.unheeded)
+	c.Bool(&r.keyed)
 }
 
 func (r *rejection) hasNamed(subject readgate.Subject) bool {
@@ -115,7 +123,13 @@ func (r *rejection) hasNamed(subject readgate.Subject) bool {
 	return found || r.tooMany
 }
 
-// forgiving is the part of a State that has them. Neither field means anything once it is from before the last accept or reset.
+// outlasts reports whether an accept is of other work than the rejected commit.
+func (r *rejection) outlasts(accept *event.Decision) bool {
+	var outcome event.Outcome
+	return r.unheeded || accept.SparesForgiven || r.keyed && wire.Unmarshal(accept.Outcome, &outcome) == nil && outcome.Internal
+}
+
+// forgiving is the part of a State that has them. Neither field means anything once it is from before the last accept or reset, but see carrySetbacks.
 type forgiving struct {
 	lastForgiven *Forgiven
 	rejected     rejection
@@ -136,11 +150,30 @@ func (s *State) wasRejected() bool { return s.isRecent(s.rejected.at) }
 
 // wasRejectedFor reports whether the agent is taken to know that a read is stale.
 func (s *State) wasRejectedFor(r *record) bool {
-	return s.wasRejected() && (s.rejected.setbacks >= maxSetbacks || r.first <= s.rejected.at && s.rejected.hasNamed(s.subject(r)))
+	return s.setbacks() >= maxSetbacks || s.wasRejected() && r.first <= s.rejected.at && s.rejected.hasNamed(s.subject(r))
+}
+
+func (s *State) setbacks() uint8 {
+	if !s.isRecent(s.rejected.counted) {
+		return 0
+	}
+	return s.rejected.setbacks
+}
+
+// carrySetbacks keeps their count past an accept or a reset that does not show that the rejected work has got through.
+func (s *State) carrySetbacks(e *Event) {
+	switch r, d := &s.rejected, &e.Decision; {
+	case s.setbacks() == 0:
+	case e.kind == event.KindRead && e.read.Fetch && r.hasNamed(e.read.Subject), e.kind == event.KindDecision && d.Echoed != 0:
+		r.unheeded = false
+	case e.kind == event.KindDecision && (d.Effect == event.Compacted || d.Effect == event.Accepted && r.outlasts(d)):
+		r.counted = e.at
+	}
 }
 
 // noteForgiven comes before an event is applied.
 func (s *State) noteForgiven(e *Event) {
+	s.carrySetbacks(e)
 	if f := s.forgiven(); f != nil && f.isEndedBy(e) {
 		s.lastForgiven = nil
 	}
@@ -160,16 +193,14 @@ func (s *State) noteForgiven(e *Event) {
 func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	var outcome event.Outcome
 	err := wire.Unmarshal(d.Outcome, &outcome)
-	r := rejection{at: at, tooMany: err != nil || outcome.Attached != nil}
+	r := rejection{at: at, tooMany: err != nil || outcome.Attached != nil, setbacks: s.setbacks(), counted: at, unheeded: true, keyed: !outcome.Internal}
 	for i := range outcome.Stale {
 		r.names = append(r.names, hashOfName(outcome.Stale[i].Name))
 	}
 	for _, shard := range outcome.Shards {
 		r.names = append(r.names, hashOfName(shard))
 	}
-	if slices.Sort(r.names); s.wasRejected() {
-		r.setbacks = s.rejected.setbacks
-	}
+	slices.Sort(r.names)
 	isNamed := func(read forgivenRead) bool { return r.hasNamed(read.Subject) }
 	if f := s.forgiven(); f != nil && !f.named && (outcome.Verdict == readgate.StaleRead || slices.ContainsFunc(f.reads, isNamed)) {
 		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, r.setbacks+1
@@ -200,7 +231,11 @@ func (s *State) forgive(receipt *event.Receipt) {
 		subject := s.subject(old)
 		same := old.version == fetch.version || s.isFact(old) && old.version > fetch.version ||
 			subject == receipt.Subject && receipt.Answer != "" && receipt.Answer == s.answer(old)
-		if fetch.replaces(old) && !same && !s.wasRejectedFor(old) {
+		switch {
+		case !fetch.replaces(old) || same:
+		case s.wasRejectedFor(old):
+			s.rejected.unheeded = false
+		default:
 			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
 			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, receipt.Renewal.Position)
 		}
@@ -228,7 +263,7 @@ func (s *State) forgivingFields(c *wire.Codec) {
 	if c.Reading() {
 		s.forgiving = forgiving{}
 	}
-	if c.Added(20, s.wasRejected()) {
+	if c.Added(20, s.wasRejected() || s.setbacks() > 0) {
 		s.rejected.Fields(c)
 	}
 	if c.Added(21, s.forgiven() != nil) {
