@@ -195,3 +195,14 @@ Seed 501009 at `7f5cb019` was stopped at 12 million wake-ups, in the last stage 
 
 At `547cd400` it flagged an `unread_target` after the session's own edit. A probe showed that the connection of the edit's fetch had been reset 180 ms after its answer, which took the fetch back, and with it [the edit's right](bugs/own-write-keeps-cancelled-read.md).
 With faults the checker already allowed that for the fetch itself. It now does for an edit that was sent within a second of the fetch. That is looser, for rejections only, and no second reader has checked it.
+
+## A second reading of the changes since `884f4ed1`
+
+These are the verdicts of the model that made the second independent test of the fixes to sessions.
+
+| change | verdict |
+|---|---|
+| `mayBeForgiven` | Since `00edece4` it is looser than it need be. It is left as it is. |
+| `c3ca605a`: `mayBeDisowned` | Looser, but justified. |
+| `TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName` | As strict as before. |
+| `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | It can now miss a race. |

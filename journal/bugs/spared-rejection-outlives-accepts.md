@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The list of [forgiven reads](../roll-call.md#widened) itself notes that it has had a rejection. The session's rejection lapses at any accept.
 
-**Cost.** While a node is away, an agent that has an accept between a rejection and its fetch is rejected again, if the shard changes in between too. It gets through if it fetches first.
+**Cost.** While a node is away, an agent that has an accept between a rejection and its fetch is rejected again, if the shard changes in between too. It gets through if it fetches first. At first [nothing bounded those rounds](logging-agent-never-passes.md).
 
 **Test.** `TestRejectionFromBeforeAnAcceptForgivesNoStalePlan` in `internal/node`.
