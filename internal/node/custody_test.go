@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // These are about old versions that only absent nodes have.
@@ -102,5 +103,25 @@ func TestLostLastHoldersCanBeRemoved(t *testing.T) {
 		if !slices.ContainsFunc(m.Partitions[m.PartitionOf(readgate.ShardID(s.shard))].Replicas, knows) {
 			s.t.Error("no replica says that an old version is lost")
 		}
+	})
+}
+
+func TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(whole *stage) {
+		s := whole.shortage()
+		peek := s.writeOld()
+		s.on(s.survivor, "owner put "+s.shard+" "+marked("body")+" => accepted v3", "sleep 1s")
+		s.Crash(s.lost...)
+		s.rot(s.survivor, "old")
+		s.rot(s.survivor, "body")
+		s.beginRemoval(s.lost...)
+		time.Sleep(time.Minute)
+		for _, i := range s.lost {
+			s.Restart(i)
+		}
+		s.eventually("both are removed", func() bool { return len(s.Nodes[s.leader].Map().Removed) == 2 && !s.moving() })
+		s.on(s.leader, "auditor get "+s.shard+" => v3 "+marked("body"))
+		got, err := peek()
+		knownbug.Open(s.t, "started-last-holder-erases-old-versions", got == marked("old"), "a read of the old version got %v", err)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
+	"readgate/internal/verify/knownbug"
 )
 
 // Node 0 is gone with the last copy of an old version. Node 1 is behind in the log, so it knows of nothing that it lacks.
@@ -41,4 +42,7 @@ func TestALaggingReplicaDoesNotEndCustody(t *testing.T) {
 			t.Error("the last holder will erase an old version that was shelved by", name)
 		}
 	}
+	// A restart forgets what was shelved, until the sources have denied it again.
+	kept := keepsCustody(func(e, n *cluster.Report) { lackOldVersions(e); lackOldVersions(n) })
+	knownbug.Open(t, "lagging-replica-ends-custody", kept, "the last holder is released on the lagging replica's word alone")
 }
