@@ -159,6 +159,7 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 	}
 	run, s := startRclone(t), serveS3(t, httpapi.Config{})
 	ann := s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}
+	// Each pair is followed by its mirror image. The dates of these contents differ in digits that only their sums decide, so one of the two is always copied.
 	pairs := [][2]string{{"300", "900"}, {"900", "300"}, {"a stub", "a longer text"}, {"a longer text", "a stub"}}
 	dropped := 0
 	for bucket, flag := range map[string]string{"plain": "-q", "renamed": "--user-agent=other", "closing": "--disable-http-keep-alives", "single": ""} {
@@ -174,15 +175,21 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 		if flag != "" {
 			equal(t, "the output", run(ann, "move", "--update", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"), "")
 		}
+		copied := make([]bool, len(pairs))
 		for i, pair := range pairs {
 			target := fmt.Sprintf("%s/live/%d", bucket, i)
 			if flag == "" {
 				target += ".final"
 				equal(t, "the output", run(ann, "moveto", "--update", fmt.Sprintf("gate:%s/draft/%d", bucket, i), "gate:"+target), "")
 			}
-			if s.do("GET", annsShards+target, "").ok().body != pair[0] {
+			got := s.do("GET", annsShards+target, "").ok().body
+			if copied[i] = got == pair[0]; !copied[i] {
+				equal(t, target, got, pair[1])
 				dropped++
 			}
+		}
+		for i := 0; i < len(pairs); i += 2 {
+			equal(t, fmt.Sprintf("whether %q was copied either way in %s", pairs[i], bucket), copied[i] || copied[i+1], true)
 		}
 	}
 	knownbug.Open(t, "rclone-update-drops-twin", dropped == 0, "%d sources were not copied", dropped)
@@ -201,6 +208,22 @@ func TestAVersionsDateNeverChanges(t *testing.T) {
 	for _, folder := range []string{"draft", "live", "draft", "live"} {
 		path := "/team/" + folder + "/budget"
 		equal(t, path, ann.mtime(path), s.as("only-"+folder, "none").mtime(path))
+	}
+}
+
+func TestAllNodesShowOneDateForAVersion(t *testing.T) {
+	var sites []*s3Site
+	for _, n := range nodetest.Start(t, nodetest.Options{Nodes: 3}).Nodes {
+		sites = append(sites, serveS3On(t, httpapi.Config{Gateway: n.Gateway()}))
+	}
+	sites[0].writeTwins("team")
+	first := sites[0].as("ann", "none")
+	draft, live := first.mtime("/team/draft/budget"), first.mtime("/team/live/budget")
+	equal(t, "whether two contents have one date", draft == live, false)
+	for _, s := range sites[1:] {
+		ann := s.as("ann", "none")
+		equal(t, "the date that is now asked for first", ann.mtime("/team/live/budget"), live)
+		equal(t, "the other date", ann.mtime("/team/draft/budget"), draft)
 	}
 }
 
