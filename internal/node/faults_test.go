@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -171,10 +172,23 @@ func (s *stage) restart(nodes ...int) {
 // eventually waits, for two minutes at most, until a condition holds.
 func (s *stage) eventually(what string, holds func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			s.t.Fatal("it never happened that ", what)
+	s.succeeds(what, func() error {
+		if holds() {
+			return nil
 		}
+		return errors.New("time ran out")
+	})
+}
+
+// succeeds is eventually for something that says why it failed.
+func (s *stage) succeeds(what string, try func() error) {
+	s.t.Helper()
+	deadline := time.Now().Add(2 * time.Minute)
+	for err := try(); err != nil; err = try() {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("it never happened that %s: %v", what, err)
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 

@@ -80,7 +80,7 @@ func TestAnOperatorCanGiveUpTheLogFromABundleThatALostSiteHad(t *testing.T) {
 		mend()
 		s.vouchAsAsked(a, true)
 		s.awaitsHolders(last, "give-up-bundles")
-		s.eventually("the bundles were given up", func() bool { return s.Nodes[last].GiveUpBundles(s.t.Context()) == nil })
+		s.giveUpBundles(last)
 		for range 100 {
 			time.Sleep(100 * time.Millisecond)
 			for i, n := range s.Nodes {

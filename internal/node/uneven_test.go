@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/consensus"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
@@ -22,23 +23,16 @@ func TestMembersThatHaveSavedWhatIsGivenUpKeepTheirVotes(t *testing.T) {
 		s.setGroups(1)
 		a, b, last := s.roles()
 		s.on(a, "ann put budget 900 => accepted v1", "sleep 25s")
-		holders, disks := s.Nodes[a].Map().Groups[0].Replicas, map[int]*vfs.MemFS{last: s.copyOfDisk(last)}
-		for _, id := range holders {
-			disks[int(id)] = s.copyOfDisk(int(id))
+		losers := append(s.holdersOfFirstGroup(a), last)
+		if slices.Contains(losers, a) || slices.Contains(losers, b) {
+			s.t.Fatalf("some of the holders %v are members", s.holdersOfFirstGroup(a))
 		}
-		if disks[a] != nil || disks[b] != nil {
-			s.t.Fatalf("some of the holders %v are members", holders)
-		}
-		s.on(a, "ann put budget 800 + put extra x => accepted v2", "sleep 100ms")
-		for i, disk := range disks {
-			s.Crash(i)
-			s.Disks[i] = disk
-		}
+		s.crashAndForget(losers, func() { s.on(a, "ann put budget 800 + put extra x => accepted v2", "sleep 100ms") })
 		time.Sleep(15 * time.Second)
-		for i := range disks {
+		for _, i := range losers {
 			s.Restart(i)
 		}
-		s.eventually("the bundles were given up", func() bool { return s.Nodes[a].GiveUpBundles(s.t.Context()) == nil })
+		s.giveUpBundles(a)
 		s.restartThoseThatServedLost()
 		s.AwaitReady()
 		for i := range s.Nodes {
@@ -78,25 +72,18 @@ func TestACrashJustAfterAGiveUpLosesNoPartition(t *testing.T) {
 		a, _, last := s.roles()
 		time.Sleep(2 * time.Minute)
 		s.Crash(last)
-		disks := map[int]*vfs.MemFS{}
 		for i := range 16 {
 			s.on(a, fmt.Sprintf("ann put note%d x => accepted v%d", i, i+1))
 		}
 		time.Sleep(70 * time.Second)
-		for _, id := range s.Nodes[a].Map().Groups[0].Replicas {
-			disks[int(id)] = s.copyOfDisk(int(id))
-		}
-		s.on(a, "ann put extra x => accepted v17", "sleep 100ms")
-		for i, disk := range disks {
-			s.Crash(i)
-			s.Disks[i] = disk
-		}
+		holders := s.holdersOfFirstGroup(a)
+		s.crashAndForget(holders, func() { s.on(a, "ann put extra x => accepted v17", "sleep 100ms") })
 		time.Sleep(2 * time.Minute)
 		s.Restart(last)
-		for i := range disks {
+		for _, i := range holders {
 			s.Restart(i)
 		}
-		s.eventually("the bundles were given up", func() bool { return s.Nodes[a].GiveUpBundles(s.t.Context()) == nil })
+		s.giveUpBundles(a)
 		s.Crash(last)
 		s.restartThoseThatServedLost()
 		s.Restart(last)
@@ -108,6 +95,36 @@ func TestACrashJustAfterAGiveUpLosesNoPartition(t *testing.T) {
 			}
 		}
 	})
+}
+
+func (s *stage) holdersOfFirstGroup(asked int) (holders []int) {
+	for _, id := range s.Nodes[asked].Map().Groups[0].Replicas {
+		holders = append(holders, int(id))
+	}
+	return holders
+}
+
+// crashAndForget runs f, crashes some nodes that do not lead, and puts their disks back to what they were before it.
+//
+// Their reports are lost meanwhile. If the leader heard of a checkpoint that they then forget,
+// it could cut the log past the checkpoints that they come back with, and they would lose replicas too.
+func (s *stage) crashAndForget(nodes []int, f func()) {
+	s.t.Helper()
+	disks := map[int]*vfs.MemFS{}
+	for _, i := range nodes {
+		defer s.lose(rpc.Heartbeat, i, anyNode)()
+		disks[i] = s.copyOfDisk(i)
+	}
+	f()
+	for i, disk := range disks {
+		s.Crash(i)
+		s.Disks[i] = disk
+	}
+}
+
+func (s *stage) giveUpBundles(through int) {
+	s.t.Helper()
+	s.succeeds("the bundles were given up", func() error { return s.Nodes[through].GiveUpBundles(s.t.Context()) })
 }
 
 func (s *stage) restartThoseThatServedLost() {
