@@ -128,6 +128,7 @@ func (x *exchange) readObject() (p *api.Problem) {
 		return p
 	}
 	x.noteLook()
+	x.noteUse(r.Path())
 	r.ifRange = string(h.Peek("If-Range"))
 	if wanted := x.condition(); wanted != nil {
 		x.fetch.wanted = *wanted
@@ -183,6 +184,7 @@ func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 		sum := x.md5Of(doc.Content)
 		x.answer.Set(rcloneSumHeader, base64.StdEncoding.EncodeToString(sum))
 		x.answer.Set(rcloneTime(written, sum))
+		x.noteDate(doc.Version, written, sum)
 	}
 	if r.wantsChecksum && contentRange == "" {
 		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
@@ -210,7 +212,7 @@ func (x *exchange) writeObject() *api.Problem {
 	case marker != nil:
 		return marker
 	case r.Operation == s3api.DeleteObject:
-		w.Kind, p = readgate.Delete, cmp.Or(x.checkDeleteOfCopy(), x.checkMoveOntoItself(w.Shard))
+		w.Kind, p = readgate.Delete, cmp.Or(x.checkDeleteOfCopy(), x.checkMoveOntoItself(w.Shard), x.checkSkippedCopy())
 	case r.Operation == s3api.CopyObject:
 		p = x.readSource(w)
 	default:
@@ -238,6 +240,7 @@ func (x *exchange) readSource(w *readgate.Write) *api.Problem {
 		w.ContentType = string(x.req.Header.ContentType())
 	}
 	if w.From != w.Shard {
+		x.noteUse(path)
 		return nil
 	}
 	x.target.s3.setsTime = x.target.s3.fromRclone && w.Condition == nil && w.FromCondition == nil
@@ -290,6 +293,7 @@ func (x *exchange) sendWritten(position readgate.Position) {
 
 func (x *exchange) listObjects() *api.Problem {
 	x.noteLook()
+	x.noteUse(x.target.s3.Path())
 	unseen := x.isUnseenListing()
 	if x.target.s3.Sight == gateway.Unfollowed {
 		x.caller.Gateway = unfollowedRun{x.caller.Gateway}

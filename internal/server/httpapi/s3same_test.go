@@ -153,6 +153,13 @@ func TestAnRcloneWithAnotherNameMovesAShardOntoItself(t *testing.T) {
 	knownbug.Open(t, "move-between-two-names", status == 400, "the delete got %d", status)
 }
 
+// refusesToDrop reports whether a move's output has that refusal. If not, it must be empty.
+func refusesToDrop(t *testing.T, output string) bool {
+	t.Helper()
+	equal(t, output, strings.Contains(output, "has not copied"), output != "")
+	return output != ""
+}
+
 func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs other programs")
@@ -172,9 +179,7 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 			writes = append(writes, fmt.Sprintf(`{"shard": "%s/draft/%d", "content": %q}, {"shard": "%s/live/%s", "content": %q}`, bucket, i, pair[0], bucket, target, pair[1]))
 		}
 		s.do("POST", "/s/ann/v1/commits", `{"writes": [`+strings.Join(writes, ",")+`]}`).ok()
-		if flag != "" {
-			equal(t, "the output", run(ann, "move", "--update", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"), "")
-		}
+		refused := flag != "" && refusesToDrop(t, run(ann, "move", "--update", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"))
 		copied := make([]bool, len(pairs))
 		for i, pair := range pairs {
 			target := fmt.Sprintf("%s/live/%d", bucket, i)
@@ -185,7 +190,12 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 			got := s.do("GET", annsShards+target, "").ok().body
 			if copied[i] = got == pair[0]; !copied[i] {
 				equal(t, target, got, pair[1])
-				dropped++
+				if source := s.do("GET", fmt.Sprintf("%s%s/draft/%d", annsShards, bucket, i), ""); source.status == 404 {
+					dropped++
+				} else {
+					equal(t, "the source of "+target, source.ok().body, pair[0])
+					equal(t, "whether rclone said why that is left", refused, true)
+				}
 			}
 		}
 		for i := 0; i < len(pairs); i += 2 {
@@ -305,6 +315,7 @@ func TestANewConnectionDoesNotDeleteWhatWasJustCopiedOntoItself(t *testing.T) {
 	}
 }
 
+// Under its own name its delete is refused: see TestRcloneDoesNotDeleteATwinThatItsMoveSkipped.
 func TestRcloneUpdatesWithoutListingTheTarget(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs other programs")
@@ -315,7 +326,7 @@ func TestRcloneUpdatesWithoutListingTheTarget(t *testing.T) {
 		bucket, _, _ := strings.Cut(source, "/")
 		s.writeTwins(bucket)
 		want := s.do("GET", annsShards+source+"/budget", "").ok().body
-		equal(t, "the output", run(s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}, "move", "--update", "--no-traverse", "gate:"+source, "gate:"+target), "")
+		equal(t, "the output", run(s3Call{Endpoint: s.url, Session: "ann", Secret: "none"}, "move", "--update", "--no-traverse", "--user-agent=other", "gate:"+source, "gate:"+target), "")
 		if s.do("GET", annsShards+target+"/budget", "").ok().body != want {
 			dropped++
 		}

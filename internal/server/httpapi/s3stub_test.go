@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"readgate"
 	"readgate/internal/gateway"
 )
 
@@ -16,3 +17,5 @@ func (*stub) Written(context.Context, *gateway.Reading) time.Time { return time.
 func (*stub) SettleUnlessDecided([]gateway.Receipt) {}
 
 func (*stub) NoteToolWrite(string) {}
+
+func (*stub) CurrentVersion(context.Context, string) (readgate.Shown, error) { return 0, nil }
