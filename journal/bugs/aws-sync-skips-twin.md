@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** It reads only a listing, and skips an object of the same size unless that is newer than its target. A listing shows one date for all the shards of a commit.
 
-**Attempts.** None has been built. No two dates are each later than the other, so no fixed dates make it copy in both directions.
+**Failed attempt.** No two dates are each later than the other, so no fixed dates make it copy in both directions. The run sends only two listings, so a trial refused the second, if it had an object with the relative name, size and date of one in the first. The sync of 20 such pairs then failed, where it had reported success. But so did honest ones: a sync of equal contents, one with `--size-only`, one that excluded those objects, and a `sync --delete`, which no longer made its delete. It was not kept.
+
+To compare the contents would spare only the first of those. The CLI applies `--exclude` and `--size-only` by itself, so a run that skips wrongly and one that was told to skip send the same two listings. No node can tell them apart.
 
 **Test.** `TestAListingLetsTheAWSCLISyncTheShardsOfOneCommit` in `internal/server/httpapi`, which is marked as expected to fail. It applies the CLI's rule to a listing.

@@ -8,8 +8,8 @@ Status: partly fixed.
 
 **Cause.** `910c02ac` showed the second of two such shards as the older, since rclone usually asks for the source's date first. With those flags it asks for the target's first.
 
-**Fix.** That mechanism is gone, with its roll call on each HEAD. A version's date comes only from its commit's time and its content.
+**Fix.** That mechanism is gone, with its roll call on each HEAD. A version's date comes only from its commit's time and its content. The delete of a skipped source [is refused](rclone-update-drops-twin.md), whichever date was asked for first. With either flag, a move at one node lost 0 of 20.
 
-**What is open.** Those flags now make no difference: 9 of 20 are dropped with or without them, by [rclone-update-drops-twin](rclone-update-drops-twin.md). That record has the failed attempts.
+**What is open.** Those flags now make no difference: with or without them, about half are dropped in the cases that [rclone-update-drops-twin](rclone-update-drops-twin.md) leaves open. That record has the failed attempts.
 
-**Test.** `TestAVersionsDateNeverChanges` in `internal/server/httpapi`. `TestRcloneUpdatesWithoutListingTheTarget` is expected to fail.
+**Test.** `TestAVersionsDateNeverChanges`, `TestAllNodesShowOneDateForAVersion` and `TestRcloneDoesNotDeleteATwinThatItsMoveSkipped` in `internal/server/httpapi`. `TestRcloneUpdatesWithoutListingTheTarget`, which gives rclone another name, is expected to fail.
