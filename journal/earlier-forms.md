@@ -189,12 +189,21 @@ Both failed once, at a load of ten times the cores.
 
 ## A seed that outran its allowance
 
-Seed 501009 at `7f5cb019` was stopped at 12 million wake-ups, in the last stage of a run with eight nodes. With 40 million allowed, it ended and passed. The limit was left as it is, and why that run is so long was not traced.
+Seed 501009 at `7f5cb019` was stopped at 12 million wake-ups, in the last stage of a run with eight nodes. With 40 million allowed, it ended and passed. The limit was left as it is.
+A count for each simulated second shows no busy loop. The run lasts 221 s and takes 12.2 million, at most 115,000 in a second.
+Its eight nodes and the simulation's own goroutines take a steady 54,000 a second while they idle. That rate was not broken down by goroutine.
 
 ## Seed 501252
 
 At `547cd400` it flagged an `unread_target` after the session's own edit. A probe showed that the connection of the edit's fetch had been reset 180 ms after its answer, which took the fetch back, and with it [the edit's right](bugs/own-write-keeps-cancelled-read.md).
-With faults the checker already allowed that for the fetch itself. It now does for an edit that was sent within a second of the fetch. That is looser, for rejections only, and no second reader has checked it.
+With faults the checker already allowed that for the fetch itself.
+
+`2e7f87ce` allowed it for the edit too, and a second reader, a model, found that far too wide. It asked for no sign of a reset, so any edit within a second of a fetch was excused, and so was each edit that built on that one.
+A fetch that had failed at any time was enough too, and so was one that began after the edit had arrived. It excused no accept.
+
+The excuse now needs the stand-in by which the simulation records a reset or a loss, of a fetch that began before the write arrived. The seed passes at `547cd400` with this form.
+Given that sign, it still follows a chain of edits, because each inherits its grounds. It has no limit of a second, because a fault can hold up a take-back.
+Histories of real processes have no stand-ins, so they are checked as before `2e7f87ce`. Five cases of `TestAWriteCanOutrunTheResetOfItsFetchsConnection` fail on the wide form.
 
 ## A second reading of the changes since `884f4ed1`
 
@@ -202,7 +211,7 @@ These are the verdicts of the model that made the second independent test of the
 
 | change | verdict |
 |---|---|
-| `mayBeForgiven` | Since `00edece4` it is looser than it need be. It is left as it is. |
+| `mayBeForgiven` | Since `00edece4` it was looser than it need be. It has been [narrowed](bugs/checker-forgets-forgiven-read.md). |
 | `c3ca605a`: `mayBeDisowned` | Looser, but justified. |
 | `TestLogsAndSpansHaveNoMisplacedTokenOrEndlessName` | As strict as before. |
 | `TestARequestHasOneVerdictAndOneReadSetByEveryProtocol` | It can now miss a race. |

@@ -8,7 +8,8 @@ Status: fixed.
 
 **Cause.** Since [accept-erases-forgiven-read](accept-erases-forgiven-read.md), a forgiven read outlasts an accept that was not judged by it, as the manual says. The checker still had every write end the older reads of its shard.
 
-**Fix.** A check that is not strict lets a rejection name such a read, if a fetch of another version can have come between it and the write. A write with a key and no echo still ends it, and so do a reset, an accept in scope `commit`, and a `stale_read` for that shard with a fetch after it.
+**Fix.** A check that is not strict lets a rejection name such a read, if a fetch of another version can have come between it and the write. A write with a key and no echo still ends it, and so do a reset, an accept in scope `commit`, and any `stale_read` with a fetch of that shard after it.
+Any write of its shard ends a refusal's read, unless the session has sent enough requests to fill its list of 32.
 
 **Cost.** The checker cannot see whether a node was left out, so it can miss such a needless rejection in a run with faults. It excuses no accept.
 

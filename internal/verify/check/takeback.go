@@ -1,17 +1,29 @@
 package check
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"readgate/internal/verify/history"
+)
 
 // lostAfter is how long an answer can go unacknowledged before its server may take it back.
 const lostAfter = 500 * time.Millisecond
-
-// droppedWithin is how soon after an answer a reset of its connection takes it back.
-const droppedWithin = time.Second
 
 // mayBeTakenBack reports whether a read of version 0 may stand in for what a fetch replaced.
 // Its client dropped the answer, or a fault held that up for so long that it seemed lost.
 func (m *memory) mayBeTakenBack(r *read) bool {
 	return r.write == nil && (m.row(r.op).flag || r.whole && !m.Strict && r.end-r.start >= int64(lostAfter))
+}
+
+// hasStandIn reports whether a history has an answered fetch a second time, as one that failed.
+// That is how the simulation records that the answer's connection was then reset, or had lost packets.
+func (m *memory) hasStandIn(sub *subject, r *read) bool {
+	fetch := m.row(r.op)
+	return r.sure && fetch.kind == history.Get && slices.ContainsFunc(sub.reads.open, func(other *read) bool {
+		failed := m.row(other.op)
+		return failed.kind == history.Get && failed.span == fetch.span
+	})
 }
 
 // mayHaveLostItsGround reports whether a write was made from the text of a fetch that may have been taken back after it.
@@ -35,8 +47,8 @@ func (m *memory) mayHaveLostItsGround(r *read) bool {
 		sub := m.subject(base)
 		// A fetch that had been replaced by the time of the write is none of its grounds. But a fault may lose the word of that.
 		return sub.reads.has(m.unreset(sub, r.write), func(ground *read) bool {
-			if !m.Strict && ground.write == nil && r.write.start-ground.end <= int64(droppedWithin) {
-				return true // a history does not show that a connection was reset after its answer had been read
+			if !m.Strict && ground.start <= r.write.arrivedBy() && m.hasStandIn(sub, ground) {
+				return true // however long ago, since a fault can hold up the take-back
 			}
 			return (ground.write != nil || m.mayBeTakenBack(ground)) && !seen[ground] &&
 				(!m.Strict || m.mayCount(sub, r.write, func(counted *read) bool { return counted == ground })) && lost(ground)
