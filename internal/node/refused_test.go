@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,7 +84,11 @@ func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing
 		s.Crash(refuser)
 		s.on(other, "sleep 2s", "agent get plan => v2 2")
 		got := s.Do(fmt.Sprint("agent put plan old key=k node=", other))
-		knownbug.ByChance(s.t, "kb7-retry-after-503", got != "accepted v3", "the stale plan got %q", got)
+		rejected := strings.TrimSuffix(got, " replayed") == "stale_read plan:v1>v2"
+		if !rejected && got != "accepted v3" {
+			s.t.Fatalf("the retry got %q", got)
+		}
+		knownbug.ByChance(s.t, "kb7-retry-after-503", rejected, "the stale plan got %q", got)
 	})
 }
 
