@@ -12,4 +12,5 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** None aims at it, since a test cannot hold the process up between those two statements.
+**Test.** `TestStallAtTheStartFlushesTheListenerOnlyOnceItIsWatched` in `internal/net/socket` fails if a new poller runs before it is started.
+It takes the steps of `Paced` itself, to stall between them, so it does not check their order in `Paced`.

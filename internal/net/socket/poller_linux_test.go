@@ -4,8 +4,10 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/net/socket/kernel"
 )
 
@@ -85,4 +87,38 @@ func TestSlowAcceptHoldsRequestsBackForOneBeatAtMost(t *testing.T) {
 	if r.poller.beat(true); len(r.batches) != 1 {
 		t.Errorf("two beats have handed over %d batches", len(r.batches))
 	}
+}
+
+// The test takes the steps of Paced itself, with a stall between them.
+func TestStallAtTheStartFlushesTheListenerOnlyOnceItIsWatched(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fd, err := kernel.Adopt(plain)
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		l, flushes, ended := &pacedListener{addr: plain.Addr()}, make(chan func(), 8), make(chan time.Duration)
+		defer close(ended)
+		// Pause holds the beats back, since simulated time stands still while one waits in the kernel. The pulse polls.
+		p, err := newPoller(Pacing{Pause: func() time.Duration { return <-ended }, Stalled: func(flush func()) { flushes <- flush }}, l)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.polled.Store(-int64(timing.MaxBlindSpell)) // any poll from now on finds a stall
+		if time.Sleep(2 * pulseEvery); len(flushes) > 0 {
+			t.Error("a listener that has no poller yet was to be flushed")
+		}
+		if err := p.watch(&l.descriptor, fd); err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		p.start()
+		if time.Sleep(2 * pulseEvery); len(flushes) != 1 {
+			t.Fatalf("the stall was told of %d times", len(flushes))
+		}
+		(<-flushes)()
+	})
 }
