@@ -3,7 +3,10 @@ package node_test
 import (
 	"crypto/rand"
 	"fmt"
+	"log/slog"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // These show that a cluster which can keep a leader can also elect one.
@@ -128,4 +132,62 @@ func TestALongRejectionOnSlowLinksDeposesNoLeader(t *testing.T) {
 			s.t.Errorf("term %d was followed by %d, and the answer was %.80s", before, after, answer)
 		}
 	})
+}
+
+// fourVoters matches what Raft logs as it takes up that many.
+var fourVoters = regexp.MustCompile(`switched to configuration voters=\((\w+ ){3}\w+\)`)
+
+// onFourVoters is a log that is called at each such line, before its node goes on.
+type onFourVoters func()
+
+func (f onFourVoters) Write(line []byte) (int, error) {
+	if fourVoters.Match(line) {
+		f()
+	}
+	return len(line), nil
+}
+
+// Until the lost member is removed there are four voters, and every majority needs the newcomer.
+func TestAGatewayThatStallsAsItStandsInForAMemberDeposesNoLeader(t *testing.T) {
+	const gateway = 3
+	for name, atOnce := range map[string]bool{"as it gets its vote": true, "later": false} {
+		t.Run(name, func(t *testing.T) {
+			var promoted atomic.Bool
+			var network atomic.Pointer[memnet.Net]
+			log := onFourVoters(func() {
+				if !promoted.Swap(true) && atOnce {
+					network.Load().Pause(nodetest.Address(gateway))
+				}
+			})
+			listen := func(cfg *node.Config) {
+				cfg.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+			}
+			play(t, nodetest.Options{Nodes: 4, Configure: listen}, func(s *stage) {
+				network.Store(s.Net)
+				leader, follower, lost := s.roles()
+				term := s.Nodes[leader].Status().Term
+				s.Net.PowerOff(nodetest.Address(lost))
+				for began := time.Now(); !promoted.Load(); time.Sleep(10 * hop) {
+					if time.Since(began) > time.Minute {
+						s.t.Fatal("the gateway got no vote")
+					}
+				}
+				if !atOnce {
+					time.Sleep(5 * time.Second)
+					s.Net.Pause(nodetest.Address(gateway))
+				}
+				if now := s.Nodes[leader].Status().Term; now != term {
+					s.t.Fatalf("before the stall, term %d was followed by %d", term, now)
+				}
+				time.Sleep(time.Second)
+				s.Net.Resume(nodetest.Address(gateway))
+				s.elects(follower)
+				if now := s.Nodes[follower].Status().Term; atOnce {
+					knownbug.Open(s.t, "KB24", now == term, "term %d was followed by %d", term, now)
+				} else if now != term {
+					s.t.Errorf("term %d was followed by %d", term, now)
+				}
+			})
+		})
+	}
 }

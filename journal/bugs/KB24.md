@@ -23,4 +23,7 @@ and that leader's machine was full. The election cost time, and no answer was wr
 One did follow a fault. 20 s after a member had lost power, a busy gateway took its vote, and the leader stepped down 0.28 s later. For that moment there were four voters, one of them dead, so every entry needed the newcomer, whose machine was full.
 That is the likely cause. Accepts stopped for 160 ms.
 
-There is no test of this part, since it has never been reproduced. Every row of `bench/overload`, and the soak, fail on an election.
+**Test.** `TestAGatewayThatStallsAsItStandsInForAMemberDeposesNoLeader` in `internal/node` shows that in simulated time, and is marked as expected to fail.
+The four voters last for 50 ms there. If the newcomer stalls for a second just then, the leader steps down, though it and the other old member are sound. The same stall 5 s later causes no election.
+
+The election with no fault has no test, since it has never been reproduced. Every row of `bench/overload`, and the soak, fail on an election.

@@ -31,6 +31,10 @@ Status: narrowed, still open. The pages agree. X8, X10, X11, XA13, XA14, XA19, X
 
 **Tests.** Those of the bugs that are named. `go test ./packaging/docs` checks the links.
 
+X8 has no marked test. Its misses were measured on busy machines, and in simulated time work costs nothing, so no load makes a node busy.
+A test there could miss the p99s only by counting the election's gap, which is allowed, or by delays that were chosen to make it miss.
+On real processes that share a machine, it would measure whatever else runs there.
+
 ## The comparison at d6ae0848
 
 **Found by** a second listing of the promises, by models that had not written the code. Each verdict comes from reading the code, and nothing was run for it.
