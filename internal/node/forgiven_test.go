@@ -334,3 +334,85 @@ func TestResetThatKeepsAnotherShardEndsManyForgivenReads(t *testing.T) {
 		})
 	}
 }
+
+// afterTwoSetbacks loses a follower, and has an agent rejected twice for plan, with some steps after each rejection.
+func afterTwoSetbacks(t *testing.T, afterRejection []string, rest func(expect func(want string, steps ...string))) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run(readAndDecided)
+		s.Kill(lost)
+		sent := 0
+		expect := func(want string, steps ...string) {
+			var got string
+			for _, step := range steps {
+				sent++
+				got = s.begin(next, strings.ReplaceAll(step, "#", fmt.Sprint(sent)))()
+				s.Run("sleep 100ms")
+			}
+			if !strings.HasPrefix(got, want) {
+				s.t.Fatalf("%q ended in %s, want %s", steps, got, want)
+			}
+		}
+		for range 2 {
+			expect("stale_read plan", "agent get plan", "agent put notes# x", "owner put plan text#", "agent get plan", "agent put out x key=k#")
+			expect("", afterRejection...)
+		}
+		rest(expect)
+	})
+}
+
+func TestSetbacksOfAbandonedWorkExcuseNoOtherShard(t *testing.T) {
+	for name, abandon := range map[string][]string{
+		"a reset that ends the read":  {"agent keep notes"},
+		"a reset that keeps the read": {"agent keep plan"},
+		"no reset":                    {"agent get notes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterTwoSetbacks(t, abandon, func(expect func(string, ...string)) {
+				expect("accepted", "agent get news", "agent get task", "agent put status x key=k#")
+				expect("stale_read news", "owner put news 1", "owner put task 1", "agent get task", "agent get news", "agent put news old key=k#")
+				expect("accepted", "owner put news 2", "agent get news", "agent put news new key=k#")
+			})
+		})
+	}
+}
+
+func TestThirdAttemptGetsThroughThoughItFirstReadsAnotherBusyShard(t *testing.T) {
+	afterTwoSetbacks(t, []string{"agent get news", "agent put status# x"}, func(expect func(string, ...string)) {
+		expect("accepted", "owner put news 1", "owner put plan text#", "agent get news", "agent get plan", "agent put out x key=k#")
+	})
+}
+
+func TestReadsThatAreKeptPastTwoSetbacksDoNotProlongTheirCount(t *testing.T) {
+	afterTwoSetbacks(t, []string{"agent get news", "agent put status# x"}, func(expect func(string, ...string)) {
+		expect("unread_target", "owner put task 1", "agent put task x")
+		expect("accepted", "agent append log x", "owner put news 1", "agent get news", "agent append log y")
+		expect("stale_read", "owner put plan text#", "agent get task", "agent get plan", "agent put plan old key=k#")
+	})
+}
+
+func TestAgentThatForksAndJoinsBetweenAttemptsGetsThroughWhileANodeIsSilent(t *testing.T) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run(readAndDecided)
+		s.Kill(lost)
+		do := func(i int, steps ...string) (got string) {
+			for _, step := range steps {
+				got = s.begin(next, strings.ReplaceAll(step, "#", fmt.Sprint(i)))()
+				s.Run("sleep 100ms")
+			}
+			return got
+		}
+		const attempts = 6
+		var got string
+		for i := 0; i < attempts && !strings.HasPrefix(got, "accepted"); i++ {
+			got = do(i, "owner put plan text#", "agent get plan", "agent put out x key=k#")
+			do(i, "kid# copy agent", "agent copy kid#")
+		}
+		do(attempts, "agent get plan", "agent put other x key=k#") // this is judged by the last join's copy
+		if last := do(attempts, "agent get plan", "agent put last x key=l"); !strings.HasPrefix(last, "accepted") {
+			s.t.Fatalf("with no join since its last rejection, the agent got %s", last)
+		}
+		knownbug.Open(s.t, "join-brings-back-stale-read", strings.HasPrefix(got, "accepted"), "attempt %d got %s", attempts, got)
+	})
+}

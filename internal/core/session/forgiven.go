@@ -124,9 +124,9 @@ func (r *rejection) hasNamed(subject readgate.Subject) bool {
 }
 
 // outlasts reports whether an accept is of other work than the rejected commit.
-func (r *rejection) outlasts(accept *event.Decision) bool {
+func (r *rejection) outlasts(accept *event.Decision, sparesItsReads bool) bool {
 	var outcome event.Outcome
-	return r.unheeded || accept.SparesForgiven || r.keyed && wire.Unmarshal(accept.Outcome, &outcome) == nil && outcome.Internal
+	return r.unheeded || sparesItsReads || r.keyed && wire.Unmarshal(accept.Outcome, &outcome) == nil && outcome.Internal
 }
 
 // forgiving is the part of a State that has them. Neither field means anything once it is from before the last accept or reset, but see carrySetbacks.
@@ -160,13 +160,26 @@ func (s *State) setbacks() uint8 {
 	return s.rejected.setbacks
 }
 
+// isOtherWork reports whether the setbacks do not excuse a read, since the agent has moved on without reading again what it was rejected for.
+func (s *State) isOtherWork(subject readgate.Subject) bool {
+	return !s.rejected.hasNamed(subject) && (s.rejected.unheeded && !s.wasRejected() || s.keepsOtherWork())
+}
+
+// keepsOtherWork reports whether the forgiven reads are such ones. They end if the agent goes back to the rejected work, so they cost that no attempt.
+func (s *State) keepsOtherWork() bool {
+	f := s.forgiven()
+	return f != nil && !f.named && s.setbacks() >= maxSetbacks
+}
+
 // carrySetbacks keeps their count past an accept or a reset that does not show that the rejected work has got through.
 func (s *State) carrySetbacks(e *Event) {
 	switch r, d := &s.rejected, &e.Decision; {
 	case s.setbacks() == 0:
 	case e.kind == event.KindRead && e.read.Fetch && r.hasNamed(e.read.Subject), e.kind == event.KindDecision && d.Echoed != 0:
-		r.unheeded = false
-	case e.kind == event.KindDecision && (d.Effect == event.Compacted || d.Effect == event.Accepted && r.outlasts(d)):
+		if r.unheeded = false; s.keepsOtherWork() {
+			s.lastForgiven = nil
+		}
+	case e.kind == event.KindDecision && (d.Effect == event.Compacted || d.Effect == event.Accepted && r.outlasts(d, d.SparesForgiven && !s.keepsOtherWork())):
 		r.counted = e.at
 	}
 }
@@ -203,7 +216,7 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	slices.Sort(r.names)
 	isNamed := func(read forgivenRead) bool { return r.hasNamed(read.Subject) }
 	if f := s.forgiven(); f != nil && !f.named && (outcome.Verdict == readgate.StaleRead || slices.ContainsFunc(f.reads, isNamed)) {
-		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, r.setbacks+1
+		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, min(r.setbacks+1, maxSetbacks)
 	}
 	s.rejected = r
 }
@@ -231,13 +244,16 @@ func (s *State) forgive(receipt *event.Receipt) {
 		subject := s.subject(old)
 		same := old.version == fetch.version || s.isFact(old) && old.version > fetch.version ||
 			subject == receipt.Subject && receipt.Answer != "" && receipt.Answer == s.answer(old)
-		switch {
-		case !fetch.replaces(old) || same:
-		case s.wasRejectedFor(old):
-			s.rejected.unheeded = false
-		default:
+		if !fetch.replaces(old) || same {
+			return
+		}
+		known := s.wasRejectedFor(old)
+		if !known || s.isOtherWork(subject) {
 			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
 			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, receipt.Renewal.Position)
+		}
+		if known {
+			s.rejected.unheeded = false
 		}
 	}
 	for j := range i {
