@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 
@@ -110,6 +111,9 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 	if err != nil {
 		return nil, err
 	}
+	if err := r.noteFirstWrites(ctx, read); err != nil {
+		return nil, err
+	}
 	var sources []shardRevert
 	for _, name := range slices.Sorted(maps.Keys(read)) {
 		read[name].readers = written[firstRead[name]:]
@@ -118,12 +122,43 @@ func (r *sessionRevert) readBefore(ctx context.Context, holders []*shardRevert) 
 	return &pastReads{sources, sessions, written[firstUnrecorded:]}, nil
 }
 
+// noteFirstWrites goes through the whole record for the session's writes to some shards, since their histories may not reach as far back.
+func (r *sessionRevert) noteFirstWrites(ctx context.Context, shards map[string]*shardRevert) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	return eachChange(ctx, r.nodes, url.Values{"session": {r.session}}, false, func(commits []operator.Commit) error {
+		for _, c := range commits {
+			for _, w := range c.Writes {
+				s := shards[w.Shard]
+				if s == nil {
+					continue
+				}
+				if s.firstMade = cmp.Or(s.firstMade, c.Position); w.Existed {
+					s.firstReplaced = cmp.Or(s.firstReplaced, w.Before)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// mayHideCut reports whether one of some sessions may have replaced, before --since, a version that is older than the oldest that is kept.
+func (s *shardRevert) mayHideCut(oldest operator.Change, sessions map[string]bool) bool {
+	beforeRecord := s.firstMade == 0 || oldest.Version < s.firstMade
+	return s.firstReplaced != 0 && s.firstReplaced < oldest.Version && !s.inside.covers(s.firstReplaced) ||
+		sessions[oldest.By] && beforeRecord && !oldest.Only
+}
+
 // trace keeps those versions of a shard that was read which it no longer has, with any that one of some sessions replaced.
-// If there is one, the shard's state is UndoOvertaken, or UndoGone if it has been deleted.
+// If there is one, or may have been, the shard's state is UndoOvertaken, or UndoGone if it has been deleted.
 func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[string]bool) error {
 	var history operator.History
 	err := r.nodes.call(ctx, http.MethodGet, named(operator.HistoryPath, s.first.Shard), &history)
 	if p, ok := errors.AsType[*api.Problem](err); ok && p.Code == api.NotFound { // the floor was shown for its absence
+		if s.firstReplaced != 0 && !s.inside.covers(s.firstReplaced) {
+			s.State, s.hidesCut, s.lostUnknown = operator.UndoGone, true, true
+		}
 		return nil
 	} else if err != nil {
 		return err
@@ -141,9 +176,11 @@ func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[
 		}
 	}
 	s.displaced = slices.DeleteFunc(s.displaced, func(v readgate.Position) bool { return v >= versions[0].Version || s.inside.covers(v) })
-	if len(s.displaced) > 0 && versions[0].Deleted {
+	s.hidesCut = s.mayHideCut(versions[len(versions)-1], sessions)
+	s.lostUnknown = s.hidesCut
+	if lost := len(s.displaced) > 0 || s.hidesCut; lost && versions[0].Deleted {
 		s.State = operator.UndoGone
-	} else if len(s.displaced) > 0 {
+	} else if lost {
 		s.State = operator.UndoOvertaken
 	}
 	return nil

@@ -51,6 +51,8 @@ func (s *shardRevert) action() string {
 		return "LEAVE: it may be linked to a shard whose read is not on record"
 	case s.State == undoHeld && s.isSource:
 		return fmt.Sprintf("LEAVE: it was moved, and is linked to %s, which is left", plain(s.heldBy))
+	case s.State == undoHeld && s.hidesCut:
+		return fmt.Sprintf("LEAVE: it may have been moved from a version of %s that is no longer kept", plain(s.heldBy))
 	case s.State == undoHeld:
 		return fmt.Sprintf("LEAVE: it may have been moved from %s, which is left", plain(s.heldBy))
 	case s.target() == 0:

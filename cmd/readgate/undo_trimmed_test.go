@@ -76,14 +76,54 @@ func TestAnOldReadOfAnUnchangedPartHoldsNothing(t *testing.T) {
 	typeIn(t, "", "Reverted 1 shard", revertRogue...)
 }
 
+// awaitTrim waits until only one version of a shard is kept.
+func awaitTrim(t *testing.T, shard string) {
+	eventually(t, "the old versions are trimmed", func() bool {
+		typeIn(t, "", "", "put", "clock")
+		return strings.Count(typeIn(t, "", "", "history", shard), "\n") == 1 // after the heading
+	})
+}
+
 func TestARevertKeepsTextThatWasCutBeforeTheHistoryBegins(t *testing.T) {
+	for name, c := range map[string]struct{ method, rest, later string }{
+		"a cut":                         {"PUT", "Nothing", ""},
+		"a deletion":                    {"DELETE", "", ""},
+		"a cut that another wrote over": {"PUT", "Nothing", "Something else"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
+			typeIn(t, undoneTask, "", "put", "open")
+			act(t, "rogue", c.method, "open", c.rest)
+			if c.later != "" {
+				act(t, "rogue", "PUT", "status", "Busy") // so that its next fetch replaces its read
+				act(t, "bob", "PUT", "open", c.later)
+			}
+			awaitTrim(t, "open")
+			since := act(t, "bob", "PUT", "mark", "")
+			commitAs(t, "rogue", fmt.Sprintf(`{"shard": "doing", "content": %q}`, undoneTask), "open")
+			typeIn(t, "", "a version of open that is no longer kept.*Reverted 0 shards", "revert", "--session", "rogue", "--since", since)
+			expectShards(t, map[string]string{"doing": "Book the hall"})
+		})
+	}
+}
+
+func TestTrimmedVersionsThatTheSessionDidNotReplaceHoldNothing(t *testing.T) {
+	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
+	typeIn(t, undoneTask, "", "put", "open")
+	act(t, "rogue", "PUT", "notes", "I have started")
+	act(t, "bob", "PUT", "open", "Nothing")
+	awaitTrim(t, "open")
+	since := act(t, "bob", "PUT", "mark", "")
+	commitAs(t, "rogue", `{"shard": "new", "content": "spam"}`, "open", "notes")
+	typeIn(t, "", "Reverted 1 shard", "revert", "--session", "rogue", "--since", since)
+}
+
+func TestARevertKeepsTextThatWasCutBeforeItsSessionWasReset(t *testing.T) {
 	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
 	typeIn(t, undoneTask, "", "put", "open")
 	act(t, "rogue", "PUT", "open", "Nothing")
-	eventually(t, "the version that had the text is trimmed", func() bool {
-		typeIn(t, "", "", "put", "clock")
-		return !strings.Contains(typeIn(t, "", "", "history", "open"), "(put)")
-	})
+	resetRogue(t)
+	awaitTrim(t, "open")
 	since := act(t, "bob", "PUT", "mark", "")
 	act(t, "rogue", "PUT", "doing", undoneTask)
 	said := typeIn(t, "", "Reverted", "revert", "--session", "rogue", "--since", since)
