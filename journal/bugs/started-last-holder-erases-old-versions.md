@@ -10,6 +10,8 @@ Status: open.
 
 **Done so far.** If a last holder is being removed, the status and `cluster remove` say that starting it may save only its current versions.
 
-**Not tried,** for lack of time. A replica could remember what it gave up, and ask again when such a node returns. The removal would have to wait until every replica has seen that return, or it could end first.
+**Tried, and not kept.** A replica shelved an old version also for a node that was written off, though it did not wait for that node. `endCustody` released such a node all at once: when it was still down, held no partition, and the replicas of all in its custody were whole.
+A node that returned was then kept by the shelved versions, as any custodian is. The marked test passed, as did the other tests of custody and removal in `internal/node`, and placement's short tests.
+But that changes every removal of a dead node, where a mistake would block it for good. It also releases such a node while versions are shelved for another. There was no time to try it with seeds or on real processes.
 
 **Tests.** `TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions` in `internal/node` marks the loss. `TestTheStatusDoesNotPromiseOldVersionsOnceTheirHolderIsBeingRemoved` in `cmd/readgate` failed before.
