@@ -13,7 +13,7 @@ Status: open. The case that was found is fixed, and a narrower one remains.
 **What remains.** A move that ends before its newcomer has the old versions still rests on B's word, if nobody reports shelved blobs at that moment. That needs C to have restarted or gone down again, and the newcomer not to have asked for them yet. It has been shown only in placement's test.
 The cause would go if a replica that lags did not count as whole. That was not tried, since every rule for moves uses such reports, and there was no time to test them again.
 
-**Tried, and not kept.** `nextCustodian` ignored a replica whose report has `Lags`. That takes three lines and no new field. A case in placement's test then kept its custodian, and that package's other tests passed.
+**Tried, and not kept.** `nextCustodian` ignored a replica whose report has `Lags`. That takes three lines and no new field. A case in placement's test then kept its custodian, and that package's other tests and 32 seeds passed.
 There was no time to try it on real processes. It would miss a replica that does not know that it lags. And from reading the code, with both a custodian and a replica down the newcomer goes on waiting for old versions that its source has trimmed.
 
 **Cost.** A node that is down becomes a custodian more often, also when the shelved versions had only been trimmed by their sources. The status then names it until it returns or is removed, or nothing is shelved.
