@@ -115,6 +115,9 @@ func (c *commit) doubtsForgiven() bool { return c.mayRestOnForgiven() && c.lacks
 // lacksWitness reports whether the roll call has missed a process that has run since the first of the forgiven reads.
 func (c *commit) lacksWitness() bool { return c.found.Missing || c.view.Forgiven.From < c.found.Since }
 
+// KnowsItsStart reports whether the node is sure to count as a witness of what is ordered from now on.
+func (g *Gateway) KnowsItsStart() bool { return g.roll.KnowsItsStart() }
+
 // mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
 func (c *commit) mayRestOnForgiven() bool {
 	return c.view.Forgiven != nil && (c.hasCopies() || c.view.Cancellable) && (c.Echo == 0 || c.Echo != c.view.Offer)

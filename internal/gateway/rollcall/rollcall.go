@@ -116,6 +116,9 @@ func (r *Roll) followMaps(incarnation uint64) {
 	}
 }
 
+// KnowsItsStart reports whether the roll has placed its process's start in the order.
+func (r *Roll) KnowsItsStart() bool { return r.since.Load() != math.MaxInt64 }
+
 // others returns the other nodes, or none before the cluster speaks Version. It requires r.mu, and the result is never changed.
 func (r *Roll) others() []*peer {
 	m := r.directory.Map()

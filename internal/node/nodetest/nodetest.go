@@ -172,12 +172,12 @@ func (c *Cluster) Kill(nodes ...int) {
 	}
 }
 
-// AwaitReady waits until every node that is up is ready.
+// AwaitReady waits until every node that is up is ready, and will not take a test's next commit for one from before its start.
 func (c *Cluster) AwaitReady() {
 	c.t.Helper()
 	deadline := time.Now().Add(time.Minute)
 	for i, n := range c.Nodes {
-		for n != nil && !n.Ready() {
+		for n != nil && (!n.Ready() || !n.Gateway().KnowsItsStart()) {
 			if time.Now().After(deadline) {
 				c.t.Fatalf("node %d did not become ready: %+v", i, n.Status())
 			}
