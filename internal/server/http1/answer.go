@@ -144,7 +144,7 @@ func (a *Answer) Finish() (keep bool) {
 	switch {
 	case a.broken, a.status == http.StatusRequestTimeout:
 		return false
-	case r.unread && r.last:
+	case r.unread && r.last, r.overrun:
 		c.owner.GoAlone()
 		if a.status == http.StatusTooManyRequests && r.Length > maxSkippedBytes && !r.awaitsContinue {
 			c.provokeReset()

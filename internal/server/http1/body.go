@@ -24,6 +24,7 @@ type framing struct {
 	unread         bool        // the client has more of the request to send
 	awaitsContinue bool        // and will not until it is told to
 	begun          bool        // Read has been called
+	overrun        bool        // see CheckEnd
 }
 
 // Unread reports whether some of the request is yet to be read.

@@ -38,7 +38,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		if err := x.req.CheckLength(); err != nil { // a write that gives no length would otherwise empty the shard
 			return nil, unreadable(err)
 		}
-		return nil, nil
+		return nil, x.checkEnd()
 	}
 	if length > limitBytes {
 		return nil, tooLarge(limitBytes)
@@ -72,7 +72,21 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		x.req.MakeLast()
 		return nil, p
 	}
+	if p := x.checkEnd(); p != nil {
+		return nil, p
+	}
 	return x.body.bytes(), x.confirmToken()
+}
+
+// checkEnd refuses a write whose framing is seen to have cut its body short. An MCP post that is cut does not parse.
+func (x *exchange) checkEnd() *api.Problem {
+	if x.event.Kind != KindCommit {
+		return nil
+	}
+	if err := x.req.CheckEnd(); err != nil {
+		return unreadable(err)
+	}
+	return nil
 }
 
 func tooLarge(limitBytes int) *api.Problem {

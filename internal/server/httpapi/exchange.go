@@ -89,6 +89,8 @@ func unreadable(err error) *api.Problem {
 		return p
 	case errors.Is(err, http1.ErrNoLength):
 		return api.Problemf(api.BadRequest, "The request does not say how long its body is, and nothing was written: send it again with a Content-Length, which is 0 for no content, or with Transfer-Encoding: chunked.")
+	case errors.Is(err, http1.ErrOverrun):
+		return api.Problemf(api.BadRequest, "The body goes on after its stated end, and nothing was written: send it again with a Content-Length that counts bytes and not characters, or with no empty chunk before the last.")
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return api.Problemf(api.TooSlow, "The request stopped arriving and nothing was done: send it again without pausing, with CRLF after each header and after the last, and a Content-Length that matches its body.")
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):

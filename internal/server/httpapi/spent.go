@@ -163,6 +163,9 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 		return nil
 	}
 	others, p := x.askForUploads(body)
+	if overrun := x.checkEnd(); overrun != nil { // more may have come meanwhile
+		return overrun
+	}
 	isRest := func(d *arrival.Doubt) bool {
 		parallel := d.Sighting.Stage == arrival.Pending && d.Dated && !d.Sighting.HungUp
 		return len(body) == 0 || mayBeRest(&d.Sighting, body) && (chunked || !parallel)

@@ -1,0 +1,27 @@
+# short-length-cuts-shard
+
+Status: fixed.
+
+**Found by** the independent test of the code against its libraries and protocols, by a model.
+
+**How it showed.** A PUT whose framing ended before its bytes did got 200, and cut its shard short. One client counted characters for its `Content-Length`, so `travel: 90000` was stored as `travel: 9`.
+Another gave requests 2.28 a generator with an empty piece, which that sends as the last chunk. `d6ae0848` has it too.
+
+**Cause.** A node believed the framing, as HTTP allows. It looked at the bytes behind a body only to date a pipelined request.
+
+**Fix.** A write by HTTP or S3 gets 400, and its connection ends, if what has already come behind its body cannot begin a request. The node looks when the body has been read, and again after a roll call for uploads. It never waits.
+It takes from the socket only what it would take before the answer, where pipelining is still judged. Blank lines, a repeated last chunk and any start of a request pass. MCP needs no check, since a post that is cut does not parse.
+
+**What no node can see.** These two histories are the same until after the answer:
+
+1. A client sends `Content-Length: 9` and `travel: 9`, and means that. It must be accepted.
+2. A client sends the same bytes, and `0000` once the node has looked.
+
+No wait tells them apart, since the rest can come later still. It also passes if the rest is only line ends, or could begin a request, as a word in capitals does.
+Of 200 generators with an empty piece, on loopback, 185 were refused and 15 were cut. Of 100 short lengths whose bytes were sent in one call, with 100 B to 3 MiB stated, all were refused.
+The node sees its socket as of the last poll. Without the Linux poller it sees only what it has read with the body.
+
+**Cost.** A client that sends other bytes behind a whole body is refused too. A body that was read straight from the socket takes one more system call.
+
+**Tests.** `TestAWriteThatGoesOnAfterItsStatedEndIsRefused` and `TestOnlyWhatCannotBeginARequestRefusesTheWriteAhead` in `internal/server/httpapi` failed before.
+`TestEveryStartOfARequestIsOneAndTheRestOfATextIsNot` in `internal/server/http1` tries every cut of seven requests.
