@@ -67,8 +67,24 @@ func (p *Place) catalog(ctx context.Context) (c catalog, err error) {
 	}
 	before := c.bases[0]
 	before.Position = max(before.Position, 1) - 1 // a segment that ends with the base tells of its settings
-	c.segments, err = p.segmentsAfter(ctx, before)
+	if c.segments, err = p.segmentsAfter(ctx, before); err != nil || chainFrom(c.bases[0], c.segments).end().Position == c.end().Position {
+		return c, err
+	}
+	// A folder's list may leave out a segment that is stored meanwhile, and yet have a later one.
+	// All up to its end were stored before a second list begins, so a gap that both have is real.
+	again, err := p.segmentsAfter(ctx, before)
+	end := c.end().Position
+	c.segments = append(c.segments, slices.DeleteFunc(again, func(s piece) bool {
+		_, listed := slices.BinarySearchFunc(c.segments, s, byName)
+		return listed || s.Position > end
+	})...)
+	slices.SortFunc(c.segments, byName)
 	return c, err
+}
+
+// from returns what a follower leaves when it drops all before one of the bases.
+func (c catalog) from(base int) catalog {
+	return catalog{c.bases[base:], slices.DeleteFunc(slices.Clone(c.segments), func(s piece) bool { return s.Position < c.bases[base].Position })}
 }
 
 // without returns what is left if one object cannot be used.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"slices"
 
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/transfer"
@@ -118,11 +120,46 @@ type Survey struct {
 
 // VerifyAll reads all of the backup. It replays from each base to the next, which the cluster has given whole,
 // and compares the two. It fails with every gap and damage that it finds.
+// If a follower drops what it has yet to read, it starts again with what is left, and reports only on that.
 func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Survey, error) {
-	all, err := p.catalog(ctx)
-	if err != nil {
-		return Survey{}, err
+	const mostLists = 3
+	for range mostLists {
+		all, err := p.catalog(ctx)
+		if err != nil {
+			return Survey{}, err
+		}
+		for first := 0; first >= 0; {
+			all = all.from(first)
+			survey, oldest, err := p.verifyListed(ctx, all, progress)
+			if oldest == (piece{}) {
+				return survey, err
+			}
+			first = slices.Index(all.bases, oldest)
+		}
 	}
+	return Survey{}, fmt.Errorf("%s was not verified, because its follower drops bases faster than they can be read: give that a longer --keep", p.Name)
+}
+
+// droppedUpTo returns the place's oldest base, if it is later than a listed one and a drop could explain all the faults. Otherwise it returns no piece.
+func (p *Place) droppedUpTo(ctx context.Context, listed piece, faults []error) piece {
+	isOther := func(err error) bool {
+		if d, damaged := errors.AsType[*damage](err); damaged {
+			return !errors.Is(d.cause, fs.ErrNotExist)
+		}
+		return err != nil && !errors.Is(err, ErrGap)
+	}
+	if errors.Join(faults...) == nil || slices.ContainsFunc(faults, isOther) {
+		return piece{}
+	}
+	bases, err := p.bases(ctx)
+	if err != nil || len(bases) == 0 || bases[0].lineage != listed.lineage || byName(bases[0], listed) <= 0 {
+		return piece{} // the faults stand
+	}
+	return bases[0]
+}
+
+// verifyListed is VerifyAll for one catalog. If it meets a drop it has no verdict, and returns only the base that is now the oldest.
+func (p *Place) verifyListed(ctx context.Context, all catalog, progress transfer.Progress) (Survey, piece, error) {
 	survey := Survey{Bases: len(all.bases), Segments: len(all.segments), Stretches: all.stretches()}
 	for _, segment := range all.segments {
 		survey.Bytes += segment.bytes
@@ -160,6 +197,9 @@ func (p *Place) VerifyAll(ctx context.Context, progress transfer.Progress) (Surv
 				replayed = &contents
 			}
 		}
+		if oldest := p.droppedUpTo(ctx, all.bases[0], faults); oldest != (piece{}) {
+			return Survey{}, oldest, nil
+		}
 	}
-	return survey, errors.Join(faults...)
+	return survey, piece{}, errors.Join(faults...)
 }
