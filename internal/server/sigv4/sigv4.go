@@ -50,6 +50,7 @@ type Signature struct {
 	expires              string // in seconds; set only in a presigned URL
 	sum                  [sha256.Size]byte
 	text                 []byte // that was signed; see Cover
+	escapedText          []byte // that was signed instead, if the path has lost escapes since
 }
 
 var (
@@ -132,9 +133,35 @@ func (s *Signature) Cover(h *fasthttp.RequestHeader, path, query string) error {
 	text = append(append(text, path...), '\n')
 	text = append(appendQuery(text, query), '\n')
 	text, err := appendHeaders(text, string(h.RawHeaders()), strings.Split(s.headers, ";"))
-	sum := sha256.Sum256(append(text, "\n"+s.headers+"\n"+cmp.Or(payload, emptySum)...))
+	text = append(text, "\n"+s.headers+"\n"+cmp.Or(payload, emptySum)...)
+	s.escapedText = nil
+	if strings.ContainsFunc(path, needsEscape) {
+		at := len(h.Method()) + len("\n")
+		sum := sha256.Sum256(slices.Concat(text[:at], escape(path), text[at+len(path):]))
+		s.escapedText = hex.AppendEncode(s.appendStart(nil, ""), sum[:])
+	}
+	sum := sha256.Sum256(text)
 	s.text = hex.AppendEncode(s.appendStart(text[:0], ""), sum[:])
 	return err
+}
+
+func needsEscape(c rune) bool {
+	plain := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune("/-._~%", c)
+	return !plain
+}
+
+// escape puts back the escapes that a signer writes and some HTTP libraries drop, such as %28 for a bracket.
+// It undoes none and cleans nothing, so the result has the same segments as the path, and names the same object.
+func escape(path string) (escaped []byte) {
+	const digits = "0123456789ABCDEF"
+	for _, c := range []byte(path) {
+		if needsEscape(rune(c)) {
+			escaped = append(escaped, '%', digits[c>>4], digits[c&15])
+		} else {
+			escaped = append(escaped, c)
+		}
+	}
+	return escaped
 }
 
 func (s *Signature) appendStart(text []byte, kind string) []byte {
@@ -180,8 +207,12 @@ func appendHeaders(text []byte, lines string, signed []string) ([]byte, error) {
 
 // By reports whether a signer made the signature. Call it after Cover.
 func (s *Signature) By(signer *Signer) bool {
-	sum := signer.keyFor(s.scope).mac(s.text)
-	return hmac.Equal(sum[:], s.sum[:])
+	key := signer.keyFor(s.scope)
+	signs := func(text []byte) bool {
+		sum := key.mac(text)
+		return hmac.Equal(sum[:], s.sum[:])
+	}
+	return signs(s.text) || s.escapedText != nil && signs(s.escapedText)
 }
 
 // A Chain checks the signatures of a streamed body's chunks, each of which covers the one before.
