@@ -45,6 +45,9 @@ func (x *exchange) serveMCP() *api.Problem {
 	}
 	body, p := x.readChecked(&request, readgate.MaxCommitBytes)
 	if p != nil {
+		if p.Code == readgate.TooLarge {
+			skimTooLarge(x, p)
+		}
 		return p
 	}
 	return x.servePost(body)

@@ -45,6 +45,23 @@ func skimPost(x *exchange, p *api.Problem) {
 	}
 }
 
+// maxSkimmedBytes is the longest post that is read only for its ID.
+const maxSkimmedBytes = 8 * readgate.MaxCommitBytes
+
+// skimTooLarge makes a tool error of p, for a post whose stated length is over the limit. It keeps only the post's ends.
+// One that is chunked would hold its memory meanwhile, so that gets the status, as does one that asks before it is sent.
+func skimTooLarge(x *exchange, p *api.Problem) {
+	if !x.req.Untouched() || x.req.AwaitsContinue() || x.req.Length > maxSkimmedBytes {
+		return
+	}
+	x.GoAlone()
+	x.filing.noteWait(x)
+	var ends mcpapi.Ends
+	if _, err := io.Copy(&ends, &x.req); err == nil {
+		x.post.toolErrors = mcpapi.Refuse(ends.Post(), p)
+	}
+}
+
 // A timedReader calls late before each read that begins after some time.
 type timedReader struct {
 	io.Reader
