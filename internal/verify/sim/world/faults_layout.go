@@ -30,19 +30,33 @@ func (w *world) drain() {
 		return
 	}
 	w.draining = true
+	ended := false // a paused host may begin the drain long after it was asked
 	set := func(drained bool) (done bool) {
-		pick(w.hosts...).call(time.Second, func(ctx context.Context, n *node.Node) { done = n.SetDrained(ctx, h.id, drained) == nil })
+		pick(w.hosts...).call(time.Second, func(ctx context.Context, n *node.Node) {
+			done = n.SetDrained(ctx, h.id, drained) == nil
+			ended = ended || drained
+		})
 		return done
 	}
 	w.logf("%v is to be drained: %t", h, set(true))
 	if time.Sleep(span()); chance(0.3) {
 		w.outage([]*host{w.victim()}, (*host).shutDown)
 	}
-	go func() {
+	undo := func() {
 		for !w.stopping && !h.removed && !set(false) {
 			time.Sleep(200 * time.Millisecond)
 		}
+	}
+	go func() {
+		overlaps := !ended
+		undo()
 		w.reach("drain undone")
 		w.draining = false
+		if overlaps { // the drain may take effect last
+			for !w.stopping && !ended {
+				time.Sleep(200 * time.Millisecond)
+			}
+			undo()
+		}
 	}()
 }
