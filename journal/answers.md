@@ -70,7 +70,7 @@ A page that reaches the present now costs a round of Raft even if it is empty. A
 
 ## What the checker excused
 
-A review found `mayPredate` too wide. Any earlier copy of a request with an unknown verdict excused an accept, even across a reset.
+A model's review found `mayPredate` too wide. Any earlier copy of a request with an unknown verdict excused an accept, even across a reset.
 With `asksAgain` it also missed this: B is refused, R is refused, B is refused again, both are deleted, and R is accepted.
 Both have been narrowed. The gateway rejected the second history, but [not all forms of the first](bugs/repeat-outlives-its-memory.md).
 An unanswered copy from before a reset still excuses an accept if the history does not show when it arrived, since the network may have held it.

@@ -98,7 +98,7 @@ In four pauses of the leader each, the gap at its return was 432, 345, 236 and 2
 In simulated time, a node that had missed 1.4 MB was sent 85 MB before, and under 2 MB after.
 
 ## More of the same kind
-A review then looked for other work that one node's recovery puts in the way of the rest, and found four. The first two were shown in simulated time.
+A model's review then looked for other work that one node's recovery puts in the way of the rest, and found four. The first two were shown in simulated time.
 
 | work | the others' longest wait, ms | change | after, ms |
 |---|---|---|---|

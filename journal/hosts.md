@@ -50,7 +50,7 @@ We first built a set of all keys that had ever had a member ID, which needs no e
   and learned of the commit from a reply, without the map. The grants now go with every reply and Raft message, and the map has none.
 - **A grant is a write to the log, and such writes move the disk's generation.** A start makes up to one for each voter, so a slightly old disk would have caught up with what its peers remember. Those writes leave the generation alone.
 - **A host that was waiting for a live node's number granted itself its tenure**, and would have told the live one, had that ever called it. A node now learns of its own grant only from a peer.
-- **The swap in one entry was unsafe beside a copy**, as a review of the design had suspected. The copy's disk "has run the old ID", and so has the original's. A test showed both sides commit. The follower that has the entry now has the grant too.
+- **The swap in one entry was unsafe beside a copy**, as a model's review of the design had suspected. The copy's disk "has run the old ID", and so has the original's. A test showed both sides commit. The follower that has the entry now has the grant too.
 
 ## The exploration
 

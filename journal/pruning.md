@@ -20,7 +20,7 @@ Now every replica scans, where one did, so a cutoff takes a fifth and not a tent
 
 The sequencer had sent back a commit whose view missed its session's prune. It has to do the same for its partition's cutoff, or a lagging replica could accept what another has refused.
 
-A review found two faults in the first version. The cutoff came from a sample weighed by bytes, so one session of 8,000 reads pruned all 20,000 others in a test; the share now bounds
+A model's review found two faults in the first version. The cutoff came from a sample weighed by bytes, so one session of 8,000 reads pruned all 20,000 others in a test; the share now bounds
 their number too. And we had taken an old log's events for cutoffs, as they were sent longest idle first. But some can be dropped, and replicas on either side of a checkpoint then disagreed.
 
 ## The filter fills up

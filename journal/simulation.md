@@ -142,4 +142,4 @@ With that change the seed takes the same course, the newcomer's replica is still
 
 Our first change to the checker was wrong too: it judged the version by the latest overlapping fetch, and so failed seed 9328 with "an acknowledged commit is missing".
 At `e85ec43` that was the only failure in the same 10,080 seeds. At `da7c6de` it passes, as do 10,200 new seeds from 20,001. All 36 planted bugs were found at `e85ec43`.
-A review found both changes to the tests looser than they had to be. They were tightened in `32481b2`, where the first 10,080 seeds all pass.
+A model's review found both changes to the tests looser than they had to be. They were tightened in `32481b2`, where the first 10,080 seeds all pass.

@@ -2,7 +2,7 @@
 
 Status: a limit of the idea.
 
-**Found by** the authors of the read rules. [Several agents under one session name](../shared-names.md) has the trials and their figures.
+**Found by** the models that wrote the read rules. [Several agents under one session name](../shared-names.md) has the trials and their figures.
 
 **How it shows.** Agents that send one session name are one session. Each one's write counts as seen by the others, so they overwrite each other with 200.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the authors, who noted that nothing scanned for damage. An independent test, by a model, then saw the compactor drop 17 damaged bodies while the node said that none was missing.
+**Found by** the models that wrote the code, which noted that nothing scanned for damage. An independent test, by a model, then saw the compactor drop 17 damaged bodies while the node said that none was missing.
 
 **How it showed.** A body that nobody read could decay on one replica after the other, and each node stayed ready.
 

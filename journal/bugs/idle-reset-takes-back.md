@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a review of `42a5c23`.
+**Found by** a model's review of `42a5c23`.
 
 **How it showed.** Honest agents that moved between nodes, and closed idle connections with a reset, were rejected needlessly. In the workload `resetters` that was a quarter of all attempts.
 

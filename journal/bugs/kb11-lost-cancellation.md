@@ -2,7 +2,7 @@
 
 Status: narrowed, still open.
 
-**Found by** the authors of the MCP endpoint, and shown by the independent check of a record against the promises, by a model.
+**Found by** the models that wrote the MCP endpoint, and shown by the independent check of a record against the promises, by a model.
 
 **How it showed.** An MCP read's cancellation got 429 or 503. No client sends one again, so the ignored answer replaced a stale read, and the stale write was accepted.
 

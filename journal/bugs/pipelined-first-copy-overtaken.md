@@ -13,7 +13,7 @@ That alone passed the new test, and the script still showed 8 of 8, since its cl
 
 The fault test then failed once in CI, for the first 6 agents of 300. Presumably the node had begun their GETs before the signal stopped it, and it listed a connection only if it knew of a stall by then.
 It now lists every connection that has a further request in its buffer, and heeds the list during a backlog and for 2 s after. The test's case `just before it` failed before that. The fault test also waits now until the node has stopped,
-and takes an accept that comes after the wait has run out for the open bug below. It times each answer for that, since a reviewer found that one slow answer had excused them all.
+and takes an accept that comes after the wait has run out for the open bug below. It times each answer for that, since a model's review found that one slow answer had excused them all.
 
 **With no stall.** The same happened behind any slow request, such as a download that its client did not take. On a real node the retry was accepted 15 times of 15, with the first connection open or closed.
 A node now parses the heads in the input that it has taken from a connection, when it takes up a request and when it has answered one, and files their keys. It serves none of them early, and waits for nothing. The script then showed 0 of 15.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a tester who ran rclone 1.60.1 through a TCP relay that gave each connection to the next of three nodes.
+**Found by** a tester, a model, which ran rclone 1.60.1 through a TCP relay that gave each connection to the next of three nodes.
 
 **How it showed.** An agent synced a folder with 12 subfolders down, another session created a shard there, and the agent ran `copy` or `sync` to upload a new file.
 That was rejected, but rclone's own second or third attempt stored the file, in 31 of 40 runs. With one node, or with `--retries 1`, it did in none of 10.

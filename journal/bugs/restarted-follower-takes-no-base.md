@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** its author, who listed it as a known issue.
+**Found by** its author, a model, which listed it as a known issue.
 
 **How it showed.** A follower that was always restarted before it had read its newest base back took no base and dropped none, so its place kept growing.
 

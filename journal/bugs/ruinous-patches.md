@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a tester who read the code for patches and `--valid`, and sent the worst cases to a running cluster. Fuzzing had missed all of them, since each needs 20 KB or more of one shape.
+**Found by** a tester, a model, which read the code for patches and `--valid`, and sent the worst cases to a running cluster. Fuzzing had missed all of them, since each needs 20 KB or more of one shape.
 
 | request | before | cause |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a tester who ran the AWS CLI 2.36.47, and mixed S3 with HTTP in one session.
+**Found by** a tester, a model, which ran the AWS CLI 2.36.47, and mixed S3 with HTTP in one session.
 
 | how it showed | cause and fix |
 |---|---|

@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Found by** a tester who looked for sessions that can never commit again.
+**Found by** a tester, a model, which looked for sessions that can never commit again.
 
 **How it shows.** An agent lists the prefix `plans/q3` by S3. Any create or delete beneath `plans/` makes that stale, and the same listing does not replace it.
 The rejection says to list `plans/`. By S3 that reads every object, so in a folder of over `--max-reads` the session is pruned. A listing by HTTP or MCP is one read, and mends it.

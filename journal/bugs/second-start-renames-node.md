@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a review of `fa49ec12`, which has a node [start again for its timers' slack](../cores.md).
+**Found by** a model's review of `fa49ec12`, which has a node [start again for its timers' slack](../cores.md).
 
 **How it showed.** Started through a link to `readgate-1.2.3`, the process had that name, so tools that look for `readgate` missed it. Started as `ld.so ./readgate node`, it exited with 127.
 
@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** It executes the path by which it was started, and only if that is the running program. Otherwise it goes on without slack.
 
-**Test.** `TestAProgramKeepsItsNameWhenItStartsAgain`. The loader was tried by hand.
+**Test.** `TestAProgramKeepsItsNameWhenItStartsAgain`. The loader was tried only outside the tests.

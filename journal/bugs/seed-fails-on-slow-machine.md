@@ -19,4 +19,4 @@ Only the limit for one simulated second still goes by CPU, since a goroutine tha
 
 The count was also printed in each log, and two runs of a seed then differed by one wake-up in 500,000. It included goroutines outside the simulated world, which is the likely cause. Those no longer count, and only a run that fails prints it.
 
-**Test.** A loop that sleeps for a microsecond, put into a run by hand, fails it.
+**Test.** A loop that sleeps for a microsecond, put into a run as a trial, fails it.

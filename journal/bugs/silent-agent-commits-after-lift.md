@@ -2,7 +2,7 @@
 
 Status: a limit of the idea.
 
-**Found by** its author, who listed it as a known issue.
+**Found by** its author, a model, which listed it as a known issue.
 
 **How it shows.** An agent reads from a cluster, which is then restored from an earlier backup. The agent sends nothing until the quarantine has been lifted. It then creates a shard on what it read, and gets 200.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a tester who sent the slowest patterns that the limits allow to a running cluster. The machine was busy, so the times are long.
+**Found by** a tester, a model, which sent the slowest patterns that the limits allow to a running cluster. The machine was busy, so the times are long.
 
 | how it showed | cause | fix |
 |---|---|---|

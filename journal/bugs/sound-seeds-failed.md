@@ -15,7 +15,7 @@ Those two first replaced the 90 s. But a loop of retries that lets time pass wou
 
 The elder's check now reads the refused commit's shard, and is waived only if that exists.
 
-**Test.** Seed 317 plays as before up to that check, and then passes. A loop that was put into a run by hand was reported with its line.
+**Test.** Seed 317 plays as before up to that check, and then passes. A loop that was put into a run as a trial was reported with its line.
 
 A third, seed 88 of `f6bd0ca`, gave up bundles while one node had applied them all. That node stopped and asked for an empty directory, [as designed](../lost-bundles.md), but neither the manual nor the simulated operator knew of that step. Both now do, and every node must be ready afterwards.
 

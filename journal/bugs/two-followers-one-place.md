@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** its author, who listed it as a known issue.
+**Found by** its author, a model, which listed it as a known issue.
 
 **How it showed.** In a test: the followers of two copies of a cluster started from the same end of a place. Neither was refused, and a restore could take segments of both.
 
