@@ -150,3 +150,20 @@ func TestOneRightClockOfTwoKeepsRestoresInOrder(t *testing.T) {
 		}
 	}
 }
+
+// A run that trusts its clock leaves the floor ahead, as does one that is stopped while it waits.
+func TestARestoreThatIsRunAgainWaitsForTheEarlierRunsFloor(t *testing.T) {
+	file, header := newSite(t, nodetest.Options{}).backup()
+	for _, trusted := range []bool{false, true} {
+		s := foundFor(t, file, nodetest.Options{})
+		s.begin("", file, time.Now().Add(time.Second), true)
+		floor := decode[operator.Begun](t, s.begin("", file, time.Now(), trusted)).Floor
+		if next := operator.FloorAt(time.Now().Add(100*time.Millisecond), header.Header); floor > next {
+			t.Errorf("with trust-clock=%t the floor is %d, and that of the next restore %d", trusted, floor, next)
+		}
+		s.begin("", file, time.Now().Add(time.Hour), true)
+		began := time.Now()
+		s.begin("", file, began, trusted)
+		equal(t, "it waited for a floor that is an hour ahead", time.Since(began) >= time.Minute, false)
+	}
+}

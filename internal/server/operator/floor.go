@@ -84,9 +84,10 @@ func (o *routes) begin(r *http.Request) (any, error) {
 	}
 	// Either clock may be the right one. So the floor goes by the faster, and the run waits until the slower has come as far.
 	var nodeLead time.Duration
+	slower := now
 	if !trusted {
 		nodeLead = time.Since(now)
-		now = now.Add(max(nodeLead, 0))
+		slower, now = now.Add(min(nodeLead, 0)), now.Add(max(nodeLead, 0))
 	}
 	if moment, err := parseVersion(r.URL.Query().Get("moment")); err == nil {
 		if _, err := o.checkMoment(r.Context(), moment); err != nil {
@@ -99,10 +100,19 @@ func (o *routes) begin(r *http.Request) (any, error) {
 	if err == nil {
 		err = o.node.Advance(ctx, consensus.Begin(floor))
 	}
-	if err == nil && !wait.For(ctx, nodeLead.Abs()) {
+	if err == nil && !wait.For(ctx, max(nodeLead.Abs(), timeToFloor(slower, floor))) {
 		err = ctx.Err()
 	}
 	return Begun{floor}, err
+}
+
+// timeToFloor returns how long to wait for a floor that an earlier run may have raised, and not waited for.
+// That is at most clockSkew ahead of a right clock, and twice that of the slower. No wait mends one that is further off.
+func timeToFloor(slower time.Time, floor readgate.Position) time.Duration {
+	if ahead := cluster.ClockTime(floor).Sub(slower); ahead > 0 && ahead <= 2*clockSkew {
+		return min(ahead, clockSkew)
+	}
+	return 0
 }
 
 // floorOfRun returns the position of the commit that made a run's shard, which it puts above some position.
