@@ -98,16 +98,14 @@ func (g *Gateway) changeAt(ctx context.Context, shard readgate.ID, at readgate.P
 	return readgate.Change{}, errUnavailable
 }
 
-// Written returns when the version of a finished read was made. If no replica can tell, it returns the present.
-func (g *Gateway) Written(ctx context.Context, r *Reading) time.Time {
+// Written returns when the version of a finished read was made. If no replica can tell, it fails:
+// tools compare dates, and skip copies on the strength of them.
+func (g *Gateway) Written(ctx context.Context, r *Reading) (time.Time, error) {
 	if head, ok := g.Partitions.LocalHead(r.shard); !ok || head.Version != r.result.Version || head.AsOf == head.Version {
 		r.goAlone()
 	}
 	change, err := g.changeAt(ctx, r.shard, r.result.Version)
-	if err != nil {
-		return time.Now()
-	}
-	return change.Time
+	return change.Time, refusal(err)
 }
 
 // CurrentVersion returns the version of a shard that has been written. It records no read.

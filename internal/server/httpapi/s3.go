@@ -152,7 +152,11 @@ func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 		x.send(s3api.ContentType, body)
 		return nil
 	}
-	written := x.caller.Gateway.Written(x.ctx, &x.fetch.reading)
+	written, err := x.caller.Gateway.Written(x.ctx, &x.fetch.reading)
+	if err != nil {
+		x.caller.Withhold()
+		return api.ProblemOf(err)
+	}
 	if r.setsTime {
 		return x.sendUnchanged(doc, written)
 	}

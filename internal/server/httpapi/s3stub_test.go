@@ -12,7 +12,7 @@ func (s *stub) Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed,
 	return nil, nil, s.err
 }
 
-func (*stub) Written(context.Context, *gateway.Reading) time.Time { return time.Now() }
+func (*stub) Written(context.Context, *gateway.Reading) (time.Time, error) { return time.Now(), nil }
 
 func (*stub) SettleUnlessDecided([]gateway.Receipt) {}
 
