@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,7 +18,6 @@ import (
 	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/api"
-	"readgate/internal/server/operator"
 )
 
 // extension matches the end of a shard's name by which an editor would choose its mode.
@@ -47,29 +47,31 @@ in a file, and the message says how to see what has changed.`,
 			return err
 		}
 		file := filepath.Join(dir, "shard"+extension.FindString(shard))
-		after, err := runEditor(cmd, file, before)
+		if err := os.WriteFile(file, before, 0o600); err != nil {
+			return errors.Join(fmt.Errorf("the editor was not started, since its file could not be written: %w", err), os.RemoveAll(dir))
+		}
+		after, err := runEditor(cmd, file)
 		switch {
 		case err != nil:
 		case bytes.Equal(after, before):
 			cmd.PrintErrln("Nothing was changed.")
 		default:
-			err = put(ctx, client, named(operator.ShardPath, shard)+"&if-version="+version, "", after, cmd.OutOrStdout())
+			err = put(ctx, client, shard, "&if-version="+version, "", after, cmd.OutOrStdout())
 		}
 		if hasCode(err, readgate.PreconditionFailed) {
 			err = fmt.Errorf("%s was changed while you edited it, so nothing was saved. To see the change: readgate diff -- %s %s", plain(shard), shellQuoted(plain(shard)), version)
 		}
-		if err != nil {
+		if _, missing := os.Stat(file); err != nil && missing != nil {
+			return err // the editor has moved the file, and the folder may have its backup
+		} else if err != nil {
 			return fmt.Errorf("%w\nYour text is in %s", err, file)
 		}
 		return os.RemoveAll(dir)
 	})
 }
 
-// runEditor puts content in a file, and returns what the user's editor leaves there.
-func runEditor(cmd *cobra.Command, file string, content []byte) ([]byte, error) {
-	if err := os.WriteFile(file, content, 0o600); err != nil {
-		return nil, err
-	}
+// runEditor returns what the user's editor leaves in a file.
+func runEditor(cmd *cobra.Command, file string) ([]byte, error) {
 	name := cmp.Or(os.Getenv("VISUAL"), os.Getenv("EDITOR"), "vi") // which may have arguments
 	// The terminal's interrupt and quit keys are the editor's. They are caught and not ignored, which it would inherit.
 	keys := make(chan os.Signal, 1)

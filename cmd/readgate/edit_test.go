@@ -56,3 +56,21 @@ func TestEditSavesOnlyOverTheVersionThatItShowed(t *testing.T) {
 		t.Errorf("the kept text is %q: %v", text, err)
 	}
 }
+
+func TestEditNamesNoFileThatLacksTheText(t *testing.T) {
+	upAlone(t)
+	dir := t.TempDir()
+	t.Setenv("TMPDIR", dir)
+	t.Setenv("VISUAL", "rm")
+	typeIn(t, "", "no such file or directory$", "edit", "plan")
+
+	// The write fails in a folder whose path leaves room for the command's folder, of up to 25 bytes, and none for its file.
+	for deeper := dir; os.MkdirAll(filepath.Join(deeper, strings.Repeat("x", 24)), 0o700) == nil; deeper += "/deeper" {
+		dir = deeper
+	}
+	t.Setenv("TMPDIR", dir)
+	typeIn(t, "", "the editor was not started.*too long$", "edit", "plan.a_long_extension")
+	if left, err := filepath.Glob(filepath.Join(dir, "readgate-edit-*")); len(left) > 0 || err != nil {
+		t.Errorf("%d folders are left: %v", len(left), err)
+	}
+}

@@ -20,7 +20,9 @@ func TestEditOutlivesAKeyThatItsEditorTakes(t *testing.T) {
 		}
 		return
 	}
-	text, err := runEditor(new(cobra.Command), filepath.Join(t.TempDir(), "shard"), []byte("old\n"))
+	file := filepath.Join(t.TempDir(), "shard")
+	must(t, os.WriteFile(file, []byte("old\n"), 0o600))
+	text, err := runEditor(new(cobra.Command), file)
 	if err != nil || string(text) != "old\nnew\n" {
 		t.Fatalf("got %q and %v", text, err)
 	}

@@ -52,11 +52,11 @@ it again before they can commit.`,
 		if err != nil {
 			return err
 		}
-		path := named(operator.ShardPath, args[0])
+		var condition string
 		if !*force {
-			path += cmp.Or(ifVersion(), ifAbsent)
+			condition = cmp.Or(ifVersion(), ifAbsent)
 		}
-		err = put(ctx, client, path, *contentType, content, cmd.OutOrStdout())
+		err = put(ctx, client, args[0], condition, *contentType, content, cmd.OutOrStdout())
 		if hasCode(err, readgate.PreconditionFailed) && ifVersion() == "" {
 			return fmt.Errorf("%s exists, and may hold work that you have not seen, so nothing was written: use readgate edit, "+
 				"give --if-version with the version that you read (readgate get --show-version), or give --force", plain(args[0]))
@@ -65,8 +65,18 @@ it again before they can commit.`,
 	})
 }
 
-// put writes content to a path that names a shard and any condition, and prints the new version.
-func put(ctx context.Context, client *admin.Client, path, contentType string, content []byte, out io.Writer) error {
+// put writes content to a shard under any condition, and prints the new version.
+func put(ctx context.Context, client *admin.Client, shard, condition, contentType string, content []byte, out io.Writer) error {
+	send := func(condition string) error {
+		return putOnce(ctx, client, named(operator.ShardPath, shard)+condition, contentType, content, out)
+	}
+	if condition == ifAbsent {
+		return writeIf(ctx, client, shard, false, send)
+	}
+	return send(condition)
+}
+
+func putOnce(ctx context.Context, client *admin.Client, path, contentType string, content []byte, out io.Writer) error {
 	answer, err := client.Once().Open(ctx, http.MethodPut, path, http.Header{"Content-Type": {contentType}}, bytes.NewReader(content))
 	if err != nil {
 		return err

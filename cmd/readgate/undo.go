@@ -37,7 +37,16 @@ again before they can commit. readgate revert brings it back, while its history 
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, shards []string) (failed error) {
 		for _, shard := range shards {
 			var deleted operator.Written
-			if err := client.Once().Call(ctx, http.MethodDelete, named(operator.ShardPath, shard)+condition(), nil, &deleted); err != nil {
+			send := func(condition string) error {
+				return client.Once().Call(ctx, http.MethodDelete, named(operator.ShardPath, shard)+condition, nil, &deleted)
+			}
+			var err error
+			if condition() == "" {
+				err = writeIf(ctx, client, shard, true, send)
+			} else {
+				err = send(condition())
+			}
+			if err != nil {
 				failed = errors.Join(failed, fmt.Errorf("%s: %w", plain(shard), err))
 				continue
 			}
@@ -70,7 +79,11 @@ together, or stay. Stop the agent first. It is safe to run again.`,
 		if ofSession.session != "" {
 			return ofSession.run(ctx, client)
 		}
-		path := named(operator.RevertPath, args[0]) + condition()
+		pinned, err := pinRevert(ctx, client, args[0], condition())
+		if err != nil {
+			return err
+		}
+		path := named(operator.RevertPath, args[0]) + pinned
 		if len(args) == 2 {
 			path += "&version=" + url.PathEscape(args[1])
 		}
@@ -82,7 +95,7 @@ together, or stay. Stop the agent first. It is safe to run again.`,
 		if reverted.Deleted {
 			format = "%s is deleted at version %d, as it was at version %d.\n"
 		}
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), format, plain(args[0]), reverted.Position, reverted.To)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), format, plain(args[0]), reverted.Position, reverted.To)
 		return err
 	})
 }

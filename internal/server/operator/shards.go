@@ -76,6 +76,9 @@ func conditionOf(r *http.Request) (*readgate.Condition, error) {
 		return nil, nil
 	}
 	version, err := parseVersion(r.URL.Query().Get("if-version"))
+	if version == 0 && r.URL.Query().Get("never-written") == "true" {
+		return readgate.Unchanged(0, false), err
+	}
 	if version == 0 {
 		return &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}, err
 	}

@@ -19,7 +19,7 @@ func (o *routes) remove(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The commit itself asks whether the shard exists, so that a repeat gets the first copy's outcome.
+	// The commit itself asks whether the shard exists, so that a repeat gets the outcome of an accepted copy.
 	condition = cmp.Or(condition, new(readgate.Condition))
 	condition.Match = cmp.Or(condition.Match, &readgate.Versions{Any: true})
 	condition.Match.Absent = false

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"readgate/internal/verify/knownbug"
+)
+
+// A repeater is a proxy that keeps a copy of each write, to send it again later.
+type repeater struct {
+	url    string
+	mu     sync.Mutex
+	copies []func()
+}
+
+// newRepeater calls meanwhile before it passes on each of the first few writes.
+func newRepeater(t *testing.T, node string, writes int, meanwhile func()) *repeater {
+	target, err := url.Parse(node)
+	must(t, err)
+	p, forward := new(repeater), httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		body, _ := io.ReadAll(r.Body)
+		send := func(w http.ResponseWriter) {
+			again := r.Clone(t.Context())
+			again.Body = io.NopCloser(bytes.NewReader(body))
+			forward.ServeHTTP(w, again)
+		}
+		if r.Method != http.MethodGet {
+			if p.copies = append(p.copies, func() { send(httptest.NewRecorder()) }); len(p.copies) <= writes {
+				meanwhile()
+			}
+		}
+		send(w)
+	}))
+	t.Cleanup(server.Close)
+	p.url = server.URL
+	return p
+}
+
+func (p *repeater) repeat() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, send := range p.copies {
+		send()
+	}
+}
+
+// annSends has an agent write a shard once for each method, with text as its content.
+func annSends(node, shard, methods, text string) {
+	for method := range strings.FieldsSeq(methods) {
+		ask(http.MethodDelete, node+"/s/ann/v1/session", "")
+		ask(http.MethodGet, node+"/s/ann/v1/shards/"+shard, "")
+		ask(method, node+"/s/ann/v1/shards/"+shard, map[string]string{http.MethodPut: text}[method])
+	}
+}
+
+func TestALateCopyOfARefusedCommandWritesNothing(t *testing.T) {
+	node := upAlone(t)
+	t.Setenv("TMPDIR", t.TempDir())
+	t.Setenv("VISUAL", "echo mine >>")
+	for shard, c := range map[string]struct{ before, command, meanwhile, refusal, after string }{
+		"absent":    {"", "rm", "", "There is no shard", "PUT"},
+		"going":     {"PUT", "rm", "DELETE", "There is no shard", "PUT"},
+		"present":   {"PUT", "put", "", "nothing was written", "DELETE"},
+		"new":       {"", "put", "PUT", "nothing was written", "DELETE"},
+		"reborn":    {"PUT DELETE", "put --if-version 0", "PUT", "precondition_failed", "DELETE"},
+		"edited":    {"", "edit", "PUT", "nothing was saved", "DELETE"},
+		"unwritten": {"", "revert", "", "There is no shard", "PUT PUT"},
+		"single":    {"PUT", "revert", "", "No earlier version", "PUT"},
+		"undeleted": {"PUT DELETE", "revert --if-version 0", "PUT", "precondition_failed", "DELETE"},
+	} {
+		annSends(node, shard, c.before, "before")
+		proxy := newRepeater(t, node, 1, func() { annSends(node, shard, c.meanwhile, "meanwhile") })
+		typeIn(t, "mine", "error: .*"+c.refusal, append(strings.Fields(c.command), shard, "--url", proxy.url)...)
+		annSends(node, shard, c.after, "after")
+		proxy.repeat()
+		if history := typeIn(t, "", "ann", "history", shard); strings.Contains(history, "(put)") || strings.Contains(history, "(rm)") || strings.Contains(history, "(revert)") {
+			t.Errorf("a refused %s of %s was applied:\n%s", c.command, shard, history)
+		}
+	}
+}
+
+func TestRmDeletesAShardThatIsWrittenAllTheTime(t *testing.T) {
+	node := upAlone(t)
+	write := func() { annSends(node, "log", "DELETE PUT", "more") }
+	write()
+	typeIn(t, "", "^Deleted log", "rm", "log", "--url", newRepeater(t, node, 100, write).url)
+	typeIn(t, "", "was deleted", "get", "log")
+}
+
+func TestALateCopyOfAnImportWritesNoShardThatItLeft(t *testing.T) {
+	node, dir := upAlone(t), filepath.Join(t.TempDir(), "files")
+	annSends(node, "plan", "PUT", "first")
+	typeIn(t, "", "", "export", dir)
+	must(t, os.WriteFile(filepath.Join(dir, "plan"), []byte("mine"), 0o600))
+	annSends(node, "plan", "PUT", "second")
+	proxy := newRepeater(t, node, 0, nil)
+	typeIn(t, "", "plan.*error: ", "import", dir, "--url", proxy.url)
+	annSends(node, "plan", "PUT", "first")
+	proxy.repeat()
+	text := typeIn(t, "", "^(first|mine)$", "get", "plan")
+	knownbug.Open(t, "left-import-applied-later", text == "first", "the shard that the import left holds %q", text)
+}
