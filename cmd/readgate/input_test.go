@@ -133,7 +133,7 @@ func TestARedirectIsFollowedOnlyIfTheRequestStaysTheSame(t *testing.T) {
 	same := func(r *http.Request) string { return r.RequestURI }
 	typeIn(t, "{}", `^\d+\n$`, "put", "budget", through(http.StatusPermanentRedirect, same))
 	moved := through(http.StatusMovedPermanently, same)
-	for _, args := range [][]string{{"put", "budget"}, {"rm", "budget"}, {"token", "issue", "ann", "--read", "/"}} {
+	for _, args := range [][]string{{"put", "budget", "--force"}, {"put", "plan"}, {"rm", "budget"}, {"token", "issue", "ann", "--read", "/"}} {
 		typeIn(t, "[]", "^error: .*301.* to "+url, append(args, moved)...)
 	}
 	typeIn(t, "", "^{}$", "get", "budget", moved)
