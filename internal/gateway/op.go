@@ -30,7 +30,8 @@ func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 	}
 	c.decide(ctx, j, decision)
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
-	if evidence.Revokes = c.Revokes; c.toldVersions(&j.outcome) == nil { // or else the leader's own rejection would tell them unrecorded
+	// The leader's own rejection would tell the versions unrecorded, and is remembered only if this decision is.
+	if evidence.Revokes = c.Revokes; c.toldVersions(&j.outcome) == nil && (decision.Remembered || c.Directory.Version() < 8) {
 		evidence.Seen = c.seen(evidence)
 	}
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
