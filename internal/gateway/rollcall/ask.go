@@ -36,7 +36,8 @@ type call struct {
 	takeBacks     []TakeBack
 	answers       []Answer
 	undecided     []sessionKey
-	// These are for a call that traces fetches. heard is closed and replaced whenever a node has answered, or failed to.
+	// These are for a call that waits for slow nodes. heard is closed and replaced whenever a node has answered, or failed to.
+	patient   bool
 	heard     chan struct{}
 	forgotten readgate.Position
 }
@@ -47,11 +48,9 @@ type queue struct {
 	last time.Time
 }
 
-func (c *call) traces() bool { return len(c.fetches) > 0 }
-
 // patience is how long the call waits for a node.
 func (c *call) patience() time.Duration {
-	if c.traces() {
+	if c.patient {
 		return timing.AskTimeout
 	}
 	return timing.RollCallWait
@@ -84,15 +83,28 @@ type Findings struct {
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
-// It leaves out a node that takes over timing.RollCallWait, and fails only if ctx ends.
+// It waits for a slow node until that is silent, and fails only if ctx ends.
 func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
-	found, err := r.AskFor(ctx, Inquiry{FirstByte: time.Now(), Tags: tags})
-	return found.Doubts, err
+	q := Inquiry{FirstByte: time.Now(), Tags: tags}
+	found, err := r.AskFor(ctx, q)
+	if err != nil || !found.Slow {
+		return found.Doubts, err
+	}
+	c := r.join(q, true, nil)
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.addTo(&found, q)
+	return found.Doubts, nil
 }
 
-// AskFor is Ask for a session's commit.
+// AskFor is Ask for a session's commit. It leaves out a node that takes over timing.RollCallWait.
 func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
-	c := r.join(q, nil)
+	c := r.join(q, false, nil)
 	var done <-chan struct{} = c.done
 	if q.Brief {
 		done = c.prompt.Done()
@@ -138,16 +150,16 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	}
 }
 
-func (r *Roll) join(q Inquiry, fetches []readgate.Position) *call {
+func (r *Roll) join(q Inquiry, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	calls, gap := &r.calls, time.Duration(len(r.others()))*callGap
-	if fetches != nil {
+	if patient {
 		calls, gap = &r.traces, gap+traceGap
 	}
 	c := calls.next
 	if c == nil {
-		c = &call{oldest: q.FirstByte, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		c = &call{oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.prompt, c.endPrompt = context.WithCancel(context.Background())
 		calls.next = c
 		go r.start(calls, c, calls.last.Add(gap))
@@ -169,7 +181,7 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	expected := make([]pace, len(peers))
 	c.awaited[prompt] = 1
 	for i, p := range peers {
-		if expected[i] = p.pace(); expected[i] == absent && c.traces() {
+		if expected[i] = p.pace(); expected[i] == absent && c.patient {
 			expected[i] = slow
 		}
 		c.awaited[expected[i]]++
@@ -237,7 +249,7 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	if c.awaited[prompt]+c.awaited[slow] == 0 {
 		return
 	}
-	if c.traces() {
+	if c.patient {
 		close(c.heard)
 		c.heard, c.forgotten = make(chan struct{}), max(c.forgotten, answer.forgotten)
 	}

@@ -21,7 +21,7 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 	if fetches = slices.DeleteFunc(fetches, found.Names); len(fetches) == 0 {
 		return nil
 	}
-	c := r.join(q, fetches)
+	c := r.join(q, true, fetches)
 	usual := time.NewTimer(time.Until(began.Add(timing.RollCallWait)))
 	defer usual.Stop()
 	for overdue, over := false, false; !over; {
