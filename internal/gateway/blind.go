@@ -31,14 +31,17 @@ func (c *commit) needsNoRead(t *target) bool {
 }
 
 // toRead returns the shards that an agent must fetch after an unread_target. It leaves out those
-// whose writes need no read, which the outcome has if it came from rejectUnproved.
-func (c *commit) toRead(o *event.Outcome) []string {
+// that are absent or whose writes need no read, which the outcome has if it came from rejectUnproved.
+func (c *commit) toRead(o *event.Outcome, absent []string) []string {
 	if o.Verdict != readgate.UnreadTarget || c.Take != nil {
 		return nil
 	}
 	waived := map[string]bool{}
 	for i := range c.Writes {
 		waived[c.Writes[i].Shard] = c.needsNoRead(&target{Write: &c.Writes[i]})
+	}
+	for _, shard := range absent {
+		waived[shard] = true
 	}
 	return slices.DeleteFunc(slices.Clone(o.Shards), func(shard string) bool { return waived[shard] })
 }

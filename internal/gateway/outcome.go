@@ -15,7 +15,8 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	if j.refusal != nil {
 		return readgate.Outcome{}, cmp.Or[error](c.reveal(ctx, j.reveals, at), j.refusal)
 	}
-	if err := cmp.Or(c.reveal(ctx, c.revealedBy(&j.outcome), at), c.revealMismatches(ctx, &j.outcome)); err != nil {
+	absent, err := c.revealUnread(ctx, &j.outcome, at, false)
+	if err := cmp.Or(err, c.revealMismatches(ctx, &j.outcome)); err != nil {
 		return readgate.Outcome{}, err
 	}
 	if j.outcome.Verdict == readgate.Accepted {
@@ -35,7 +36,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 			return readgate.Outcome{}, err
 		}
 	}
-	outcome := c.outcome(&j.outcome, at)
+	outcome := c.outcome(&j.outcome, at, absent)
 	if outcome.Verdict == readgate.Accepted {
 		outcome.Crowd = c.crowd()
 	}
@@ -49,7 +50,7 @@ func (c *commit) finishRejected(body []byte, at readgate.Position) (readgate.Out
 	if wire.Unmarshal(body, &decision) != nil || wire.Unmarshal(decision.Outcome, &outcome) != nil {
 		return readgate.Outcome{}, errUnavailable
 	}
-	return c.outcome(&outcome, at), nil
+	return c.outcome(&outcome, at, nil), nil
 }
 
 var (
@@ -83,10 +84,11 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 				return readgate.Outcome{}, err
 			}
 		}
-		if err := c.revealAgain(ctx, held, c.view.Decided); err != nil {
+		absent, err := c.revealUnread(ctx, held, c.view.Decided, true)
+		if err := cmp.Or(err, c.revealMismatches(ctx, held)); err != nil {
 			return readgate.Outcome{}, err
 		}
-		return c.outcome(held, c.view.Decided), nil
+		return c.outcome(held, c.view.Decided, absent), nil
 	}
 }
 
@@ -108,14 +110,14 @@ func (c *commit) namesVersions() bool {
 	return slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.RestsOn != nil })
 }
 
-func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {
+func (c *commit) outcome(o *event.Outcome, at readgate.Position, absent []string) readgate.Outcome {
 	taken := o.Taken
 	if o.Verdict == readgate.Accepted && o.Fact != nil {
 		c.line = o.Fact
 		_, taken = o.Fact.Subject.Question.Split()
 	}
 	return readgate.Outcome{
-		Verdict: o.Verdict, Position: at, Stale: c.shownReads(o.Stale, at), Shards: o.Shards, ToRead: c.toRead(o), Taken: taken,
+		Verdict: o.Verdict, Position: at, Stale: c.shownReads(o.Stale, at), Shards: o.Shards, ToRead: c.toRead(o, absent), Taken: taken,
 		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed, Copied: o.Copied,
 	}
 }

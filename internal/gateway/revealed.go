@@ -13,7 +13,6 @@ package gateway
 // Version 7 can say none of that, so until the upgrade is final a refusal is no read, as at that version's nodes.
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -82,8 +81,7 @@ func (s *subject) countsBy(at readgate.Position) bool { return s.counted && s.Ve
 
 // revealedBy returns what an unread_target tells of the shards that the commit writes. It tells nothing of a copy's source.
 func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
-	unproved := c.view.Partial && !c.hasOutcome() // see rejectUnproved, which looks at no shard
-	if o.Verdict != readgate.UnreadTarget || unproved || c.onlyRejects {
+	if o.Verdict != readgate.UnreadTarget || c.onlyRejects {
 		return nil
 	}
 	named := make(map[string]bool, len(o.Shards))
@@ -106,21 +104,73 @@ func existence(shard string, version readgate.Position) event.Fact {
 	return event.Fact{Subject: readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, Version: version, Answer: (&part.Answer{Status: part.Found}).Digest()}
 }
 
-// revealAgain records what the replay of a rejection tells, which is how its shards stood at its position.
-func (c *commit) revealAgain(ctx context.Context, o *event.Outcome, at readgate.Position) error {
+// revealUnread records what an unread_target tells, which is how its shards stood at its position. It returns
+// those that did not exist, of which the answer must tell nothing. Only rejectUnproved names such shards.
+func (c *commit) revealUnread(ctx context.Context, o *event.Outcome, at readgate.Position, replayed bool) (absent []string, err error) {
 	news := c.revealedBy(o)
-	facts := make([]*event.Fact, len(news))
+	if !replayed && !c.view.Partial {
+		return nil, c.reveal(ctx, news, at)
+	}
+	shards := make([]*namedShard, len(news))
 	for i := range news {
-		facts[i] = &news[i]
+		shards[i] = &namedShard{Fact: news[i], asOf: at}
 	}
-	err := forEach(facts, func(f *event.Fact) (err error) {
-		f.Version, err = c.versionAt(ctx, f.Subject.ID(), at)
-		return err
-	})
-	if err != nil {
-		return errUnavailable
+	if forEach(shards, func(s *namedShard) error { return c.lookUp(ctx, s, replayed) }) != nil {
+		return nil, errUnavailable
 	}
-	return cmp.Or(c.reveal(ctx, news, at), c.revealMismatches(ctx, o))
+	var later []*namedShard
+	news = news[:0]
+	for _, s := range shards {
+		switch {
+		case s.absent:
+			absent = append(absent, s.Subject.Name)
+		case s.asOf == at:
+			news = append(news, s.Fact)
+		default:
+			later = append(later, s)
+		}
+	}
+	err = c.reveal(ctx, news, at)
+	for i := 0; i < len(later) && err == nil; i++ {
+		err = c.revealAsOf(ctx, []event.Fact{later[i].Fact}, later[i].asOf, at)
+	}
+	return absent, err
+}
+
+// A namedShard is one of an unread_target.
+type namedShard struct {
+	event.Fact
+	asOf   readgate.Position // at which the fact's version was current
+	absent bool
+}
+
+// lookUp finds out whether a shard existed, and for a replay at which version. If that is not kept and the shard exists
+// now, the replay is taken to tell of its present version. Failing that the position stands for the version, and is just as stale.
+func (c *commit) lookUp(ctx context.Context, s *namedShard, replayed bool) error {
+	shard := readgate.ShardID(s.Subject.Name)
+	if replayed {
+		head, err := c.Partitions.HeadOf(ctx, shard, stranger, max(s.asOf, c.view.At))
+		if err != nil {
+			return err
+		}
+		if head.Version <= s.asOf {
+			s.Version = head.Version
+		} else if then, err := c.changeAt(ctx, shard, s.asOf); err == nil {
+			s.Version, s.absent = then.Version, then.Deleted
+			return nil
+		} else if now, err := c.changeAt(ctx, shard, head.Version); err == nil && !now.Deleted {
+			s.Version, s.asOf = head.Version, head.AsOf
+			return nil
+		} else {
+			s.Version = s.asOf
+			return nil
+		}
+	}
+	if s.absent = s.Version == 0; !s.absent {
+		change, err := c.changeAt(ctx, shard, s.Version)
+		s.absent = err == nil && change.Deleted
+	}
+	return nil
 }
 
 // versionAt returns the version that a shard had at a position. If that is no longer kept it returns the position, which is just as stale.
@@ -140,6 +190,11 @@ func (c *commit) versionAt(ctx context.Context, shard readgate.ID, at readgate.P
 // reveal records that the session is about to be told of some versions, which were current at a position.
 // It fails with a 503, whose retry comes here again.
 func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Position) error {
+	return c.revealAsOf(ctx, news, asOf, asOf)
+}
+
+// revealAsOf is reveal for an answer that may have been decided before the versions were current.
+func (c *commit) revealAsOf(ctx context.Context, news []event.Fact, asOf, decided readgate.Position) error {
 	//sim:plant unrecorded-refusal true
 	if len(news) == 0 || c.Directory.Version() < 8 {
 		return nil
@@ -148,7 +203,7 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 		return errUnavailable
 	}
 	if c.Take == nil && news[0].Subject.Question == readgate.Exists.Of("") {
-		c.addOccasions(news, asOf)
+		c.addOccasions(news, decided)
 	}
 	record := func(facts []event.Fact, implied bool) error {
 		if len(facts) == 0 {

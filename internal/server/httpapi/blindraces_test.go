@@ -52,6 +52,7 @@ func TestAnUnprovedCommitIsNotToldToReadWhatNeedsNoRead(t *testing.T) {
 	for writes, advice := range map[string]string{line: "delayed too long", line + `, {"shard": "plan", "content": "x"}`: `read "plan", then`} {
 		synctest.Test(t, func(t *testing.T) {
 			n := pipeNode(t, nodetest.Start(t, nodetest.Options{MaxReads: 1}).Nodes[0], 0)
+			n.do("PUT /s/b/v1/shards/plan", "1", asAdmin).ok()
 			for i := range 3 {
 				n.do(fmt.Sprint("GET /s/a/v1/shards/", i), "", asAdmin).want(404, api.NotFound)
 			}
