@@ -3,6 +3,7 @@ package rollcall
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ const callGap = 250 * time.Microsecond
 type call struct {
 	question
 	oldest time.Time     // the earliest first byte of its commits
+	stray  bool          // a removed node may still run, and cannot be asked
 	done   chan struct{} // closed once the fields below are final
 	// prompt ends once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
 	prompt    context.Context
@@ -76,7 +78,7 @@ type Findings struct {
 	// Slow is set if one that has not answered is not silent; see Trace.
 	Slow bool
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
-	// It is also past all that they have had no room to keep.
+	// It is also past all that they have had no room to keep, and past everything while a removed node may still run.
 	Since readgate.Position
 	// Undecided has the keys of its session's first copies.
 	Undecided []readgate.ID
@@ -116,6 +118,9 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
 	since := r.tableSince()
+	if c.stray {
+		since = math.MaxInt64
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, max(c.since, since)
@@ -161,6 +166,7 @@ func (r *Roll) join(q Inquiry, patient bool, fetches []readgate.Position) *call 
 	if c == nil {
 		c = &call{oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.prompt, c.endPrompt = context.WithCancel(context.Background())
+		c.stray = time.Now().Before(r.strayUntil)
 		calls.next = c
 		go r.start(calls, c, calls.last.Add(gap))
 	}

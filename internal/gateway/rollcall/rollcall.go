@@ -44,6 +44,8 @@ type Roll struct {
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
 	peers []*peer
+	// strayUntil is how long a node that was removed without its knowledge is taken to run.
+	strayUntil time.Time
 	outbox
 	calls, traces queue
 }
@@ -97,7 +99,10 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	return r
 }
 
-// followMaps keeps r.since. A map can have this process only after its start, and lack another node only after that one's end.
+// strayFor bounds the doubt about a node that has not heard of its removal. It may still take requests, but may as well be dead.
+const strayFor = 10 * time.Minute
+
+// followMaps keeps r.since and r.strayUntil. A map can have this process only after its start.
 func (r *Roll) followMaps(incarnation uint64) {
 	var last *cluster.Map
 	for {
@@ -105,6 +110,11 @@ func (r *Roll) followMaps(incarnation uint64) {
 		if m := r.directory.Map(); m != last && m.Node(r.self) != nil && m.Node(r.self).Incarnation == incarnation {
 			if last == nil || slices.ContainsFunc(last.Nodes, func(n cluster.Node) bool { return m.Node(n.ID) == nil }) {
 				r.since.Store(int64(r.directory.Stamp().Position) + 1)
+			}
+			if last != nil && slices.ContainsFunc(last.Nodes, func(n cluster.Node) bool { return m.Node(n.ID) == nil && (!n.Leaving || n.WrittenOff != 0) }) {
+				r.mu.Lock()
+				r.strayUntil = time.Now().Add(strayFor)
+				r.mu.Unlock()
 			}
 			last = m
 		}
