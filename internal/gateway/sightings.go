@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"readgate"
@@ -12,7 +13,12 @@ import (
 
 // Sightings holds a roll call, and returns the latest word of each arrival.Sighting that has one of some tags and is not over.
 func (g *Gateway) Sightings(ctx context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
-	doubts, err := g.roll.Ask(ctx, tags)
+	ask := g.roll.Ask
+	// A question about uploads has their senders' tags, and no other has. An upload that is missed can cut a shard short.
+	if slices.ContainsFunc(tags, func(t arrival.Tag) bool { return t.BySender }) {
+		ask = g.roll.AskPatiently
+	}
+	doubts, err := ask(ctx, tags)
 	return arrival.Latest(doubts), refusal(err)
 }
 

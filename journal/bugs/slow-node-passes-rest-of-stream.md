@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** If a node that was left out is only slow, that check asks again and waits 500 ms, as a commit does for the node that served its fetch.
 A node that takes longer counts as one that cannot be reached, which is [still open](rest-of-stream-passes.md).
 
-**Cost.** While a node is slow, each request that asks for sightings waits for its round trip. A chunked, empty or large PUT with no digest is one.
+**Cost.** While a node is slow, each chunked, empty or large PUT with no digest waits for its round trip.
 When a node hangs, those that come in the next 0.65 s wait up to that long, where they waited 150 ms. Later ones do not wait.
 
 **Tests.** `TestTheRestOfAStreamIsRefusedThoughItsFirstNodeIsSlow` in `internal/server/httpapi` failed before. `TestStreamsWaitOnlyOnceForANodeThatHangs` bounds the cost. The finder's script now shows 0 of 5.

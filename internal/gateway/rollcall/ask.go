@@ -85,8 +85,14 @@ type Findings struct {
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
-// It waits for a slow node until that is silent, and fails only if ctx ends.
+// It leaves out a node that takes over timing.RollCallWait, and fails only if ctx ends.
 func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
+	found, err := r.AskFor(ctx, Inquiry{FirstByte: time.Now(), Tags: tags})
+	return found.Doubts, err
+}
+
+// AskPatiently is Ask, but waits for a slow node until that is silent.
+func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
 	q := Inquiry{FirstByte: time.Now(), Tags: tags}
 	found, err := r.AskFor(ctx, q)
 	if err != nil || !found.Slow {
@@ -104,7 +110,7 @@ func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, er
 	return found.Doubts, nil
 }
 
-// AskFor is Ask for a session's commit. It leaves out a node that takes over timing.RollCallWait.
+// AskFor is Ask for a session's commit.
 func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
 	c := r.join(q, false, nil)
 	var done <-chan struct{} = c.done
