@@ -42,7 +42,8 @@ func TestRetryAsksForAFirstCopyThatItsNodeHasHeardOfAndForgotten(t *testing.T) {
 		_, first, next := s.roles()
 		s.Run(readAndDecided)
 		s.turnAway(first)
-		s.on(next, "sleep 100ms", "agent get plan => v3 2", "agent put notes y key=l => accepted v4", "sleep 5s")
+		s.on(next, "sleep 100ms", "agent get plan => v3 2", "agent put notes y key=l => accepted v4")
+		s.Run("sleep 4500ms") // past timing.NewsWithin, and short of timing.KeepReplaced
 		for i := range 2 * recent.Capacity {
 			s.Nodes[next].Gateway().Arrivals().Hear(time.Now(), arrival.Doubt{Tag: arrival.Tag{ID: readgate.SessionID(strconv.Itoa(i))}})
 		}
