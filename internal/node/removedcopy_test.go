@@ -27,7 +27,9 @@ func TestRetryIsDatedByAFirstCopyAtARemovedNodeThatStillRuns(t *testing.T) {
 		s.on(next, "sleep 5s", "owner put plan 1 => accepted v1", "agent get plan => v1 1", "agent put notes x => accepted v2", "owner put plan 2 => accepted v3")
 		s.on(lost, "agent put plan old key=k => unavailable")
 		s.on(next, "agent get plan => v3 2", "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v4")
-
+		if testing.Short() {
+			return
+		}
 		s.on(next, "sleep 10m", "owner get plan => v4 new", "owner put plan 3 => accepted v5")
 		s.on(lost, "agent put plan old key=m => unavailable")
 		s.on(next, "agent get plan => v5 3")
