@@ -26,7 +26,7 @@ MCP's tools and S3's operations call the same functions of package `api` as HTTP
 | `stale_read`, and its changes | that counted reads have moved, and to what | those reads, which reject until a later fetch. Each change is a HEAD |
 | `stale_read` for a write's `version`, of a shard with no read | the current version | **new:** a refusal's read of the whole |
 | `unread_target` for a target, and MCP's `name_in_use` for an unread name | that the shard exists | **new:** a refusal's read of its existence |
-| `unread_target` for a source, or for a commit that was delayed too long | nothing: no shard was looked at | none |
+| `unread_target` for a source, or for an [absent target](bugs/unread-target-for-absent-shard.md) of a commit that was delayed too long | nothing | none |
 | 412 for a write | the version | **new:** a refusal's read of the whole |
 | `edit_mismatch`, `wrong_format`, `ambiguous_write`, a shard's 413 | something of its content, type, size or absence, and perhaps a near miss | **new:** the same |
 | those, for an edit that does not fit the parts that were read | only what those parts show | those parts |
