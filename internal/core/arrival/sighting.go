@@ -225,6 +225,9 @@ func (t *Table) appendSightings(doubts []Doubt, tag Tag, now time.Duration) []Do
 		d.Tag = tag
 		doubts = append(doubts, d.Doubt)
 	}
+	for sort := range t.uses {
+		doubts = t.uses[sort].appendTo(doubts, tag, now)
+	}
 	for kind := range t.sightings {
 		all, _ := t.sightings[kind].byTag.Get(tag)
 		for _, s := range all {

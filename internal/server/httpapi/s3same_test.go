@@ -153,13 +153,7 @@ func TestAnRcloneWithAnotherNameMovesAShardOntoItself(t *testing.T) {
 	knownbug.Open(t, "move-between-two-names", status == 400, "the delete got %d", status)
 }
 
-// refusesToDrop reports whether a move's output has that refusal. If not, it must be empty.
-func refusesToDrop(t *testing.T, output string) bool {
-	t.Helper()
-	equal(t, output, strings.Contains(output, "has not copied"), output != "")
-	return output != ""
-}
-
+// These are the moves that no node can stop. For the plain one, see TestRclonesMoveOfAFolderDropsNoTwin.
 func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs other programs")
@@ -169,7 +163,7 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 	// Each pair is followed by its mirror image. The dates of these contents differ in digits that only their sums decide, so one of the two is always copied.
 	pairs := [][2]string{{"300", "900"}, {"900", "300"}, {"a stub", "a longer text"}, {"a longer text", "a stub"}}
 	dropped := 0
-	for bucket, flag := range map[string]string{"plain": "-q", "renamed": "--user-agent=other", "closing": "--disable-http-keep-alives", "single": ""} {
+	for bucket, flag := range map[string]string{"renamed": "--user-agent=other", "closing": "--disable-http-keep-alives", "single": ""} {
 		var writes []string
 		for i, pair := range pairs {
 			target := fmt.Sprint(i)
@@ -179,7 +173,9 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 			writes = append(writes, fmt.Sprintf(`{"shard": "%s/draft/%d", "content": %q}, {"shard": "%s/live/%s", "content": %q}`, bucket, i, pair[0], bucket, target, pair[1]))
 		}
 		s.do("POST", "/s/ann/v1/commits", `{"writes": [`+strings.Join(writes, ",")+`]}`).ok()
-		refused := flag != "" && refusesToDrop(t, run(ann, "move", "--update", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"))
+		if flag != "" {
+			equal(t, "the output", run(ann, "move", "--update", flag, "gate:"+bucket+"/draft", "gate:"+bucket+"/live"), "")
+		}
 		copied := make([]bool, len(pairs))
 		for i, pair := range pairs {
 			target := fmt.Sprintf("%s/live/%d", bucket, i)
@@ -190,12 +186,7 @@ func TestRcloneUpdatesBetweenTheShardsOfOneCommit(t *testing.T) {
 			got := s.do("GET", annsShards+target, "").ok().body
 			if copied[i] = got == pair[0]; !copied[i] {
 				equal(t, target, got, pair[1])
-				if source := s.do("GET", fmt.Sprintf("%s%s/draft/%d", annsShards, bucket, i), ""); source.status == 404 {
-					dropped++
-				} else {
-					equal(t, "the source of "+target, source.ok().body, pair[0])
-					equal(t, "whether rclone said why that is left", refused, true)
-				}
+				dropped++
 			}
 		}
 		for i := 0; i < len(pairs); i += 2 {

@@ -7,10 +7,12 @@ package httpapi
 import (
 	"crypto/md5" //nolint:gosec // the tools' choice
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,10 +22,20 @@ import (
 	"readgate/internal/server/http1"
 )
 
+// A weakConn does not keep its connection in memory. The server does, for as long as that is open.
+type weakConn struct{ weak.Pointer[http1.Conn] }
+
+func (x *exchange) weakConn() weakConn { return weakConn{weak.Make(x.conn.Conn)} }
+
+func (w weakConn) ended() bool {
+	c := w.Value()
+	return c == nil || c.Ended()
+}
+
 // A shownDate is a HEAD by which rclone has learnt an object's date.
 type shownDate struct {
 	session     uint64 // its hash
-	conn        *http1.Conn
+	conn        weakConn
 	path, shard string
 	version     readgate.Shown
 	millisecond int64
@@ -63,10 +75,10 @@ func (s *shownDates) running(wanted func(shownDate) bool) (dates []shownDate) {
 		}
 	}
 	s.mu.Unlock()
-	ended := map[*http1.Conn]bool{}
+	ended := map[weakConn]bool{}
 	return slices.DeleteFunc(dates, func(d shownDate) bool {
 		if _, known := ended[d.conn]; !known {
-			ended[d.conn] = d.conn.Ended()
+			ended[d.conn] = d.conn.ended()
 		}
 		return ended[d.conn]
 	})
@@ -79,7 +91,7 @@ func (x *exchange) followsRclone() bool {
 func (x *exchange) noteDate(version readgate.Shown, written time.Time, sum []byte) {
 	if r := x.target.s3; x.req.IsHead && x.followsRclone() {
 		x.server.dates.add(shownDate{
-			session: xxh3.HashString(x.caller.Session), conn: x.conn.Conn, path: r.Path(), shard: r.Name(),
+			session: xxh3.HashString(x.caller.Session), conn: x.weakConn(), path: r.Path(), shard: r.Name(),
 			version: version, millisecond: written.UnixMilli(), sum: [md5.Size]byte(sum), shown: time.Now(),
 		})
 	}
@@ -92,7 +104,11 @@ func (x *exchange) useOf(path string) arrival.Tag {
 
 func (x *exchange) noteUse(path string) {
 	if !x.req.IsHead && x.followsRclone() {
-		x.sightInRun(x.useOf(path), arrival.Sighting{Kind: arrival.ToolLook})
+		sort := arrival.Taken
+		if strings.HasSuffix(path, "/") {
+			sort = arrival.Listed
+		}
+		x.server.arrivals.SightUse(time.Now(), x.useOf(path), sort, rand.Uint64(), x.weakConn().ended)
 	}
 }
 
@@ -151,7 +167,7 @@ func (x *exchange) checkSkippedCopy() *api.Problem {
 		return nil
 	case repeated && listedAsBothSides(path, u.listed, dates):
 		return api.Problemf(api.BadRequest, "Nothing was deleted, because rclone has just compared 's3:/%.600s' with itself, as when two remotes name one folder: "+
-			"if this is a move, it is already in place. Otherwise delete it while no other rclone of this session runs.", path)
+			"if this is a move, it is already in place. Otherwise end this session's other rclones, and run 'rclone deletefile' on it.", path)
 	}
 	return x.checkDeleteOfTwin(source, u.folder, dates)
 }
@@ -179,7 +195,7 @@ func (x *exchange) checkDeleteOfTwin(source shownDate, from string, dates []show
 		return nil
 	}
 	return api.Problemf(api.BadRequest, "Nothing was deleted, because rclone has not copied 's3:/%.600s' to its target, which has other content. The two were written together, so their dates do not say which is newer: "+
-		"to move it, use --checksum and leave out --update. To discard it, delete it while no other rclone of this session runs.", source.path)
+		"to move it, use --checksum and leave out --update. To discard it, end this session's other rclones, and run 'rclone deletefile' on it.", source.path)
 }
 
 // targetOf returns the target of a source in a move of the folder from. Longer paths with that end are in the target's subfolders.

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"encoding/xml"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -145,4 +146,73 @@ func TestRcloneDeletesAtItsSecondTry(t *testing.T) {
 	first.asRclone(listsDraft + "HEAD /team/draft/budget")
 	second.asRclone(listsDraft + "HEAD /team/draft/budget")
 	second.do("DELETE", "/team/draft/budget", "", rclonesName).is(204, "")
+}
+
+// lingering returns an endpoint whose connections to the site last as long as the test, even if a client on a busy machine renews its own.
+func (s *s3Site) lingering(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	equal(t, "the error of listening", err, nil)
+	t.Cleanup(func() { _ = l.Close() })
+	done := t.Context().Done()
+	relay := func(client net.Conn) {
+		defer func() { _ = client.Close() }()
+		server, err := net.Dial("tcp", s.addr)
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(server, client)
+			<-done
+			_ = server.Close()
+		}()
+		_, _ = io.Copy(client, server)
+	}
+	go func() {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			go relay(client)
+		}
+	}()
+	return "http://" + l.Addr().String()
+}
+
+// refusesToDrop checks that a move has failed by that refusal, and by nothing else.
+func refusesToDrop(t *testing.T, output string) {
+	t.Helper()
+	equal(t, "whether this has the refusal: "+output, strings.Contains(output, "has not copied"), true)
+	for line := range strings.Lines(output) {
+		if !strings.Contains(line, "has not copied") && !strings.HasPrefix(line, "\tstatus code: 400,") && !strings.HasPrefix(line, "exit status ") {
+			t.Errorf("rclone also said %q", line)
+		}
+	}
+}
+
+func TestRclonesMoveOfAFolderDropsNoTwin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	run, s := startRclone(t), serveS3(t, httpapi.Config{})
+	// The pairs are mirror images, so rclone copies one and skips the other.
+	s.do("POST", "/s/ann/v1/commits", `{"writes": [{"shard": "team/draft/a", "content": "300"}, {"shard": "team/live/a", "content": "900"},
+		{"shard": "team/draft/b", "content": "900"}, {"shard": "team/live/b", "content": "300"}]}`).ok()
+	refusesToDrop(t, run(s3Call{Endpoint: s.lingering(t), Session: "ann", Secret: "none"}, "move", "-q", "--update", "gate:team/draft", "gate:team/live"))
+	moved := 0
+	for name, content := range map[string]string{"a": "300", "b": "900"} {
+		got := s.do("GET", "/s/bob/v1/shards/team/draft/"+name, "")
+		if got.status == 404 {
+			got = s.do("GET", "/s/bob/v1/shards/team/live/"+name, "")
+			moved++
+		}
+		equal(t, "what is left of the source "+name, got.ok().body, content)
+	}
+	equal(t, "how many were moved", moved, 1)
+}
+
+// These are the requests of sync --max-age from live to draft, if a filter on sizes leaves out the source.
+func TestRcloneDeletesATwinThatItHasOnlyFiltered(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	s.writeTwins("team")
+	ann := s.inOneRun()
+	ann.asRclone(listsLive + listsDraft + comparesTwins)
+	status := ann.do("DELETE", "/team/draft/budget", "", rclonesName).status
+	knownbug.Open(t, "rclone-cannot-delete-twin", status == 204, "the delete got %d", status)
 }
