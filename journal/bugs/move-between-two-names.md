@@ -16,7 +16,7 @@ To refuse every delete of a shard with two paths would stop all deletes at a mou
 
 **Failed attempt.** A trial applied the rule for two paths to every client that has a name other than an AWS SDK's. It stopped a renamed rclone. But it also refused curl's delete at a mount after a GET by the other path, and nothing tells those two clients apart. It was not kept.
 
-**What is open.** The move still deletes if rclone has another `--user-agent`, or if the node that saw the other name misses the roll call. Between two remotes with the same path, it deletes if they reach different nodes (20 of 20, and 19 behind a balancer), or if the run cannot be followed or sends no HEADs. So does a move of one object, whose requests are those of a run that looks at an object twice and then deletes it on purpose, which must pass. That also holds with `--disable copy --no-check-dest --s3-no-head`, which gets, puts and deletes; [between two paths that is stopped](self-move-still-deletes.md). A look is kept for 10 minutes, and in a run that cannot be followed the two paths must be seen within 5 s of each other. A program that copies an object onto itself with new metadata and then deletes it is obeyed. So is s3cmd or version 1 of the AWS CLI, if its delete comes over 5 s after the copy and that connection has ended.
+**What is open.** The move still deletes if rclone has another `--user-agent`, or if the node that saw the other name misses the roll call. Between two remotes with the same path, it deletes if they reach different nodes (20 of 20, and 19 behind a balancer), or if the run cannot be followed. At one node it also deletes with `--no-traverse`, `--size-only` or `--ignore-times`. So does a move of one object, whose requests are those of a run that looks at an object twice and then deletes it on purpose, which must pass. That also holds with `--disable copy --no-check-dest --s3-no-head`, which gets, puts and deletes; [between two paths that is stopped](self-move-still-deletes.md). A look is kept for 10 minutes, and in a run that cannot be followed the two paths must be seen within 5 s of each other. A program that copies an object onto itself with new metadata and then deletes it is obeyed. So is s3cmd or version 1 of the AWS CLI, if its delete comes over 5 s after the copy and that connection has ended.
 
 **Cost.** A roll call for each of rclone's deletes at a node with mounts. A session that has one rclone open on one name cannot delete with another by the second name. Two of its rclones that list one folder within 5 s, and then ask for the same date, cannot delete that object while both run.
 

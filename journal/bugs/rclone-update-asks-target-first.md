@@ -8,7 +8,7 @@ Status: partly fixed.
 
 **Cause.** `910c02ac` showed the second of two such shards as the older, since rclone usually asks for the source's date first. With those flags it asks for the target's first.
 
-**Fix.** That mechanism is gone, with its roll call on each HEAD. A version's date comes only from its commit's time and its content. The delete of a skipped source [is refused](rclone-update-drops-twin.md), whichever date was asked for first. With either flag, a move at one node lost 0 of 20.
+**Fix.** That mechanism is gone, with its roll call on each HEAD. A version's date comes only from its commit's time and its content. The delete of a skipped source [is refused](rclone-update-drops-twin.md), whichever date was asked for first. With either flag, a move at one node lost 0 of 20. With `--no-traverse --files-from` it lists nothing, and is not refused.
 
 **What is open.** Those flags now make no difference: with or without them, about half are dropped in the cases that [rclone-update-drops-twin](rclone-update-drops-twin.md) leaves open. That record has the failed attempts.
 

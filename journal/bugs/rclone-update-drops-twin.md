@@ -15,12 +15,12 @@ Status: partly fixed.
 **Fix.** No date changes. A node keeps the last 4,096 dates that it has shown to rclone, and notes rclone's listings, downloads and copies as sightings. It refuses a delete with 400 if all this holds for the session's open connections:
 
 - They have listed a folder above the source, and have neither downloaded nor copied the source.
-- They have seen a twin, which has other content from the same millisecond, at the same relative path outside the widest such folder. `bisync` and `delete --max-age` list a folder above both, so they pass.
+- They have seen a twin, which has other content from the same millisecond, at the same relative path outside the widest such folder. A `bisync` or `delete --max-age` that lists a folder above both passes.
 - The twin still has the version that was seen. So a move that has copied passes, even if the roll call misses that node.
 
 With rclone 1.60.1 at one node of three, the move lost 10 of 20 before and 0 after, also with `--no-traverse`, `--max-age`, `--fast-list` and `--check-first`. With `--modify-window` it lost 20 before and 0 after. A second move without `--update` moved the rest. Twenty-six runs of other commands ended as before: rclone's `move`, `sync`, `delete`, `purge` and `bisync`, and moves and deletes by the AWS CLI and s3cmd.
 
-**Cost.** A delete after a look at a twin holds up to two roll calls and a barrier. The new sightings share their table with those of [move-between-two-names](move-between-two-names.md), so a flood of downloads pushes those out twice as soon. Some deletes are refused needlessly:
+**Cost.** A delete after a look at a twin holds up to two roll calls and a barrier. The sightings [take some memory](downloads-fill-memory.md). Some deletes are refused needlessly, in [rclone-cannot-delete-twin](rclone-cannot-delete-twin.md) and these cases:
 
 - Two `delete --max-age` of one session, run at once on the two folders, send the requests of that move. They were refused in 5 of 6 trials, and passed one after the other.
 - Behind a TCP balancer, `move --no-traverse` can be refused for a source that equals its target, if a subfolder has a twin of that name. That happened in 6 of 20 such runs, and rclone's own retry finished each.
@@ -33,10 +33,12 @@ With rclone 1.60.1 at one node of three, the move lost 10 of 20 before and 0 aft
 | a balancer spreads its connections over the nodes | 5 to 10 of 20 | One node must see both dates and the delete. To share them would change what nodes send. |
 | another `--user-agent`, or no keep-alives | 10 of 20 | The run cannot be followed. Nor can one behind an HTTP proxy. |
 | `--use-server-modtime` | 20 of 20 | It sends no HEAD. |
+| `--no-traverse --files-from` | 13 of 20 | It lists no folder. |
+| into a subfolder of the source, as in `d d/old --exclude '/old/**'` | 13 of 20 | The twin is inside the listed folder, as in a `bisync`. |
 | `moveto`, or a move of one object | 3 of 4 | It sends two HEADs of the source and the delete, and a HEAD of the target. So do a `deletefile` and any look at the target beside it. |
 
 It also does once the listing is 10 minutes old, the node has shown 4,096 more dates, or a connection that saw one of them has closed. A skipped `copy` or a move from a local file sends no request that could be refused.
 
 With `--update`, two shards of one commit are compared by their MD5 digits, and so is a local file that has kept the date of one. `d6ae0848` copied those if the sizes differed, but skipped equal sizes even on rclone's defaults, which is worse. `--use-server-modtime` and `--modify-window` make one commit's dates equal.
 
-**Test.** `TestRcloneDoesNotDeleteATwinThatItsMoveSkipped`, `TestRcloneDeletesATwinOnPurpose` and `TestRcloneDeletesATwinWhoseCopyNoNodeReports`. `TestRcloneUpdatesBetweenTheShardsOfOneCommit` and `TestTheDateOfADownloadHidesItFromALaterUpdate` in `internal/server/httpapi` are expected to fail.
+**Test.** `TestRclonesMoveOfAFolderDropsNoTwin`, `TestRcloneDoesNotDeleteATwinThatItsMoveSkipped`, `TestRcloneDeletesATwinOnPurpose` and `TestRcloneDeletesATwinWhoseCopyNoNodeReports`. `TestRcloneUpdatesBetweenTheShardsOfOneCommit` and `TestTheDateOfADownloadHidesItFromALaterUpdate` in `internal/server/httpapi` are expected to fail.
