@@ -891,3 +891,21 @@ The method was the same. No run had an error or a violation. Two runs of `d6ae08
 | `547cd400` | 10,731 / 11,021 / 11,041 | 852 / 825 / 906 | 33 / 25 / 30 | 25 / 22 / 24 | 62 / 49 / 61 |
 
 Pair by pair, the rate is from 4% higher to 8% lower, and an accept takes 0, 22 and 34% more CPU.
+
+## `4c634856`: four loads
+
+`bench/compare --quick --warmup 4s --duration 7s --loads 1,1.5,2,3.2`, on the same kind of idle machine. The two builds ran in turn, each under its own swarm. No run had an error or a violation. Stolen CPU was not recorded.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `4c634856` | 7,162 / 7,187 / 6,756 | 8,811 / 8,777 / 8,479 | 874 / 859 / 945 | 6.6 / 6.8 / 7.6 | 19.6 / 17.0 / 34.1 | 14.5 / 14.3 / 15.7 | 39.9 / 30.2 / 194.6 |
+| | `d6ae0848` | 6,874 / 6,969 / 7,122 | 8,794 / 8,900 / 8,927 | 832 / 825 / 748 | 6.6 / 6.7 / 6.3 | 21.2 / 13.4 / 16.1 | 8.9 / 9.0 / 8.2 | 32.7 / 20.8 / 24.3 |
+| 1.5 | `4c634856` | 9,838 / 9,562 / 9,184 | 12,230 / 11,990 / 12,105 | 817 / 892 / 914 | 7.6 / 8.2 / 7.9 | 14.8 / 18.1 / 16.4 | 16.4 / 17.7 / 17.0 | 27.9 / 35.4 / 30.9 |
+| | `d6ae0848` | 9,712 / 10,066 / 9,352 | 12,145 / 12,298 / 12,371 | 718 / 708 / 757 | 8.0 / 8.0 / 7.9 | 22.0 / 15.4 / 15.4 | 10.4 / 10.4 / 10.0 | 31.5 / 19.6 / 20.0 |
+| 2 | `4c634856` | 11,185 / 11,618 / 11,128 | 14,227 / 14,468 / 14,242 | 850 / 817 / 870 | 9.8 / 9.4 / 10.0 | 23.9 / 19.6 / 22.0 | 20.8 / 20.4 / 21.2 | 60.5 / 38.4 / 47.7 |
+| | `d6ae0848` | 11,770 / 11,865 / 12,329 | 14,611 / 14,639 / 15,112 | 726 / 719 / 647 | 9.8 / 10.2 / 8.9 | 25.3 / 21.2 / 18.1 | 11.7 / 11.7 / 10.8 | 36.1 / 24.3 / 22.0 |
+| 3.2 | `4c634856` | 12,915 / 12,831 / 13,116 | 16,043 / 16,436 / 16,000 | 849 / 840 / 837 | 14.8 / 14.3 / 15.1 | 35.4 / 32.7 / 35.4 | 33.4 / 32.7 / 34.1 | 70.9 / 66.8 / 78.3 |
+| | `d6ae0848` | 14,323 / 13,910 / 14,501 | 17,165 / 16,780 / 18,032 | 707 / 741 / 710 | 14.0 / 15.4 / 13.4 | 38.4 / 36.9 / 30.2 | 15.1 / 16.1 / 14.0 | 49.6 / 48.7 / 32.1 |
+
+By the medians the rate is 3% higher at load 1, and 2, 6 and 10% lower at the others. The CPU for each accept is 6, 24, 18 and 18% higher. We did not trace the 195 ms of the third run at load 1.
+The README had 12,700 accepts a second, from load 2.3 at `d6713b25`. That load was not run here, since this build is at its limit of waits at load 2.

@@ -277,3 +277,20 @@ In five of those nine minutes the probe's own sync took 119 to 444 ms. The other
 
 A third hour, at `4338bce4`, kept its data in memory, to rule out the shared disk. **It failed the same three rows**, in six of minutes 5 to 12, with a longest wait of 16 s. By our mistake another test had been given its cores from minute 4, and it ended in minute 15.
 The last 48 minutes kept every promised wait, the wipe included, and the history had no violation. That points away from the product, and proves nothing. The next run needs a machine to itself.
+
+## An hour on cores of its own
+The same command ran at `338a78ff`, with `--record-budget 16MiB` and its data in memory. Nothing else was given its five cores, and tests overloaded the others. **It failed two rows, and kept every promised wait.**
+
+| row | result |
+|---|---|
+| the worst minute's p99 | 25 ms for reads, of 100, and 112 ms for commits, of 250 |
+| the longest wait | 3,720 ms, of 4,000 |
+| the history | 24.7 million requests, with no violation. 846 of 1.4 million rejections were needless |
+| the wipe, elections, old reads and pruned sessions | ready again in 6 s; none; all right |
+| memory | 941 MiB at most, of 1,024. Its mean rose by 2% |
+| **the log's files**, and the row that adds uncounted files to them | at most 54 MiB before the last third, and **62 in it**. The limit is 5% more |
+
+The log's files go in steps of 8 MiB. All but four of the 61 samples are 46 or 54. Minutes 49 and 51 have 62, and the last has 46. So that looks like one more file for a moment, and no growth, under a budget of 128 MiB. We did not find out why it stayed.
+At this size the row's 5% is less than one file, so the row may be wrong. It was not changed, and the run was not repeated.
+
+We did not trace the needless rejections. A node that is away [causes some](roll-call.md), so the wipe is the likely cause.
