@@ -909,3 +909,16 @@ Pair by pair, the rate is from 4% higher to 8% lower, and an accept takes 0, 22 
 
 By the medians the rate is 3% higher at load 1, and 2, 6 and 10% lower at the others. The CPU for each accept is 6, 24, 18 and 18% higher. We did not trace the 195 ms of the third run at load 1.
 The README had 12,700 accepts a second, from load 2.3 at `d6713b25`. That load was not run here, since this build is at its limit of waits at load 2.
+
+## `84504ec3`: the team, against `d6ae0848`
+
+100 agents for 11 minutes in real time, with seeds 1, 2 and 3. Seed 1 ran at `338a78ff`. Each build ran its own swarm, at about the same time as the other, on cores that other work shared. There was no fault, violation, unsound accept or needless rejection.
+
+| workload | build | tasks a minute | model calls a task | attempts per accept |
+|---|---|---|---|---|
+| `team` | this one | 2.5 / 2.5 / 2.1 | 224 / 222 / 269 | 20.05 / 19.67 / 20.83 |
+| | `d6ae0848` | 2.5 / 2.4 / 2.3 | 229 / 240 / 246 | 19.89 / 20.23 / 20.34 |
+| `team-parts` | this one | 141.5 / 142.8 / 142.2 | 5.8 / 5.7 / 5.7 | 1.07 / 1.06 / 1.07 |
+| | `d6ae0848` | 141.5 / 143.5 / 143.3 | 5.8 / 5.7 / 5.7 | 1.07 / 1.06 / 1.07 |
+
+With no fault, the fixes cost a team no attempts that these runs can show.
