@@ -13,6 +13,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // The slow network makes rounds long, so one commit for each round would not do.
@@ -125,5 +126,35 @@ func TestObservedWritersOfABusyShardKeepToItsQuota(t *testing.T) {
 		if writers.Wait(); moved > 3 {
 			s.t.Errorf("%d shards of 5,900 bytes were added under a quota of 10 KiB", moved)
 		}
+	})
+}
+
+// The condition holds for every version, so only the wait for a round can refuse a write.
+func TestObservedWritersWithAConditionAreAllAnsweredInTime(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const writers = 150
+		s.Run(`owner put hot x => accepted v1`)
+		s.choose(0, cluster.Observe, "true")
+		s.Net.SetConditions(slow(10 * hop))
+		refusedOf := func(team, condition string) (refused int) {
+			var answers []func() string
+			for i := range writers {
+				answers = append(answers, s.Go(fmt.Sprintf("%s%d put hot x node=%d %s", team, i, i%3, condition)))
+				time.Sleep(2 * hop)
+			}
+			for _, answer := range answers {
+				if got := answer(); got == "unavailable" {
+					refused++
+				} else if !strings.HasPrefix(got, "accepted") {
+					s.t.Errorf("a writer got %s", got)
+				}
+			}
+			return refused
+		}
+		if refused := refusedOf("plain", ""); refused > 0 {
+			s.t.Fatalf("with no condition, %d writers were refused", refused)
+		}
+		refused := refusedOf("careful", "if-match=*")
+		knownbug.Open(s.t, "observed-hot-shard-gets-503", refused == 0, "%d of %d writers were refused", refused, writers)
 	})
 }

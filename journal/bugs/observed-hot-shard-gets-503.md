@@ -1,6 +1,6 @@
 # observed-hot-shard-gets-503
 
-Status: fixed.
+Status: narrowed, still open.
 
 **Found by** the project's own measurements of observe mode. It was a part of [KB17](KB17.md), whose fix covers only the counts. A model that compared the promises with the code noticed that; see X11 and XA22 in [contradictions](contradictions.md).
 
@@ -19,3 +19,6 @@ On five nodes of one busy machine, 200 writers sent whole writes, appends and ed
 **Tests.** `TestObservedWritersOfOneShardAreAllAnsweredInTime` failed before. `TestEachObservedWriteOfABusyShardIsMadeOnTheOneBefore` checks every version's content.
 
 **A bug in the fix.** Its independent test, by a model, found `observed-riders-pass-quota`: a folder with a quota of 100 KiB held 5.2 MiB after 8 s. A whole write was charged for what it added to the version on which it was judged, and then made on a shorter one. Under a folder's quota such a write now takes a round of its own again. `TestObservedWritersOfABusyShardKeepToItsQuota` shows it.
+
+**What is left.** Writes that take a round of their own can still get 503: those of over 64 KiB, those with a condition, and whole writes under a quota.
+`TestObservedWritersWithAConditionAreAllAnsweredInTime` in `internal/node` is marked as expected to fail. Of its 150 writers with `If-Match: *`, 69 to 74 were refused in each of 100 runs in simulated time. With no condition, none was.

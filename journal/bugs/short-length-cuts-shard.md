@@ -1,6 +1,6 @@
 # short-length-cuts-shard
 
-Status: fixed.
+Status: narrowed, still open.
 
 **Found by** the independent test of the code against its libraries and protocols, by a model.
 
@@ -25,3 +25,4 @@ The node sees its socket as of the last poll. Without the Linux poller it sees o
 
 **Tests.** `TestAWriteThatGoesOnAfterItsStatedEndIsRefused` and `TestOnlyWhatCannotBeginARequestRefusesTheWriteAhead` in `internal/server/httpapi` failed before.
 `TestEveryStartOfARequestIsOneAndTheRestOfATextIsNot` in `internal/server/http1` tries every cut of seven requests.
+`TestAWriteWhoseRestComesLateIsNotCutShort` in `internal/server/httpapi` sends the rest a millisecond late, in simulated time. It is marked as expected to fail.

@@ -15,6 +15,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 // stalledPipes are those of a node that does not run until some time. Like sockets, they know when their bytes came.
@@ -118,4 +119,26 @@ func TestOnlyTheClientsOwnTimeDelaysItsAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPipelinedRequestIsAnsweredInTime(t *testing.T) {
+	const promised = 4 * time.Second
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, _, follower int, cut func()) {
+		n, get := pipeNode(t, c.Nodes[follower], 0), head("GET "+bobsPlan, asAdmin)
+		n.do("PUT "+bobsPlan, "fly", asAdmin).ok()
+		cut()
+		began, pipeline := time.Now(), n.dial(get+get)
+		defer pipeline.Close()
+		in := bufio.NewReader(pipeline)
+		awaitRefusal := func() time.Duration {
+			resp, err := http.ReadResponse(in, nil)
+			answerOf(t, resp, err).want(http.StatusServiceUnavailable, readgate.Unavailable)
+			return time.Since(began)
+		}
+		if took := awaitRefusal(); took > promised {
+			t.Fatalf("the first answer took %v", took)
+		}
+		took := awaitRefusal()
+		knownbug.Open(t, "answer-takes-over-4s", took <= promised, "the second answer took %v", took)
+	})
 }

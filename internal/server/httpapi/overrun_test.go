@@ -8,9 +8,11 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 func (a answer) wantOverrun() {
@@ -70,5 +72,31 @@ func TestOnlyWhatCannotBeginARequestRefusesTheWriteAhead(t *testing.T) {
 			}
 		}
 		send(streamOf("fly") + "0\r\n\r\n0\r\n\r\n").ok()
+	}
+}
+
+func TestAWriteWhoseRestComesLateIsNotCutShort(t *testing.T) {
+	for name, c := range map[string]struct{ start, rest string }{
+		"a short length": {withBody("PUT "+bobsPlan, "travel: 9"), "0000"},
+		"an empty chunk": {head("PUT "+bobsPlan, asAdmin, "Transfer-Encoding: chunked") + "9\r\ntravel: 9\r\n0\r\n\r\n", "4\r\n0000\r\n0\r\n\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withOneNode(t, func(t *testing.T, n *pipedNode) {
+				n.do("PUT "+bobsPlan, "whole", asAdmin).ok()
+				together := n.dial(c.start + c.rest)
+				defer together.Close()
+				answerOn(t, together).wantOverrun()
+			})
+			withOneNode(t, func(t *testing.T, n *pipedNode) {
+				n.do("PUT "+bobsPlan, "whole", asAdmin).ok()
+				apart := n.dial(c.start)
+				defer apart.Close()
+				time.Sleep(time.Millisecond)
+				go fmt.Fprint(apart, c.rest)
+				status := answerOn(t, apart).status
+				got := n.do("GET "+bobsPlan, "", asAdmin).ok().body
+				knownbug.Open(t, "short-length-cuts-shard", got != "travel: 9", "the write got %d, and the shard holds %q", status, got)
+			})
+		})
 	}
 }

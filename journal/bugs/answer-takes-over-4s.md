@@ -1,0 +1,14 @@
+# answer-takes-over-4s
+
+Status: open.
+
+**Found by** [the check of the promises](../promises.md#on-the-released-build) and the comparison of the promises with the code, both by a model. See XA14 in [contradictions](contradictions.md).
+
+**How it shows.** Every answer is promised within 4 s. In simulated time, two GETs are sent together on one connection to a node that is cut off. The first gets 503 in time, and the second after 7.6 s.
+An answer is also late if its node stalls or has no core. With groups on six busy nodes, 40 answers came after 4 s, and no cause was found.
+
+**Cause.** A pipelined request's time counts from when the node takes it up (`budget.open` in `internal/server/httpapi`). A request that has lain in a stalled node's socket keeps the last quarter of its time.
+
+**What was tried.** [deadline-starts-at-parse](deadline-starts-at-parse.md) removed one cause. Counting a pipelined request from its arrival lost there, since it has the date of the one ahead of it, however old. A node that does not run cannot answer at all.
+
+**Test.** `TestAPipelinedRequestIsAnsweredInTime` in `internal/server/httpapi` is marked as expected to fail. It shows only the pipelined case.
