@@ -61,7 +61,7 @@ func holdLinked(shards []*shardRevert) {
 				seen[s], reached = true, append(reached, s)
 				if s.State == operator.UndoPossible {
 					s.State, s.heldBy, s.isSource = undoHeld, cmp.Or(left.heldBy, left.first.Shard), !slices.Contains(reached[0].movedTo, s)
-					s.hidesCut = left.hidesCut
+					s.hidesCut, s.inDoubt = left.hidesCut, left.inDoubt || left.lostUnknown
 				}
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/cli/overlap"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
@@ -134,8 +135,11 @@ func (r *sessionRevert) noteFirstWrites(ctx context.Context, shards map[string]*
 				if s == nil {
 					continue
 				}
-				if s.firstMade = cmp.Or(s.firstMade, c.Position); w.Existed {
-					s.firstReplaced = cmp.Or(s.firstReplaced, w.Before)
+				if s.firstMade == 0 {
+					s.firstMade, s.firstFollowed = c.Position, w.Before
+				}
+				if w.Existed && (s.inside == nil || c.Position < s.inside.made[0]) {
+					s.replaced = append(s.replaced, w.Before)
 				}
 			}
 		}
@@ -143,11 +147,39 @@ func (r *sessionRevert) noteFirstWrites(ctx context.Context, shards map[string]*
 	})
 }
 
-// mayHideCut reports whether one of some sessions may have replaced, before --since, a version that is older than the oldest that is kept.
-func (s *shardRevert) mayHideCut(oldest operator.Change, sessions map[string]bool) bool {
-	beforeRecord := s.firstMade == 0 || oldest.Version < s.firstMade
-	return s.firstReplaced != 0 && s.firstReplaced < oldest.Version && !s.inside.covers(s.firstReplaced) ||
-		sessions[oldest.By] && beforeRecord && !oldest.Only
+// A gap is why a version from which the session may have cut text cannot be compared.
+type gap int
+
+const (
+	noGap         gap = iota
+	gapTrimmed        // the record names it, and it is no longer kept
+	gapUnrecorded     // if there is one, neither the record nor the history names it
+)
+
+// beyondHistory returns the versions that the session replaced before --since and that a history does not list, since it is cut short if it is long.
+// It returns a gap if one of some sessions may have replaced a version that cannot be had.
+func (r *sessionRevert) beyondHistory(ctx context.Context, s *shardRevert, history operator.History, sessions map[string]bool) ([]readgate.Position, gap, error) {
+	oldest := history.Versions[len(history.Versions)-1]
+	n, _ := slices.BinarySearch(s.replaced, oldest.Version)
+	unlisted := s.replaced[:n]
+	if n == 0 {
+		if beforeRecord := s.firstMade == 0 || oldest.Version < s.firstMade; beforeRecord && sessions[oldest.By] && !oldest.Only {
+			return nil, gapUnrecorded, nil
+		}
+		return nil, noGap, nil
+	}
+	if _, kept, err := r.textOf(ctx, s.first.Shard, unlisted[0], overlap.Fields{}); err != nil || !kept {
+		return nil, gapTrimmed, err
+	}
+	if s.firstFollowed == 0 || s.firstFollowed == history.Floor { // the record has the shard's first write
+		return unlisted, noGap, nil
+	}
+	// The write before the session's first on record is another's, if it is on record too.
+	err := r.nodes.call(ctx, http.MethodGet, fmt.Sprint(operator.CommitPath, "?position=", s.firstFollowed), new(operator.Commit))
+	if p, ok := errors.AsType[*api.Problem](err); ok && (p.Code == readgate.ChangesGone || p.Code == api.NotFound) {
+		return nil, gapUnrecorded, nil
+	}
+	return unlisted, noGap, err
 }
 
 // trace keeps those versions of a shard that was read which it no longer has, with any that one of some sessions replaced.
@@ -156,8 +188,8 @@ func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[
 	var history operator.History
 	err := r.nodes.call(ctx, http.MethodGet, named(operator.HistoryPath, s.first.Shard), &history)
 	if p, ok := errors.AsType[*api.Problem](err); ok && p.Code == api.NotFound { // the floor was shown for its absence
-		if s.firstReplaced != 0 && !s.inside.covers(s.firstReplaced) {
-			s.State, s.hidesCut, s.lostUnknown = operator.UndoGone, true, true
+		if len(s.replaced) > 0 {
+			s.State, s.hidesCut, s.lostUnknown = operator.UndoGone, gapTrimmed, true
 		}
 		return nil
 	} else if err != nil {
@@ -176,9 +208,12 @@ func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[
 		}
 	}
 	s.displaced = slices.DeleteFunc(s.displaced, func(v readgate.Position) bool { return v >= versions[0].Version || s.inside.covers(v) })
-	s.hidesCut = s.mayHideCut(versions[len(versions)-1], sessions)
-	s.lostUnknown = s.hidesCut
-	if lost := len(s.displaced) > 0 || s.hidesCut; lost && versions[0].Deleted {
+	unlisted, hidden, err := r.beyondHistory(ctx, s, history, sessions)
+	if err != nil {
+		return err
+	}
+	s.displaced, s.hidesCut, s.lostUnknown = append(s.displaced, unlisted...), hidden, hidden != noGap
+	if lost := len(s.displaced) > 0 || s.lostUnknown; lost && versions[0].Deleted {
 		s.State = operator.UndoGone
 	} else if lost {
 		s.State = operator.UndoOvertaken

@@ -27,7 +27,7 @@ func (r *sessionRevert) print(out io.Writer, shards []*shardRevert) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tCHANGES\tVERSION\tACTION")
 	for _, s := range shards {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), len(s.made), s.version, s.action())
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), len(s.made), s.version, s.action()+s.wayThrough())
 	}
 	if split := slices.DeleteFunc(slices.Clone(r.joint), func(c jointCommit) bool { return !c.split() }); len(split) > 0 {
 		fmt.Fprintf(table, "\nThat undoes %s only in part. For the first, see readgate why --commit %d.\n", count(len(split), "commit"), split[0].position)
@@ -51,7 +51,9 @@ func (s *shardRevert) action() string {
 		return "LEAVE: it may be linked to a shard whose read is not on record"
 	case s.State == undoHeld && s.isSource:
 		return fmt.Sprintf("LEAVE: it was moved, and is linked to %s, which is left", plain(s.heldBy))
-	case s.State == undoHeld && s.hidesCut:
+	case s.State == undoHeld && s.hidesCut == gapUnrecorded:
+		return fmt.Sprintf("LEAVE: it is not known whether its text was cut from %s before the record of commits begins", plain(s.heldBy))
+	case s.State == undoHeld && s.hidesCut == gapTrimmed:
 		return fmt.Sprintf("LEAVE: it may have been moved from a version of %s that is no longer kept", plain(s.heldBy))
 	case s.State == undoHeld:
 		return fmt.Sprintf("LEAVE: it may have been moved from %s, which is left", plain(s.heldBy))
@@ -61,6 +63,17 @@ func (s *shardRevert) action() string {
 		return fmt.Sprintf("create it again from version %d", s.target())
 	}
 	return fmt.Sprintf("go back to version %d", s.target())
+}
+
+// wayThrough says how to undo the changes to a shard that the operator must judge.
+func (s *shardRevert) wayThrough() string {
+	switch {
+	case !s.inDoubt:
+		return ""
+	case s.target() == 0:
+		return "; to undo it, delete it"
+	}
+	return fmt.Sprintf("; to undo it, go back to version %d", s.target())
 }
 
 // report says how the planned reverts have ended. A change of the session's that stands, and that nobody has built on, is an error.
@@ -93,6 +106,9 @@ func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
 	}
 	if large := inState(r.shards, operator.UndoTooLarge); len(large) > 0 {
 		return fmt.Errorf("%s are linked, and too much for one commit: use readgate revert SHARD VERSION, first for those that were deleted", count(len(large), "shard"))
+	}
+	if doubtful := slices.DeleteFunc(held, func(s *shardRevert) bool { return !s.inDoubt }); len(doubtful) > 0 {
+		return fmt.Errorf("%s could not be reverted, since a possible source of the text cannot be compared: judge each with readgate diff, and use readgate revert SHARD VERSION or readgate rm", count(len(doubtful), "shard"))
 	}
 	return err
 }

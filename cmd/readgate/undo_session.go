@@ -58,13 +58,16 @@ type shardRevert struct {
 	inside           *shardRevert   // of an outside shard: the session's changes to it that the revert covers, if any
 	// partsValidAt has, for each version of an outside shard of which a part was read, the first commit that rested on that.
 	partsValidAt map[readgate.Position]readgate.Position
-	// firstMade and firstReplaced are the first versions of an outside shard that the record shows the session to have made and replaced, or 0.
-	firstMade, firstReplaced readgate.Position
+	// firstMade is the first version of an outside shard that the record shows the session to have made, or 0. firstFollowed is the one before that.
+	firstMade, firstFollowed readgate.Position
+	// replaced are the versions of an outside shard that the record shows the session to have replaced before --since, oldest first.
+	replaced []readgate.Position
 	// hidesCut is set for an outside shard whose history may begin after the session cut text from it, and for the shards that it holds.
-	hidesCut bool
+	hidesCut gap
 
 	heldBy   string // the shard that is left, if this one is undoHeld
 	isSource bool   // it is held because it was moved, and not because it may have another's text
+	inDoubt  bool   // it is held for a shard that could not be compared
 }
 
 // undoHeld is the state of a shard that is linked to one that is left.

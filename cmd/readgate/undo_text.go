@@ -137,10 +137,15 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 	}
 	var before, now overlap.Text
 	fieldsBefore, fieldsNow := overlap.Fields{}, overlap.Fields{}
+	var unmerged overlap.Text // merging each version as it comes would take quadratic time
 	for _, version := range s.displaced {
 		displaced, known := text(version, fieldsBefore)
-		before, s.lostUnknown = overlap.Union(before, displaced), s.lostUnknown || !known
+		unmerged, s.lostUnknown = append(unmerged, displaced...), s.lostUnknown || !known
+		if len(unmerged) > len(before) {
+			before, unmerged = overlap.Union(before, unmerged), nil
+		}
 	}
+	before = overlap.Union(before, unmerged)
 	if s.readers == nil { // by its version, since another agent may be changing it
 		now, _ = text(s.version, fieldsNow)
 		s.gained, s.newValues = now.Without(before), fieldsNow.WithoutLists().SetOtherwiseIn(fieldsBefore)
