@@ -13,6 +13,7 @@ So is one whose oldest kept version is the session's, is from before the record,
 On separate processes the copy was deleted without the fix, and left with it.
 
 **Cost.** A session that has outlived the history with no reset has mostly replaced such a version. Its reverts then leave every shard to which it has added text of unknown origin, and the operator takes those back with `readgate revert SHARD`. The command searches the whole record once.
+The fix also held shards when nothing had been trimmed: see [revert-takes-kept-history-for-trimmed](revert-takes-kept-history-for-trimmed.md).
 
 **What is left.** The source is not looked at if its read had ended before the first reverted commit, as by a reset. Nor is a cut found that is older than the record too, if the oldest kept version is another's.
 To hold for those would leave the shards of nearly every session with an old name, or that has read a shard with a trimmed history.

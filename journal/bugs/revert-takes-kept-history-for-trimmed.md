@@ -12,6 +12,7 @@ A shard that was held for its source never changed the exit status.
 
 **Fix.** The record names the versions that the session replaced. The command fetches those that the history does not list, and compares them like the others. So it still finds a cut in any of them.
 Where the record does not reach, the preview says that a cut is not known, and names the version to go back to. The command exits with 1 if it leaves a shard for a source that it could not compare.
+On separate processes the document now goes back after 10,010 writes, and is left if its text was in the status's fourth version.
 
 **Cost.** Each such version is fetched for the preview, and again before the writes. Scripts get 1 where they got 0 for those shards.
 
