@@ -416,3 +416,65 @@ func TestAgentThatForksAndJoinsBetweenAttemptsGetsThroughWhileANodeIsSilent(t *t
 		knownbug.Open(s.t, "join-brings-back-stale-read", strings.HasPrefix(got, "accepted"), "attempt %d got %s", attempts, got)
 	})
 }
+
+func TestAgentThatSeemsToHaveMovedOnGetsThroughWhileANodeIsSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		round  string // @ is plan and news by turns
+		passes int
+	}{
+		"a refusal":               {"agent put marker x, agent put status x, owner put plan text#, agent get plan", 4},
+		"a refusal and an append": {"agent put marker x, agent put status x, owner put plan text#, agent get plan, agent append log x", 3},
+		"two jobs":                {"agent put status x, owner put @ text#, agent get @", 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3}, nil, func(s *stage) {
+				_, lost, next := s.roles()
+				s.on(next, "owner put plan 1 => accepted v1", "owner put news 1 => accepted v2", "owner put marker 1 => accepted v3",
+					"agent get plan => v1 1", "agent get news => v2 1", "agent put notes x => accepted v4")
+				s.Kill(lost)
+				for i := 1; i <= 2*c.passes; i++ {
+					got, want := "", "stale_read"
+					if i%c.passes == 0 {
+						want = "accepted"
+					}
+					round := strings.NewReplacer("#", fmt.Sprint(i), "@", []string{"news", "plan"}[i%2]).Replace(c.round + ", agent put out x key=k#")
+					for step := range strings.SplitSeq(round, ", ") {
+						got = s.begin(next, step)()
+						s.Run("sleep 100ms")
+					}
+					if !strings.HasPrefix(got, want) {
+						s.t.Fatalf("attempt %d got %s, want %s", i, got, want)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAgentThatReadsAgainForOtherWorkGetsThroughWhileANodeIsSilent(t *testing.T) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run(readAndDecided)
+		s.Kill(lost)
+		do := func(i int, steps ...string) (got string) {
+			for _, step := range steps {
+				got = s.begin(next, strings.ReplaceAll(step, "#", fmt.Sprint(i)))()
+				s.Run("sleep 100ms")
+			}
+			return got
+		}
+		passes := func(i int) bool {
+			return strings.HasPrefix(do(i, "owner put plan text#", "agent get plan", "agent put out x key=k#"), "accepted")
+		}
+		const attempts = 6
+		passed := false
+		for i := 0; i < attempts && !passed; i++ {
+			passed = passes(i)
+			do(i, "agent get plan", "agent put notes y key=n#")
+		}
+		if !passes(attempts) && !passes(attempts+1) {
+			s.t.Fatal("two attempts with no other work between them were rejected")
+		}
+		knownbug.Open(s.t, "other-commit-takes-the-second-attempt", passed, "all %d attempts were rejected", attempts)
+	})
+}

@@ -9,7 +9,44 @@ import (
 
 // The first copy of the commit with the key k has gone to the node that is lost.
 func TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost(t *testing.T) {
+	const twoSetbacks = `agent get plan => v3 2
+		agent put out x key=h => stale_read plan:v1>v3
+		agent put notes y     => accepted v4
+		owner put plan 3      => accepted v5
+		agent get plan        => v5 3
+		agent put out x key=i => stale_read plan:v3>v5
+		agent get news        => v0 absent
+		agent put status x    => accepted v6
+		`
 	for name, c := range map[string]struct{ before, between string }{
+		"two setbacks, and a fetch of what they named": {
+			readAndDecided,
+			twoSetbacks + `
+			owner put news 1 => accepted v7
+			agent get news   => v7 1
+			agent get plan   => v5 3`,
+		},
+		"two setbacks, and an accept that ends their count": {
+			readAndDecided,
+			twoSetbacks + `
+			owner put task 1   => accepted v7
+			agent put task x   => unread_target task
+			agent append log x => accepted v8
+			owner put news 1   => accepted v9
+			agent get news     => v9 1
+			agent append log y => accepted v10`,
+		},
+		"three setbacks": {
+			readAndDecided,
+			twoSetbacks + `
+			owner put news 1      => accepted v7
+			agent get news        => v7 1
+			agent put out x key=j => stale_read news:v0>v7
+			agent get task        => v0 absent
+			agent put other x     => accepted v8
+			owner put task 1      => accepted v9
+			agent get task        => v9 1`,
+		},
 		"an accepted take": {
 			`agent take queue/ mine/ key=t => nothing_to_take
 			agent put notes x              => accepted v1

@@ -15,5 +15,6 @@ All six retries were then rejected, and each agent got through by reading again.
 **Weighed, and not built.** A reset that keeps none of the named shards could end the count. That misses two of the three histories, and would never pass an agent with two busy shards whose launcher drops whichever is stale.
 
 **Cost.** The new work can lose an attempt while a node is away. A stale retry still passes if its agent has just gone back to a named shard, since that looks like the third attempt. That is part of [kb7](kb7-retry-after-503.md).
+At first the fix [kept some honest agents out for good](refusal-and-log-starve-agent.md). Since that was mended, a stale retry also passes after a third setback, or after an accept that ends the count.
 
 **Tests.** `TestSetbacksOfAbandonedWorkExcuseNoOtherShard` in `internal/node` failed before. `TestThirdAttemptGetsThroughThoughItFirstReadsAnotherBusyShard` and `TestReadsThatAreKeptPastTwoSetbacksDoNotProlongTheirCount` hold what must not change.

@@ -44,7 +44,9 @@ A copy that was refused before its token was known is filed under that token, so
 The same holds for a retry at another node, if the copy's node [lacked the naming](copy-dates-other-sessions.md) on which its session's name depends.
 
 While the first copy's node is away, two other commits can clear the way for its retry. An accepted take [ends a stale `nothing_to_take`](replaced-fact-is-not-forgiven.md). A `stale_read` [lets the next fetch end all forgiven reads](unrelated-rejection-forgives-plan.md), even if it named none of them.
-`TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost` in `internal/node` shows both.
+A retry also passes after enough setbacks, which are rejections that met forgiven reads, since [an honest agent must get through](refusal-and-log-starve-agent.md).
+After two, it is rejected only if its agent has [moved on](abandoned-work-keeps-setbacks.md) to a shard that the latest rejection did not name. Even that one passes after an echo, a fetch of a named shard, or an accept that ends the count. After three it passes on any shard, while the count lasts.
+`TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost` in `internal/node` shows all of these but the echo.
 
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 

@@ -18,6 +18,7 @@ const (
 	// maxForgiven is how many are kept as they were. Past that, only a folder or a search that the session still has a read of adds one for long.
 	maxForgiven = 32
 	// maxSetbacks is how many attempts in a row they may cost. An agent with many busy shards finds a new one stale each time that it reads again.
+	// Other work can cost it one more; see isOtherWork.
 	maxSetbacks = 2
 )
 
@@ -161,8 +162,9 @@ func (s *State) setbacks() uint8 {
 }
 
 // isOtherWork reports whether the setbacks do not excuse a read, since the agent has moved on without reading again what it was rejected for.
+// Only the latest rejection's names are known, so the rejected work itself can look like that. One more setback therefore excuses every read.
 func (s *State) isOtherWork(subject readgate.Subject) bool {
-	return !s.rejected.hasNamed(subject) && (s.rejected.unheeded && !s.wasRejected() || s.keepsOtherWork())
+	return s.setbacks() <= maxSetbacks && !s.rejected.hasNamed(subject) && (s.rejected.unheeded && !s.wasRejected() || s.keepsOtherWork())
 }
 
 // keepsOtherWork reports whether the forgiven reads are such ones. They end if the agent goes back to the rejected work, so they cost that no attempt.
@@ -181,6 +183,8 @@ func (s *State) carrySetbacks(e *Event) {
 		}
 	case e.kind == event.KindDecision && (d.Effect == event.Compacted || d.Effect == event.Accepted && r.outlasts(d, d.SparesForgiven && !s.keepsOtherWork())):
 		r.counted = e.at
+	case e.kind == event.KindDecision && d.Effect == event.Accepted && s.keepsOtherWork():
+		s.lastForgiven = nil // if they outlived the count, they would start the next one, without end
 	}
 }
 
@@ -216,7 +220,7 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	slices.Sort(r.names)
 	isNamed := func(read forgivenRead) bool { return r.hasNamed(read.Subject) }
 	if f := s.forgiven(); f != nil && !f.named && (outcome.Verdict == readgate.StaleRead || slices.ContainsFunc(f.reads, isNamed)) {
-		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, min(r.setbacks+1, maxSetbacks)
+		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, min(r.setbacks+1, maxSetbacks+1)
 	}
 	s.rejected = r
 }
