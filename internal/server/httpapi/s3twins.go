@@ -27,7 +27,7 @@ type weakConn struct{ weak.Pointer[http1.Conn] }
 
 func (x *exchange) weakConn() weakConn { return weakConn{weak.Make(x.conn.Conn)} }
 
-func (w weakConn) ended() bool {
+func (w weakConn) Ended() bool {
 	c := w.Value()
 	return c == nil || c.Ended()
 }
@@ -78,7 +78,7 @@ func (s *shownDates) running(wanted func(shownDate) bool) (dates []shownDate) {
 	ended := map[weakConn]bool{}
 	return slices.DeleteFunc(dates, func(d shownDate) bool {
 		if _, known := ended[d.conn]; !known {
-			ended[d.conn] = d.conn.ended()
+			ended[d.conn] = d.conn.Ended()
 		}
 		return ended[d.conn]
 	})
@@ -108,7 +108,7 @@ func (x *exchange) noteUse(path string) {
 		if strings.HasSuffix(path, "/") {
 			sort = arrival.Listed
 		}
-		x.server.arrivals.SightUse(time.Now(), x.useOf(path), sort, rand.Uint64(), x.weakConn().ended)
+		x.server.arrivals.SightUse(time.Now(), x.useOf(path), sort, rand.Uint64(), x.weakConn())
 	}
 }
 
