@@ -20,7 +20,7 @@ const maxPinnedTries = 8
 // currentChange returns a shard's current version. One that was never written is deleted at version 0.
 func currentChange(ctx context.Context, client *admin.Client, shard string) (operator.Change, error) {
 	var history operator.History
-	if err := client.Call(ctx, http.MethodGet, named(operator.HistoryPath, shard), nil, &history); err != nil && !hasCode(err, api.NotFound) {
+	if err := client.Call(ctx, http.MethodGet, named(operator.HistoryPath, shard)+"&latest=true", nil, &history); err != nil && !hasCode(err, api.NotFound) {
 		return operator.Change{}, err
 	}
 	if len(history.Versions) == 0 {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"readgate/internal/verify/knownbug"
@@ -112,4 +113,26 @@ func TestALateCopyOfAnImportWritesNoShardThatItLeft(t *testing.T) {
 	proxy.repeat()
 	text := typeIn(t, "", "^(first|mine)$", "get", "plan")
 	knownbug.Open(t, "left-import-applied-later", text == "first", "the shard that the import left holds %q", text)
+}
+
+// A long history takes so long to send that a busy shard is written meanwhile.
+func TestRevertFetchesOnlyTheCurrentVersion(t *testing.T) {
+	node := upAlone(t)
+	annSends(node, "log", "PUT DELETE PUT DELETE PUT", "more")
+	target, err := url.Parse(node)
+	must(t, err)
+	var versions atomic.Int64
+	forward := httputil.NewSingleHostReverseProxy(target)
+	forward.ModifyResponse = func(r *http.Response) error {
+		body, err := io.ReadAll(r.Body)
+		_ = r.Body.Close()
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		versions.Add(int64(bytes.Count(body, []byte(`"version"`))))
+		return err
+	}
+	proxy := httptest.NewServer(forward)
+	defer proxy.Close()
+	if typeIn(t, "", "is deleted", "revert", "log", "--url", proxy.URL); versions.Load() != 1 {
+		t.Errorf("it was sent %d versions", versions.Load())
+	}
 }

@@ -105,7 +105,11 @@ func describeWrites(c *wire.Codec, writes []readgate.Write, take *readgate.Take,
 }
 
 func describeCondition(c *wire.Codec, condition *readgate.Condition) {
-	for _, versions := range []*readgate.Versions{condition.Match, condition.NoneMatch} {
+	match := condition.Match
+	if match != nil && match.Absent && condition.NoneMatch != nil {
+		match = nil // an operator's never-written, which an older node ignores: the two must know each other's copies of a request
+	}
+	for _, versions := range []*readgate.Versions{match, condition.NoneMatch} {
 		given := versions != nil
 		if c.Bool(&given); given {
 			c.Bool(&versions.Any)

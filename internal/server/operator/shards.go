@@ -76,11 +76,12 @@ func conditionOf(r *http.Request) (*readgate.Condition, error) {
 		return nil, nil
 	}
 	version, err := parseVersion(r.URL.Query().Get("if-version"))
-	if version == 0 && r.URL.Query().Get("never-written") == "true" {
-		return readgate.Unchanged(0, false), err
-	}
 	if version == 0 {
-		return &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}, err
+		absent := &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}
+		if r.URL.Query().Get("never-written") == "true" {
+			absent.Match = readgate.Unchanged(0, false).Match
+		}
+		return absent, err
 	}
 	return &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}, Absent: true}}, err
 }
@@ -167,7 +168,11 @@ func (o *routes) history(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes, err := o.changesAfter(r.Context(), name, 0, math.MaxInt)
+	limit := math.MaxInt
+	if r.URL.Query().Get("latest") == "true" {
+		limit = 1
+	}
+	changes, err := o.changesAfter(r.Context(), name, 0, limit)
 	if err == nil && changes == nil {
 		err = errNoShard(name)
 	}
