@@ -17,9 +17,9 @@ For a shard that was never written it adds `never-written=true` to `if-version=0
 **What lost.** Storing refusals would cover every command, but changes what nodes store. Naming a version on every try could keep `rm` from a shard that is written all the time.
 So the ninth try asks only for existence or absence. If that is refused, the message says that a copy may still be applied.
 
-**Limits.** A node of `d6ae0848` ignores `never-written`. There a late copy still passes if a new shard was created between the look and the write, and then deleted.
+**Limits.** A node of `d6ae0848` ignores `never-written`, so it is [no part of a request's digest](mixed-put-says-key-reused.md). At such a node a late copy still passes if a new shard was created between the look and the write, and then deleted.
 A shard whose tombstone has been dropped looks unwritten again. A program that calls the routes itself must name versions too.
 
-**Cost.** One more request for each shard, whose answer lists up to 10,000 versions. `revert` of a busy shard is refused a little more often.
+**Cost.** One more request for each shard, whose answer has [only the current version](revert-of-busy-shard-refused.md). A node of `d6ae0848` lists up to 10,000. `revert` of a busy shard is refused a little more often.
 
 **Test.** `TestALateCopyOfARefusedCommandWritesNothing` in `cmd/readgate`, whose nine cases failed before. `TestRmDeletesAShardThatIsWrittenAllTheTime` covers the last try.

@@ -544,7 +544,7 @@ paths:
       operationId: overwriteShard
       tags: *operators
       summary: Write a shard without having read it.
-      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}]
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}, {name: never-written, in: query, description: Makes an if-version of 0 refuse a deleted shard too., schema: {type: boolean}}]
       requestBody: {content: *bytes}
       responses: &written
         "200": {description: The position of the commit., content: {application/json: {schema: {type: object}}}}
@@ -576,7 +576,7 @@ paths:
       operationId: showHistory
       tags: *operators
       summary: List the versions of a shard that are kept, newest first.
-      parameters: [{$ref: "#/components/parameters/shardInQuery"}]
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {name: latest, in: query, description: List only the current version., schema: {type: boolean}}]
       responses:
         "200": {description: The versions., content: {application/json: {schema: {type: object}}}}
         default: *refusal
