@@ -118,7 +118,7 @@ func (c *commit) revealUnread(ctx context.Context, o *event.Outcome, at readgate
 	if forEach(shards, func(s *namedShard) error { return c.lookUp(ctx, s, replayed) }) != nil {
 		return nil, errUnavailable
 	}
-	var later []*namedShard
+	var later []event.Fact
 	news = news[:0]
 	for _, s := range shards {
 		switch {
@@ -127,14 +127,13 @@ func (c *commit) revealUnread(ctx context.Context, o *event.Outcome, at readgate
 		case s.asOf == at:
 			news = append(news, s.Fact)
 		default:
-			later = append(later, s)
+			later = append(later, s.Fact)
 		}
 	}
-	err = c.reveal(ctx, news, at)
-	for i := 0; i < len(later) && err == nil; i++ {
-		err = c.revealAsOf(ctx, []event.Fact{later[i].Fact}, later[i].asOf, at)
+	if err := c.reveal(ctx, news, at); err != nil {
+		return nil, err
 	}
-	return absent, err
+	return absent, c.revealAsOf(ctx, later, c.view.At, at)
 }
 
 // A namedShard is one of an unread_target.
@@ -158,8 +157,8 @@ func (c *commit) lookUp(ctx context.Context, s *namedShard, replayed bool) error
 		} else if then, err := c.changeAt(ctx, shard, s.asOf); err == nil {
 			s.Version, s.absent = then.Version, then.Deleted
 			return nil
-		} else if now, err := c.changeAt(ctx, shard, head.Version); err == nil && !now.Deleted {
-			s.Version, s.asOf = head.Version, head.AsOf
+		} else if now, err := c.changeAt(ctx, shard, c.view.At); err == nil && !now.Deleted {
+			s.Version, s.asOf = now.Version, c.view.At // the same for all shards, so that one round records them
 			return nil
 		} else {
 			s.Version = s.asOf

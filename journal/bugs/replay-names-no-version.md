@@ -14,6 +14,6 @@ Status: narrowed. It is open for a shard that is absent at the replay.
 The deletion's version cannot be used, since a read of it would not be stale, and an agent that was told of the shard could commit. To record no read would do the same.
 A full fix stores each version in the outcome, which changes the format.
 
-**Cost.** Such a replay logs one read for each of those shards.
+**Cost.** Such a replay takes one more round at the sequencer. At first it took [one for each shard](replay-of-many-shards-times-out.md).
 
 **Tests.** `TestAReplayedRefusalWhoseVersionIsGoneTellsOfThePresentOne` in `internal/node` failed before, and the finder's script now passes. `TestAReplayedRefusalNamesAVersionThoughItsShardHasGoneToo` marks what is open.
