@@ -212,8 +212,8 @@ func (r *sessionRevert) trace(ctx context.Context, s *shardRevert, sessions map[
 	if err != nil {
 		return err
 	}
-	s.displaced, s.hidesCut, s.lostUnknown = append(s.displaced, unlisted...), hidden, hidden != noGap
-	if lost := len(s.displaced) > 0 || s.lostUnknown; lost && versions[0].Deleted {
+	s.unlisted, s.hidesCut, s.lostUnknown = unlisted, hidden, hidden != noGap
+	if lost := len(s.displaced)+len(unlisted) > 0 || s.lostUnknown; lost && versions[0].Deleted {
 		s.State = operator.UndoGone
 	} else if lost {
 		s.State = operator.UndoOvertaken

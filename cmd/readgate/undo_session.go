@@ -62,6 +62,8 @@ type shardRevert struct {
 	firstMade, firstFollowed readgate.Position
 	// replaced are the versions of an outside shard that the record shows the session to have replaced before --since, oldest first.
 	replaced []readgate.Position
+	// unlisted are those of them that its history does not list.
+	unlisted []readgate.Position
 	// hidesCut is set for an outside shard whose history may begin after the session cut text from it, and for the shards that it holds.
 	hidesCut gap
 

@@ -64,15 +64,16 @@ func link(sources, holders []*shardRevert) {
 			}
 			return 2
 		}
-		var found []overlap.Source[*shardRevert]
-		found, s.gained = index.Sources(s.gained, func(a, b *shardRevert) int {
+		prefer := func(a, b *shardRevert) int {
 			return cmp.Or(unlike(a)-unlike(b), paired[a]-paired[b], cmp.Compare(distance(a), distance(b)), cmp.Compare(a.first.Shard, b.first.Shard))
-		})
+		}
+		found, rest := index.Sources(s.gained, prefer)
+		if own := slices.IndexFunc(found, func(f overlap.Source[*shardRevert]) bool { return f.Doc.inside == s }); own >= 0 {
+			others, _ := index.Besides(found[own].Doc).Sources(s.gained, prefer) // the text may have come back from one of those
+			s.regained, found = true, append(slices.Delete(found, own, own+1), others...)
+		}
+		s.gained = rest
 		for _, source := range found {
-			if source.Doc.inside == s {
-				s.regained = true
-				continue
-			}
 			source.Doc.movedTo = append(source.Doc.movedTo, s)
 			// A shard that goes back has one origin, or an archive of many tasks would be too much for one commit.
 			if source.Mostly && source.Doc.last.Deleted && s.target() == 0 && (s.origins == nil || slices.Contains(leftStates, s.State)) {
@@ -137,15 +138,20 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 	}
 	var before, now overlap.Text
 	fieldsBefore, fieldsNow := overlap.Fields{}, overlap.Fields{}
-	var unmerged overlap.Text // merging each version as it comes would take quadratic time
-	for _, version := range s.displaced {
-		displaced, known := text(version, fieldsBefore)
-		unmerged, s.lostUnknown = append(unmerged, displaced...), s.lostUnknown || !known
-		if len(unmerged) > len(before) {
-			before, unmerged = overlap.Union(before, unmerged), nil
+	merge := func(versions []readgate.Position) {
+		var unmerged overlap.Text // merging each version as it comes would take quadratic time
+		for _, version := range versions {
+			displaced, known := text(version, fieldsBefore)
+			unmerged, s.lostUnknown = append(unmerged, displaced...), s.lostUnknown || !known
+			if len(unmerged) > len(before) {
+				before, unmerged = overlap.Union(before, unmerged), nil
+			}
 		}
+		before = overlap.Union(before, unmerged)
 	}
-	before = overlap.Union(before, unmerged)
+	merge(s.displaced)
+	listed := len(before) // older versions must not raise the share that shows a later cut
+	merge(s.unlisted)
 	if s.readers == nil { // by its version, since another agent may be changing it
 		now, _ = text(s.version, fieldsNow)
 		s.gained, s.newValues = now.Without(before), fieldsNow.WithoutLists().SetOtherwiseIn(fieldsBefore)
@@ -157,7 +163,7 @@ func (r *sessionRevert) compare(ctx context.Context, s *shardRevert) error {
 		now, _ = text(0, fieldsNow)
 	}
 	if s.lost.Text = before.Without(now); s.readers != nil {
-		s.lost.Of, s.lost.OldValues = len(before), fieldsBefore.SetOtherwiseIn(fieldsNow)
+		s.lost.Of, s.lost.OldValues = listed, fieldsBefore.SetOtherwiseIn(fieldsNow)
 	}
 	return failed
 }

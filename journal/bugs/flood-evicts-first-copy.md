@@ -28,3 +28,5 @@ The rest of a broken-off upload passes for a whole body if 32,768 other slow or 
 **Cost.** One needless rejection for a session whose fetch replaced a stale read from before a flood. One more round trip for some keyed commits, at a node that has had a flood.
 
 **Tests.** `TestRetryGainsNothingFromAFloodThatPushesOutItsFirstCopy`, `TestRetryAsksForAFirstCopyThatItsNodeHasHeardOfAndForgotten`, `TestAToolsWriteThatIsPushedOutStillCounts`, `TestOnlyWhatIsSparedOutlastsAFlood`.
+
+The second of those failed in 4 of 385 runs, since it slept for exactly the 5 s of `KeepReplaced`. It now sleeps 4.5 s. A second reader, a model, found it as strict: without the fix it still accepts a stale commit, and fails.

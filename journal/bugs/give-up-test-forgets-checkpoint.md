@@ -20,3 +20,5 @@ That is a state of [uneven-stops-refuse-give-up](uneven-stops-refuse-give-up.md)
 | as it is | 10 of 1,517 runs failed | 0 of 1,500 |
 | with a checkpoint every 300 ms | 20 of 80, each with a replica behind the cut | 0 of 80, and none had such a replica |
 | with the fix of [give-up-empties-most-members](give-up-empties-most-members.md) undone | not run | 8 of 8, with `ErrDiverged` |
+
+A second reader, a model, found that the tests assert what they did before.

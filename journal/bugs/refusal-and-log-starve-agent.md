@@ -15,6 +15,6 @@ And an accept that ends the count also ends the reads that were kept as other wo
 We ran 304 loops, 300 of them random, on separate processes with a follower killed, for nine attempts each. Six that passed before the faulty fix still never did. With both halves the same 253 pass as before it, within four attempts.
 Of the other 51, 40 are rejected with no fault too, and by `d6ae0848`: in each round they fetch a shard twice, and it changes in between. The last 11 are [an open bug](other-commit-takes-the-second-attempt.md).
 
-**Cost.** While a node is away, an agent can lose three attempts. A stale retry then passes on any shard, while the count lasts. One on other work also passes after an accept that ends a count of two. Both are part of [kb7](kb7-retry-after-503.md).
+**Cost.** While a node is away, an agent can lose three attempts. That is no bound: in the independent test of this fix, by a model, one of 304 loops lost four. A stale retry then passes on any shard, while the count lasts. One on other work also passes after an accept that ends a count of two. Both are part of [kb7](kb7-retry-after-503.md).
 
 **Test.** `TestAgentThatSeemsToHaveMovedOnGetsThroughWhileANodeIsSilent` in `internal/node`. Its three cases failed before, and one with the first half alone.

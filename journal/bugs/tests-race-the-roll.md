@@ -14,3 +14,5 @@ and so judged the session's later commits by its forgiven reads too, as after a 
 **Cost.** None.
 
 **Test.** Those two. With a sleep of 1 ms before the start is noted, they failed 23 and 8 runs of 30 before the change, and none after it.
+
+A second reader, a model, found no test looser for this.

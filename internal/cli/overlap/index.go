@@ -26,10 +26,11 @@ type Loss struct {
 type Index[D comparable] struct {
 	losers map[piece][]D
 	losses map[D]Loss
+	barred []D
 }
 
 // NewIndex returns an empty index.
-func NewIndex[D comparable]() *Index[D] { return &Index[D]{map[piece][]D{}, map[D]Loss{}} }
+func NewIndex[D comparable]() *Index[D] { return &Index[D]{map[piece][]D{}, map[D]Loss{}, nil} }
 
 // Add is called once for each document.
 func (x *Index[D]) Add(doc D, loss Loss) {
@@ -37,6 +38,11 @@ func (x *Index[D]) Add(doc D, loss Loss) {
 	for _, p := range loss.Text {
 		x.losers[p] = append(x.losers[p], doc)
 	}
+}
+
+// Besides returns a view of the index in which a document is no source.
+func (x *Index[D]) Besides(doc D) *Index[D] {
+	return &Index[D]{x.losers, x.losses, append(slices.Clip(x.barred), doc)}
 }
 
 // A Source is a document whose lost text has turned up in another. Mostly is set if a third of that text has, or more.
@@ -50,6 +56,9 @@ type Source[D comparable] struct {
 func (x *Index[D]) Sources(gained Text, prefer func(a, b D) int) (sources []Source[D], rest Text) {
 	rest = gained
 	try := func(doc D) {
+		if slices.Contains(x.barred, doc) {
+			return
+		}
 		loss := x.losses[doc]
 		shared, explained, certain := 0, 0, false
 		for _, p := range loss.Text {

@@ -1,0 +1,17 @@
+# old-versions-dilute-cut
+
+Status: narrowed, still open.
+
+**Found by** the independent test of the fix of [revert-takes-kept-history-for-trimmed](revert-takes-kept-history-for-trimmed.md), by a model.
+
+**How it showed.** A session wrote eight notes in turn to its inbox. A teammate put a task there. The session cut it before `--since`, and then pasted it with other line breaks. `revert --session` deleted the only current copy, and exited 0. The old versions stayed in the history. `d6ae0848` does that too.
+
+**Cause.** Without a line in common, a paste must have a third of its source's text. For a source that was written before `--since`, that text is the union of all the versions that the session replaced, so earlier notes make the share smaller.
+
+**Fix.** That fix had added the versions beyond a history's 10,000 to the union. They no longer count toward the share.
+
+**What is left.** The listed versions still do. A full fix would judge the share of each version by itself. It has not been tried.
+
+**Cost.** None.
+
+**Tests.** `TestVersionsThatAHistoryDoesNotListHideNoLaterCut` in `cmd/readgate` failed before. `TestListedVersionsHideNoLaterCut` marks what is open.
