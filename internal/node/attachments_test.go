@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // rejectAtLength has "wide" rejected under the key k, with names that are too many for the log, and returns the answer.
@@ -46,4 +49,42 @@ func TestALongRejectionIsReplayedWholeForAsLongAsItsKeyIsHeld(t *testing.T) {
 		s.Run("wide put plan y key=k => key_reused \n sleep 4m \n wide put plan x key=k => key_expired")
 		s.replaceEveryDisk() // no node waits for the blob
 	})
+}
+
+func TestALongRejectionsKeyIsAnsweredAfterTheLastHoldersOfItsListAreRemoved(t *testing.T) {
+	t.Parallel()
+	for name, down := range map[string]bool{"while they are up": false, "while they are down": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6, Configure: func(cfg *node.Config) { cfg.MaxLoggedNameBytes = 1 }}, func(whole *stage) {
+				s := whole.shortage()
+				m, agent := s.Nodes[s.leader].Map(), "agent"
+				for m.PartitionOf(readgate.SessionID(agent)) != m.PartitionOf(readgate.ShardID(s.shard)) {
+					agent += "x"
+				}
+				s.on(s.leader, "owner put plan 1 => accepted v1", "sleep 1s")
+				s.lose(rpc.Stage, anyNode, s.survivor)
+				s.Crash(s.survivor) // so that it does not fetch the list either
+				time.Sleep(2 * time.Second)
+				commit := func() string { return s.begin(s.leader, agent+" put plan x key=k")() }
+				first := commit()
+				if !strings.HasPrefix(first, "unread_target") {
+					t.Fatal("the commit got", first)
+				}
+				time.Sleep(time.Second)
+				if down {
+					s.Crash(s.lost...)
+				}
+				s.Restart(s.survivor)
+				s.beginRemoval(s.lost...)
+				time.Sleep(time.Minute)
+				s.eventually("both are removed", func() bool { return len(s.Nodes[s.leader].Map().Removed) == 2 && !s.moving() })
+				again := commit()
+				if replayed := again == first+" replayed"; down {
+					knownbug.Open(t, "lost-list-blocks-replay", replayed || again == "key_expired", "the replay got %q", again)
+				} else if !replayed {
+					t.Errorf("the commit got %q, and its replay %q", first, again)
+				}
+			})
+		})
+	}
 }
