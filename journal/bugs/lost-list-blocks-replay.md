@@ -20,6 +20,7 @@ By its code, d6ae0848 writes no node off and would have waited for node 1, but a
 
 **Not tried.** A replica could answer that a blob which it has given up is gone. The seed would still have lost the list. One replica's word ends the search if the others are away, and `key_expired` tells an agent to start again, so a mistake would be worse than the 503.
 
-The simulation is unchanged, so other seeds may show this.
+The simulated world is unchanged, so other seeds may show this. Seed 500 is one of CI's, and `internal/verify/sim/known.go` marks this failure of it as expected.
+That seed's history is not checked meanwhile, and the mark would hide another request of its audit that got no answer.
 
 **Test.** `TestALongRejectionsKeyIsAnsweredAfterTheLastHoldersOfItsListAreRemoved` in `internal/node` marks it, with three replicas. The replay succeeds if the holders are up when they are removed.
