@@ -81,3 +81,32 @@ The whole check ran on the code of `36f03184`, with several scenarios at once. I
 | Two scenarios of the new operations were cut off by the check's limit on time. | Run alone, they had no wrong accept and no loss in 460,000 requests. One had a rejection like the first, again with a reset just before all nodes were killed. |
 
 With one node down, accepts stopped for at most 0.34 s, and the worst p99 was 82 ms for reads and 87 ms for commits.
+
+## On version 8
+
+Models that had written none of the fixes extended the check, and added forgeries for the feed, searches and parts. At `338a78ff` it had 21 records, with 7.3 million requests. No acknowledged commit was lost, and all 103 forgeries were caught.
+It found [a cut upload](bugs/slow-node-passes-rest-of-stream.md), [a stale retry](bugs/removed-node-forgets-first-copy.md) and three wrong rejections.
+
+Its workloads aim at the open bugs, and it excused these wrong accepts for them. A run with no fault had only the first.
+
+| bug | wrong accepts | of those, with all nodes up |
+|---|---|---|
+| [kb12](bugs/kb12-late-parallel-create.md) | 1,614 | 536 |
+| [rest-of-stream-passes](bugs/rest-of-stream-passes.md) | 283 | 4 |
+| [kb7](bugs/kb7-retry-after-503.md) | 189 | 4 |
+| [kb8](bugs/kb8-first-byte-window.md), with some of the client's own delay | 89 | 25 |
+| [kb11](bugs/kb11-lost-cancellation.md) | 38 | 1 |
+| [kb9](bugs/kb9-lost-answer.md) | 5 | 0 |
+| [commit-delayed-in-network](bugs/commit-delayed-in-network.md) | 1 | 0 |
+
+129 answers took over 4.25 s, 124 of them while two clusters shared five cores. Three things were seen once, and not traced: a gap of 1.39 s in accepts and a fetch that helped a commit though its answer was 166 ms late, both under that load, and a whole PUT that got the 400 for the rest of a stream.
+
+These ran again at `6ca79162`. **The first two did not pass.**
+
+| check | result |
+|---|---|
+| 1.06 million requests under 27 faults | No loss, no wrong accept but for those bugs, and no missed time. Three rejections named a version that their shard never had, which fits [replay-names-no-version](bugs/replay-names-no-version.md). One forgery of 103 passed, a needless 409 |
+| A rolling upgrade from `d6ae0848`, back, up again and `finalize`, twice, with 544,000 requests | No loss and no wrong accept. Of 45 flags, 41 were matched by rule to what version 8 documents. Three were rejections after [a reset that waited through a cut](bugs/reset-in-any-slow-moment.md). One needless rejection, while a node restarted, was not traced |
+| Directories and backups of all four releases, and 20 restores of a continuous backup across the upgrade | 20,233 checks, and no flag |
+
+Another model read the code against the sources of Pebble and the S3 client, and against raft's contract as it remembered that. It found no mismatch with raft or Pebble. It did not check the swap of two voters in one entry, which lies outside raft's rule.
