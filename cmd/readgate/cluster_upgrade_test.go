@@ -36,16 +36,18 @@ func TestAnOperatorSeesAnUpgradeAndFinalizesIt(t *testing.T) {
 func TestANodeWaitsForEarlierBuildsAndForOneLater(t *testing.T) {
 	for _, c := range []struct {
 		versions  map[string]int
+		oldest    int
 		needsPeer bool
 		want      string
 	}{
-		{nil, false, ""},
-		{nil, true, "no other node answers"},
-		{map[string]int{"a": 7}, true, ""},
-		{map[string]int{"a": 7, "b": 6}, true, "runs version 6"},
-		{map[string]int{"a": 4}, false, "runs version 4"},
+		{nil, 8, false, ""},
+		{nil, 8, true, "no other node answers"},
+		{map[string]int{"a": 8}, 8, true, ""},
+		{map[string]int{"a": 7}, 7, false, ""},
+		{map[string]int{"a": 8, "b": 7}, 8, true, "runs version 7"},
+		{map[string]int{"a": 4}, 7, false, "runs version 4"},
 	} {
-		if got := whyWait(c.versions, c.needsPeer); !strings.Contains(got, c.want) || c.want == "" && got != "" {
+		if got := whyWait(c.versions, c.oldest, c.needsPeer); !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("%+v: %q", c, got)
 		}
 	}

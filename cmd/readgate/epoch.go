@@ -1,20 +1,17 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"readgate/internal/cli/admin"
-	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
 )
 
@@ -111,15 +108,8 @@ func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			keeps, err := keepsTombstones(cmd.Context(), client, args[0])
-			if err != nil {
-				return err
-			}
 			if err := client.Call(cmd.Context(), http.MethodDelete, epochsPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
 				return err
-			}
-			if keeps {
-				return errors.New("epoch 0 is retired already, and that is now complete, but the tombstones that it has gained since then stay: to drop them, run this again after readgate cluster upgrade finalize")
 			}
 			cmd.PrintErrln("Retired. Every node refuses its tokens, and its tombstones will go within a minute.")
 			return nil
@@ -127,17 +117,4 @@ func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&stopped, "agents-have-stopped", false, "your word that none of its agents will go on from what it remembers")
 	return cmd
-}
-
-// keepsTombstones reports whether retiring an epoch would be a repeat of epoch 0's at version 7, which only completes the first.
-func keepsTombstones(ctx context.Context, client *admin.Client, epoch string) (bool, error) {
-	if strings.Trim(epoch, "0") != "" {
-		return false, nil
-	}
-	var list httpapi.EpochList
-	if err := client.Call(ctx, http.MethodGet, epochsPath, nil, &list); err != nil || slices.ContainsFunc(list.Epochs, func(e access.Epoch) bool { return e.Number == 0 }) {
-		return false, err
-	}
-	status, err := fetchStatus(ctx, client)
-	return status.Version < 8, err
 }

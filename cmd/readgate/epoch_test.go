@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 	"readgate/internal/server/httpapi"
 )
 
-func TestARetirementThatCanDropNothingNewFails(t *testing.T) {
-	for _, version := range []cluster.Version{7, 8} {
+func TestEpoch0CanBeRetiredAgain(t *testing.T) {
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		n := nodetest.Start(t, nodetest.Options{Version: version}).Nodes[0]
 		server := httpapi.New(httpapi.Config{
 			Gateway: n.Gateway(), Status: func() any { return n.Status() }, Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: time.Minute,
@@ -31,7 +30,7 @@ func TestARetirementThatCanDropNothingNewFails(t *testing.T) {
 			return cmd.ExecuteContext(t.Context())
 		}
 		must(t, retire())
-		if err := retire(); (err != nil) != (version == 7) || err != nil && !strings.Contains(err.Error(), "finalize") {
+		if err := retire(); err != nil {
 			t.Errorf("at version %d the second retirement gave %v", version, err)
 		}
 	}

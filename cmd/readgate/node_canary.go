@@ -24,17 +24,17 @@ import (
 	"readgate/internal/server/httpapi"
 )
 
-// Builds before version 7 cannot work with this one, and refuse a directory that it has opened. So a node
+// Nodes that speak a version before 8 cannot work with this build, and refuse a directory that it has opened. So a node
 // that is upgraded alone, as a StatefulSet's first pod is, must not open its directory, or it could not go back.
 
 const canvassEvery = 200 * time.Millisecond
 
 // whyWait says why a node may not open its directory yet, given its peers' wire versions, or returns "".
 // It names no address, since anyone may ask. Silence does not permit a conversion: the earlier builds may only be out of reach.
-func whyWait(versions map[string]int, needsPeer bool) string {
+func whyWait(versions map[string]int, oldest int, needsPeer bool) string {
 	const unchanged = "This node has changed nothing on its disk, so the earlier build can still run on it."
 	for _, version := range slices.Sorted(maps.Values(versions)) {
-		if version < transport.WireVersion {
+		if version < oldest {
 			return fmt.Sprintf("Another node runs version %d, which cannot work with version %d: stop every node, and start them all with this build. %s",
 				version, transport.WireVersion, unchanged)
 		}
@@ -53,10 +53,14 @@ func (o *nodeOptions) awaitUpgradeOfPeers(ctx context.Context, network *transpor
 		return nil
 	}
 	needsPeer := found.Earlier && (found.Replicated || slices.ContainsFunc(o.seeds, func(seed string) bool { return seed != o.address }))
+	oldest := transport.OldestHello // an empty directory may join any build that can speak this version
+	if found.Earlier {
+		oldest = transport.WireVersion
+	}
 	var reason atomic.Value
 	waits := func() bool {
 		versions := network.Canvass(ctx, o.seeds)
-		now := whyWait(versions, needsPeer)
+		now := whyWait(versions, oldest, needsPeer)
 		if now == "" || ctx.Err() != nil {
 			return false
 		}

@@ -103,7 +103,7 @@ func (o *leaderState) onGiveUp(floor readgate.Position) error {
 	if err == nil {
 		//sim:probe bundles given up
 		o.Logger.Warn("an operator has given up the log from a bundle that no holder has", "after", after)
-		o.amend().Losses = append(o.amend().Losses, cluster.Loss{ID: cluster.LossID(rand.Uint64() | 1), After: after, GivenUp: o.Directory.Version() >= 8})
+		o.amend().Losses = append(o.amend().Losses, cluster.Loss{ID: cluster.LossID(rand.Uint64() | 1), After: after, GivenUp: true})
 	}
 	return err
 }

@@ -62,9 +62,7 @@ func (o *leaderState) onCommand(r *command) error {
 			return ErrTooFew
 		}
 		n = o.amend().Node(r.node)
-		if n.Leaving = true; o.Directory.Version() >= 8 {
-			n.WrittenOff = o.next.Epoch
-		}
+		n.Leaving, n.WrittenOff = true, o.next.Epoch
 	case r.verb == drain && r.drains > n.Drains:
 		o.amend().Node(r.node).Drains = r.drains
 	case r.verb == lead && r.term == o.term && n.MemberID != 0 && n.MemberID != o.memberID && o.well(n.MemberID):
@@ -103,7 +101,7 @@ func (p *Peer) command(ctx context.Context, next func(*cluster.Map) (*command, e
 // One that is down is written off, also if it was leaving already.
 func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 	err := p.command(ctx, func(m *cluster.Map) (*command, error) {
-		lost := p.Directory.Version() >= 8 && id != p.Self.ID && slices.Contains(p.Silent(), id)
+		lost := id != p.Self.ID && slices.Contains(p.Silent(), id)
 		if n := m.Node(id); n != nil && n.Leaving && (!lost || n.WrittenOff != 0) || slices.Contains(m.Removed, id) {
 			return nil, nil
 		}

@@ -168,7 +168,7 @@ func (o *leaderState) propose() {
 	if status.GetCommit() > o.applied.index {
 		header.Barrier = o.sequencer.Position() // followers may have answered from beyond what is applied here
 	}
-	if o.Directory.Version() >= 8 && (o.next != nil || len(o.current.Periods) == 0) {
+	if o.next != nil || len(o.current.Periods) == 0 {
 		o.amend().NotePeriod(o.sequencer.Position(), header.WallMillis)
 	}
 	if o.next != nil {

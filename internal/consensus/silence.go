@@ -48,7 +48,7 @@ func (o *leaderState) unreportedFor(id cluster.NodeID) time.Duration {
 
 // silencesFor returns what the leader passes on to a node.
 func (o *leaderState) silencesFor(to *cluster.Node) (all []silence) {
-	if to.MemberID == 0 || o.Directory.Version() < 8 {
+	if to.MemberID == 0 {
 		return nil
 	}
 	for _, n := range o.current.Nodes {

@@ -159,7 +159,7 @@ func (c *commit) sequelTo(t *target, seat int) readgate.Position {
 	case c.precedesReset() || base <= max(c.judgedFrom(), c.view.Inherited):
 	case base < bundle.ByRider(0):
 		return base
-	case c.Directory.Version() >= 8:
+	default:
 		return event.Behind(bundle.ByRider(seat) - base)
 	}
 	return 0
@@ -174,7 +174,7 @@ func (c *commit) tell(ctx context.Context, read event.Read) error {
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable
 	}
-	if read.Fact.Subject.Listing && c.Take != nil && c.taking.named != nil { // which only version 8 has
+	if read.Fact.Subject.Listing && c.Take != nil && c.taking.named != nil {
 		return c.revealOfTake(ctx, nil, read.Outcome, false)
 	}
 	return nil

@@ -2,7 +2,7 @@ package gateway
 
 // A page of the feed of changes is a read of each shard on it. One that reaches the present also tells that nothing
 // else has happened beneath its prefix. That is kept and claimed like a search, which any other session's write there makes stale.
-// Each page that continues it moves that read on, also one that stops short of the present. It needs version 8.
+// Each page that continues it moves that read on, also one that stops short of the present.
 
 import (
 	"cmp"
@@ -44,20 +44,18 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 	//sim:plant change-current-when-recorded insert glimpse.AsOf = g.Directory.Stamp().Position
 	var round Round
 	var shards, feed Reading
-	var stake *session.Stake
 	subject := readgate.Subject{Name: request.Prefix, Listing: true, Question: readgate.Feed}
-	if g.Directory.Version() >= 8 {
-		glimpse.KeepsOffer = true
-		at := max(request.Page.Through, g.Directory.Stamp().Position)
-		if stake, err = g.Partitions.Stake(ctx, replica.StakeRequest{Session: readgate.SessionID(request.Session), Subject: subject, At: at + 1, Decided: at}); err != nil {
-			return nil, refusal(err)
-		} else if request.WaitedFrom != 0 && stake.Feed.Reset > request.WaitedFrom {
-			*request.Page = record.Page{Through: request.After, More: true}
-			return nil, nil
-		}
+	glimpse.KeepsOffer = true
+	at := max(request.Page.Through, g.Directory.Stamp().Position)
+	stake, err := g.Partitions.Stake(ctx, replica.StakeRequest{Session: readgate.SessionID(request.Session), Subject: subject, At: at + 1, Decided: at})
+	if err != nil {
+		return nil, refusal(err)
+	} else if request.WaitedFrom != 0 && stake.Feed.Reset > request.WaitedFrom {
+		*request.Page = record.Page{Through: request.After, More: true}
+		return nil, nil
 	}
 	//sim:plant unrecorded-quiet insert request.Complete = false
-	if stake != nil && (request.Complete || request.Page.More && stake.Replaces && stake.Oldest < request.Page.Through) {
+	if request.Complete || request.Page.More && stake.Replaces && stake.Oldest < request.Page.Through {
 		feed = Reading{named: request.Named, found: &replica.Head{Version: glimpse.AsOf, AsOf: glimpse.AsOf}}
 		feed.arrived = orNow(request.Arrived)
 		g.begin(&feed, request.Session, subject, true)

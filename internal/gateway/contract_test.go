@@ -44,14 +44,3 @@ func TestContract(t *testing.T) {
 		}
 	}
 }
-
-func TestContractBeforeAnUpgradeIsFinal(t *testing.T) {
-	lines, err := os.ReadFile("testdata/version7/reads.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	synctest.Test(t, func(t *testing.T) {
-		c := nodetest.Start(t, nodetest.Options{Version: 7})
-		c.Script().Run(string(lines))
-	})
-}

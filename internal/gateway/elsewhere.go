@@ -134,9 +134,8 @@ func (c *commit) mayOvertake() bool {
 	if len(c.view.Reads)+len(c.searches) == 0 && c.scope() != readgate.ScopeCommit { // it has written only blindly since its last reset
 		changed = c.view.Reset
 	}
-	return c.Directory.Version() >= rollcall.Version &&
-		(c.view.Cancellable || changed != 0 && c.hasCopies() && c.arrivals.HasForgotten() || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)) ||
-			slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return c.permits(&r) }) || len(c.grounds()) > 0) // a download can be dropped much later
+	return c.view.Cancellable || changed != 0 && c.hasCopies() && c.arrivals.HasForgotten() || changed > c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.NewsWithin)) ||
+		slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return c.permits(&r) }) || len(c.grounds()) > 0 // a download can be dropped much later
 }
 
 // tags appends those that a doubt about the commit may have.

@@ -31,7 +31,7 @@ func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 	c.decide(ctx, j, decision)
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
 	// The leader's own rejection would tell the versions unrecorded, and is remembered only if this decision is.
-	if evidence.Revokes = c.Revokes; c.toldVersions(&j.outcome) == nil && (decision.Remembered || c.Directory.Version() < 8) {
+	if evidence.Revokes = c.Revokes; c.toldVersions(&j.outcome) == nil && decision.Remembered {
 		evidence.Seen = c.seen(evidence)
 	}
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
@@ -94,7 +94,7 @@ func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decis
 	j.outcome.Hash, j.outcome.Undelivered = event.Highway, c.lacksDelivery(j.outcome.Verdict)
 	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
 	// These two say nothing against the agent's plans, and ask for no fetch.
-	decision.Remembered = c.Directory.Version() >= 8 && j.outcome.Verdict != readgate.NothingToTake && j.outcome.Verdict != readgate.OutOfBounds
+	decision.Remembered = j.outcome.Verdict != readgate.NothingToTake && j.outcome.Verdict != readgate.OutOfBounds
 	if c.Echo == c.view.Offer {
 		decision.Echoed = c.Echo
 	}

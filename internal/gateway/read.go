@@ -93,7 +93,7 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
 	}
 	r.restsOn = event.Held{}
-	if base := max(r.held, readgate.Position(request.DiffFrom)); base != 0 && g.Directory.Version() >= 8 {
+	if base := max(r.held, readgate.Position(request.DiffFrom)); base != 0 {
 		r.restsOn = event.Held{Version: base, Diff: request.DiffFrom != 0}
 	}
 	if err := g.awaitTurnToRead(ctx, &r.Receipt, &request); err != nil {

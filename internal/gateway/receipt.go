@@ -148,7 +148,7 @@ func (g *Gateway) TakeBack(receipt Receipt) {
 	if receipt.read.Again = new(receipt.again); receipt.fetch {
 		fetch = receipt.read.RequestID
 	}
-	receipt.read.Nested = g.Directory.Version() >= 8
+	receipt.read.Nested = true
 	logged := g.roll.NoteTakeBack(rollcall.TakeBack{Session: receipt.session, Receipt: receipt.read})
 	g.Sequencer.Retract(receipt.op(event.KindBroken), fetch, logged)
 }

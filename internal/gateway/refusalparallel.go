@@ -14,7 +14,7 @@ import (
 )
 
 // firstHand reports whether what the commit's answer tells is to be recorded as session.Counted.FirstHand.
-func (c *commit) firstHand() bool { return !c.hasOutcome() && c.Directory.Version() >= 8 }
+func (c *commit) firstHand() bool { return !c.hasOutcome() }
 
 // lookAtTold brings the shards of first-hand reads up to the session's last accept. Otherwise the leader might be the
 // first to see that write, and would reject the commit by itself. It never does so for a part.

@@ -19,7 +19,7 @@ import (
 
 // renewal returns what the receipt of a delivered read says of that.
 func (g *Gateway) renewal(r *Receipt) event.Renewal {
-	if !r.renews || g.Directory.Version() < rollcall.Version {
+	if !r.renews {
 		return event.Renewal{}
 	}
 	term, written, _ := g.Sequencer.LogTime(r.writeBegan)

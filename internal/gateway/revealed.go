@@ -10,7 +10,6 @@ package gateway
 //   - The read counts as decided, so the next fetch of the shard replaces it.
 //   - It does not count for a commit that writes the shard, which is tested against the shard as it is by then.
 //
-// Version 7 can say none of that, so until the upgrade is final a refusal is no read, as at that version's nodes.
 
 import (
 	"context"
@@ -195,7 +194,7 @@ func (c *commit) reveal(ctx context.Context, news []event.Fact, asOf readgate.Po
 // revealAsOf is reveal for an answer that may have been decided before the versions were current.
 func (c *commit) revealAsOf(ctx context.Context, news []event.Fact, asOf, decided readgate.Position) error {
 	//sim:plant unrecorded-refusal true
-	if len(news) == 0 || c.Directory.Version() < 8 {
+	if len(news) == 0 {
 		return nil
 	}
 	if forEach(news, func(f event.Fact) error { return c.confirm(ctx, f, asOf) }) != nil {

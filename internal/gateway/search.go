@@ -54,9 +54,6 @@ func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, [
 	if err := g.open(ctx, request.Session); err != nil {
 		return Matches{}, nil, refusal(err)
 	}
-	if g.Directory.Version() < 8 { // any node may have to check it
-		request.Search = request.Search.AsVersion7()
-	}
 	if err := g.compile(ctx, request.Search); err != nil {
 		return Matches{}, nil, refusal(err)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/arrival"
-	"readgate/internal/gateway/rollcall"
 )
 
 // Sight says whether a model sees the names in a listing.
@@ -49,8 +48,7 @@ func (r *Reading) judgeSight(ctx context.Context, request *ListRequest) Sight {
 	case request.Sight == Unfollowed:
 		r.needsProof = false // the download is that
 		return Unfollowed
-	// Until nodes can ask each other, a decision that may have come after the change is taken for a rejection.
-	case r.g.Directory.Version() < rollcall.Version && changed <= r.decided, r.wasRejectedFor(ctx, stake.Oldest):
+	case r.wasRejectedFor(ctx, stake.Oldest):
 		return request.Sight
 	}
 	return Unseen

@@ -73,7 +73,7 @@ func (c *commit) appendUnreadSources(unread []string) []string {
 
 // noteBase has a decision say from which shard's text the last of its written shards was made, if any.
 func (c *commit) noteBase(d *event.Decision, t *target) {
-	if (t.From != "" || t.changesBase() && t.base.Exists) && c.Directory.Version() >= 8 {
+	if t.From != "" || t.changesBase() && t.base.Exists {
 		d.Bases = append(append(d.Bases, make([]string, len(d.Written)-1-len(d.Bases))...), cmp.Or(t.From, t.Shard))
 	}
 }

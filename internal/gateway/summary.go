@@ -11,9 +11,6 @@ import (
 func (c *commit) describe(j *judgement) event.Event {
 	summary := record.AppendAuthor(c.room.spare(), c.CommitRequest.Session, c.Forced, j.outcome.Observed)
 	sources := c.sources // which are in the order of their copies
-	if sources != nil && c.Directory.Version() < 8 {
-		sources = nil
-	}
 	for _, t := range c.targets {
 		behind := 0
 		//sim:plant rider-follows-nothing false

@@ -118,8 +118,9 @@ func TestAgentThatReadsAgainWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
 	})
 }
 
-func TestOnlyCommitsThatMayOvertakeNewsAskAndOnlyFromVersion8(t *testing.T) {
-	for version, peers := range map[cluster.Version]int{7: 0, 8: 2} {
+func TestOnlyCommitsThatMayOvertakeNewsAsk(t *testing.T) {
+	const peers = 2
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3, Version: version}, func(s *stage) {
 				s.Run(readAndDecided)
@@ -127,7 +128,7 @@ func TestOnlyCommitsThatMayOvertakeNewsAskAndOnlyFromVersion8(t *testing.T) {
 					s.turnAway(0)
 					s.Run("agent get plan => v3 2\nsleep 5s")
 				})
-				if (told[rpc.Doubts].frames == 0) != (peers == 0) || told[rpc.RollCall].frames > 0 {
+				if told[rpc.Doubts].frames == 0 || told[rpc.RollCall].frames > 0 {
 					s.t.Errorf("the nodes sent %+v as questions, and %+v as news", told[rpc.RollCall], told[rpc.Doubts])
 				}
 				for _, step := range []struct {
@@ -140,7 +141,7 @@ func TestOnlyCommitsThatMayOvertakeNewsAskAndOnlyFromVersion8(t *testing.T) {
 					{"agent get plan => v6 5\nsleep 5s\nagent put notes y key=o => accepted v7\nsleep 5s", 0},
 				} {
 					sent := s.measure(func() { s.Run(step.script) })
-					if sent[rpc.RollCall].frames != step.calls*peers || peers == 0 && sent[rpc.Doubts].frames > 0 {
+					if sent[rpc.RollCall].frames != step.calls*peers {
 						s.t.Errorf("for %q the nodes sent %+v as questions, and %+v as news", step.script, sent[rpc.RollCall], sent[rpc.Doubts])
 					}
 				}

@@ -21,10 +21,7 @@ type seal struct {
 	Address string `json:"address"`
 }
 
-const (
-	sealFile    = "seal" // beside the log, and so set aside with it
-	sealVersion = 8
-)
+const sealFile = "seal" // beside the log, and so set aside with it
 
 func (n *Node) besideLog(name string) string { return n.cfg.FS.PathJoin(n.cfg.Dir, logDir, name) }
 
@@ -56,7 +53,7 @@ func (n *Node) checkSeal() error {
 	return n.renewSeal()
 }
 
-func (n *Node) maySeal() bool { return n.directory.Version() >= sealVersion && !n.log.Doubted() }
+func (n *Node) maySeal() bool { return !n.log.Doubted() }
 
 func (n *Node) renewSeal() error {
 	if n.cfg.Birth == nil || !n.maySeal() {

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,14 +146,4 @@ func copiesGoOnByAVouch(t *testing.T, stop func(*stage, ...int)) {
 			s.on(0, "sleep 5s", "owner put plan 2 => session_pruned")
 		})
 	}
-}
-
-func TestADirectoryOfVersion7HasNoSeal(t *testing.T) {
-	new(copier).play(t, nodetest.Options{Version: 7}, func(s *stage, _ *copier) {
-		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
-		s.Stop(0)
-		if names, err := s.Disks[0].List("/data/raft"); err != nil || slices.Contains(names, "seal") {
-			s.t.Fatal(names, err)
-		}
-	})
 }

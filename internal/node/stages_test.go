@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -121,24 +120,6 @@ func TestALostNodesPartitionsGetTheirCopyBackBeforeTheirOldVersions(t *testing.T
 			})
 		})
 	}
-}
-
-func TestUntilTheUpgradeIsFinalizedAMoveWaitsForOldVersions(t *testing.T) {
-	var old embargo
-	play(t, nodetest.Options{Nodes: 4, Version: 7, Configure: old.attach}, func(s *stage) {
-		s.writeTwice()
-		old.Store(true)
-		s.wipe(2)
-		time.Sleep(10 * time.Second)
-		s.Crash(3)
-		time.Sleep(40 * time.Second)
-		filling := func(n cluster.Node) bool { return n.Filling.Len() > 0 }
-		if s.held(3) == 0 || slices.ContainsFunc(s.Nodes[0].Map().Nodes, filling) {
-			s.t.Errorf("version 7 would not know who lacks old versions in %+v", s.Nodes[0].Map())
-		}
-		old.Store(false)
-		s.eventually("the lost node is replaced", func() bool { return s.held(3) == 0 })
-	})
 }
 
 func TestTheLastHolderOfAnOldVersionKeepsItsPlaceWhileItIsAway(t *testing.T) {

@@ -30,7 +30,7 @@ func (s *Store) reportBlocked(report *cluster.Report) {
 	}
 	report.Blocked, report.BlockedAt, report.Furthest = true, slices.Min(positions), slices.Max(positions)
 	for i, r := range replicas {
-		if positions[i] == report.BlockedAt && s.Directory.Version() >= 8 {
+		if positions[i] == report.BlockedAt {
 			report.Stopped.Add(r.number)
 		}
 	}

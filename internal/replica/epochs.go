@@ -13,10 +13,9 @@ import (
 // Each of its sessions is pruned from then on, and no reset mends it.
 func (s *Store) DropEpoch(ctx context.Context, epoch readgate.Epoch) error {
 	var group errgroup.Group // so that they share rounds
-	again := epoch == 0 && s.Directory.Version() >= 8
 	for partition := range s.Directory.Map().Partitions {
 		group.Go(func() error {
-			return s.Spend(ctx, partition, &event.Spent{Retired: []readgate.Epoch{epoch}, Again: again})
+			return s.Spend(ctx, partition, &event.Spent{Retired: []readgate.Epoch{epoch}, Again: epoch == 0})
 		})
 	}
 	return group.Wait()

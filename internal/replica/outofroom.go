@@ -55,7 +55,7 @@ func (s *Store) hearPlea(_ context.Context, p *plea) (*pleaAnswer, error) {
 func (s *Store) plead(ctx context.Context) {
 	for needed := false; wait.For(ctx, pleadEvery); {
 		m := s.Directory.Map()
-		if m == nil || !s.stager.Exhausted() || s.Directory.Version() < 8 {
+		if m == nil || !s.stager.Exhausted() {
 			needed = false
 			continue
 		}

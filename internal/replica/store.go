@@ -388,10 +388,10 @@ func (s *Store) Holdings(report *cluster.Report) {
 		case m == nil:
 		case r.vouches(oldBlobs, &m.Partitions[r.number]):
 			report.Whole.Add(r.number)
-		case s.Directory.Version() >= 8 && r.vouches(currentBlobs, &m.Partitions[r.number]):
+		case r.vouches(currentBlobs, &m.Partitions[r.number]):
 			report.Current.Add(r.number)
 		}
-		if (shelved || r.hasShelved.Load()) && s.Directory.Version() >= 8 {
+		if shelved || r.hasShelved.Load() {
 			report.Shelved.Add(r.number)
 		}
 		if r.stranded() && r.tombstones.Whole() {

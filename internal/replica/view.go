@@ -23,8 +23,7 @@ type View struct {
 	Quarantined bool
 	// Partial is set if reads that have ended since the position asked for may be missing. Those that are there did count.
 	Partial bool
-	// Late is empty before version 8.
-	Late []session.LateFetch
+	Late    []session.LateFetch
 
 	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
 	// either Expired or was unused as of KeyAt.
@@ -147,11 +146,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
 		kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads)
-		if r.store.Directory.Version() >= 8 {
-			v.Late = state.LateFetches()
-		} else {
-			v.Cancellable = false
-		}
+		v.Late = state.LateFetches()
 		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position

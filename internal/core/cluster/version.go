@@ -6,8 +6,8 @@ type Version uint8
 
 // The versions that this build can speak.
 const (
-	OldestVersion Version = 7
-	NewestVersion Version = 8
+	OldestVersion Version = 8
+	NewestVersion Version = 9
 )
 
 // Version returns the version that the node speaks. It may make only what every build for that version

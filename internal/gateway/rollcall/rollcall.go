@@ -4,7 +4,7 @@
 // news takes time. So a commit that could overtake such news also asks every node, and waits for all that answer. They tell it of
 // their answers to its session too; see answers.go.
 //
-// Nothing here needs a leader, since most doubts arise for want of one. Nothing is sent before the cluster speaks version 8.
+// Nothing here needs a leader, since most doubts arise for want of one.
 // journal/roll-call.md has the options that lost.
 package rollcall
 
@@ -24,9 +24,6 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
-
-// Version is the first that has roll calls and renewals.
-const Version cluster.Version = 8
 
 // A Roll is one node's dealings with the others. It is safe for concurrent use.
 type Roll struct {
@@ -129,10 +126,10 @@ func (r *Roll) followMaps(incarnation uint64) {
 // KnowsItsStart reports whether the roll has placed its process's start in the order.
 func (r *Roll) KnowsItsStart() bool { return r.since.Load() != math.MaxInt64 }
 
-// others returns the other nodes, or none before the cluster speaks Version. It requires r.mu, and the result is never changed.
+// others returns the other nodes. It requires r.mu, and the result is never changed.
 func (r *Roll) others() []*peer {
 	m := r.directory.Map()
-	if m == nil || r.directory.Version() < Version || r.peers != nil && m.Epoch == r.epoch {
+	if m == nil || r.peers != nil && m.Epoch == r.epoch {
 		return r.peers
 	}
 	known := map[string]*peer{}

@@ -12,9 +12,13 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// WireVersion names the format of greetings and of framing. Nodes that differ in it do not connect.
-// Up to 6 it covered the contents of frames too. Since then each frame names its own version; see package rpc.
-const WireVersion = 7
+// A hello names the oldest version that its sender's build can speak. Each frame names its own version; see package rpc.
+const (
+	// WireVersion is what this build's hellos name. A node that still speaks an earlier version refuses them.
+	WireVersion = 8
+	// OldestHello is what the hellos of the earliest build that can speak WireVersion name.
+	OldestHello = 7
+)
 
 const (
 	// A frame's header is its length and its CRC-32C, both big-endian.
@@ -141,7 +145,7 @@ func (h *hello) check(theirs *hello, spoken int) error {
 	switch {
 	case theirs.magic != h.magic || theirs.lane >= laneCount:
 		return fmt.Errorf("%w: it does not speak Readgate's protocol", errStranger)
-	case theirs.version < h.version || theirs.version > max(h.version, spoken):
+	case theirs.version < OldestHello || theirs.version > max(h.version, spoken):
 		return fmt.Errorf("%w: it has wire format %d, and this node has %d", errStranger, theirs.version, h.version)
 	case theirs.clusterID != h.clusterID:
 		return fmt.Errorf("%w: it is in cluster %q, and this node is in %q", errStranger, theirs.clusterID, h.clusterID)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -132,14 +133,17 @@ func TestStrangersNeverExchangeAFrame(t *testing.T) {
 }
 
 func TestAnotherWireVersionIsNamed(t *testing.T) {
-	ours, theirs := hello{magic: helloMagic, version: 1}, hello{magic: helloMagic, version: 2}
-	if err := ours.check(&theirs, 1); !errors.Is(err, errStranger) || !strings.Contains(err.Error(), "wire format 2") {
+	ours, theirs := hello{magic: helloMagic, version: WireVersion}, hello{magic: helloMagic, version: WireVersion + 1}
+	if err := ours.check(&theirs, WireVersion); !errors.Is(err, errStranger) || !strings.Contains(err.Error(), fmt.Sprint("wire format ", WireVersion+1)) {
 		t.Errorf("error %v", err)
 	}
-	if err := ours.check(&theirs, 2); err != nil {
+	if err := ours.check(&theirs, WireVersion+1); err != nil {
 		t.Errorf("a node that speaks the version of a later build's hello refuses it: %v", err)
 	}
-	if err := theirs.check(&ours, 2); !errors.Is(err, errStranger) {
+	if err := ours.check(&hello{magic: helloMagic, version: OldestHello}, WireVersion); err != nil {
+		t.Errorf("the hello of the build before got %v", err)
+	}
+	if err := ours.check(&hello{magic: helloMagic, version: OldestHello - 1}, WireVersion); !errors.Is(err, errStranger) {
 		t.Errorf("an earlier hello got %v", err)
 	}
 }

@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,18 +155,6 @@ func TestARootWhoseKeyIsAwayIsKept(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.recognises(s, early, true)
 		f.recognises(s, "wrong", false)
-	})
-}
-
-func TestRootsAreNotSealedAtVersion7(t *testing.T) {
-	withFleet(t, nodetest.Options{Version: 7}, func(t *testing.T, f *fleet) {
-		_, secret := issue(t, f.store(0, "root"), "a")
-		stored, _, err := f.Nodes[0].Gateway().Latest(t.Context(), readgate.SignersShard)
-		sum, root := sha256.Sum256([]byte(secret)), sigv4.RootOf(secret)
-		if err != nil || !bytes.Equal(stored.Content, slices.Concat(sum[:], root[0][:], root[1][:])) {
-			t.Errorf("the shard has %x (%v)", stored.Content, err)
-		}
-		f.recognises(f.store(0, "root"), secret, true)
 	})
 }
 

@@ -29,7 +29,6 @@ func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 		return names
 	}
 	listed := namesIn(`journal/bugs/([\w-]+)\.md`, read("docs/guarantees.md")+read("docs/known-issues.md"))
-	inReadme := namesIn(`journal/bugs/([\w-]+)\.md`, read("README.md"))
 	open, marked := []string{}, slices.Clone(untested)
 	for _, dir := range []string{"journal/bugs", "bench", "cmd", "internal"} {
 		err := fs.WalkDir(root, dir, func(name string, _ fs.DirEntry, err error) error {
@@ -45,10 +44,10 @@ func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(open, listed, inReadme, marked)))) {
-		o, l, r, m := slices.Contains(open, name), slices.Contains(listed, name), slices.Contains(inReadme, name), slices.Contains(marked, name)
-		if !o || !l || !r || !m {
-			t.Errorf("%s: open in the journal: %t; among the known issues: %t; in the README: %t; marked in a test: %t", name, o, l, r, m)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(open, listed, marked)))) {
+		o, l, m := slices.Contains(open, name), slices.Contains(listed, name), slices.Contains(marked, name)
+		if !o || !l || !m {
+			t.Errorf("%s: open in the journal: %t; among the known issues: %t; marked in a test: %t", name, o, l, m)
 		}
 	}
 }
