@@ -139,55 +139,55 @@ func (a *Arrival) Await(ctx context.Context) error {
 	}
 }
 
-// beforeWaiting asks for the barrier that ends the commit's span, unless the span is closed or one has been asked for.
-func (c *commit) beforeWaiting() {
-	if !c.span.Closed() && c.barrier == nil {
-		c.barrier = c.Arrive(c.firstByte(&c.span))
+// beforeWaiting asks for the barrier that ends the request's span, unless the span is closed or one has been asked for.
+func (k *keyed) beforeWaiting() {
+	if !k.span.Closed() && k.barrier == nil {
+		k.barrier = k.Arrive(k.firstByte(&k.span))
 	}
 }
 
-// dropBarrier ends the work of a barrier that the commit has asked for. One that came with the request is its caller's to close.
-func (c *commit) dropBarrier() {
-	if c.barrier != c.Arrival {
-		c.barrier.Close()
+// dropBarrier ends the work of a barrier that the request has asked for. One that came with the request is its caller's to close.
+func (k *keyed) dropBarrier() {
+	if k.barrier != k.arrival {
+		k.barrier.Close()
 	}
-	c.barrier = nil
+	k.barrier = nil
 }
 
 // beforeAsking is beforeWaiting for a question to a replica, which may be on another node.
-func (c *commit) beforeAsking() {
-	if !c.Partitions.HoldsAll() {
-		c.beforeWaiting()
+func (k *keyed) beforeAsking() {
+	if !k.Partitions.HoldsAll() {
+		k.beforeWaiting()
 	}
 }
 
-// dateArrival moves the start of the commit's span as late as is now known.
-func (c *commit) dateArrival() {
-	if c.date(&c.span); c.barrier.known() {
-		c.span.StartWithin(&c.barrier.span)
+// dateArrival moves the start of the request's span as late as is now known.
+func (k *keyed) dateArrival() {
+	if k.date(&k.span); k.barrier.known() {
+		k.span.StartWithin(&k.barrier.span)
 	}
 }
 
 // forgettable reports whether replicas may have forgotten the session, with all that it had read, since the
 // commit arrived. They would then take it for one that had never read.
-func (c *commit) forgettable() bool {
-	return c.view.Cutoff > c.span.From() && c.age(&c.span) > timing.CommitLifetime
+func (k *keyed) forgettable() bool {
+	return k.view.Cutoff > k.span.From() && k.age(&k.span) > timing.CommitLifetime
 }
 
-// awaitHangUp fails if the commit's client turns out to have hung up. The network may hold a request back until its
+// awaitHangUp fails if the request's client turns out to have hung up. The network may hold a request back until its
 // client has given up, read again on another connection and planned afresh. The old plan must not be judged by those new
-// reads. So if the session has read since this connection went quiet, the commit first waits for a possible hang-up.
-func (c *commit) awaitHangUp(ctx context.Context) error {
-	if c.Quiet == nil || c.hasOutcome() {
+// reads. So if the session has read since this connection went quiet, the request first waits for a possible hang-up.
+func (k *keyed) awaitHangUp(ctx context.Context) error {
+	if k.quiet == nil || k.hasOutcome() {
 		return nil
 	}
-	quietFrom := c.Sequencer.ReachedBy(c.Quiet.QuietSince())
-	if !slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return r.AsOf > quietFrom }) {
+	quietFrom := k.Sequencer.ReachedBy(k.quiet.QuietSince())
+	if !slices.ContainsFunc(k.view.Reads, func(r session.Counted) bool { return r.AsOf > quietFrom }) {
 		return nil
 	}
-	c.beforeWaiting()
-	c.Quiet.AwaitHangUp(ctx)
-	if c.Quiet = nil; c.HungUp() {
+	k.beforeWaiting()
+	k.quiet.AwaitHangUp(ctx)
+	if k.quiet = nil; k.hungUp() {
 		return errUnavailable
 	}
 	return nil
@@ -195,25 +195,39 @@ func (c *commit) awaitHangUp(ctx context.Context) error {
 
 // fenceAt has the commit judged by the span that ends at a barrier, by a replica that has applied a position.
 func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
-	c.recallFirstCopy()
-	c.dateArrival()
-	//sim:plant arrival-when-looked-at insert c.span.Reached(barrier)
-	switch {
-	case c.Forced: // its session never reads
+	if c.recallFirstCopy(); c.Forced { // its session never reads
+		c.dateArrival()
 		c.span.Confirm(barrier)
-	case c.barrier.known():
-		c.span.Bound(barrier, c.barrier.span.Vague())
-	default:
-		c.span.Bound(barrier, c.isVague(&c.span, barrier))
+	} else {
+		c.boundSpan(barrier)
 	}
 	return c.look(ctx, max(barrier, atLeast))
+}
+
+// boundSpan ends the request's span at a barrier.
+func (k *keyed) boundSpan(barrier readgate.Position) {
+	k.dateArrival()
+	//sim:plant arrival-when-looked-at insert k.span.Reached(barrier)
+	if k.barrier.known() {
+		k.span.Bound(barrier, k.barrier.span.Vague())
+	} else {
+		k.span.Bound(barrier, k.isVague(&k.span, barrier))
+	}
+}
+
+// earliestBarrier returns where an open span ends, given the barrier of an answer. The request's own may be earlier.
+func (k *keyed) earliestBarrier(ctx context.Context, answered readgate.Position) readgate.Position {
+	if _ = k.barrier.Await(ctx); k.barrier.known() { // without it the answer's does
+		return min(answered, k.barrier.span.To())
+	}
+	return answered
 }
 
 // inDoubt reports whether the commit may have been sent after some of the decisions in its span, or after a reset there.
 func (c *commit) inDoubt() bool { return c.span.InDoubt() || c.span.Wide() && c.precedesReset() }
 
-// precedesReset reports whether the commit may have arrived before its session's latest reset.
-func (c *commit) precedesReset() bool { return c.judgedFrom() < c.view.Reset }
+// precedesReset reports whether the request may have arrived before its session's latest reset.
+func (k *keyed) precedesReset() bool { return k.judgedFrom() < k.view.Reset }
 
 // asker returns on whose behalf to look up the subject of a read. What the session's name has written
 // counts as the commit's own only if both are sure to be from the same side of every reset (rule 7).
@@ -235,19 +249,19 @@ func askerOf(name string, inherited readgate.Position, read readgate.Read, arriv
 	return replica.Asker{Session: name, Arrival: max(arrival, inherited)}
 }
 
-// viewRequest asks for the reads at the commit's arrival, as far as that is known.
-func (c *commit) viewRequest(atLeast readgate.Position) replica.ViewRequest {
-	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast}
-	if c.span.Closed() {
-		request.Fenced, request.At, request.Early, request.Earliest = true, c.span.To(), c.span.Wide(), c.span.From()
+// viewRequest asks for the reads at the request's arrival, as far as that is known.
+func (k *keyed) viewRequest(atLeast readgate.Position) replica.ViewRequest {
+	request := replica.ViewRequest{Session: k.session, Key: k.key, AtLeast: atLeast}
+	if k.span.Closed() {
+		request.Fenced, request.At, request.Early, request.Earliest = true, k.span.To(), k.span.Wide(), k.span.From()
 	}
 	return request
 }
 
-// judgedFrom returns the earliest position at which the commit may have arrived, as far as its session can tell.
-func (c *commit) judgedFrom() readgate.Position {
-	if c.span.Wide() {
-		return c.span.From()
+// judgedFrom returns the earliest position at which the request may have arrived, as far as its session can tell.
+func (k *keyed) judgedFrom() readgate.Position {
+	if k.span.Wide() {
+		return k.span.From()
 	}
-	return c.view.At
+	return k.view.At
 }

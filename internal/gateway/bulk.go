@@ -17,15 +17,15 @@ const (
 )
 
 // awaitReplicas holds a bulk commit back while most replicas of some partition lag.
-func (c *commit) awaitReplicas(ctx context.Context) {
-	if len(c.Writes) < minBulkWrites || !c.Partitions.Peer.ReplicasLag() {
+func (k *keyed) awaitReplicas(ctx context.Context) {
+	if !k.Partitions.Peer.ReplicasLag() {
 		return
 	}
 	//sim:probe bulk commit held back
-	c.bill.pass.Rest()
-	c.beforeWaiting()
-	c.barrier.Hold(c.CommitRequest.Session) // its wait may outlast the replicas' memory of its arrival
-	for began := time.Now(); c.Partitions.Peer.ReplicasLag() && time.Since(began) < maxBulkWait && ctx.Err() == nil; {
+	k.bill.pass.Rest()
+	k.beforeWaiting()
+	k.barrier.Hold(k.name) // its wait may outlast the replicas' memory of its arrival
+	for began := time.Now(); k.Partitions.Peer.ReplicasLag() && time.Since(began) < maxBulkWait && ctx.Err() == nil; {
 		wait.For(ctx, timing.RaftTick)
 	}
 }

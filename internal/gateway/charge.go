@@ -79,30 +79,32 @@ func WorkOf(writes []readgate.Write) int {
 	return work
 }
 
-// admit returns when the commit may begin.
-func (c *commit) admit(ctx context.Context) error {
-	b := &c.bill
-	b.pass, b.writes = admission.From(ctx), WorkOf(c.Writes)
+// admit returns when a request with some writes may begin.
+func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
+	b := &k.bill
+	b.pass, b.writes = admission.From(ctx), WorkOf(writes)
 	b.pass.Committing()
 	if err := b.pass.Reserve(ctx, b.pass.Reads()*admission.ReadBytes); err != nil {
 		return err
 	}
-	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
+	if err := b.pass.AwaitDebt(ctx, k.beforeWaiting); err != nil {
 		return err
 	}
-	c.awaitReplicas(ctx)
+	if len(writes) >= minBulkWrites {
+		k.awaitReplicas(ctx)
+	}
 	return b.pass.WorkWithReads(ctx, b.writes, func() {
-		c.beforeWaiting()
+		k.beforeWaiting()
 		if b.writes > admission.SmallBytes { // its wait may outlast the replicas' memory of its arrival
-			c.barrier.Hold(c.CommitRequest.Session)
+			k.barrier.Hold(k.name)
 		}
 	})
 }
 
-// pay returns when the commit may do all the work on its bill.
-func (c *commit) pay(ctx context.Context) error {
-	b := &c.bill
-	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.formats+b.folders, c.beforeWaiting))
+// pay returns when the request may do all the work on its bill.
+func (k *keyed) pay(ctx context.Context) error {
+	b := &k.bill
+	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.formats+b.folders, k.beforeWaiting))
 }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.

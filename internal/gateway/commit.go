@@ -3,19 +3,15 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/consensus/submit"
-	"readgate/internal/core/arrival"
-	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/rollcall"
-	"readgate/internal/replica"
 )
 
 // Commit decides a commit. A rejection is an outcome, not an error.
@@ -33,7 +29,7 @@ type Committing struct{ commit *commit }
 // BeginCommit judges a commit on what is known, and adds the judgement to a round.
 // Call FinishCommit once the round has been submitted.
 func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitRequest) Committing {
-	c := g.newCommit(request, nil)
+	c := g.newCommit(request)
 	c.err = c.begin(ctx)
 	if c.err == nil && !c.hasOutcome() {
 		c.err = c.prepare(ctx)
@@ -78,33 +74,21 @@ type attempt struct {
 
 // A commit is one request on its way to an outcome.
 type commit struct {
-	*Gateway
+	keyed
 	CommitRequest
-	room         *room
-	order        *order // set in place of writes for a reset, a fork or a join
-	session, key readgate.ID
-	keyHash      readgate.ID // the client's key before it is put in an epoch; a retry finds its first arrival by this
-	digest       [16]byte
-	requestID    event.RequestID
-	asCall       event.Call
+	room   *room
+	asCall event.Call
 	// onlyRejects is set if the client has already had a 503. The commit may then be rejected, but never applied; see refused.go.
 	onlyRejects bool
 
-	// span is where in the order it arrived. barrier brings the span's end, and is set once the commit has had to wait.
-	span    arrival.Span
-	barrier *Arrival
 	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
 	asked time.Time
 	found rollcall.Findings
-	// born is the log time from which its timing.CommitLifetime counts.
-	born time.Duration
 
-	bill bill
 	// attempt is the current one, until its answer has been acted on. Setting err ends the commit.
 	attempt *attempt
 	err     error
 
-	view     *replica.View
 	subjects []subject
 	targets  []*target
 	sources  []*source
@@ -127,10 +111,6 @@ type commit struct {
 	misfit  bool // a write has not fitted, or a part has changed, while it rode
 	// tight is set if its folders lack room for the most that its riding writes can add. Its convoy then holds each to plainlyAdded.
 	tight bool
-	// judgedBy are the rules of the last judgement, or nil before the first.
-	judgedBy *cluster.Rules
-	// allowedBy is the commit's claim that its token was in force, which the leader checks.
-	allowedBy sequencer.Right
 	// leaveQueue is set once it has entered one of observedQueues.
 	leaveQueue func()
 
@@ -141,30 +121,21 @@ type commit struct {
 	forSentSets timeout
 }
 
-func (g *Gateway) newCommit(request CommitRequest, o *order) *commit {
+func (g *Gateway) newCommit(request CommitRequest) *commit {
 	r := rooms.Get().(*room)
 	c := &r.commit
-	*c = commit{
-		Gateway: g, CommitRequest: request, room: r, order: o,
-		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
-	}
-	c.span = arrival.Since(g.arrivals.Since(orNow(request.Arrived)))
-	//sim:plant arrival-too-early insert c.span = arrival.Since(c.span.FirstByte() - 2*time.Second)
-	//sim:plant arrival-at-last-byte insert if request.Arrival != nil { c.span, request.Arrival = arrival.Since(g.arrivals.Since(time.Now())), nil }
-	if request.Arrival != nil {
-		c.barrier, c.span = request.Arrival, arrival.Since(request.Arrival.span.FirstByte())
-	}
+	*c = commit{CommitRequest: request, room: r, asCall: g.call(request.Call, request.Arrived)}
+	c.keyed = g.newKeyed(&ResetRequest{
+		Session: request.Session, Named: request.Named, Scope: request.Scope, Key: c.givenKey(),
+		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
+	}, &r.view)
 	if request.CommandKey != "" {
 		// The copies are one request, so the operator, who ran the command once, is told of no replay.
 		id := readgate.KeyID(c.session, request.CommandKey)
 		c.requestID = event.RequestID(binary.LittleEndian.Uint64(id[:]) | 1)
 	}
-	if c.givenKey() == "" {
-		// A key of its own lets the gateway send it again after a failover.
-		rand.Read(c.key[:])
-	} else {
-		c.keyHash, c.digest = readgate.KeyID(c.session, c.givenKey()), c.digestBy(hasher{event.Highway, g.seed})
-		c.key = c.keyHash.In(readgate.EpochOf(request.Session))
+	if c.givenKey() != "" {
+		c.digest = c.digestBy(hasher{event.Highway, g.seed})
 	}
 	if request.Take != nil {
 		c.taking = new(taking)
@@ -203,7 +174,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			c.attempt, c.err = nil, c.catchUp(ctx, a.answer)
 		}
 	}
-	if c.err == nil && c.view.Expired && c.quarantined() {
+	if c.err == nil && c.view.Expired && !c.Forced && c.quarantined() {
 		c.err = c.keepPruned(ctx)
 	}
 	if c.err != nil {
@@ -212,13 +183,10 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	return c.replay(ctx)
 }
 
-// hasOutcome reports whether the commit's key has been used.
-func (c *commit) hasOutcome() bool { return c.view.Outcome != nil || c.view.Expired }
-
 // prepare judges the commit, and makes the operation that orders the judgement.
 func (c *commit) prepare(ctx context.Context) error {
 	assert.That(!c.hasOutcome(), "a commit whose key has been used is not judged again")
-	if err := c.checkRoom(); err != nil {
+	if err := c.checkRoom(); err != nil && !c.Forced {
 		return err
 	}
 	if err := c.consult(ctx); err != nil || c.hasOutcome() {
@@ -255,44 +223,21 @@ func (c *commit) take(answer submit.Answer, err error) {
 // begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
 func (c *commit) begin(ctx context.Context) error {
 	c.recallFirstCopy()
-	c.dateArrival() // the node's knowledge of that time is best now
-	if err := c.admit(ctx); err != nil {
+	now, err := c.enter(ctx, c.Writes)
+	if err == nil {
+		err = c.firstLook(ctx, now)
+	}
+	if err != nil {
 		return err
 	}
-	if _, alive := c.Directory.Leader(); !alive {
-		c.beforeWaiting()
-	}
-	if _, err := c.Directory.Serving(ctx); err != nil {
-		return err
-	}
-	if err := c.Arrival.Await(ctx); err != nil {
-		return err
-	}
-	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
-		return err
-	}
-	now := c.Directory.Stamp()
-	if c.born = now.Time; c.order != nil {
-		c.born -= c.age(&c.span) // see forgettable: it must be refused before then
-	}
-	if err := c.firstLook(ctx, now.Position); err != nil {
-		return err
-	}
-	if !c.hasOutcome() && c.HungUp != nil && c.HungUp() {
-		return errUnavailable // it may have been on its way for long, and its client have planned afresh
-	}
-	return nil
+	return c.checkClient()
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.
 func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 	if !c.span.Closed() {
 		if answer.Status == sequencer.Behind {
-			barrier := answer.Barrier
-			if _ = c.barrier.Await(ctx); c.barrier.known() { // without it the answer's own barrier does
-				barrier = min(barrier, c.barrier.span.To())
-			}
-			return c.fenceAt(ctx, barrier, answer.Position)
+			return c.fenceAt(ctx, c.earliestBarrier(ctx, answer.Barrier), answer.Position)
 		}
 		c.span.Confirm(c.view.At)
 	}

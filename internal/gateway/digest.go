@@ -45,10 +45,12 @@ func (h hasher) hash(data []byte) (sum [16]byte) {
 	}
 }
 
-// matches reports whether a key's outcome is that of the same request.
-func (c *commit) matches(held *event.Outcome) bool {
-	return held.Digest == c.digest || !held.Internal && held.Digest == c.digestBy(hasher{held.Hash, seed(held.Digest[:])})
+// isOutcomeOf reports whether a key's outcome is that of a request, which has a digest by this process's seed.
+func isOutcomeOf(held *event.Outcome, digest [16]byte, digestBy func(hasher) [16]byte) bool {
+	return held.Digest == digest || !held.Internal && held.Digest == digestBy(hasher{held.Hash, seed(held.Digest[:])})
 }
+
+func (c *commit) matches(held *event.Outcome) bool { return isOutcomeOf(held, c.digest, c.digestBy) }
 
 // digestBy returns the request's digest, which tells it from any other request that reuses its key.
 func (c *commit) digestBy(h hasher) [16]byte {
@@ -56,13 +58,11 @@ func (c *commit) digestBy(h hasher) [16]byte {
 	*fields = wire.Writer(c.room.spare())
 	describeWrites(fields, c.Writes, c.Take, h)
 	sum := h.hash(fields.Buffer())
-	if c.Echo == 0 && (c.order == nil || c.mends()) { // these keep the digest that older formats stored
+	if c.Echo == 0 { // it keeps the digest that older formats stored
 		return sum
 	}
 	*fields = wire.Writer(append(c.room.spare(), sum[:]...))
-	if wire.Int(fields, &c.Echo); c.order != nil {
-		c.order.Fields(fields)
-	}
+	wire.Int(fields, &c.Echo)
 	return h.hash(fields.Buffer())
 }
 

@@ -16,7 +16,7 @@ import (
 
 func putOn(s seed, content string) *commit {
 	g := &Gateway{Config: Config{Directory: cluster.NewDirectory(time.Now)}, arrivals: arrival.NewTable(time.Now()), seed: s}
-	return g.newCommit(CommitRequest{Key: "k", Writes: []readgate.Write{{Shard: "a", Content: []byte(content)}}}, nil)
+	return g.newCommit(CommitRequest{Key: "k", Writes: []readgate.Write{{Shard: "a", Content: []byte(content)}}})
 }
 
 func TestStoredDigestsOfEveryFormatMatchOnlyTheirRequest(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 
 // consult comes before each judgement, since a new view may give new cause. It may take another view.
 func (c *commit) consult(ctx context.Context) error {
-	if c.Forced || c.order != nil {
+	if c.Forced {
 		return nil
 	}
 	for c.asked.IsZero() && (c.isSuspect() || c.mayOvertake()) || c.awaitsAnswer() || c.awaitsLateAnswer() {

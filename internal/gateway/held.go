@@ -115,12 +115,12 @@ func (a *Arrival) heldView(ctx context.Context) *session.View {
 	}
 }
 
-// lookAtHeldReads is look when no replica knows all the reads of the commit's span any more.
+// lookAtHeldReads is look when no replica knows all the reads of the request's span any more.
 // Unless this gateway has held them, the view is partial: it has only those that a replica still knows.
-func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position) (*replica.View, error) {
-	held, request := c.barrier.heldView(ctx), c.viewRequest(atLeast)
+func (k *keyed) lookAtHeldReads(ctx context.Context, atLeast readgate.Position) (*replica.View, error) {
+	held, request := k.barrier.heldView(ctx), k.viewRequest(atLeast)
 	request.OrPartial = true
-	view, err := c.Partitions.View(ctx, request)
+	view, err := k.Partitions.View(ctx, request)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 
 // findInherited returns the position up to which an earlier agent with the session's name may have
 // made some listings stale, or 0. It takes every change up to atLeast into account.
-func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, atLeast readgate.Position) (readgate.Position, error) {
+func (k *keyed) findInherited(ctx context.Context, listings []readgate.Read, atLeast readgate.Position) (readgate.Position, error) {
 	type listing struct {
 		readgate.Read
 		head *replica.Head
@@ -29,24 +29,24 @@ func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, at
 	for i, read := range listings {
 		changed[i] = &listing{Read: read}
 	}
-	c.beforeWaiting()
+	k.beforeWaiting()
 	err := forEach(changed, func(l *listing) (err error) {
 		if l.IsSearch() { // no one record says who has written in a folder
-			l.head = &replica.Head{Version: atLeast, By: c.CommitRequest.Session}
+			l.head = &replica.Head{Version: atLeast, By: k.name}
 			return nil
 		}
-		l.head, err = c.Partitions.Head(ctx, l.Subject, stranger, atLeast)
+		l.head, err = k.Partitions.Head(ctx, l.Subject, stranger, atLeast)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	// Another name's change is never excused, so it does not matter what came before one.
-	changed = slices.DeleteFunc(changed, func(l *listing) bool { return l.head.By != c.CommitRequest.Session || l.head.Version <= l.Version })
+	changed = slices.DeleteFunc(changed, func(l *listing) bool { return l.head.By != k.name || l.head.Version <= l.Version })
 	if len(changed) == 0 {
 		return 0, nil
 	}
-	view, err := c.latestView(ctx, c.session) // only a replica knows the cutoff
+	view, err := k.latestView(ctx, k.session) // only a replica knows the cutoff
 	if err != nil {
 		return 0, err
 	}

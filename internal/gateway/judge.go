@@ -118,8 +118,6 @@ var errPruned = &readgate.Refusal{
 // judge applies the tests in the order in which their errors take precedence.
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch c.stopRiding(); {
-	case c.order != nil:
-		return c.judgeOrder(ctx)
 	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
 		return nil, errUnavailable
 	case c.cancelled():

@@ -56,7 +56,7 @@ func (g *Gateway) Observed(ctx context.Context) (observe.Report, error) {
 
 // isObserved reports whether the commit is to be applied whatever its reads were.
 func (c *commit) isObserved() bool {
-	return !c.Forced && c.order == nil && (c.Observe || c.judgedBy.Observe)
+	return !c.Forced && (c.Observe || c.judgedBy.Observe)
 }
 
 // judgeObserved accepts the commit, and notes the verdict that it would otherwise have had.

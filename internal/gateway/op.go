@@ -24,7 +24,7 @@ func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		assert.That(!c.onlyRejects, "a commit that has had its 503 is never applied")
-		assert.That(!c.view.Pruned && !c.view.Partial || c.order != nil || c.Forced || c.isObserved(), "an accepted commit's reads are known in full")
+		assert.That(!c.view.Pruned && !c.view.Partial || c.Forced || c.isObserved(), "an accepted commit's reads are known in full")
 	} else {
 		assert.That(len(j.events) == 0, "a rejected commit writes nothing")
 	}
@@ -34,13 +34,13 @@ func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 	if evidence.Revokes = c.Revokes; c.toldVersions(&j.outcome) == nil && decision.Remembered {
 		evidence.Seen = c.seen(evidence)
 	}
-	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
-	evidence.Divides = decision.Dated || c.precedesReset()
+	evidence.Retires = decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
+	evidence.Divides = c.precedesReset()
 	if j.attached.Bytes > 0 {
 		j.events = append(j.events, event.New(event.KindAttachment, c.session, &j.attached))
 	}
 	a.op.Events = append(c.room.events.Make(len(j.events) + 2)[:0], j.events...)
-	if j.outcome.Verdict == readgate.Accepted && c.order == nil {
+	if j.outcome.Verdict == readgate.Accepted {
 		described := c.describe(j)
 		_, readSet := record.SplitBody(described.Body)
 		a.op.Events, a.readSetBytes = append(a.op.Events, described), len(readSet)
@@ -51,13 +51,8 @@ func (c *commit) newAttempt(ctx context.Context, j *judgement) *attempt {
 
 // giveEvidence makes the claims that a judgement rests on.
 func (c *commit) giveEvidence(j *judgement, evidence *sequencer.Commit) {
-	*evidence = sequencer.Commit{
-		Began:   c.born,
-		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.span.Closed() || c.Forced,
-		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
-		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy), Right: c.allowedBy,
-		Insists: c.insists,
-	}
+	*evidence = c.claims()
+	evidence.Fenced, evidence.Fetches, evidence.Staged, evidence.Insists = evidence.Fenced || c.Forced, c.fetches, j.staged, c.insists
 	// A stale read stays stale. So a rejection is checked only once, to find any other stale reads that it should name.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
 		evidence.ReadSet, evidence.Folders, evidence.Checks = c.readSet, c.folders(), c.room.checks.Make(len(c.subjects))
@@ -99,8 +94,6 @@ func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decis
 		decision.Echoed = c.Echo
 	}
 	switch {
-	case c.order != nil:
-		c.describeOrder(decision)
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:

@@ -118,6 +118,6 @@ func (c *commit) outcome(o *event.Outcome, at readgate.Position, absent []string
 	}
 	return readgate.Outcome{
 		Verdict: o.Verdict, Position: at, Stale: c.shownReads(o.Stale, at), Shards: o.Shards, ToRead: c.toRead(o, absent), Taken: taken,
-		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed, Copied: o.Copied,
+		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
 	}
 }

@@ -8,15 +8,14 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/event"
 	"readgate/internal/replica/staging"
 )
 
 // checkRoom refuses an agent's commit while a disk that the cluster needs is about to fill. A delete too takes room at first.
 // So does a barrier, so a refused commit must not ask for one. A reset goes on, as the reads do that it ends.
-func (c *commit) checkRoom() error {
-	node, out := c.Partitions.OutOfRoom()
-	if !out || c.Forced || c.order != nil && c.order.effect != event.Copied || readgate.IsSystemSession(c.CommitRequest.Session) {
+func (k *keyed) checkRoom() error {
+	node, out := k.Partitions.OutOfRoom()
+	if !out || readgate.IsSystemSession(k.name) {
 		return nil
 	}
 	return &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(

@@ -27,7 +27,7 @@ const (
 
 // hasCopies reports whether the commit is an agent's and has a key, so that its client may send it again. Each sending is a copy.
 func (c *commit) hasCopies() bool {
-	return c.Key != "" && c.order == nil && !c.Forced && !c.onlyRejects
+	return c.Key != "" && !c.Forced && !c.onlyRejects
 }
 
 // recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
@@ -76,7 +76,7 @@ func (c *commit) pursue() {
 	if c.Take != nil {
 		request.Writes, request.Take = nil, c.Take
 	}
-	again := g.newCommit(request, nil)
+	again := g.newCommit(request)
 	again.Key, again.key, again.digest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, true
 	again.room.request = c.requestDigest() // its own writes have no content
 	again.span.Reached(c.span.From())

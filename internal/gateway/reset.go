@@ -15,41 +15,62 @@ var errNotMended = &readgate.Refusal{
 
 // Reset ends a session's memory. Unless it keeps some reads, it succeeds only if it leaves the session usable.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
-	o := newOrder(event.Reset, request.Keep)
 	if request.Keep != nil {
-		o.effect = event.Compacted
+		outcome, err := g.newObeying(&request, compaction{namesOf(request.Keep)}).run(ctx)
+		return outcome.Replayed, refusal(err)
 	}
-	c, outcome, err := g.obey(ctx, &request, o)
-	if err == nil && c.mends() {
-		err = c.checkMended(ctx, outcome.Position)
+	b := g.newObeying(&request, reset{})
+	outcome, err := b.run(ctx)
+	if err == nil {
+		err = b.checkMended(ctx, outcome.Position)
 	}
 	return err == nil && outcome.Replayed, refusal(err)
 }
 
-// mends reports whether the request is a reset that keeps nothing. Only that can make a pruned session usable.
-func (c *commit) mends() bool { return c.order != nil && c.order.effect == event.Reset }
+// A reset is the order that keeps no read. Only it can make a pruned session usable.
+type reset struct{}
 
-// judgeReset accepts a reset, unless the session has lost a read that the reset might not end.
-func (c *commit) judgeReset() *judgement {
-	if c.view.Pruned && c.view.Lost > c.resetsThrough() {
-		return &judgement{refusal: errNotMended}
+func (reset) digestBy(h hasher) [16]byte { return h.hash(nil) }
+
+// judge accepts the reset, unless the session has lost a read that the reset might not end.
+func (reset) judge(ctx context.Context, k *keyed) (ruling, error) {
+	if o, err := k.adoptRules(ctx); o != nil {
+		return ruling{objection: o}, err
+	} else if k.view.Pruned && k.view.Lost > k.resetsThrough() {
+		return refused(errNotMended), nil
 	}
-	return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}
+	return ruling{effect: event.Reset}, nil
+}
+
+// A compaction is a reset that keeps some reads.
+type compaction struct{ kept names }
+
+func (c compaction) digestBy(h hasher) [16]byte {
+	return c.kept.digestBy(h, event.Compacted, readgate.ID{})
+}
+
+func (c compaction) judge(ctx context.Context, k *keyed) (ruling, error) {
+	if o, err := k.objectToReads(ctx); o != nil {
+		return ruling{objection: o}, err
+	} else if refusal := c.kept.refuseUnread(&k.view.View); refusal != nil && !k.view.Partial {
+		return refused(refusal), nil
+	}
+	return ruling{effect: event.Compacted, handoff: &event.Handoff{Kept: c.kept}}, nil
 }
 
 // resetsThrough returns the position up to which a reset ends reads. For a session that has been quiet, the
 // view's position would end the same reads. But a commit in flight may have arrived between the two.
-func (c *commit) resetsThrough() readgate.Position { return min(c.judgedFrom(), c.span.From()) }
+func (k *keyed) resetsThrough() readgate.Position { return min(k.judgedFrom(), k.span.From()) }
 
 // checkMended fails if a reset has left its session pruned after all. That happens if an agent reads
 // so much between the reset's judgement and its position that the session drops one of those reads.
-func (c *commit) checkMended(ctx context.Context, at readgate.Position) (err error) {
-	view := c.view
+func (b *obeying) checkMended(ctx context.Context, at readgate.Position) (err error) {
+	view := b.view
 	if view.KeyAt < at {
-		if c.attempt != nil && c.attempt.answer.Link.Previous <= view.KeyAt {
+		if b.previous != nil && *b.previous <= view.KeyAt {
 			return nil // the session had no event in between
 		}
-		view, err = c.Partitions.View(ctx, replica.ViewRequest{Session: c.session, AtLeast: at})
+		view, err = b.Partitions.View(ctx, replica.ViewRequest{Session: b.session, AtLeast: at})
 	}
 	if err == nil && view.Unmended {
 		return errNotMended

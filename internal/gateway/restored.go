@@ -55,39 +55,44 @@ func (g *Gateway) open(ctx context.Context, session string) error {
 	return nil
 }
 
-// judgeByRestore returns the refusal, if any, that the stage of a restore calls for, even in observe mode. After
-// a restore comes a quarantine, in which sessions count as pruned, since the backup does not have their reads.
+// checkRestore returns the objection, if any, that the stage of a restore calls for, even in observe mode.
 //
 // The map may be newer than the rules that the commit is judged by, or out of date. But every
 // step of a restore changes the rules' version, so the sequencer then sends the commit back.
-func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
+func (c *commit) checkRestore(ctx context.Context) (*objection, error) {
 	switch {
-	case c.CommitRequest.Session == RestoreSession && c.Directory.Map().Settings.Awaits == 0:
-		return &judgement{refusal: ErrRestored}, nil
+	case c.name == RestoreSession && c.Directory.Map().Settings.Awaits == 0:
+		return &objection{ErrRestored}, nil
 	case c.RestoreFloor != 0 && c.RestoreFloor < c.Directory.Map().Settings.Floor:
-		return &judgement{refusal: ErrBegunAgain}, nil
-	case c.quarantined() && !c.mends():
-		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
-	case c.view.Quarantined && !c.Forced && !c.mends():
-		// The quarantine has been lifted since the view was taken. A refusal could no longer keep the session pruned.
-		if !c.span.Closed() {
-			return &judgement{deferred: true}, nil
-		}
-		wait.For(ctx, rulesInterval)
-		return &judgement{deferred: true}, c.look(ctx, c.view.KeyAt)
+		return &objection{ErrBegunAgain}, nil
+	case c.Forced:
+		return nil, nil
 	}
-	return nil, nil
+	return c.checkQuarantine(ctx, c.look)
+}
+
+// checkQuarantine returns the objection, if any, of the quarantine that follows a restore. In that, sessions count
+// as pruned, since the backup does not have their reads. It may call look for a new view.
+func (k *keyed) checkQuarantine(ctx context.Context, look func(context.Context, readgate.Position) error) (*objection, error) {
+	switch {
+	case k.quarantined():
+		return &objection{errPruned}, k.keepPruned(ctx)
+	case !k.view.Quarantined:
+		return nil, nil
+	case !k.span.Closed(): // It has been lifted since the view was taken. A refusal could no longer keep the session pruned.
+		return &objection{}, nil
+	}
+	wait.For(ctx, rulesInterval)
+	return &objection{}, look(ctx, k.view.KeyAt)
 }
 
 // quarantined reports whether the session may be pruned for no other reason than that the cluster was restored.
-func (c *commit) quarantined() bool {
-	return c.view.Pruned && !c.Forced && c.Directory.Map().Settings.Restored
-}
+func (k *keyed) quarantined() bool { return k.view.Pruned && k.Directory.Map().Settings.Restored }
 
 // keepPruned has a session that the quarantine refuses stay pruned once that is lifted.
-func (c *commit) keepPruned(ctx context.Context) error {
-	c.beforeWaiting()
-	return c.store(ctx, c.session)
+func (k *keyed) keepPruned(ctx context.Context) error {
+	k.beforeWaiting()
+	return k.store(ctx, k.session)
 }
 
 // store has replicas store a session, which they do at its first event. A receipt for no read is one that changes nothing else.

@@ -53,48 +53,62 @@ func (g *Gateway) HoldCommits() (release func()) {
 	return func() { g.held.Store(false) }
 }
 
-// judgeByRules judges the commit by the latest rules that the gateway knows.
-func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
-	c.judgedBy = c.rules()
-	if c.Right != nil {
+// An objection keeps a request from being decided. It is ordered all the same, so that the sequencer checks what it rests on.
+type objection struct {
+	refusal *readgate.Refusal // nil if the request is to be judged again, with its span closed
+}
+
+// adoptRules has the request judged by the latest rules that the gateway knows. It returns any objection that those make to its sender.
+func (k *keyed) adoptRules(ctx context.Context) (*objection, error) {
+	k.judgedBy = k.rules()
+	if k.right != nil {
 		var err error
-		c.allowedBy, err = c.Right.Claim()
+		k.allowedBy, err = k.right.Claim()
 		if refusal, ended := errors.AsType[*readgate.Refusal](err); ended {
-			return &judgement{refusal: refusal}, nil
+			return &objection{refusal}, nil
 		}
 	}
-	if c.held.Load() {
-		if c.span.Closed() {
+	if k.held.Load() {
+		if k.span.Closed() {
 			wait.For(ctx, rulesInterval)
 		}
-		return &judgement{deferred: true}, ctx.Err()
+		return &objection{}, ctx.Err()
 	}
-	if !c.Named.Outlasts(c.judgedBy.Naming.Changes) {
-		return &judgement{refusal: errRenamed}, nil
+	if !k.named.Outlasts(k.judgedBy.Naming.Changes) {
+		return &objection{errRenamed}, nil
 	}
-	if j, err := c.judgeByRestore(ctx); j != nil {
-		return j, err
+	return nil, nil
+}
+
+// judgeByRules judges the commit by the latest rules that the gateway knows.
+func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
+	o, err := c.adoptRules(ctx)
+	if o == nil {
+		o, err = c.checkRestore(ctx)
+	}
+	if o != nil {
+		return &judgement{refusal: o.refusal, deferred: o.refusal == nil}, err
 	}
 	return c.judge(ctx)
 }
 
 // awaitRules gives the map a moment to bring rules that the sequencer already has.
-func (c *commit) awaitRules(ctx context.Context) error {
-	if c.rules().Version == c.judgedBy.Version {
+func (k *keyed) awaitRules(ctx context.Context) error {
+	if k.rules().Version == k.judgedBy.Version {
 		wait.For(ctx, rulesInterval)
 	}
 	return ctx.Err()
 }
 
-// scope returns the scope that the commit is in.
-func (c *commit) scope() readgate.Scope {
+// scope returns the scope that the request is in.
+func (k *keyed) scope() readgate.Scope {
 	switch {
-	case c.Scope != readgate.ScopeOfCluster:
-		return c.Scope
-	case c.judgedBy == nil: // it is a replay
-		return c.rules().Scope
+	case k.askedScope != readgate.ScopeOfCluster:
+		return k.askedScope
+	case k.judgedBy == nil: // it is a replay
+		return k.rules().Scope
 	}
-	return c.judgedBy.Scope
+	return k.judgedBy.Scope
 }
 
 // takesTurns reports whether the commit has a place in the queues for contended shards.

@@ -12,36 +12,50 @@ import (
 
 // firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
 func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Forced {
-		return err
+	err := c.takeLatestView(ctx, atLeast)
+	if err == nil {
+		err = c.adoptView(ctx)
 	}
-	if c.dateArrival(); c.view.Changed <= c.span.From() && !c.forgettable() {
-		return nil
+	if err != nil || c.hasOutcome() || c.Forced || c.viewFitsSpan() {
+		return err
 	}
 	//sim:probe arrival in doubt
 	return c.closeSpan(ctx)
 }
 
-// lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
-func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) error {
-	if c.view = c.views.View(&c.room.view, c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon()); c.view != nil {
-		//sim:probe commit judged by a kept view
-		return c.adoptView(ctx)
-	}
-	c.beforeAsking()
-	return c.look(ctx, atLeast)
+// viewFitsSpan reports whether the session has had the reads of its latest view ever since the request arrived.
+func (k *keyed) viewFitsSpan() bool {
+	k.dateArrival()
+	return k.view.Changed <= k.span.From() && !k.forgettable()
 }
 
-// look takes the session's reads and the key's outcome from a replica that has
-// applied a position.
-func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
-	request := c.viewRequest(atLeast)
-	request.Room = &c.room.view
-	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
-	if errors.Is(err, replica.ErrGone) || err == nil && c.span.Closed() && c.forgettable() {
-		c.view, err = c.lookAtHeldReads(ctx, atLeast)
+// takeLatestView uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
+func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) error {
+	if k.view = k.views.View(k.viewRoom, k.session, k.key, k.keyHash != readgate.ID{}, k.Sequencer.SessionHorizon()); k.view != nil {
+		//sim:probe commit judged by a kept view
+		return k.awaitHangUp(ctx)
+	}
+	k.beforeAsking()
+	return k.takeView(ctx, atLeast)
+}
+
+// takeView takes the session's reads and the key's outcome from a replica that has applied a position.
+func (k *keyed) takeView(ctx context.Context, atLeast readgate.Position) (err error) {
+	request := k.viewRequest(atLeast)
+	request.Room = k.viewRoom
+	k.view, err = k.Gateway.view(ctx, request, k.beforeWaiting)
+	if errors.Is(err, replica.ErrGone) || err == nil && k.span.Closed() && k.forgettable() {
+		k.view, err = k.lookAtHeldReads(ctx, atLeast)
 	}
 	if err != nil {
+		return err
+	}
+	return k.awaitHangUp(ctx)
+}
+
+// look has the commit judged by a new view.
+func (c *commit) look(ctx context.Context, atLeast readgate.Position) error {
+	if err := c.takeView(ctx, atLeast); err != nil {
 		return err
 	}
 	return c.adoptView(ctx)
@@ -49,9 +63,6 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 
 // adoptView makes the reads of a new view the commit's subjects.
 func (c *commit) adoptView(ctx context.Context) error {
-	if err := c.awaitHangUp(ctx); err != nil || c.order != nil {
-		return err
-	}
 	if c.doubtsForgiven() {
 		c.view.CountForgiven()
 	}
