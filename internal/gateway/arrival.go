@@ -9,6 +9,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -194,14 +195,14 @@ func (k *keyed) awaitHangUp(ctx context.Context) error {
 }
 
 // fenceAt has the commit judged by the span that ends at a barrier, by a replica that has applied a position.
-func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
-	if c.recallFirstCopy(); c.Forced { // its session never reads
-		c.dateArrival()
-		c.span.Confirm(barrier)
+func (w *witness) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
+	if w.recallFirstCopy(); w.intent.Policy == judge.Force { // its session never reads
+		w.dateArrival()
+		w.span.Confirm(barrier)
 	} else {
-		c.boundSpan(barrier)
+		w.boundSpan(barrier)
 	}
-	return c.look(ctx, max(barrier, atLeast))
+	return w.look(ctx, max(barrier, atLeast))
 }
 
 // boundSpan ends the request's span at a barrier.
@@ -224,18 +225,18 @@ func (k *keyed) earliestBarrier(ctx context.Context, answered readgate.Position)
 }
 
 // inDoubt reports whether the commit may have been sent after some of the decisions in its span, or after a reset there.
-func (c *commit) inDoubt() bool { return c.span.InDoubt() || c.span.Wide() && c.precedesReset() }
+func (w *witness) inDoubt() bool { return w.span.InDoubt() || w.span.Wide() && w.precedesReset() }
 
 // precedesReset reports whether the request may have arrived before its session's latest reset.
 func (k *keyed) precedesReset() bool { return k.judgedFrom() < k.view.Reset }
 
 // asker returns on whose behalf to look up the subject of a read. What the session's name has written
 // counts as the commit's own only if both are sure to be from the same side of every reset (rule 7).
-func (c *commit) asker(read readgate.Read) replica.Asker {
-	if c.precedesReset() {
+func (w *witness) asker(read readgate.Read) replica.Asker {
+	if w.precedesReset() {
 		return stranger
 	}
-	return askerOf(c.CommitRequest.Session, c.view.Inherited, read, c.judgedFrom())
+	return askerOf(w.intent.Session, w.view.Inherited, read, w.judgedFrom())
 }
 
 // stranger is an asker that has written nothing, so a lookup on its behalf excuses no change.

@@ -86,29 +86,29 @@ func boundsOf(w *readgate.Write) readgate.Subject {
 }
 
 // setAsideRepeats takes the facts that the commit asks for again out of its view.
-func (c *commit) setAsideRepeats() {
-	if c.repeated = nil; c.Take != nil {
-		c.taking.named, c.taking.reads = nil, nil
+func (w *witness) setAsideRepeats() {
+	if w.repeated = nil; w.intent.Take != nil {
+		w.toldOf, w.beforeChoice = nil, nil
 	}
-	if !slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return r.Fact }) {
+	if !slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return r.Fact }) {
 		return
 	}
 	asked := map[readgate.Subject]bool{}
-	if c.Take != nil {
-		asked[folder(c.Take.From)] = true
+	if w.intent.Take != nil {
+		asked[folder(w.intent.Take.From)] = true
 	}
-	for i := range c.Writes {
-		if w := &c.Writes[i]; w.Add != nil {
-			asked[boundsOf(w)] = true
-		} else if w.Kind == readgate.TakeLine {
-			asked[freeLines(w)] = true
+	for i := range w.intent.Writes {
+		if write := &w.intent.Writes[i]; write.Add != nil {
+			asked[boundsOf(write)] = true
+		} else if write.Kind == readgate.TakeLine {
+			asked[freeLines(write)] = true
 		}
 	}
-	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
+	w.view.Reads = slices.DeleteFunc(slices.Clone(w.view.Reads), func(r session.Counted) bool {
 		if !r.Fact || !asked[r.Subject] {
 			return false
 		}
-		c.repeated = slices.Compact(append(c.repeated, r.Subject))
+		w.repeated = slices.Compact(append(w.repeated, r.Subject))
 		return true
 	})
 }
@@ -174,7 +174,7 @@ func (c *commit) tell(ctx context.Context, read event.Read) error {
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable
 	}
-	if read.Fact.Subject.Listing && c.Take != nil && c.taking.named != nil {
+	if read.Fact.Subject.Listing && c.Take != nil && c.toldOf != nil {
 		return c.revealOfTake(ctx, nil, read.Outcome, false)
 	}
 	return nil

@@ -85,10 +85,7 @@ var errCancelled = &readgate.Refusal{
 //
 // A notice is the event that Cancel logs. The commit marks it as spent, so that a later call with the same ID gets through.
 func (c *commit) cancelled() bool {
-	if c.Key != "" {
-		return false
-	}
-	cancelled, spend := c.view.Cancelled(c.asCall)
+	cancelled, spend := c.view.Cancelled(c.intent.Call)
 	if spend != nil {
 		c.Sequencer.Post(noticeOp(c.session, spend))
 	}

@@ -108,18 +108,18 @@ func (k *keyed) pay(ctx context.Context) error {
 }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.
-func (c *commit) payForReads(ctx context.Context) error {
-	b := &c.bill
-	b.pass.NoteReads(max(0, len(c.view.Reads)-admission.FreeReads))
-	more := len(c.view.Reads) - admission.FreeReads - b.reads/admission.ItemWork
-	if more <= 0 || c.view.Outcome != nil {
+func (w *witness) payForReads(ctx context.Context) error {
+	b := &w.bill
+	b.pass.NoteReads(max(0, len(w.view.Reads)-admission.FreeReads))
+	more := len(w.view.Reads) - admission.FreeReads - b.reads/admission.ItemWork
+	if more <= 0 || w.view.Outcome != nil {
 		return nil
 	}
 	b.reads += more * admission.ItemWork
 	if err := b.pass.Keep(more * admission.ReadBytes); err != nil {
 		return b.refusal(err)
 	}
-	return c.pay(ctx)
+	return w.pay(ctx)
 }
 
 // refusal keeps a commit that may have been applied from being told that nothing was done.

@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
-	"time"
 
 	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/gateway/rollcall"
 )
 
 // Commit decides a commit. A rejection is an outcome, not an error.
@@ -50,7 +46,10 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	c := begun.commit
 	outcome, err := c.run(ctx)
 	err = refusal(c.bill.refusal(err))
-	if c.noteEnd(err); c.Echo != 0 {
+	if c.noteEnd(err) {
+		c.pursue()
+	}
+	if c.Echo != 0 {
 		c.unechoed.noteEcho(c.allowedBy)
 	}
 	c.bill.pass.Rest() // a rejection may now be held
@@ -74,16 +73,10 @@ type attempt struct {
 
 // A commit is one request on its way to an outcome.
 type commit struct {
-	keyed
+	witness
 	CommitRequest
-	room   *room
-	asCall event.Call
 	// onlyRejects is set if the client has already had a 503. The commit may then be rejected, but never applied; see refused.go.
 	onlyRejects bool
-
-	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
-	asked time.Time
-	found rollcall.Findings
 
 	// attempt is the current one, until its answer has been acted on. Setting err ends the commit.
 	attempt *attempt
@@ -92,8 +85,6 @@ type commit struct {
 	subjects []subject
 	targets  []*target
 	sources  []*source
-	// repeated are the facts that the commit asks for again. They have been taken out of its view; see blind.go.
-	repeated []readgate.Subject
 	taking   *taking     // set for a take from a folder
 	line     *event.Fact // set once it has taken a line
 	searching
@@ -114,37 +105,33 @@ type commit struct {
 	// leaveQueue is set once it has entered one of observedQueues.
 	leaveQueue func()
 
-	// fetches are the last judgement's claims that certain fetches are in a sent set. unheard has the
-	// request IDs that the commit has stopped waiting for, since no sent set showed them in time.
-	fetches     []sequencer.Fetch
-	unheard     []event.RequestID
-	forSentSets timeout
+	// fetches are the last judgement's claims that certain fetches are in a sent set.
+	fetches []sequencer.Fetch
 }
 
 func (g *Gateway) newCommit(request CommitRequest) *commit {
 	r := rooms.Get().(*room)
 	c := &r.commit
-	*c = commit{CommitRequest: request, room: r, asCall: g.call(request.Call, request.Arrived)}
-	c.keyed = g.newKeyed(&ResetRequest{
-		Session: request.Session, Named: request.Named, Scope: request.Scope, Key: c.givenKey(),
-		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
-	}, &r.view)
-	if request.CommandKey != "" {
-		// The copies are one request, so the operator, who ran the command once, is told of no replay.
-		id := readgate.KeyID(c.session, request.CommandKey)
-		c.requestID = event.RequestID(binary.LittleEndian.Uint64(id[:]) | 1)
-	}
-	if c.givenKey() != "" {
-		c.digest = c.digestBy(hasher{event.Highway, g.seed})
-	}
+	c.CommitRequest = request
+	c.init(g, &request, r)
 	if request.Take != nil {
 		c.taking = new(taking)
 	}
 	return c
 }
 
-// givenKey returns the key by which a repeat of the request is known, if it came with one.
-func (c *commit) givenKey() string { return cmp.Or(c.Key, c.CommandKey) }
+// setWrites gives a take the writes that it has chosen, or none.
+func (c *commit) setWrites(writes []readgate.Write) {
+	c.Writes, c.intent.Writes, c.targets = writes, writes, nil
+}
+
+// gatherIfRenewed makes the reads of a new view the commit's subjects.
+func (c *commit) gatherIfRenewed(ctx context.Context) {
+	if c.hasNewView() {
+		c.setAsideSearches()
+		c.gather(ctx, 0)
+	}
+}
 
 // run judges the commit on what is known, and has the sequencer check that
 // knowledge and order the judgement in one step. Mostly that takes one round.
@@ -192,6 +179,7 @@ func (c *commit) prepare(ctx context.Context) error {
 	if err := c.consult(ctx); err != nil || c.hasOutcome() {
 		return err
 	}
+	c.gatherIfRenewed(ctx)
 	j, err := c.judgeByRules(ctx)
 	if err == nil {
 		err = c.attachIfLong(ctx, j)
@@ -220,33 +208,14 @@ func (c *commit) take(answer submit.Answer, err error) {
 	}
 }
 
-// begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
-func (c *commit) begin(ctx context.Context) error {
-	c.recallFirstCopy()
-	now, err := c.enter(ctx, c.Writes)
-	if err == nil {
-		err = c.firstLook(ctx, now)
-	}
-	if err != nil {
-		return err
-	}
-	return c.checkClient()
-}
-
 // catchUp refreshes whatever the sequencer could not confirm.
 func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
-	if !c.span.Closed() {
-		if answer.Status == sequencer.Behind {
-			return c.fenceAt(ctx, c.earliestBarrier(ctx, answer.Barrier), answer.Position)
-		}
-		c.span.Confirm(c.view.At)
+	if err := c.followAnswer(ctx, &answer, c.fetches); err != nil {
+		return err
 	}
 	switch answer.Status {
-	case sequencer.Placed:
-		return nil // it was deferred
-	case sequencer.Behind:
-		//sim:probe stale view refreshed
-		return c.look(ctx, answer.Position)
+	case sequencer.Placed, sequencer.Behind, sequencer.Unheard:
+		return nil
 	case sequencer.Moved:
 		if err := c.catchUpSearches(ctx, &answer); err != nil {
 			return err
@@ -261,9 +230,6 @@ func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 			moved[i].sentBack = true
 		}
 		return c.refresh(ctx, moved, answer.Position)
-	case sequencer.Unheard:
-		//sim:probe fetch not yet in a sent set
-		return c.awaitSentSets(ctx, answer.Moved)
 	case sequencer.Outdated:
 		return c.awaitRules(ctx)
 	case sequencer.Lapsed, sequencer.Doubted:

@@ -50,19 +50,19 @@ func isOutcomeOf(held *event.Outcome, digest [16]byte, digestBy func(hasher) [16
 	return held.Digest == digest || !held.Internal && held.Digest == digestBy(hasher{held.Hash, seed(held.Digest[:])})
 }
 
-func (c *commit) matches(held *event.Outcome) bool { return isOutcomeOf(held, c.digest, c.digestBy) }
+func (w *witness) matches(held *event.Outcome) bool { return isOutcomeOf(held, w.digest, w.digestBy) }
 
 // digestBy returns the request's digest, which tells it from any other request that reuses its key.
-func (c *commit) digestBy(h hasher) [16]byte {
-	fields := &c.room.scratch
-	*fields = wire.Writer(c.room.spare())
-	describeWrites(fields, c.Writes, c.Take, h)
+func (w *witness) digestBy(h hasher) [16]byte {
+	fields := &w.room.scratch
+	*fields = wire.Writer(w.room.spare())
+	describeWrites(fields, w.intent.Writes, w.intent.Take, h)
 	sum := h.hash(fields.Buffer())
-	if c.Echo == 0 { // it keeps the digest that older formats stored
+	if w.intent.Echo == 0 { // it keeps the digest that older formats stored
 		return sum
 	}
-	*fields = wire.Writer(append(c.room.spare(), sum[:]...))
-	wire.Int(fields, &c.Echo)
+	*fields = wire.Writer(append(w.room.spare(), sum[:]...))
+	wire.Int(fields, &w.intent.Echo)
 	return h.hash(fields.Buffer())
 }
 

@@ -18,8 +18,10 @@ func groundsOf(view *session.View, wanted func(shard string) bool) (fetches []re
 }
 
 // grounds returns those of the shards that the commit copies, or needs a read to write.
-func (c *commit) grounds() []readgate.Position {
-	return groundsOf(&c.view.View, func(shard string) bool {
-		return slices.ContainsFunc(c.targets, func(t *target) bool { return (t.Shard == shard || t.From == shard) && !c.needsNoRead(t) })
+func (w *witness) grounds() []readgate.Position {
+	return groundsOf(&w.view.View, func(shard string) bool {
+		return slices.ContainsFunc(w.intent.Writes, func(write readgate.Write) bool {
+			return (write.Shard == shard || write.From == shard) && !w.intent.NeedsNoRead(&write, w.rules())
+		})
 	})
 }

@@ -133,11 +133,11 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 			return j, err
 		}
 	}
-	judge := (*commit).judgeReads
+	tests := (*commit).judgeReads
 	if c.isObserved() {
-		judge = (*commit).judgeObserved
+		tests = (*commit).judgeObserved
 	}
-	j, err := judge(c, ctx)
+	j, err := tests(c, ctx)
 	if err == nil && j.unfit && c.Take != nil {
 		j, err = c.passOver(ctx, j)
 	}

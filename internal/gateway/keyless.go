@@ -17,7 +17,7 @@ import (
 
 // endsWithClient reports whether the client can call the commit off by hanging up,
 // having no key with which to learn its outcome.
-func (c *commit) endsWithClient() bool { return c.Key == "" && c.HungUp != nil }
+func (w *witness) endsWithClient() bool { return w.clientKey == "" && w.hungUp != nil }
 
 // A roundBarrier is a commit's barrier as a participant in a round.
 type roundBarrier commit

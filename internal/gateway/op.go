@@ -85,7 +85,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 
 // decide marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decision) {
-	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
+	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.intent.Internal, c.digest, c.requestID
 	j.outcome.Hash, j.outcome.Undelivered = event.Highway, c.lacksDelivery(j.outcome.Verdict)
 	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
 	// These two say nothing against the agent's plans, and ask for no fetch.

@@ -70,6 +70,7 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 	if err := c.lookBeforeReplay(ctx); err != nil {
 		return readgate.Outcome{}, err
 	}
+	c.gatherIfRenewed(ctx)
 	switch held := c.view.Outcome; {
 	case held == nil:
 		return readgate.Outcome{}, errKeyExpired

@@ -58,7 +58,7 @@ func (c *commit) passOver(ctx context.Context, j *judgement) (*judgement, error)
 	p.byName[from.Shard] = refusedMove{from.subject.head.Version, refusal}
 	c.taking.lost = c.taking.lost || p.count >= firstCandidates // so that takes which give up do not all try the same
 	c.releaseTargets()
-	c.Writes, c.targets = nil, nil
+	c.setWrites(nil)
 	return nil, errOvertaken
 }
 

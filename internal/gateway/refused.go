@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"strings"
-	"time"
+
+	"readgate/internal/core/judge"
 
 	"readgate"
 )
@@ -18,76 +18,41 @@ import (
 //
 // Both are lost with the process, and the second may come too late.
 
-const (
-	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
-	maxPursuedWrites = 1 << 10
-	// pursueFor is the longest outage that they wait for.
-	pursueFor = 10 * time.Minute
-)
-
 // hasCopies reports whether the commit is an agent's and has a key, so that its client may send it again. Each sending is a copy.
-func (c *commit) hasCopies() bool {
-	return c.Key != "" && !c.Forced && !c.onlyRejects
+func (w *witness) hasCopies() bool {
+	return w.clientKey != "" && w.intent.Policy != judge.Force && w.intent.Policy != judge.RejectOnly
 }
 
 // recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
 // It is called again when the span is fixed.
-func (c *commit) recallFirstCopy() {
-	if c.hasCopies() && c.arrivals.Date(c.keyHash, c.digest, &c.span) {
-		c.dropBarrier() // that barrier, and any reads that it holds, are for this copy's later arrival
+func (w *witness) recallFirstCopy() {
+	if w.hasCopies() && w.arrivals.Date(w.keyHash, w.digest, &w.span) {
+		w.dropBarrier() // that barrier, and any reads that it holds, are for this copy's later arrival
 	}
-	if c.Unread != nil {
-		c.Unread.Read()
-		c.Unread = nil
+	if w.unparsed != nil {
+		w.unparsed.Read()
+		w.unparsed = nil
 	}
 }
 
 // noteEnd updates the table of arrivals once the commit has ended. After a 429 or a 503 the entry
-// stays for the retry. Any other answer removes it.
-func (c *commit) noteEnd(err error) {
+// stays for the retry. Any other answer removes it. It reports whether to pursue the commit.
+func (w *witness) noteEnd(err error) (pursue bool) {
 	r, _ := errors.AsType[*readgate.Refusal](err)
 	switch {
-	case !c.hasCopies():
+	case !w.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError):
-		c.arrivals.NoteUndecided(c.session, c.keyHash)
-		if c.arrivals.Refuse(c.keyHash, c.digest, c.span, r.Code == readgate.Unavailable && c.checkRoom() == nil) {
-			c.pursue()
-		}
+		w.arrivals.NoteUndecided(w.session, w.keyHash)
+		return w.arrivals.Refuse(w.keyHash, w.digest, w.span, r.Code == readgate.Unavailable && w.checkRoom() == nil)
 	default:
-		c.arrivals.Decide(c.keyHash)
+		w.arrivals.Decide(w.keyHash)
 	}
+	return false
 }
 
-// pursue goes on judging a commit that has got 503, if there is room. It does not wait.
-func (c *commit) pursue() {
-	g, writes := c.Gateway, int64(max(1, len(c.Writes))) // a take may have chosen none yet
-	if g.pursuedWrites.Add(writes) > maxPursuedWrites {
-		g.pursuedWrites.Add(-writes)
-		return
-	}
-	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Scope: c.Scope, Observe: c.Observe, Echo: c.Echo, Arrived: c.firstByte(&c.span)}
-	for _, w := range c.Writes {
-		kept := readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add, Whole: w.Whole, From: strings.Clone(w.From)}
-		if w.Kind == readgate.TakeLine { // its text says which read it repeats
-			kept.Edits = []readgate.Replacement{{Old: strings.Clone(w.Edits[0].Old)}}
-		}
-		request.Writes = append(request.Writes, kept)
-	}
-	if c.Take != nil {
-		request.Writes, request.Take = nil, c.Take
-	}
-	again := g.newCommit(request)
-	again.Key, again.key, again.digest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, true
-	again.room.request = c.requestDigest() // its own writes have no content
-	again.span.Reached(c.span.From())
-	go func() {
-		defer g.pursuedWrites.Add(-writes)
-		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), pursueFor)
-		defer cancel()
-		again.beforeWaiting()
-		if again.err = again.barrier.Await(ctx); again.err == nil {
-			again.err = again.begin(ctx)
-		}
-		_, _ = again.run(ctx) // a retry gets the stored rejection as a replay
-	}()
+// standIn has a new witness take the place of one whose commit is to be pursued. Its own writes have no content.
+func (w *witness) standIn(first *witness) {
+	w.clientKey, w.key, w.keyHash, w.digest, w.request = strings.Clone(first.clientKey), first.key, first.keyHash, first.digest, first.requestDigest()
+	w.intent.Policy, w.intent.Key, w.intent.Internal, w.intent.Digest = judge.RejectOnly, w.key, false, w.digest
+	w.span.Reached(first.span.From())
 }

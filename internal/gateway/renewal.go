@@ -27,26 +27,26 @@ func (g *Gateway) renewal(r *Receipt) event.Renewal {
 }
 
 // dateByRenewal has the commit judged from before its session's renewal, if it is sure to have arrived before that was written.
-func (c *commit) dateByRenewal(ctx context.Context) error {
-	renewed := c.view.Renewed
-	if renewed.Position == 0 || c.hasOutcome() {
+func (w *witness) dateByRenewal(ctx context.Context) error {
+	renewed := w.view.Renewed
+	if renewed.Position == 0 || w.hasOutcome() {
 		return nil
 	}
-	term, earliest, _ := c.Sequencer.LogTime(c.firstByte(&c.span))
+	term, earliest, _ := w.Sequencer.LogTime(w.firstByte(&w.span))
 	if term > renewed.Term || term == renewed.Term && earliest >= renewed.Written {
 		return nil
 	}
-	if err := c.closeSpan(ctx); err != nil { // its barrier measures the leader's clock afresh
+	if err := w.closeSpan(ctx); err != nil { // its barrier measures the leader's clock afresh
 		return err
 	}
-	term, _, latest := c.Sequencer.LogTime(c.firstByte(&c.span))
-	if renewed = c.view.Renewed; term != renewed.Term || latest >= renewed.Written {
+	term, _, latest := w.Sequencer.LogTime(w.firstByte(&w.span))
+	if renewed = w.view.Renewed; term != renewed.Term || latest >= renewed.Written {
 		return nil
 	}
-	if slices.ContainsFunc(c.found.Answers, func(a rollcall.Answer) bool { return a.Last == renewed.Position && c.hadLaterFetch(&a) }) {
+	if slices.ContainsFunc(w.found.Answers, func(a rollcall.Answer) bool { return a.Last == renewed.Position && w.hadLaterFetch(&a) }) {
 		return nil
 	}
-	return c.widenSpan(ctx, c.span.FirstByte(), renewed.Position-1)
+	return w.widenSpan(ctx, w.span.FirstByte(), renewed.Position-1)
 }
 
 // beginWrite notes the time at which the last write of a read's answer begins, unless that has been done.
@@ -60,50 +60,50 @@ func (r *Receipt) beginWrite() {
 }
 
 // permits reports whether a read is a fetch that lets the commit write or copy a shard.
-func (c *commit) permits(r *session.Counted) bool {
+func (w *witness) permits(r *session.Counted) bool {
 	return r.Fetched && r.Version != 0 && r.Version != r.AsOf &&
-		slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.Shard == r.Name || w.From == r.Name })
+		slices.ContainsFunc(w.intent.Writes, func(write readgate.Write) bool { return write.Shard == r.Name || write.From == r.Name })
 }
 
 // awaitsAnswer reports whether the commit rests on a fetch whose answer no node had written at the last roll call, and may yet.
-func (c *commit) awaitsAnswer() bool {
-	if c.asked.IsZero() || c.hasOutcome() || c.asked.Sub(c.firstByte(&c.span)) > timing.UnwrittenFor {
+func (w *witness) awaitsAnswer() bool {
+	if w.asked.IsZero() || w.hasOutcome() || w.asked.Sub(w.firstByte(&w.span)) > timing.UnwrittenFor {
 		return false
 	}
-	recent := c.Sequencer.ReachedBy(c.firstByte(&c.span).Add(-timing.UnwrittenFor))
+	recent := w.Sequencer.ReachedBy(w.firstByte(&w.span).Add(-timing.UnwrittenFor))
 	unwritten := func(at readgate.Position) bool {
-		return at > recent && !slices.ContainsFunc(c.found.Answers, func(a rollcall.Answer) bool { return a.First == at || a.Last == at })
+		return at > recent && !slices.ContainsFunc(w.found.Answers, func(a rollcall.Answer) bool { return a.First == at || a.Last == at })
 	}
-	return unwritten(c.view.Renewed.Position) || slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return unwritten(r.AsOf) && c.permits(&r) })
+	return unwritten(w.view.Renewed.Position) || slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return unwritten(r.AsOf) && w.permits(&r) })
 }
 
 // dateByAnswer has the commit judged from before a fetch that was written after it arrived, if that could help it.
 // Another is left alone, since a later record may be of a fetch that the agent did have.
-func (c *commit) dateByAnswer(ctx context.Context, a *rollcall.Answer) error {
-	permits := func(r session.Counted) bool { return r.AsOf == a.First && c.permits(&r) }
-	if a.Written <= c.span.FirstByte() || c.hasOutcome() || !a.Renews && !slices.ContainsFunc(c.view.Reads, permits) {
+func (w *witness) dateByAnswer(ctx context.Context, a *rollcall.Answer) error {
+	permits := func(r session.Counted) bool { return r.AsOf == a.First && w.permits(&r) }
+	if a.Written <= w.span.FirstByte() || w.hasOutcome() || !a.Renews && !slices.ContainsFunc(w.view.Reads, permits) {
 		return nil
 	}
-	if err := c.closeSpan(ctx); err != nil || c.hadLaterFetch(a) {
+	if err := w.closeSpan(ctx); err != nil || w.hadLaterFetch(a) {
 		return err
 	}
-	return c.widenSpan(ctx, c.span.FirstByte(), a.Last-1)
+	return w.widenSpan(ctx, w.span.FirstByte(), a.Last-1)
 }
 
 // hadLaterFetch reports whether a later fetch of an answer's shard or part was written before the commit arrived, and is known
 // to have been delivered. Unless a decision overtook it, that one replaces and permits all that the answer does.
-func (c *commit) hadLaterFetch(a *rollcall.Answer) bool {
+func (w *witness) hadLaterFetch(a *rollcall.Answer) bool {
 	isReadOf := func(a *rollcall.Answer, r *session.Counted) bool { // an offer's read can share a fetch's position
 		return r.AsOf == a.First && r.Fetched && r.Echo == 0 && !r.Listing
 	}
-	i := slices.IndexFunc(c.view.Reads, func(r session.Counted) bool { return isReadOf(a, &r) })
-	if i < 0 || c.found.Missing { // a missing node may have written another renewal, which the session has since forgotten
+	i := slices.IndexFunc(w.view.Reads, func(r session.Counted) bool { return isReadOf(a, &r) })
+	if i < 0 || w.found.Missing { // a missing node may have written another renewal, which the session has since forgotten
 		return false
 	}
-	return slices.ContainsFunc(c.view.Reads[i+1:], func(r session.Counted) bool {
+	return slices.ContainsFunc(w.view.Reads[i+1:], func(r session.Counted) bool {
 		inTime := func(later rollcall.Answer) bool {
-			return isReadOf(&later, &r) && later.ReplacesAll && later.Written <= c.span.FirstByte()
+			return isReadOf(&later, &r) && later.ReplacesAll && later.Written <= w.span.FirstByte()
 		}
-		return r.Subject == c.view.Reads[i].Subject && r.RequestID == 0 && slices.ContainsFunc(c.found.Answers, inTime)
+		return r.Subject == w.view.Reads[i].Subject && r.RequestID == 0 && slices.ContainsFunc(w.found.Answers, inTime)
 	})
 }

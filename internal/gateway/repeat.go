@@ -39,25 +39,25 @@ func occasionOf(r *session.Counted) (o occasion) {
 }
 
 // requestDigest is the same at every node. It has the session, since a fork's copy of a read is no request of its own.
-func (c *commit) requestDigest() string {
-	if c.room.request == "" {
+func (w *witness) requestDigest() string {
+	if w.request == "" {
 		h := hasher{kind: event.SHA256}
-		sum := c.digestBy(h)
-		sum = h.hash(append(sum[:], c.session[:]...))
-		c.room.request = string(sum[:])
+		sum := w.digestBy(h)
+		sum = h.hash(append(sum[:], w.session[:]...))
+		w.request = string(sum[:])
 	}
-	return c.room.request
+	return w.request
 }
 
 // firstSent returns when a refused copy of the commit's request had arrived, or the end of the order if none is known.
-func (c *commit) firstSent() readgate.Position {
+func (w *witness) firstSent() readgate.Position {
 	sent := readgate.Position(math.MaxInt64)
-	if len(c.room.occasions) == 0 {
+	if len(w.occasions) == 0 {
 		return sent
 	}
-	request := c.requestDigest()
-	for _, o := range c.room.occasions {
-		if o.request == request && o.sent >= c.view.Reset {
+	request := w.requestDigest()
+	for _, o := range w.occasions {
+		if o.request == request && o.sent >= w.view.Reset {
 			sent = min(sent, o.sent)
 		}
 	}
@@ -65,12 +65,12 @@ func (c *commit) firstSent() readgate.Position {
 }
 
 // addOccasions completes the facts of an unread_target that was decided at a position.
-func (c *commit) addOccasions(news []event.Fact, decided readgate.Position) {
-	arrived := min(decided, c.view.At)
-	o := occasion{request: c.requestDigest(), sent: min(c.view.At, c.firstSent())} // a replayed outcome may be an earlier memory's
+func (w *witness) addOccasions(news []event.Fact, decided readgate.Position) {
+	arrived := min(decided, w.view.At)
+	o := occasion{request: w.requestDigest(), sent: min(w.view.At, w.firstSent())} // a replayed outcome may be an earlier memory's
 	for i := range news {
 		o.told = arrived
-		if earlier, ok := c.room.occasions[news[i].Subject.Name]; ok {
+		if earlier, ok := w.occasions[news[i].Subject.Name]; ok {
 			o.told = min(arrived, earlier.told)
 		}
 		news[i].Answer += readgate.Digest(wire.Marshal(&o))

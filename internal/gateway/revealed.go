@@ -274,30 +274,30 @@ func isRefusals(r *session.Counted) bool {
 
 // setAsideRefusals takes out of the commit's view what refusals have told of the shards that it writes. An accept ends those reads.
 // It also takes out those that came too late for a repeated request, which stay; see repeat.go.
-func (c *commit) setAsideRefusals() {
+func (w *witness) setAsideRefusals() {
 	ofRefusal := func(r session.Counted) bool { return isRefusals(&r) }
-	if c.room.occasions = nil; !slices.ContainsFunc(c.view.Reads, ofRefusal) {
+	if w.occasions = nil; !slices.ContainsFunc(w.view.Reads, ofRefusal) {
 		return
-	} else if c.Take != nil {
-		c.setAsideNamed()
-		c.taking.reads = c.view.Reads
+	} else if w.intent.Take != nil {
+		w.setAsideNamed()
+		w.beforeChoice = w.view.Reads
 		return
 	}
-	written := make(map[string]bool, len(c.Writes))
-	for i := range c.Writes {
-		written[c.Writes[i].Shard] = true
+	written := make(map[string]bool, len(w.intent.Writes))
+	for i := range w.intent.Writes {
+		written[w.intent.Writes[i].Shard] = true
 	}
-	c.room.occasions = map[string]occasion{}
-	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
+	w.occasions = map[string]occasion{}
+	w.view.Reads = slices.DeleteFunc(slices.Clone(w.view.Reads), func(r session.Counted) bool {
 		if !ofRefusal(r) || !written[r.Name] {
 			return false
 		}
-		c.repeated = slices.Compact(append(c.repeated, r.Subject))
-		if earlier, ok := c.room.occasions[r.Name]; !ok || occasionOf(&r).told < earlier.told {
-			c.room.occasions[r.Name] = occasionOf(&r)
+		w.repeated = slices.Compact(append(w.repeated, r.Subject))
+		if earlier, ok := w.occasions[r.Name]; !ok || occasionOf(&r).told < earlier.told {
+			w.occasions[r.Name] = occasionOf(&r)
 		}
 		return true
 	})
-	sent := c.firstSent()
-	c.view.Reads = slices.DeleteFunc(c.view.Reads, func(r session.Counted) bool { return ofRefusal(r) && occasionOf(&r).told >= sent })
+	sent := w.firstSent()
+	w.view.Reads = slices.DeleteFunc(w.view.Reads, func(r session.Counted) bool { return ofRefusal(r) && occasionOf(&r).told >= sent })
 }

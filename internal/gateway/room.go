@@ -28,10 +28,6 @@ type room struct {
 	requestIDs slab.Slab[event.RequestID]
 	events     slab.Slab[event.Event]
 	bytes      slab.Slab[byte]
-	// occasions are those of the refusals that the commit's view had of the shards that it writes; see repeat.go.
-	occasions map[string]occasion
-	// request is the commit's requestDigest, once that is known.
-	request string
 	// scratch is where something is encoded, before its size is known.
 	scratch wire.Codec
 	// lent is set once another goroutine may refer to the room. It is then left to the garbage collector.
@@ -49,7 +45,7 @@ func (finished Committing) Release() {
 		return
 	}
 	r := finished.commit.room
-	r.commit, r.occasions, r.request = commit{}, nil, ""
+	r.commit = commit{}
 	r.view.Reset()
 	r.subjects.Reset()
 	r.targets.Reset()

@@ -17,7 +17,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/core/session"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
@@ -46,10 +45,6 @@ type taking struct {
 	passing  passing
 	// refused is the judgement, unless a read is stale, of a take that has found shards and can move none.
 	refused *judgement
-	// named are the reads that its answer replaces; see takenamed.go.
-	named []event.Told
-	// reads are those of its view before any choice, if a refusal's may be among them.
-	reads []session.Counted
 }
 
 var errTakeInScopeCommit = &readgate.Refusal{
@@ -74,8 +69,8 @@ func (c *commit) choose(ctx context.Context) (*judgement, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Writes, c.targets = nil, nil; name != "" {
-		c.Writes = []readgate.Write{{Shard: name, Kind: readgate.Delete}, {Shard: c.newName(name), From: name}}
+	if c.setWrites(nil); name != "" {
+		c.setWrites([]readgate.Write{{Shard: name, Kind: readgate.Delete}, {Shard: c.newName(name), From: name}})
 	}
 	if err := c.gatherAsOf(ctx, k.listed); name != "" || err != nil {
 		return nil, err
@@ -211,7 +206,7 @@ func (c *commit) confirmChoice() error {
 		}
 		k.answered = max(k.answered, from.base.Version, to.base.Version)
 		c.releaseTargets()
-		c.Writes, c.targets = nil, nil
+		c.setWrites(nil)
 		return errOvertaken
 	}
 	return nil

@@ -15,14 +15,14 @@ import (
 	"readgate/internal/net/wire"
 )
 
-func (c *commit) takeOccasion() *occasion {
-	id := folder(c.Take.From).ID()
+func (w *witness) takeOccasion() *occasion {
+	id := folder(w.intent.Take.From).ID()
 	return &occasion{request: string(id[:])}
 }
 
 // revealOfTake is reveal for an answer to a take that has looked at its folder.
 func (c *commit) revealOfTake(ctx context.Context, news []event.Fact, asOf readgate.Position, implied bool) error {
-	glimpse := &event.Glimpse{AsOf: asOf, Refusal: true, OfTake: true, Ends: c.taking.named, Implied: implied}
+	glimpse := &event.Glimpse{AsOf: asOf, Refusal: true, OfTake: true, Ends: c.toldOf, Implied: implied}
 	for _, told := range news {
 		if told.Subject.Question == "" {
 			glimpse.Shown = append(glimpse.Shown, told)
@@ -37,32 +37,32 @@ func (c *commit) revealOfTake(ctx context.Context, news []event.Fact, asOf readg
 }
 
 // setAsideNamed takes out of a take's view the reads of the shards that its earlier refusals have named.
-func (c *commit) setAsideNamed() {
+func (w *witness) setAsideNamed() {
 	type naming struct {
 		shard string
 		asOf  readgate.Position
 	}
-	marked, own := map[naming]bool{}, c.takeOccasion()
-	for i := range c.view.Reads {
-		if r := &c.view.Reads[i]; isRefusals(r) && occasionOf(r) == *own && (strings.HasPrefix(r.Name, c.Take.From) || strings.HasPrefix(r.Name, c.Take.To)) {
+	marked, own := map[naming]bool{}, w.takeOccasion()
+	for i := range w.view.Reads {
+		if r := &w.view.Reads[i]; isRefusals(r) && occasionOf(r) == *own && (strings.HasPrefix(r.Name, w.intent.Take.From) || strings.HasPrefix(r.Name, w.intent.Take.To)) {
 			marked[naming{r.Name, r.AsOf}] = true
 		}
 	}
 	stays := map[readgate.Subject]bool{}
-	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {
+	w.view.Reads = slices.DeleteFunc(slices.Clone(w.view.Reads), func(r session.Counted) bool {
 		if !isRefusals(&r) {
 			return false
 		} else if !marked[naming{r.Name, r.AsOf}] {
 			stays[r.Subject] = true
 			return false
 		}
-		c.taking.named = append(c.taking.named, event.Told{Subject: r.Subject, AsOf: r.AsOf})
+		w.toldOf = append(w.toldOf, event.Told{Subject: r.Subject, AsOf: r.AsOf})
 		return true
 	})
-	for _, told := range c.taking.named {
+	for _, told := range w.toldOf {
 		// An accept would end every refusal's read of the subject. And a read of the whole that stays needs its mark.
 		if !stays[told.Subject] && !stays[readgate.Subject{Name: told.Subject.Name}] {
-			c.repeated = slices.Compact(append(c.repeated, told.Subject))
+			w.repeated = slices.Compact(append(w.repeated, told.Subject))
 		}
 	}
 }
@@ -74,8 +74,8 @@ func (c *commit) ofChosen(r session.Counted) bool {
 
 // setAsideChosen takes such reads out of a take's view, and puts back those of its earlier choice.
 func (c *commit) setAsideChosen() {
-	if c.Take != nil && c.taking.reads != nil {
-		c.view.Reads = slices.DeleteFunc(slices.Clone(c.taking.reads), c.ofChosen)
+	if c.Take != nil && c.beforeChoice != nil {
+		c.view.Reads = slices.DeleteFunc(slices.Clone(c.beforeChoice), c.ofChosen)
 		c.unsearched = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool { return r.IsSearch() })
 	}
 }
@@ -85,7 +85,7 @@ func (c *commit) appendChosen(ends []readgate.Subject) []readgate.Subject {
 	if c.Take == nil {
 		return ends
 	}
-	for _, r := range c.taking.reads {
+	for _, r := range c.beforeChoice {
 		if c.ofChosen(r) && !slices.Contains(ends, r.Subject) {
 			ends = append(ends, r.Subject)
 		}

@@ -57,21 +57,6 @@ func appendFetches(requestIDs []event.RequestID, reads []session.Counted, except
 	return false, requestIDs
 }
 
-// awaitSentSets gives some fetches' gateways a little longer to account for them,
-// and then counts them as failed.
-func (c *commit) awaitSentSets(ctx context.Context, fetches []int) error {
-	if c.forSentSets == (timeout{}) {
-		c.forSentSets = c.newTimeout()
-	}
-	if c.lasts(c.forSentSets) {
-		return pause(ctx)
-	}
-	for _, i := range fetches {
-		c.unheard = append(c.unheard, c.fetches[i].RequestIDs...)
-	}
-	return nil
-}
-
 // announced asks the sequencer whether each of some fetches is in a sent set. It returns the
 // sequencer's answer, whose Moved lists those that are not.
 func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.View, fetches []sequencer.Fetch) (submit.Answer, error) {

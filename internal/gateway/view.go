@@ -7,20 +7,21 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/judge"
 	"readgate/internal/replica"
 )
 
 // firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
-func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	err := c.takeLatestView(ctx, atLeast)
+func (w *witness) firstLook(ctx context.Context, atLeast readgate.Position) error {
+	err := w.takeLatestView(ctx, atLeast)
 	if err == nil {
-		err = c.adoptView(ctx)
+		err = w.adoptView(ctx)
 	}
-	if err != nil || c.hasOutcome() || c.Forced || c.viewFitsSpan() {
+	if err != nil || w.hasOutcome() || w.intent.Policy == judge.Force || w.viewFitsSpan() {
 		return err
 	}
 	//sim:probe arrival in doubt
-	return c.closeSpan(ctx)
+	return w.closeSpan(ctx)
 }
 
 // viewFitsSpan reports whether the session has had the reads of its latest view ever since the request arrived.
@@ -54,32 +55,31 @@ func (k *keyed) takeView(ctx context.Context, atLeast readgate.Position) (err er
 }
 
 // look has the commit judged by a new view.
-func (c *commit) look(ctx context.Context, atLeast readgate.Position) error {
-	if err := c.takeView(ctx, atLeast); err != nil {
+func (w *witness) look(ctx context.Context, atLeast readgate.Position) error {
+	if err := w.takeView(ctx, atLeast); err != nil {
 		return err
 	}
-	return c.adoptView(ctx)
+	return w.adoptView(ctx)
 }
 
-// adoptView makes the reads of a new view the commit's subjects.
-func (c *commit) adoptView(ctx context.Context) error {
-	if c.doubtsForgiven() {
-		c.view.CountForgiven()
+// adoptView leaves in a new view the reads that count for the commit.
+func (w *witness) adoptView(ctx context.Context) error {
+	if w.doubtsForgiven() {
+		w.view.CountForgiven()
 	}
-	c.view.Echo(c.Echo)
-	c.setAsideRepeats()
-	c.setAsideRefusals()
-	if c.inDoubt() {
-		for i := range c.view.Reads {
-			r := &c.view.Reads[i]
+	w.view.Echo(w.intent.Echo)
+	w.setAsideRepeats()
+	w.setAsideRefusals()
+	if w.inDoubt() {
+		for i := range w.view.Reads {
+			r := &w.view.Reads[i]
 			r.Fetched = r.Fetched && !r.Retired
 		}
 	}
-	if err := c.payForReads(ctx); err != nil {
+	if err := w.payForReads(ctx); err != nil {
 		return err
 	}
-	c.setAsideSearches()
-	c.gather(ctx, 0)
+	w.newView = true
 	return nil
 }
 
