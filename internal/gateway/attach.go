@@ -30,7 +30,7 @@ func (c *commit) attachIfLong(ctx context.Context, j *judgement) error {
 	if nameBytes(&j.outcome) <= cmp.Or(c.MaxLoggedNameBytes, maxLoggedNameBytes) {
 		return nil
 	}
-	lists := wire.Marshal(&event.Outcome{Stale: j.outcome.Stale, Shards: j.outcome.Shards})
+	lists := wire.Marshal(&event.Outcome{Stale: j.outcome.Stale, Shards: j.outcome.Shards, Versions: j.outcome.Versions})
 	attachment := event.Attachment{Blob: event.BlobID{Shard: c.session, Born: c.born, Nonce: event.NewNonce(rand.Uint64(), false)}, Bytes: int64(len(lists))}
 	c.beforeWaiting()
 	incarnations, err := c.Partitions.Stage(ctx, attachment.Blob, lists)
@@ -45,7 +45,7 @@ func (j *judgement) loggedOutcome(r *room) []byte {
 		return r.marshal(&j.outcome)
 	}
 	short := j.outcome
-	short.Stale, short.Shards, short.Attached = nil, nil, &j.attached.Blob
+	short.Stale, short.Shards, short.Versions, short.Attached = nil, nil, nil, &j.attached.Blob
 	return r.marshal(&short)
 }
 
@@ -60,7 +60,7 @@ func (c *commit) fetchAttached(ctx context.Context, held *event.Outcome) error {
 		return errKeyExpired
 	}
 	if err == nil {
-		held.Stale, held.Shards = lists.Stale, lists.Shards
+		held.Stale, held.Shards, held.Versions = lists.Stale, lists.Shards, lists.Versions
 	}
 	return err
 }

@@ -182,6 +182,7 @@ func (c *commit) prepare(ctx context.Context) error {
 	c.gatherIfRenewed(ctx)
 	j, err := c.judgeByRules(ctx)
 	if err == nil {
+		c.noteVersions(ctx, &j.outcome)
 		err = c.attachIfLong(ctx, j)
 	}
 	if err == nil {

@@ -103,10 +103,67 @@ func existence(shard string, version readgate.Position) event.Fact {
 	return event.Fact{Subject: readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, Version: version, Answer: (&part.Answer{Status: part.Found}).Digest()}
 }
 
+// noteVersions has an unread_target keep the versions of its shards. They may have left the history by the time of a replay.
+func (c *commit) noteVersions(ctx context.Context, o *event.Outcome) {
+	if o.Verdict != readgate.UnreadTarget || c.Directory.Version() < 9 {
+		return
+	}
+	places := make(map[string]*readgate.Position, len(o.Shards))
+	o.Versions = make([]readgate.Position, len(o.Shards))
+	for i, shard := range o.Shards {
+		places[shard] = &o.Versions[i]
+	}
+	for _, t := range c.targets {
+		if version := places[t.Shard]; version != nil {
+			*version = t.subject.head.Version
+		}
+	}
+	if !c.view.Partial {
+		return
+	}
+	c.beforeWaiting()
+	_ = forEach(o.Shards, func(shard string) error { // rejectUnproved names absent shards too
+		if version := places[shard]; !c.existed(ctx, readgate.ShardID(shard), *version) {
+			*version = 0
+		}
+		return nil
+	})
+}
+
+// existed reports whether a version of a shard may have had content.
+func (c *commit) existed(ctx context.Context, shard readgate.ID, version readgate.Position) bool {
+	if version == 0 {
+		return false
+	}
+	change, err := c.changeAt(ctx, shard, version)
+	return err != nil || !change.Deleted
+}
+
 // revealUnread records what an unread_target tells, which is how its shards stood at its position. It returns
 // those that did not exist, of which the answer must tell nothing. Only rejectUnproved names such shards.
 func (c *commit) revealUnread(ctx context.Context, o *event.Outcome, at readgate.Position, replayed bool) (absent []string, err error) {
 	news := c.revealedBy(o)
+	//sim:plant replay-names-no-version true
+	if len(o.Versions) == 0 {
+		return c.revealUnversioned(ctx, news, at, replayed)
+	}
+	versions := make(map[string]readgate.Position, len(o.Shards))
+	for i, version := range o.Versions {
+		versions[o.Shards[i]] = version
+	}
+	existing := news[:0]
+	for _, f := range news {
+		if f.Version = versions[f.Subject.Name]; f.Version == 0 {
+			absent = append(absent, f.Subject.Name)
+		} else {
+			existing = append(existing, f)
+		}
+	}
+	return absent, c.reveal(ctx, existing, at)
+}
+
+// revealUnversioned is revealUnread for an outcome of version 8, whose versions have to be looked up.
+func (c *commit) revealUnversioned(ctx context.Context, news []event.Fact, at readgate.Position, replayed bool) (absent []string, err error) {
 	if !replayed && !c.view.Partial {
 		return nil, c.reveal(ctx, news, at)
 	}
@@ -164,10 +221,7 @@ func (c *commit) lookUp(ctx context.Context, s *namedShard, replayed bool) error
 			return nil
 		}
 	}
-	if s.absent = s.Version == 0; !s.absent {
-		change, err := c.changeAt(ctx, shard, s.Version)
-		s.absent = err == nil && change.Deleted
-	}
+	s.absent = !c.existed(ctx, shard, s.Version)
 	return nil
 }
 

@@ -1,19 +1,17 @@
 # replay-names-no-version
 
-Status: narrowed. It is open for a shard that is absent at the replay.
+Status: fixed.
 
-**Found by** the independent check of a record under faults, by a model.
+**Found by** the independent check of a record under faults, by a model. It was all 37 of the flags in a later check of 931,107 requests.
 
-**How it showed.** A keyed PUT got `unread_target`, and was replayed once the shard's version had left the history. The shard was then deleted. The next commit was rightly rejected, but its `read` and its `diff` named a version that the shard never had. No released build had this.
+**How it showed.** A keyed PUT got `unread_target`, and was replayed once the shard's version had left the history. The shard was then deleted. The next commit was rightly rejected, but its `read` and its `diff` named a version that the shard never had.
 
-**Cause.** A replay is a read of the version that the shard had at the outcome's position. The outcome does not hold that version. If no replica had it either, the position stood for it.
+**Cause.** A replay is a read of the version that the shard had at the outcome's position. The outcome did not hold that version. If no replica had it either, the position stood for it.
 
-**Fix.** If the shard exists at the replay, the read is of its present version. The answer is as true of that, and goes stale in the same cases.
+**First fix.** If the shard existed at the replay, the read was of its present version. That left a shard which was absent by then. Its deletion's version cannot be used, since a read of that would not be stale.
 
-**What is left.** If the shard is absent by then, the position still stands for the version. That also happens if the commit was [delayed too long](unread-target-for-absent-shard.md), and its shard has since been created for the first time, and deleted. That replay also advises a read of it.
-The deletion's version cannot be used, since a read of it would not be stale, and an agent that was told of the shard could commit. To record no read would do the same.
-A full fix stores each version in the outcome, which changes the format.
+**Fix.** From version 9 on, the outcome holds each shard's version, or 0 if the shard did not exist. The first answer and every replay record just those, so a replay looks nothing up. An outcome of version 8 is still treated the first way, until its key expires.
 
-**Cost.** Such a replay takes one more round at the sequencer. At first it took [one for each shard](replay-of-many-shards-times-out.md).
+**Cost.** Up to 8 bytes for each shard in an `unread_target`.
 
-**Tests.** `TestAReplayedRefusalWhoseVersionIsGoneTellsOfThePresentOne` in `internal/node` failed before, and the finder's script now passes. `TestAReplayedRefusalNamesAVersionThoughItsShardHasGoneToo` marks what is open.
+**Tests.** `TestAReplayedRefusalNamesAVersionThoughItsShardHasGoneToo` in `internal/node` failed before. The simulation has a plant of this name.

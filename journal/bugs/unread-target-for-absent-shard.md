@@ -13,7 +13,7 @@ A replay also recorded a read of the absent shard's existence. And where the sha
 If none is left, the answer says that the request was delayed too long.
 
 **Not changed.** The code and `shards` are stored with the key, and are as before. So only `detail` shows the difference, and the manual says so.
-A replay can still take the shard to have existed if it has since been [created and deleted](replay-names-no-version.md).
+Until version 9 a replay could take the shard to have existed, if it had since been [created and deleted](replay-names-no-version.md).
 
 **Cost.** Those answers ask a replica once or twice more for each shard.
 

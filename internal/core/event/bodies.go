@@ -288,7 +288,7 @@ type Outcome struct {
 	Hash Hash
 	// Observed is as in readgate.Outcome.
 	Observed readgate.Verdict
-	// Attached, if set, has Stale and Shards, which are then empty here. See Attachment.
+	// Attached, if set, has Stale, Shards and Versions, which are then empty here. See Attachment.
 	Attached *BlobID
 	// Undelivered is as in readgate.Outcome.
 	Undelivered bool
@@ -297,6 +297,8 @@ type Outcome struct {
 	Fact  *Fact
 	// Copied is the answer to a fork or a join.
 	Copied readgate.Copied
+	// Versions has, in an UnreadTarget, the version of each of Shards, or 0 if it did not exist. It needs version 9.
+	Versions []readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -346,6 +348,11 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	if c.Added(7, o.Copied != readgate.Copied{}) {
 		wire.Int(c, &o.Copied.Reads)
 		c.Bool(&o.Copied.Pruned)
+	}
+	if c.Added(8, len(o.Versions) > 0) {
+		wire.Ints(c, &o.Versions)
+	} else if c.Reading() {
+		o.Versions = nil
 	}
 }
 

@@ -4,17 +4,18 @@ package main
 // product's source make up each; see markers.go.
 var plants = map[string]int{
 	// The read rules.
-	"skipped-read-record":    1, // one read in sixteen is not recorded
-	"early-retirement":       1, // a fetch replaces reads that no commit has been judged by
-	"retirement-by-position": 1, // a commit retires reads that were recorded while it was in flight
-	"broken-fetch-replaces":  1, // a fetch that failed replaces older reads
-	"ignored-withdrawal":     1, // a fetch that failed still lets its session write
-	"unannounced-fetch":      1, // a record alone lets its session write
-	"silent-prune":           1, // a session loses its reads and may still commit
-	"ignored-fingerprint":    1, // a pruned session passes for new
-	"stale-listing":          1, // a page of names is served again after its folder has changed
-	"ended-reads-overlooked": 1, // a view leaves out the reads that have ended since its position
-	"lost-part":              1, // a checkpoint drops the latest events of a large session
+	"skipped-read-record":     1, // one read in sixteen is not recorded
+	"early-retirement":        1, // a fetch replaces reads that no commit has been judged by
+	"retirement-by-position":  1, // a commit retires reads that were recorded while it was in flight
+	"broken-fetch-replaces":   1, // a fetch that failed replaces older reads
+	"ignored-withdrawal":      1, // a fetch that failed still lets its session write
+	"unannounced-fetch":       1, // a record alone lets its session write
+	"silent-prune":            1, // a session loses its reads and may still commit
+	"ignored-fingerprint":     1, // a pruned session passes for new
+	"stale-listing":           1, // a page of names is served again after its folder has changed
+	"ended-reads-overlooked":  1, // a view leaves out the reads that have ended since its position
+	"replay-names-no-version": 1, // a replayed refusal guesses the versions that it told of
+	"lost-part":               1, // a checkpoint drops the latest events of a large session
 
 	// Slow and parallel commits, and fetches that the agent did not see.
 	"arrival-at-last-byte":      1, // a slow upload is judged by the reads at its end

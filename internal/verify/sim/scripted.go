@@ -56,6 +56,7 @@ var scripted = map[string]string{
 	"only-hits-checked":                   "gateway TestContract$/search.txt",
 	"own-match-rejects":                   "gateway TestContract$/search.txt",
 	"own-write-hides-match":               "gateway TestContract$/search.txt",
+	"replay-names-no-version":             "node TestAReplayedRefusalNamesAVersionThoughItsShardHasGoneToo",
 	"news-before-the-watch":               "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unanswered-news-dropped":             "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unwatched-session":                   "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
