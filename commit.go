@@ -41,7 +41,19 @@ type Write struct {
 	Condition *Condition
 	// RestsOn, if set, is the version that the write's author says it has read, or 0 if it found none.
 	RestsOn *Position
+	// Trash, if set, has the same commit put the version that the write replaces in the trash.
+	Trash Trash
 }
+
+// A Trash says for how long the trash keeps what a write replaces.
+type Trash uint8
+
+// The choices.
+const (
+	NoTrash           Trash = iota
+	TrashUntilExpired       // for the cluster's --trash-retention
+	TrashUntilPurged
+)
 
 // ReplacesWhole reports whether rule 12 takes the write for one that replaces all of its shard.
 // A line's number or an item's index is of one version only, so a write that names one cannot be made on a newer text.

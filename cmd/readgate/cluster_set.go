@@ -37,6 +37,7 @@ func newRuleFlags() ruleFlags {
 	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
 	f.Duration(cluster.Patience, timing.AnswerWithin, "how long the cluster's clients wait for an answer, and so can be held for a turn")
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
+	f.Duration(cluster.TrashRetention, cluster.DefaultTrashRetention, "how long the cluster's trash keeps what an S3 delete or rm has removed")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
 	f.Bool(cluster.BehindHTTPProxy, false, "whether the cluster serves agents through an HTTP proxy or sidecar, behind which a dropped answer can let a stale commit through")
 	f.StringSlice(cluster.Parts, nil, "a `prefix` of the names of shards that agents may read in parts, or * for all; repeatable, and empty for none")

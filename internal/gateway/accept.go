@@ -61,6 +61,10 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		return nil, err
 	}
 
+	if refusal, err := c.fillTrash(ctx); refusal != nil || err != nil {
+		return &judgement{refusal: refusal, unfit: true}, err
+	}
+
 	var unstaged []*target
 	left := maxLoggedBytes
 	for _, t := range c.targets {
@@ -94,6 +98,9 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		}
 		j.events = append(j.events, c.room.event(event.KindRevision, t.subject.id, t.revision))
 		j.staged = t.appendStaged(j.staged)
+	}
+	for _, e := range c.trashEntries() {
+		j.events, j.staged = append(j.events, c.room.event(event.KindRevision, e.owner, &e.revision)), append(j.staged, e.staged...)
 	}
 	if c.takesLine() {
 		j.outcome.Fact = c.targets[0].line

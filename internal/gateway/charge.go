@@ -61,7 +61,7 @@ type bill struct {
 	pass                                 *admission.Pass
 	writes, reads, parts, bases, folders int
 	search                               int // of a take
-	sources, formats                     int
+	sources, formats, trash              int
 	// resent is set if the commit may be in the log without the gateway having heard.
 	resent bool
 }
@@ -104,7 +104,7 @@ func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
 // pay returns when the request may do all the work on its bill.
 func (k *keyed) pay(ctx context.Context) error {
 	b := &k.bill
-	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.formats+b.folders, k.beforeWaiting))
+	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.formats+b.trash+b.folders, k.beforeWaiting))
 }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.

@@ -238,7 +238,7 @@ func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 	case sequencer.Restage:
 		//sim:probe blob staged again
 		for _, t := range c.targets {
-			t.incarnations = nil
+			t.incarnations, t.trashed = nil, nil
 		}
 		return pause(ctx)
 	default:

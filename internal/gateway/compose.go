@@ -39,6 +39,7 @@ type target struct {
 	passedOver   *event.Fact       // the lines that the failure of its take follows from, if any
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
+	trashed      *trashed // its base, once that has been staged for the trash
 }
 
 // compose works out each shard's new content, or why there is none.

@@ -107,13 +107,3 @@ func (g *Gateway) Written(ctx context.Context, r *Reading) (time.Time, error) {
 	change, err := g.changeAt(ctx, r.shard, r.result.Version)
 	return change.Time, refusal(err)
 }
-
-// CurrentVersion returns the version of a shard that has been written. It records no read.
-func (g *Gateway) CurrentVersion(ctx context.Context, shard string) (readgate.Shown, error) {
-	at, err := g.barrier(ctx)
-	if err != nil {
-		return 0, refusal(err)
-	}
-	change, err := g.changeAt(ctx, readgate.ShardID(shard), at)
-	return g.shown(change.Version), refusal(err)
-}

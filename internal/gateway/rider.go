@@ -69,7 +69,7 @@ func (c *commit) tiedToVersion(s *subject) bool {
 		return s.counted || s.Listing || s.replaced
 	}
 	t := c.targetOf(s)
-	return t == nil || c.sources != nil || !t.restsOnNothingCurrent() ||
+	return t == nil || c.sources != nil || t.Trash != readgate.NoTrash || !t.restsOnNothingCurrent() ||
 		t.Kind == readgate.Put && c.Space.Limits(c.judgedBy.Quotas, t.Shard) // what it adds depends on the version
 }
 

@@ -11,6 +11,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
 
@@ -65,6 +66,22 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 			return err
 		}
 		return visit(e.Shard, doc)
+	})
+}
+
+// EachDescribed is EachShard without the content, and without the shards that had been deleted.
+func (s *Snapshot) EachDescribed(ctx context.Context, match func(shard string) bool, visit func(shard, contentType string, bytes int) error) error {
+	return s.eachEntry(ctx, match, func(ctx context.Context, e replica.Entry) error {
+		if e.Deleted {
+			return nil
+		}
+		described, err := patiently(ctx, func(ctx context.Context) (*replica.Content, error) {
+			return s.gateway.Partitions.Content(ctx, replica.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version, MaxBytes: content.NoContent})
+		})
+		if err != nil {
+			return err
+		}
+		return visit(e.Shard, described.Revision.ContentType, e.Bytes)
 	})
 }
 

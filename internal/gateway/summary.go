@@ -23,6 +23,9 @@ func (c *commit) describe(j *judgement) event.Event {
 		}
 		summary = record.AppendWrite(summary, w, behind)
 	}
+	for _, e := range c.trashEntries() { // for continuous backups
+		summary = record.AppendWrite(summary, record.Write{Shard: e.revision.Shard}, 0)
+	}
 	summary = c.room.keep(summary)
 
 	reads := c.view.Reads

@@ -50,6 +50,11 @@ func (n *Node) ChooseAtFloor(ctx context.Context, choices cluster.Choices, floor
 	return settings, err
 }
 
+var errTrashRetentionWaits = &readgate.Refusal{
+	Code:   readgate.PreconditionFailed,
+	Detail: "Nothing was changed, because --trash-retention cannot be stored until the upgrade is finalized: upgrade every node, and run readgate cluster upgrade finalize.",
+}
+
 var errOvertaken = &readgate.Refusal{
 	Code:   readgate.PreconditionFailed,
 	Detail: "Others changed the cluster's settings meanwhile, and yours are not in force: see readgate cluster status, and set them again if you still want them.",
@@ -75,6 +80,9 @@ func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster
 		}
 		if err != nil || next == current {
 			return current, err
+		}
+		if next.Rules.TrashRetention != 0 && n.directory.Version() < 9 {
+			return current, errTrashRetentionWaits
 		}
 		if err := n.peer.ProposeRules(ctx, current.Rules.Version, choices); err != nil {
 			return current, err

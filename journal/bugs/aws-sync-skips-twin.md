@@ -12,4 +12,6 @@ Status: open.
 
 To compare the contents would spare only the first of those. The CLI applies `--exclude` and `--size-only` by itself, so a run that skips wrongly and one that was told to skip send the same two listings. No node can tell them apart.
 
-**Test.** `TestAListingLetsTheAWSCLISyncTheShardsOfOneCommit` in `internal/server/httpapi`, which is marked as expected to fail. It applies the CLI's rule to a listing.
+rclone with `--update` likewise skips about half of the copies between such shards, or between one and a download of the other. [Its record](rclone-update-drops-twin.md) has the attempts.
+
+**Test.** `TestAListingLetsTheAWSCLISyncTheShardsOfOneCommit` in `internal/server/httpapi`, which is marked as expected to fail. It applies the CLI's rule to a listing. `TestTheDateOfADownloadHidesItFromALaterUpdate` does so for rclone's.

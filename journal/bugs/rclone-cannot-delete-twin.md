@@ -1,6 +1,6 @@
 # rclone-cannot-delete-twin
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the refusal of rclone's skipped moves, by a model.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **Attempts.** None has been built. rclone applies its filters by itself, so a node cannot see why it deletes. A shorter memory of HEADs would let `rcd` through, but also a slow move, which would lose its source.
 
-**Way through.** The refusal says to end the session's other rclones and run `rclone deletefile`. With rclone 1.60.1 that deleted the objects in both cases.
+**The way through, then.** The refusal says to end the session's other rclones and run `rclone deletefile`. With rclone 1.60.1 that deleted the objects in both cases.
 
-**Test.** `TestRcloneDeletesATwinThatItHasOnlyFiltered` in `internal/server/httpapi`, which is marked as expected to fail.
+**Fix.** No delete is refused for looking like a move any more, since [the trash](../trash.md) keeps what it removes.
+
+**Test.** `TestRcloneDeletesATwinThatItHasOnlyFiltered` in `internal/server/httpapi`.

@@ -1,6 +1,6 @@
 # rclone-update-drops-twin
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** the independent test of the fixes to access and S3's tools, by a model.
 
@@ -12,7 +12,7 @@ Status: partly fixed.
 
 **Second failed attempt.** A trial refused rclone's delete of a shard that its run had neither copied nor fetched, if the run had seen a later date on another shard of that commit and last name. The move then lost 0 of 20. But other commands look at both and delete one on purpose. With ten such shards, a plain `bisync` made only 1 of 4 deletes and failed, also when it was run again, and `delete --max-age` made 1 of 10. Nor could the rule cover a `moveto` to another name, a local file, or a skipped `copy`. It was not kept.
 
-**Fix.** No date changes. A node keeps the last 4,096 dates that it has shown to rclone, and notes rclone's listings, downloads and copies as sightings. It refuses a delete with 400 if all this holds for the session's open connections:
+**Earlier fix, since removed.** No date changes. A node keeps the last 4,096 dates that it has shown to rclone, and notes rclone's listings, downloads and copies as sightings. It refuses a delete with 400 if all this holds for the session's open connections:
 
 - They have listed a folder above the source, and have neither downloaded nor copied the source.
 - They have seen a twin, which has other content from the same millisecond, at the same relative path outside the widest such folder. A `bisync` or `delete --max-age` that lists a folder above both passes.
@@ -20,13 +20,13 @@ Status: partly fixed.
 
 With rclone 1.60.1 at one node of three, the move lost 10 of 20 before and 0 after, also with `--no-traverse`, `--max-age`, `--fast-list` and `--check-first`. With `--modify-window` it lost 20 before and 0 after. A second move without `--update` moved the rest. Twenty-six runs of other commands ended as before: rclone's `move`, `sync`, `delete`, `purge` and `bisync`, and moves and deletes by the AWS CLI and s3cmd.
 
-**Cost.** A delete after a look at a twin holds up to two roll calls and a barrier. The sightings [take some memory](downloads-fill-memory.md). Some deletes are refused needlessly, in [rclone-cannot-delete-twin](rclone-cannot-delete-twin.md) and these cases:
+**Its cost.** A delete after a look at a twin holds up to two roll calls and a barrier. The sightings [take some memory](downloads-fill-memory.md). Some deletes are refused needlessly, in [rclone-cannot-delete-twin](rclone-cannot-delete-twin.md) and these cases:
 
 - Two `delete --max-age` of one session, run at once on the two folders, send the requests of that move. They were refused in 5 of 6 trials, and passed one after the other.
 - Behind a TCP balancer, `move --no-traverse` can be refused for a source that equals its target, if a subfolder has a twin of that name. That happened in 6 of 20 such runs, and rclone's own retry finished each.
 - So could a `bisync` behind one be, if the node that listed its root misses the roll call or runs version 7. That was not tried.
 
-**What is open.** The move still drops sources in these cases:
+**What that left open.** The move still drops sources in these cases:
 
 | case | lost | why |
 |---|---|---|
@@ -41,4 +41,6 @@ It also does once the listing is 10 minutes old, the node has shown 4,096 more d
 
 With `--update`, two shards of one commit are compared by their MD5 digits, and so is a local file that has kept the date of one. `d6ae0848` copied those if the sizes differed, but skipped equal sizes even on rclone's defaults, which is worse. `--use-server-modtime` and `--modify-window` make one commit's dates equal.
 
-**Test.** `TestRclonesMoveOfAFolderDropsNoTwin`, `TestRcloneDoesNotDeleteATwinThatItsMoveSkipped`, `TestRcloneDeletesATwinOnPurpose` and `TestRcloneDeletesATwinWhoseCopyNoNodeReports`. `TestRcloneUpdatesBetweenTheShardsOfOneCommit` and `TestTheDateOfADownloadHidesItFromALaterUpdate` in `internal/server/httpapi` are expected to fail.
+**Fix.** Every S3 delete puts what it removes in [the trash](../trash.md), in the same commit. The move now succeeds, as on any S3, and `readgate revert SHARD` brings the source back. That `--update` skips such a copy is [a limit that no node can lift](aws-sync-skips-twin.md).
+
+**Test.** `TestWhatRclonesUpdateSkipsIsInTheTrash` in `internal/server/httpapi`.

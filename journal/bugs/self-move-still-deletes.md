@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** A copy onto itself with new metadata is allowed. A look that could not be followed ended 5 s later, and an upload was none. A deep listing counted for all beneath it, and every host was part of a path.
 
-**Fix.** A run of those two tools cannot delete what it has copied onto itself. The 5 s are counted back from the last look by the deleting path, and not from the delete. An upload is a look. A deep listing by another path does not count if it is of a wider folder than the run's own. A host counts only if its mount names it. [Other such moves remain](move-between-two-names.md).
+**Earlier fix, since removed.** A run of those two tools cannot delete what it has copied onto itself. The 5 s are counted back from the last look by the deleting path, and not from the delete. An upload is a look. A deep listing by another path does not count if it is of a wider folder than the run's own. A host counts only if its mount names it. [Other such moves remain](move-between-two-names.md).
 
-**Cost.** A roll call for each delete by s3cmd or version 1 of the AWS CLI.
+**Its cost.** A roll call for each delete by s3cmd or version 1 of the AWS CLI.
 
-**Test.** `TestAToolDoesNotDeleteWhatItHasCopiedOntoItself` and the three after it, and `TestRcloneDoesNotMoveAShardOntoItself`, in `internal/server/httpapi`.
+**Fix.** Every S3 delete puts what it removes in [the trash](../trash.md), in the same commit. The move now succeeds, as on any S3, and `readgate revert SHARD` brings the source back.
+
+**Test.** `TestWhatAToolMovesOntoItselfIsInTheTrash` in `internal/server/httpapi`.

@@ -31,7 +31,7 @@ type Sighting struct {
 	HungUp bool
 	// Start is the hash of an upload's first bytes, and LengthBytes is 0 if it is chunked.
 	Start, LengthBytes uint64
-	// Key is the hash of an upload's key, which may be empty, or of the path of a ToolLook.
+	// Key is the hash of an upload's key, which may be empty.
 	Key uint64
 }
 
@@ -44,7 +44,6 @@ const (
 	NamelessUpload                         // the same, before its session is known
 	ToolWrite                              // a write by a command-line tool that has had no decision
 	StaleListing                           // a rejection that named a listing
-	ToolLook                               // a tool's use of a path. It is never shared, so only a node that asks for it hears of it
 	sightingKinds
 )
 
@@ -224,9 +223,6 @@ func (t *Table) appendSightings(doubts []Doubt, tag Tag, now time.Duration) []Do
 	if d := t.sightings[ToolWrite].dropped; d.until > max(0, now) && tag.isOfToolWrites() {
 		d.Tag = tag
 		doubts = append(doubts, d.Doubt)
-	}
-	for sort := range t.uses {
-		doubts = t.uses[sort].appendTo(doubts, tag, now)
 	}
 	for kind := range t.sightings {
 		all, _ := t.sightings[kind].byTag.Get(tag)

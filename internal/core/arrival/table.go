@@ -49,7 +49,6 @@ type Table struct {
 
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
-	uses                  [useSorts]uses
 	forgetting            forgetting
 	news                  News
 	newsCame              chan struct{}

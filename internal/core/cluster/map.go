@@ -348,6 +348,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 			wire.Int(c, &m.Nodes[i].WrittenOff)
 		}
 	}
+	if c.Added(59, m.Settings.Rules.TrashRetention != 0) {
+		wire.Int(c, &m.Settings.Rules.TrashRetention)
+	}
 }
 
 // Fields implements wire.Message.

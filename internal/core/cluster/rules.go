@@ -44,6 +44,8 @@ type Rules struct {
 	Quotas Quotas
 	// Valid are the shards that must stay valid JSON or YAML. The map codes them apart too.
 	Valid Formats
+	// TrashRetention is 0 until it is stored; see KeepsTrashFor. The map codes it apart too.
+	TrashRetention time.Duration
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -156,6 +158,7 @@ var choosable = []rule{
 	groupsRule, leaderZoneRule, stopGraceRule,
 	quotaRule,
 	validRule,
+	trashRetentionRule,
 }
 
 func parseSwitch(text string) (bool, error) {

@@ -25,6 +25,15 @@ func NewNonce(random uint64, vital bool) uint64 {
 	return random >> 1
 }
 
+// trashBits are the top byte of the nonce of a blob for the trash. Version 8 takes that blob for an ordinary one.
+const trashBits = 0xfe << 56
+
+// NewTrashNonce is NewNonce for an entry of the trash.
+func NewTrashNonce(random uint64) uint64 { return random>>8 | trashBits }
+
+// OfTrash reports whether the blob is an entry of the trash, which a disk refuses sooner than any other.
+func (id *BlobID) OfTrash() bool { return id.Nonce&vitalBits == trashBits }
+
 // Vital reports whether the blob is a system shard's, such as the table of tokens. It may use the room that a disk keeps in reserve.
 func (id *BlobID) Vital() bool { return id.Nonce&vitalBits == vitalBits }
 

@@ -16,7 +16,7 @@ const (
 
 // Space is what a node's disk has room for.
 type Space struct {
-	low, full, exhausted atomic.Bool
+	tight, low, full, exhausted atomic.Bool
 	// NoteDisk owns these.
 	lastLow time.Time
 	fullFor time.Duration
@@ -24,6 +24,7 @@ type Space struct {
 
 // NoteDisk takes a new reading. Only one goroutine at a time may call it.
 func (s *Space) NoteDisk(disk vfs.DiskUsage) {
+	s.tight.Store(Tight(disk))
 	s.exhausted.Store(disk.AvailBytes < reserveOf(disk)/2)
 	low := disk.AvailBytes < reserveOf(disk)
 	switch s.low.Store(low); {

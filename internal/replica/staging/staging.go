@@ -122,7 +122,7 @@ func New(cfg Config) *Stager {
 
 // put stores a blob on this node, as an orphan until a revision names it.
 func (s *Stager) put(b *Blob, done func(error)) {
-	if s.LowDisk() && !b.id.Vital() {
+	if s.LowDisk() && !b.id.Vital() || b.id.OfTrash() && s.tight.Load() { // so the trash leaves room for agents' writes
 		done(errLowDisk)
 		return
 	}

@@ -51,7 +51,6 @@ type Gateway interface {
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Glance(context.Context, gateway.GlanceRequest) ([]gateway.Listed, []gateway.Receipt, error)
 	Written(context.Context, *gateway.Reading) (time.Time, error)
-	CurrentVersion(ctx context.Context, shard string) (readgate.Shown, error)
 	Search(context.Context, gateway.SearchRequest) (gateway.Matches, []gateway.Receipt, error)
 	Commits(context.Context, record.Query) (*record.Page, error)
 	RecordReach(context.Context) (record.Reach, error)

@@ -127,8 +127,6 @@ func (x *exchange) readObject() (p *api.Problem) {
 	if r.part, p = r.Range(h); p != nil {
 		return p
 	}
-	x.noteLook()
-	x.noteUse(r.Path())
 	r.ifRange = string(h.Peek("If-Range"))
 	if wanted := x.condition(); wanted != nil {
 		x.fetch.wanted = *wanted
@@ -188,7 +186,6 @@ func (x *exchange) sendObject(doc readgate.ShownDocument) *api.Problem {
 		sum := x.md5Of(doc.Content)
 		x.answer.Set(rcloneSumHeader, base64.StdEncoding.EncodeToString(sum))
 		x.answer.Set(rcloneTime(written, sum))
-		x.noteDate(doc.Version, written, sum)
 	}
 	if r.wantsChecksum && contentRange == "" {
 		x.answer.Set("X-Amz-Checksum-Crc32", s3api.Checksum(part))
@@ -216,11 +213,10 @@ func (x *exchange) writeObject() *api.Problem {
 	case marker != nil:
 		return marker
 	case r.Operation == s3api.DeleteObject:
-		w.Kind, p = readgate.Delete, cmp.Or(x.checkDeleteOfCopy(), x.checkMoveOntoItself(w.Shard), x.checkSkippedCopy())
+		w.Kind, w.Trash = readgate.Delete, readgate.TrashUntilExpired // a tool may delete what it has not copied
 	case r.Operation == s3api.CopyObject:
 		p = x.readSource(w)
 	default:
-		x.noteLook()
 		p = x.readUpload(&upload, w)
 	}
 	if p != nil {
@@ -244,11 +240,13 @@ func (x *exchange) readSource(w *readgate.Write) *api.Problem {
 		w.ContentType = string(x.req.Header.ContentType())
 	}
 	if w.From != w.Shard {
-		x.noteUse(path)
 		return nil
 	}
 	x.target.s3.setsTime = x.target.s3.fromRclone && w.Condition == nil && w.FromCondition == nil
-	return x.checkCopyOntoItself(path, retyped)
+	if r := x.target.s3; !retyped || path != r.Path() { // S3 allows only that an object gets new metadata under its own name
+		return api.Problemf(api.BadRequest, "Nothing was written, because this would copy an object to itself: 's3:/%.600s' is already at 's3:/%.600s', so do not delete it.", path, r.Path())
+	}
+	return nil
 }
 
 func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Problem {
@@ -296,8 +294,6 @@ func (x *exchange) sendWritten(position readgate.Position) {
 }
 
 func (x *exchange) listObjects() *api.Problem {
-	x.noteLook()
-	x.noteUse(x.target.s3.Path())
 	unseen := x.isUnseenListing()
 	if x.target.s3.Sight == gateway.Unfollowed {
 		x.caller.Gateway = unfollowedRun{x.caller.Gateway}

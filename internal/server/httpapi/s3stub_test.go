@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"readgate"
 	"readgate/internal/gateway"
 )
 
@@ -17,5 +16,3 @@ func (*stub) Written(context.Context, *gateway.Reading) (time.Time, error) { ret
 func (*stub) SettleUnlessDecided([]gateway.Receipt) {}
 
 func (*stub) NoteToolWrite(string) {}
-
-func (*stub) CurrentVersion(context.Context, string) (readgate.Shown, error) { return 0, nil }

@@ -123,7 +123,6 @@ type Server struct {
 	arrivals  *arrival.Table
 	spent     spentStreams
 	rclones   rejectedRclones
-	dates     shownDates
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
 	keptNotices, keptCopies keptHeads

@@ -1,0 +1,77 @@
+// Package trash is the stored form of what an S3 delete, rm or revert has replaced.
+//
+// Each entry is a system shard, written by the commit that replaces its version. So it is replicated, backed up and
+// restored like any current content, no history budget touches it, and agents can neither name nor list it.
+// Version 8 treats it so too, which is why the trash need not wait for finalize. See journal/trash.md.
+package trash
+
+import (
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"readgate"
+)
+
+var prefix = readgate.SystemShard("trash/")
+
+// An ID names an entry. A version is replaced only once, so no entry is ever written twice.
+type ID struct {
+	Shard   string            `json:"shard"`
+	Version readgate.Position `json:"version"`
+}
+
+// Name returns that of the entry's system shard.
+func (id ID) Name() string { return fmt.Sprint(prefix, uint64(id.Version), "/", id.Shard) }
+
+// ParseName is the inverse of ID.Name. It reports false for any other shard.
+func ParseName(name string) (ID, bool) {
+	rest, ok := strings.CutPrefix(name, prefix)
+	if !ok {
+		return ID{}, false
+	}
+	number, shard, _ := strings.Cut(rest, "/")
+	version, err := strconv.ParseUint(number, 10, 64)
+	return ID{shard, readgate.Position(version)}, err == nil
+}
+
+// A Label is all that is known of an entry besides its content. It is stored as the system shard's content type,
+// since the content may already be as large as a shard can be.
+type Label struct {
+	ContentType string `json:"content_type"`
+	// By is the session that replaced the version, as people are shown it. It did so at Time, and at the log time LogTime.
+	By      string        `json:"by"`
+	Time    time.Time     `json:"time"`
+	LogTime time.Duration `json:"-"`
+	// UntilPurged is set if the entry does not expire.
+	UntilPurged bool `json:"until_purged,omitzero"`
+}
+
+const labelType = "application/vnd.readgate.trash; "
+
+// String returns the stored form. It cuts a long session's name short, since an archive has 4 KiB for a shard's name and type.
+func (l Label) String() string {
+	return labelType + url.Values{
+		"type": {l.ContentType}, "by": {fmt.Sprintf("%.160s", l.By)}, "time": {l.Time.UTC().Format(time.RFC3339Nano)},
+		"log-time": {l.LogTime.String()}, "expires": {strconv.FormatBool(!l.UntilPurged)},
+	}.Encode()
+}
+
+// ParseLabel is the inverse of Label.String. An entry whose label it cannot read does not expire.
+func ParseLabel(text string) Label {
+	fields, _ := url.ParseQuery(strings.TrimPrefix(text, labelType))
+	at, badTime := time.Parse(time.RFC3339Nano, fields.Get("time"))
+	logTime, badLogTime := time.ParseDuration(fields.Get("log-time"))
+	return Label{fields.Get("type"), fields.Get("by"), at, logTime, fields.Get("expires") != "true" || badTime != nil || badLogTime != nil}
+}
+
+// Age returns how long the entry has been in the trash, by whichever of the wall clock and the log says less.
+// So neither a wrong clock nor the time that a backup has lain in its store makes it expire early.
+func (l Label) Age(now time.Time, logTime time.Duration) time.Duration {
+	if l.LogTime <= logTime { // otherwise it is from a backup, and has been here for about as long as this cluster's log
+		logTime -= l.LogTime
+	}
+	return min(now.Sub(l.Time), logTime)
+}

@@ -1,0 +1,1 @@
+# Keep what a tool or an undo removes
