@@ -69,7 +69,7 @@ func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAtOnce(t *testing.T) {
 		mend()
 		s.restart(s.all()...)
 		got := s.Do("agent put plan 2")
-		knownbug.ByChance(s.t, "KB16", got == "accepted v2", "a write of what had been fetched got %q", got)
+		knownbug.Open(s.t, "KB16", got == "accepted v2", "a write of what had been fetched got %q", got)
 		if got == "unread_target plan" {
 			s.Run("agent get plan => v1 1 \n agent put plan 2 => accepted v2")
 		} else if got != "accepted v2" {

@@ -131,7 +131,8 @@ func TestAClusterFormsThoughItsFounderLosesTheOnlyCopies(t *testing.T) {
 }
 
 func TestAClusterFormsThoughItsFounderIsEmptiedAsTheOnlyVoter(t *testing.T) {
-	for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
+	const atOnce = 25 * time.Millisecond // no other node can have a vote by then
+	for after := atOnce; after < 500*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(after.String(), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 				s.empty(s.all()...)
@@ -143,11 +144,15 @@ func TestAClusterFormsThoughItsFounderIsEmptiedAsTheOnlyVoter(t *testing.T) {
 				s.empty(0)
 				s.Restart(0)
 				time.Sleep(10 * time.Second)
-				if w := s.Nodes[0].Status().Waiting; w != nil && w.Command == "readgate cluster vouch 0" {
+				w := s.Nodes[0].Status().Waiting
+				hasNoLog := w != nil && strings.Contains(w.Reason, consensus.NoLogAdvice)
+				if after == atOnce {
+					knownbug.Open(s.t, "vouched-founder-never-forms", !hasNoLog, "the cluster must be founded afresh")
+				}
+				if w != nil && w.Command == "readgate cluster vouch 0" {
 					s.must(s.Nodes[0].Vouch(s.t.Context(), 0))
-				} else if w != nil && strings.Contains(w.Reason, consensus.NoLogAdvice) {
+				} else if hasNoLog {
 					s.fails(s.vouch(1, 0), consensus.ErrNoLog.Error())
-					knownbug.ByChance(s.t, "vouched-founder-never-forms", s.Nodes[0].Status().Formed, "the cluster must be founded afresh")
 					s.empty(s.all()...)
 					for i := range s.Nodes {
 						s.Restart(i)

@@ -77,10 +77,24 @@ func TestFetchJustBeforeAnAcceptedRetryPermitsNoWriteInScopeCommit(t *testing.T)
 	})
 }
 
-func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing.T) {
+func TestRetryGainsNothingFromAFetchInBetweenIfItsFirstNodeIsLostAfterTellingOfIt(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run(rejectedOnce)
 		refuser, other := s.refuseInAnOutage("agent put plan old key=k")
+		s.Run("sleep 2s")
+		s.Crash(refuser)
+		s.on(other, "sleep 2s", "agent get plan => v2 2", "agent put plan old key=k => stale_read plan:v1>v2 replayed")
+	})
+}
+
+// The first copy's node is cut off before that copy comes, so no other node ever hears of it.
+func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run(rejectedOnce + "\n sleep 300ms")
+		_, refuser, other := s.roles()
+		s.Net.Crash(nodetest.Address(refuser))
+		s.Run("sleep 1500ms")
+		s.on(refuser, "agent put plan old key=k => unavailable")
 		s.Crash(refuser)
 		s.on(other, "sleep 2s", "agent get plan => v2 2")
 		got := s.Do(fmt.Sprint("agent put plan old key=k node=", other))
@@ -88,7 +102,7 @@ func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing
 		if !rejected && got != "accepted v3" {
 			s.t.Fatalf("the retry got %q", got)
 		}
-		knownbug.ByChance(s.t, "kb7-retry-after-503", rejected, "the stale plan got %q", got)
+		knownbug.Open(s.t, "kb7-retry-after-503", rejected, "the stale plan got %q", got)
 	})
 }
 

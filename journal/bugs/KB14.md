@@ -29,4 +29,4 @@ Two more ideas were weighed, and not built.
 | Refuse HTTP/1.0, which nginx speaks by default. | nginx sends what a direct client of HTTP/1.0 does, and [the API](../../docs/api.md) promises to serve that. To let its fetches replace nothing would reject it for good. HAProxy speaks HTTP/1.1 anyway. |
 | Ship a probe that tests the path. | It could warn an operator who runs it. It changes no verdict, and a node cannot know which agents take the path that was probed. |
 
-**Tests.** `TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne` in `internal/server/httpapi`. `TestAProxyThatAddsNoHeaderHidesPipelining` in `internal/verify/faulttest` marks what is left.
+**Tests.** `TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne` in `internal/server/httpapi`. `TestAProxyThatAddsNoHeaderHidesPipelining` there marks what is left.

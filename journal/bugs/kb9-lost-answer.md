@@ -50,4 +50,4 @@ The wait in the second has not been built. A roll call would have to report each
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 
-**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
+**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatItsClientHasYetToReadPermitsNothing` shows what is left.

@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -25,17 +26,21 @@ func TestJoinedPacketsAreDatedByThePollThatSawTheFirst(t *testing.T) {
 	}
 }
 
-// On a slow machine the gap may grow into a stall, which is dated rightly.
+// The node sees the socket empty, and two packets come before its next look. The kernel gives the stamp of the second.
 func TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem(t *testing.T) {
-	client, server, _, _ := pacedPair(t)
-	settle(t, client, server)
-	server.poller.mu.Lock() // so that no poll comes between them
-	first := say(t, client)
-	time.Sleep(timing.MaxBlindSpell / 3)
-	say(t, client)
-	server.poller.mu.Unlock()
-	late := arrivalOn(t, server).Sub(first)
-	knownbug.ByChance(t, "kb8-first-byte-window", late <= 0, "they are dated %v after the first was sent", late)
+	synctest.Test(t, func(t *testing.T) {
+		const noSocket = -1 // so the kernel never says that they were one packet
+		c := new(pacedConn)
+		c.poller = &poller{began: time.Now()}
+		time.Sleep(time.Second)
+		c.poller.polled.Store(int64(time.Since(c.poller.began)))
+		time.Sleep(time.Millisecond)
+		first := time.Now()
+		time.Sleep(timing.MaxBlindSpell / 3)
+		c.beforeTaking()
+		late := c.dateOf(noSocket, time.Now()).Sub(first)
+		knownbug.Open(t, "kb8-first-byte-window", late <= 0, "they are dated %v after the first was sent", late)
+	})
 }
 
 // settle has a first byte read, with no poll under way that could have seen it.

@@ -1,6 +1,11 @@
 package httpapi_test
 
 import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +15,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 // behindProxy is a gateway whose cluster has --behind-http-proxy.
@@ -40,6 +46,26 @@ func TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne(t *testing.T) {
 		s.do("PUT", "/s/ann/v1/shards/a", "", repeats).want(400, api.HTTPProxy)
 		s.do("PUT", "/v1/admin/shard?name=b", "", repeats).want(400, api.HTTPProxy)
 	}
+}
+
+// Like HAProxy in mode http, this proxy sends a pipelined request on only once the one ahead of it has been answered.
+func TestAProxyThatAddsNoHeaderHidesPipelining(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := pipeSite(t, nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway())
+		s.leaveBobStale("300")
+		proxy := &http.Server{Handler: &httputil.ReverseProxy{Transport: s.client.Transport, Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(&url.URL{Scheme: "http", Host: "localhost"})
+		}}}
+		ln := make(pipes)
+		go func() { _ = proxy.Serve(ln) }()
+		defer proxy.Close()
+		agent, proxys := net.Pipe()
+		ln <- proxys
+		fmt.Fprint(agent, head("GET "+bobsBudget)+put("/s/bob/v1/shards/plan", "spend 900"))
+		answerOn(t, agent).ok()
+		got := answerOn(t, agent).status
+		knownbug.Open(t, "KB14", got != http.StatusOK, "the stale commit that was pipelined behind a read got %d", got)
+	})
 }
 
 func TestEveryNodeTakesAProxyOnceTheClusterHasDeclaredOne(t *testing.T) {

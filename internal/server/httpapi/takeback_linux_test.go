@@ -179,22 +179,36 @@ func TestAnswerThatNeedsProofIsTakenBackWhileTheNetworkLosesIt(t *testing.T) {
 	equal(t, "a stale write's status", s.do("PUT", bobsBudget, "unseen").status, http.StatusConflict)
 }
 
-func TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing(t *testing.T) {
-	s, g := serveWatched(t)
-	s.dial(head("GET /s/eve/v1/shards/budget"))
-	<-g.settled
-	got := s.do("PUT", "/s/eve/v1/shards/budget", "unseen").status
-	knownbug.ByChance(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
-}
+// An outrun is a gateway at which every commit comes before the node has given an answer up for lost.
+type outrun struct{ *watched }
 
-func TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing(t *testing.T) {
-	s, g := serveWatched(t)
-	w := s.dial("")
-	w.deafen()
-	w.say(head("GET /s/eve/v1/shards/budget"))
-	<-g.settled
-	got := s.do("PUT", "/s/eve/v1/shards/budget", "unseen").status
-	knownbug.ByChance(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
+func (outrun) TakeBack(gateway.Receipt) {}
+
+func TestFirstFetchThatItsClientHasYetToReadPermitsNothing(t *testing.T) {
+	for name, hinder := range map[string]func(*wire){
+		"it lies unread in an open socket": func(*wire) {},
+		"the network is still losing it":   (*wire).deafen,
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := &watched{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway(), settled: make(chan bool, 100)}
+			s := serve(t, httpapi.Config{Gateway: outrun{g}, Timeout: time.Minute})
+			s.do("PUT", annsShards+"budget", "900").ok()
+			var budget string
+			for session, written := 0, false; !written; session++ { // an answer that stalls in its write is another case
+				budget = fmt.Sprintf("/s/eve-%d/v1/shards/budget", session)
+				w := s.dial("")
+				hinder(w)
+				w.say(head("GET " + budget))
+				written = <-g.settled
+			}
+			time.Sleep(timing.MaxBlindSpell) // no stall dates a new connection's request from so long before it was opened
+			got := s.dial(put(budget, "unseen")).answer().status
+			if got != http.StatusOK && got != http.StatusConflict {
+				t.Fatalf("the blind write got %d", got)
+			}
+			knownbug.Open(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
+		})
+	}
 }
 
 func TestAnswerThatEndsItsConnectionStandsIfItIsRead(t *testing.T) {

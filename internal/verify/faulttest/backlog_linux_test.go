@@ -17,9 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 // awaitStopped waits for SIGSTOP to reach all of a node's threads.
@@ -112,15 +109,13 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 			must(t, err)
 		}
 		time.Sleep(k.left)
-		resumed := time.Now()
 		c.signal(syscall.SIGCONT, paused)
 
-		took := make([]time.Duration, agents)
 		var answers errgroup.Group
-		for i, conn := range pooled {
+		for _, conn := range pooled {
 			answers.Go(func() error {
 				response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-				if took[i] = time.Since(resumed); err != nil {
+				if err != nil {
 					return err
 				}
 				_, _ = conn.Close(), response.Body.Close()
@@ -128,12 +123,8 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 			})
 		}
 		must(t, answers.Wait())
-		each(func(i int, own, teammates string) {
-			// A retry waits for a pipeline only for half of its time, which a starved node may outlast.
-			outlasted := k.first(name) != k.retry(name) && took[i] > httpapi.DefaultTimeout/2-100*time.Millisecond
-			if got := c.expect(http.StatusOK, sound, "GET", teammates, "", "").body; got != "the teammate's" && outlasted {
-				knownbug.ByChance(t, "kb7-retry-after-503", false, "%s has %q", own, got)
-			} else if got != "the teammate's" {
+		each(func(_ int, own, teammates string) {
+			if got := c.expect(http.StatusOK, sound, "GET", teammates, "", "").body; got != "the teammate's" {
 				t.Errorf("%s has %q", own, got)
 			}
 			c.readAndWrite(paused, own, "fresh")

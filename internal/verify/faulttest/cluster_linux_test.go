@@ -250,13 +250,20 @@ func (c *cluster) ask(node int, method, path, key, body string) answer {
 	return answer{response.StatusCode, string(text), response.Header}
 }
 
-// expect sends a request until it is decided, and fails the test on any other status.
-func (c *cluster) expect(status, node int, method, path, key, body string) (a answer) {
+// decide sends a request until it is decided.
+func (c *cluster) decide(node int, method, path, key, body string) (a answer) {
 	c.t.Helper()
 	c.await(fmt.Sprint("node ", node, " answers ", method, " ", path), func() bool {
 		a = c.ask(node, method, path, key, body)
 		return !slices.Contains([]int{0, http.StatusTooManyRequests, http.StatusServiceUnavailable}, a.status)
 	})
+	return a
+}
+
+// expect sends a request until it is decided, and fails the test on any other status.
+func (c *cluster) expect(status, node int, method, path, key, body string) answer {
+	c.t.Helper()
+	a := c.decide(node, method, path, key, body)
 	if a.status != status {
 		c.t.Fatalf("%s %s on node %d: got %d %.200s, want %d", method, path, node, a.status, a.body, status)
 	}

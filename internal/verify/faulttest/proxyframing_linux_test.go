@@ -1,14 +1,11 @@
 package faulttest
 
 import (
-	"bufio"
 	"fmt"
 	"net"
 	"net/http"
 	"testing"
 	"time"
-
-	"readgate/internal/verify/knownbug"
 )
 
 // In HTTP/2 a client gives up on a request without closing its connection, and some then say nothing at all.
@@ -50,15 +47,6 @@ func TestProxyNamesEachAgentsAddress(t *testing.T) {
 	from(3, get("/v1/shards/budget"), http.StatusOK)
 	c.expect(http.StatusOK, 0, "PUT", "/s/127.0.0.2/v1/shards/budget", "1", "300")
 	from(3, put("/v1/shards/plan", "spend 900"), http.StatusConflict)
-}
-
-func TestAProxyThatAddsNoHeaderHidesPipelining(t *testing.T) {
-	c := clusterForProxy(t)
-	p := c.proxyTo(c.nodes[0].URL, "    mode tcp", "    mode http", "balance leastconn", "balance source")
-	c.leaveBobStale()
-	answers := bufio.NewReader(p.send(get("/s/bob/v1/shards/budget") + put("/s/bob/v1/shards/plan", "spend 900")))
-	read, commit := p.statusFrom(answers), p.statusFrom(answers)
-	knownbug.ByChance(t, "KB14", commit != http.StatusOK, "a read got %d, and the stale commit that was pipelined behind it %d", read, commit)
 }
 
 // HAProxy in mode http adds no header by default, and resets connections that it has read to the end.

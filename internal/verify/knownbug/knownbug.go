@@ -6,20 +6,13 @@ package knownbug
 
 import "testing"
 
-// Open marks a bug that shows in every run. holds says whether the product did what it promises, and
-// the rest says what it did. The test fails once the promise holds, so that the mark goes with the bug.
+// Open marks a bug that shows in every run, so its test needs a fixed schedule. holds says whether the product did
+// what it promises, and the rest says what it did. The test fails once the promise holds, so that the mark goes with the bug.
 func Open(t testing.TB, name string, holds bool, format string, args ...any) {
 	t.Helper()
 	if holds {
 		t.Errorf("the known bug %s has gone: make this check an assertion, and take the bug out of the known issues", name)
+		return
 	}
-	ByChance(t, name, holds, format, args...)
-}
-
-// ByChance marks a bug that shows only in some runs, so neither outcome fails the test.
-func ByChance(t testing.TB, name string, holds bool, format string, args ...any) {
-	t.Helper()
-	if !holds {
-		t.Logf("expected failure, for the known bug "+name+": "+format, args...)
-	}
+	t.Logf("expected failure, for the known bug "+name+": "+format, args...)
 }
