@@ -10,14 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"readgate"
-	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 var protocolSeeds = flag.Uint64("protocol-seeds", 12, "how many random histories to play by each protocol, in each scope")
@@ -37,8 +35,6 @@ type polyglot struct {
 	name  string
 	scope readgate.Scope
 	calls int
-	// stalled is set once a step has been so slow that the node may doubt when a request came.
-	stalled bool
 	// held are the versions that it would give over MCP, and ordinals number the versions in a way that is the same in every run.
 	held     map[string]string
 	ordinals map[string]int
@@ -173,11 +169,7 @@ func (p *polyglot) ordinal(of api.Subject, version readgate.Shown) int {
 // play makes a seed's requests, each by one of some protocols, among the writes of other sessions.
 func (p *polyglot) play(seed uint64, by []string) (transcript []string) {
 	random, choice := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
-	last := time.Now()
-	noteStall := func() { p.stalled, last = p.stalled || time.Since(last) >= timing.MaxDatingError, time.Now() }
-	defer noteStall()
 	for step := range 40 {
-		noteStall()
 		order := random.Perm(3)
 		d := deed{shard: fmt.Sprint(p.name, "/", order[0]), source: fmt.Sprint(p.name, "/", order[1]), key: fmt.Sprint("k", step)}
 		verbs := strings.Fields("GET GET GET GET GET GET LIST PUT PUT PUT DELETE COPY other other reset")
@@ -205,40 +197,27 @@ func (p *polyglot) play(seed uint64, by []string) (transcript []string) {
 
 func TestARequestHasOneVerdictAndOneReadSetByEveryProtocol(t *testing.T) {
 	for _, scope := range []readgate.Scope{readgate.ScopeSession, readgate.ScopeCommit} {
-		t.Run(fmt.Sprint(scope), func(t *testing.T) {
-			// Behind a proxy no fetch waits for its client to close. With that and no turns, only a stall can change a verdict.
+		synctest.Test(t, func(t *testing.T) {
+			// Behind a proxy no fetch waits for its client to close. With that, no turns and a fake clock, no verdict depends on time.
 			n := nodetest.Start(t, nodetest.Options{Found: func(s *cluster.Settings) {
 				s.Rules.BehindHTTPProxy, s.Rules.NoTurns, s.Rules.Scope = true, true, scope
 			}}).Nodes[0]
-			s := serveS3On(t, httpapi.Config{Gateway: n.Gateway()})
+			s := pipeSite(t, n.Gateway())
+			play := func(seed uint64, by ...string) []string {
+				p := polyglot{s3Site: s, scope: scope, name: fmt.Sprint(strings.Join(by, "-"), "-", seed), held: map[string]string{}, ordinals: map[string]int{"0": 0}}
+				return p.play(seed, by)
+			}
 			var all []string
-			// compare returns where each protocol's history departs from that by HTTP.
-			compare := func(seed uint64, try int) (differences []string, stalled bool) {
-				play := func(by ...string) []string {
-					p := polyglot{s3Site: s, scope: scope, name: fmt.Sprint(strings.Join(by, "-"), "-", seed, "-", try), held: map[string]string{}, ordinals: map[string]int{"0": 0}}
-					transcript := p.play(seed, by)
-					stalled = stalled || p.stalled
-					return transcript
-				}
-				want := play("http")
+			for seed := range *protocolSeeds {
+				want := play(seed, "http")
 				all = append(all, want...)
 				for _, by := range [][]string{{"mcp"}, {"s3"}, {"http", "mcp", "s3"}} {
-					for i, got := range play(by...) {
+					for i, got := range play(seed, by...) {
 						if got != want[i] {
-							differences = append(differences, fmt.Sprintf("after\n%s\nby HTTP: %s\nby %s: %s", strings.Join(want[:i], "\n"), want[i], by, got))
+							t.Errorf("scope %v, seed %d, after\n%s\nby HTTP: %s\nby %s: %s", scope, seed, strings.Join(want[:i], "\n"), want[i], by, got)
 							break
 						}
 					}
-				}
-				return differences, stalled
-			}
-			for seed := range *protocolSeeds {
-				differences, stalled := compare(seed, 0)
-				for try := 1; try < 4 && len(differences) > 0 && stalled; try++ { // what a protocol causes shows each time
-					differences, stalled = compare(seed, try)
-				}
-				for _, difference := range differences {
-					t.Errorf("seed %d, %s", seed, difference)
 				}
 			}
 			for _, verdict := range []string{`GET => "not_found"`, `PUT => ""`, `PUT => "stale_read"`, `PUT => "unread_target"`, `DELETE => ""`, `COPY => ""`} {
