@@ -49,9 +49,9 @@ func main() {
 	}
 }
 
-// verify runs all of the seeds, and fails if any does, other than as openBugs expects.
+// verify runs all of the seeds, and fails if any does.
 func (c *campaign) verify(ctx context.Context) error {
-	start, ran, failed, expected := time.Now(), 0, 0, 0
+	start, ran, failed := time.Now(), 0, 0
 	times, seeds := map[string]int{}, map[string]int{}
 	for _, name := range probes {
 		times[name] = 0
@@ -66,10 +66,6 @@ func (c *campaign) verify(ctx context.Context) error {
 		if ran++; r.failure != "" {
 			failed++
 		}
-		if bug := r.openBug(); bug != "" {
-			fmt.Fprintf(c.out, "seed %d: expected failure, for the known bug %s\n", r.seed, bug)
-			expected++
-		}
 		for name, n := range r.reached {
 			times[name] += n
 			seeds[name]++
@@ -79,8 +75,8 @@ func (c *campaign) verify(ctx context.Context) error {
 	for _, name := range slices.Sorted(maps.Keys(times)) {
 		fmt.Fprintf(c.out, "%12d %9d  %s\n", times[name], seeds[name], name)
 	}
-	fmt.Fprintf(c.out, "%d seeds from %d in %v: %d failed, %d of them as expected\n", ran, c.from, time.Since(start).Round(time.Second), failed, expected)
-	if failed > expected {
+	fmt.Fprintf(c.out, "%d seeds from %d in %v: %d failed\n", ran, c.from, time.Since(start).Round(time.Second), failed)
+	if failed > 0 {
 		return errors.New("to run a seed again: go run ./internal/verify/sim -seeds 1 -trace -from SEED")
 	}
 	return ctx.Err()
