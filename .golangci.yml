@@ -111,6 +111,32 @@ linters:
             - readgate/internal/consensus
             - readgate/internal/replica
             - readgate/internal/gateway
+        # Making content is pure. It needs parsers, which the core may not have, but knows no replica, cache or session.
+        compose:
+          files:
+            - "**/internal/gateway/compose/*.go"
+            - "**/internal/gateway/edit/*.go"
+            - "**/internal/gateway/part/*.go"
+            - "**/internal/gateway/patch/*.go"
+            - "**/internal/gateway/syntax/*.go"
+            - "!$test"
+          list-mode: lax
+          deny:
+            - pkg: readgate/internal/
+              desc: making content is pure; see internal/gateway/compose
+            - pkg: net
+              desc: making content is pure; see internal/gateway/compose
+            - pkg: os
+              desc: making content is pure; see internal/gateway/compose
+          allow:
+            - readgate/internal/base/charset$
+            - readgate/internal/base/pure$
+            - readgate/internal/core/
+            - readgate/internal/gateway/edit$
+            - readgate/internal/gateway/part$
+            - readgate/internal/gateway/patch$
+            - readgate/internal/gateway/syntax$
+            - readgate/internal/storage/delta$
         node:
           files: ["**/internal/node/**", "!$test"]
           list-mode: lax

@@ -51,7 +51,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	}
 	folders, touch := c.touched(), event.Event{}
 	if folders != nil {
-		touch = event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})
+		touch = event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.Session})
 	}
 	if len(folders) > maxFolders && !c.Forced || len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
 		return &judgement{unfit: true, refusal: tooLarge("The commit creates or deletes shards in more than %d folders, counting those above them; write fewer in one commit.", maxFolders)}, nil
@@ -71,7 +71,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		if t.subject.rides {
 			continue
 		} else if t.revision == nil {
-			t.revision = t.revise(c.room, author{c.CommitRequest.Session, c.born, c.Forced}, left)
+			t.revision = t.revise(c.room, author{c.Session, c.born, c.Forced}, left)
 		}
 		if !t.needsBase() {
 			t.base.Withhold() // so that the log's follower can change it in place
@@ -103,7 +103,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		j.events, j.staged = append(j.events, c.room.event(event.KindRevision, e.owner, &e.revision)), append(j.staged, e.staged...)
 	}
 	if c.takesLine() {
-		j.outcome.Fact = c.targets[0].line
+		j.outcome.Fact = c.targets[0].made.Line
 	}
 	for prefix := range folders {
 		touch.Owner = readgate.Subject{Name: prefix, Listing: true}.ID()
@@ -117,7 +117,7 @@ func (t *target) unstaged() bool { return t.revision.Form == event.Staged && t.i
 // stage stores some writes' blobs on their replicas.
 func (g *Gateway) stage(ctx context.Context, unstaged []*target) error {
 	return forEach(unstaged, func(t *target) (err error) {
-		t.incarnations, err = g.Partitions.Stage(ctx, t.revision.Blob, t.content)
+		t.incarnations, err = g.Partitions.Stage(ctx, t.revision.Blob, t.made.Content)
 		return refuseIfNoRoom(err)
 	})
 }
@@ -143,10 +143,10 @@ func (t *target) revise(r *room, by author, maxBytes int) *event.Revision {
 	if t.Kind == readgate.Delete {
 		return rev
 	}
-	size, base := len(t.content), &t.base
-	rev.Bytes, rev.ContentType = size, t.contentType(by.forced)
+	size, base := len(t.made.Content), &t.base
+	rev.Bytes, rev.ContentType = size, t.made.ContentType
 	if size <= min(MaxInlineBytes, maxBytes) {
-		rev.Form, rev.Data, rev.Checksum = event.Inline, t.content, xxh3.Hash(t.content)
+		rev.Form, rev.Data, rev.Checksum = event.Inline, t.made.Content, xxh3.Hash(t.made.Content)
 		return rev
 	}
 	// A chain ends once its deltas would come to half the content.
@@ -159,17 +159,17 @@ func (t *target) revise(r *room, by author, maxBytes int) *event.Revision {
 			return rev
 		}
 	}
-	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(t.content)
+	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(t.made.Content)
 	rev.Blob = blob.ID{Shard: t.subject.id, Born: by.born, Nonce: event.NewNonce(rand.Uint64(), readgate.IsSystemShard(t.Shard))}
 	return rev
 }
 
 // diff returns the write's delta, unless that is over a size.
 func (t *target) diff(r *room, maxBytes int) (d []byte, ok bool) {
-	if t.delta != nil {
-		return t.delta, len(t.delta) <= maxBytes
+	if t.made.Delta != nil {
+		return t.made.Delta, len(t.made.Delta) <= maxBytes
 	}
-	if d, ok = delta.Append(r.spare(), t.base.Content, t.content, maxBytes); !ok {
+	if d, ok = delta.Append(r.spare(), t.base.Content, t.made.Content, maxBytes); !ok {
 		return nil, false
 	}
 	return r.keep(d), true

@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
 	"readgate/internal/replica"
@@ -21,10 +22,14 @@ import (
 // maxUnchargedBytes is the content that the first step may bring for all appends and edits together.
 const maxUnchargedBytes = 1 << 20
 
+// searchesPerPatch is how many searches of a text take as long as patching it.
+const searchesPerPatch = 8
+
 var errOvertaken = errors.New("the version to write over has been replaced")
 
-// changesBase reports whether the write is made from its base's content.
-func (t *target) changesBase() bool { return t.Kind != readgate.Put && t.Kind != readgate.Delete }
+func (t *target) changesBase() bool { return compose.ChangesBase(t.Write) }
+
+func (t *target) isPatch() bool { return compose.IsPatch(t.Write) }
 
 // needsBase reports whether the write cannot be judged without a look at its base's content.
 func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.MayBeBase64 != 0 }
@@ -78,7 +83,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 			continue
 		}
 		if !t.changesBase() {
-			if t.base.Exists && !t.probed {
+			if t.base.Exists && t.draft == nil {
 				probed, probedBytes = append(probed, t), probedBytes+t.base.Size()
 			}
 			continue
@@ -96,7 +101,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		if !t.subject.rides { // a convoy's writes share one base
 			loaded += t.base.Bytes()
 		}
-		kept, searched = kept+leftBy(t.Edits, size), searched+inEdits
+		kept, searched = kept+compose.LeastLeft(t.Write, size), searched+inEdits
 	}
 	switch {
 	case kept > readgate.MaxCommitBytes:
@@ -121,14 +126,6 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 	return nil, forEach(withheld, func(t *target) error { return c.loadBase(ctx, t, content.AnySize) })
 }
 
-// leftBy returns the least that some edits leave of a text.
-func leftBy(edits []readgate.Replacement, size int) int {
-	for _, e := range edits {
-		size -= len(e.Old)
-	}
-	return max(0, size)
-}
-
 // probeBase notes whether a Put's base is text, and keeps the content only if that is worth comparing with the new one.
 func (c *commit) probeBase(ctx context.Context, t *target) error {
 	err := ctx.Err()
@@ -138,7 +135,8 @@ func (c *commit) probeBase(ctx context.Context, t *target) error {
 	if err != nil {
 		return err
 	}
-	if t.baseIsText(); t.base.Size() > maxDiffedBytes(len(t.Content)) {
+	t.openDraft()
+	if t.draft.DropContent(); t.base.Size() > maxDiffedBytes(len(t.Content)) {
 		t.base.Withhold()
 	}
 	return nil

@@ -14,7 +14,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"readgate"
@@ -22,6 +21,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/part"
 )
 
@@ -46,19 +46,6 @@ func (c *commit) toRead(o *event.Outcome, absent []string) []string {
 	return slices.DeleteFunc(slices.Clone(o.Shards), func(shard string) bool { return waived[shard] })
 }
 
-// errOutOfBounds is the failure of an add that fits its shard, and not its bounds.
-var errOutOfBounds = errors.New("the sum breaks a bound")
-
-// spoilsJSON refuses a blind append, which has been composed, to a JSON document.
-func (t *target) spoilsJSON() *readgate.Refusal {
-	if !t.blind || t.Kind != readgate.Append ||
-		!part.BreaksJSON(mediaType(t.base.ContentType), t.content[:len(t.content)-len(t.Content)], t.Content) {
-		return nil
-	}
-	return &readgate.Refusal{Code: readgate.WrongFormat, Detail: fmt.Sprintf(
-		`Nothing was written, because %q is a JSON document, which text at its end would break: use "add" for a number, or read it and send edits.`, t.Shard)}
-}
-
 // rejectForFact returns the judgement of a composed commit that found nothing to take, or that breaks a bound. Otherwise it returns nil.
 func (c *commit) rejectForFact() *judgement {
 	if c.Take != nil && len(c.targets) == 0 {
@@ -68,10 +55,10 @@ func (c *commit) rejectForFact() *judgement {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.NothingToTake, Fact: &event.Fact{Subject: folder(c.Take.From)}}}
 	}
 	for _, t := range c.targets {
-		if errors.Is(t.failure, errNoLine) {
+		if errors.Is(t.made.Mismatch, compose.ErrNoLine) {
 			return &judgement{outcome: t.noLine()}
 		}
-		if t.failure != nil { // compose has already returned every other kind of failure
+		if t.made.Mismatch != nil { // compose has already returned every other kind of failure
 			fact := &event.Fact{Subject: boundsOf(t.Write), Version: t.base.Version, Answer: (&part.Answer{Status: part.OutOfBounds}).Digest()}
 			return &judgement{outcome: event.Outcome{Verdict: readgate.OutOfBounds, Shards: []string{t.Shard}, Fact: fact}}
 		}

@@ -100,7 +100,7 @@ type commit struct {
 	riding  bool
 	setDown int
 	misfit  bool // a write has not fitted, or a part has changed, while it rode
-	// tight is set if its folders lack room for the most that its riding writes can add. Its convoy then holds each to plainlyAdded.
+	// tight is set if its folders lack room for the most that its riding writes can add. Its convoy then holds each to compose.PlainlyAdded.
 	tight bool
 	// leaveQueue is set once it has entered one of observedQueues.
 	leaveQueue func()

@@ -1,42 +1,35 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
-	"readgate/internal/gateway/part"
 )
-
-// defaultContentType is that of a shard created without one.
-const defaultContentType = "text/plain; charset=utf-8"
 
 // A target is one write, and what has been worked out about it so far.
 type target struct {
 	*readgate.Write
 	subject *subject
 	base    content.Document // the version that it follows
-	draft   *draft           // of a write that changes its base
-	buffer  buffer           // the draft's memory
-	// within, if not nil, are the parts that the write's edits must stay inside. edited is then their result.
+	// within, if not nil, are the parts that the write's edits must stay inside.
 	within []readgate.Question
-	edited *part.Edited
 	blind  bool // it needs no read, and its session has no whole fetch of the shard
-	// probed is set once it is known whether the base is text, which outlasts its content.
-	probed, isText bool
 
-	content      []byte            // the shard's content after it
-	delta        []byte            // from the base to that, if it came about by a splice
-	failure      error             // in place of content
+	// draft is where the write is made: own, or a convoy's. It is nil until the base has been looked at.
+	draft *compose.Draft
+	own   compose.Draft
+	// made is set once the write has been composed, as madeAs.
+	made         compose.Result
+	madeAs       compose.Write
 	blamed       *readgate.Refusal // see blame
-	line         *event.Fact       // the line that it takes, if any
-	passedOver   *event.Fact       // the lines that the failure of its take follows from, if any
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
 	trashed      *trashed // its base, once that has been staged for the trash
@@ -66,22 +59,15 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		if t.subject.rides {
 			continue
 		}
-		if refusal := t.settleDoubts(); refusal != nil {
-			return t.blame(refusal), nil
-		}
-		t.compose(ctx)
-		if refusal, ok := errors.AsType[*readgate.Refusal](t.failure); ok {
-			return t.blame(refusal), nil
-		}
-		if errors.Is(t.failure, errOutOfBounds) || errors.Is(t.failure, errNoLine) {
+		t.compose(ctx, c.Forced)
+		if refusal, _ := errors.AsType[*readgate.Refusal](t.made.Mismatch); refusal != nil || t.made.Refusal != nil {
+			return t.blame(cmp.Or(refusal, t.made.Refusal)), nil
+		} else if err := t.made.Mismatch; errors.Is(err, compose.ErrOutOfBounds) || errors.Is(err, compose.ErrNoLine) {
 			continue // a refusal of a later write outranks it
-		} else if t.failure != nil {
-			return nil, t.failure
+		} else if err != nil {
+			return nil, err
 		}
-		if refusal := t.judgeResult(c.Forced); refusal != nil {
-			return t.blame(refusal), nil
-		}
-		if total += len(t.content); total > readgate.MaxCommitBytes {
+		if total += len(t.made.Content); total > readgate.MaxCommitBytes {
 			return commitTooLarge(), nil
 		}
 	}
@@ -89,22 +75,6 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, err
 	}
 	return c.checkFormats(ctx)
-}
-
-// judgeResult refuses a composed write for what it would leave in its shard, whatever its verb, protocol or mode. A convoy's writes pass here too.
-func (t *target) judgeResult(forced bool) (refusal *readgate.Refusal) {
-	overflows := false
-	switch err := pure.Do(func() { refusal, overflows = t.spoilsJSON(), t.labelOverflows(forced) }); {
-	case err != nil:
-		return pure.ErrPanicked
-	case refusal != nil:
-		return refusal
-	case len(t.content) > readgate.MaxShardBytes:
-		return shardTooLarge(t.Shard)
-	case overflows:
-		return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes)
-	}
-	return nil
 }
 
 // composeSlowest composes the writes that have many edits side by side, since each may take half a second.
@@ -117,57 +87,50 @@ func (c *commit) composeSlowest(ctx context.Context) {
 	}
 	if len(slow) > 1 {
 		_ = forEach(slow, func(t *target) error { // each keeps its own failure
-			t.compose(ctx)
+			t.compose(ctx, c.Forced)
 			return nil
 		})
 	}
 }
 
-// compose works out the shard's new content, unless that has been done.
-func (t *target) compose(ctx context.Context) {
-	if t.Kind == readgate.Put {
-		t.content = t.Content
+// write returns the write with what its session has seen of the shard.
+func (t *target) write(forced bool) compose.Write {
+	return compose.Write{Write: t.Write, Blind: t.blind, Within: t.within, Verbatim: forced}
+}
+
+// openDraft gives the write a draft of its base, unless it has one.
+func (t *target) openDraft() {
+	if t.draft == nil {
+		t.own, t.draft = compose.On(t.base.Document, t.base.Checksum), &t.own
 	}
-	if t.content != nil || t.failure != nil || !t.changesBase() {
+}
+
+// compose works out the shard's new content, unless that has been done.
+func (t *target) compose(ctx context.Context, forced bool) {
+	if t.madeAs.Write == t.Write && t.madeAs.Blind == t.blind {
+		return
+	} else if t.madeAs.Write != nil {
+		t.forget()
+	}
+	t.openDraft()
+	if t.madeAs = t.write(forced); t.within != nil {
+		t.madeAs.Asked = t.subject.questions()
+	}
+	switch parts := t.subject.parts; {
+	case t.subject.rides:
+	case parts != nil && parts.text != nil:
+		t.draft.Share(parts.text)
+	case t.within != nil:
+		t.made.Mismatch = commitTooLarge() // see keepText
 		return
 	}
-	if err := pure.Do(func() { t.change(ctx) }); err != nil {
-		if t.content, t.failure = nil, err; t.draft != nil {
-			t.draft.changes++ // it may be half changed, so a convoy must drop it
-		}
-	}
+	t.made = t.draft.Apply(ctx, t.madeAs)
 }
 
-// change makes the write on its base.
-func (t *target) change(ctx context.Context) {
-	switch {
-	case t.within != nil:
-		t.editParts(ctx)
-	case t.Kind == readgate.Add:
-		t.add()
-	case t.Kind == readgate.TakeLine:
-		t.takeLine()
-	case t.Kind == readgate.Append:
-		t.append()
-	case t.Kind == readgate.Insert:
-		t.insert()
-	case t.isPatch():
-		t.content, t.failure = t.patch(ctx)
-	default:
-		t.edit(ctx)
-	}
-}
-
-func (t *target) edit(ctx context.Context) {
-	if text, _, refusal := t.baseText(); refusal != nil {
-		t.failure = refusal
-	} else {
-		t.content, t.failure = edit.Apply(ctx, t.Shard, text, t.Edits)
-	}
-}
-
-func shardTooLarge(shard string) *readgate.Refusal {
-	return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", shard, readgate.MaxShardBytes)
+// forget drops all that has been made of the base.
+func (t *target) forget() {
+	t.own.Release()
+	*t = target{Write: t.Write, subject: t.subject, base: t.base, blind: t.blind, within: t.within}
 }
 
 func commitTooLarge() *readgate.Refusal {
@@ -205,7 +168,7 @@ func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate
 // release gives back the memory of the write's base and content.
 func (t *target) release() {
 	t.base.Release()
-	t.buffer.release()
+	t.own.Release()
 }
 
 func (c *commit) releaseTargets() {

@@ -144,7 +144,7 @@ func (v *convoy) forget() {
 	v.completed, v.spoilt = 0, false
 	for _, l := range v.lanes {
 		if l.changed() {
-			l.draft = nil
+			l.drop()
 		}
 	}
 }
@@ -206,7 +206,7 @@ func (v *convoy) openLanes() (next int) {
 	}
 	v.lanes = slices.DeleteFunc(v.lanes, func(l *lane) bool {
 		if !l.wants.used {
-			l.buffer.release()
+			l.drop()
 			delete(v.byShard, l.id)
 		}
 		return !l.wants.used
@@ -238,7 +238,7 @@ func (v *convoy) refresh(ctx context.Context) error {
 		var held atomic.Int64
 		for _, l := range v.lanes {
 			if l.draft != nil {
-				held.Add(int64(len(l.draft.content)))
+				held.Add(int64(len(l.draft.Content())))
 			}
 		}
 		err = forEach(lacking, func(l *lane) error {
@@ -258,7 +258,7 @@ func (v *convoy) refresh(ctx context.Context) error {
 func (v *convoy) complete(ctx context.Context, next int) {
 	for _, l := range v.lanes {
 		if l.share(v.g); l.draft != nil {
-			l.draft.numbers.Expect(v.additions(l, v.riders[v.completed:next]))
+			l.draft.Expect(v.additions(l, v.riders[v.completed:next]))
 		}
 	}
 	for staged := 0; v.completed < next && staged < maxConvoyBytes; {
@@ -268,7 +268,7 @@ func (v *convoy) complete(ctx context.Context, next int) {
 			v.completed++
 			for _, t := range r.writes {
 				if t.unstaged() {
-					staged += len(t.content)
+					staged += len(t.made.Content)
 				}
 			}
 			continue
@@ -305,7 +305,7 @@ func (v *convoy) additions(l *lane, riders []*rider) (all []*readgate.Addition) 
 func (v *convoy) changes(r *rider) (n int) {
 	for i := range r.legs {
 		if l := v.byShard[r.legs[i].id]; l.draft != nil {
-			n += l.draft.changes
+			n += l.draft.Changes()
 		}
 	}
 	return n
@@ -313,7 +313,7 @@ func (v *convoy) changes(r *rider) (n int) {
 
 func (v *convoy) dropDrafts(r *rider) {
 	for i := range r.legs {
-		v.byShard[r.legs[i].id].draft = nil
+		v.byShard[r.legs[i].id].drop()
 	}
 	v.spoilt = true
 }
@@ -399,7 +399,7 @@ func (v *convoy) noteAccept(r *rider, at readgate.Position) {
 	for _, t := range r.writes {
 		l := v.byShard[t.subject.id]
 		t.revision.Base = l.version // as the leader has filled it in
-		v.g.cache.NoteWrite(l.id, at, t.revision, t.content)
+		v.g.cache.NoteWrite(l.id, at, t.revision, t.made.Content)
 		l.version = at
 	}
 	for i := range r.legs {

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
@@ -25,10 +26,11 @@ type lane struct {
 
 	// draft began as a copy of that version, and is nil until a rider needs it. tip describes the draft
 	// after the latest rider's write.
-	draft  *draft
-	buffer buffer
-	tip    content.Document
-	shared *part.Text // of that version, once a rider needs it
+	draft *compose.Draft
+	tip   content.Document
+	// accepted is how many of the draft's changes that version has. shared is set once the draft has the gateway's text of it.
+	accepted int
+	shared   bool
 
 	wants laneWants
 }
@@ -54,7 +56,7 @@ func (l *lane) lookUp(ctx context.Context, g *Gateway, atLeast readgate.Position
 		return false, err
 	}
 	if moved = l.asOf != 0 && l.version != head.Version; moved {
-		l.draft = nil
+		l.drop()
 	}
 	l.version, l.asOf = head.Version, head.AsOf
 	return moved, nil
@@ -76,24 +78,30 @@ func (l *lane) load(ctx context.Context, g *Gateway) (moved bool, err error) {
 	} else if moved = base.Version > l.version; moved {
 		l.version, l.asOf = base.Version, base.AsOf
 	}
-	l.draft = &draft{content: l.buffer.copyOf(base.Content, base.Size()/16), checksum: base.Checksum}
+	l.draft = new(compose.On(base.Document, base.Checksum))
+	l.draft.Own()
 	base.Release()
-	l.tip, l.tip.Content, l.shared = base, l.draft.content, nil
+	l.tip, l.tip.Content, l.accepted, l.shared = base, l.draft.Content(), 0, false
 	return moved, nil
+}
+
+// drop gives up the draft.
+func (l *lane) drop() {
+	if l.draft != nil {
+		l.draft.Release()
+		l.draft = nil
+	}
 }
 
 // share gives an unchanged draft the gateway's shared part.Text of its version, so that it need not be parsed again.
 func (l *lane) share(g *Gateway) {
-	if l.wants.asks && l.shared == nil && l.draft != nil && l.draft.changes == 0 {
-		_ = pure.Do(func() { // each rider then meets the same bug, and goes back to its commit
-			l.shared, l.draft.series = g.texts.of(l.id, l.tip.Document), nil
-			l.draft.text(l.tip.Document, l.shared)
-		})
+	if l.wants.asks && !l.shared && l.draft != nil && !l.changed() {
+		l.shared = pure.Do(func() { l.draft.Share(g.texts.of(l.id, l.tip.Document)) }) == nil // after a bug each rider meets the same, and goes back
 	}
 }
 
 // changed reports whether a rider has changed the draft.
-func (l *lane) changed() bool { return l.draft != nil && l.draft.changes > 0 }
+func (l *lane) changed() bool { return l.draft != nil && l.draft.Changes() > l.accepted }
 
 // hasPartsOf reports whether each part that a rider has read of the shard is as it was when the rider was judged.
 func (l *lane) hasPartsOf(s *subject) (same bool) {
@@ -105,8 +113,8 @@ func (l *lane) hasPartsOf(s *subject) (same bool) {
 
 func (l *lane) answersAsBefore(s *subject) bool {
 	//sim:probe rider's parts asked again
-	text, questions := l.draft.text(l.tip.Document, l.shared), s.questions()
-	if part.WorkOn(l.draft.content, questions...) > maxRiddenWork { // the shard may have grown since the rider was judged
+	text, questions := l.draft.Text(), s.questions()
+	if part.WorkOn(l.draft.Content(), questions...) > maxRiddenWork { // the shard may have grown since the rider was judged
 		return false
 	}
 	if s.parts.checked != nil && s.parts.version == s.head.Version {
@@ -117,37 +125,31 @@ func (l *lane) answersAsBefore(s *subject) bool {
 
 // write composes a rider's write on the draft, and gives it its revision. It reports false if the shard does not exist, or the write would be refused.
 func (l *lane) write(ctx context.Context, t *target, room *room, by author, index int) bool {
-	*t = target{Write: t.Write, subject: t.subject, blind: t.blind, within: t.within, base: l.tip, draft: l.draft}
-	if t.subject.parts != nil {
-		t.subject.parts.text = l.shared
-	} else if t.Kind == readgate.Edit { // which changes its draft in place, and is then compared with its base
-		t.draft = &draft{content: bytes.Clone(l.draft.content)}
+	w := *t.Write // the draft may outlast the request
+	if w.ContentType = strings.Clone(w.ContentType); w.Kind == readgate.Put {
+		w.Content = bytes.Clone(w.Content)
 	}
-	if !t.base.Exists || t.settleDoubts() != nil {
+	*t = target{Write: &w, subject: t.subject, blind: t.blind, within: t.within, base: l.tip, draft: l.draft}
+	if !t.base.Exists {
 		return false
-	}
-	changes := l.draft.changes
-	if t.compose(ctx); t.failure != nil || t.judgeResult(false) != nil {
+	} else if t.compose(ctx, false); !t.made.Made() {
 		return false
 	}
 	rev := t.revise(room, by, maxDeltaBytes)
 	if rev.Form != event.Delta {
-		if t.content = bytes.Clone(t.content); rev.Form == event.Inline { // the next write changes the draft
-			rev.Data = t.content
+		if t.made.Content = bytes.Clone(t.made.Content); rev.Form == event.Inline { // the next write changes the draft
+			rev.Data = t.made.Content
 		}
 	}
-	if l.draft.changes == changes { // the write has made its content elsewhere
-		l.draft.replace(bytes.Clone(t.content))
-	}
-	rev.Shard, rev.Session, rev.ContentType = l.shard, strings.Clone(rev.Session), strings.Clone(rev.ContentType)
+	rev.Shard, rev.Session = l.shard, strings.Clone(rev.Session)
 	t.revision, l.tip = rev, content.Document{Body: replica.Describe(bundle.ByRider(index), 0, rev)}
-	l.tip.Content = l.draft.content
+	l.tip.Content = l.draft.Content()
 	return true
 }
 
 // placed notes that all that was composed on the draft has been accepted.
 func (l *lane) placed() {
 	if l.changed() {
-		l.draft.changes, l.tip.Version, l.shared = 0, l.version, nil
+		l.accepted, l.tip.Version, l.shared = l.draft.Changes(), l.version, false
 	}
 }

@@ -125,7 +125,7 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if c.scope() == readgate.ScopeSession {
 		findings[readgate.ScopeCommit] = c.finding(c.withoutCarriedReads())
 	}
-	report := observe.ReportOf(c.judgedBy.Version, time.Now(), c.CommitRequest.Session, &findings)
+	report := observe.ReportOf(c.judgedBy.Version, time.Now(), c.Session, &findings)
 	j.events = append(j.events, event.New(event.KindObserved, c.session, report))
 	return j, nil
 }
@@ -142,7 +142,7 @@ func (c *commit) straying(ctx context.Context) (shards []string) {
 		if t.within == nil {
 			continue
 		}
-		if t.compose(ctx); t.failure != nil {
+		if t.compose(ctx, false); t.made.Mismatch != nil {
 			t.keepWithin(nil)
 			shards = append(shards, t.Shard)
 		}

@@ -22,7 +22,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
 			if t.base.Release(); !t.subject.rides { // so that it can be changed in place
-				c.cache.NoteWrite(t.subject.id, at, t.revision, t.content)
+				c.cache.NoteWrite(t.subject.id, at, t.revision, t.made.Content)
 			}
 		}
 	}

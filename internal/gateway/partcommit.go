@@ -4,7 +4,6 @@ package gateway
 // A shard's parts share its subject, and so one claim that the sequencer checks.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
 )
@@ -105,7 +105,7 @@ func (t *target) keepText(kept int) int {
 		parts.text = nil
 		return kept
 	}
-	if kept += leftBy(t.Edits, len(parts.text.Content())); kept > readgate.MaxCommitBytes {
+	if kept += compose.LeastLeft(t.Write, len(parts.text.Content())); kept > readgate.MaxCommitBytes {
 		parts.text, parts.dropped = nil, true
 	}
 	return kept
@@ -149,7 +149,8 @@ func (c *commit) confine(t *target) bool {
 // keepWithin sets the parts that the write may change, or nil for all, and forgets what was worked out for others.
 func (t *target) keepWithin(parts []readgate.Question) {
 	if !slices.Equal(parts, t.within) {
-		*t = target{Write: t.Write, subject: t.subject, base: t.base, buffer: t.buffer, within: parts}
+		t.forget()
+		t.within, t.blind = parts, false
 	}
 }
 
@@ -164,32 +165,6 @@ func (t *target) searchedInParts() (searched int) {
 		searched += passes * len(e.New)
 	}
 	return searched
-}
-
-// editParts composes a write that is confined.
-func (t *target) editParts(ctx context.Context) {
-	text := t.sharedText()
-	if t.subject.rides {
-		text = t.draft.text(t.base.Document, text).Now().Expect(t.subject.questions())
-	} else if text == nil {
-		t.failure = commitTooLarge() // see keepText
-		return
-	}
-	if t.edited, t.failure = text.Edit(ctx, t.Shard, t.within, t.Edits); t.failure != nil {
-		return
-	}
-	if t.content = t.edited.Content(); t.subject.rides {
-		t.draft.replace(bytes.Clone(t.content))
-		t.draft.series = t.edited.Follow(t.draft.content)
-	}
-}
-
-// sharedText returns the text of the version that the write's draft began as, or nil.
-func (t *target) sharedText() *part.Text {
-	if t.subject.parts == nil {
-		return nil
-	}
-	return t.subject.parts.text
 }
 
 // questions returns those that the session has asked of the shard.
@@ -227,7 +202,7 @@ func (t *target) resultWork() int {
 	if t.subject.parts == nil || !t.changesBase() && t.From == "" {
 		return 0
 	}
-	return part.WorkOn(t.content, t.subject.questions()...)
+	return part.WorkOn(t.made.Content, t.subject.questions()...)
 }
 
 // payForAdvances charges a composed commit for what advances may do.
@@ -263,31 +238,15 @@ func (c *commit) advances(ctx context.Context, t *target, spent *int) (advances 
 
 func (t *target) appendChangedParts(ctx context.Context, advances []event.Advance) []event.Advance {
 	questions := t.subject.questions()
-	var after *part.Series
 	for _, p := range t.subject.checkedParts() {
 		if p.stale != nil || p.answer == "" || ctx.Err() != nil {
 			continue
 		}
-		if after == nil {
-			after = t.result()
-		}
 		subject := p.reads[0].Subject
-		if digest := after.Digest(subject.Question, questions); digest != p.answer {
-			permits := t.edited != nil && slices.Contains(t.edited.Intact, subject.Question)
+		if digest := t.draft.Text().Digest(subject.Question, questions); digest != p.answer {
+			permits := slices.Contains(t.made.Intact, subject.Question)
 			advances = append(advances, event.Advance{Subject: subject, Before: p.answer, Answer: digest, Permits: permits})
 		}
 	}
 	return advances
-}
-
-// result returns the text that the write leaves.
-func (t *target) result() *part.Series {
-	doc := readgate.Document{Exists: t.Kind != readgate.Delete, ContentType: t.revision.ContentType, Content: t.content}
-	switch {
-	case t.edited != nil:
-		return t.edited.Follow(t.content)
-	case t.delta != nil:
-		return t.draft.text(doc, nil)
-	}
-	return part.Of(doc).Follow(t.content)
 }

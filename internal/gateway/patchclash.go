@@ -8,11 +8,8 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/charset"
-	"readgate/internal/base/pure"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
-	"readgate/internal/gateway/patch"
-	"readgate/internal/gateway/syntax"
 	"readgate/internal/replica"
 )
 
@@ -43,7 +40,7 @@ func (c *commit) clashes(ctx context.Context, t *target) (clashes bool, err erro
 			return false, err
 		}
 	}
-	c.bill.bases += read.Size() + searchesPerPatch*(read.Size()+t.base.Size()+len(t.content))/searchesPerWork
+	c.bill.bases += read.Size() + searchesPerPatch*(read.Size()+t.base.Size()+len(t.made.Content))/searchesPerWork
 	if err := c.pay(ctx); err != nil {
 		return false, err
 	}
@@ -53,20 +50,5 @@ func (c *commit) clashes(ctx context.Context, t *target) (clashes bool, err erro
 			return false, err
 		}
 	}
-	err = pure.Do(func() {
-		p, err := patch.Parse(t.Content, t.Kind == readgate.Merge)
-		newer, _, _ := t.baseText()
-		clashes = err != nil || p.Clashes(asJSON(read.ContentType, read.Content), newer, asJSON(t.base.ContentType, t.content))
-	})
-	return clashes, err
-}
-
-// asJSON returns a document in UTF-8, or null if it is not JSON.
-func asJSON(contentType string, content []byte) []byte {
-	if syntax.JSON(content) == nil {
-		return content
-	} else if text, ok := charset.Decode(contentType, content); ok && syntax.JSON(text) == nil {
-		return text
-	}
-	return []byte("null")
+	return compose.Clashes(t.madeAs, &read.Document, &t.base.Document, t.made.Content)
 }

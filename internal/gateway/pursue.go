@@ -22,7 +22,7 @@ func (c *commit) pursue() {
 		g.pursuedWrites.Add(-writes)
 		return
 	}
-	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Scope: c.Scope, Observe: c.Observe, Echo: c.Echo, Arrived: c.firstByte(&c.span)}
+	request := CommitRequest{Session: strings.Clone(c.Session), Named: c.Named, Scope: c.Scope, Observe: c.Observe, Echo: c.Echo, Arrived: c.firstByte(&c.span)}
 	for _, w := range c.Writes {
 		kept := readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add, Whole: w.Whole, From: strings.Clone(w.From)}
 		if w.Kind == readgate.TakeLine { // its text says which read it repeats

@@ -2,14 +2,11 @@ package gateway
 
 import (
 	"context"
-	"strconv"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"readgate"
-	"readgate/internal/base/charset"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/replica"
 )
@@ -43,11 +40,11 @@ func (c *commit) overQuota(ctx context.Context) (*readgate.Refusal, error) {
 	changes := make([]quota.Change, 0, 4)
 	for _, t := range c.targets {
 		change := quota.Change{Shard: t.Shard}
-		switch change.Bytes = int64(len(t.content) - t.base.Size()); {
+		switch change.Bytes = int64(len(t.made.Content) - t.base.Size()); {
 		case t.subject.rides && c.tight:
-			change.Bytes = int64(t.plainlyAdded())
+			change.Bytes = int64(compose.PlainlyAdded(t.Write))
 		case t.subject.rides: // its convoy has yet to compose it
-			change.Bytes = int64(t.mostAdded())
+			change.Bytes = int64(compose.MostAdded(t.write(c.Forced), &t.base.Document, t.base.Size()))
 		case t.Kind == readgate.Delete && t.base.Exists:
 			change.Bytes, change.Shards = -int64(t.base.Size()), -1
 		case t.Kind != readgate.Delete && !t.base.Exists:
@@ -67,30 +64,7 @@ func (c *commit) checkQuotas(ctx context.Context, changes []quota.Change) (*read
 	return c.Space.Check(ctx, c.judgedBy.Quotas, changes, since, c.beforeWaiting)
 }
 
-// plainlyAdded returns the bytes that a rider's write adds if nothing is converted, and no number gets longer.
-func (t *target) plainlyAdded() int {
-	added := len(t.Content)
-	for _, e := range t.Edits {
-		added += len(e.New) - len(e.Old)
-	}
-	return added
-}
-
 // outgrewCharge reports whether a write that a convoy has composed adds more than the quota was asked for.
 func (c *commit) outgrewCharge(t *target) bool {
-	return c.tight && len(t.content)-t.base.Size() > t.plainlyAdded()
-}
-
-// mostAdded returns the most bytes that a rider's write can add.
-func (t *target) mostAdded() int {
-	added := t.plainlyAdded()
-	for _, e := range t.Edits {
-		added += strings.Count(e.New, "\n") // each may become CRLF
-	}
-	if t.Add != nil {
-		added += len(strconv.FormatInt(t.Add.Amount, 10)) + 1
-	} else if t.changesBase() && (charset.Foreign(t.base.ContentType) || charset.Foreign(t.givenType())) {
-		added += (utf8.UTFMax - 1) * t.base.Size() // it is converted to UTF-8
-	}
-	return added
+	return c.tight && len(t.made.Content)-t.base.Size() > compose.PlainlyAdded(t.Write)
 }

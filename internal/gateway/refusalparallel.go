@@ -34,7 +34,7 @@ func (c *commit) lookAtTold(ctx context.Context) error {
 
 // excuseFacts spares a shard's stale reads, where they are first-hand and only the session's present memory has written it since.
 func (c *commit) excuseFacts(ctx context.Context, s *subject) error {
-	if s.head.By != c.CommitRequest.Session || s.Listing || c.precedesReset() {
+	if s.head.By != c.Session || s.Listing || c.precedesReset() {
 		return nil
 	}
 	var own *replica.Head

@@ -40,7 +40,7 @@ func (c *commit) refuseWrites(refusal *readgate.Refusal) *judgement {
 	for _, t := range targets {
 		switch {
 		case !t.base.Exists && !t.changesBase() && t.Condition == nil: // only what it brings itself can be wrong
-		case t.within != nil && errors.Is(t.failure, refusal): // which rests on nothing but the parts that were read
+		case t.within != nil && errors.Is(t.made.Mismatch, refusal): // which rests on nothing but the parts that were read
 			j.reveals = c.appendParts(j.reveals, t)
 		default:
 			j.reveals = c.appendNews(j.reveals, t)
@@ -55,8 +55,8 @@ func (c *commit) appendNews(news []event.Fact, t *target) []event.Fact {
 		return news
 	}
 	told := event.Fact{Subject: t.subject.Subject, Version: t.subject.head.Version}
-	if t.passedOver != nil && t.base.Version == told.Version {
-		told.Subject, told.Answer = t.passedOver.Subject, t.passedOver.Answer
+	if lines := t.made.Line; lines != nil && t.made.Mismatch != nil && t.base.Version == told.Version {
+		told.Subject, told.Answer = lines.Subject, lines.Answer
 	}
 	return append(news, told)
 }

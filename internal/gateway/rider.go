@@ -21,6 +21,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/part"
 )
 
@@ -92,7 +93,7 @@ func (s *subject) mayRide(t *target, observed bool) bool {
 	if observed && (t.Kind == readgate.Put || t.Kind == readgate.Append || t.Kind == readgate.Edit) {
 		light, maxBytes = true, admission.SmallBytes
 	}
-	return light && t.failure == nil && t.base.Exists && t.Condition == nil && len(t.Edits) <= maxRiddenEdits &&
+	return light && t.made.Mismatch == nil && t.base.Exists && t.Condition == nil && len(t.Edits) <= maxRiddenEdits &&
 		WorkOf([]readgate.Write{*t.Write}) <= admission.CommitWork+maxBytes && part.Work(s.questions()...)*t.base.Size() <= maxRiddenWork
 }
 
@@ -208,7 +209,7 @@ func (r *rider) leave() {
 	defer r.mu.Unlock()
 	for _, t := range r.commit.targets {
 		if s := t.subject; s.rides {
-			if *t = (target{Write: t.Write, subject: s, blind: t.blind, within: t.within, base: t.base}); s.parts != nil {
+			if t.forget(); s.parts != nil {
 				s.parts.checked = nil
 			}
 			t.base.Withhold()
@@ -241,16 +242,16 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, index
 	adds := slices.DeleteFunc(slices.Clone(c.targets), func(t *target) bool { return !isAdd(t) })
 	for _, t := range append(adds, slices.DeleteFunc(slices.Clone(c.targets), isAdd)...) {
 		if s := t.subject; s.rides {
-			if !lanes[s.id].write(ctx, t, c.room, author{session: c.CommitRequest.Session, born: c.born}, index) || c.checkFormat(t) != nil || c.outgrewCharge(t) {
+			if !lanes[s.id].write(ctx, t, c.room, author{session: c.Session, born: c.born}, index) || c.checkFormat(t) != nil || c.outgrewCharge(t) {
 				return false
 			}
 			j.events = append(j.events, event.New(event.KindRevision, s.id, t.revision))
-			r.writes = append(r.writes, &target{subject: &subject{id: s.id}, content: t.content, revision: t.revision})
-			if t.line != nil {
-				j.outcome.Fact = t.line
+			r.writes = append(r.writes, &target{subject: &subject{id: s.id}, made: compose.Result{Content: t.made.Content}, revision: t.revision})
+			if t.made.Line != nil {
+				j.outcome.Fact = t.made.Line
 			}
 		}
-		total += len(t.content)
+		total += len(t.made.Content)
 	}
 	r.attempt = c.newAttempt(ctx, &j)
 	return total <= readgate.MaxCommitBytes

@@ -15,16 +15,16 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 )
 
 // A source is the shard that one write copies.
 type source struct {
-	target                // has only a subject and a base
-	copy   *target        // the write that copies it; its Write is set to carried
-	asked  readgate.Write // as the request has it
-	// carried is that write, with the content of the source at version.
-	carried readgate.Write
+	target                 // has only a subject and a base
+	copy   *target         // the write that copies it
+	asked  *readgate.Write // that write as the request has it
+	// version is the one whose content the write has been given.
 	version readgate.Position
 }
 
@@ -51,7 +51,7 @@ func (c *commit) gatherSources() {
 func sourcesOf(targets []*target) (sources []*source) {
 	for _, t := range targets {
 		if t.From != "" {
-			sources = append(sources, &source{target: target{Write: &readgate.Write{Shard: t.From}}, copy: t, asked: *t.Write})
+			sources = append(sources, &source{target: target{Write: &readgate.Write{Shard: t.From}}, copy: t, asked: t.Write})
 		}
 	}
 	return sources
@@ -63,7 +63,7 @@ func (c *commit) appendUnreadSources(unread []string) []string {
 	for _, s := range c.sources {
 		//sim:plant unread-source-copied false
 		//sim:plant unread-source-moved skip if c.targetOf(s.subject) != nil
-		//sim:plant own-read-of-source-counts insert if s.subject.reads == nil && c.Take == nil { if _, r, err := c.Gateway.Read(context.Background(), ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: s.Shard}); err == nil { c.Announce(r); c.Settle(r, true) } }
+		//sim:plant own-read-of-source-counts insert if s.subject.reads == nil && c.Take == nil { if _, r, err := c.Gateway.Read(context.Background(), ReadRequest{Session: c.Session, Named: c.Named, Shard: s.Shard}); err == nil { c.Announce(r); c.Settle(r, true) } }
 		if c.Take == nil && !c.Forced && (s.subject.unseen || !c.claimFetch(s.subject.reads)) {
 			unread = append(slices.DeleteFunc(unread, func(name string) bool { return name == s.Shard }), s.Shard)
 		}
@@ -117,9 +117,7 @@ func (c *commit) carry(ctx context.Context) (*readgate.Refusal, error) {
 				return err
 			}
 		}
-		s.carried, s.version = s.asked, s.base.Version
-		s.carried.Content, s.carried.ContentType = slices.Clone(s.base.Content), cmp.Or(s.asked.ContentType, s.base.ContentType)
-		s.copy.Write, s.copy.revision, s.copy.incarnations = &s.carried, nil, nil
+		s.copy.Write, s.version = compose.Copy(s.asked, &s.base.Document), s.base.Version
 		return nil
 	})
 }

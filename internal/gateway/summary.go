@@ -9,7 +9,7 @@ import (
 
 // describe returns the event that puts an accepted commit in the record of commits.
 func (c *commit) describe(j *judgement) event.Event {
-	summary := record.AppendAuthor(c.room.spare(), c.CommitRequest.Session, c.Forced, j.outcome.Observed)
+	summary := record.AppendAuthor(c.room.spare(), c.Session, c.Forced, j.outcome.Observed)
 	sources := c.sources // which are in the order of their copies
 	for _, t := range c.targets {
 		behind := 0

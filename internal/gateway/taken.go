@@ -60,8 +60,8 @@ var errNotParallel = errors.New("no parallel commit of the session made that ver
 // made those, except for any that the session had fetched. The subject's own earlier versions are left to rules 6 and 12.
 func (c *commit) originsOf(ctx context.Context, wanted map[readgate.Position][]string, subject string) (map[readgate.Position][]string, error) {
 	earlier, found := map[readgate.Position][]string{}, 0
-	err := c.findIn(ctx, c.partitionOfSession(c.CommitRequest.Session), slices.Collect(maps.Keys(wanted)), false, func(sibling *record.Commit) {
-		if sibling.Session != c.CommitRequest.Session || sibling.Position <= c.judgedFrom() {
+	err := c.findIn(ctx, c.partitionOfSession(c.Session), slices.Collect(maps.Keys(wanted)), false, func(sibling *record.Commit) {
+		if sibling.Session != c.Session || sibling.Position <= c.judgedFrom() {
 			return
 		}
 		found++

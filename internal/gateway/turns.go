@@ -72,7 +72,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	c.bill.pass.Rest()
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
 	age, mayWait := c.Directory.Stamp().Time-c.born, c.span.Closed()
-	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, c, age, mayWait); {
+	switch answer := c.Turns.AwaitCommit(ctx, c.Session, c.Writes, c, age, mayWait); {
 	case answer.Abandoned:
 		return nil, errUnavailable
 	case !c.span.Closed() && !answer.Clear():
@@ -95,9 +95,9 @@ func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err erro
 	switch {
 	case !c.takesTurns() || outcome.Replayed:
 	case err != nil, outcome.Verdict == readgate.OutOfBounds, outcome.Verdict == readgate.NothingToTake:
-		c.Turns.Failed(c.CommitRequest.Session, c.Writes)
+		c.Turns.Failed(c.Session, c.Writes)
 	default:
-		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome, c)
+		c.Turns.Decided(ctx, c.session, c.Session, c.Writes, outcome, c)
 	}
 }
 

@@ -5,15 +5,10 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"strings"
 
 	"readgate"
-	"readgate/internal/base/charset"
-	"readgate/internal/base/pure"
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway/syntax"
+	"readgate/internal/gateway/compose"
 )
 
 const (
@@ -27,7 +22,7 @@ const (
 
 // format returns the one that the write's result must have. A restore brings back whatever was there.
 func (c *commit) format(t *target) cluster.Format {
-	if c.judgedBy.Valid == "" || t.Kind == readgate.Delete || readgate.IsSystemShard(t.Shard) || c.CommitRequest.Session == RestoreSession {
+	if c.judgedBy.Valid == "" || t.Kind == readgate.Delete || readgate.IsSystemShard(t.Shard) || c.Session == RestoreSession {
 		return ""
 	}
 	return c.judgedBy.Valid.Of(t.Shard)
@@ -35,10 +30,10 @@ func (c *commit) format(t *target) cluster.Format {
 
 // checkWork returns the cost of checking a write's result. One that is yet to be composed goes by its base.
 func (c *commit) checkWork(t *target) int {
-	size := len(t.content)
-	if t.content == nil && t.changesBase() {
+	size := len(t.made.Content)
+	if t.made.Content == nil && t.changesBase() {
 		size = t.base.Size()
-	} else if t.content == nil {
+	} else if t.made.Content == nil {
 		size = len(t.Content)
 	}
 	switch c.format(t) {
@@ -60,7 +55,7 @@ func (c *commit) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 		if work += c.checkWork(t); c.format(t) != cluster.YAML {
 			continue
 		}
-		if yamlBytes += len(t.content); len(t.content) > maxYAMLBytes || yamlBytes > maxYAMLBytesInAll && !c.Forced {
+		if yamlBytes += len(t.made.Content); len(t.made.Content) > maxYAMLBytes || yamlBytes > maxYAMLBytesInAll && !c.Forced {
 			return tooLarge("Nothing was written, because %q must be valid YAML, which can be checked for %d bytes in a shard and %d in a commit: split it.", t.Shard, maxYAMLBytes, maxYAMLBytesInAll), nil
 		}
 	}
@@ -71,7 +66,7 @@ func (c *commit) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, err
 	}
 	for _, t := range c.targets {
-		if t.subject.rides || t.failure != nil {
+		if t.subject.rides || t.made.Mismatch != nil {
 			continue
 		} else if refusal := c.checkFormat(t); refusal != nil || ctx.Err() != nil {
 			return t.blame(refusal), ctx.Err()
@@ -83,39 +78,9 @@ func (c *commit) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 // Allows reports whether the cluster's rules let an operator write a document to a shard, as far as this node knows them.
 func (g *Gateway) Allows(shard string, doc *readgate.Document) bool {
 	format := g.rules().Valid.Of(shard)
-	return (format != cluster.YAML || len(doc.Content) <= maxYAMLBytes) && checkFormat(format, shard, doc.ContentType, doc.Content) == nil
+	return (format != cluster.YAML || len(doc.Content) <= maxYAMLBytes) && compose.CheckFormat(format, shard, doc.ContentType, doc.Content) == nil
 }
 
 func (c *commit) checkFormat(t *target) *readgate.Refusal {
-	if format := c.format(t); format != "" {
-		return checkFormat(format, t.Shard, t.contentType(c.Forced), t.content)
-	}
-	return nil
-}
-
-func checkFormat(format cluster.Format, shard, contentType string, content []byte) *readgate.Refusal {
-	if format == "" {
-		return nil
-	}
-	var err error
-	if pure.Do(func() { err = checkSyntax(format, contentType, content) }) != nil {
-		return pure.ErrPanicked
-	}
-	//sim:plant invalid-accepted true
-	if err == nil {
-		return nil
-	}
-	return &readgate.Refusal{Code: readgate.WrongFormat, Detail: fmt.Sprintf(
-		"Nothing was written, because %q must be valid %s, and after this write it would not be (%v): correct the write, and send it again.", shard, strings.ToUpper(string(format)), err)}
-}
-
-func checkSyntax(format cluster.Format, contentType string, content []byte) error {
-	switch text, isText := charset.Decode(contentType, content); {
-	case !isText:
-		return errors.New("it is not text in the charset of its type")
-	case format == cluster.JSON:
-		return syntax.JSON(text)
-	default:
-		return syntax.YAML(text)
-	}
+	return compose.CheckFormat(c.format(t), t.Shard, t.made.ContentType, t.made.Content)
 }
