@@ -1,4 +1,3 @@
-// Package judge has the rules of a commit.
 package judge
 
 import (
@@ -64,3 +63,21 @@ func (in *Intent) NeedsNoRead(w *readgate.Write, rules *cluster.Rules) bool {
 	anyVersion := w.Kind == readgate.Append || w.Kind == readgate.Add || w.Kind == readgate.TakeLine || in.Take != nil
 	return anyVersion && in.ScopeUnder(rules) == readgate.ScopeSession && in.Policy != Force
 }
+
+// PolicyUnder returns the commit's policy in a cluster whose rules may say to observe every agent's commit.
+func (in *Intent) PolicyUnder(rules *cluster.Rules) Policy {
+	if in.Policy == Enforce && rules.Observe {
+		return Observe
+	}
+	return in.Policy
+}
+
+// TakesTurns reports whether the commit has a place in the queues for contended shards.
+func (in *Intent) TakesTurns(rules *cluster.Rules) bool {
+	return in.PolicyUnder(rules) == Enforce && !rules.NoTurns
+}
+
+// ChangesBase reports whether a write is made from the content of the version that it follows.
+func ChangesBase(w *readgate.Write) bool { return w.Kind != readgate.Put && w.Kind != readgate.Delete }
+
+func isPatch(w *readgate.Write) bool { return w.Kind == readgate.Merge || w.Kind == readgate.Patch }

@@ -1,0 +1,145 @@
+package judge
+
+// This file tests whether the session's reads are current (rules 3, 10 and 12).
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// MaxOutcomeBytes bounds an encoded rejection. Only a session with many times the default limit of reads can come to it.
+const MaxOutcomeBytes = 48 << 20
+
+// testReads rejects a commit if one of its reads is stale, or if some may be missing.
+func (t *trial) testReads() bool {
+	if t.needsHeads() || t.needsParts() || t.needsStreaks() {
+		return true
+	} else if t.policy == Observe {
+		return false
+	}
+	//~sim:plant partial-view-hides-stale insert if t.Partial && t.policy != Force { return t.rejectUnproved() }
+	if stale := t.staleReads(); stale != nil {
+		return t.yieldsToSibling() || t.rejectStale(stale)
+	}
+	return t.Partial && t.policy != Force && t.rejectUnproved()
+}
+
+// needsHeads asks for the version of each subject that has none, and for the writer of each that may have moved.
+//
+// It also brings the shards of first-hand reads up to the session's last accept. Otherwise the leader might be the
+// first to see that write, and would reject the commit by itself. It never does so for a part.
+func (t *trial) needsHeads() bool {
+	arrived := t.JudgedFrom()
+	return t.needsOf(NeedHeads, len(t.Subjects), func(i int) bool {
+		s := &t.Subjects[i]
+		if s.Counted() && s.Reads[0].FirstHand && !s.Listing && s.Head.AsOf < t.View.Progress {
+			t.j.AsOf = t.View.Progress
+			return true
+		}
+		// A target that was not read may have been created by a parallel commit.
+		return !s.Known || s.Head.By == "" && (s.Moved() || s.PartsMoved() || s.Head.Version > arrived)
+	})
+}
+
+func (t *trial) needsParts() bool {
+	for i := range t.Subjects {
+		if t.Subjects[i].Parts != nil {
+			return t.needs(NeedParts)
+		}
+	}
+	return false
+}
+
+// needsStreaks asks for those that may show stale reads to have been answered.
+func (t *trial) needsStreaks() bool {
+	return !t.PrecedesReset() && t.needsOf(NeedStreaks, len(t.Subjects), func(i int) bool {
+		s := &t.Subjects[i]
+		return s.Head.By == t.in.Session && !s.Listing && (s.Stale() && s.areFirstHand(s.Reads) ||
+			slices.ContainsFunc(s.CheckedParts(), func(p Part) bool { return s.PartIsStale(&p) && s.areFirstHand(p.Reads) }))
+	})
+}
+
+// staleReads returns those that a rejection names, and who moved them. Of one shard that is the whole, since
+// fetching that replaces the parts too, or else each stale part.
+func (t *trial) staleReads() (stale []readgate.Stale) {
+	for i := range t.Subjects {
+		s := &t.Subjects[i]
+		if s.Stale() {
+			stale = append(stale, s.staleRead(s.Read))
+			continue
+		}
+		for _, p := range s.CheckedParts() {
+			if s.PartIsStale(&p) {
+				stale = append(stale, s.staleRead(p.Changed.Read))
+			}
+		}
+	}
+	for _, search := range t.Searches {
+		stale = search.AppendStale(stale)
+	}
+	for i := range stale { // whoever keeps one would otherwise keep all the names of its session
+		stale[i].Subject = stale[i].Clone()
+	}
+	return stale
+}
+
+// AppendStale adds the search to some stale reads if it is one, and keeps them in order. It names each search once.
+func (s *Search) AppendStale(stale []readgate.Stale) []readgate.Stale {
+	if s.Stale == nil {
+		return stale
+	}
+	entry := readgate.Stale{Read: s.Read, Current: s.Stale.Version, By: s.Stale.By}
+	i, named := slices.BinarySearchFunc(stale, s.Subject, func(s readgate.Stale, search readgate.Subject) int { return s.Compare(search) })
+	if !named {
+		return slices.Insert(stale, i, entry)
+	} else if s.Question == readgate.Feed && s.Version < stale[i].Version { // the follower must go on from its lowest
+		stale[i] = entry
+	}
+	return stale
+}
+
+// rejectStale rejects a commit for some stale reads. A list that is too long to be stored gets a
+// refusal. That decides nothing, and no read is replaced, so only a reset helps.
+func (t *trial) rejectStale(stale []readgate.Stale) bool {
+	const maxStaleBytes = 2*readgate.MaxNameBytes + 64 // a shard, its writer, and their numbers
+	if len(stale) > MaxOutcomeBytes/maxStaleBytes && len(wire.Marshal(&event.Outcome{Stale: stale})) > MaxOutcomeBytes {
+		return t.refuse(ErrPruned)
+	}
+	return t.reject(event.Outcome{Verdict: readgate.StaleRead, Stale: stale})
+}
+
+// rejectUnproved rejects a commit whose known reads are current, but whose view is partial. A read
+// that the session has replaced since the commit arrived may be missing there, and may be stale.
+func (t *trial) rejectUnproved() bool {
+	var shards []string
+	for i := range t.in.Writes {
+		shards = append(shards, t.in.Writes[i].Shard)
+	}
+	if t.in.Take != nil {
+		shards = []string{t.in.Take.From} // which shard it chose is nothing that the session has read
+	}
+	return t.reject(event.Outcome{Verdict: readgate.UnreadTarget, Shards: shards})
+}
+
+// yieldsToSibling has a take choose again if its session's parallel take has made the same choice.
+// A read of that shard would otherwise reject it, since rule 12 excuses no commit that deletes the shard too.
+func (t *trial) yieldsToSibling() bool {
+	bySibling := func(target Target) bool { return t.Subjects[target.Subject].Head.Own }
+	return t.in.Take != nil && slices.ContainsFunc(t.Targets, bySibling) && (t.needsBases() || t.hasLostChoice())
+}
+
+// hasLostChoice has a take choose again if its shard has gone, or its new name is in use.
+func (t *trial) hasLostChoice() bool {
+	if t.in.Take == nil || len(t.Targets) == 0 {
+		return false
+	}
+	//~sim:plant taken-twice false 1
+	if !t.Targets[0].Base.Exists || t.Targets[1].Base.Exists {
+		t.j.Need = NeedAnotherChoice
+		return true
+	}
+	return false
+}
