@@ -3,11 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"strings"
 
 	"readgate"
-	"readgate/internal/base/charset"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/part"
 )
@@ -40,6 +38,7 @@ type Taken struct {
 	Content     *string `json:"content,omitzero"`
 	ContentType string  `json:"content_type,omitzero"`
 	Encoding    string  `json:"encoding,omitzero"`
+	Text        string  `json:"text,omitzero"` // see Text.Legible
 	Detail      string  `json:"detail,omitzero"`
 }
 
@@ -104,10 +103,8 @@ func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) 
 	if taken.Line != "" {
 		return taken, nil
 	}
-	content, isText := charset.Decode(doc.ContentType, doc.Content)
-	if !isText {
-		taken.Encoding, content = "base64", base64.StdEncoding.AppendEncode(nil, doc.Content)
-	}
-	taken.Content, taken.ContentType = new(string(content)), strings.ToValidUTF8(doc.ContentType, "?")
+	text := TextOf(&doc)
+	taken.Encoding, taken.Text = text.Encoding, text.Legible
+	taken.Content, taken.ContentType = new(string(text.Content)), strings.ToValidUTF8(doc.ContentType, "?")
 	return taken, nil
 }

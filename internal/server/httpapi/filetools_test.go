@@ -66,7 +66,7 @@ func TestMCPMovesAndInserts(t *testing.T) {
 	s.call(5, "move", `{"shard": "p/a", "to": "p/c"}`, readgate.NameInUse, bob)
 	s.call(6, "move", `{"shard": "p/a", "to": "p/a"}`, api.BadRequest, bob)
 	s.call(6, "move", `{"to": "p/a"}`, api.BadName, bob)
-	equal(t, "a replay", s.call(7, "move", fmt.Sprintf(move, "k"), "", bob), s.call(8, "move", fmt.Sprintf(move, "k"), "", bob))
+	equal(t, "a replay", s.call(7, "move", fmt.Sprintf(move, "k"), "", bob), lessReplayMark(t, s.call(8, "move", fmt.Sprintf(move, "k"), "", bob)))
 
 	s.call(9, "insert", `{"shard": "p/b", "line": "1", "insert": "half"}`, "", bob)
 	s.call(10, "insert", `{"shard": "p/b", "line": 4, "insert": "x"}`, readgate.EditMismatch, bob)

@@ -26,11 +26,11 @@ func TestAQuotedKeyIsItsBareKeyAndNoOther(t *testing.T) {
 func TestMCPHonoursTheKeyInTheHeader(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	const key = "Idempotency-Key: k"
-	equal(t, "the retry's outcome", s.call(1, "commit", appendPaid, "", key), s.call(2, "commit", appendPaid, "", key))
+	equal(t, "the retry's outcome", s.call(1, "commit", appendPaid, "", key), lessReplayMark(t, s.call(2, "commit", appendPaid, "", key)))
 
 	// A key among the arguments is the call's own, whatever the header says.
 	own := strings.Replace(appendPaid, "{", `{"idempotency_key": "own", `, 1)
-	equal(t, "the outcome under its own key", s.call(3, "commit", own, "", key), s.call(4, "commit", own, ""))
+	equal(t, "the outcome under its own key", s.call(3, "commit", own, "", key), lessReplayMark(t, s.call(4, "commit", own, "")))
 
 	batch := "[" + toolCall(5, "commit", appendPaid) + "," + toolCall(6, "commit", appendPaid) + "]"
 	for _, r := range decode[[]toolResponse](s.postMCP(batch, "Idempotency-Key: for both").ok()) {

@@ -139,6 +139,7 @@ paths:
                   content: {type: string, description: Left out if the shard has changed since it was taken.}
                   content_type: {type: string}
                   encoding: {type: string, enum: [base64], description: Given if the content is not text.}
+                  text: {type: string, description: "With base64, if the content is text but for some bytes: that text, with U+FFFD in their place."}
                   detail: {type: string, description: What to do if the content is left out.}
                   observed: {type: object, description: As for any commit.}
         "409": {$ref: "#/components/responses/Rejected"}

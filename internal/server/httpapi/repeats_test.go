@@ -49,6 +49,9 @@ func TestEveryKindOfCommitCanBeRepeatedUnderEveryRule(t *testing.T) {
 				sent++
 				key := fmt.Sprint("Idempotency-Key: ", sent)
 				first, again := s.do(r[0], session+r[1], r[2], key), s.do(r[0], session+r[1], r[2], key)
+				if r[1] == "/mcp" {
+					again.body = lessReplayMark(t, again.body)
+				}
 				if first.status >= http.StatusInternalServerError || again.status != first.status || again.body != first.body {
 					t.Errorf("after %v, %v got %d %s and then %d %s", rule, r, first.status, first.body, again.status, again.body)
 				}

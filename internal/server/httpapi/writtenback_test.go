@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -91,4 +92,50 @@ func TestToolsAreListedInOneOrder(t *testing.T) {
 		_, rest, found = strings.Cut(rest, `"`+name+`":`)
 		equal(t, name+" is in its place", found, true)
 	}
+}
+
+func TestTextWithAStrayByteIsLegible(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.do("PUT", annsShards+"open/hours", "caf\xe9 opens at 9"+strings.Repeat(".", 20<<10)).ok()
+	s.do("PUT", annsShards+"logo", "\x89PNG\x00").ok()
+	shown := s.call(1, "read", `{"shard": "open/hours"}`, "")
+	s.call(2, "write", writeOf("copy", shown, ""), api.BadRequest)
+	for tool, result := range map[string]string{
+		"read":      shown,
+		"read_many": s.call(3, "read_many", `{"shards": ["open/hours"]}`, ""),
+		"take":      s.call(4, "take", `{"from": "open/", "to": "doing/", "idempotency_key": "k"}`, ""),
+	} {
+		equal(t, tool+" shows the text", strings.Contains(result, "\"text\":\"caf\ufffd opens at 9"), true)
+		equal(t, tool+" has the bytes", strings.Contains(result, "Y2Fm6SBvcGVucyBhdCA5"), true)
+	}
+	equal(t, "an image has text", strings.Contains(s.call(5, "read", `{"shard": "logo"}`, ""), `"text":`), false)
+}
+
+func TestAReplayedCallSaysThatItDidNothing(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.do("PUT", annsShards+"seats", `{"free": 10}`).ok()
+	s.do("PUT", annsShards+"open/task", "book").ok()
+	for i, c := range []struct {
+		tool, arguments string
+		want            readgate.Code
+	}{
+		{"add", `{"shard": "seats", "pointer": "/free", "amount": -1, "idempotency_key": "add"}`, ""},
+		{"take", `{"from": "open/", "to": "doing/", "idempotency_key": "take"}`, ""},
+		{"write", `{"shard": "seats", "content": "{}", "idempotency_key": "write"}`, api.UnreadTarget},
+	} {
+		first := s.call(2*i, c.tool, c.arguments, c.want)
+		s.do("DELETE", "/s/bob/v1/session", "").want(204, "")
+		again := s.call(2*i+1, c.tool, c.arguments, c.want)
+		equal(t, first+" is marked", strings.Contains(first, "replayed"), false)
+		equal(t, "the replay", lessReplayMark(t, again), first)
+	}
+}
+
+var replayMark = regexp.MustCompile(`,\\?"replayed\\?":true,\\?"hint\\?":\\?"This call did nothing new[^"]*"`)
+
+// lessReplayMark takes the mark out of a tool's result, or out of the answer that has it. It must be there.
+func lessReplayMark(t *testing.T, result string) string {
+	t.Helper()
+	equal(t, result+" is marked as a replay", replayMark.MatchString(result), true)
+	return replayMark.ReplaceAllString(result, "")
 }

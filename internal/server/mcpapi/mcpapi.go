@@ -323,5 +323,8 @@ func (in *invocation) conclude(out output, p *api.Problem) {
 	if p != nil {
 		out = output{about: p}
 	}
+	if in.call.Outcome.Replayed {
+		out.about = asReplayed(out.about)
+	}
 	in.answer.Body = appendOutput(in.answer.Body, in.message, out, p != nil)
 }

@@ -70,7 +70,9 @@ func (in *invocation) showAll(fetches []fetch) (all output) {
 				*api.Problem
 			}{f.request.Shard, f.problem}
 		} else {
-			out.about.(*heading).Bytes, out.content = new(len(out.content)), slices.Clone(out.content)
+			about := out.about.(*heading)
+			about.Bytes, out.content = new(len(out.content)), slices.Clone(out.content)
+			size += len(about.Text)
 		}
 		f.reading.Release()
 		size, all.several = size+len(out.content), append(all.several, out)

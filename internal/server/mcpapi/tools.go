@@ -2,7 +2,6 @@ package mcpapi
 
 import (
 	"bytes"
-	"encoding/base64"
 	"slices"
 	"strconv"
 
@@ -132,6 +131,8 @@ type heading struct {
 	ContentType string `json:"content_type,omitzero"`
 	// Bytes is the length of the content as it is shown, if more follows that.
 	Bytes *int `json:"bytes,omitzero"`
+	// Text is api.Text.Legible. It comes last, since it may be long.
+	Text string `json:"text,omitzero"`
 
 	room [128]byte // for appendPlain
 }
@@ -214,16 +215,15 @@ func show(shard string, doc readgate.ShownDocument) (output, *api.Problem) {
 	if !doc.Exists {
 		return output{}, api.Absent(shard)
 	}
-	about := &heading{Shard: shard, Version: doc.Version}
-	content, isText := charset.Decode(doc.ContentType, doc.Content)
-	if !isText {
-		about.Encoding, about.ContentType = "base64", doc.ContentType
-		content = base64.StdEncoding.AppendEncode(nil, doc.Content)
+	text := api.TextOf(&doc)
+	about := &heading{Shard: shard, Version: doc.Version, Encoding: text.Encoding, Text: text.Legible}
+	if text.Encoding != "" {
+		about.ContentType = doc.ContentType
 	}
-	if content == nil {
-		content = []byte{} // an empty shard has the line break too
+	if text.Content == nil {
+		text.Content = []byte{} // an empty shard has the line break too
 	}
-	return output{about: about, content: content}, nil
+	return output{about: about, content: text.Content}, nil
 }
 
 func list(in *invocation) (output, *api.Problem) {

@@ -8,7 +8,9 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 
+	"github.com/goccy/go-json/jsontext"
 	"github.com/goccy/go-json/v2"
 
 	"readgate"
@@ -165,7 +167,20 @@ func headingOf(text []byte) (heading, bool) {
 	if !bytes.HasPrefix(line, []byte("{")) {
 		return heading{}, false
 	}
+	start, _, hasText := bytes.Cut(line, []byte(`,"text":`)) // which may go on past maxHeadingBytes
+	if hasText {
+		line = slices.Concat(start, []byte("}"))
+	}
 	var h heading
 	err := json.Unmarshal(line, &h, json.RejectUnknownMembers(true))
-	return h, err == nil && readgate.ValidShard(h.Shard) && h.Version != 0
+	return h, err == nil && (h.Encoding != "" || !hasText && h.Text == "") && readgate.ValidShard(h.Shard) && h.Version != 0
+}
+
+const replayMark = `,"replayed":true,"hint":"This call did nothing new. Its idempotency_key has been used before, perhaps by an earlier task, ` +
+	`and this is the outcome of that first call. If you meant a new change, call again with a key that has never been used."`
+
+// asReplayed marks the outcome of an earlier call, which is a JSON object. HTTP has a header for that, which no model sees.
+func asReplayed(outcome any) jsontext.Value {
+	object := marshal(outcome)
+	return append(object[:len(object)-1], replayMark+"}"...)
 }
