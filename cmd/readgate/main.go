@@ -43,7 +43,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), epochCommand(), quotasCommand())
+	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), sessionCommand(), epochCommand(), quotasCommand())
 	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), changesCommand(), whyCommand(), outdatedCommand(), observedCommand(), demoCommand())
 	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
 	root.InitDefaultCompletionCmd()

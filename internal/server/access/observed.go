@@ -25,3 +25,14 @@ func (s *Store) LastKnownGrants(ctx context.Context) []*Grant {
 	}
 	return slices.Collect(maps.Values(s.cache.Load().grants))
 }
+
+// OtherHolders returns the holders of issued tokens besides a grant's, in order. It goes by the node's copy of the table, and does not wait.
+func (s *Store) OtherHolders(grant *Grant) (holders []string) {
+	for _, g := range s.cache.Load().grants {
+		if g.Holder != grant.Holder {
+			holders = append(holders, g.Holder)
+		}
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}

@@ -46,6 +46,9 @@ func (x *exchange) resetKeeping(keep []string) *api.Problem {
 	if p != nil {
 		return p
 	}
+	if p := x.checkWhoseSession(); p != nil {
+		return p
+	}
 	replayed, p := x.caller.Reset(x.ctx, key, keep)
 	if p != nil {
 		return p
@@ -68,6 +71,9 @@ func (x *exchange) copyReads() *api.Problem {
 	}
 	key, p := x.idempotencyKey()
 	if p != nil {
+		return p
+	}
+	if p := x.checkWhoseSession(handoff.From); p != nil {
 		return p
 	}
 	outcome, p := x.caller.Copy(x.ctx, key, handoff)

@@ -29,7 +29,7 @@ const (
 	OutdatedPath   = "/v1/admin/outdated"      // GET ?prefix=&after=
 	NamesPath      = "/v1/admin/names"         // GET ?prefix=&after=
 	HistoryPath    = "/v1/admin/history"       // GET ?name=
-	SessionPath    = "/v1/admin/session"       // GET ?name=
+	SessionPath    = "/v1/admin/session"       // GET and DELETE ?name=
 	ImportPath     = "/v1/admin/import"        // POST an archive, ?overwrite=true
 	ExportPath     = "/v1/admin/export"        // GET ?prefix=
 	BackupPath     = "/v1/admin/backup"        // GET
@@ -58,6 +58,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	server.ShareTokens(n)
 	o.mountBackups()
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
+	server.MountForLaunchers("DELETE "+SessionPath, timeout, o.resetSession)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })
 	server.MountJSON("POST "+FoundPath, o.found)
 	server.MountJSONWithin("POST "+BeginPath, timeout+clockSkew, o.begin)

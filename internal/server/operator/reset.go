@@ -1,0 +1,35 @@
+package operator
+
+import (
+	"net/http"
+	"time"
+
+	"readgate"
+
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// resetSession ends all the reads of the session that an operator names. It
+// refuses one that has none, since a mistyped name would seem to have worked.
+func (o *routes) resetSession(r *http.Request, grant *access.Grant) (any, error) {
+	ctx := r.Context()
+	request := gateway.ResetRequest{
+		Scope: readgate.ScopeOfCluster, Key: r.Header.Get("Idempotency-Key"), Arrived: time.Now(), HungUp: httpapi.HungUp(ctx), Right: grant,
+	}
+	var err error
+	if request.Session, err = o.sessionOf(r, grant); err != nil {
+		return nil, err
+	}
+	standing, err := o.Standing(ctx, request.Session)
+	if err != nil {
+		return nil, err
+	}
+	if len(standing.Reads) == 0 && !standing.Pruned {
+		return nil, api.Problemf(api.NotFound, "No read counts for %.300q, so there is nothing to reset. If its agent uses a token, its name is holder/name.", request.Session)
+	}
+	_, err = o.Reset(ctx, request)
+	return nil, err
+}
