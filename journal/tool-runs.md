@@ -45,6 +45,6 @@ The wrong accepts among these are [unshown-read-replaces](bugs/unshown-read-repl
 
 - After a rejection, a run that writes nothing, such as a dry run, sends what `lsl` or `ls --recursive` does, and its listing replaces. One of the two must. Only version 2 of the AWS CLI tells them apart.
 - With `--no-connection-pooling`, s3cmd's `sync` after a rejection sends what `ls --recursive` and then `put` do, on as many connections. Its `get --delete-after-fetch` sends what `get` and then `del` do. The two commands must pass.
-- A long-lived rclone, as under `mount`, never ends its run. Its stale reads are cleared by a separate `rclone cat` or `lsf`.
+- A long-lived rclone, as under `mount`, never ends its run. Its stale reads are cleared by a separate `rclone cat` or `lsf`, which [does not let its rejected uploads through](bugs/rclone-writeback-lands-after-reread.md).
 - Behind an HTTP proxy a connection's end means nothing, so the first design is kept there, for rclone alone.
 - A program of one's own that lists and does not look is a model that lists and does look, as far as a node can tell.

@@ -42,6 +42,14 @@ type Command struct {
 	proved   []Receipt
 	wrote    bool
 	answered time.Time
+	atExit   []func()
+}
+
+// AtExit has f called if the run is seen to end, so that its model has been shown how it went. f must not block.
+func (c *Command) AtExit(f func()) {
+	if len(c.atExit) < maxCommandReads {
+		c.atExit = append(c.atExit, f)
+	}
 }
 
 // NoteWrite says that the run has tried to write. That voids its reads even if the write is refused with no decision.
@@ -63,6 +71,11 @@ func (c *Command) Settle(r Receipt, delivered bool) {
 func (c *Command) End(ended bool) {
 	var shown []Receipt
 	lingered := c.MaxExit > 0 && time.Since(c.answered) > c.MaxExit
+	if ended && !lingered {
+		for _, f := range c.atExit {
+			f()
+		}
+	}
 	for _, r := range c.proved {
 		if lingered && r.sight == MaybeSeen {
 			r.sight = Unseen

@@ -43,7 +43,7 @@ const (
 	Upload         SightingKind = iota + 1 // a shard's content, which its client may be reading from a stream
 	NamelessUpload                         // the same, before its session is known
 	ToolWrite                              // a write by a command-line tool that has had no decision
-	StaleListing                           // a rejection that named a listing
+	StaleListing                           // a rejection that named a listing, or that of an upload of rclone's
 	sightingKinds
 )
 

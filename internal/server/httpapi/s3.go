@@ -45,6 +45,7 @@ type s3Request struct {
 	setsTime        bool // see skipSettingTime
 
 	undecided arrival.Sighting // see beginToolWrite
+	rejected  rejectedUpload
 }
 
 // matchS3 is match for a request that is signed for S3. It leaves t.s3 nil if that is for the plain API.
@@ -269,8 +270,10 @@ func (x *exchange) readUpload(upload *s3api.Upload, w *readgate.Write) *api.Prob
 		x.filing.noteWait(x)
 	}
 	w.ContentType = string(x.req.Header.ContentType())
-	w.Content, p = upload.Content(body, x.token.Chunks())
-	return p
+	if w.Content, p = upload.Content(body, x.token.Chunks()); p != nil {
+		return p
+	}
+	return x.target.s3.rejected.recall(x, w)
 }
 
 // sendWritten answers an accepted write.
@@ -286,6 +289,7 @@ func (x *exchange) sendWritten(position readgate.Position) {
 	if r := x.target.s3; r.fromS3cmd && r.Operation == s3api.PutObject { // it uploads again unless the tag is the MD5
 		x.begin(status)
 		x.answer.setVersion(position.Made())
+		x.answer.setReplayed(x.caller.Outcome.Replayed)
 		x.answer.Set("ETag", `"`+hex.EncodeToString(x.md5Of(x.change.write[0].Content))+`"`)
 	} else {
 		x.beginAccepted(status, position)
@@ -334,6 +338,7 @@ func (x *exchange) beginS3Error(p *api.Problem) (body []byte) {
 	if p.Status == http.StatusConflict {
 		x.noteRejection()
 	}
+	p = x.target.s3.rejected.note(x, p)
 	shown := *p
 	shown.Status, body = x.target.s3.Error(p, &x.caller.Outcome, x.event.ID)
 	x.beginProblem(&shown)

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 const asRclone = "User-Agent: rclone/v1.60.1"
@@ -193,4 +194,58 @@ func TestAFetchOfAKnownNameDoesNotShowATransfersListing(t *testing.T) {
 			s.rejectBob() // which waits for the listing to be settled
 		})
 	}
+}
+
+// The uploads go to another server than the reads, as through a load balancer.
+func TestARejectedUploadPassesOnlyAfterItsRunHasEnded(t *testing.T) {
+	const saved, savedAgain = "X-Amz-Meta-Mtime: 1700000000.5", "X-Amz-Meta-Mtime: 1700000009.5"
+	for name, c := range map[string]struct {
+		exit       time.Duration
+		ends       bool
+		date       string
+		status     int
+		code, text string
+	}{
+		"a mount that retries":                       {time.Hour, false, saved, 412, "PreconditionFailed", "ann's"},
+		"a mount that has closed an idle connection": {time.Nanosecond, true, saved, 412, "PreconditionFailed", "ann's"},
+		"a file that is saved again":                 {time.Hour, false, savedAgain, 200, "", "bob's"},
+		"a command that is run again":                {time.Hour, true, saved, 200, "", "bob's"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := httpapi.Config{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway(), ToolExit: c.exit}
+			s, run := serveS3On(t, cfg), serveS3On(t, cfg).as("bob", "none")
+			s.do("PUT", annsShards+"team/tasks", "one").ok()
+			s.do("GET", "/s/bob/v1/shards/team/tasks", "").ok()
+			s.do("PUT", annsShards+"team/tasks", "ann's").ok()
+			for range 2 {
+				run.do("PUT", "/team/tasks", "bob's", asRclone, saved).is(409, "StaleRead")
+			}
+			if c.ends {
+				run.client.CloseIdleConnections()
+			}
+			s.do("GET", "/s/bob/v1/shards/team/tasks", "").ok()
+			s.awaitNothingStale("bob")
+			a := run.do("PUT", "/team/tasks", "bob's", asRclone, c.date)
+			for began := time.Now(); c.ends && a.status != c.status && c.status == 200 && time.Since(began) < time.Minute; { // the close has yet to be seen
+				run.client.CloseIdleConnections()
+				time.Sleep(100 * time.Millisecond)
+				a = run.do("PUT", "/team/tasks", "bob's", asRclone, c.date)
+			}
+			a.is(c.status, c.code)
+			equal(t, "the shard", s.do("GET", annsShards+"team/tasks", "").body, c.text)
+		})
+	}
+}
+
+func TestAnUploadThatWaitedInAMountsQueueIsRejected(t *testing.T) {
+	s := serveS3(t, httpapi.Config{})
+	s.do("PUT", annsShards+"team/tasks", "one").ok()
+	s.do("GET", "/s/bob/v1/shards/team/tasks", "").ok()
+	s.do("PUT", annsShards+"team/tasks", "ann's").ok()
+	saved := fmt.Sprint("X-Amz-Meta-Mtime: ", time.Now().Unix()-1)
+	s.rejectBob() // for some other write, so that his next fetch replaces the stale read
+	s.do("GET", "/s/bob/v1/shards/team/tasks", "").ok()
+	s.awaitNothingStale("bob")
+	status := s.as("bob", "none").do("PUT", "/team/tasks", "bob's", asRclone, saved).status
+	knownbug.Open(t, "queued-upload-outlives-reread", status != 200, "a file that was saved before the fetch got %d", status)
 }

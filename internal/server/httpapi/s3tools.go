@@ -137,6 +137,9 @@ func (x *exchange) endToolWrite(p *api.Problem) {
 	if r == nil || !r.toolWrites || x.caller.Session == "" {
 		return
 	}
+	if command := x.conn.command.Load(); command != nil {
+		command.NoteAnswer()
+	}
 	if p != nil && p.Status != http.StatusConflict { // a decision is in the log
 		x.server.cfg.Gateway.NoteToolWrite(x.caller.Session)
 	}
