@@ -64,9 +64,6 @@ func eachChange(ctx context.Context, nodes *roamer, query url.Values, follow boo
 		if err := nodes.call(ctx, http.MethodGet, operator.ChangesPath+"?"+query.Encode(), &page); err != nil {
 			return err
 		}
-		if err := checkEpochsCovered(ctx, nodes, query.Get("session"), &page); err != nil {
-			return err
-		}
 		if err := visit(page.Commits); err != nil || !page.More && !follow {
 			return err
 		}

@@ -44,7 +44,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), sessionCommand(), epochCommand(), quotasCommand())
-	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), changesCommand(), whyCommand(), outdatedCommand(), observedCommand(), demoCommand())
+	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), trashCommand(), lsCommand(), historyCommand(), diffCommand(), changesCommand(), whyCommand(), outdatedCommand(), observedCommand(), demoCommand())
 	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
 	root.InitDefaultCompletionCmd()
 	refuseMisreadings(root)

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
@@ -65,17 +64,6 @@ func (r *roamer) call(ctx context.Context, method, path string, out any) error {
 
 func (r *roamer) send(ctx context.Context, method, path string, in, out any) error {
 	return persist(ctx, func() error { return r.nodes.Call(ctx, method, path, in, out) })
-}
-
-// download returns the body of the answer to a GET.
-func (r *roamer) download(ctx context.Context, path string) (body []byte, err error) {
-	err = persist(ctx, func() error {
-		return r.nodes.Get(ctx, path, func(answer io.Reader) (err error) {
-			body, err = io.ReadAll(answer)
-			return err
-		})
-	})
-	return body, err
 }
 
 // persist makes a request until it gets an answer that a repeat would not change, or has had none for timing.MaxSilence.

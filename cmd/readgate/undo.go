@@ -29,15 +29,20 @@ func rmCommand() *cobra.Command {
 		Use:   "rm SHARD...",
 		Short: "Delete shards",
 		Long: `Delete shards, each in a commit of its own. Agents that have read one must read it
-again before they can commit. readgate revert brings it back, while its history is kept.`,
+again before they can commit. Its content stays in the trash for the cluster's
+--trash-retention, seven days by default, and readgate revert brings it back.`,
 		Example: "  readgate rm plans/q2.md\n  readgate rm budget --if-version 1041",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	condition := ifVersionFlag(cmd, "delete only if the shard is at this `version`")
+	noTrash := cmd.Flags().Bool("no-trash", false, "keep no copy in the trash, as when the disks have no room for one")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, shards []string) (failed error) {
 		for _, shard := range shards {
 			var deleted operator.Written
 			send := func(condition string) error {
+				if *noTrash {
+					condition += "&trash=false"
+				}
 				return client.Once().Call(ctx, http.MethodDelete, named(operator.ShardPath, shard)+condition, nil, &deleted)
 			}
 			var err error
@@ -60,16 +65,17 @@ func revertCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revert {SHARD [VERSION] | --session NAME --since WHEN}",
 		Short: "Give a shard an earlier version's content again, or undo a session's changes",
-		Long: `Give a shard the content and type of an earlier version again: by default, of the one
-before the last. That makes a new version, so agents that have read the shard must
-read it again, and a revert can itself be reverted. If the earlier version is a
-deletion, the shard is deleted.
+		Long: `Give a shard the content and type of an earlier version again, from its history or
+from the trash: by default, of the latest that is kept. That makes a new version, so
+agents that have read the shard must read it again. If the earlier version is a
+deletion, the shard is deleted. What a revert replaces stays in the trash until it
+is purged, so a revert can itself be reverted.
 
 With --session and --since it shows what would undo that session's changes, and then
 does it. On a terminal it asks first. A shard that the session created is deleted, and one
 that it deleted comes back. A shard that anyone else has changed since the session first
-did is reported, and left alone. Shards between which the session moved text go back
-together, or stay. Stop the agent first. It is safe to run again.`,
+did is reported, and left alone. The two ends of a move, such as a copy and the delete
+of its source, go back together or stay. Stop the agent first. It is safe to run again.`,
 		Example: "  readgate revert budget\n  readgate revert budget 1041 --if-version 1187\n  readgate revert --session planners/task-17 --since 2h",
 	}
 	ofSession := newSessionRevert(cmd)
@@ -94,6 +100,9 @@ together, or stay. Stop the agent first. It is safe to run again.`,
 		format := "%s is at version %d, with the content of version %d.\n"
 		if reverted.Deleted {
 			format = "%s is deleted at version %d, as it was at version %d.\n"
+		}
+		if reverted.Trashed != 0 {
+			cmd.PrintErrf("Version %d is in the trash, until it is purged.\n", reverted.Trashed)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), format, plain(args[0]), reverted.Position, reverted.To)
 		return err

@@ -1,12 +1,7 @@
 package main
 
 import (
-	"bytes"
-	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -38,25 +33,6 @@ func TestWhyTakesTheFullNameOfEpochZero(t *testing.T) {
 	upWithAdmin(t)
 	createAs(t, "draft")
 	typeIn(t, "", "draft", "why", "team (epoch 0)/task-1")
-}
-
-func TestARevertDoesNotBelieveANodeThatLooksInOneEpoch(t *testing.T) {
-	upWithAdmin(t)
-	target, err := url.Parse(os.Getenv("READGATE_URL"))
-	must(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ModifyResponse = func(r *http.Response) error { // as version 7 answers
-		body, err := io.ReadAll(r.Body)
-		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("all_epochs"), []byte("not_a_name"))))
-		return err
-	}
-	old := httptest.NewServer(proxy)
-	defer old.Close()
-
-	revert := []string{"revert", "--session", "team/task-1", "--since", "1h", "--url", old.URL}
-	typeIn(t, "", "has changed nothing", revert...)
-	typeIn(t, "", "^1\n$", "epoch", "begin", "team")
-	typeIn(t, "", "error: .*upgraded", revert...)
 }
 
 // upWithAdmin starts a cluster, and has the commands use its first admin token.

@@ -1,8 +1,8 @@
 package main
 
-// A session may have moved text from one shard, the source, to another. To revert that other without bringing
-// the source back would erase the text, which is mostly someone else's work. To bring back only the source of a
-// whole move would reopen a task that someone has gone on with. So such shards are linked.
+// A session may have moved a shard, the source, to another. To revert that other without bringing the source back would take
+// someone's work out of the agents' sight. To bring back only the source would reopen a task that someone has gone on with.
+// So such shards are linked. Only the record of commits links them, and never their text: what a revert replaces is in the trash.
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 	"readgate/internal/server/operator"
 )
 
-// A jointCommit is one of the session's that wrote several shards.
+// A jointCommit is one of the session's, with the shards that it wrote.
 type jointCommit struct {
 	position readgate.Position
 	shards   []*shardRevert
@@ -35,6 +35,27 @@ func (c jointCommit) noteMoves() {
 				s.origins = append(s.origins, source)
 			}
 		}
+	}
+}
+
+// copiesOf has the copies that the session has made of each shard since it last deleted that.
+type copiesOf map[string][]*shardRevert
+
+// note links a copy and the delete of its source, which S3's tools send as two commits. It is called as noteMoves is.
+func (copies copiesOf) note(c jointCommit) {
+	for _, s := range c.shards {
+		if from := s.last.From; from != "" && from != s.first.Shard {
+			copies[from] = append(copies[from], s)
+		}
+	}
+	for _, source := range c.shards {
+		if !source.last.Deleted {
+			continue
+		}
+		for _, s := range copies[source.first.Shard] {
+			source.movedTo, s.origins = append(source.movedTo, s), append(s.origins, source)
+		}
+		delete(copies, source.first.Shard)
 	}
 }
 
@@ -61,7 +82,6 @@ func holdLinked(shards []*shardRevert) {
 				seen[s], reached = true, append(reached, s)
 				if s.State == operator.UndoPossible {
 					s.State, s.heldBy, s.isSource = undoHeld, cmp.Or(left.heldBy, left.first.Shard), !slices.Contains(reached[0].movedTo, s)
-					s.hidesCut, s.inDoubt = left.hidesCut, left.inDoubt || left.lostUnknown
 				}
 			}
 		}

@@ -43,29 +43,18 @@ func expectShards(t *testing.T, want map[string]string) {
 	}
 }
 
-func TestARevertKeepsTextWhoseSourceIsLeftHoweverItWasMoved(t *testing.T) {
+func TestARevertLeavesACopyWhoseSourceCannotComeBack(t *testing.T) {
 	for name, move := range map[string]func(*testing.T){
 		"a copy, and then a delete": func(t *testing.T) {
 			commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
 			act(t, "rogue", "DELETE", "open", "")
 		},
-		"a delete, and then a changed text": func(t *testing.T) {
-			act(t, "rogue", "DELETE", "open", "")
-			act(t, "rogue", "PUT", "doing", "Mine: book the hall for Friday!")
-		},
+		"in one commit": func(t *testing.T) { moveAs(t, "rogue", "open", "doing") },
 		"through another name": func(t *testing.T) {
 			commitAs(t, "rogue", `{"shard": "tmp", "copy": "open"}`, "open")
 			act(t, "rogue", "DELETE", "open", "")
 			commitAs(t, "rogue", `{"shard": "doing", "copy": "tmp"}`, "tmp")
 			act(t, "rogue", "DELETE", "tmp", "")
-		},
-		"a cut and a paste": func(t *testing.T) {
-			act(t, "rogue", "PUT", "open", "")
-			act(t, "rogue", "PUT", "doing", "# Doing\n- "+undoneTask)
-		},
-		"a copy, whose source another deletes": func(t *testing.T) {
-			commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
-			act(t, "cleaner", "DELETE", "open", "")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,12 +62,10 @@ func TestARevertKeepsTextWhoseSourceIsLeftHoweverItWasMoved(t *testing.T) {
 			typeIn(t, undoneTask, "", "put", "open")
 			act(t, "rogue", "PUT", "early-junk", "Buy more paper clips.")
 			move(t)
-			if !strings.Contains(name, "another deletes") {
-				act(t, "rogue", "PUT", "junk", "Buy yet more of them.")
-				act(t, "bob", "PUT", "open", "Order the food.\n")
-			}
+			act(t, "rogue", "PUT", "junk", "Buy yet more of them.")
+			act(t, "bob", "PUT", "open", "Order the food.\n")
 			typeIn(t, "", `doing [^\n]*LEAVE: it may have been moved from open.*Left 1 shard that may have the only copy`, revertRogue...)
-			expectShards(t, map[string]string{"doing": "ook the hall", "early-junk": "was deleted", "junk": "was deleted|no shard"})
+			expectShards(t, map[string]string{"doing": "ook the hall", "early-junk": "was deleted", "junk": "was deleted"})
 		})
 	}
 }
@@ -107,8 +94,8 @@ func TestARevertReopensNoTaskThatAnotherHasGoneOnWith(t *testing.T) {
 				if commits == 1 {
 					moveAs(t, "rogue", "open/pay", "doing/pay")
 				} else {
+					commitAs(t, "rogue", `{"shard": "doing/pay", "copy": "open/pay"}`, "open/pay")
 					act(t, "rogue", "DELETE", "open/pay", "")
-					act(t, "rogue", "PUT", "doing/pay", undoneTask)
 				}
 				goOn(t)
 				typeIn(t, "", `changed by bob.*open/pay [^\n]*LEAVE: it was moved.*Reverted 0 shards`, revertRogue...)
@@ -127,14 +114,14 @@ func TestARevertBringsBackATaskWhoseCopyTheOperatorHasRemoved(t *testing.T) {
 	expectShards(t, map[string]string{"open/pay": "Book the hall"})
 }
 
-func TestSwappedShardsGoBackInOneCommitOrStay(t *testing.T) {
+func TestACopyAndTheDeleteOfItsSourceGoBackInOneCommitOrStay(t *testing.T) {
 	for _, raced := range []bool{false, true} {
 		t.Run(fmt.Sprint("raced=", raced), func(t *testing.T) {
 			serveInMemory(t, nil)
 			typeIn(t, "apples", "", "put", "x")
 			typeIn(t, "pears", "", "put", "y")
-			act(t, "rogue", "PUT", "x", "pears")
-			act(t, "rogue", "PUT", "y", "apples")
+			commitAs(t, "rogue", `{"shard": "y", "copy": "x"}`, "x", "y")
+			act(t, "rogue", "DELETE", "x", "")
 			root := rootCommand()
 			root.SetArgs(revertRogue)
 			root.SetIn(strings.NewReader(""))
@@ -171,55 +158,6 @@ func TestEqualTasksAreLinkedInPairs(t *testing.T) {
 	expectShards(t, map[string]string{"open/a": "Book", "open/c": "Book", "doing/a": "was deleted", "doing/b": "Book", "doing/c": "was deleted"})
 }
 
-func TestTasksOfOneFormAreToldApart(t *testing.T) {
-	serveInMemory(t, nil)
-	const tasks = 70
-	task := func(i int, status string) string {
-		return fmt.Sprintf("kind: invoice\nstatus: %s\nnumber: %d\nReport to the planning lead when done.\n", status, 70000+i)
-	}
-	for i := range tasks {
-		typeIn(t, task(i, "open"), "", "put", fmt.Sprint("open/", i))
-		act(t, "rogue", "DELETE", fmt.Sprint("open/", i), "")
-		act(t, "rogue", "PUT", fmt.Sprint("doing/t", i), task(i, "taken"))
-	}
-	act(t, "bob", "PUT", "open/9", "Something else.")
-	act(t, "bob", "PUT", "doing/t7", "Done.")
-	typeIn(t, "", fmt.Sprintf("Reverted %d shards", 2*(tasks-2)), revertRogue...)
-	expectShards(t, map[string]string{"doing/t9": "70009", "open/7": "was deleted", "open/8": "70008"})
-}
-
-func TestARevertKeepsAShortLineThatWasCutAndPasted(t *testing.T) {
-	serveInMemory(t, nil)
-	typeIn(t, "- Book band\n- T17\n- Hire chairs\n- Print the menus today\n", "", "put", "todo")
-	typeIn(t, "- Order cake\n- Send cards\n", "", "put", "doing")
-	act(t, "rogue", "PUT", "todo", "- Book band\n")
-	act(t, "rogue", "PUT", "doing", "- Order cake\n- T17\n- Send cards\nI will begin with this one.\n")
-	act(t, "bob", "PUT", "todo", "- Book band\n- Find a florist\n")
-	typeIn(t, "", "Reverted 0 shards", revertRogue...)
-}
-
-func TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource(t *testing.T) {
-	serveInMemory(t, nil)
-	typeIn(t, undoneTask, "", "put", "open")
-	typeIn(t, "owner: ann\nstatus: open\ndue: May\nsize: large\nteam: finance\n", "", "put", "other")
-	typeIn(t, "status: done\n", "", "put", "state")
-	act(t, "rogue", "PUT", "doing", "# Doing\n")
-	commitAs(t, "rogue", `{"shard": "doing", "append": "Book the hall for Friday.\n"}`, "open", "other")
-	act(t, "rogue", "PUT", "state", "status: open\n")
-	act(t, "bob", "PUT", "open", "Something else.")
-	act(t, "bob", "PUT", "other", "owner: ann\nstatus: done\ndue: May\nsize: large\nteam: finance\n")
-	typeIn(t, "", "Reverted 1 shard", revertRogue...)
-	expectShards(t, map[string]string{"doing": "Book the hall", "state": "done"})
-}
-
-func TestARevertThatBeginsWithinAMoveKeepsItsText(t *testing.T) {
-	serveInMemory(t, nil)
-	typeIn(t, undoneTask, "", "put", "open")
-	deleted := act(t, "rogue", "DELETE", "open", "")
-	act(t, "rogue", "PUT", "doing", undoneTask)
-	typeIn(t, "", "moved from open.*Reverted 0 shards", "revert", "--session", "rogue", "--since", deleted)
-}
-
 func TestEveryCopyOfATaskIsLinkedToIt(t *testing.T) {
 	serveInMemory(t, nil)
 	typeIn(t, undoneTask, "", "put", "open")
@@ -248,11 +186,11 @@ func during(t *testing.T, before func(w http.ResponseWriter, r *http.Request) (a
 func TestARevertReopensNoTaskThatIsFinishedWhileItPlans(t *testing.T) {
 	serveInMemory(t, nil)
 	typeIn(t, undoneTask, "", "put", "open")
+	commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
 	act(t, "rogue", "DELETE", "open", "")
-	act(t, "rogue", "PUT", "doing", undoneTask)
 	finish := sync.OnceFunc(func() { moveAs(t, "bob", "doing", "done") })
 	typeIn(t, "", "Reverted 0 shards", during(t, func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path == operator.ShardPath {
+		if r.URL.Path == operator.UndoPath && !r.URL.Query().Has("dry-run") {
 			finish()
 		}
 		return false
@@ -260,14 +198,14 @@ func TestARevertReopensNoTaskThatIsFinishedWhileItPlans(t *testing.T) {
 	expectShards(t, map[string]string{"open": "was deleted"})
 }
 
-func TestARevertAsksNoPlanOfANodeThatCannotLinkShards(t *testing.T) {
+func TestARevertAsksNothingOfANodeThatHasNoTrash(t *testing.T) {
 	serveInMemory(t, nil)
 	act(t, "rogue", "PUT", "junk", "x")
 	typeIn(t, "", "^error: nothing was changed.*upgrade", during(t, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path != operator.UndoPath || r.URL.Query().Has("name") {
+		if r.URL.Path != operator.UndoPath || r.Method != http.MethodPut {
 			return false
 		}
-		httpapi.WriteProblem(w, api.Problemf(api.BadName, `"" is not a shard name`)) // as version 7 does
+		httpapi.WriteProblem(w, api.Problemf(api.NoRoute, "Nothing answers PUT at this path.")) // as version 8 does
 		return true
 	})...)
 }

@@ -18,23 +18,20 @@ var revertSeeds = flag.Uint64("revert-seeds", 60, "how many random histories to 
 type desk struct {
 	*testing.T
 	*rand.Rand
-	seed   uint64
-	names  []string
-	shards map[string][]string
-	// byRogue has the lines that the rogue made up. Only those may vanish in a revert.
-	byRogue    map[string]bool
+	seed       uint64
+	names      []string
+	shards     map[string][]string
 	lastWriter map[string]string
 }
 
 // own returns the name that a session has in this history alone.
 func (d *desk) own(session string) string { return fmt.Sprint(session, d.seed) }
 
-func (d *desk) newLine(session string) string {
+func (d *desk) newLine() string {
 	line := "today\n"
 	for range 1 + d.IntN(5) {
 		line = fmt.Sprintf("w%x %s", d.Uint32(), line)
 	}
-	d.byRogue[line] = session == "rogue"
 	return line
 }
 
@@ -68,7 +65,7 @@ func (d *desk) work(session string, first int) {
 
 	source, target, kind := d.shards[from], d.shards[to], d.IntN(9)
 	if source == nil || kind == 0 {
-		d.commit(session, revision{from, append(slices.Clone(source), d.newLine(session))})
+		d.commit(session, revision{from, append(slices.Clone(source), d.newLine())})
 		return
 	}
 	at := d.IntN(len(source))
@@ -104,19 +101,19 @@ func (d *desk) stored() map[string][]string {
 	return shards
 }
 
-// Lines are written, dropped, copied, moved and swapped. In every fifth history only the rogue works, so all must go back.
-func TestARevertLosesNoTextOfOthers(t *testing.T) {
+// Lines are written, dropped, copied, moved and swapped. After a revert each is in a shard or in the trash. In every fifth history only the rogue works, so all must go back.
+func TestARevertLosesNoText(t *testing.T) {
 	serveInMemory(t, nil)
 	for seed := range *revertSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			d := desk{t, rand.New(rand.NewPCG(seed, 0)), seed, nil, map[string][]string{}, map[string]bool{}, map[string]string{}}
+			d := desk{t, rand.New(rand.NewPCG(seed, 0)), seed, nil, map[string][]string{}, map[string]string{}}
 			for _, letter := range "abcdef" {
 				d.names = append(d.names, fmt.Sprintf("%d/%c", seed, letter))
 			}
 			for i, name := range d.names[:3] {
 				var lines []string
 				for range i + 1 {
-					lines = append(lines, d.newLine("ann"))
+					lines = append(lines, d.newLine())
 				}
 				d.commit("ann", revision{name, lines})
 			}
@@ -131,9 +128,10 @@ func TestARevertLosesNoTextOfOthers(t *testing.T) {
 				t.Log(typeIn(t, "", `Reverted \d+ shard`, "revert", "--session", d.own("rogue"), "--since", "1d"))
 				after := d.stored()
 				kept := slices.Concat(slices.Collect(maps.Values(after))...)
+				kept = slices.AppendSeq(kept, strings.Lines(strings.Join(inTrash(t, fmt.Sprint(seed, "/")), "")))
 				for _, name := range d.names {
 					for _, line := range d.shards[name] {
-						if !d.byRogue[line] && !slices.Contains(kept, line) {
+						if !slices.Contains(kept, line) {
 							t.Fatalf("%s had %q, which is now nowhere", name, line)
 						}
 					}

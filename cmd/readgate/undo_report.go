@@ -10,16 +10,18 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/spf13/cobra"
+
 	"readgate/internal/server/operator"
 )
 
-// confirmed asks whether to go on, if there is someone to ask.
-func (r *sessionRevert) confirmed(shards int) bool {
-	if in, isFile := r.cmd.InOrStdin().(io.Writer); r.yes || !isFile || !isTerminal(in) {
+// confirmed asks a question, if there is someone to ask.
+func confirmed(cmd *cobra.Command, question string) bool {
+	if in, isFile := cmd.InOrStdin().(io.Writer); !isFile || !isTerminal(in) {
 		return true
 	}
-	fmt.Fprintf(r.cmd.ErrOrStderr(), "\nRevert %s? [y/N] ", count(shards, "shard"))
-	answer, _ := bufio.NewReader(r.cmd.InOrStdin()).ReadString('\n') // no answer is a no
+	fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
+	answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is a no
 	return slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer)))
 }
 
@@ -27,7 +29,7 @@ func (r *sessionRevert) print(out io.Writer, shards []*shardRevert) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tCHANGES\tVERSION\tACTION")
 	for _, s := range shards {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), len(s.made), s.version, s.action()+s.wayThrough())
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", plain(s.first.Shard), s.changes, s.version, s.action())
 	}
 	if split := slices.DeleteFunc(slices.Clone(r.joint), func(c jointCommit) bool { return !c.split() }); len(split) > 0 {
 		fmt.Fprintf(table, "\nThat undoes %s only in part. For the first, see readgate why --commit %d.\n", count(len(split), "commit"), split[0].position)
@@ -47,14 +49,8 @@ func (s *shardRevert) action() string {
 		return fmt.Sprintf("LEAVE: --valid does not allow version %d", s.target())
 	case s.State == operator.UndoTooLarge:
 		return "LEAVE: with the shards that it is linked to, it is too much for one commit"
-	case s.State == undoHeld && s.heldBy == "":
-		return "LEAVE: it may be linked to a shard whose read is not on record"
 	case s.State == undoHeld && s.isSource:
 		return fmt.Sprintf("LEAVE: it was moved, and is linked to %s, which is left", plain(s.heldBy))
-	case s.State == undoHeld && s.hidesCut == gapUnrecorded:
-		return fmt.Sprintf("LEAVE: it is not known whether its text was cut from %s before the record of commits begins", plain(s.heldBy))
-	case s.State == undoHeld && s.hidesCut == gapTrimmed:
-		return fmt.Sprintf("LEAVE: it may have been moved from a version of %s that is no longer kept", plain(s.heldBy))
 	case s.State == undoHeld:
 		return fmt.Sprintf("LEAVE: it may have been moved from %s, which is left", plain(s.heldBy))
 	case s.target() == 0:
@@ -63,17 +59,6 @@ func (s *shardRevert) action() string {
 		return fmt.Sprintf("create it again from version %d", s.target())
 	}
 	return fmt.Sprintf("go back to version %d", s.target())
-}
-
-// wayThrough says how to undo the changes to a shard that the operator must judge.
-func (s *shardRevert) wayThrough() string {
-	switch {
-	case !s.inDoubt:
-		return ""
-	case s.target() == 0:
-		return "; to undo it, delete it"
-	}
-	return fmt.Sprintf("; to undo it, go back to version %d", s.target())
 }
 
 // report says how the planned reverts have ended. A change of the session's that stands, and that nobody has built on, is an error.
@@ -97,6 +82,9 @@ func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
 	if moved := len(held) - len(copies); moved > 0 {
 		text += fmt.Sprintf(" Did not bring back %s whose new name is left.", count(moved, "shard"))
 	}
+	if trashed := slices.DeleteFunc(inState(planned, operator.UndoDone), func(s *shardRevert) bool { return s.last.Deleted }); len(trashed) > 0 {
+		text += fmt.Sprintf("\nPut the session's version of %s in the trash, until it is purged: see readgate trash list.", count(len(trashed), "shard"))
+	}
 	_, err := fmt.Fprintln(out, text)
 	if gone := inState(r.shards, operator.UndoGone); len(gone) > 0 {
 		return fmt.Errorf("%s could not be reverted, for want of the earlier version: take that from a backup", count(len(gone), "shard"))
@@ -106,9 +94,6 @@ func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
 	}
 	if large := inState(r.shards, operator.UndoTooLarge); len(large) > 0 {
 		return fmt.Errorf("%s are linked, and too much for one commit: use readgate revert SHARD VERSION, first for those that were deleted", count(len(large), "shard"))
-	}
-	if doubtful := slices.DeleteFunc(held, func(s *shardRevert) bool { return !s.inDoubt }); len(doubtful) > 0 {
-		return fmt.Errorf("%s could not be reverted, since a possible source of the text cannot be compared: judge each with readgate diff, and use readgate revert SHARD VERSION or readgate rm", count(len(doubtful), "shard"))
 	}
 	return err
 }

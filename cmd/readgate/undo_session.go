@@ -8,14 +8,13 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/cli/admin"
-	"readgate/internal/cli/overlap"
-	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
 
@@ -29,47 +28,23 @@ type sessionRevert struct {
 	nodes  *roamer
 	shards []*shardRevert
 	joint  []jointCommit
-	// outside are sources of text that the revert does not cover.
-	outside []*shardRevert
-	read    *pastReads
 }
 
 // A shardRevert is what the session has done to one shard, and what becomes of that.
 type shardRevert struct {
 	first, last operator.Write
-	// made are the versions that its writes made, and version is the last of them.
-	made    []readgate.Position
+	// changes counts its writes, and version is the one that the last made.
+	changes int
 	version readgate.Position
 	// intruder is the first version that someone else made between the session's own, or 0.
 	intruder readgate.Position
-	// displaced are the versions of others that the session has replaced.
-	displaced []readgate.Position
 	operator.Undo
 
-	// lost is the text of the displaced versions that the shard no longer has, and gained is what the session has put in it.
-	lost        overlap.Loss
-	gained      overlap.Text
-	newValues   overlap.Text // those lines of gained that only set its fields anew
-	lostUnknown bool         // a displaced version is no longer kept
-	regained    bool         // it has gained text that another had taken out of it
-	// movedTo may have its lost text. origins are the deleted shards that it is the new name of.
+	// movedTo may have its text. origins are the deleted shards that it is the new name of.
 	movedTo, origins []*shardRevert
-	readers          []*shardRevert // of an outside shard: those that were written after a read of it
-	inside           *shardRevert   // of an outside shard: the session's changes to it that the revert covers, if any
-	// partsValidAt has, for each version of an outside shard of which a part was read, the first commit that rested on that.
-	partsValidAt map[readgate.Position]readgate.Position
-	// firstMade is the first version of an outside shard that the record shows the session to have made, or 0. firstFollowed is the one before that.
-	firstMade, firstFollowed readgate.Position
-	// replaced are the versions of an outside shard that the record shows the session to have replaced before --since, oldest first.
-	replaced []readgate.Position
-	// unlisted are those of them that its history does not list.
-	unlisted []readgate.Position
-	// hidesCut is set for an outside shard whose history may begin after the session cut text from it, and for the shards that it holds.
-	hidesCut gap
 
 	heldBy   string // the shard that is left, if this one is undoHeld
 	isSource bool   // it is held because it was moved, and not because it may have another's text
-	inDoubt  bool   // it is held for a shard that could not be compared
 }
 
 // undoHeld is the state of a shard that is linked to one that is left.
@@ -126,11 +101,8 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 		_, err := fmt.Fprintf(out, "\nNothing was changed. Without --dry-run, this reverts %s.\n", count(len(planned), "shard"))
 		return err
 	}
-	if len(planned) > 0 && !r.confirmed(len(planned)) {
+	if len(planned) > 0 && !r.yes && !confirmed(r.cmd, "\nRevert "+count(len(planned), "shard")+"?") {
 		return errors.New("nothing was changed")
-	}
-	if err := r.linkOutside(ctx); err != nil { // a source may have lost its text while the operator read the plan
-		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if err := r.apply(ctx); err != nil {
 		return fmt.Errorf("it stopped after reverting %s; run it again for the rest: %w", count(len(inState(planned, operator.UndoDone)), "shard"), err)
@@ -140,7 +112,7 @@ func (r *sessionRevert) run(ctx context.Context, client *admin.Client) (err erro
 
 // find goes through the session's commits. Each write names the version that it followed, which shows whether another came between.
 func (r *sessionRevert) find(ctx context.Context) error {
-	found, sessions := map[string]*shardRevert{}, map[string]bool{}
+	found, sessions, copies := map[string]*shardRevert{}, map[string]bool{}, copiesOf{}
 	err := eachChange(ctx, r.nodes, url.Values{"session": {r.session}, "since": {string(r.since)}}, false, func(commits []operator.Commit) error {
 		for _, c := range commits {
 			sessions[readgate.WithEpoch(c.Session)] = true
@@ -153,13 +125,10 @@ func (r *sessionRevert) find(ctx context.Context) error {
 				} else if w.Before != s.version && s.intruder == 0 {
 					s.intruder = w.Before
 				}
-				if w.Existed && w.Before != s.version {
-					s.displaced = append(s.displaced, w.Before)
-				}
-				s.last, s.version, s.made = w, c.Position, append(s.made, c.Position)
+				s.last, s.version, s.changes = w, c.Position, s.changes+1
 				joint.shards = append(joint.shards, s)
 			}
-			if len(joint.shards) > 1 {
+			if copies.note(joint); len(joint.shards) > 1 {
 				joint.noteMoves()
 				r.joint = append(r.joint, joint)
 			}
@@ -175,6 +144,14 @@ func (r *sessionRevert) find(ctx context.Context) error {
 	return checkOneAgent(r.session, sessions)
 }
 
+// checkOneAgent refuses a name that has matched sessions of several epochs. Those are different agents.
+func checkOneAgent(name string, matched map[string]bool) error {
+	if len(matched) < 2 || strings.HasSuffix(name, "/*") {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed, because agents of %d epochs have used that name since then: give --session one of %q", len(matched), slices.Sorted(maps.Keys(matched)))
+}
+
 // plan sets the state of each shard to what a revert would do.
 func (r *sessionRevert) plan(ctx context.Context) error {
 	err := inParallel(ctx, r.shards, func(ctx context.Context, s *shardRevert) error {
@@ -186,10 +163,8 @@ func (r *sessionRevert) plan(ctx context.Context) error {
 		s.Undo = operator.Undo{State: operator.UndoOvertaken, Version: s.intruder, By: other.Session}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return r.linkByText(ctx)
+	holdLinked(r.shards)
+	return err
 }
 
 // apply reverts the shards for which that is possible, and sets their states to what happened.
@@ -225,11 +200,8 @@ func (r *sessionRevert) ask(ctx context.Context, query string, shards ...*shardR
 		steps[i] = operator.UndoStep{Shard: s.first.Shard, From: s.version, To: s.target()}
 	}
 	var undos []operator.Undo
-	err := r.nodes.send(ctx, http.MethodPost, operator.UndoPath+query, steps, &undos)
-	if p, ok := errors.AsType[*api.Problem](err); ok && p.Code == api.BadName { // version 7 looks for a name in the query
-		return errors.New("no node can take linked shards back together: upgrade one node at least, and run this again")
-	} else if err != nil {
-		return err
+	if err := r.nodes.send(ctx, http.MethodPut, operator.UndoPath+query, steps, &undos); err != nil {
+		return explainNoTrash(err)
 	}
 	if len(undos) != len(shards) {
 		return fmt.Errorf("the node answered for %s of %d", count(len(undos), "shard"), len(shards))

@@ -1,6 +1,6 @@
 # old-versions-dilute-cut
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** the independent test of the fix of [revert-takes-kept-history-for-trimmed](revert-takes-kept-history-for-trimmed.md), by a model.
 
@@ -8,10 +8,12 @@ Status: narrowed, still open.
 
 **Cause.** Without a line in common, a paste must have a third of its source's text. For a source that was written before `--since`, that text is the union of all the versions that the session replaced, so earlier notes make the share smaller.
 
-**Fix.** That fix had added the versions beyond a history's 10,000 to the union. They no longer count toward the share.
+**Earlier fix, since removed.** That fix had added the versions beyond a history's 10,000 to the union. They no longer count toward the share.
 
-**What is left.** The listed versions still do. A full fix would judge the share of each version by itself. It has not been tried.
+**What that left open.** The listed versions still do. A full fix would judge the share of each version by itself. It has not been tried.
 
-**Cost.** None.
+**Its cost.** None.
 
-**Tests.** `TestVersionsThatAHistoryDoesNotListHideNoLaterCut` in `cmd/readgate` failed before. `TestListedVersionsHideNoLaterCut` marks what is open.
+**Fix.** What a revert replaces goes to [the trash](../trash.md) in the same commit, and stays until an operator purges it. The command no longer compares texts.
+
+**Tests.** `TestWhatARevertReplacesOutlastsTheHistory` and `TestARevertLosesNoText` in `cmd/readgate`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The new command needs one upgraded node. To fall back on the old route would bring back the reopened tasks.
 
-**Test.** `TestARevertAsksNoPlanOfANodeThatCannotLinkShards` in `cmd/readgate`.
+**Test.** `TestARevertAsksNothingOfANodeThatHasNoTrash` in `cmd/readgate`.

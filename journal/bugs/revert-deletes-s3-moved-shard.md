@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** The preview downloads each changed shard's versions, and the inputs of each commit that created one.
 
 **Test.** `TestARevertKeepsTextWhoseSourceIsLeftHoweverItWasMoved` and `TestEqualTasksAreLinkedInPairs` in `cmd/readgate`; the tests of `internal/cli/overlap`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

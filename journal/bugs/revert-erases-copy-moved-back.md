@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Where text has come back, the command fetches the session's earlier versions too.
 
 **Test.** `TestARevertKeepsACopyThatHasMovedBackToItsSource` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A call for each further commit, and for each shard that it had read.
 
 **Test.** `TestARevertKeepsACopyThatWasMovedOnAfterAReset` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A revert that reaches back further than the history leaves more shards to the operator. A later `--since` avoids that.
 
 **Test.** `TestARevertKeepsCopiesOfATrimmedSourceThatWasRewritten` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

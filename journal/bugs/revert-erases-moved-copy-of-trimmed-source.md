@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A revert leaves more shards for the operator to judge, if a deleted shard that the session had read has been trimmed.
 
 **Test.** `TestARevertKeepsAMovedCopyOfATrimmedSource` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -20,3 +20,5 @@ So a shard in which the session wrote `status: open` still goes back when one th
 **Cost.** A revert leaves a shard that shares a short line by chance with one that has lost it, such as a heading.
 
 **Test.** `TestARevertKeepsACopiedShortLineThatAnotherHasCut` and `TestARevertLosesNoTextOfOthers` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

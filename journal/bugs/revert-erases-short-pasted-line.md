@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A heading that one shard has lost and another has gained links them too, which can leave a shard needlessly.
 
 **Test.** `TestARevertKeepsAShortLineThatWasCutAndPasted` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -14,3 +14,5 @@ Comparing with every shard that has changed since was weighed. On a busy cluster
 **Cost.** From such a commit on, the shards in which the session has put text must be reverted one at a time.
 
 **Test.** `TestARevertKeepsWhatMayRestOnReadsThatAreNotOnRecord` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** If others have changed an archive that the session created, no task in it is brought back. The plan says so.
 
 **Test.** `TestARevertKeepsEachOfSomeMergedTasks` and `TestARevertReopensNoTaskOfAFinishedBatch` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

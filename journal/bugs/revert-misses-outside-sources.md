@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A call for each such commit, and for each shard read. A first form looked at 65 commits at most, and [missed a paste](revert-misses-paste-in-busy-shard.md).
 
 **Test.** `TestARevertKeepsTextThatOthersHaveSinceTakenFromItsSource` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

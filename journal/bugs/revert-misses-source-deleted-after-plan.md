@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** The second look takes as long as the first.
 
 **Test.** `TestARevertKeepsACopyWhoseSourceGoesAfterItsPlan` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** The node still decodes two read sets for each commit. A node of version 7 sends whole sets, and does not say where a read ends. There, and between two reads of it, a deleted source whose text is no longer kept may hold more shards than it need.
 
 **Test.** `TestARevertCostsCommitsPlusReads` in `cmd/readgate` failed before.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** In scope `commit` the session keeps no read of its own write, so such a move is still missed there.
 
 **Test.** `TestARevertThatBeginsWithinAMoveKeepsItsText` in `cmd/readgate`.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

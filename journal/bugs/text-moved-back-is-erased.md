@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** One more search of the index for such a shard. It can now be left, where it used to be reverted.
 
 **Test.** `TestARevertKeepsTextThatWasMovedBackFromACut` in `cmd/readgate` failed before.
+
+**Since then** the command has stopped comparing texts, and those tests have gone with that. What it replaces is in [the trash](../trash.md).

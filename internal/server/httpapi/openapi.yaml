@@ -553,15 +553,31 @@ paths:
     delete:
       operationId: removeShard
       tags: *operators
-      summary: Delete a shard without having read it.
-      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}]
+      summary: Delete a shard without having read it, and put it in the trash.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}, {name: trash, in: query, description: With false it keeps no copy., schema: {type: boolean}}]
       responses: *written
   /v1/admin/revert:
     post:
       operationId: revertShard
       tags: *operators
-      summary: Commit an earlier version of a shard again, by default the one before the last.
+      summary: Commit an earlier version of a shard again, from its history or the trash. What that replaces goes to the trash.
       parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}, {name: version, in: query, schema: {$ref: "#/components/schemas/Position"}}]
+      responses: *written
+  /v1/admin/trash:
+    get:
+      operationId: listTrash
+      tags: *operators
+      summary: List the versions that are in the trash, in no order.
+      parameters: [{name: name, in: query, description: A shard or a folder to keep to., schema: {type: string}}]
+      responses:
+        "200": {description: The versions., content: {application/json: {schema: {type: array, items: {type: object, required: [shard, version, bytes, by, time]}}}}}
+        default: *refusal
+  /v1/admin/trash/purge:
+    post:
+      operationId: purgeTrash
+      tags: *operators
+      summary: Remove some versions from the trash.
+      requestBody: {content: {application/json: {schema: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [shard, version]}}}}}
       responses: *written
   /v1/admin/names:
     get:

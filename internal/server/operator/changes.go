@@ -25,7 +25,7 @@ type Changes struct {
 	// Next is the following page's since. Unless More is set, the page reaches the request's until, or the present.
 	Next readgate.Position `json:"next"`
 	More bool              `json:"more"`
-	// AllEpochs says that holder/name was looked for in every epoch. A node of version 7 looks in one, and leaves this out.
+	// AllEpochs says that holder/name was looked for in every epoch. The commands of version 8 ask for it.
 	AllEpochs bool `json:"all_epochs"`
 }
 
@@ -47,6 +47,8 @@ type Write struct {
 	Existed bool              `json:"existed"`
 	Created bool              `json:"created,omitzero"`
 	Deleted bool              `json:"deleted,omitzero"`
+	// From is the shard that it copied, if it did.
+	From string `json:"from,omitzero"`
 }
 
 func commitOf(c *record.Commit) Commit {
@@ -56,7 +58,7 @@ func commitOf(c *record.Commit) Commit {
 	}
 	for _, w := range c.Writes {
 		if !readgate.IsSystemShard(w.Shard) {
-			shown.Writes = append(shown.Writes, Write{w.Shard, w.Before, w.Existed, !w.Existed && !w.Deleted, w.Deleted})
+			shown.Writes = append(shown.Writes, Write{w.Shard, w.Before, w.Existed, !w.Existed && !w.Deleted, w.Deleted, w.From})
 		}
 	}
 	return shown

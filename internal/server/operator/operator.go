@@ -1,5 +1,5 @@
 // Package operator serves the admin routes behind the commands that look at and
-// move data: get, put, rm, revert, ls, history, changes, why, outdated, import, export, backup and restore.
+// move data: get, put, rm, revert, trash, ls, history, changes, why, outdated, import, export, backup and restore.
 //
 // Nothing here is recorded as a read, and nothing written here rests on one. To
 // agents an operator's write is like any other: it makes their reads stale.
@@ -21,9 +21,9 @@ import (
 
 // The routes. Names go in the query, where any text is safe.
 const (
-	ShardPath      = "/v1/admin/shard"         // GET ?name=&version=, PUT and DELETE ?name=&if-version=
+	ShardPath      = "/v1/admin/shard"         // GET ?name=&version=, PUT ?name=&if-version=, DELETE ?name=&if-version=&trash=false
 	RevertPath     = "/v1/admin/revert"        // POST ?name=&version=&if-version=
-	UndoPath       = "/v1/admin/undo"          // GET and POST ?name=&from=&to=
+	UndoPath       = "/v1/admin/undo"          // GET and POST ?name=&from=&to=, POST and PUT a list of UndoStep
 	ChangesPath    = "/v1/admin/changes"       // GET ?since=&until=&prefix=&session=&limit=&wait
 	CommitPath     = "/v1/admin/commit"        // GET ?position=
 	OutdatedPath   = "/v1/admin/outdated"      // GET ?prefix=&after=
@@ -67,6 +67,8 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"PUT " + ShardPath:         o.put,
 		"GET " + UndoPath:          o.undo,
 		"POST " + UndoPath:         o.undo,
+		"PUT " + UndoPath:          o.undo, // which version 8 lacks, and so a command can be sure of the trash
+		"POST " + PurgePath:        o.purge,
 		"GET " + ChangesPath:       o.changes,
 		"GET " + CommitPath:        o.grounds,
 		"GET " + OutdatedPath:      o.outdated,
@@ -90,6 +92,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	}
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"GET " + ShardPath:  o.get,
+		"GET " + TrashPath:  o.listTrash,
 		"GET " + ExportPath: o.export,
 		"GET " + BackupPath: o.backup,
 		"POST " + SumsPath:  o.sums,

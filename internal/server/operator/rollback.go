@@ -40,13 +40,14 @@ type UndoStep struct {
 	To    readgate.Position `json:"to"`
 }
 
-// undo takes a shard back if the request is a POST, and otherwise says whether it could. A POST that names no shard has a list of steps, and may be a dry run.
+// undo takes a shard back, or for a GET says whether it could. Any other request that names no shard has a list of steps, and may be a dry run.
 func (o *routes) undo(r *http.Request) (any, error) {
 	ctx, query := r.Context(), r.URL.Query()
 	if err := o.checkOpen(ctx); err != nil {
 		return nil, err
 	}
-	if r.Method == http.MethodPost && !query.Has("name") {
+	writes := r.Method == http.MethodPost || r.Method == http.MethodPut
+	if writes && !query.Has("name") {
 		var steps []UndoStep
 		if err := json.NewDecoder(r.Body).Decode(&steps); err != nil {
 			return nil, api.Problemf(api.BadRequest, `The body must be a list of {"name", "from", "to"} (%v).`, err)
@@ -58,7 +59,7 @@ func (o *routes) undo(r *http.Request) (any, error) {
 	if err := cmp.Or(badFrom, badTo); err != nil {
 		return nil, err
 	}
-	undos, err := o.undoTogether(ctx, authorOf(r, "revert"), []UndoStep{{query.Get("name"), from, to}}, r.Method != http.MethodPost)
+	undos, err := o.undoTogether(ctx, authorOf(r, "revert"), []UndoStep{{query.Get("name"), from, to}}, !writes)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +124,7 @@ func (o *routes) planUndo(ctx context.Context, step UndoStep) (undo Undo, _ read
 	}
 	var earlier readgate.Document
 	if step.To != 0 {
-		earlier, err = o.Peek(ctx, step.Shard, step.To)
+		earlier, err = o.version(ctx, step.Shard, step.To)
 	}
 	gone := codeOf(err) == readgate.VersionGone
 	asItWas := !gone && alike(&now, &earlier)
@@ -155,10 +156,10 @@ func alike(a, b *readgate.Document) bool {
 	return a.Exists == b.Exists && (!a.Exists || a.ContentType == b.ContentType && bytes.Equal(a.Content, b.Content))
 }
 
-// writeBack returns the write that makes a shard like an earlier version.
+// writeBack returns the write that makes a shard like an earlier version. What that replaces may be the only copy of someone's work, so it does not expire.
 func writeBack(name string, earlier *readgate.Document, condition *readgate.Condition) readgate.Write {
 	if !earlier.Exists {
-		return readgate.Write{Shard: name, Kind: readgate.Delete, Condition: condition}
+		return readgate.Write{Shard: name, Kind: readgate.Delete, Condition: condition, Trash: readgate.TrashUntilPurged}
 	}
-	return readgate.Write{Shard: name, Kind: readgate.Put, ContentType: earlier.ContentType, Content: earlier.Content, Condition: condition}
+	return readgate.Write{Shard: name, Kind: readgate.Put, ContentType: earlier.ContentType, Content: earlier.Content, Condition: condition, Trash: readgate.TrashUntilPurged}
 }

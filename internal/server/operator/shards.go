@@ -28,7 +28,7 @@ func (o *routes) get(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
-	doc, err := o.Peek(ctx, name, version)
+	doc, err := o.version(ctx, name, version)
 	switch {
 	case err != nil:
 		return err

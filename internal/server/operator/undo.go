@@ -2,14 +2,16 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/storage/trash"
 )
 
-// remove deletes a shard that exists.
+// remove deletes a shard that exists, and puts it in the trash unless it is asked not to.
 func (o *routes) remove(r *http.Request) (any, error) {
 	name, err := shardOf(r)
 	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
@@ -23,7 +25,11 @@ func (o *routes) remove(r *http.Request) (any, error) {
 	condition = cmp.Or(condition, new(readgate.Condition))
 	condition.Match = cmp.Or(condition.Match, &readgate.Versions{Any: true})
 	condition.Match.Absent = false
-	position, err := o.overwrite(r.Context(), authorOf(r, "rm"), []readgate.Write{{Shard: name, Kind: readgate.Delete, Condition: condition}})
+	write := readgate.Write{Shard: name, Kind: readgate.Delete, Condition: condition, Trash: readgate.TrashUntilExpired}
+	if r.URL.Query().Get("trash") == "false" {
+		write.Trash = readgate.NoTrash
+	}
+	position, err := o.overwrite(r.Context(), authorOf(r, "rm"), []readgate.Write{write})
 	if codeOf(err) == readgate.PreconditionFailed {
 		if doc, err := o.Peek(r.Context(), name, 0); err == nil && !doc.Exists {
 			return nil, errNoShard(name)
@@ -38,9 +44,11 @@ type Reverted struct {
 	// To is the version whose content the shard has again, or that had Deleted it.
 	To      readgate.Position `json:"to"`
 	Deleted bool              `json:"deleted,omitzero"`
+	// Trashed is the version that it has put in the trash, if any.
+	Trashed readgate.Position `json:"trashed,omitzero"`
 }
 
-// revert makes a new version of a shard that is like an earlier one: by default, the one before the last.
+// revert makes a new version of a shard that is like an earlier one. That may be in the history or in the trash.
 func (o *routes) revert(r *http.Request) (any, error) {
 	name, err := shardOf(r)
 	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
@@ -54,7 +62,7 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	to, err := revertTarget(r, name, history, o.absence())
+	to, err := o.revertTarget(r, name, history)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +70,7 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	last := history[0]
 	var earlier readgate.Document
 	if !to.Deleted {
-		if earlier, err = o.Peek(r.Context(), name, to.Version); err != nil {
+		if earlier, err = o.version(r.Context(), name, to.Version); err != nil {
 			return nil, err
 		}
 	}
@@ -71,19 +79,21 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	if codeOf(err) == readgate.KeyReused {
 		err = api.Problemf(readgate.KeyReused, "A revert with this request's key has been applied already, perhaps because a proxy sent it twice: see readgate history.")
 	}
-	return Reverted{Written{position}, to.Version, !earlier.Exists}, err
+	reverted := Reverted{Written: Written{position}, To: to.Version, Deleted: !earlier.Exists}
+	if err == nil {
+		kept, _ := o.trash().Get(r.Context(), trash.ID{Shard: name, Version: last.Version}) // the revert stands, whatever comes of this
+		reverted.Trashed = kept.Version
+	}
+	return reverted, err
 }
 
 // revertTarget returns the earlier version that a request names, from a shard's history.
-func revertTarget(r *http.Request, name string, history []readgate.Change, floor readgate.Position) (readgate.Change, error) {
+func (o *routes) revertTarget(r *http.Request, name string, history []readgate.Change) (readgate.Change, error) {
 	if len(history) == 0 {
 		return readgate.Change{}, errNoShard(name)
 	}
 	if !r.URL.Query().Has("version") {
-		if len(history) == 1 {
-			return readgate.Change{}, api.Problemf(readgate.VersionGone, "No earlier version of %q is kept: to delete it, use readgate rm.", name)
-		}
-		return history[1], nil
+		return o.beforeLast(r.Context(), name, history)
 	}
 	version, err := parseVersion(r.URL.Query().Get("version"))
 	if err != nil {
@@ -94,9 +104,23 @@ func revertTarget(r *http.Request, name string, history []readgate.Change, floor
 		return readgate.Change{}, api.Problemf(api.BadRequest, "%q is at version %d already: take an earlier one from readgate history.", name, version)
 	case i > 0:
 		return history[i], nil
-	case version == 0, version == floor:
+	case version == 0, version == o.absence():
 		return readgate.Change{}, api.Problemf(api.BadRequest, "Version %d of %q is its absence: use readgate rm.", version, name)
 	default:
-		return readgate.Change{Version: version}, nil // a long history is cut short, so it may be kept all the same
+		return readgate.Change{Version: version}, nil // it may be in the trash, or beyond the end of a long history
 	}
+}
+
+// beforeLast returns the latest earlier version of a shard that is kept, in its history or else in the trash. For a deleted shard that is one with content, since tools repeat their deletes.
+func (o *routes) beforeLast(ctx context.Context, name string, history []readgate.Change) (readgate.Change, error) {
+	for _, c := range history[1:] {
+		if !c.Deleted || !history[0].Deleted {
+			return c, nil
+		}
+	}
+	version, err := o.trash().Newest(ctx, name)
+	if err == nil && version == 0 {
+		err = api.Problemf(readgate.VersionGone, "No earlier version of %q is kept, in its history or in the trash: take one from a backup, or to delete the shard, use readgate rm.", name)
+	}
+	return readgate.Change{Version: version}, err
 }

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/node"
+	"readgate/internal/server/operator"
+)
+
+func withoutHistory(c *node.Config) { c.HistoryBytes = 1 }
+
+// awaitTrim waits until only one version of a shard is kept.
+func awaitTrim(t *testing.T, shard string) {
+	eventually(t, "the old versions are trimmed", func() bool {
+		typeIn(t, "", "", "put", "clock", "--force")                         // history ages with the log
+		return strings.Count(typeIn(t, "", "", "history", shard), "\n") == 1 // after the heading
+	})
+}
+
+// inTrash returns the contents that the trash has of a shard or a folder.
+func inTrash(t *testing.T, name string) (contents []string) {
+	for line := range strings.Lines(typeIn(t, "", `^(\{|$)`, "trash", "list", name, "--json")) {
+		var e operator.Trashed
+		must(t, json.Unmarshal([]byte(line), &e))
+		contents = append(contents, typeIn(t, "", "", "get", e.Shard, "--version", fmt.Sprint(e.Version))+"\n")
+	}
+	return contents
+}
+
+func TestAnOperatorListsTheTrashAndBringsShardsBack(t *testing.T) {
+	serveInMemory(t, withoutHistory)
+	typeIn(t, "", "^The trash is empty.\n$", "trash", "list")
+	const budget = "q3/c++ budget"
+	first := typeIn(t, "900\n", "", "put", budget, "--type", "text/csv")
+	typeIn(t, "", "^Deleted", "rm", budget)
+	act(t, "ann", "DELETE", "q3/c++%20budget", "") // of nothing, as a tool's retry is
+	typeIn(t, "scrap", "", "put", "q30")
+	typeIn(t, "", "^Deleted", "rm", "q30", "--no-trash")
+	awaitTrim(t, budget)
+	awaitTrim(t, "q30")
+
+	typeIn(t, "", `^SHARD +VERSION +SIZE +REMOVED +BY +KEPT UNTIL\nq3/c\+\+ budget +`+first+` +4 B +20[^\n]* \(rm\) +20[^\n]*\n\nThat is 1 version of 4 B`, "trash", "list")
+	typeIn(t, "", "^900\n$", "get", budget, "--version", first)
+	typeIn(t, "", "No earlier version", "revert", "q30")
+	typeIn(t, "", "^q3/c.. budget is at version .*, with the content of version "+first, "revert", budget)
+	typeIn(t, "", "^900\n$", "get", budget)
+	answer, err := http.Head(os.Getenv("READGATE_URL") + "/s/bob/v1/shards/q3/c++%20budget")
+	must(t, err)
+	must(t, answer.Body.Close())
+	if got := answer.Header.Get("Content-Type"); got != "text/csv" {
+		t.Errorf("its type is %s", got)
+	}
+
+	second := typeIn(t, "300\n", "", "put", budget, "--force")
+	typeIn(t, "", "Version "+second+" is in the trash", "revert", budget, first)
+	awaitTrim(t, budget)
+	typeIn(t, "", `\(revert\) +it is purged\n\nThat is 2 versions`, "trash", "list", "q3/")
+	typeIn(t, "", "with the content of version "+second, "revert", budget)
+
+	typeIn(t, "", "error: the name is empty", "trash", "purge", "")
+	typeIn(t, "", "^The trash has nothing of q3/c.\n$", "trash", "purge", "q3/c")
+	typeIn(t, "", "^Purged 3 versions of 12 B.\n$", "trash", "purge", "q3")
+	typeIn(t, "", "^The trash is empty.\n$", "trash", "purge")
+	typeIn(t, "", "version_gone", "get", budget, "--version", first)
+	typeIn(t, "", "^300\n$", "get", budget)
+}
+
+func TestARevertOfASessionTakesFromTheTrashWhatTheHistoryLacks(t *testing.T) {
+	n := serveInMemory(t, withoutHistory)
+	typeIn(t, undoneTask, "", "put", "open")
+	ask(http.MethodGet, os.Getenv("READGATE_URL")+"/s/rogue/v1/shards/open", "")
+	_, err := n.Gateway().Commit(t.Context(), gateway.CommitRequest{Session: "rogue", Writes: []readgate.Write{{Shard: "open", Kind: readgate.Delete, Trash: readgate.TrashUntilExpired}}}) // as by S3
+	must(t, err)
+	awaitTrim(t, "open")
+	typeIn(t, "", "Reverted 1 shard.\n$", revertRogue...)
+	expectShards(t, map[string]string{"open": "Book the hall"})
+}
+
+// No record shows these moves, so the revert takes the only copy out of the agents' sight. It must stay within the operator's reach.
+func TestWhatARevertReplacesOutlastsTheHistory(t *testing.T) {
+	for name, move := range map[string]func(*testing.T) (since string){
+		"a cut and a paste": func(t *testing.T) string {
+			act(t, "rogue", "PUT", "open", "")
+			act(t, "rogue", "PUT", "doing", "# Doing\n- "+undoneTask)
+			act(t, "bob", "PUT", "open", "Order the food.\n")
+			return "1d"
+		},
+		"a cut before the revert begins, and before a reset": func(t *testing.T) string {
+			cut := act(t, "rogue", "PUT", "open", "Nothing")
+			expectAnswer(t, http.MethodDelete, os.Getenv("READGATE_URL")+"/s/rogue/v1/session", "", http.StatusNoContent)
+			act(t, "rogue", "PUT", "doing", strings.ReplaceAll(undoneTask, " for", "\nfor"))
+			return cut
+		},
+		"a copy, whose source another deletes": func(t *testing.T) string {
+			commitAs(t, "rogue", `{"shard": "doing", "copy": "open"}`, "open")
+			act(t, "cleaner", "DELETE", "open", "")
+			return "1d"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			serveInMemory(t, withoutHistory)
+			typeIn(t, "", "", "cluster", "set", "--trash-retention", "1ms")
+			typeIn(t, undoneTask, "", "put", "open")
+			typeIn(t, "", "Reverted 1 shard.*version of 1 shard in the trash", "revert", "--session", "rogue", "--since", move(t))
+			typeIn(t, "x", "", "put", "scrap")
+			typeIn(t, "", "^Deleted", "rm", "scrap")
+			eventually(t, "what rm has removed expires", func() bool { return inTrash(t, "scrap") == nil })
+			awaitTrim(t, "doing")
+			typeIn(t, "", "with the content", "revert", "doing")
+			expectShards(t, map[string]string{"doing": "Book the hall"})
+		})
+	}
+}

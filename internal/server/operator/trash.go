@@ -1,0 +1,94 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway/trashcan"
+	"readgate/internal/server/api"
+	"readgate/internal/storage/trash"
+)
+
+// The routes of the trash.
+const (
+	TrashPath = "/v1/admin/trash"       // GET ?name=, answered with a list of Trashed
+	PurgePath = "/v1/admin/trash/purge" // POST a list of trash.ID
+)
+
+// Trashed is a version that is in the trash. It is removed soon after Expires, unless that is zero.
+type Trashed struct {
+	trashcan.Entry
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+func (o *routes) trash() trashcan.Can { return trashcan.Can{Gateway: o.Gateway} }
+
+// listTrash streams the entries of the shard with a name, and of those beneath a folder with that name. With no name it gives all.
+func (o *routes) listTrash(w http.ResponseWriter, r *http.Request) error {
+	name := r.URL.Query().Get("name")
+	settings, err := o.settings(r.Context())
+	if err != nil {
+		return err
+	}
+	folder := strings.TrimSuffix(name, "/") + "/"
+	w.Header().Set("Content-Type", "application/json")
+	out, separator := json.NewEncoder(w), "["
+	err = o.trash().Each(r.Context(), func(shard string) bool { return name == "" || shard == name || strings.HasPrefix(shard, folder) }, func(e trashcan.Entry) error {
+		shown, now := Trashed{Entry: e}, time.Now()
+		if !e.UntilPurged {
+			shown.Expires = now.Add(settings.Rules.KeepsTrashFor() - e.Age(now, o.Directory.Stamp().Time)).UTC()
+		}
+		_, _ = io.WriteString(w, separator) // if it fails, so does the next
+		separator = ","
+		return out.Encode(shown)
+	})
+	switch {
+	case err != nil && separator == ",":
+		panic(http.ErrAbortHandler) // which cuts the answer short, so that its client can tell
+	case err != nil:
+		return err
+	case separator == "[":
+		_, _ = io.WriteString(w, separator)
+	}
+	_, _ = io.WriteString(w, "]\n") // a client that has gone cannot be told
+	return nil
+}
+
+// purge removes the entries that a request names, and no others. So neither a proxy's late copy nor a delete after the operator's preview loses anything.
+func (o *routes) purge(r *http.Request) (any, error) {
+	var ids []trash.ID
+	if err := json.NewDecoder(r.Body).Decode(&ids); err != nil || len(ids) == 0 || len(ids) > readgate.MaxCommitWrites {
+		return nil, api.Problemf(api.BadRequest, `Nothing was purged: send a list of 1 to %d {"shard", "version"}, from %s.`, readgate.MaxCommitWrites, TrashPath)
+	}
+	seen := map[trash.ID]bool{}
+	for _, id := range ids {
+		if err := checkShard(id.Shard); err != nil {
+			return nil, err
+		} else if seen[id] {
+			return nil, api.Problemf(api.BadRequest, "Nothing was purged, because version %d of %.80q is in the list twice: give each once.", id.Version, id.Shard)
+		}
+		seen[id] = true
+	}
+	if err := o.checkOpen(r.Context()); err != nil {
+		return nil, err
+	}
+	position, err := o.overwrite(r.Context(), authorOf(r, "purge"), trashcan.Purges(ids))
+	return Written{position}, err
+}
+
+// version is Peek, but takes a version from the trash if the history no longer has it.
+func (o *routes) version(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error) {
+	doc, err := o.Peek(ctx, shard, version)
+	if codeOf(err) != readgate.VersionGone {
+		return doc, err
+	}
+	if kept, failure := o.trash().Get(ctx, trash.ID{Shard: shard, Version: version}); failure != nil || kept.Exists {
+		return kept, failure
+	}
+	return doc, err
+}
