@@ -99,7 +99,7 @@ func Start(cfg Config) (*Node, error) {
 	n.watchers.Go(func() { n.sealOnceAllowed(ctx) })
 	n.watchers.Go(func() { n.speaker.followMap(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
-	n.watchers.Go(func() { n.tendTrash(ctx) })
+	n.tendTrash(ctx)
 	n.watchers.Go(func() { n.migrateObserved(ctx) })
 	return n, nil
 }

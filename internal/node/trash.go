@@ -6,10 +6,13 @@ import (
 	"readgate/internal/gateway/trashcan"
 )
 
-// tendTrash does the trash's own work until ctx ends.
+// tendTrash starts the trash's own work, which goes on until ctx ends.
 func (n *Node) tendTrash(ctx context.Context) {
-	trashcan.Can{Gateway: n.gateway}.KeepExpiring(ctx, func() bool {
+	can := trashcan.Can{Gateway: n.gateway}
+	leads := func() bool {
 		leader, alive := n.directory.Leader()
 		return alive && leader.Address == n.cfg.Address
-	}, n.cfg.Logger)
+	}
+	n.watchers.Go(func() { can.KeepExpiring(ctx, leads, n.cfg.Logger) })
+	n.watchers.Go(func() { can.CoverOldNodes(ctx, n.cfg.ID, n.cfg.Logger) })
 }

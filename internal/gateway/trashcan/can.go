@@ -18,6 +18,9 @@ import (
 // A Can is the trash, as seen through one gateway. Nothing that it does is a read.
 type Can struct{ Gateway *gateway.Gateway }
 
+// stepTimeout bounds each request that the trash makes by itself.
+const stepTimeout = 25 * time.Second
+
 // An Entry describes a version that is in the trash.
 type Entry struct {
 	trash.ID
@@ -108,8 +111,7 @@ func (c Can) retention() time.Duration {
 }
 
 func (c Can) commit(ctx context.Context, writes []readgate.Write) error {
-	const timeout = 25 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	_, err := c.Gateway.Commit(ctx, gateway.CommitRequest{Session: readgate.SystemSession("trash"), Scope: readgate.ScopeCommit, Forced: true, Writes: writes})
 	return err
