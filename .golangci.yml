@@ -34,6 +34,7 @@ linters:
             - readgate/internal/base/recent$
             - readgate/internal/base/networks$
             - readgate/internal/base/timing$
+            - github.com/bits-and-blooms/bloom/v3$
             - bytes
             - cmp
             - compress/flate

@@ -110,20 +110,6 @@ func answeredAmong(reads []session.Counted, wanted func(*session.Counted) bool) 
 	return fetches
 }
 
-// doubtsForgiven reports whether the commit may have been planned on its session's forgiven reads, though no node has said so.
-func (w *witness) doubtsForgiven() bool { return w.mayRestOnForgiven() && w.lacksWitness() }
-
-// lacksWitness reports whether the roll call has missed a process that has run since the first of the forgiven reads.
-func (w *witness) lacksWitness() bool { return w.found.Missing || w.view.Forgiven.From < w.found.Since }
-
-// KnowsItsStart reports whether the node is sure to count as a witness of what is ordered from now on.
-func (g *Gateway) KnowsItsStart() bool { return g.roll.KnowsItsStart() }
-
-// mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
-func (w *witness) mayRestOnForgiven() bool {
-	return w.view.Forgiven != nil && (w.hasCopies() || w.view.Cancellable) && (w.intent.Echo == 0 || w.intent.Echo != w.view.Offer)
-}
-
 // isSuspect reports whether there is a sign that the commit may have been planned on a stale read.
 func (w *witness) isSuspect() bool {
 	return w.view.Renewed.Position != 0 || w.mayRestOnForgiven() || w.hasHeardDoubts()

@@ -103,7 +103,6 @@ func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decis
 		}
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
-		decision.SparesForgiven = c.view.Forgiven != nil && !c.doubtsForgiven() && (c.asked.IsZero() || c.lacksWitness() || !c.hasCopies() && len(c.found.Undecided) > 0)
 		spent := 0
 		for _, t := range c.targets {
 			//sim:plant blind-write-widens false 3
@@ -120,4 +119,5 @@ func (c *commit) decide(ctx context.Context, j *judgement, decision *event.Decis
 		}
 	}
 	decision.Blind = c.blindEffects(j, decision)
+	c.noteWitnesses(decision)
 }

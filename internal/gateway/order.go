@@ -109,7 +109,7 @@ func (b *obeying) fenceAt(ctx context.Context, barrier, atLeast readgate.Positio
 func (b *obeying) submit(ctx context.Context, r *ruling) (submit.Answer, error) {
 	op := sequencer.Op{Commit: new(b.claims())}
 	if r.objection == nil {
-		decision := event.Decision{Effect: r.effect, Handoff: r.handoff, View: b.judgedFrom(), Key: b.key, Remembered: true}
+		decision := event.Decision{Effect: r.effect, Handoff: r.handoff, View: b.judgedFrom(), Key: b.key, Remembered: true, Version: b.decisionVersion()}
 		if r.effect != event.Copied {
 			decision.Dated, decision.View = true, b.resetsThrough()
 		}

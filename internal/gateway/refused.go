@@ -42,8 +42,7 @@ func (w *witness) noteEnd(err error) (pursue bool) {
 	switch {
 	case !w.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError):
-		w.arrivals.NoteUndecided(w.session, w.keyHash)
-		return w.arrivals.Refuse(w.keyHash, w.digest, w.span, r.Code == readgate.Unavailable && w.checkRoom() == nil)
+		return w.arrivals.Refuse(w.session, w.keyHash, w.digest, w.span, r.Code == readgate.Unavailable && w.checkRoom() == nil)
 	default:
 		w.arrivals.Decide(w.keyHash)
 	}

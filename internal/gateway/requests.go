@@ -97,6 +97,8 @@ type CommitRequest struct {
 	Unread *arrival.Unread
 	// Source, if set, finds what has come from the same sender to nodes that could not identify it.
 	Source arrival.Source
+	// MayBeRest is set if its content may have been read from a stream, and nothing proves that it is whole.
+	MayBeRest bool
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.

@@ -70,6 +70,9 @@ func (w *witness) adoptView(ctx context.Context) error {
 	w.view.Echo(w.intent.Echo)
 	w.setAsideRepeats()
 	w.setAsideRefusals()
+	if w.mayBeRest {
+		w.doubtRest()
+	}
 	if w.inDoubt() {
 		for i := range w.view.Reads {
 			r := &w.view.Reads[i]

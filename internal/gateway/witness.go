@@ -23,10 +23,11 @@ type witness struct {
 	intent judge.Intent
 	room   *room
 
-	// These are a CommitRequest's Key, Unread and Source.
+	// These are a CommitRequest's Key, Unread, Source and MayBeRest.
 	clientKey string
 	unparsed  *arrival.Unread
 	source    arrival.Source
+	mayBeRest bool
 	request   string // see requestDigest
 
 	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
@@ -55,7 +56,7 @@ func (w *witness) init(g *Gateway, request *CommitRequest, r *room) {
 		Session: request.Session, Named: request.Named, Scope: request.Scope, Key: key,
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, &r.view)
-	w.room, w.clientKey, w.unparsed, w.source = r, request.Key, request.Unread, request.Source
+	w.room, w.clientKey, w.unparsed, w.source, w.mayBeRest = r, request.Key, request.Unread, request.Source, request.MayBeRest
 	if request.CommandKey != "" {
 		// The copies are one request, so the operator, who ran the command once, is told of no replay.
 		id := readgate.KeyID(w.session, request.CommandKey)

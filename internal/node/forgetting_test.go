@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +50,41 @@ func TestRetryAsksForAFirstCopyThatItsNodeHasHeardOfAndForgotten(t *testing.T) {
 		}
 		s.on(next, "agent put order old key=k => stale_read plan:v1>v3")
 	})
+}
+
+// The first copy of the commit with the key k has gone to the node that restarts.
+func TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterReads(t *testing.T) {
+	for name, c := range map[string]struct{ read, since string }{
+		"a fetch of the same version": {"agent get plan", "agent get plan, agent put notes y"},
+		"several":                     {"agent get plan", "agent get plan, agent put notes y key=i, agent get plan, agent put notes z key=j"},
+		"its own write":               {"agent get plan", "agent put plan a2 key=j"},
+		"a fetch of the whole":        {"agent get plan?lines:a", "agent get plan, agent put notes y"},
+		"a reset that keeps the read": {"agent get plan", "agent keep plan, agent get plan, agent put log y"},
+		"a rejection for another":     {"agent get plan", "agent get plan, other put news 1, agent put news x key=j, agent get news, agent put news y key=i"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				_, lost, next := s.roles()
+				expect := func(want, steps string) {
+					var got string
+					for step := range strings.SplitSeq(steps, ", ") {
+						got = s.begin(next, step)()
+						s.Run("sleep 100ms")
+					}
+					if !strings.HasPrefix(got, want) {
+						s.t.Fatalf("%q ended in %s, want %s", steps, got, want)
+					}
+				}
+				expect("accepted", "owner put plan a1, "+c.read+", agent put notes x")
+				s.Kill(lost)
+				s.Restart(lost)
+				s.AwaitReady()
+				s.Run("sleep 2s")
+				expect("accepted", c.since)
+				expect("stale_read plan", "owner get plan, owner put plan a3, agent get plan, agent put plan old key=k")
+				expect("accepted", "agent get plan, agent put plan new key=l")
+				expect("accepted", "last get plan, last put plan a4, agent get plan, agent put plan newer key=m") // it pays once
+			})
+		})
+	}
 }

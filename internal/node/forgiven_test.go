@@ -252,28 +252,10 @@ func TestAcceptSparesForgivenReadsWhileANodeHasAFirstCopy(t *testing.T) {
 					s.AwaitReady()
 				}
 				s.Run("sleep 2s")
-				got := s.begin(1, "agent put plan old key=k")()
-				if rejected := got == "stale_read plan:v1>v3"; strings.Contains(accept, "key=") {
-					knownbug.Open(s.t, "accept-then-rollout-forgets-copy", rejected, "the retry got %s", got)
-				} else if !rejected {
-					s.t.Errorf("the retry got %s", got)
-				}
+				s.on(1, "agent put plan old key=k => stale_read plan:v1>v3", "agent get plan => v3 2", "agent put plan new key=l => accepted v5")
 			})
 		})
 	}
-}
-
-func TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterFetches(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		_, lost, next := s.roles()
-		s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1 \n agent put notes x => accepted v2")
-		s.Kill(lost)
-		s.Restart(lost)
-		s.AwaitReady()
-		s.on(next, "sleep 2s", "agent get plan => v1 1", "agent put notes y => accepted v3", "owner put plan 2 => accepted v4", "agent get plan => v4 2")
-		got := s.begin(next, "agent put plan old key=k")()
-		knownbug.Open(s.t, "accept-then-rollout-forgets-copy", strings.HasPrefix(got, "stale_read"), "the retry got %s", got)
-	})
 }
 
 func TestAgentThatDoesOtherWorkBetweenAttemptsGetsThroughWhileANodeIsSilent(t *testing.T) {

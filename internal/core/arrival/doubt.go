@@ -88,6 +88,15 @@ func tagBySender(id readgate.ID, sender, detail uint64) Tag {
 // NoticesFrom returns the tag of the notices of a sender whose session is not known.
 func NoticesFrom(sender uint64) Tag { return tagBySender(readgate.ID{}, sender, 0) }
 
+// SenderOfNotices undoes NoticesFrom, and reports false for any other tag.
+func (t Tag) SenderOfNotices() (sender uint64, ok bool) {
+	sender = binary.LittleEndian.Uint64(t.ID[:])
+	return sender, t == NoticesFrom(sender)
+}
+
+// UnreadFrom returns the tag of a sender's requests whose keys are not known.
+func UnreadFrom(sender uint64) Tag { return tagBySender(readgate.ID{}, sender, 1) }
+
 // CopiesFrom returns the tag of such a sender's requests that have one path and key.
 func CopiesFrom(sender, path uint64, key string) Tag {
 	return tagBySender(readgate.KeyID(readgate.ID{}, key), sender, path)

@@ -23,6 +23,13 @@ func (f *forgetting) note() {
 	f.unseen = true
 }
 
+// Forget is for a copy that the node has no room to keep elsewhere.
+func (t *Table) Forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forgetting.note()
+}
+
 // HasForgotten reports whether the table has ever dropped a copy or a notice for want of room. It takes no lock.
 func (t *Table) HasForgotten() bool { return t.forgetting.ever.Load() }
 
@@ -49,8 +56,9 @@ func (t *Table) KnowsSince(now time.Time, after func(time.Time) (readgate.Positi
 }
 
 func (t *Table) putNamed(key readgate.ID, entry firstCopy) {
-	t.named.PutSparing(key, entry, func(firstCopy) bool {
+	t.named.PutSparing(key, entry, func(old firstCopy) bool {
 		t.forgetting.note()
+		t.dropUndecided(old.session, old.key)
 		return false
 	})
 }

@@ -20,7 +20,7 @@ func TestAToolsWriteThatIsPushedOutStillCounts(t *testing.T) {
 	if got := table.Heard(wrote, []Tag{Upload.Tag(0, 1)}); got != nil {
 		t.Errorf("an upload has %+v", got)
 	}
-	if got := table.Heard(wrote.Add(keepSightingsFor), first); got != nil {
+	if got := table.Heard(wrote.Add(KeepSightingsFor), first); got != nil {
 		t.Errorf("much later it has %+v", got)
 	}
 }

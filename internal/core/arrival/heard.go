@@ -63,7 +63,7 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 	if d.FirstByte, d.Dated = now+d.FirstByte, false; d.Call != 0 {
 		until = now + keepNoticesFor
 	} else if d.Sighting.Kind != 0 {
-		t.enterSighting(sighted{heardDoubt: heardDoubt{d, now + keepSightingsFor}, shared: true})
+		t.enterSighting(sighted{heardDoubt: heardDoubt{d, now + KeepSightingsFor}, shared: true})
 		return
 	}
 	t.mu.Lock()

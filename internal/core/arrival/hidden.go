@@ -1,7 +1,6 @@
 package arrival
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -20,6 +19,8 @@ const (
 type Places struct {
 	Body     bool // in the rest of an MCP post
 	Pipeline bool // in the requests behind the present one
+	// Beyond is set with Pipeline if what has come of those ends in the middle of one, so that the node cannot see what follows.
+	Beyond bool
 }
 
 // A Hidden entry stands for the keys that a connection may have and the node has not read yet. The
@@ -29,6 +30,9 @@ type Hidden struct {
 	entry Entry
 	shown chan struct{} // closed when it leaves the table
 }
+
+// Shown returns a channel that is closed when the entry leaves the table.
+func (h *Hidden) Shown() <-chan struct{} { return h.shown }
 
 // Hide enters a connection's hidden keys, under its present request. Call Show once they have been added, or cannot come.
 func (t *Table) Hide(e Entry, places Places) *Hidden {
@@ -63,17 +67,17 @@ func (t *Table) Show(h *Hidden) {
 func (t *Table) AnyHidden() bool { return t.anyHidden.Load() }
 
 // HiddenCopy looks among a sender's hidden entries, except the one of the request's own connection,
-// for an earlier copy of a request. It returns a channel that is closed when that is shown, or nil.
+// for an earlier copy of a request. It returns that, or nil.
 //
 // A pipeline counts only just after a stall. At other times the node has read it before any retry can come.
-func (t *Table) HiddenCopy(e Entry, sender uint64, own *Hidden, now time.Time) (shown <-chan struct{}) {
+func (t *Table) HiddenCopy(e Entry, sender uint64, own *Hidden, now time.Time) *Hidden {
 	stalled := t.JustStalled(now)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, h := range t.hidden[sender] {
 		alike := h.Body && e.IsPost && max(h.entry.Length-e.Length, e.Length-h.entry.Length) <= maxLengthChange
 		if (alike || h.Pipeline && stalled) && h != own && h.entry.Span.firstByte < e.Span.firstByte {
-			return h.shown
+			return h
 		}
 	}
 	return nil
@@ -94,8 +98,8 @@ func (t *Table) ShortPosts(tags []Tag, maxBytes int) (posts []Step) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, tag := range tags {
-		sender := binary.LittleEndian.Uint64(tag.ID[:])
-		if tag != NoticesFrom(sender) {
+		sender, ok := tag.SenderOfNotices()
+		if !ok {
 			continue
 		}
 		for _, h := range t.hidden[sender] {

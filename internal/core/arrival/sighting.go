@@ -2,7 +2,6 @@ package arrival
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,8 +12,8 @@ import (
 )
 
 const (
-	// keepSightingsFor is far longer than libraries wait before they retry by themselves.
-	keepSightingsFor = 10 * time.Minute
+	// KeepSightingsFor is far longer than libraries wait before they retry by themselves.
+	KeepSightingsFor = 10 * time.Minute
 	// keepStaleListingsFor is longer, since an agent that always takes more to list again never gets through.
 	keepStaleListingsFor = 30 * 24 * time.Hour
 )
@@ -82,23 +81,10 @@ func (k SightingKind) Tag(whose, subject uint64) Tag {
 
 // sightings is the part of a Table that has one kind, so that none can push out another. Its map needs the table's lock.
 type sightings struct {
-	until atomic.Int64 // when the last of them expires
-	byTag recent.Map[Tag, []sighted]
-	// dropped stands for all the tools' writes that there was no room to keep, and so is every session's.
-	dropped heardDoubt
+	until   atomic.Int64 // when the last of them expires
+	byTag   recent.Map[Tag, []sighted]
+	dropped dropped
 }
-
-func (k *sightings) noteDropped(all []sighted) {
-	for i := range all {
-		if s := &all[i]; s.Sighting.Kind == ToolWrite && s.Sighting.Stage != Over && s.until > k.dropped.until {
-			latest := Sighting{Kind: ToolWrite, Serial: math.MaxUint64 - uint64(s.until), Stage: Stopped}
-			k.dropped = heardDoubt{Doubt{Sighting: latest, FirstByte: s.until - keepSightingsFor, Dated: true}, s.until}
-		}
-	}
-}
-
-// isOfToolWrites reports whether a tag is of that kind, which is the only one without a subject.
-func (t *Tag) isOfToolWrites() bool { return !t.BySender && [8]byte(t.ID[8:]) == [8]byte{} }
 
 type sighted struct {
 	heardDoubt
@@ -141,7 +127,7 @@ func (t *Table) SightAndShare(now time.Time, tag Tag, s Sighting) {
 }
 
 func (t *Table) ownWord(now time.Time, tag Tag, s Sighting) heardDoubt {
-	return heardDoubt{Doubt{Tag: tag, Sighting: s, FirstByte: t.Since(now), Dated: true}, t.Since(now) + keepSightingsFor}
+	return heardDoubt{Doubt{Tag: tag, Sighting: s, FirstByte: t.Since(now), Dated: true}, t.Since(now) + KeepSightingsFor}
 }
 
 // Share has the other nodes told of a sighting if it is still Pending, and then of each new stage.
@@ -164,7 +150,7 @@ func (t *Table) RetellUploads(now time.Time) {
 	var heard []Doubt
 	for all := range t.sightings[Upload].byTag.Values {
 		for _, s := range all {
-			if !s.Dated && s.Sighting.Stage != Over && t.Since(now) < s.FirstByte+keepSightingsFor {
+			if !s.Dated && s.Sighting.Stage != Over && t.Since(now) < s.FirstByte+KeepSightingsFor {
 				heard = append(heard, s.Doubt)
 			}
 		}
@@ -176,7 +162,7 @@ func (t *Table) RetellUploads(now time.Time) {
 }
 
 func (t *Table) enterSighting(s sighted) {
-	kind, now, isNews := &t.sightings[s.Sighting.Kind], s.until-keepSightingsFor, s.shared
+	kind, now, isNews := &t.sightings[s.Sighting.Kind], s.until-KeepSightingsFor, s.shared
 	if s.Sighting.Kind == StaleListing {
 		s.until = now + keepStaleListingsFor
 	}
@@ -196,7 +182,7 @@ func (t *Table) enterSighting(s sighted) {
 	all = slices.DeleteFunc(all, func(old sighted) bool { return old.isSightingOf(&s.Doubt) || old.until <= now })
 	if s.shared || s.Sighting.Stage != Over { // an older word of one that is shared may yet come
 		surplus := max(0, len(all)+1-maxPerTag)
-		kind.noteDropped(all[:surplus])
+		kind.dropped.add(all[:surplus], now)
 		all = append(all[surplus:], s)
 	}
 	if len(all) == 0 {
@@ -204,7 +190,7 @@ func (t *Table) enterSighting(s sighted) {
 		return
 	}
 	kind.byTag.PutSparing(s.Tag, all, func(old []sighted) bool {
-		kind.noteDropped(old)
+		kind.dropped.add(old, now)
 		return false
 	})
 	kind.until.Store(max(kind.until.Load(), int64(s.until)))
@@ -220,11 +206,10 @@ func (t *Table) MayHaveSighted(now time.Time, kind SightingKind) bool {
 
 // appendSightings requires the table's lock.
 func (t *Table) appendSightings(doubts []Doubt, tag Tag, now time.Duration) []Doubt {
-	if d := t.sightings[ToolWrite].dropped; d.until > max(0, now) && tag.isOfToolWrites() {
-		d.Tag = tag
-		doubts = append(doubts, d.Doubt)
-	}
 	for kind := range t.sightings {
+		if d, ok := t.sightings[kind].dropped.standIn(SightingKind(kind), tag, now); ok {
+			doubts = append(doubts, d)
+		}
 		all, _ := t.sightings[kind].byTag.Get(tag)
 		for _, s := range all {
 			if now < s.until {

@@ -36,7 +36,7 @@ func TestTheLatestWordOfASightingHoldsInWhateverOrderItIsHeard(t *testing.T) {
 	begun := news()
 	other.Hear(now, begun...)
 	want("once it is shared", now, 1)
-	want("much later", now.Add(keepSightingsFor), 0)
+	want("much later", now.Add(KeepSightingsFor), 0)
 	witness.Sight(now, tag, Sighting{Kind: Upload, Serial: 2, Stage: Over}, nil)
 	other.Hear(now, append(news(), begun...)...)
 	want("once it is over", now, 0)

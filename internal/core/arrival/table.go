@@ -36,8 +36,8 @@ const (
 type Table struct {
 	epoch time.Time
 	// These let a request skip steps 1 and 2 without the lock.
-	anyHidden, anyClue atomic.Bool
-	stalls             stalls
+	anyHidden, anyClue, anyLost atomic.Bool
+	stalls                      stalls
 
 	mu     sync.Mutex
 	hidden map[uint64][]*Hidden // by sender
@@ -45,7 +45,9 @@ type Table struct {
 	clues recent.Map[Tag, Span]
 	named recent.Map[readgate.ID, firstCopy] // by readgate.KeyID
 	// keysOf is by session; see undecided.go.
-	keysOf recent.Map[readgate.ID, []readgate.ID]
+	keysOf map[readgate.ID]map[readgate.ID]struct{}
+	// lost is by sender; see unread.go.
+	lost recent.Map[uint64, lostRequests]
 
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
@@ -60,6 +62,8 @@ type firstCopy struct {
 	span    Span
 	digest  Digest
 	pursued bool
+	// These are set if keysOf has it.
+	session, key readgate.ID
 }
 
 // A Digest tells a commit from another that reuses its key. It is zero if the body has not been read.
@@ -67,7 +71,7 @@ type Digest = [16]byte
 
 // NewTable returns an empty table, whose times count from epoch.
 func NewTable(epoch time.Time) *Table {
-	return &Table{epoch: epoch, hidden: map[uint64][]*Hidden{}, newsCame: make(chan struct{}, 1)}
+	return &Table{epoch: epoch, hidden: map[uint64][]*Hidden{}, keysOf: map[readgate.ID]map[readgate.ID]struct{}{}, newsCame: make(chan struct{}, 1)}
 }
 
 // Since returns a time as the table and its spans count it.
@@ -97,6 +101,7 @@ func (t *Table) AddBrokenOff(e Entry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.addClue(e.lengthClue(e.Sender, e.Length), e.Span)
+	t.addLost(&e)
 }
 
 // Withdraw undoes Add for a request that has turned out to be bad, since the corrected
@@ -110,7 +115,7 @@ func (t *Table) Withdraw(e Entry, keys ...string) {
 			t.deleteClue(c)
 		}
 		if first, found := t.named.Get(id); found && first.span.firstByte == e.Span.firstByte {
-			t.named.Delete(id)
+			t.deleteNamed(id)
 		}
 	}
 }
@@ -142,7 +147,9 @@ func (t *Table) name(c Tag, retry *Entry, keys ...string) {
 	}
 	if t.deleteClue(c); !expired(first, retry.Span) {
 		for _, key := range keys {
-			t.addNamed(readgate.KeyID(retry.Session, key), firstCopy{span: first})
+			id := readgate.KeyID(retry.Session, key)
+			t.addNamed(id, firstCopy{span: first})
+			t.noteUndecided(retry.Session, id)
 		}
 	}
 }
@@ -178,7 +185,7 @@ func (t *Table) Date(key readgate.ID, digest Digest, span *Span) (retry bool) {
 
 // Refuse keeps the entry of a commit that has been told to try again. pursue says that the node would
 // like to go on judging the commit. Refuse reports whether it should, which is so only once for each key.
-func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (first bool) {
+func (t *Table) Refuse(session, key readgate.ID, digest Digest, span Span, pursue bool) (first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	entry := t.addNamed(key, firstCopy{span: span.start(), digest: digest})
@@ -187,6 +194,7 @@ func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (
 		entry.pursued = true
 		t.putNamed(key, entry)
 	}
+	t.noteUndecided(session, key)
 	return first
 }
 
@@ -194,13 +202,14 @@ func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (
 func (t *Table) Decide(key readgate.ID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.named.Delete(key)
+	t.deleteNamed(key)
 }
 
 // addNamed keeps and returns the earliest copy of a commit. A different commit with the same key takes its place.
 func (t *Table) addNamed(key readgate.ID, entry firstCopy) firstCopy {
 	var unknown Digest
-	if first, found := t.named.Get(key); found && (first.digest == entry.digest || first.digest == unknown || entry.digest == unknown) {
+	first, found := t.named.Get(key)
+	if entry.session, entry.key = first.session, first.key; found && (first.digest == entry.digest || first.digest == unknown || entry.digest == unknown) {
 		first.span = earlier(first.span, entry.span)
 		entry = first
 	}

@@ -48,12 +48,12 @@ func TestACommitIsDatedByTheEarliestEntryThatCouldBeItsCopy(t *testing.T) {
 		"broken off":       {func(t *Table) { t.AddBrokenOff(post(1, 100+maxIDChange)) }, 1},
 		"all three":        {func(t *Table) { t.AddBrokenOff(post(3, 100)); t.Add(first, "k"); t.Add(identified(post(2, 100)), "k") }, 1},
 		"keyed twice":      {func(t *Table) { t.Add(first, "k"); t.Add(post(2, 100), "k") }, 1},
-		"refused":          {func(t *Table) { t.Refuse(key, Digest{1}, first.Span, false) }, 1},
+		"refused":          {func(t *Table) { t.Refuse(bob, key, Digest{1}, first.Span, false) }, 1},
 		"a later copy":     {func(t *Table) { t.Add(post(10, 100), "k") }, retry},
 		"another key":      {func(t *Table) { t.Add(first, "j") }, retry},
 		"another sender":   {func(t *Table) { t.Add(Entry{Span: Since(1), Path: 1}, "k") }, retry},
 		"another length":   {func(t *Table) { t.AddBrokenOff(post(1, 101+maxIDChange)) }, retry},
-		"another body":     {func(t *Table) { t.Refuse(key, Digest{2}, first.Span, false) }, retry},
+		"another body":     {func(t *Table) { t.Refuse(bob, key, Digest{2}, first.Span, false) }, retry},
 		"an old clue":      {func(t *Table) { t.Add(post(-keepCluesFor, 100), "k") }, retry},
 		"decided":          {func(t *Table) { t.dateOf(first, "k"); t.Decide(key) }, retry},
 		"withdrawn":        {func(t *Table) { t.Add(first, "k"); t.Add(identified(first), "k"); t.Withdraw(identified(first), "k") }, retry},
@@ -78,7 +78,7 @@ func TestACommitIsDatedByTheEarliestEntryThatCouldBeItsCopy(t *testing.T) {
 
 func TestOnlyOneCopyOfACommitIsPursued(t *testing.T) {
 	table := NewTable(epoch)
-	refuse := func(pursue bool) bool { return table.Refuse(bob, Digest{1}, Since(1), pursue) }
+	refuse := func(pursue bool) bool { return table.Refuse(bob, bob, Digest{1}, Since(1), pursue) }
 	if got := [...]bool{refuse(false), refuse(true), refuse(false), refuse(true)}; got != [...]bool{false, true, false, false} {
 		t.Error(got)
 	}
@@ -107,7 +107,7 @@ func TestACommitWaitsOnlyForAHiddenEntryThatCouldBeItsCopy(t *testing.T) {
 			t.Errorf("%s: it waits: %t", name, shown != nil)
 		}
 		if table.Show(h); shown != nil {
-			<-shown
+			<-shown.Shown()
 		}
 		if table.AnyHidden() || !panics(func() { table.Show(h) }) {
 			t.Errorf("%s: the entry is still there", name)

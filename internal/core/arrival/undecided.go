@@ -2,40 +2,43 @@ package arrival
 
 // A first copy is only in memory, so a session must keep its forgiven reads while any node has one. Hence named entries can also be found by their session.
 
-import (
-	"slices"
+import "readgate"
 
-	"readgate"
-)
-
-// maxUndecided is how many keys are kept for a session. The oldest stay, since they are the likeliest to have been given up.
-const maxUndecided = 16
-
-// NoteUndecided lets Undecided find a key's entry.
-func (t *Table) NoteUndecided(session, key readgate.ID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.noteUndecided(session, key)
+// noteUndecided lets Undecided find a key's entry.
+func (t *Table) noteUndecided(session, key readgate.ID) {
+	entry, found := t.named.Get(key)
+	if !found || entry.session == session {
+		return
+	}
+	entry.session, entry.key = session, key
+	if t.putNamed(key, entry); t.keysOf[session] == nil {
+		t.keysOf[session] = map[readgate.ID]struct{}{}
+	}
+	t.keysOf[session][key] = struct{}{}
 }
 
-func (t *Table) noteUndecided(session, key readgate.ID) {
-	if keys := t.undecided(session); len(keys) < maxUndecided && !slices.Contains(keys, key) {
-		t.keysOf.Put(session, append(keys, key))
+func (t *Table) dropUndecided(session, key readgate.ID) {
+	if delete(t.keysOf[session], key); len(t.keysOf[session]) == 0 {
+		delete(t.keysOf, session)
 	}
 }
 
-// Undecided returns the keys of a session's entries that have waited, broken off or been refused.
-func (t *Table) Undecided(session readgate.ID) []readgate.ID {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.undecided(session)
+func (t *Table) deleteNamed(key readgate.ID) {
+	if len(t.keysOf) > 0 {
+		entry, _ := t.named.Get(key)
+		t.dropUndecided(entry.session, key)
+	}
+	t.named.Delete(key)
 }
 
-func (t *Table) undecided(session readgate.ID) (keys []readgate.ID) {
-	noted, _ := t.keysOf.Get(session)
-	for _, key := range noted {
-		if _, found := t.named.Get(key); found {
-			keys = append(keys, key)
+// Undecided returns the keys of a session's entries that have waited, broken off or been refused.
+// It returns at most two, which is enough to show a commit that there is another than itself.
+func (t *Table) Undecided(session readgate.ID) (keys []readgate.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key := range t.keysOf[session] {
+		if keys = append(keys, key); len(keys) == 2 {
+			break
 		}
 	}
 	return keys

@@ -153,7 +153,7 @@ func reject(e *event.Event, staleReads []byte) error {
 		}
 	}
 	outcome.Verdict, outcome.Shards, outcome.Taken, outcome.Fact = readgate.StaleRead, nil, "", nil
-	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome), Echoed: decision.Echoed, Remembered: decision.Remembered}
+	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome), Echoed: decision.Echoed, Remembered: decision.Remembered, Version: decision.Version}
 	e.Body = wire.Marshal(&decision)
 	return list.Finish()
 }

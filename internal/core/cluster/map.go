@@ -7,6 +7,7 @@ package cluster
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/net/wire"
@@ -147,6 +148,8 @@ type Map struct {
 	Version Version
 	// Periods has the latest last. It is empty before version 8.
 	Periods []Period
+	// StrayUntil is the log time up to which a removed node is taken to run; see StrayFor. It is 0 before version 9.
+	StrayUntil time.Duration
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -259,6 +262,9 @@ func (m *Map) Fields(c *wire.Codec) {
 	wire.Ints(c, &m.Removed)
 	if flags&hasAdditions != 0 {
 		c.Nested((*mapAdditions)(m))
+	}
+	if c.Added(90, m.StrayUntil != 0) {
+		wire.Int(c, &m.StrayUntil)
 	}
 }
 

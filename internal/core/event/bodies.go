@@ -2,6 +2,7 @@ package event
 
 import (
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
 
@@ -211,6 +212,10 @@ type Decision struct {
 	SparesForgiven bool
 	// Bases has, for each of Written, the shard whose text the new one was made from, or "". It may end early. Version 7 had none.
 	Bases []string
+	// Version is the one that the cluster spoke, or 0 before version 9.
+	Version cluster.Version
+	// BesideCopy is set in an Accepted commit if a node has the first copy of another of its session's. Version 8 had none.
+	BesideCopy bool
 }
 
 // Fields implements wire.Message.
@@ -262,6 +267,12 @@ func (d *Decision) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		d.Bases = nil
 	}
+	if c.Added(30, d.Version != 0) {
+		wire.Int(c, &d.Version)
+	} else if c.Reading() {
+		d.Version = 0
+	}
+	d.BesideCopy = c.Added(31, d.BesideCopy)
 }
 
 // A Hash is a way to make a request's digest.

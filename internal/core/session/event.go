@@ -43,6 +43,9 @@ func (v *Event) Decode(e *event.Event) error {
 // Apply changes the state by an event of the batch that has a header.
 func (s *State) Apply(h *event.Header, e *Event) {
 	assert.That(e.at >= s.active.Position, "a session is given its events in the order of the log")
+	if e.kind == event.KindDecision {
+		s.version = max(s.version, e.Decision.Version)
+	}
 	s.noteForgiven(e)
 	switch e.kind {
 	case event.KindRead:

@@ -25,7 +25,7 @@ const (
 // Forgiven has those reads. It is never changed, so views share it.
 type Forgiven struct {
 	reads []forgivenRead
-	// From is the position of the earliest that they stand for.
+	// From is the earliest position from which the session has held one of them, or one that they stand for; see held.go.
 	From readgate.Position
 	// at is the position of the last fetch that replaced one, or of the last accept or reset that spared them.
 	at readgate.Position
@@ -57,12 +57,15 @@ func (f *Forgiven) Fields(c *wire.Codec) {
 	c.Bool(&f.named)
 }
 
-// with adds a read that a fetch has replaced. It may be called on nil.
-func (f *Forgiven) with(read forgivenRead, fetch readgate.Position) *Forgiven {
+// To returns a position by which all of them had been replaced.
+func (f *Forgiven) To() readgate.Position { return f.at }
+
+// with adds a read that was held from one position until a fetch replaced it. It may be called on nil.
+func (f *Forgiven) with(read forgivenRead, from, fetch readgate.Position) *Forgiven {
 	if f == nil {
-		return &Forgiven{reads: []forgivenRead{read}, From: read.asOf, at: fetch}
+		return &Forgiven{reads: []forgivenRead{read}, From: from, at: fetch}
 	}
-	next := &Forgiven{reads: f.reads, From: min(f.From, read.asOf), at: max(f.at, fetch)}
+	next := &Forgiven{reads: f.reads, From: min(f.From, from), at: max(f.at, fetch)}
 	if f.isFull() && !read.Subject.Listing { // its shard has moved on, or it would not be kept
 		read.Subject.Question, read.Answer, read.told = "", "", false
 	}
@@ -202,6 +205,8 @@ func (s *State) noteForgiven(e *Event) {
 		s.noteRejection(e.at, d)
 	case d.SparesForgiven:
 		s.spareForgiven(e.at, func(r forgivenRead) bool { return !r.told || !slices.Contains(d.Written, r.Subject.Name) }) // a write ends its shard's facts
+	case d.BesideCopy:
+		s.spareBesideCopy(e.at, d)
 	case d.Effect == event.Compacted && (d.Dated || d.View >= s.reset):
 		s.spareForgiven(e.at, func(r forgivenRead) bool { return Names(d.Handoff.Kept, r.Subject) })
 	}
@@ -223,6 +228,20 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, min(r.setbacks+1, maxSetbacks+1)
 	}
 	s.rejected = r
+	s.holdAfresh(at, &outcome)
+}
+
+// spareBesideCopy is for an accept that would end the reads, if no node had the first copy of another commit. That
+// node may yet forget it. Only the reads of the shards that the accept has written end, under rule 5.
+func (s *State) spareBesideCopy(at readgate.Position, d *event.Decision) {
+	f := s.forgiven()
+	if f == nil {
+		return
+	}
+	isWritten := func(r forgivenRead) bool { return slices.Contains(d.Written, r.Subject.Name) }
+	if reads := slices.DeleteFunc(slices.Clone(f.reads), isWritten); len(reads) > 0 {
+		s.lastForgiven = &Forgiven{reads, f.From, at, f.named}
+	}
 }
 
 // spareForgiven carries some of the reads past an accept or a reset. In a full list any may stand for one of those.
@@ -254,7 +273,7 @@ func (s *State) forgive(receipt *event.Receipt) {
 		known := s.wasRejectedFor(old)
 		if !known || s.isOtherWork(subject) {
 			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
-			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, receipt.Renewal.Position)
+			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, min(old.first, old.held()), receipt.Renewal.Position)
 		}
 		if known {
 			s.rejected.unheeded = false

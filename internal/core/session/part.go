@@ -114,6 +114,7 @@ func (s *State) advanceParts(at readgate.Position, d *event.Decision, validated 
 	for _, part := range d.Advanced {
 		next := s.about(part.Subject, record{version: at, first: at, last: at, decided: at, fetched: part.Permits})
 		s.setAnswer(&next, part.Answer)
+		next.heldFrom = s.earliestHeld(part.Subject, s.recordsOf(part.Subject))
 		superseded := func(r *record) bool { return validated(r) || r.written() && s.answer(r) == part.Before }
 		s.addGrounds(&next, s.groundsAmong(d, part.Subject, buildsOn, func(r *record) bool { return r.part == next.part && superseded(r) }))
 		s.edit(part.Subject, func(records []record) []record {

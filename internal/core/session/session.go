@@ -33,6 +33,8 @@ type record struct {
 	// decided is the position of the first decision that was validated against
 	// this record. A fetch that begins after it replaces the record.
 	decided readgate.Position
+	// heldFrom, if set, is from when the session has had this read or one that it has replaced; see held.go.
+	heldFrom readgate.Position
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before it.
 	late readgate.Position
@@ -113,6 +115,8 @@ type State struct {
 	offer     *offer        // the latest, unless it has been withdrawn
 	renewed   event.Renewal // see renewal.go
 	implied   []implied     // see implied.go
+	// version is that of the latest decision.
+	version cluster.Version
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -331,6 +335,7 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 		subject := readgate.Subject{Name: shard}
 		crowd, refetched, decided := s.crowdAfterWrite(subject), s.isRefetched(subject), s.decisionOfWrite(at, d, subject, superseded)
 		next := s.about(subject, record{version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd})
+		next.heldFrom = s.earliestHeld(subject, s.recordsOf(subject))
 		how := overwrites
 		if i < len(d.Bases) && d.Bases[i] == shard {
 			how = buildsOn
@@ -427,6 +432,10 @@ func (s *State) insert(r record) {
 		return
 	}
 	r.refetched = r.refetched || r.refetches(p.records[from:to])
+	if r.heldFrom == 0 {
+		//sim:plant refetch-hides-lost-copy skip
+		r.heldFrom = s.earliestHeld(subject, p.records[from:to])
+	}
 	if p.records == nil {
 		p.records = make([]record, 0, usualRecords)
 	}

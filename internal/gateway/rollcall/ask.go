@@ -3,7 +3,6 @@ package rollcall
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,7 +22,6 @@ const callGap = 250 * time.Microsecond
 type call struct {
 	question
 	oldest time.Time     // the earliest first byte of its commits
-	stray  bool          // a removed node may still run, and cannot be asked
 	done   chan struct{} // closed once the fields below are final
 	// prompt ends once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
 	prompt    context.Context
@@ -82,6 +80,8 @@ type Findings struct {
 	Since readgate.Position
 	// Undecided has the keys of its session's first copies.
 	Undecided []readgate.ID
+	// Unread has the requests of its sender whose keys no node knows; see arrival.Table.Unread.
+	Unread []arrival.Doubt
 }
 
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
@@ -123,10 +123,7 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 		return found, ctx.Err()
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
-	since := r.tableSince()
-	if c.stray {
-		since = math.MaxInt64
-	}
+	since := r.knowsSince()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, max(c.since, since)
@@ -139,6 +136,9 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 func (c *call) addTo(found *Findings, q Inquiry) {
 	for _, tag := range q.Tags {
 		found.Doubts = append(found.Doubts, c.found[tag]...)
+		if sender, ok := tag.SenderOfNotices(); ok {
+			found.Unread = append(found.Unread, c.found[arrival.UnreadFrom(sender)]...)
+		}
 	}
 	// A witness's own word replaces what was heard of it. It has the exact date, or knows that the copy has had a final answer.
 	found.Doubts = slices.DeleteFunc(found.Doubts, func(d arrival.Doubt) bool {
@@ -172,7 +172,6 @@ func (r *Roll) join(q Inquiry, patient bool, fetches []readgate.Position) *call 
 	if c == nil {
 		c = &call{oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.prompt, c.endPrompt = context.WithCancel(context.Background())
-		c.stray = time.Now().Before(r.strayUntil)
 		calls.next = c
 		go r.start(calls, c, calls.last.Add(gap))
 	}
@@ -292,7 +291,7 @@ func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 	came := time.Now()
 	t := r.testify(ctx, q, came)
 	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came).doubts...)
-	t.since = max(t.since, r.tableSince())
+	t.since = r.knowsSince()
 	t.term, t.came, _ = r.sequencer.LogTime(came)
 	return t, nil
 }
@@ -300,10 +299,11 @@ func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 // testify waits for the node to read its sockets, and returns what it then knows beside its table.
 func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testimony {
 	after := r.directory.Stamp().Time
-	t := &testimony{report: report{r.witness, r.table.NoticesInHand(ctx, q.tags)}, since: readgate.Position(r.since.Load())}
+	t := &testimony{report: report{r.witness, r.table.NoticesInHand(ctx, q.tags)}}
 	for i := range t.doubts {
 		t.doubts[i].Witness, t.doubts[i].After = r.witness, after
 	}
+	t.doubts = append(t.doubts, r.reportOf(r.place(r.table.Unread(q.tags)), came).doubts...)
 	sessions := make(map[readgate.ID]bool, len(q.sessions))
 	for _, session := range q.sessions {
 		if !sessions[session] {

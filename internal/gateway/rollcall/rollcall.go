@@ -12,7 +12,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,14 +34,15 @@ type Roll struct {
 	self      cluster.NodeID
 	witness   uint64       // stands for this process
 	since     atomic.Int64 // a position by which it had started, and any removed node had left
+	started   atomic.Pointer[start]
+	stray     atomic.Bool // a removed node may still run, and cannot be asked
+	placing   atomic.Bool // see placeLoss
 	answers   answers
 	takeBacks takeBacks
 
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
 	peers []*peer
-	// strayUntil is how long a node that was removed without its knowledge is taken to run.
-	strayUntil time.Time
 	outbox
 	calls, traces queue
 }
@@ -95,36 +95,6 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	go r.followMaps(self.Incarnation)
 	return r
 }
-
-// strayFor bounds the doubt about a node that has not heard of its removal. It may still take requests, but may as well be dead.
-const strayFor = 10 * time.Minute
-
-// followMaps keeps r.since and r.strayUntil. A map can have this process only after its start.
-func (r *Roll) followMaps(incarnation uint64) {
-	var last *cluster.Map
-	for {
-		changed := r.directory.Changed()
-		if m := r.directory.Map(); m != last && m.Node(r.self) != nil && m.Node(r.self).Incarnation == incarnation {
-			if last == nil || slices.ContainsFunc(last.Nodes, func(n cluster.Node) bool { return m.Node(n.ID) == nil }) {
-				r.since.Store(int64(r.directory.Stamp().Position) + 1)
-			}
-			if last != nil && slices.ContainsFunc(last.Nodes, func(n cluster.Node) bool { return m.Node(n.ID) == nil && (!n.Leaving || n.WrittenOff != 0) }) {
-				r.mu.Lock()
-				r.strayUntil = time.Now().Add(strayFor)
-				r.mu.Unlock()
-			}
-			last = m
-		}
-		select {
-		case <-changed:
-		case <-r.running.Done():
-			return
-		}
-	}
-}
-
-// KnowsItsStart reports whether the roll has placed its process's start in the order.
-func (r *Roll) KnowsItsStart() bool { return r.since.Load() != math.MaxInt64 }
 
 // others returns the other nodes. It requires r.mu, and the result is never changed.
 func (r *Roll) others() []*peer {
@@ -211,9 +181,11 @@ func (t *testimony) Fields(c *wire.Codec) {
 	wire.Slice(c, &t.undecided)
 }
 
-// copies returns the node's own copies that have some tags, placed as well as it now can.
-func (r *Roll) copies(tags []arrival.Tag) []arrival.Doubt {
-	copies := r.table.Copies(tags)
+// copies returns the node's own copies that have some tags.
+func (r *Roll) copies(tags []arrival.Tag) []arrival.Doubt { return r.place(r.table.Copies(tags)) }
+
+// place puts some of the node's own copies in the order, as well as it now can.
+func (r *Roll) place(copies []arrival.Doubt) []arrival.Doubt {
 	for i := range copies {
 		d := &copies[i]
 		came := r.table.Time(d.FirstByte)

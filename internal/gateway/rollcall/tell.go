@@ -56,7 +56,7 @@ func (r *Roll) spread() {
 		case <-due:
 			lingered, waiting = waiting, nil
 		}
-		r.tableSince() // places a loss soon after it, so that the next commit need not doubt all its past
+		r.placeLoss()
 		news := r.table.TakeNews(waiting == nil)
 		if news.Waiting != nil {
 			waiting, due = news.Waiting, time.After(lingering)

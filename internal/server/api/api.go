@@ -95,8 +95,8 @@ type Caller struct {
 	Sharer gateway.Sharer
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
-	// AskForVersions is as in a gateway.CommitRequest.
-	AskForVersions bool
+	// AskForVersions and MayBeRest are as in a gateway.CommitRequest.
+	AskForVersions, MayBeRest bool
 	// Receipt is what the next commit echoes, if anything, and Wish what its rejection should show.
 	// ReceiptGoes tells a model where the protocol takes a receipt, if that needs saying.
 	Receipt, ReceiptGoes string

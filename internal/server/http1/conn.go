@@ -77,6 +77,7 @@ type Conn struct {
 	pending  []byte   // has been taken from the stream, and not yet used
 	ended    bool     // the stream has nothing after pending
 	searched bool     // no input has come since Request.Followers
+	cutShort bool     // see Request.FollowersCutShort
 	ahead    [64]byte // room for LookAhead
 
 	parked    time.Time // when it last had nothing to do

@@ -4,6 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"io"
+	"net/http/httputil"
+	"net/textproto"
 	"slices"
 
 	"github.com/valyala/fasthttp"
@@ -134,18 +137,34 @@ func (r *Request) Followers(yield func(*Header, []byte) bool) {
 	if c.searched || ownBytes < 0 || r.Buffered() <= ownBytes {
 		return
 	}
-	c.searched = true
+	c.searched, c.cutShort = true, false
 	behind := slices.Concat(r.buffered(), c.pending)[ownBytes:]
 	if len(bytes.TrimLeft(behind, "\r\n")) == 0 {
 		return
 	}
 	in, h := bufio.NewReaderSize(bytes.NewReader(behind), len(behind)), new(Header)
-	for h.Read(in) == nil {
-		length := h.ContentLength()
-		body, _ := in.Peek(min(max(length, 0), in.Buffered()))
-		if !yield(h, body) || length == Chunked {
+	for c.cutShort = true; c.cutShort && h.Read(in) == nil; {
+		if body, whole := bodyIn(in, h.ContentLength()); !yield(h, body) || !whole {
 			return
 		}
-		_, _ = in.Discard(len(body))
+		rest, _ := in.Peek(in.Buffered())
+		c.cutShort = len(bytes.TrimLeft(rest, "\r\n")) > 0
 	}
 }
+
+// bodyIn takes a body from input that is all in memory, or as much of it as is there.
+func bodyIn(in *bufio.Reader, length int) (body []byte, whole bool) {
+	if length != Chunked {
+		body, _ = in.Peek(min(max(length, 0), in.Buffered()))
+		_, _ = in.Discard(len(body))
+		return body, len(body) >= length
+	}
+	body, err := io.ReadAll(httputil.NewChunkedReader(in))
+	if err == nil {
+		_, err = textproto.NewReader(in).ReadMIMEHeader() // its trailers
+	}
+	return body, err == nil
+}
+
+// FollowersCutShort reports whether Followers has stopped in the middle of a request, so that others may lie unseen behind that.
+func (r *Request) FollowersCutShort() bool { return r.conn.cutShort && !r.unread }

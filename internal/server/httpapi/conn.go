@@ -68,6 +68,7 @@ func (c *conn) EndWait() { c.stall.End() }
 
 // Idle implements http1.Owner.
 func (c *conn) Idle() {
-	c.showAll()
+	c.server.arrivals.Abandon(c.hidden)
+	c.hidden = nil
 	c.noteCut()
 }

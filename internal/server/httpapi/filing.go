@@ -42,7 +42,7 @@ func (f *filing) noteWait(x *exchange) {
 	x.change.upload.enter(x)
 	if !f.shown && x.event.Kind.mayCommit() {
 		f.add(x, nil)
-		x.conn.hide(x, arrival.Places{Body: x.event.Kind == KindMCP, Pipeline: lookForFollowers(x)})
+		x.conn.hide(x, x.event.Kind == KindMCP)
 	}
 	f.unread.Read()
 }
@@ -51,7 +51,7 @@ func (f *filing) noteWait(x *exchange) {
 // requests that have since been pipelined behind it.
 func (f *filing) complete(x *exchange) {
 	if f.shown = true; x.req.Header != nil {
-		x.conn.hide(x, arrival.Places{Pipeline: lookForFollowers(x)})
+		x.conn.hide(x, false)
 	}
 }
 
@@ -154,20 +154,17 @@ func entryWithSender(x *exchange) arrival.Entry {
 	return e
 }
 
-// hide says where the connection, whose present request is x, may now have keys that the table lacks.
-func (c *conn) hide(x *exchange, places arrival.Places) {
+// hide says where the connection, whose present request is x, may now have keys that the table lacks. inBody is set if x's own may have.
+func (c *conn) hide(x *exchange, inBody bool) {
 	assert.That(c.exchange == x, "a connection hides keys under its present request")
+	places := arrival.Places{Body: inBody, Pipeline: lookForFollowers(x)}
+	places.Beyond = places.Pipeline && x.req.FollowersCutShort()
 	switch old := c.hidden; {
 	case places == arrival.Places{}:
-		c.showAll()
+		c.server.arrivals.Show(old)
+		c.hidden = nil
 	case old == nil || old.Places != places:
 		c.hidden = c.server.arrivals.Hide(entryWithSender(x), places) // first, so that a commit which waits finds one or the other
 		c.server.arrivals.Show(old)
 	}
-}
-
-// showAll says that the table has all the keys that have come on the connection.
-func (c *conn) showAll() {
-	c.server.arrivals.Show(c.hidden)
-	c.hidden = nil
 }

@@ -50,11 +50,14 @@ func awaitEarlierCopies(x *exchange) *api.Problem {
 		return api.ProblemOf(x.ctx.Err())
 	}
 	patience := time.After(min(arrival.MaxWait, time.Until(x.budget.deadline())/2))
-	for shown := hiddenCopy(x); shown != nil; shown = hiddenCopy(x) {
+	for h := hiddenCopy(x); h != nil; h = hiddenCopy(x) {
 		select {
-		case <-shown:
+		case <-h.Shown():
 		case <-patience:
-			return nil
+			if h.Body { // an upload may last for long, so the gateway takes it for a copy that is lost; see arrival.Table.Unread
+				return nil
+			}
+			return api.ProblemOf(context.DeadlineExceeded) // the node has yet to work off a stall
 		case <-x.ctx.Done():
 			return api.ProblemOf(x.ctx.Err())
 		}
@@ -105,16 +108,16 @@ func (s *Server) awaitUnread(ctx context.Context, before time.Time, own arrival.
 }
 
 // hiddenCopy is arrival.Table.HiddenCopy for each sender that the request's first copy may have been taken for.
-func hiddenCopy(x *exchange) (shown <-chan struct{}) {
+func hiddenCopy(x *exchange) (h *arrival.Hidden) {
 	if table := x.server.arrivals; table.AnyHidden() {
 		e, now := entryOf(x), time.Now()
 		for _, sender := range x.server.senders(x.head()) {
-			if shown = table.HiddenCopy(e, sender, x.conn.hidden, now); shown != nil {
+			if h = table.HiddenCopy(e, sender, x.conn.hidden, now); h != nil {
 				break
 			}
 		}
 	}
-	return shown
+	return h
 }
 
 // claim is arrival.Table.Claim for the same senders.

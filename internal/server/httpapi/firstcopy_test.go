@@ -212,22 +212,41 @@ func TestEachChunkedPostThatWasRefusedForLoadDatesItsRetry(t *testing.T) {
 	})
 }
 
-func TestRetryIsDatedByAPostThatNeverShowedItsKey(t *testing.T) {
+func TestRetryGainsNothingFromAPostThatNeverShowedItsKey(t *testing.T) {
 	stale := withBody("POST /s/bob/mcp", keyedWrite("budget", "k", 1))
-	for name, brokeOff := range map[string]bool{"its upload has stalled": false, "it broke off, and another call came": true} {
-		t.Run(name, func(t *testing.T) {
-			withOneNode(t, func(t *testing.T, n *pipedNode) {
-				n.leaveStale(asAdmin)
-				first := n.dial(stale[:len(stale)-50])
-				defer first.Close()
-				if brokeOff {
-					answerOn(t, first).want(http.StatusRequestTimeout, api.TooSlow)
-					n.do("POST /s/bob/mcp", keyedWrite("gadget", "n", 1), asAdmin).ok()
-				}
-				knownbug.Open(t, "kb7-retry-after-503", n.overtake(stale), "the stale plan was accepted")
+	for _, brokeOff := range []bool{false, true} {
+		for _, node := range []int{0, 1} {
+			t.Run(fmt.Sprint("it broke off: ", brokeOff, ", the retry goes to ", node), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+					nodes := [...]*pipedNode{pipeNode(t, c.Nodes[0], 0), pipeNode(t, c.Nodes[1], 0)}
+					n := nodes[node]
+					time.Sleep(time.Second)
+					n.leaveStale(asAdmin)
+					time.Sleep(time.Second)
+					first := nodes[0].dial(stale[:len(stale)-50])
+					defer first.Close()
+					if brokeOff {
+						answerOn(t, first).want(http.StatusRequestTimeout, api.TooSlow)
+					}
+					equal(t, "whether the budget is the teammate's", n.overtake(stale), true)
+					equal(t, "whether a new plan is rejected", n.overtake(withBody("PUT "+bobsBudget, "new", "Idempotency-Key: l")), false)
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestRetryOfAPostThatNeverShowedItsKeyGainsNothingFromAnotherCallsRejection(t *testing.T) {
+	stale := withBody("POST /s/bob/mcp", keyedWrite("budget", "k", 1))
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		n.leaveStale(asAdmin)
+		first := n.dial(stale[:len(stale)-50])
+		defer first.Close()
+		answerOn(t, first).want(http.StatusRequestTimeout, api.TooSlow)
+		equal(t, "code", decode[toolResponse](n.do("POST /s/bob/mcp", keyedWrite("gadget", "n", 1), asAdmin).ok()).code(), api.StaleRead)
+		knownbug.Open(t, "kb7-retry-after-503", n.overtake(stale), "the stale plan was accepted")
+	})
 }
 
 func TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified(t *testing.T) {

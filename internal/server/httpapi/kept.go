@@ -67,7 +67,9 @@ func (x *exchange) keep(heads *keptHeads, reminders []func(), done func(), serve
 		count = &heads.issued
 	}
 	if count.Add(1) > maxKept {
-		count.Add(-1)
+		if count.Add(-1); count == &heads.issued { // a stranger must not be able to cast doubt on others
+			s.arrivals.Forget()
+		}
 		done()
 		return
 	}

@@ -129,7 +129,11 @@ func TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead(t *testing.T) {
 			withOneNode(t, func(t *testing.T, n *pipedNode) {
 				n.leaveStale(asAdmin)
 				defer send(n).Close()
-				knownbug.Open(t, "kb7-retry-after-503", n.overtake(stalePut), "the stale plan was accepted")
+				if kept := n.overtake(stalePut); name == "it came later" {
+					knownbug.Open(t, "kb7-retry-after-503", kept, "the stale plan was accepted")
+				} else if !kept {
+					t.Error("the stale plan was accepted")
+				}
 			})
 		})
 	}

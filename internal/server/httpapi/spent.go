@@ -158,6 +158,7 @@ func (x *exchange) checkWhole(body []byte) *api.Problem {
 	if len(body) == 0 && (chunked || new(meaning.Request{Header: x.req.Header}).HidesSpentStream()) {
 		return meaning.SpentStream()
 	}
+	x.caller.MayBeRest = x.change.upload.Serial != 0
 	// A short body with a length is seldom from a stream, so it does not pay for a roll call unless there is news.
 	if x.change.upload.Serial == 0 && !x.hasHeardOfUploads() && len(body) > 0 {
 		return nil

@@ -57,6 +57,14 @@ var plants = map[string]int{
 	"later-frame-taken":           1, // only the map tells a node of a later version
 	"speaks-before-label":         1, // a node speaks it before its directory says so
 
+	// What nodes forget.
+	"refetch-hides-lost-copy":      1, // a fetch of the same version makes a read seem younger than a restart
+	"accept-forgets-other-copy":    1, // an accept ends the forgiven reads though a node has another commit's first copy
+	"unread-key-is-no-copy":        1, // a request whose key never came is taken for no first copy
+	"restart-forgets-stray":        1, // a node that starts knows nothing of one that was removed and may still run
+	"flood-ends-doubt-of-stream":   1, // a broken upload that is pushed out of the table leaves nothing
+	"restart-ends-doubt-of-stream": 1, // a fetch from before a node's start permits what may be the rest of a stream
+
 	// Sockets.
 	"joined-packets-pass-for-one": 1, // a request that came in pieces during a stall is dated by its last
 

@@ -1,0 +1,64 @@
+package arrival
+
+// A request whose key the node has not read could be the first copy of any of its sender's commits. To date them all by it would keep
+// the agent out for good. So for that sender and that time the node counts as no witness, like one that has restarted.
+
+// lostRequests are the first and the last of a sender's requests whose keys will never be read.
+type lostRequests struct{ first, last Span }
+
+// hidesUnknown reports whether the node knows that the connection has more than it has seen.
+func (h *Hidden) hidesUnknown() bool { return h.Body || h.Beyond }
+
+// Abandon is Show for a connection that has ended.
+func (t *Table) Abandon(h *Hidden) {
+	if h != nil && h.Beyond { // a post that breaks off is given to AddBrokenOff
+		t.mu.Lock()
+		t.addLost(&h.entry)
+		t.mu.Unlock()
+	}
+	t.Show(h)
+}
+
+func (t *Table) addLost(e *Entry) {
+	lost, found := t.lost.Get(e.Sender)
+	if !found || e.Span.firstByte < lost.first.firstByte {
+		lost.first = e.Span
+	}
+	if !found || e.Span.firstByte > lost.last.firstByte {
+		lost.last = e.Span
+	}
+	t.lost.PutSparing(e.Sender, lost, func(lostRequests) bool {
+		t.forgetting.note()
+		return false
+	})
+	t.anyLost.Store(true)
+}
+
+// Unread returns such requests of each sender whose notices some tags ask for. Their tag is UnreadFrom. The
+// first and the last that were lost stand for all between them.
+func (t *Table) Unread(tags []Tag) (doubts []Doubt) {
+	if !t.AnyHidden() && !t.anyLost.Load() {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, tag := range tags {
+		sender, ok := tag.SenderOfNotices()
+		if !ok {
+			continue
+		}
+		add := func(s Span) {
+			doubts = append(doubts, Doubt{Tag: UnreadFrom(sender), From: s.from, FirstByte: s.firstByte, Dated: true})
+		}
+		if lost, found := t.lost.Get(sender); found {
+			add(lost.first)
+			add(lost.last)
+		}
+		for _, h := range t.hidden[sender] {
+			if h.hidesUnknown() {
+				add(h.entry.Span)
+			}
+		}
+	}
+	return doubts
+}

@@ -1,0 +1,71 @@
+package session
+
+// A lost first copy may have been planned on any read that its session then had. A fetch of the same version, or the session's
+// own write, replaces that read with a later one, and tells the agent nothing against its plan. So each record also says
+// since when the session has held some read of its subject. Only a rejection that names the subject begins that time afresh.
+
+import (
+	"cmp"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// heldVersion is the first in which a session keeps record.heldFrom.
+const heldVersion = 9
+
+// held returns the position from which the session has had a read of the record's subject, with no rejection for it.
+func (r *record) held() readgate.Position { return cmp.Or(r.heldFrom, r.first) }
+
+// earliestHeld returns heldFrom for a record that joins or replaces some of its subject, and those of the subject's parts.
+func (s *State) earliestHeld(subject readgate.Subject, records []record) (from readgate.Position) {
+	if s.version < heldVersion {
+		return 0
+	}
+	for i := range records {
+		from = min(cmp.Or(from, records[i].held()), records[i].held())
+	}
+	if s.parts {
+		for r := range s.partsOf(subject) {
+			from = min(cmp.Or(from, r.held()), r.held())
+		}
+	}
+	return from
+}
+
+// holdAfresh is for the subjects that a rejection names.
+func (s *State) holdAfresh(at readgate.Position, outcome *event.Outcome) {
+	if s.version < heldVersion {
+		return
+	}
+	afresh := func(subject readgate.Subject) {
+		records := s.recordsOf(subject)
+		for i := range records {
+			records[i].heldFrom = at
+		}
+		for r := range s.partsOf(subject) {
+			r.heldFrom = at
+		}
+	}
+	for i := range outcome.Stale {
+		afresh(outcome.Stale[i].Subject)
+	}
+	for _, shard := range outcome.Shards {
+		afresh(readgate.Subject{Name: shard})
+	}
+	if outcome.Attached != nil { // its names are not in the log
+		s.eachStored(func(r *record) { r.heldFrom = at })
+	}
+}
+
+// heldFields codes the version, and heldFrom of each record.
+func (s *State) heldFields(c *wire.Codec) {
+	if c.Reading() {
+		s.version = 0
+	}
+	if c.Added(40, s.version != 0) {
+		wire.Int(c, &s.version)
+		s.eachStored(func(r *record) { wire.Int(c, &r.heldFrom) })
+	}
+}

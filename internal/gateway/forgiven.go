@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+)
+
+// Whatever a node does not know, or has forgotten, rejects. A node may have had a commit's first copy, and be away, have restarted,
+// have had no room to keep it, or never have read its key. The commit is then also judged by the stale reads that its session has
+// replaced since, without having been rejected for them; see session.Forgiven and journal/forgetting.md.
+
+// doubtsForgiven reports whether the commit may have been planned on its session's forgiven reads, though no node has said so.
+func (w *witness) doubtsForgiven() bool { return w.mayRestOnForgiven() && w.lacksWitness() }
+
+// mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
+func (w *witness) mayRestOnForgiven() bool {
+	return w.view.Forgiven != nil && (w.hasCopies() || w.view.Cancellable) && (w.intent.Echo == 0 || w.intent.Echo != w.view.Offer)
+}
+
+// lacksWitness reports whether the nodes cannot account for all that the session sent while it held its forgiven reads.
+func (w *witness) lacksWitness() bool {
+	f := w.view.Forgiven
+	//sim:plant unread-key-is-no-copy false
+	hasUnread := slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From >= f.From }) &&
+		slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From < f.To() })
+	return w.found.Missing || f.From < w.found.Since || hasUnread
+}
+
+// noteWitnesses says in the commit's decision what becomes of the session's forgiven reads.
+func (w *witness) noteWitnesses(d *event.Decision) {
+	if d.Version = w.decisionVersion(); d.Effect != event.Accepted || w.view.Forgiven == nil {
+		return
+	}
+	//sim:plant accept-forgets-other-copy false
+	besideCopy := slices.ContainsFunc(w.found.Undecided, func(key readgate.ID) bool { return !w.hasCopies() || key != w.keyHash })
+	d.SparesForgiven = !w.doubtsForgiven() && (w.asked.IsZero() || w.lacksWitness() || besideCopy && !w.hasCopies())
+	d.BesideCopy = besideCopy && !d.SparesForgiven && d.Version != 0
+}
+
+// decisionVersion returns event.Decision.Version.
+func (g *Gateway) decisionVersion() cluster.Version {
+	if version := g.Directory.Version(); version >= 9 {
+		return version
+	}
+	return 0
+}
+
+// doubtRest is for content that may be only the rest of a stream. If every node that knew of the broken upload has restarted
+// since, none can tell. So a fetch from before this node's start permits no such write. A library that retries fetches nothing.
+func (w *witness) doubtRest() {
+	since := w.roll.KnowsUploadsSince()
+	for i := range w.view.Reads {
+		//sim:plant restart-ends-doubt-of-stream false
+		if r := &w.view.Reads[i]; r.AsOf < since && r.AsOf != r.Version {
+			r.Fetched = false
+		}
+	}
+}
+
+// KnowsItsStart reports whether the node is sure to count as a witness of what is ordered from now on.
+func (g *Gateway) KnowsItsStart() bool { return g.roll.KnowsItsStart() }
