@@ -143,8 +143,11 @@ func (c *commit) existed(ctx context.Context, shard readgate.ID, version readgat
 // those that did not exist, of which the answer must tell nothing. Only rejectUnproved names such shards.
 func (c *commit) revealUnread(ctx context.Context, o *event.Outcome, at readgate.Position, replayed bool) (absent []string, err error) {
 	news := c.revealedBy(o)
+	if len(news) == 0 {
+		return nil, nil
+	}
 	//sim:plant replay-names-no-version true
-	if len(o.Versions) == 0 {
+	if len(o.Versions) != len(o.Shards) {
 		return c.revealUnversioned(ctx, news, at, replayed)
 	}
 	versions := make(map[string]readgate.Position, len(o.Shards))

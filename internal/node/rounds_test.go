@@ -38,6 +38,15 @@ func TestRejectionTakesOneRound(t *testing.T) {
 	})
 }
 
+func TestAnUnreadTargetThatTheLeaderMadeStaleIsReplayed(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, other int) {
+		s.on(other, "owner put plan 1 => accepted v1")
+		s.on(home, "agent head plan => v1", "agent get spec => v0 absent", think)
+		s.on(other, "owner put spec 1 => accepted v2")
+		s.on(home, "agent put plan blind key=k => stale_read spec:v0>v2", "agent put plan blind key=k => stale_read spec:v0>v2 replayed")
+	})
+}
+
 func TestTheLeaderRejectsNoCommitForItsSessionsParallelWrite(t *testing.T) {
 	onEachOfSix(t, nil, func(s *stage, home, other int) {
 		s.on(home, "agent get plan => v0 absent", "agent get spec => v0 absent", think)

@@ -12,6 +12,8 @@ Status: fixed.
 
 **Fix.** From version 9 on, the outcome holds each shard's version, or 0 if the shard did not exist. The first answer and every replay record just those, so a replay looks nothing up. An outcome of version 8 is still treated the first way, until its key expires.
 
+**A slip in the fix.** The leader can turn an `unread_target` into a `stale_read` by itself. It dropped the shards and kept their versions, and the replay panicked. Three seeds of the simulation found that within minutes.
+
 **Cost.** Up to 8 bytes for each shard in an `unread_target`.
 
 **Tests.** `TestAReplayedRefusalNamesAVersionThoughItsShardHasGoneToo` in `internal/node` failed before. The simulation has a plant of this name.
