@@ -1,5 +1,10 @@
 package readgate
 
+import (
+	"slices"
+	"strings"
+)
+
 // A WriteKind says how a write changes its shard.
 type WriteKind uint8
 
@@ -61,6 +66,32 @@ func (w *Write) ReplacesWhole() bool {
 	//sim:plant insert-on-newer-text false 3
 	//sim:plant index-on-newer-text false 4
 	return w.Kind == Put || w.Kind == Delete || w.Kind == Insert || w.Whole
+}
+
+// ChangesBase reports whether the write is made from the content of the version that it follows.
+func (w *Write) ChangesBase() bool { return w.Kind != Put && w.Kind != Delete }
+
+// IsPatch reports whether the write is a JSON Patch or a JSON Merge Patch.
+func (w *Write) IsPatch() bool { return w.Kind == Merge || w.Kind == Patch }
+
+// Bytes returns the size of the write's content and edits.
+func (w *Write) Bytes() int {
+	size := len(w.Content)
+	for _, e := range w.Edits {
+		size += len(e.Old) + len(e.New)
+	}
+	return size
+}
+
+// Clone returns a write whose names, content and edits share no memory with this one's.
+func (w *Write) Clone() *Write {
+	clone := *w
+	clone.Shard, clone.From, clone.ContentType = strings.Clone(w.Shard), strings.Clone(w.From), strings.Clone(w.ContentType)
+	clone.Content, clone.Edits = slices.Clone(w.Content), slices.Clone(w.Edits)
+	for i, e := range clone.Edits {
+		clone.Edits[i] = Replacement{strings.Clone(e.Old), strings.Clone(e.New)}
+	}
+	return &clone
 }
 
 // Doubts is a set of things that a write may have been meant as. The state of its shard decides whether it is refused.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -239,8 +238,7 @@ func (w *witness) asker(read readgate.Read) replica.Asker {
 	return askerOf(w.intent.Session, w.view.Inherited, read, w.judgedFrom())
 }
 
-// stranger is an asker that has written nothing, so a lookup on its behalf excuses no change.
-var stranger = replica.Asker{Arrival: math.MaxInt64}
+var stranger = replica.Stranger
 
 func askerOf(name string, inherited readgate.Position, read readgate.Read, arrival readgate.Position) replica.Asker {
 	//sim:plant earlier-memory-excused false

@@ -27,9 +27,9 @@ const searchesPerPatch = 8
 
 var errOvertaken = errors.New("the version to write over has been replaced")
 
-func (t *target) changesBase() bool { return compose.ChangesBase(t.Write) }
+func (t *target) changesBase() bool { return t.ChangesBase() }
 
-func (t *target) isPatch() bool { return compose.IsPatch(t.Write) }
+func (t *target) isPatch() bool { return t.IsPatch() }
 
 // needsBase reports whether the write cannot be judged without a look at its base's content.
 func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.MayBeBase64 != 0 }

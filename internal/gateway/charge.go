@@ -70,11 +70,7 @@ type bill struct {
 func WorkOf(writes []readgate.Write) int {
 	work := admission.CommitWork
 	for i := range writes {
-		w := &writes[i]
-		work += len(w.Content) + min(i, 1)*admission.EventWork
-		for _, e := range w.Edits {
-			work += len(e.Old) + len(e.New)
-		}
+		work += writes[i].Bytes() + min(i, 1)*admission.EventWork
 	}
 	return work
 }

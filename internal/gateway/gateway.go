@@ -21,6 +21,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/part"
 	"readgate/internal/gateway/queues"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/gateway/rollcall"
@@ -68,7 +69,7 @@ type Gateway struct {
 	convoys        convoys
 	takeQueues     takeQueues
 	lookouts       lookouts
-	texts          texts
+	texts          part.Texts
 	unechoed       unechoed
 	runs           toolRuns
 	answered       answeredInQuarantine

@@ -96,7 +96,7 @@ func (l *lane) drop() {
 // share gives an unchanged draft the gateway's shared part.Text of its version, so that it need not be parsed again.
 func (l *lane) share(g *Gateway) {
 	if l.wants.asks && !l.shared && l.draft != nil && !l.changed() {
-		l.shared = pure.Do(func() { l.draft.Share(g.texts.of(l.id, l.tip.Document)) }) == nil // after a bug each rider meets the same, and goes back
+		l.shared = pure.Do(func() { l.draft.Share(g.texts.Of(l.id, l.tip.Document)) }) == nil // after a bug each rider meets the same, and goes back
 	}
 }
 

@@ -14,11 +14,11 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"readgate"
 	"readgate/internal/base/pure"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -80,7 +80,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 	if !o.awaitTurn(ctx, request.Render) {
 		return 0
 	}
-	for try, atLeast := 0, outcome.Position; try < maxOfferTries && hasLeft(ctx, timing.WorkMargin/2); try++ {
+	for try, atLeast := 0, outcome.Position; try < maxOfferTries && wait.HasLeft(ctx, timing.WorkMargin/2); try++ {
 		if o.load(ctx, atLeast) != nil || !request.Render(o.changes) {
 			return 0
 		}
@@ -124,12 +124,6 @@ func (u *unechoed) allows(token sequencer.Right) bool {
 
 func (u *unechoed) noteEcho(token sequencer.Right) { u[token.Subject[0]].Store(0) }
 
-// hasLeft reports whether a request has more than some time left.
-func hasLeft(ctx context.Context, d time.Duration) bool {
-	deadline, limited := ctx.Deadline()
-	return ctx.Err() == nil && (!limited || time.Until(deadline) > d)
-}
-
 // awaitTurn makes the rejection wait for a turn at each contended shard that it shows, as a fetch of that shard would. An
 // agent that echoes would otherwise never get a turn, and would spoil those of others. It reports false if the agent had
 // better fetch for itself: the queue is so long that the rejection has used up its time, or there is too much to show.
@@ -138,7 +132,7 @@ func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bo
 	if len(hot) == 0 || !o.takesTurns() {
 		return true
 	}
-	if !hasLeft(ctx, 2*timing.WorkMargin) || o.load(ctx, o.offer.Rejection) != nil || !render(o.changes) {
+	if !wait.HasLeft(ctx, 2*timing.WorkMargin) || o.load(ctx, o.offer.Rejection) != nil || !render(o.changes) {
 		return false
 	}
 	//sim:probe offer waited for a turn

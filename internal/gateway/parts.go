@@ -47,7 +47,7 @@ func (r *Reading) answer(ctx context.Context) ([]byte, error) {
 		}
 	}
 	var answer part.Answer
-	if err := pure.Do(func() { answer = r.g.texts.of(r.shard, r.doc.Document).Ask(r.read.Subject.Question) }); err != nil {
+	if err := pure.Do(func() { answer = r.g.texts.Of(r.shard, r.doc.Document).Ask(r.read.Subject.Question) }); err != nil {
 		return nil, err
 	}
 	r.Part, r.read.Answer = answer.Status, answer.Digest()
@@ -91,7 +91,7 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	}
 	var text *part.Text
 	var size int
-	err := pure.Do(func() { text, size = in.g.texts.find(shard, version) })
+	err := pure.Do(func() { text, size = in.g.texts.Find(shard, version) })
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 		}
 	}
 	if text == nil {
-		if err := pure.Do(func() { text = in.g.texts.of(shard, doc.Document) }); err != nil {
+		if err := pure.Do(func() { text = in.g.texts.Of(shard, doc.Document) }); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/replica"
@@ -49,7 +50,7 @@ func (c *commit) passOver(ctx context.Context, j *judgement) (*judgement, error)
 	}
 	p, from := &c.taking.passing, c.targets[0]
 	refusal := notTaken(fmt.Sprintf("%q cannot be moved", from.Shard), j.refusal)
-	if p.count++; p.count > maxPassedOver || time.Since(p.began) > maxPassingOver || !hasLeft(ctx, timing.WorkMargin) {
+	if p.count++; p.count > maxPassedOver || time.Since(p.began) > maxPassingOver || !wait.HasLeft(ctx, timing.WorkMargin) {
 		return &judgement{refusal: refusal, reveals: c.appendNews(nil, from)}, nil
 	}
 	if p.byName == nil || p.rules != c.judgedBy.Version {

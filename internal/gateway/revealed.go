@@ -98,10 +98,7 @@ func (c *commit) revealedBy(o *event.Outcome) (news []event.Fact) {
 	return news
 }
 
-// existence returns the fact that a shard exists at a version.
-func existence(shard string, version readgate.Position) event.Fact {
-	return event.Fact{Subject: readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, Version: version, Answer: (&part.Answer{Status: part.Found}).Digest()}
-}
+var existence = part.Existence
 
 // noteVersions has an unread_target keep the versions of its shards. They may have left the history by the time of a replay.
 func (c *commit) noteVersions(ctx context.Context, o *event.Outcome) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,9 @@ type Asker struct {
 	Session string
 	Arrival readgate.Position
 }
+
+// Stranger is an asker that has written nothing, so a lookup on its behalf excuses no change.
+var Stranger = Asker{Arrival: math.MaxInt64}
 
 // LocalHead returns a shard's version, if this node has an up-to-date replica of it.
 func (s *Store) LocalHead(shard readgate.ID) (h Head, ok bool) {

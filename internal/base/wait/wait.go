@@ -15,3 +15,9 @@ func For(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// HasLeft reports whether a request has more than some time left.
+func HasLeft(ctx context.Context, d time.Duration) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() == nil && (!limited || time.Until(deadline) > d)
+}

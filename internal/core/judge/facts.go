@@ -191,6 +191,14 @@ func (f *Facts) RestsOn(in *Intent, shard string) bool {
 	})
 }
 
+// SetDown has no subject ride any more, and reports whether one did.
+func (f *Facts) SetDown() (rode bool) {
+	for i := range f.Subjects {
+		rode, f.Subjects[i].Rides = rode || f.Subjects[i].Rides, false
+	}
+	return rode
+}
+
 // Clone returns facts whose subjects and targets can be changed without changing these.
 func (f *Facts) Clone() *Facts {
 	clone := *f

@@ -105,12 +105,6 @@ func Copy(w *readgate.Write, source *readgate.Document) *readgate.Write {
 	return &put
 }
 
-// ChangesBase reports whether a write is made from its base's content.
-func ChangesBase(w *readgate.Write) bool { return w.Kind != readgate.Put && w.Kind != readgate.Delete }
-
-// IsPatch reports whether a write is a JSON Patch or a JSON Merge Patch.
-func IsPatch(w *readgate.Write) bool { return w.Kind == readgate.Merge || w.Kind == readgate.Patch }
-
 func refusal(code readgate.Code, format string, args ...any) *readgate.Refusal {
 	return &readgate.Refusal{Code: code, Detail: fmt.Sprintf(format, args...)}
 }

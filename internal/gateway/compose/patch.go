@@ -52,7 +52,7 @@ func (d *Draft) patch(ctx context.Context, w Write) Result {
 
 // keepsCharset reports whether a write is a patch, which leaves the bytes that it does not touch, and asks for no other type.
 func keepsCharset(w Write, base *readgate.Document) bool {
-	return IsPatch(w.Write) && givenType(w, base) == "" && charset.Foreign(base.ContentType)
+	return w.IsPatch() && givenType(w, base) == "" && charset.Foreign(base.ContentType)
 }
 
 // Clashes reports whether a patch, which has made some content of its base, changes a value that has changed between an older version and that base.

@@ -36,7 +36,7 @@ func MostAdded(w Write, base *readgate.Document, size int) int {
 	}
 	if w.Add != nil {
 		added += len(strconv.FormatInt(w.Add.Amount, 10)) + 1
-	} else if ChangesBase(w.Write) && (charset.Foreign(base.ContentType) || charset.Foreign(givenType(w, base))) {
+	} else if w.ChangesBase() && (charset.Foreign(base.ContentType) || charset.Foreign(givenType(w, base))) {
 		added += (utf8.UTFMax - 1) * size // it is converted to UTF-8
 	}
 	return added

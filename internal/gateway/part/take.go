@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/storage/delta"
 )
 
@@ -50,4 +51,9 @@ var absences = []readgate.Digest{(&Answer{Status: NoShard}).Digest(), (&Answer{S
 // Holds reports whether what a read showed is true of the current answer. A refusal's read has more after its digest.
 func Holds(shown, current readgate.Digest) bool {
 	return strings.HasPrefix(string(shown), string(current)) && current != "" || shown == readgate.NoLineToTake && slices.Contains(absences, current)
+}
+
+// Existence returns the fact that a shard exists at a version.
+func Existence(shard string, version readgate.Position) event.Fact {
+	return event.Fact{Subject: readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, Version: version, Answer: (&Answer{Status: Found}).Digest()}
 }

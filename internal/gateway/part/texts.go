@@ -1,11 +1,10 @@
-package gateway
+package part
 
 import (
 	"slices"
 	"sync"
 
 	"readgate"
-	"readgate/internal/gateway/part"
 )
 
 // Parts are read of few shards, and mostly of their newest versions. So all requests share the texts of the versions that were
@@ -15,8 +14,8 @@ const (
 	maxTextBytes = 3 * readgate.MaxShardBytes
 )
 
-// texts has those. The zero value is ready.
-type texts struct {
+// Texts has those. The zero value is ready.
+type Texts struct {
 	mu    sync.Mutex
 	kept  []keptText // the one that was last used is last
 	bytes int
@@ -26,11 +25,11 @@ type keptText struct {
 	shard   readgate.ID
 	version readgate.Position
 	size    int
-	text    func() *part.Text
+	text    func() *Text
 }
 
-// find returns the text of a version and the size of its content, or nil.
-func (ts *texts) find(shard readgate.ID, version readgate.Position) (_ *part.Text, size int) {
+// Find returns the text of a version and the size of its content, or nil.
+func (ts *Texts) Find(shard readgate.ID, version readgate.Position) (_ *Text, size int) {
 	ts.mu.Lock()
 	k, found := ts.use(shard, version)
 	ts.mu.Unlock()
@@ -40,14 +39,14 @@ func (ts *texts) find(shard readgate.ID, version readgate.Position) (_ *part.Tex
 	return k.text(), k.size
 }
 
-// of returns the text of a document. It keeps nothing of the document's memory.
-func (ts *texts) of(shard readgate.ID, doc readgate.Document) *part.Text {
+// Of returns the text of a document. It keeps nothing of the document's memory.
+func (ts *Texts) Of(shard readgate.ID, doc readgate.Document) *Text {
 	ts.mu.Lock()
 	k, found := ts.use(shard, doc.Version)
 	if !found {
-		k = keptText{shard, doc.Version, len(doc.Content), sync.OnceValue(func() *part.Text {
+		k = keptText{shard, doc.Version, len(doc.Content), sync.OnceValue(func() *Text {
 			doc.Content = slices.Clone(doc.Content)
-			return part.Of(doc)
+			return Of(doc)
 		})}
 		for ts.bytes += k.size; ts.bytes > maxTextBytes || len(ts.kept) == maxTexts; ts.kept = slices.Delete(ts.kept, 0, 1) {
 			ts.bytes -= ts.kept[0].size
@@ -58,7 +57,7 @@ func (ts *texts) of(shard readgate.ID, doc readgate.Document) *part.Text {
 	return k.text()
 }
 
-func (ts *texts) use(shard readgate.ID, version readgate.Position) (keptText, bool) {
+func (ts *Texts) use(shard readgate.ID, version readgate.Position) (keptText, bool) {
 	for i, k := range slices.Backward(ts.kept) {
 		if k.version == version && k.shard == shard {
 			ts.kept = append(slices.Delete(ts.kept, i, i+1), k)
