@@ -59,14 +59,6 @@ func TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost(t *testing.T)
 			agent put notes y key=j => stale_read plan:v1>v3
 			agent get plan          => v3 2`,
 		},
-		"a stale_read that names another shard": {
-			readAndDecided,
-			`agent get plan   => v3 2
-			agent get news    => v0 absent
-			owner put news 1  => accepted v4
-			agent put notes y => stale_read news:v0>v4
-			agent get news    => v4 1`,
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, []int{3}, nil, func(s *stage) {
@@ -79,4 +71,10 @@ func TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestStaleReadThatNamesAnotherShardEndsNoForgivenRead(t *testing.T) {
+	withANodeLost(t, readAndDecided, "agent get plan => v3 2", "agent get news => v0 absent", "owner put news 1 => accepted v4",
+		"agent put notes y => stale_read news:v0>v4", "agent get news => v4 1", "agent put order old key=k => stale_read plan:v1>v3",
+		"agent get plan => v3 2", "agent put order new key=l => accepted v5")
 }

@@ -29,7 +29,7 @@ type Forgiven struct {
 	From readgate.Position
 	// at is the position of the last fetch that replaced one, or of the last accept or reset that spared them.
 	at readgate.Position
-	// named is set once a rejection has named one, or any stale read. The next fetch ends them.
+	// named is set once a rejection has named one; see also forgiving.overwritten. The next fetch ends them.
 	named bool
 }
 
@@ -137,6 +137,8 @@ func (r *rejection) outlasts(accept *event.Decision, sparesItsReads bool) bool {
 type forgiving struct {
 	lastForgiven *Forgiven
 	rejected     rejection
+	// overwritten is set if the session has written the shard of a forgiven read. Any stale_read then counts as naming them all, as before version 9.
+	overwritten bool
 }
 
 func (s *State) isRecent(at readgate.Position) bool {
@@ -197,6 +199,7 @@ func (s *State) noteForgiven(e *Event) {
 	if f := s.forgiven(); f != nil && f.isEndedBy(e) {
 		s.lastForgiven = nil
 	}
+	s.overwritten = s.overwritten && s.forgiven() != nil
 	switch d := &e.Decision; {
 	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal):
 		s.forgive(&e.read.Receipt)
@@ -204,6 +207,9 @@ func (s *State) noteForgiven(e *Event) {
 	case d.Effect == event.Rejected && d.Remembered:
 		s.noteRejection(e.at, d)
 	case d.SparesForgiven:
+		if f := s.forgiven(); f != nil && s.version >= heldVersion && slices.ContainsFunc(f.reads, writtenBy(d)) {
+			s.overwritten = true
+		}
 		s.spareForgiven(e.at, func(r forgivenRead) bool { return !r.told || !slices.Contains(d.Written, r.Subject.Name) }) // a write ends its shard's facts
 	case d.BesideCopy:
 		s.spareBesideCopy(e.at, d)
@@ -224,7 +230,9 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	}
 	slices.Sort(r.names)
 	isNamed := func(read forgivenRead) bool { return r.hasNamed(read.Subject) }
-	if f := s.forgiven(); f != nil && !f.named && (outcome.Verdict == readgate.StaleRead || slices.ContainsFunc(f.reads, isNamed)) {
+	//sim:plant any-rejection-ends-forgiven true 2
+	anyNames := outcome.Verdict == readgate.StaleRead && (s.version < heldVersion || s.overwritten)
+	if f := s.forgiven(); f != nil && !f.named && (anyNames || slices.ContainsFunc(f.reads, isNamed)) {
 		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, min(r.setbacks+1, maxSetbacks+1)
 	}
 	s.rejected = r
@@ -238,10 +246,26 @@ func (s *State) spareBesideCopy(at readgate.Position, d *event.Decision) {
 	if f == nil {
 		return
 	}
-	isWritten := func(r forgivenRead) bool { return slices.Contains(d.Written, r.Subject.Name) }
-	if reads := slices.DeleteFunc(slices.Clone(f.reads), isWritten); len(reads) > 0 {
+	if reads := slices.DeleteFunc(slices.Clone(f.reads), writtenBy(d)); len(reads) > 0 {
 		s.lastForgiven = &Forgiven{reads, f.From, at, f.named}
 	}
+}
+
+// writtenBy returns a test of whether an accept has ended or moved on the session's reads of a read's shard or folder.
+func writtenBy(d *event.Decision) func(forgivenRead) bool {
+	names := slices.Clone(d.Written)
+	for i := range d.Advanced {
+		names = append(names, d.Advanced[i].Subject.Name)
+	}
+	if d.Blind != nil {
+		for _, subject := range d.Blind.Ends {
+			names = append(names, subject.Name)
+		}
+		for _, sequel := range d.Blind.Sequels {
+			names = append(names, sequel.Shard)
+		}
+	}
+	return func(r forgivenRead) bool { return slices.Contains(names, r.Subject.Name) }
 }
 
 // spareForgiven carries some of the reads past an accept or a reset. In a full list any may stand for one of those.

@@ -59,13 +59,17 @@ func (s *State) holdAfresh(at readgate.Position, outcome *event.Outcome) {
 	}
 }
 
-// heldFields codes the version, and heldFrom of each record.
+// heldFields codes what version 9 keeps for forgiven reads.
 func (s *State) heldFields(c *wire.Codec) {
 	if c.Reading() {
-		s.version = 0
+		s.version, s.overwritten = 0, false
 	}
 	if c.Added(40, s.version != 0) {
 		wire.Int(c, &s.version)
+		overwritten := s.overwritten && s.forgiven() != nil
+		if c.Bool(&overwritten); c.Reading() {
+			s.overwritten = overwritten
+		}
 		s.eachStored(func(r *record) { wire.Int(c, &r.heldFrom) })
 	}
 }

@@ -59,6 +59,7 @@ var plants = map[string]int{
 
 	// What nodes forget.
 	"refetch-hides-lost-copy":      1, // a fetch of the same version makes a read seem younger than a restart
+	"any-rejection-ends-forgiven":  1, // a stale_read for another shard ends the forgiven reads
 	"accept-forgets-other-copy":    1, // an accept ends the forgiven reads though a node has another commit's first copy
 	"unread-key-is-no-copy":        1, // a request whose key never came is taken for no first copy
 	"restart-forgets-stray":        1, // a node that starts knows nothing of one that was removed and may still run

@@ -63,6 +63,7 @@ var scripted = map[string]string{
 	"joined-packets-pass-for-one":         "net/socket TestBytesThatWaitInAStalledProcessAreDatedByTheFirstOfThem",
 	"group-dropped-early":                 "node TestAClosedGroupStillFeedsANodeThatIsBehind",
 	"refetch-hides-lost-copy":             "node TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterReads",
+	"any-rejection-ends-forgiven":         "node TestStaleReadThatNamesAnotherShardEndsNoForgivenRead",
 	"accept-forgets-other-copy":           "node TestAcceptSparesForgivenReadsWhileANodeHasAFirstCopy",
 	"unread-key-is-no-copy":               "server/httpapi TestRetryGainsNothingFromAPostThatNeverShowedItsKey",
 	"restart-forgets-stray":               "node TestRemovedNodeThatStillRunsIsMissedByNodesThatHaveStartedSince",
