@@ -120,7 +120,7 @@ func outliveReaders() { signal.Ignore(syscall.SIGPIPE) }
 
 // resolve works out who the node is, where it is, and how much memory it has.
 func (o *nodeOptions) resolve(hasID bool) error {
-	if err := node.CheckFormat(vfs.Default, string(o.dir)); err != nil { // before its key or its note can be touched
+	if err := node.CheckFormat(vfs.Default, string(o.dir), cluster.NewestVersion); err != nil { // before its key or its note can be touched
 		return err
 	}
 	if err := o.identify(hasID); err != nil {

@@ -183,11 +183,21 @@ func (m *member) advance() {
 }
 
 func (m *member) handle(ready raft.Ready) error {
+	if ready.SoftState != nil {
+		m.Logger.Debug("the member's role has changed", "role", ready.RaftState.String(), "term", m.raft.BasicStatus().GetTerm())
+	}
 	// Raft puts its messages to storage last: followers get a batch as early as they can.
+	var requests []*pb.Message
 	for _, msg := range ready.Messages {
 		var err error
 		switch msg.GetType() {
+		case pb.MsgVote:
+			// Raft would let it leave at once. A candidate could then win with no record of that
+			// term on its disk, be killed, and win the same term again with other entries.
+			//sim:plant vote-request-before-term insert m.send(msg)
+			requests = append(requests, msg)
 		case pb.MsgStorageAppend:
+			msg.Responses = append(msg.Responses, requests...)
 			err = m.store(msg)
 		case pb.MsgStorageApply:
 			err = m.apply(msg)
@@ -202,8 +212,8 @@ func (m *member) handle(ready raft.Ready) error {
 }
 
 // store appends to the log. Raft may read the entries back at once, and apply
-// those that a majority has; but no vote or acknowledgement leaves, or counts
-// here, until they are durable.
+// those that a majority has; but no vote, request for one or acknowledgement
+// leaves, or counts here, until they are durable.
 func (m *member) store(msg *pb.Message) error {
 	hasData := func(e *pb.Entry) bool { return len(e.GetData()) > 0 }
 	if slices.ContainsFunc(msg.GetEntries(), hasData) || !raft.IsEmptySnap(msg.GetSnapshot()) {

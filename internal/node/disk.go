@@ -116,10 +116,10 @@ func readLabel(files vfs.FS, dir string, newest cluster.Version) (got label, err
 // ErrUnknownFormat is the error for a directory that this build cannot read.
 var ErrUnknownFormat = errors.New("an unknown format")
 
-// CheckFormat fails if dir holds a node's data in an unknown format. It changes nothing.
+// CheckFormat fails if dir holds a node's data in a format that is unknown to a build whose latest version is newest. It changes nothing.
 // Start checks this too, so it is for callers that write to the directory before that.
-func CheckFormat(files vfs.FS, dir string) error {
-	if _, err := readLabel(files, homeOf(files, dir), cluster.NewestVersion); errors.Is(err, ErrUnknownFormat) {
+func CheckFormat(files vfs.FS, dir string, newest cluster.Version) error {
+	if _, err := readLabel(files, homeOf(files, dir), newest); errors.Is(err, ErrUnknownFormat) {
 		return err
 	}
 	return nil // any other fault is Start's to deal with

@@ -46,7 +46,7 @@ func TestADirectoryInAnUnknownFormatIsRefusedUnchanged(t *testing.T) {
 			return nil
 		}))
 		_, err := Start(Config{ClusterID: "test", Seeds: []string{"peer"}, FS: readOnly, Dir: "/data", Logger: slog.New(slog.DiscardHandler)})
-		if !errors.Is(err, ErrUnknownFormat) || !errors.Is(CheckFormat(readOnly, "/data"), ErrUnknownFormat) {
+		if !errors.Is(err, ErrUnknownFormat) || !errors.Is(CheckFormat(readOnly, "/data", cluster.NewestVersion), ErrUnknownFormat) {
 			t.Errorf("with the label %s: %v", text, err)
 		}
 	}

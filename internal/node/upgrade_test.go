@@ -102,7 +102,7 @@ func (u *upgrade) refuses(via int, text string) {
 func (u *upgrade) speak(want cluster.Version) {
 	u.t.Helper()
 	for i, n := range u.Nodes {
-		if err := node.CheckFormat(u.Disks[i], "/data"); n != nil && (n.Status().Version != want || (err == nil) != (want == thisVersion)) {
+		if err := node.CheckFormat(u.Disks[i], "/data", cluster.NewestVersion); n != nil && (n.Status().Version != want || (err == nil) != (want == thisVersion)) {
 			u.t.Fatalf("node %d speaks version %d, want %d; its directory gives %v", i, n.Status().Version, want, err)
 		}
 	}

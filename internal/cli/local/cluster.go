@@ -158,7 +158,7 @@ func (c *Cluster) plan(want Shape) error {
 		})
 	}
 	for _, n := range c.Nodes {
-		if err := node.CheckFormat(vfs.Default, n.Dir); err != nil {
+		if err := node.CheckFormat(vfs.Default, n.Dir, cluster.NewestVersion); err != nil {
 			return err
 		}
 		if err := node.CheckIdle(vfs.Default, n.Dir); err != nil {

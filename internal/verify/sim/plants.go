@@ -187,13 +187,14 @@ var plants = map[string]int{
 	"follower-misses-claimed-writes": 1, // it takes only the last event of each operation from the claims
 
 	// Consensus.
-	"early-verdict":        1, // a commit is answered before its batch has committed
-	"early-cut":            1, // the log is cut behind what has been applied, saved or not
-	"vote-below-the-bound": 2, // a node votes for a log that lacks what its disk may have lost
-	"unfenced-twin":        3, // a process is heard though another has been granted a later tenure
-	"swap-beside-a-twin":   4, // and a member ID is swapped in one entry, though it may be running on another host
-	"second-founding":      2, // the founder's first disk forms another cluster
-	"trusted-old-disk":     2, // a node votes with a disk that has forgotten something
+	"early-verdict":            1, // a commit is answered before its batch has committed
+	"early-cut":                1, // the log is cut behind what has been applied, saved or not
+	"vote-request-before-term": 1, // a candidate asks for votes before its term is on its disk
+	"vote-below-the-bound":     2, // a node votes for a log that lacks what its disk may have lost
+	"unfenced-twin":            3, // a process is heard though another has been granted a later tenure
+	"swap-beside-a-twin":       4, // and a member ID is swapped in one entry, though it may be running on another host
+	"second-founding":          2, // the founder's first disk forms another cluster
+	"trusted-old-disk":         2, // a node votes with a disk that has forgotten something
 
 	// A vouch that may lose entries.
 	"vouch-without-quarantine":  1, // the cluster goes on as if its log were whole

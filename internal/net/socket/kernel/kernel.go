@@ -66,7 +66,7 @@ type Info struct {
 	SinceSent   time.Duration
 	// AcknowledgedBytes counts those that the other side has acknowledged.
 	AcknowledgedBytes uint64
-	// RoundTrip is the shortest so far.
+	// RoundTrip is the shortest so far, or 0 if TCP has measured none.
 	RoundTrip time.Duration
 	// BackingOff is set if TCP's timer has had to retransmit, and nothing has been acknowledged since.
 	BackingOff bool

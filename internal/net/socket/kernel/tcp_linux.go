@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -144,6 +145,9 @@ func InfoOf(fd int) (_ Info, ok bool) {
 	info, ok := tcpInfo(fd)
 	if !ok {
 		return Info{}, false
+	}
+	if info.Min_rtt == math.MaxUint32 { // TCP has no sample yet, as after a repeated SYN-ACK without timestamps
+		info.Min_rtt = 0
 	}
 	return Info{
 		Established: info.State == unix.BPF_TCP_ESTABLISHED, PacketsIn: info.Data_segs_in, BytesIn: info.Bytes_received,

@@ -23,6 +23,8 @@ type disk struct {
 	// leftBytes is what a nearly full disk says that it has free.
 	leftBytes    uint64
 	failNextSync bool
+	// stalledUntil is when writes may go on.
+	stalledUntil time.Time
 	// trip, if set, runs in place of the write or sync that takes fuse to 0.
 	trip func()
 	fuse int
@@ -48,6 +50,9 @@ func (d *disk) mount(l *incarnation) vfs.FS {
 func (d *disk) perform(op errorfs.OpKind) error {
 	if op.ReadOrWrite() == errorfs.OpIsRead {
 		return nil
+	}
+	if left := time.Until(d.stalledUntil); left > 0 {
+		time.Sleep(left)
 	}
 	if d.fuse--; d.trip != nil && d.fuse <= 0 {
 		d.trip()

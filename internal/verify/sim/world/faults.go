@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 )
 
@@ -54,7 +53,8 @@ var faults = []fault{
 	{"remove", (*world).remove},
 	{"drain", (*world).drain},
 	{"move of the lead", (*world).moveLead},
-	{"another build", func(w *world) { w.victim().changeBuild(pick(cluster.NewestVersion, nextVersion)) }},
+	{"candidate killed at a slow write", (*world).killCandidate},
+	{"another build", func(w *world) { w.victim().changeBuild(pick(w.version, w.version+1)) }},
 	{"upgrade", (*world).upgrade},
 }
 

@@ -44,7 +44,7 @@ func (h *host) barred(err error) bool {
 // twinOf returns a second host for a node's number, with an empty disk.
 func (w *world) twinOf(h *host) *host {
 	return &host{
-		world: w, id: h.id, name: w.unique(h.name + "-twin"), key: w.newKey(),
+		world: w, id: h.id, name: w.unique(h.name + "-twin"), key: w.newKey(), build: h.build,
 		disk: disk{files: vfs.NewCrashableMem()}, images: h.images, joined: h.joined, lost: true,
 	}
 }

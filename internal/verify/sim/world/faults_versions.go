@@ -12,9 +12,10 @@ import (
 	"readgate/internal/node"
 )
 
-// Faults around an upgrade. A host runs this build, or one that can also speak the next version.
+// Faults around an upgrade. A host runs a build for the version at which the cluster was founded, or one that can also speak the next.
+// So some runs go from the oldest version that this build speaks to its newest, and others beyond that.
 
-const nextVersion = cluster.NewestVersion + 1
+func (s *scenario) nextVersion() cluster.Version { return s.version + 1 }
 
 // changeBuild restarts a host with a build whose latest version is given.
 func (h *host) changeBuild(version cluster.Version) {
@@ -29,8 +30,8 @@ func (h *host) changeBuild(version cluster.Version) {
 func (w *world) upgrade() {
 	var steps sync.WaitGroup
 	for _, h := range w.hosts {
-		if h.build != nextVersion {
-			steps.Go(func() { h.changeBuild(nextVersion) })
+		if h.build != w.nextVersion() {
+			steps.Go(func() { h.changeBuild(w.nextVersion()) })
 			time.Sleep(spread(10*time.Millisecond, 2*time.Second))
 		}
 	}
@@ -39,13 +40,13 @@ func (w *world) upgrade() {
 	back := w.victim()
 	if chance(0.3) {
 		w.finalizeWithout(back)
-		back.changeBuild(nextVersion)
+		back.changeBuild(w.nextVersion())
 		w.letSettle()
 	}
 	defer steps.Wait()
 	steps.Go(func() {
 		time.Sleep(spread(100*time.Microsecond, 100*time.Millisecond))
-		pick(func() {}, func() { back.changeBuild(cluster.NewestVersion) }, func() { w.outage(w.victims(), (*host).powerOff) })()
+		pick(func() {}, func() { back.changeBuild(w.version) }, func() { w.outage(w.victims(), (*host).powerOff) })()
 	})
 	w.finalize()
 }
@@ -66,11 +67,11 @@ func (w *world) finalize() bool {
 		return false
 	}
 	w.logf("finalizing gave version %d: %v", spoken, err)
-	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed || spoken == cluster.NewestVersion {
+	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed || spoken == w.version {
 		w.reach("finalization refused")
 		w.finalizations--
 	}
-	return spoken == nextVersion
+	return spoken == w.nextVersion()
 }
 
 // finalizeWithout asks for a finalization while a host is down, and on its way back to the earlier build.
@@ -78,7 +79,7 @@ func (w *world) finalizeWithout(h *host) {
 	h.hold()
 	defer h.release()
 	h.kill()
-	h.build = cluster.NewestVersion
+	h.build = w.version
 	counts := func() bool {
 		return slices.ContainsFunc(w.hosts, func(asked *host) bool { return lists(asked.status(), h) }) && slices.Contains(w.hosts, h) && !h.removed && !w.twinned
 	}
@@ -95,20 +96,22 @@ func (h *host) outgrown(err error) bool {
 	if h.finalizations == 0 {
 		h.failf("%v cannot go back, though no upgrade has been finalized: %v", h, err)
 	}
-	h.build = nextVersion
+	h.build = h.nextVersion()
 	return true
 }
 
-func ofNextVersion(frame []byte) bool { return cluster.Version(frame[1]) == nextVersion }
+func (s *scenario) ofNextVersion(frame []byte) bool {
+	return cluster.Version(frame[1]) == s.nextVersion()
+}
 
 // checkLabel is called for each frame that a process sends. Once the process has had bytes of the next version,
 // it may have stored them, so the earlier build must refuse its directory.
 func (s *socket) checkLabel(frame []byte) {
-	if s.labelled || !s.heardNext && !ofNextVersion(frame) {
+	if s.labelled || !s.heardNext && !s.host.ofNextVersion(frame) {
 		return
 	}
 	s.labelled = true
-	if h := s.host; !h.tainted && !errors.Is(node.CheckFormat(h.disk.files, dataDir), node.ErrTooOld) {
-		h.failf("%v goes on with frames of version %d, and the earlier build would open its directory", h, nextVersion)
+	if h := s.host; !h.tainted && !errors.Is(node.CheckFormat(h.disk.files, dataDir, h.version), node.ErrTooOld) {
+		h.failf("%v goes on with frames of version %d, and the earlier build would open its directory", h, h.nextVersion())
 	}
 }

@@ -26,7 +26,7 @@ type host struct {
 	id     cluster.NodeID
 	name   string
 	key    cluster.HostID
-	build  cluster.Version // the latest that its next process can speak; 0 for this build's
+	build  cluster.Version // the latest that its next process can speak
 	disk   disk
 	// removed is set once an operator has asked for that.
 	removed bool
@@ -251,7 +251,7 @@ func lists(status node.Status, h *host) bool {
 }
 
 func (w *world) addHost() *host {
-	h := &host{world: w, id: w.nextID, key: w.newKey(), name: fmt.Sprint("n", w.nextID), disk: disk{files: vfs.NewCrashableMem()}}
+	h := &host{world: w, id: w.nextID, key: w.newKey(), build: w.version, name: fmt.Sprint("n", w.nextID), disk: disk{files: vfs.NewCrashableMem()}}
 	w.hosts, w.nextID = append(w.hosts, h), w.nextID+1
 	return h
 }

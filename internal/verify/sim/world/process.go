@@ -87,7 +87,7 @@ func (s *socket) Close() error {
 func (s *socket) Receive(from string, frame []byte) {
 	defer enter(enter(s.process))
 	s.receiver.Receive(from, frame)
-	s.heardNext = s.heardNext || ofNextVersion(frame)
+	s.heardNext = s.heardNext || s.host.ofNextVersion(frame)
 }
 
 func (s *socket) Lost(peer string) {

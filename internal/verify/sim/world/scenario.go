@@ -27,6 +27,7 @@ type scenario struct {
 	zones                             []string // of the nodes, in turn
 	groups                            int      // at first
 	regroups                          bool
+	version                           cluster.Version // at which the cluster is founded; an upgrade leads to the next
 
 	scope          readgate.Scope
 	agents, shards int
@@ -77,6 +78,7 @@ func newScenario() scenario {
 	}
 	s.config.AgelessHistoryBytes, s.config.HistoryRetention = pick[int64](1, 16<<10), pick(0, 4*time.Second, 10*time.Second)
 	s.drawLayout()
+	s.version = pick(cluster.OldestVersion, cluster.NewestVersion, cluster.NewestVersion)
 	if s.scope == readgate.ScopeCommit {
 		s.config.Rules[cluster.ReadScope] = "commit"
 	}
@@ -100,8 +102,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t",
+		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t, version %d",
 		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
 		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.HistoryRetention, c.RecordBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
-		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers)
+		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers, s.version)
 }

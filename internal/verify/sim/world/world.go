@@ -55,6 +55,8 @@ type world struct {
 
 	finalizations int // that have been asked for, and not refused
 
+	elections elections
+
 	mischief       mischief
 	answersParcels string // the host that last did
 
@@ -89,6 +91,7 @@ func run(seed uint64, trace bool) {
 		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{}, stallEnds: map[int64]bool{},
 	}
 	w.logger, w.changes = w.newLogger(), map[string][]history.JSONChange{}
+	w.elections.winners = map[string]bool{}
 	w.streams = map[[2]string]streams{}
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
@@ -171,6 +174,7 @@ func (w *world) found() {
 		founders = founders[:1]
 	}
 	genesis := placement.Genesis(founders, w.partitions, w.settings)
+	genesis.Version = w.version
 	for _, h := range w.hosts[:len(founders)] {
 		must(0, node.Format(h.disk.files, dataDir, w.config.ClusterID, h.id, genesis))
 	}
@@ -269,6 +273,7 @@ func (w *world) tracef(format string, args ...any) {
 func (w *world) Write(line []byte) (int, error) {
 	if bytes.HasPrefix(line, []byte("level=DEBUG")) {
 		w.tracef("%s", line)
+		w.noteRole(line)
 		return len(line), nil
 	}
 	w.logf("%s", line)
