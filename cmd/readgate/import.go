@@ -19,10 +19,12 @@ func importCommand() *cobra.Command {
 		Short: "Make a shard of each file in a directory",
 		Long: `Make a shard of each file in a directory, named by its path there.
 
-A shard that is the same is left alone, and none is deleted. One that differs is
-replaced only if it is still the version that was exported to the directory, or
-last imported from it. The file .readgate-versions there records those. Any
-other shard is named and left as it is, unless --force is given. So an import
+A shard that is the same is left alone. None is deleted, but those whose files
+have gone are named. One that differs is replaced only if it is still the version
+that was exported to the directory, or last imported from it, and its file has
+not gone back to before another's change. The file .readgate-versions there
+records those versions: in git, commit it with the files. Any other shard is
+named and left as it is, unless --force is given. So an import
 can be run again. It takes many commits, and agents see each as it lands.`,
 		Example: "  readgate import ./docs\n  readgate import ./repo --prefix code/ --exclude .git",
 		Args:    cobra.ExactArgs(1),
@@ -57,6 +59,13 @@ can be run again. It takes many commits, and agents see each as it lands.`,
 			return fmt.Errorf("the import stopped after writing %s, and can be run again: %w", count(loaded.Written, "shard"), err)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Imported %s (%s) in %v: %s new or changed.\n", count(tree.Shards, "file"), size(tree.Bytes), took, count(loaded.Written, "shard"))
+		orphans, err := tree.Orphans(ctx, client, bases)
+		if err != nil {
+			return fmt.Errorf("it cannot tell whether shards remain whose files have gone: %w", err)
+		}
+		for _, shard := range orphans {
+			cmd.PrintErrf("%s: its file has gone, but agents still read the shard: readgate rm deletes it\n", plain(shard))
+		}
 		if len(loaded.Left) > 0 {
 			return fmt.Errorf("it left %s whose current version the files were not made from: to replace those too, add --force", count(len(loaded.Left), "shard"))
 		}
@@ -70,7 +79,11 @@ func printLeft(cmd *cobra.Command, left []operator.Left) {
 		if l.Deleted {
 			verb = "deleted"
 		}
-		cmd.PrintErrf("%s: %s by %s at version %d, and left so\n", plain(l.Shard), verb, plain(l.By), l.Version)
+		why := ""
+		if l.FileIs != 0 {
+			why = fmt.Sprintf(", since its file has gone back to version %d", l.FileIs)
+		}
+		cmd.PrintErrf("%s: %s by %s at version %d, and left so%s\n", plain(l.Shard), verb, plain(l.By), l.Version, why)
 	}
 }
 

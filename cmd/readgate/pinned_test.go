@@ -13,8 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"readgate/internal/verify/knownbug"
 )
 
 // A repeater is a proxy that keeps a copy of each write, to send it again later.
@@ -111,8 +109,18 @@ func TestALateCopyOfAnImportWritesNoShardThatItLeft(t *testing.T) {
 	typeIn(t, "", "plan.*error: ", "import", dir, "--url", proxy.url)
 	annSends(node, "plan", "PUT", "first")
 	proxy.repeat()
-	text := typeIn(t, "", "^(first|mine)$", "get", "plan")
-	knownbug.Open(t, "left-import-applied-later", text == "first", "the shard that the import left holds %q", text)
+	typeIn(t, "", "^first$", "get", "plan")
+}
+
+func TestALateCopyOfAForcedImportThatWroteNothingWritesNothing(t *testing.T) {
+	node, dir := upAlone(t), filepath.Join(t.TempDir(), "files")
+	annSends(node, "plan", "PUT", "first")
+	typeIn(t, "", "", "export", dir)
+	proxy := newRepeater(t, node, 0, nil)
+	typeIn(t, "", "0 shards new", "import", dir, "--force", "--url", proxy.url)
+	annSends(node, "plan", "PUT", "second")
+	proxy.repeat()
+	typeIn(t, "", "^second$", "get", "plan")
 }
 
 // A long history takes so long to send that a busy shard is written meanwhile.

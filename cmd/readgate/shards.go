@@ -20,6 +20,7 @@ import (
 
 	"readgate"
 	"readgate/internal/cli/admin"
+	"readgate/internal/cli/transfer"
 	"readgate/internal/server/operator"
 )
 
@@ -81,24 +82,17 @@ func lsCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
-		query := url.Values{}
+		prefix := ""
 		if len(args) == 1 {
-			query.Set("prefix", folder(args[0]))
+			prefix = folder(args[0])
 		}
 		out := bufio.NewWriter(cmd.OutOrStdout())
-		for {
-			var page operator.Names
-			if err := client.Call(ctx, http.MethodGet, operator.NamesPath+"?"+query.Encode(), nil, &page); err != nil {
-				return err
-			}
-			for _, name := range page.Shards {
+		return transfer.EachName(ctx, client, prefix, func(shards []string) error {
+			for _, name := range shards {
 				fmt.Fprintln(out, plain(name))
-				query.Set("after", name)
 			}
-			if err := out.Flush(); err != nil || !page.More {
-				return err
-			}
-		}
+			return out.Flush()
+		})
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"mime"
 	"net/http"
+	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -134,6 +135,43 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, bases Bases, ov
 	maps.Copy(bases, imported)
 	slices.SortFunc(total.Left, func(a, b operator.Left) int { return strings.Compare(a.Shard, b.Shard) })
 	return total, err
+}
+
+// Orphans returns the shards that are in bases and in the cluster, but whose files have gone.
+func (t *Tree) Orphans(ctx context.Context, client *admin.Client, bases Bases) (orphans []string, err error) {
+	gone := maps.Clone(bases)
+	for _, f := range t.files {
+		delete(gone, t.prefix+f.name)
+	}
+	maps.DeleteFunc(gone, func(shard string, _ []byte) bool {
+		name, beneath := strings.CutPrefix(shard, t.prefix)
+		_, err := os.Lstat(filepath.Join(t.dir, name)) // it may only be excluded
+		return !beneath || err == nil
+	})
+	if len(gone) == 0 {
+		return nil, nil
+	}
+	err = EachName(ctx, client, t.prefix, func(shards []string) error {
+		orphans = append(orphans, slices.DeleteFunc(shards, func(shard string) bool { return gone[shard] == nil })...)
+		return nil
+	})
+	return orphans, err
+}
+
+// EachName calls visit with each page of the names of the shards beneath a prefix.
+func EachName(ctx context.Context, client *admin.Client, prefix string, visit func(shards []string) error) error {
+	for query := (url.Values{"prefix": {prefix}}); ; {
+		var page operator.Names
+		if err := client.Call(ctx, http.MethodGet, operator.NamesPath+"?"+query.Encode(), nil, &page); err != nil {
+			return err
+		}
+		if n := len(page.Shards); n > 0 {
+			query.Set("after", page.Shards[n-1])
+		}
+		if err := visit(page.Shards); err != nil || !page.More {
+			return err
+		}
+	}
 }
 
 func batchLength(files []file) (n int) {
