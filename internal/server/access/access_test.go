@@ -1,7 +1,6 @@
 package access_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"readgate"
-	core "readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/verify/knownbug"
@@ -22,11 +20,10 @@ import (
 
 // A cluster holds one shard, and checks a commit's condition as the real one does.
 type cluster struct {
-	mu     sync.Mutex
-	doc    readgate.Document
-	peeks  int
-	down   bool
-	speaks core.Version
+	mu    sync.Mutex
+	doc   readgate.Document
+	peeks int
+	down  bool
 }
 
 func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
@@ -50,8 +47,6 @@ func (*cluster) VersionWith(context.Context, string, []byte) (readgate.Position,
 }
 
 func (*cluster) LostBefore() readgate.Position { return 0 }
-
-func (c *cluster) Speaks() core.Version { return cmp.Or(c.speaks, core.NewestVersion) }
 
 func (c *cluster) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
 	c.mu.Lock()

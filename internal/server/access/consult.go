@@ -4,14 +4,10 @@ import (
 	"context"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
 
 // Stores consult each other outside the log, for what they need without a quorum (hearsay.go), and for what no shard may hold (keyring.go).
-
-// consultVersion is the first in which they do, and in which roots are sealed.
-const consultVersion cluster.Version = 8
 
 // A question has a token or some keys.
 type question struct {
@@ -41,7 +37,7 @@ func (a *answer) Fields(c *wire.Codec) {
 
 // consult returns the peers' answers, and whether every member's is among them.
 func (s *Store) consult(ctx context.Context, q *question) (answers []answer, complete bool) {
-	if s.peers == nil || s.shards.Speaks() < consultVersion {
+	if s.peers == nil {
 		return nil, true
 	}
 	ctx, cancel := briefly(ctx, 2*refreshTimeout)

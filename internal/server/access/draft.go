@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/core/sequencer"
 )
 
@@ -21,18 +20,14 @@ type draft struct {
 }
 
 // newDraft starts from a version's content, less the tokens that expired long ago.
-func newDraft(content []byte, version readgate.Position, speaks cluster.Version) (*draft, error) {
+func newDraft(content []byte, version readgate.Position) (*draft, error) {
 	t, err := decodeTable(readgate.Document{Exists: content != nil, Content: content})
 	if err != nil {
 		return nil, err
 	}
 	isNew := content == nil
-	if speaks >= registerVersion {
-		t.openRegister(isNew)
-	}
-	if speaks >= consultVersion {
-		t.Edition = max(t.Edition, version) + 1 // a mere count would go back when the end of the log is lost
-	}
+	t.openRegister(isNew)
+	t.Edition = max(t.Edition, version) + 1 // a mere count would go back when the end of the log is lost
 	longAgo := time.Now().Add(-expiredRetention)
 	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
 	needed := *t
@@ -53,10 +48,21 @@ var errTableFull = &readgate.Refusal{
 	Detail: "The table of tokens is full, so nothing was changed: revoke some, or let one token serve many sessions.",
 }
 
+// makeRoomFor drops the expired tokens if they are in the way. They are kept only to say why they are refused.
 func (d *draft) makeRoomFor(item any) error {
 	size := sizeInList(item)
 	if size > d.roomBytes {
-		return errTableFull
+		now, freed := time.Now(), 0
+		inForce := slices.DeleteFunc(slices.Clone(d.Entries), func(e entry) bool {
+			if e.Expired(now) {
+				freed += e.storedBytes()
+			}
+			return e.Expired(now)
+		})
+		if size > d.roomBytes+freed {
+			return errTableFull
+		}
+		d.Entries, d.roomBytes = inForce, d.roomBytes+freed
 	}
 	d.roomBytes -= size
 	return nil
@@ -91,8 +97,12 @@ func (d *draft) revoke(id string) error {
 // end accounts for an entry that is being deleted.
 func (d *draft) end(e entry) {
 	d.ended = append(d.ended, tokenOf(digest(e.SHA256)))
-	e.Suspended = false // as it is stored
-	d.roomBytes += sizeInList(e)
+	d.roomBytes += e.storedBytes()
+}
+
+func (e entry) storedBytes() int {
+	e.Suspended = false // which its list says
+	return sizeInList(e)
 }
 
 func (d *draft) resume(ids []string) error {

@@ -26,9 +26,8 @@ func (s *Store) setFirst(secret string) {
 // ReplaceFirst has the node honour another first admin token in place of its own, if it has one.
 func (s *Store) ReplaceFirst(secret string) {
 	if s.first.Load() != nil && s.firstOf(digestOf(secret)) == nil {
-		if s.setFirst(secret); s.shards.Speaks() >= consultVersion {
-			_ = s.keyring.save() // peers have the old key too, and so does the token's retirement
-		}
+		s.setFirst(secret)
+		_ = s.keyring.save() // peers have the old key too, and so does the token's retirement
 	}
 }
 

@@ -94,9 +94,6 @@ func (r *keyring) save() error {
 
 // tradeKeys gives the node's keys to its peers, takes theirs, and reports whether every member took part.
 func (s *Store) tradeKeys(ctx context.Context) (complete bool) {
-	if s.shards.Speaks() < consultVersion {
-		return true
-	}
 	r := &s.keyring
 	own := r.state().own
 	answers, complete := s.consult(ctx, &question{keys: r.all()})
@@ -114,9 +111,6 @@ func (s *Store) tradeKeys(ctx context.Context) (complete bool) {
 // A retired token may be in other hands, so its key is taken only for want of any other.
 func (s *Store) keyFor(ctx context.Context, d *draft, signers []*Signer) *sealingKey {
 	isSealed := slices.ContainsFunc(signers, (*Signer).isSealed)
-	if s.shards.Speaks() < consultVersion && !isSealed {
-		return nil
-	}
 	own := s.keyring.state().own
 	isRetired := func(key sealingKey) bool { return d.hasRetired(key.token) }
 	ownWillDo := own != nil && !isRetired(*own)

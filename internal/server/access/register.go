@@ -2,19 +2,13 @@ package access
 
 import (
 	"slices"
-
-	"readgate/internal/core/cluster"
 )
 
 // A holder's agents may be alive when it has no token, since they wait for the next. So the table has a
 // register of the holders that have had one in the common epoch. Each other epoch lists its own.
 
-const (
-	// registerVersion is the first whose nodes all keep the register when they write the table.
-	registerVersion cluster.Version = 8
-	// maxRegisterBytes is room for about 20,000 short names.
-	maxRegisterBytes = 256 << 10
-)
+// maxRegisterBytes is room for about 20,000 short names.
+const maxRegisterBytes = 256 << 10
 
 type register struct {
 	Holders []string `json:"holders,omitempty"` // in order

@@ -1,7 +1,7 @@
 package access_test
 
 import (
-	"bytes"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"sync"
@@ -20,17 +20,18 @@ func begins(t *testing.T, s *access.Store, holder string, agentsHaveStopped, wan
 
 func TestATableOfVersion7MayHaveForgottenAnyHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{speaks: 7}
+		c := new(cluster)
 		s := access.NewStore(c, "")
 		begins(t, s, "first", false, true)
 		token, _ := issue(t, s, "gone")
-		if err := s.Revoke(t.Context(), token.ID); err != nil || bytes.Contains(c.doc.Content, []byte("register")) {
-			t.Fatalf("%v, with the table %s", err, c.doc.Content)
-		}
-		for c.speaks = 7; c.speaks <= 8; c.speaks++ {
-			issue(t, s, "other")
-			begins(t, s, "gone", false, false)
-		}
+		must(t, s.Revoke(t.Context(), token.ID))
+		var table map[string]json.RawMessage
+		must(t, json.Unmarshal(c.doc.Content, &table))
+		delete(table, "register")
+		c.doc.Content, _ = json.Marshal(table)
+		s = access.NewStore(c, "")
+		issue(t, s, "other")
+		begins(t, s, "gone", false, false)
 		begins(t, s, "gone", true, true)
 		if err := s.RetireEpoch(t.Context(), 0); err != nil {
 			t.Fatal(err)

@@ -13,7 +13,7 @@ import (
 const signersSuffix, timeSuffix = ".signers", ".time"
 
 // A tableFile has the node's last copy of the table, for a start without a quorum. Its time is the copy's asOf, to within a minute.
-// Copying a directory may make that later, so from consultVersion on it is also written in a file beside it.
+// Copying a directory may make that later, so it is also written in a file beside it.
 type tableFile struct {
 	mu      sync.Mutex
 	name    string
@@ -66,10 +66,8 @@ func (s *Store) save() error {
 	f.saveSigners()
 	if cached.asOf.Sub(f.asOf) > time.Minute {
 		f.asOf = cached.asOf
-		if s.shards.Speaks() >= consultVersion {
-			// It needs no sync: with an earlier time in it, or none, the copy is trusted for no longer than by its own.
-			_ = os.WriteFile(f.name+timeSuffix, cached.asOf.UTC().AppendFormat(nil, time.RFC3339Nano), 0o600)
-		}
+		// It needs no sync: with an earlier time in it, or none, the copy is trusted for no longer than by its own.
+		_ = os.WriteFile(f.name+timeSuffix, cached.asOf.UTC().AppendFormat(nil, time.RFC3339Nano), 0o600)
 		return os.Chtimes(f.name, cached.asOf, cached.asOf)
 	}
 	return nil

@@ -13,7 +13,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 )
 
@@ -46,7 +45,6 @@ type Shards interface {
 	Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error)
 	VersionWith(ctx context.Context, shard string, content []byte) (readgate.Position, error)
 	LostBefore() readgate.Position
-	Speaks() cluster.Version
 }
 
 // A Store issues, revokes and recognises tokens. Its copy of the table is refreshed

@@ -67,9 +67,9 @@ type table struct {
 	// Retired has the hashes of first admin tokens that no node may honour again.
 	Retired [][]byte `json:"retired,omitempty"`
 	Epochs  epochs   `json:"epochs,omitzero"`
-	// Register is nil before registerVersion.
+	// Register is nil in a table of version 7, or if it has outgrown its room.
 	Register *register `json:"register,omitempty"`
-	// Edition says which of two copies is later. It is 0 before consultVersion.
+	// Edition says which of two copies is later. It is 0 in a table of version 7.
 	Edition readgate.Position `json:"edition,omitempty"`
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 )
 
@@ -148,7 +147,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		}
 	}
 	base := s.cache.Load()
-	content, d, refusals, err := base.with(all, s.shards.Speaks())
+	content, d, refusals, err := base.with(all)
 	switch {
 	case err != nil:
 		return nil, err
@@ -161,7 +160,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	writes[0].Condition = readgate.Unchanged(base.version, base.content != nil)
 	var signers []*Signer
 	keys := s.keyring.state().keys
-	if d.signers != nil || d.reseals && s.shards.Speaks() >= consultVersion {
+	if d.signers != nil || d.reseals {
 		old, err := s.signersOf(ctx, base.version)
 		if err != nil {
 			return nil, err
@@ -190,9 +189,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	}
 	if signers != nil {
 		s.signers.list.Store(&signerList{outcome.Position, keys, signers})
-		if s.shards.Speaks() >= consultVersion {
-			s.file.signers.Store(&writes[1].Content)
-		}
+		s.file.signers.Store(&writes[1].Content)
 	}
 	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began, listed)
 }
@@ -218,8 +215,8 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 }
 
 // with returns the table's content after some changes, its draft, and why it left out any of them.
-func (s *snapshot) with(all []*change, speaks cluster.Version) (content []byte, d *draft, refusals map[*change]error, err error) {
-	d, err = newDraft(s.content, s.version, speaks)
+func (s *snapshot) with(all []*change) (content []byte, d *draft, refusals map[*change]error, err error) {
+	d, err = newDraft(s.content, s.version)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -300,8 +300,6 @@ func (*stub) LostBefore() readgate.Position { return 0 }
 
 func (*stub) VersionWith(context.Context, string, []byte) (readgate.Position, error) { return 0, nil }
 
-func (*stub) Speaks() cluster.Version { return cluster.NewestVersion }
-
 func (*stub) InParts(string) bool { return false }
 func (*stub) HasParts() bool      { return false }
 
