@@ -42,8 +42,28 @@ var longTagPrefix = regexp.MustCompile(`%TAG[ \t]+![\w!-]*[ \t]+\S{257}`)
 // newerDirective names YAML 1.2. The library reads that syntax, but takes only the directive for 1.1.
 var newerDirective = regexp.MustCompile(`(?m)(^\x{feff}?%YAML[ \t]+)1\.2(\s)`)
 
+// escapedPair matches a character beyond U+FFFF as JSON escapes it. YAML 1.2 takes all of JSON, but the library does not take that.
+var escapedPair = regexp.MustCompile(`\\\\|\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}`)
+
+// joinPairs spells those characters as YAML does. Outside double quotes either spelling is plain text.
+func joinPairs(text []byte) []byte {
+	return escapedPair.ReplaceAllFunc(text, func(escape []byte) []byte {
+		if len(escape) == len(`\\`) {
+			return escape
+		}
+		character, _ := jsontext.AppendUnquote(nil, `"`+string(escape)+`"`) // the pattern matches only valid ones
+		return fmt.Appendf(nil, `\U%08x`, bytes.Runes(character)[0])
+	})
+}
+
 // YAML checks that a text is any number of YAML documents. It expands no alias, and takes any tag.
 func YAML(text []byte) error {
+	if JSON(text) == nil { // the library has limits that JSON lacks, as on the length of a key
+		return nil
+	}
+	if bytes.Contains(text, []byte(`\u`)) {
+		text = joinPairs(text)
+	}
 	if at := longTagPrefix.FindIndex(text); at != nil {
 		return fmt.Errorf("line %d: the prefix of a %%TAG is over 256 characters", 1+bytes.Count(text[:at[0]], []byte("\n")))
 	}

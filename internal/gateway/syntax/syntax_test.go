@@ -88,3 +88,11 @@ func TestYAMLKeysThatAreCollections(t *testing.T) {
 		"a: &a {x: 1}\nb:\n  <<: *a\n  <<: *a\n": "",
 	})
 }
+
+func TestYAMLTakesAllOfJSON(t *testing.T) {
+	check(t, YAML, map[string]string{
+		`{"mood": "\ud83d\ude00"}`: "", `mood: "\uD83D\uDE00 \\ud83d"`: "", `mood: \ud83d`: "",
+		`{"` + strings.Repeat("k", 2000) + `": "\/"}`: "", "{\"a\"\n: \"\x7f\"}": "",
+		`mood: "\\ud83d\ude00"`: "escape", `mood: "\ud83d"`: "escape", "\"\\ud83d\\ude00\": 1\n\"😀\": 2": "already on line 1",
+	})
+}
