@@ -37,6 +37,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [parts](parts.md) | How can a read go stale only when what it showed has changed? |
 | | [search](search.md) | How can a grep be one read, which only a changed answer makes stale? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
+| | [vote-requests](vote-requests.md) | When may a candidate ask for votes? |
+| | [version 9](version-9.md) | How does a build stop speaking the oldest version, and still serve beside the last release? |
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
 | | [containers](containers.md) | How do pods enrol, found a cluster, return, and find each other behind stale names? |
 | | [quotas](quotas.md) | How is one team kept from filling the disks, at no cost to the leader? |

@@ -121,6 +121,7 @@ func (p *Peer) onFound(f *Founding) error {
 		//sim:probe founded on an empty disk
 		first := cluster.Node{ID: Founder, Address: p.Self.Address, URL: p.Self.URL, Zone: p.Self.Zone, MemberID: cluster.NewMemberID(Founder, 0)}
 		genesis = placement.Genesis([]cluster.Node{first}, cmp.Or(f.Partitions, cluster.MaxPartitions), f.Settings)
+		genesis.Version = p.Self.Version
 		if err := p.FoundPartitions(genesis); err != nil { // first, as no peer could make up for them
 			p.Fatal(err)
 			return err

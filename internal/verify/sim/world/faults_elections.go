@@ -42,20 +42,19 @@ func (w *world) noteRole(line []byte) {
 }
 
 // killCandidate stalls the disk of the next node that stands for election, and restarts
-// that node before the stall ends: as soon as it has won, if it can win.
+// that node before the stall ends.
 func (w *world) killCandidate() {
 	if w.elections.onRole != nil {
 		return
 	}
 	var candidate *host
-	stood, won := make(chan struct{}, 1), make(chan struct{}, 1)
+	stood := make(chan struct{}, 1)
 	w.elections.onRole = func(h *host, leads bool) {
 		if candidate == nil && !leads {
 			candidate, h.disk.stalledUntil = h, time.Now().Add(3*time.Second)
 			tell(stood)
-		} else if h == candidate && leads {
-			h.net.Crash(h.name) // so that its first entry reaches nobody
-			tell(won)
+		} else if h == candidate && leads && time.Now().Before(h.disk.stalledUntil) {
+			w.failf("%v has won a term that is not on its disk, so it could win it again", h)
 		}
 	}
 	defer func() { w.elections.onRole = nil }()
@@ -67,10 +66,7 @@ func (w *world) killCandidate() {
 	case <-time.After(2 * time.Second):
 		return
 	}
-	select {
-	case <-won:
-	case <-time.After(spread(10*time.Millisecond, 2*time.Second)):
-	}
+	time.Sleep(spread(10*time.Millisecond, 2*time.Second))
 	w.logf("%v is killed as a candidate", candidate)
 	w.reach("candidate killed")
 	candidate.kill()
