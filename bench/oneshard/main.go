@@ -1,8 +1,9 @@
 // Command oneshard has many sessions make one kind of small operation on one shard, and checks that each accept took effect once.
-// Takes and parts need a cluster with --parts oneshard/.
+// Takes and parts need a cluster with --parts oneshard/, and puts and patches one with --observe.
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"flag"
 	"fmt"
@@ -19,9 +20,11 @@ var (
 	urls     = flag.String("url", "http://127.0.0.1:7400", "the nodes, separated by commas")
 	writers  = flag.Int("writers", 300, "sessions, each with one request in flight")
 	size     = flag.Int("bytes", 20_000, "the shard's size at the start")
-	name     = flag.String("op", "append", "append, add, take (of a line), or a read of a section or a pointer")
+	name     = flag.String("op", "append", "append, add, take (of a line), put, patch, or a read of a section or a pointer")
 	numbers  = flag.Int("numbers", 1, "the integers that adds and pointers share out")
 	note     = flag.Bool("note", false, "also write a shard of its own in each commit")
+	search   = flag.Bool("search", false, "have each session first search another folder")
+	ifMatch  = flag.String("if-match", "", "a condition for each put")
 	line     = flag.Int("line", 20, "the bytes of a line")
 	duration = flag.Duration("duration", 4*time.Second, "how long to run")
 )
@@ -66,12 +69,15 @@ func main() {
 }
 
 func (w *writer) run(op operation, number int, session, shard string, until time.Time) {
+	if *search {
+		send(http.MethodGet, session+"/v1/search?prefix=elsewhere/&text=x", "", "")
+	}
 	for n := 0; time.Now().Before(until); n++ {
 		key := fmt.Sprint(number, ".", n)
 		path, body := op.request(shard, key, number)
 		began, status := time.Now(), 0
 		for status != http.StatusOK && time.Since(began) < time.Minute {
-			if status, _ = send(methodFor(body), session+path, key, body); status == http.StatusConflict {
+			if status, _ = send(cmp.Or(op.method, http.MethodPost), session+path, key, body); status == http.StatusConflict {
 				return // all lines have been taken
 			} else if status != http.StatusOK {
 				if w.failed++; status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
@@ -91,7 +97,11 @@ func send(method, url, key, body string) (status int, answer []byte) {
 	if err != nil {
 		log.Fatal(err)
 	}
-	request.Header.Set("Idempotency-Key", key)
+	if request.Header.Set("Idempotency-Key", key); method == http.MethodPatch {
+		request.Header.Set("Content-Type", "application/merge-patch+json")
+	} else if method == http.MethodPut && key != "first" && *ifMatch != "" {
+		request.Header.Set("If-Match", *ifMatch)
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err == nil {
 		answer, err = io.ReadAll(response.Body)

@@ -7,13 +7,15 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // An operation is what the sessions do to the shard, again and again.
 type operation struct {
+	method string // POST, if it is empty
 	// content returns the shard as it is at the start.
 	content func() string
-	// request returns the path and the body of one operation. Without a body it is a GET.
+	// request returns the path and the body of one operation.
 	request func(shard, key string, writer int) (path, body string)
 	// holds reports whether the final content shows exactly the operations that were accepted.
 	holds func(final string, keys []string) bool
@@ -50,7 +52,24 @@ var operations = map[string]operation{
 		},
 		holds: func(final string, keys []string) bool { return marks(final, "+", keys) },
 	},
+	"put": {
+		method:  http.MethodPut,
+		content: counters,
+		request: func(shard, key string, _ int) (string, string) { return "/v1/shards/" + shard, counters() + " +" + key },
+		holds: func(final string, keys []string) bool {
+			return slices.Contains(keys, strings.TrimPrefix(final, counters()+" +"))
+		},
+	},
+	"patch": {
+		method:  http.MethodPatch,
+		content: counters,
+		request: func(shard, key string, _ int) (string, string) {
+			return "/v1/shards/" + shard, fmt.Sprintf(`{"+%s": 0}`, key)
+		},
+		holds: func(final string, keys []string) bool { return marks(strings.ReplaceAll(final, `"`, " "), "+", keys) },
+	},
 	"section": {
+		method: http.MethodGet,
 		content: func() string {
 			return fill("## Task %d\n\n" + strings.Repeat("- a step that has yet to be taken\n", 12) + "\n")
 		},
@@ -59,6 +78,7 @@ var operations = map[string]operation{
 		},
 	},
 	"pointer": {
+		method:  http.MethodGet,
 		content: counters,
 		request: func(shard, _ string, writer int) (string, string) {
 			return fmt.Sprintf("/v1/parts/%s?pointer=/n%d", shard, writer%*numbers), ""
@@ -76,13 +96,13 @@ func fill(format string) string {
 }
 
 // counters returns a JSON object that ends with the integers.
-func counters() string {
+var counters = sync.OnceValue(func() string {
 	text := "{" + fill(`"team %d": {"owner": "someone", "tags": ["plan", "draft"], "budget": 1200},`+"\n")
 	for n := range *numbers {
 		text += fmt.Sprintf(`"n%d": 0, `, n)
 	}
 	return text + `"end": null}`
-}
+})
 
 func commit(shard, key string, writer int, change string) (path, body string) {
 	if *note {
@@ -102,11 +122,4 @@ func marks(text, mark string, keys []string) bool {
 	slices.Sort(found)
 	slices.Sort(keys)
 	return slices.Equal(found, keys)
-}
-
-func methodFor(body string) string {
-	if body == "" {
-		return http.MethodGet
-	}
-	return http.MethodPost
 }
