@@ -200,6 +200,7 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 		w.reads = w.usual[:0]
 	}
 	for _, r := range d.receipts {
+		r.provable = r.provable || d.answer.NeedsProof()
 		w.reads = append(w.reads, watchedRead{r, d.answer, written})
 	}
 }

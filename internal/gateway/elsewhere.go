@@ -87,27 +87,8 @@ func (w *witness) awaitsLateAnswer() bool {
 	}
 	recent := w.Sequencer.ReachedBy(firstByte.Add(-timing.UnwrittenFor))
 	return slices.ContainsFunc(w.view.Late, func(f session.LateFetch) bool {
-		return f.Last > recent && !w.found.Names(f.First) && slices.Contains(w.restsOn(), f.First)
+		return f.Last > recent && !w.found.Names(f.First) && hasFetch(w.restsOn(), f.First)
 	})
-}
-
-// restsOn returns the positions of the fetches that help the commit, and whose nodes may know that they must not.
-func (w *witness) restsOn() []readgate.Position {
-	fetches := append(answeredAmong(w.view.Reads, w.permits), w.grounds()...)
-	if w.view.Cancellable && w.view.Renewed.Position != 0 {
-		fetches = append(fetches, w.view.Renewed.Position)
-	}
-	return fetches
-}
-
-// answeredAmong returns the positions of the reads that are no writes of the session, and were not shown by a rejection. wanted may be nil.
-func answeredAmong(reads []session.Counted, wanted func(*session.Counted) bool) (fetches []readgate.Position) {
-	for i := range reads {
-		if r := &reads[i]; r.AsOf != r.Version && !r.IsOffered() && (wanted == nil || wanted(r)) {
-			fetches = append(fetches, r.AsOf)
-		}
-	}
-	return fetches
 }
 
 // isSuspect reports whether there is a sign that the commit may have been planned on a stale read.

@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
@@ -65,9 +66,9 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 }
 
 // mayUndo reports whether some node has a take-back or a notice that may be for a fetch of a shard or one of its grounds, and that a view lacks.
-func mayUndo(found *rollcall.Findings, view *session.View, shard string, grounds []readgate.Position) bool {
+func mayUndo(found *rollcall.Findings, view *session.View, shard string, grounds []event.Served) bool {
 	undoes := func(t rollcall.TakeBack) bool {
-		return t.Receipt.Subject.Name == shard || t.Receipt.Again != nil && slices.Contains(grounds, t.Receipt.Again.First)
+		return t.Receipt.Subject.Name == shard || t.Receipt.Again != nil && hasFetch(grounds, t.Receipt.Again.First)
 	}
 	return slices.ContainsFunc(found.TakeBacks, undoes) ||
 		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool {

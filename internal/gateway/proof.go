@@ -21,7 +21,8 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 	provable := r.replaces && !r.g.BehindHTTPProxy()
 	stake, known := r.stake(provable)
 	r.alone = stake.Alone
-	r.renews = r.replaces && (!known || stake.Replaces && differs(stake))
+	// A call keeps what it replaces, with its grounds. Any other fetch must be sure of its delivery before it ends those.
+	r.renews = r.replaces && (!known || stake.Replaces && (stake.Shields && r.call.ID == 0 || differs(stake)))
 	//sim:plant kb9-lost-answer false
 	r.needsProof = provable && (r.renews || stake.TakenBack)
 }

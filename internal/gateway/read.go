@@ -155,7 +155,7 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.ShownDoc
 
 // describe completes the receipt of a read that has been placed.
 func (r *Reading) describe(version readgate.Position) {
-	r.roll = r.g.roll
+	r.roll, r.abridged = r.g.roll, r.restsOn.Supplies(version)
 	r.again = event.Again{First: r.result.Position, Version: version, Fetch: r.replaces, Call: r.call}
 }
 
@@ -180,6 +180,10 @@ func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fe
 	r.g, r.session, r.read.Subject = g, readgate.SessionID(session), subject
 	//sim:plant glance-permits insert fetch = fetch || !subject.Listing
 	r.replaces, r.fetch = fetch, fetch && !subject.Listing
+	//sim:plant fetch-names-no-node false
+	if r.read.Server = event.UnnamedServer; fetch && g.Directory.Version() >= 9 {
+		r.read.Server = event.ServerOf(g.Self)
+	}
 	r.takeRequestID()
 }
 

@@ -27,6 +27,10 @@ type Receipt struct {
 	alone           bool              // the read is known to replace nothing
 	// needsProof is set if the read may help only once its client has shown that it took the answer.
 	needsProof bool
+	// provable is set once its answer has asked for that proof, or for another.
+	provable bool
+	// abridged is set for a 304 or a diff, which leaves out a text that the session holds.
+	abridged bool
 	// sight is set for a tool's listing that would replace a stale one. It replaces nothing while that is Unseen.
 	sight Sight
 	// renews is set if it may replace a stale read. Its answer's last write began at writeBegan, and lastRecord is set by Late.
@@ -42,6 +46,11 @@ type Receipt struct {
 
 // Overdue reports whether the answer can no longer count as given when the read was recorded.
 func (r *Receipt) Overdue() bool { return time.Since(r.placedAt) > timing.PromptAnswer }
+
+// isUnproved reports whether the read may replace a stale one, and yet be taken back afterwards. Version 8 has no word for that.
+func (r *Receipt) isUnproved() bool {
+	return r.renews && !r.provable && r.read.Server != event.UnnamedServer
+}
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
@@ -59,6 +68,9 @@ func later(a, b time.Time) time.Time {
 func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 	var ops submit.Ops
 	for _, r := range receipts {
+		// If a commit has ended the first record, it has ended that of the held text too.
+		//sim:plant late-answer-outlives-its-base skip
+		r.again.Fetch = r.again.Fetch && !r.abridged
 		r.read.Again = &r.again
 		ops.Add(r.op(event.KindLate))
 	}
@@ -133,7 +145,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 		if began := max(receipt.reached, g.Sequencer.ReachedBy(receipt.arrived)); began < receipt.decided {
 			receipt.read.Overtaken, receipt.read.Began = true, began
 		}
-		receipt.read.Renewal = g.renewal(&receipt)
+		receipt.read.Renewal, receipt.read.Unproved = g.renewal(&receipt), receipt.isUnproved()
 		g.Sequencer.Post(receipt.op(event.KindDelivered))
 	}
 }
@@ -149,6 +161,7 @@ func (g *Gateway) TakeBack(receipt Receipt) {
 		fetch = receipt.read.RequestID
 	}
 	receipt.read.Nested = true
+	receipt.read.Unproved = receipt.isUnproved()
 	logged := g.roll.NoteTakeBack(rollcall.TakeBack{Session: receipt.session, Receipt: receipt.read})
 	g.Sequencer.Retract(receipt.op(event.KindBroken), fetch, logged)
 }

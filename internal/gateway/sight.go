@@ -46,7 +46,7 @@ func (r *Reading) judgeSight(ctx context.Context, request *ListRequest) Sight {
 	case changed <= stake.Oldest:
 		return Seen
 	case request.Sight == Unfollowed:
-		r.needsProof = false // the download is that
+		r.needsProof, r.provable = false, true // the download is that proof
 		return Unfollowed
 	case r.wasRejectedFor(ctx, stake.Oldest):
 		return request.Sight

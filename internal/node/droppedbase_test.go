@@ -8,21 +8,15 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
-// playDroppedFetch plays a history with and without what triggers the bug. The history returns the answer to a commit that rests on a dropped fetch.
+// playDroppedFetch plays a history with and without what once let the commit pass. The history returns the answer to a commit that rests on a dropped fetch.
 func playDroppedFetch(t *testing.T, trigger string, history func(s *stage, triggered bool) string) {
 	for name, triggered := range map[string]bool{"with ": true, "without ": false} {
 		t.Run(name+trigger, func(t *testing.T) {
 			playOn(t, []int{3}, nil, func(s *stage) {
-				got := history(s, triggered)
-				rejected := strings.HasPrefix(got, "stale_read plan") || got == "unread_target plan"
-				if !rejected && (!triggered || !strings.HasPrefix(got, "accepted")) {
-					s.t.Fatalf("the commit got %s", got)
-				}
-				if triggered {
-					knownbug.Open(s.t, "dropped-fetch-still-helps", rejected, "the commit got %s", got)
+				if got := history(s, triggered); !strings.HasPrefix(got, "stale_read plan") && got != "unread_target plan" {
+					s.t.Errorf("the commit got %s", got)
 				}
 			})
 		})

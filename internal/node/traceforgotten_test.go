@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 
 	"readgate/internal/core/delivery"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestCommitWaitsForItsFetchsNodeThoughAnotherHasForgottenItsAnswers(t *testing.T) {
@@ -26,7 +24,6 @@ func TestCommitWaitsForItsFetchsNodeThoughAnotherHasForgottenItsAnswers(t *testi
 		s.Net.SetPath(nodetest.Address(a), nodetest.Address(b), slow(300*hop))
 		s.lose(rpc.Submission, a, anyNode)
 		g.TakeBack(receipt)
-		got := s.Do(fmt.Sprintf("node=%d agent put plan blind key=k", b))
-		knownbug.Open(s.t, "forgotten-answers-cut-trace-short", got == "unread_target plan", "the blind write got %s", got)
+		s.on(b, "agent put plan blind key=k => unread_target plan")
 	})
 }

@@ -65,6 +65,7 @@ func (v *View) Fields(c *wire.Codec) {
 	} else {
 		v.Grounds = nil
 	}
+	v.ServersFields(c, 150)
 }
 
 // A ViewRequest says whose view to take, and when.

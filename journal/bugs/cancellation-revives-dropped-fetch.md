@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** It looks there too, and in the ended records that a commit in flight may be judged by. The take-back's event asks for that only in version 8, so that replicas of both builds agree until then.
 
-**What is left.** After two cancellable fetches only a summary is kept of the GET. That permits no write, but a stale read that the GET had replaced does not count again. That is a case of [dropped-fetch-still-helps](dropped-fetch-still-helps.md).
+**What was left, until version 9.** After two cancellable fetches only a summary is kept of the GET. That permits no write, but a stale read that the GET had replaced does not count again. That is a case of [dropped-fetch-still-helps](dropped-fetch-still-helps.md).
 
 **Cost.** One byte in a take-back.
 

@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** The read's event names the version whose text the answer may leave out, and its record takes the session's fetches up to that version as [grounds](own-write-keeps-cancelled-read.md).
 Once one is undone the record permits no write, and a read of version 0 stands in for what it replaced. If they were undone just before the record was made, it is no fetch. This needs version 8.
 
-**What is left.** If a parallel commit ends the record while its answer is late, the read is recorded again without its grounds. That is a case of [dropped-fetch-still-helps](dropped-fetch-still-helps.md).
+**What was left.** If a parallel commit ended the record while its answer was late, the read was recorded again without its grounds. That was a case of [dropped-fetch-still-helps](dropped-fetch-still-helps.md).
 
 **Cost.** A needless rejection if the whole content was sent after all, or if the session had two fetches and undoes one. The next fetch gets it through. Such a record keeps up to eight grounds.
 

@@ -1,6 +1,6 @@
 # forgotten-answers-cut-trace-short
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the fixes to dropped answers and refusals, by a model.
 
@@ -10,6 +10,10 @@ Status: open.
 
 A record's [grounds](grounds-are-not-traced.md) are bounded too. If a text rests on over nine fetches, some are not traced, and a commit may wait only 50 ms for their node.
 
-**Attempts.** None has been built. To wait the full 500 ms would break the promised time for the agents of every busy, sound node. A larger ring only moves the bound. The fix is to keep the serving node in each settled read and ground, so that nothing need be asked. That changes what is stored for every read.
+**What lost.** To wait the full 500 ms would break the promised time for the agents of every busy, sound node. A larger ring only moves the bound.
 
-**Test.** `TestCommitWaitsForItsFetchsNodeThoughAnotherHasForgottenItsAnswers`, which is marked as expected to fail.
+**Fix.** From version 9 on [a fetch names its node](../undoing.md#a-fetch-names-its-node), and so does each ground. A commit waits for that node, and needs no memory of answers. Grounds that have been merged name their node if they share one, and otherwise the commit waits for all. A fetch of version 8 is traced as before.
+
+**Cost.** Two bytes in each fetch's event, and one in its stored record.
+
+**Test.** `TestCommitWaitsForItsFetchsNodeThoughAnotherHasForgottenItsAnswers` failed before. It finds the plant `fetch-names-no-node`.

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** A view lists the grounds of its reads. A commit holds a roll call for those of the shards that it copies or needs a read to write, and traces them. So do a conditional GET and a diff. A blind write traces none. Sessions have grounds only from version 8.
 
-**What it leaves.** A record keeps eight grounds, and merges the oldest. Only the first and the last of those merged are traced. That is part of [forgotten-answers-cut-trace-short](forgotten-answers-cut-trace-short.md).
+**What it left, until version 9.** A record keeps eight grounds, and merges the oldest. Only the first and the last of those merged are traced. That is part of [forgotten-answers-cut-trace-short](forgotten-answers-cut-trace-short.md).
 A commit that itself echoes a diff does not trace its base. That is a case of [dropped-fetch-still-helps](dropped-fetch-still-helps.md).
 
 **Cost.** A view has a name and a position for each ground. An agent that keeps editing or polling a shard without fetching it whole again waits for its first fetch's node, if that is slow.

@@ -43,7 +43,7 @@ In three more cases a node has some sign of the loss. The write is blind, and no
 |---|---|---|
 | An agent reads an answer. Its node then dies, is cut off or stalls for over half a second, and the agent commits at another. | It had dropped the answer. | Only while that node is away. One that comes back from a stall finds the reset, and [now heeds it](stall-ages-reset.md). |
 | An agent reads an answer and commits, and its acknowledgement is delayed or lost for under half a second. | The answer itself is being lost. | Only at that moment. Waiting up to half a second for the acknowledgement would tell them apart, so this is an open bug. |
-| An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. | Only because a node's memory is bounded. This is [an open bug](forgotten-answers-cut-trace-short.md). |
+| An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. | Only because a node's memory is bounded. This [has been fixed](forgotten-answers-cut-trace-short.md). |
 
 Rejecting the first would cost a plan to every agent of a node that fails, and would lock out one that reads and commits at two nodes that cannot reach each other.
 The wait in the second has not been built. A roll call would have to report each answer that is still unacknowledged, and a quick agent's commit on another connection would wait for its delayed ACK.

@@ -32,6 +32,11 @@ type Receipt struct {
 	Renewal Renewal
 	// Answer is that of a part or a search. A part's Read lacks it, since that is recorded before its content is known.
 	Answer readgate.Digest
+	// Server is set for a fetch from version 9 on.
+	Server Server
+	// Unproved is set in a KindDelivered if the fetch may replace a stale read, though its client was asked for
+	// no proof. It is set in the take-back of such a fetch too. It needs version 9.
+	Unproved bool
 }
 
 // An Again is what it takes to record a read a second time.
@@ -69,6 +74,18 @@ func (r *Receipt) Fields(c *wire.Codec) {
 	r.Renewal.Added(c, 5)
 	if nested := c.Added(6, r.Nested); c.Reading() {
 		r.Nested = nested
+	}
+	r.serverField(c, 7)
+	if unproved := c.Added(8, r.Unproved); c.Reading() {
+		r.Unproved = unproved
+	}
+}
+
+func (r *Receipt) serverField(c *wire.Codec, group uint8) {
+	if c.Added(group, r.Server != UnnamedServer) {
+		wire.Int(c, &r.Server)
+	} else if c.Reading() {
+		r.Server = UnnamedServer
 	}
 }
 
@@ -129,6 +146,11 @@ type Held struct {
 	Diff bool
 }
 
+// Supplies reports whether an answer that shows some version leaves out the held text.
+func (h Held) Supplies(shown readgate.Position) bool {
+	return h.Version != 0 && h.Diff == (shown > h.Version)
+}
+
 // WasFound reports whether FoundAt and Version are set. The first search of a new cluster is at position 0.
 func (r *Read) WasFound() bool { return r.FoundAt != 0 || r.Subject.IsSearch() }
 
@@ -164,6 +186,7 @@ func (r *Read) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		r.Held = Held{}
 	}
+	r.serverField(c, 8)
 }
 
 // An Effect is what a decision does to its session's reads.

@@ -14,6 +14,8 @@ type Renewal struct {
 	// Its answer's last write began no earlier than Written, by the clock of the leader of Term.
 	Term    uint64
 	Written time.Duration
+	// Server is that of its receipt. Added leaves it out.
+	Server Server
 }
 
 // Added codes a renewal as a group of added fields, which is left out if there is none.

@@ -73,7 +73,12 @@ func (s *State) spendNotices(h *event.Header, at readgate.Position, spent *event
 // Cancel records that the client will ignore the answer to a call.
 func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID) {
 	s.advance(h, at)
-	notice := Notice{call: call, until: unmet, time: h.Time}
+	s.undo(Notice{call: call, until: unmet, time: h.Time})
+}
+
+// undo applies a notice, and keeps it.
+func (s *State) undo(notice Notice) {
+	call := notice.call
 	for p := range s.pages.all() {
 		if records, found := s.cancelAmong(p.records, call); found {
 			p.records, p.decided, s.offer = records, false, nil
@@ -131,9 +136,9 @@ func (s *State) forgetNotices() {
 	s.notices = slices.Delete(s.notices, 0, n)
 }
 
-// cancellable prepares the new record of a call that its client can cancel. If the notice has already
+// asCall prepares the new record of a call that its client can cancel. If the notice has already
 // come, the record is no fetch. Otherwise it keeps the call's ID, so that a later notice can undo it.
-func (s *State) cancellable(r record, call event.Call) record {
+func (s *State) asCall(r record, call event.Call) record {
 	if call.ID == 0 {
 		return r
 	}

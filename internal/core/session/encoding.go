@@ -32,6 +32,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.forgivingFields(c)
 	s.impliedFields(c)
 	s.groundsFields(c)
+	s.serversFields(c)
 	s.heldFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected

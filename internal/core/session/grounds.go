@@ -21,6 +21,7 @@ type ground struct {
 	first, last readgate.Position
 	undoable    bool
 	call        event.CallID
+	server      event.Server
 	// renews is set if it may have replaced a stale read of the record's subject. The oldest saw version, which was current at asOf.
 	renews        bool
 	version, asOf readgate.Position
@@ -55,8 +56,14 @@ func (a *annex) addGrounds(r *record, more []ground) {
 	slices.SortStableFunc(all, func(g, h ground) int { return cmp.Compare(g.first, h.first) })
 	for all = slices.Compact(all); len(all) > maxGrounds; all = all[1:] {
 		oldest, next := &all[0], &all[1]
-		next.first, next.last = oldest.first, max(oldest.last, next.last)
-		if next.undoable, next.call = next.undoable || oldest.undoable, anyCall; oldest.renews {
+		call := anyCall
+		if oldest.server != event.UnnamedServer && !oldest.cancellable() && !next.cancellable() {
+			call = callOfDrop(oldest.first) // a take-back finds it by its position
+		}
+		if next.first, next.last = oldest.first, max(oldest.last, next.last); next.server != oldest.server {
+			next.server = event.SeveralServers
+		}
+		if next.undoable, next.call = next.undoable || oldest.undoable, call; oldest.renews {
 			next.noteReplaced(oldest.version, oldest.asOf)
 		}
 	}
@@ -95,7 +102,7 @@ func (a *annex) appendGrounds(grounds []ground, r *record, how succession) []gro
 		return grounds
 	}
 	// As in takeBack, version 0 stands in for what a settled fetch has not kept.
-	own := ground{first: r.first, last: r.first, undoable: r.undoable, call: r.call, renews: !r.undoable && r.requestID == 0}
+	own := ground{first: r.first, last: r.first, undoable: r.undoable, call: r.call, server: r.server, renews: !r.undoable && r.requestID == 0}
 	a.noteRenewed(&own, r, a.replaced(r))
 	add(own)
 	return grounds
@@ -145,29 +152,44 @@ func (s *State) groundsOfCopies(d *event.Decision) (byCopy map[string][]ground) 
 
 // restOnHeld has a new fetch rest on those of a version that its answer may leave out. If they have just been undone, it is no fetch.
 func (s *State) restOnHeld(r *record, held event.Held) {
-	if held.Version == 0 || !r.fetched || held.Diff != (r.version > held.Version) {
+	if !r.fetched || !held.Supplies(r.version) {
 		return
 	}
 	var grounds []ground
-	counts, fetched := false, false
-	for _, base := range s.recordsOf(readgate.Subject{Name: s.subject(r).Name}) {
+	shard := readgate.Subject{Name: s.subject(r).Name}
+	isOlder := func(old *record) bool { return old.version < held.Version }
+	counts, fetched, hidesOlder := false, false, s.hasPart(shard, isOlder)
+	for _, base := range s.recordsOf(shard) {
 		if base.version > held.Version { // an earlier one may be shown as that version, after a restore
 			continue
 		}
-		if counts = true; base.fetched {
+		if counts, hidesOlder = true, hidesOlder || isOlder(&base); base.fetched {
 			grounds, fetched = s.appendGrounds(grounds, &base, buildsOn), true
 		}
 	}
 	for i := range grounds {
-		grounds[i].noteReplaced(0, 0) // as in takeBack, that stands in for whatever r goes on to replace
+		g := &grounds[i]
+		g.noteReplaced(0, 0)                                              // as in takeBack, that stands in for whatever r goes on to replace
+		if hidesOlder && !g.undoable && r.server != event.UnnamedServer { // r's proof is none of its base, which is thus an unproved fetch
+			g.undoable, g.call = true, callOfDrop(g.first)
+		}
 	}
 	s.addGrounds(r, grounds)
 	r.doubt(counts && !fetched)
 }
 
-// mayBeUndone reports whether a notice could change a record.
+// restOnMerged has a record rest on the later fetch from which a merge has given it its right to write. A take-back would not find that otherwise.
+func (a *annex) restOnMerged(r, fetch *record) {
+	//sim:plant merge-forgets-fetch true
+	if !r.fetched || fetch.server == event.UnnamedServer {
+		return
+	}
+	a.addGrounds(r, a.appendGrounds(nil, fetch, buildsOn))
+}
+
+// mayBeUndone reports whether a client's notice could change a record.
 func (a *annex) mayBeUndone(r *record) bool {
-	return r.undoable || r.extra != 0 && slices.ContainsFunc(a.grounds(r), func(g ground) bool { return g.undoable })
+	return r.cancellable() || r.extra != 0 && slices.ContainsFunc(a.grounds(r), ground.cancellable)
 }
 
 // undoGrounds applies the news that some fetches never reached the agent to the records that rest on them, and reports whether there were any.
@@ -229,17 +251,24 @@ func (s *State) undoGroundsOf(r *record, undone func(ground) bool) (back []recor
 	return back, changed
 }
 
-// groundsFields codes the grounds of all records. They are left out if there are none.
+// groundsFields codes the grounds of all records. They are left out if there are none, and their servers if none is named.
 func (s *State) groundsFields(c *wire.Codec) {
-	each := s.eachStored
-	present := false
+	present, named := false, false
 	if len(s.extras) > 0 {
-		each(func(r *record) { present = present || len(s.grounds(r)) > 0 })
+		s.eachStored(func(r *record) {
+			for _, g := range s.grounds(r) {
+				present, named = true, named || g.server != event.UnnamedServer
+			}
+		})
 	}
-	if c.Added(25, present) {
-		each(func(r *record) {
+	if named = c.Added(27, named); named || c.Added(25, present) {
+		s.eachStored(func(r *record) {
 			grounds := s.grounds(r)
-			if wire.Slice(c, &grounds); c.Reading() {
+			wire.Slice(c, &grounds)
+			for i := 0; named && i < len(grounds); i++ {
+				wire.Int(c, &grounds[i].server)
+			}
+			if c.Reading() {
 				s.addGrounds(r, grounds)
 			}
 		})

@@ -26,10 +26,10 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 	if again != nil && again.First > s.resetFrom && !slices.ContainsFunc(s.recordsOf(receipt.Subject), isIt) {
 		r := s.about(receipt.Subject, record{
 			version: again.Version, first: again.First, last: at, late: at,
-			fetched: again.Fetch && again.First > s.reset, requestID: receipt.RequestID,
+			fetched: again.Fetch && again.First > s.reset, requestID: receipt.RequestID, server: receipt.Server,
 		})
 		s.setExtra(&r, extra{reach: shallowOnly(receipt.Reach), answer: receipt.Answer})
-		s.insert(s.cancellable(r, again.Call))
+		s.insert(s.asCall(r, again.Call))
 		s.enforceLimit(h.MaxReads)
 	}
 	p := s.pages.at(s.pages.find(receipt.Subject))

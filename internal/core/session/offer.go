@@ -79,6 +79,12 @@ func (v *View) Echo(id event.OfferID) {
 	if id == 0 || id != v.Offer {
 		return
 	}
+	for i := range v.Reads {
+		//sim:plant echo-forgets-its-base false
+		if r := &v.Reads[i]; r.Echo == replaced && r.Fetched && r.AsOf != r.Version { // the offer may show only a diff from it
+			v.Grounds = append(slices.Clip(v.Grounds), Ground{r.Name, r.Served()})
+		}
+	}
 	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(r Counted) bool { return r.Echo == replaced })
 	for i := range v.Reads {
 		r := &v.Reads[i]

@@ -20,9 +20,11 @@ func (s *State) renewal() event.Renewal {
 
 func (s *State) outdates(r *event.Renewal) bool { return r.Position <= max(s.accepted, s.reset) }
 
-func (s *State) renew(r *event.Renewal) {
+func (s *State) renew(receipt *event.Receipt) {
+	r := &receipt.Renewal
 	if old := s.renewal(); !s.outdates(r) && cmp.Or(cmp.Compare(r.Term, old.Term), cmp.Compare(r.Written, old.Written)) >= 0 {
 		s.renewed = *r
+		s.renewed.Server = receipt.Server
 	}
 }
 

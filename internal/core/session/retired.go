@@ -17,6 +17,9 @@ func (s *State) takeReceipt(read *record, receipt *event.Receipt) {
 	if receipt.Overtaken && !read.feed {
 		read.began = min(read.began, receipt.Began)
 	}
+	if receipt.Unproved {
+		s.keepUndoable(read)
+	}
 	x := s.extra(read)
 	x.reach, x.answer = cmp.Or(receipt.Reach, x.reach), receipt.Answer
 	s.setExtra(read, x)

@@ -46,6 +46,8 @@ type record struct {
 	label uint32 // the offset of its subject
 	extra uint32 // one past the number of its extra, or 0
 
+	server event.Server // see servers.go
+
 	listing, part bool
 	feed          bool // see feed.go
 	hasID         bool // in its label
@@ -163,12 +165,12 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		s.enforceLimit(h.MaxReads)
 		return
 	}
-	r := s.about(read.Subject, record{version: version, first: at, last: at, fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier})
+	r := s.about(read.Subject, record{version: version, first: at, last: at, fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, server: read.Server})
 	if s.setReach(&r, read.Reach, nil); read.WasFound() {
 		s.backdate(&r, read)
 	}
 	s.restOnHeld(&r, read.Held)
-	s.insert(s.cancellable(r, read.Call))
+	s.insert(s.asCall(r, read.Call))
 	s.enforceLimit(h.MaxReads)
 }
 
@@ -180,7 +182,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		s.takeBack(receipt)
 	}
 	if kind == event.KindDelivered {
-		s.renew(&receipt.Renewal)
+		s.renew(receipt)
 	} else {
 		s.withdrawOfferOf(receipt.Subject)
 		for i := range s.ended { // a commit in flight may still be judged by it
@@ -512,6 +514,7 @@ func (s *State) mergeOldest(records []record) []record {
 	s.mergeUndos(a, b)
 	if !a.fetched || a.requestID != 0 {
 		a.fetched, a.late = b.fetched && b.requestID == 0 && s.agree(b, a), b.answered()
+		s.restOnMerged(a, b)
 	}
 	a.last, a.requestID, a.began = max(a.last, b.last), 0, 0
 	s.forgetPage(a)

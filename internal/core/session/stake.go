@@ -19,6 +19,8 @@ type Stake struct {
 	// Replaces is set if it may replace some reads, and Oldest is then the least of their versions.
 	Replaces bool
 	Oldest   readgate.Position
+	// Shields is set if one of them rests on a fetch whose undoing would bring back a stale read. It needs version 9.
+	Shields bool
 	// TakenBack is set if the session has had a take-back since its last reset.
 	TakenBack bool
 	// Inherited is as in a View.
@@ -62,6 +64,10 @@ func (a *annex) consider(k *Stake, old *record, at readgate.Position) {
 	if (old.feed || old.decided != 0 && old.decided < at) && (!k.Replaces || old.version < k.Oldest) {
 		k.Replaces, k.Oldest = true, old.version
 	}
+	for _, g := range a.grounds(old) {
+		//sim:plant fetch-sheds-grounds false 2
+		k.Shields = k.Shields || g.undoable && g.renews && g.server != event.UnnamedServer
+	}
 	replaced := a.replaced(old)
 	for i := range replaced {
 		a.consider(k, &replaced[i], at)
@@ -86,4 +92,5 @@ func (k *Stake) Fields(c *wire.Codec) {
 	if c.Added(1, k.Feed != nil) {
 		wire.Optional(c, &k.Feed)
 	}
+	k.Shields = c.Added(2, k.Shields)
 }

@@ -3,6 +3,9 @@ package session
 // A take-back is the news that a fetch's answer never reached its agent, though it was written.
 // The session remembers that it has had one until its next reset, and gateways then ask each of
 // its fetches for proof; see package delivery.
+//
+// A fetch that replaces a stale read mostly has that proof, and is never taken back. Behind an HTTP proxy it has none. It is
+// then treated as a call that can be cancelled: it keeps what it replaces, and its take-back is the notice; see cancel.go.
 
 import (
 	"slices"
@@ -11,6 +14,23 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
+
+// callOfDrop returns the call that is cancelled by the take-back of an unproved fetch. It is even, and those of clients are odd.
+func callOfDrop(fetch readgate.Position) event.CallID { return ^event.CallID(fetch) << 1 }
+
+// cancellable reports whether the record's client can undo it by a notice.
+func (r *record) cancellable() bool { return r.undoable && r.call != callOfDrop(r.first) }
+
+func (g ground) cancellable() bool { return g.undoable && g.call != callOfDrop(g.first) }
+
+// keepUndoable lets an unproved fetch be undone, unless it can be already.
+func (s *State) keepUndoable(r *record) {
+	//sim:plant unproved-fetch-is-final true
+	if r.undoable || !r.fetched {
+		return
+	}
+	r.undoable, r.call, s.calls = true, callOfDrop(r.first), true
+}
 
 // takeBack applies that news. If the fetch has been replaced or retired, only the records that rest on it or keep it are left; see grounds.go.
 //
@@ -33,8 +53,17 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	for _, r := range standIns {
 		s.insert(r)
 	}
-	if s.undoGrounds(func(g ground) bool { return g.first <= at && at <= g.last }) || found {
+	unproved := receipt.Unproved
+	isDropped := func(g ground) bool {
+		dropped := g.first <= at && at <= g.last
+		unproved = unproved || dropped && g.undoable && !g.cancellable()
+		return dropped
+	}
+	if s.undoGrounds(isDropped) || found {
 		s.takenBack = true
+	}
+	if unproved {
+		s.undo(Notice{call: callOfDrop(at), time: s.active.Time}) // which stops no later call
 	}
 }
 

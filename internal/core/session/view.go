@@ -74,9 +74,10 @@ type Counted struct {
 	// RequestID is set if no receipt has settled the read. Fetched then holds only if
 	// its gateway's sent set has the request ID.
 	RequestID event.RequestID
-	Fetched   bool // it entitles the session to write the shard
-	Refetched bool // the session has fetched some version of the shard twice
-	Fact      bool // it is the answer to an add, a take or a refused write, which repeating that replaces
+	Server    event.Server // View.Fields leaves it to ServersFields
+	Fetched   bool         // it entitles the session to write the shard
+	Refetched bool         // the session has fetched some version of the shard twice
+	Fact      bool         // it is the answer to an add, a take or a refused write, which repeating that replaces
 	// FirstHand is set if it is a Fact that came from neither a replay nor a join. View.Fields leaves it to FirstHandFields.
 	FirstHand bool
 	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
@@ -164,7 +165,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
 	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
+	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
 	if c.FirstHand = c.Fact && r.firstHand; s.subjects > pageRecords {
 		c.id = s.id(r)
 	}

@@ -1,20 +1,20 @@
 package session
 
 import (
-	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
 // A Ground is what a view shows of one; see grounds.go. With it a gateway can ask the fetch's node what became of the answer.
 type Ground struct {
-	Shard string            // of the read that rests on it
-	Fetch readgate.Position // of its first record
+	Shard string // of the read that rests on it
+	event.Served
 }
 
-// Fields implements wire.Message.
+// Fields implements wire.Message. It leaves the server to View.ServersFields.
 func (g *Ground) Fields(c *wire.Codec) {
 	c.String(&g.Shard)
-	wire.Int(c, &g.Fetch)
+	wire.Int(c, &g.At)
 }
 
 // showGrounds adds a record's grounds to a view. Where several have become one, only the first and the last are known.
@@ -24,8 +24,8 @@ func (s *State) showGrounds(v *View, r *record) {
 	}
 	for _, g := range s.grounds(r) {
 		shard := s.subject(r).Name
-		if v.Grounds = append(v.Grounds, Ground{shard, g.first}); g.last != g.first {
-			v.Grounds = append(v.Grounds, Ground{shard, g.last})
+		if v.Grounds = append(v.Grounds, Ground{shard, event.Served{At: g.first, By: g.server}}); g.last != g.first {
+			v.Grounds = append(v.Grounds, Ground{shard, event.Served{At: g.last, By: g.server}})
 		}
 	}
 }

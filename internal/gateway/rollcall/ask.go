@@ -11,6 +11,8 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 )
 
@@ -30,7 +32,8 @@ type call struct {
 	mu            sync.Mutex
 	awaited       [paces]int
 	nodes, silent int
-	answered      []uint64 // the witnesses that have
+	answered      []uint64       // the witnesses that have
+	servers       []event.Server // their nodes
 	since         readgate.Position
 	found         map[arrival.Tag][]arrival.Doubt
 	takeBacks     []TakeBack
@@ -71,6 +74,8 @@ type Findings struct {
 	TakeBacks []TakeBack
 	// Answers has those of its session from timing.UnwrittenFor before its first byte on.
 	Answers []Answer
+	// Servers are the nodes that have answered.
+	Servers []event.Server
 	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
 	Missing, Silent bool
 	// Slow is set if one that has not answered is not silent; see Trace.
@@ -144,6 +149,7 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	found.Doubts = slices.DeleteFunc(found.Doubts, func(d arrival.Doubt) bool {
 		return d.Call == 0 && !d.Dated && slices.Contains(c.answered, d.Witness)
 	})
+	found.Servers = slices.Clip(c.servers) // which only grows
 	for _, t := range c.takeBacks {
 		if t.Session == q.Session {
 			found.TakeBacks = append(found.TakeBacks, t)
@@ -213,7 +219,7 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
 	defer cancel()
 	came := time.Now()
-	c.take(r.testify(ctx, &c.question, came), r.table.Since(came), r.table.Since(came), prompt)
+	c.take(r.self, r.testify(ctx, &c.question, came), r.table.Since(came), r.table.Since(came), prompt)
 	<-c.prompt.Done()
 }
 
@@ -233,7 +239,7 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 				earliest += min(took, max(0, answer.came-by))
 			}
 			p.slow.Store(took > timing.BriefRollCall)
-			c.take(&answer, earliest, latest, expected)
+			c.take(p.node, &answer, earliest, latest, expected)
 		case expected >= absent:
 		case took > c.patience()+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
 			go r.put(c, p, expected)
@@ -248,13 +254,13 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 				c.silent++
 				c.mu.Unlock()
 			}
-			c.take(&testimony{}, 0, 0, expected)
+			c.take(p.node, &testimony{}, 0, 0, expected)
 		}
 	})
 }
 
 // take adds the answer to a question that came between two times, unless the call is over.
-func (c *call) take(answer *testimony, earliest, latest time.Duration, expected pace) {
+func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest time.Duration, expected pace) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.awaited[prompt]+c.awaited[slow] == 0 {
@@ -266,6 +272,7 @@ func (c *call) take(answer *testimony, earliest, latest time.Duration, expected 
 	}
 	if answer.witness != 0 {
 		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
+		c.servers = append(c.servers, event.ServerOf(node))
 	}
 	c.since, c.undecided = max(c.since, answer.since), append(c.undecided, answer.undecided...)
 	for _, d := range answer.doubts {

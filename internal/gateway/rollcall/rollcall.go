@@ -49,6 +49,7 @@ type Roll struct {
 
 // A peer is one incarnation of another node. The roll's lock guards the fields that change.
 type peer struct {
+	node        cluster.NodeID
 	address     string
 	incarnation uint64
 
@@ -110,8 +111,8 @@ func (r *Roll) others() []*peer {
 	for i := range m.Nodes {
 		if n := &m.Nodes[i]; n.ID != r.self {
 			p := known[n.Address]
-			if p == nil || p.incarnation != n.Incarnation { // one that has restarted has forgotten what it was told
-				p = &peer{address: n.Address, incarnation: n.Incarnation}
+			if p == nil || p.node != n.ID || p.incarnation != n.Incarnation { // one that has restarted has forgotten what it was told
+				p = &peer{node: n.ID, address: n.Address, incarnation: n.Incarnation}
 			}
 			p.gone, r.peers = false, append(r.peers, p)
 		}

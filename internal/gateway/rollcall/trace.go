@@ -7,27 +7,38 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/event"
 )
 
 // A roll call does without a slow node, so that one node's fault holds up few agents. But only the node that served a fetch knows
-// what became of its answer. So a request that rests on a fetch traces that to its node, and waits until that is silent.
+// what became of its answer. So a request that rests on a fetch waits for the node that the fetch names, until that is silent.
+//
+// A fetch of version 8 names none. All nodes are then asked for it, and the one that remembers its answer is the one.
 
-// traceGap lies between two calls that trace fetches, since each may have a node go through all its answers.
+// traceGap lies between two patient calls, since each may have a node go through all its answers.
 const traceGap = 5 * time.Millisecond
 
-// Trace completes the findings of a call that began at some time, and has left out a slow node. It returns once the fetches that
-// have records at some positions have been named by their nodes, or no node is left to wait for. It fails only if ctx ends.
-func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []readgate.Position, found *Findings) error {
-	if fetches = slices.DeleteFunc(fetches, found.Names); len(fetches) == 0 {
+// Trace completes the findings of a call that began at some time, and has left out a slow node. It returns once
+// the nodes that served some fetches have answered, or no node is left to wait for. It fails only if ctx ends.
+func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []event.Served, found *Findings) error {
+	if fetches = slices.DeleteFunc(fetches, func(f event.Served) bool { return isTraced(f, found.Servers, found.Answers) }); len(fetches) == 0 {
 		return nil
 	}
-	c := r.join(q, true, fetches)
+	var unnamed []readgate.Position
+	for _, f := range fetches {
+		if f.By == event.UnnamedServer {
+			unnamed = append(unnamed, f.At)
+		}
+	}
+	c := r.join(q, true, unnamed)
 	usual := time.NewTimer(time.Until(began.Add(timing.RollCallWait)))
 	defer usual.Stop()
 	for overdue, over := false, false; !over; {
 		c.mu.Lock()
-		// A fetch that a node may have forgotten is likely to be that node's, and its agent is promised a prompt answer.
-		fetches = slices.DeleteFunc(fetches, func(at readgate.Position) bool { return names(c.answers, at) || overdue && at <= c.forgotten })
+		fetches = slices.DeleteFunc(fetches, func(f event.Served) bool {
+			// An unnamed fetch that a node may have forgotten is likely to be that node's, and its agent is promised a prompt answer.
+			return isTraced(f, c.servers, c.answers) || f.By == event.UnnamedServer && overdue && f.At <= c.forgotten
+		})
 		heard := c.heard
 		c.mu.Unlock()
 		if len(fetches) == 0 {
@@ -47,6 +58,14 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 	defer c.mu.Unlock()
 	c.addTo(found, q)
 	return nil
+}
+
+// isTraced reports whether the node that served a fetch is known to be among those that have answered.
+func isTraced(f event.Served, answered []event.Server, answers []Answer) bool {
+	if f.By == event.UnnamedServer {
+		return names(answers, f.At)
+	}
+	return slices.Contains(answered, f.By)
 }
 
 // Names reports whether some node has told of the answer to a fetch that has a record at a position.

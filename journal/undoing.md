@@ -1,0 +1,46 @@
+# Undoing a fetch
+
+Chosen: **a fetch names the node that serves it, and only proof of its delivery ends a stale read for good.**
+The code is `servers.go`, `takeback.go` and `grounds.go` in `internal/core/session`, and `internal/gateway/rollcall/trace.go`.
+
+## The problem
+A client can drop an answer or cancel a call after the fetch has already helped. Five listed wrong accepts came from that, and each earlier fix had covered one way in which a record turns into another: a write, a diff, a merge, an echo.
+They had two causes. A commit did not know which node to ask. And the stale read was erased, so that the news of the drop found nothing to bring back.
+
+## A fetch names its node
+A commit used to find its fetch's node by asking all nodes, each of which remembers its last 32,768 answers. If one had forgotten, the commit guessed that it was that one.
+
+| option | verdict |
+|---|---|
+| Wait 500 ms for every slow node. | It breaks the promised 250 ms for the agents of sound nodes. |
+| Put the node in the request ID. | It needs no new format, but a settled record drops its ID. |
+| Keep a set of nodes for each session. | It is smaller, but an agent that roams would wait for a node on which its commit does not rest. |
+| **Keep the node in each record and ground.** | Two bytes in the event, one on disk, and none in memory, where the record had padding. |
+
+Beside a slow node, a commit whose own nodes have answered now needs no second call. The times of answers are kept, since they date commits.
+
+## Only proof ends a stale read
+An MCP read already kept what it replaced. A GET did not, since one that replaces a stale read has proof, and is never taken back. That was untrue in three places:
+
+- Behind an HTTP proxy there is no proof.
+- A GET could end a stale read that lay in a record's grounds. It seemed to replace only its own version, so no proof was asked for.
+- The proof of a 304 or a diff is none of its base.
+
+The second now needs proof. The other two are *unproved*: such a fetch is treated as a call, whose ID is made from its position, and its take-back is the notice. So one mechanism serves drops and cancellations.
+
+| option | verdict |
+|---|---|
+| Judge each commit afresh by up to four witnesses, and erase nothing. | This redesign would have deleted about 3,200 lines. A review against a model found nine kinds of history that it accepts and we reject, seven of them stale plans. |
+| Every GET keeps what it replaces. | A take-back could then restore the exact version, in place of version 0. But that accepts commits which are rejected today, and each recovery of the main job would store a copy and a ground. |
+| A take-back always leaves a read of version 0, whether or not it finds its fetch. | It needs no state, but cannot reach a session to which the reads were handed. |
+| **Only an unproved fetch keeps what it replaces.** | Without a proxy, the main job stores nothing more. |
+
+### The random test
+`TestWhatRestsOnAnUndoneFetchReplacesAndPermitsNothing` plays GETs, MCP reads, 304s, diffs, appends and overwrites, and undoes any fetch that allows it, however late. It compares the session with a replay in which those fetches never happened.
+It found two mistakes in the first form of the fix, after 723 and 24 runs, and then passed 100,000.
+
+- I had spared a second unproved GET from keeping what the first kept, so that the chain would end. Two drops and an overwrite then lost the stale read. The exception is gone, and the chain is bounded like that of MCP reads.
+- The third place above was not known.
+
+### What could not be deleted
+Replicas of versions 8 and 9 apply the same events, and must reach the same state. So the old rules stay for events that name no node: the search of all answers, its guess, and the stand-in of version 0. The first two can go with version 8.
