@@ -164,6 +164,20 @@ linters:
             - readgate/internal/gateway
             - readgate/internal/node$
             - readgate/internal/server/
+        # The path that all requests share knows no protocol.
+        edge:
+          files: ["**/internal/server/edge/**", "!$test"]
+          list-mode: lax
+          deny: &server
+            - pkg: readgate/internal/server/
+              desc: the shared path knows no protocol, and no protocol knows another; see docs/design/gateway.md
+          allow:
+            - readgate/internal/server/access$
+            - readgate/internal/server/api$
+            - readgate/internal/server/http1$
+            - readgate/internal/server/identity$
+            - readgate/internal/server/meaning$
+            - readgate/internal/server/schedule$
         schedule:
           files: ["**/internal/server/schedule/**", "!$test"]
           list-mode: lax

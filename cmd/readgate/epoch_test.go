@@ -9,6 +9,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -16,7 +17,7 @@ func TestEpoch0CanBeRetiredAgain(t *testing.T) {
 	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		n := nodetest.Start(t, nodetest.Options{Version: version}).Nodes[0]
 		server := httpapi.New(httpapi.Config{
-			Gateway: n.Gateway(), Status: func() any { return n.Status() }, Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: time.Minute,
+			Gateway: n.Gateway(), Status: func() any { return n.Status() }, Tokens: edge.TokensRequired, AdminToken: "root", Timeout: time.Minute,
 		})
 		ln, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)

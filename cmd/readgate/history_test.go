@@ -20,7 +20,7 @@ import (
 func serveInMemory(t *testing.T, configure func(*node.Config)) *node.Node {
 	n := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: configure}).Nodes[0]
 	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Timeout: time.Minute, Status: func() any { return n.Status() }})
-	operator.Mount(server, n)
+	operator.Mount(server.Admin, n)
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = server.Serve(ln) }()

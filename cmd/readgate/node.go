@@ -31,6 +31,7 @@ import (
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 	"readgate/internal/server/operator"
@@ -202,9 +203,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }
 	server := httpapi.New(config)
-	operator.Mount(server, n)
+	operator.Mount(server.Admin, n)
 	rotate.Mount(server, n, o.keys, logger)
-	go o.followSecret(ctx, server.ReplaceAdminToken, logger)
+	go o.followSecret(ctx, server.Admin.ReplaceAdminToken, logger)
 	o.mountMonitoring(ctx, n, network.Traffic(), server, logger)
 	flushSpans, err := o.traceRequests(ctx, server, logger)
 	if err == nil {
@@ -267,7 +268,7 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 	n.BeginStop()
 	n.Gateway().Turns.Release()
 	ctx = context.WithoutCancel(ctx)
-	draining, cancel := context.WithTimeout(ctx, cmp.Or(o.drain, httpapi.DefaultDrain)+o.timeout+time.Second)
+	draining, cancel := context.WithTimeout(ctx, cmp.Or(o.drain, edge.DefaultDrain)+o.timeout+time.Second)
 	defer cancel()
 	if err := server.Shutdown(draining); err != nil {
 		logger.Warn("some requests were cut short", "error", err)

@@ -20,9 +20,9 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	m := monitor.New(n, logger)
 	go m.Run(ctx)
 	server.Observe(m.Observe)
-	server.Mount("GET /metrics", metrics.Handler(metrics.Config{
+	server.Admin.Mount("GET /metrics", metrics.Handler(metrics.Config{
 		Node: n, Monitor: m, Traffic: traffic, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
 		CertificateExpiry: o.certificateExpiry, Timings: metrics.Time(ctx, n),
 	}))
-	dashboard.Mount(server, n)
+	dashboard.Mount(server.Admin, n)
 }

@@ -16,6 +16,7 @@ import (
 	"readgate/internal/base/pure"
 	"readgate/internal/node"
 	"readgate/internal/server/access"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -63,9 +64,9 @@ func newTuning() *tuning {
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
 	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request may use without a token, for S3, or through the node as its proxy")
 	f.StringSliceVar(&t.balancers, "balancers", nil, "`networks` or addresses of the TCP balancers in front of the node, which may name their clients by the PROXY protocol")
-	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
-	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
-	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
+	f.DurationVar(&t.timeout, "timeout", edge.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
+	f.DurationVar(&t.drain, "drain", edge.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
+	f.IntVar(&t.maxConnections, "max-connections", edge.DefaultMaxConnections, "the most connections from agents to a node")
 	f.DurationVar(&t.slowRequest, "slow-request", 250*time.Millisecond, "how long an agent's request may take before it is logged with its steps")
 	f.Var(&t.traceURL, "trace-url", "where to send the spans of requests that have a sampled traceparent, by OTLP, such as http://collector:4318/v1/traces")
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
@@ -106,7 +107,7 @@ func hideTokens(_ []string, a slog.Attr) slog.Attr {
 
 // httpConfig returns the server's settings, still without the node behind it.
 func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
-	policies := map[string]httpapi.TokenPolicy{"auto": httpapi.TokensOffLoopback, "required": httpapi.TokensRequired, "optional": httpapi.TokensOptional}
+	policies := map[string]edge.TokenPolicy{"auto": edge.TokensOffLoopback, "required": edge.TokensRequired, "optional": edge.TokensOptional}
 	c := httpapi.Config{
 		Timeout:        o.timeout,
 		Drain:          o.drain,

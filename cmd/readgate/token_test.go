@@ -10,12 +10,13 @@ import (
 
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
 func TestTokenCommands(t *testing.T) {
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
-	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: time.Minute})
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: edge.TokensRequired, AdminToken: "root", Timeout: time.Minute})
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

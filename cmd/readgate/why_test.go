@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 	"readgate/internal/server/operator"
@@ -17,12 +18,12 @@ import (
 
 func TestALauncherAsksWhyOfItsOwnSessions(t *testing.T) {
 	n := nodetest.Start(t, nodetest.Options{MaxReads: 4}).Nodes[0]
-	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: time.Minute})
-	operator.Mount(server, n)
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: edge.TokensRequired, AdminToken: "root", Timeout: time.Minute})
+	operator.Mount(server.Admin, n)
 	server.Observe(monitor.New(n, slog.New(slog.DiscardHandler)).Observe)
 	observed := make(chan struct{}, 1)
-	server.Observe(func(e *httpapi.Event) {
-		if e.Kind == httpapi.KindRead || e.Kind == httpapi.KindCommit {
+	server.Observe(func(e *edge.Event) {
+		if e.Kind == edge.KindRead || e.Kind == edge.KindCommit {
 			observed <- struct{}{}
 		}
 	})

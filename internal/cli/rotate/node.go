@@ -57,7 +57,7 @@ type state struct {
 
 // Mount has a node take steps, and pass them on to others. The keyring is nil if the node has no identity.
 func Mount(server *httpapi.Server, n *node.Node, keys *enroll.Keyring, logger *slog.Logger) {
-	server.MountJSON("POST "+path, func(r *http.Request) (any, error) {
+	server.Admin.MountJSON("POST "+path, func(r *http.Request) (any, error) {
 		if keys == nil {
 			return nil, api.Problemf(api.BadRequest, "This cluster has no secret, since its nodes run without --identity.")
 		}
@@ -141,6 +141,6 @@ func (k *keeper) take(s step) error {
 	if err := k.keys.Renew(certificate, s.AdminToken); err != nil {
 		return err
 	}
-	k.server.ReplaceAdminToken(s.AdminToken)
+	k.server.Admin.ReplaceAdminToken(s.AdminToken)
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -44,9 +45,9 @@ func serve(t *testing.T, c *nodetest.Cluster) *site {
 	n := s.Nodes[0]
 	server := httpapi.New(httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
-		Tokens: httpapi.TokensRequired, AdminToken: adminToken, Timeout: time.Minute,
+		Tokens: edge.TokensRequired, AdminToken: adminToken, Timeout: time.Minute,
 	})
-	operator.Mount(server, n)
+	operator.Mount(server.Admin, n)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -12,7 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // remoteName is a host that the browser takes for another machine, and finds on loopback.
@@ -149,7 +149,7 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 	}
 
 	// One slow read stays in view, with its time, through the empty seconds that follow.
-	s.monitor.Observe(&httpapi.Event{Kind: httpapi.KindRead, Duration: 10 * time.Second})
+	s.monitor.Observe(&edge.Event{Kind: edge.KindRead, Duration: 10 * time.Second})
 	b.await("plots", "Read wait\nat ", "10 s\np99")
 	if b.eval(`document.querySelectorAll(".plot:nth-child(3) circle").length`) != "2" {
 		t.Error("the lone read has no dots")
@@ -167,7 +167,7 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 	b.do(chromedp.Click("#pause"))
 	b.await("health", "Paused")
 	b.do(chromedp.Click("#pause"))
-	s.monitor.Observe(&httpapi.Event{Kind: httpapi.KindRead, Code: readgate.Overloaded})
+	s.monitor.Observe(&edge.Event{Kind: edge.KindRead, Code: readgate.Overloaded})
 	b.await("health", "got 429 or 503")
 }
 

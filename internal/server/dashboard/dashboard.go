@@ -37,11 +37,11 @@ const hotShardsTimeout = 500 * time.Millisecond
 type dashboard struct {
 	node    *node.Node
 	gateway *gateway.Gateway
-	server  *httpapi.Server
+	server  *httpapi.Router
 }
 
 // Mount serves the dashboard to admins at /dashboard.
-func Mount(server *httpapi.Server, n *node.Node) {
+func Mount(server *httpapi.Router, n *node.Node) {
 	d := dashboard{n, n.Gateway(), server}
 	server.Mount("GET /dashboard", http.HandlerFunc(serveFile))
 	server.Mount("GET /dashboard/{file}", http.HandlerFunc(serveFile))

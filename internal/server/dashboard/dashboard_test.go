@@ -14,6 +14,7 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/dashboard"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 	"readgate/internal/server/operator"
@@ -35,7 +36,7 @@ func serve(t *testing.T, n *node.Node, changes ...func(*httpapi.Config)) *site {
 	t.Helper()
 	cfg := httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
-		Tokens: httpapi.TokensRequired, AdminToken: adminToken,
+		Tokens: edge.TokensRequired, AdminToken: adminToken,
 		Timeout: time.Minute, // however slow the machine
 	}
 	for _, change := range changes {
@@ -46,13 +47,13 @@ func serve(t *testing.T, n *node.Node, changes ...func(*httpapi.Config)) *site {
 	go m.Run(t.Context())
 	server.Observe(m.Observe)
 	rejected := make(chan struct{}, 1<<20)
-	server.Observe(func(e *httpapi.Event) {
+	server.Observe(func(e *edge.Event) {
 		if e.Status == http.StatusConflict {
 			rejected <- struct{}{}
 		}
 	})
-	dashboard.Mount(server, n)
-	operator.Mount(server, n)
+	dashboard.Mount(server.Admin, n)
+	operator.Mount(server.Admin, n)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

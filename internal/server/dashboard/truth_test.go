@@ -15,7 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/monitor"
 )
 
@@ -121,7 +121,7 @@ func TestLookupsShowOnlyWhatBelongsToTheirSubject(t *testing.T) {
 	s.as("ann", 200, "PUT", "plan", "")
 	s.as("bob", 409, "PUT", "plan", "")
 	for range 60 {
-		s.monitor.Observe(&httpapi.Event{Kind: httpapi.KindCommit, Session: "cat", Outcome: readgate.Outcome{Verdict: readgate.UnreadTarget, Shards: []string{"plan-b"}}})
+		s.monitor.Observe(&edge.Event{Kind: edge.KindCommit, Session: "cat", Outcome: readgate.Outcome{Verdict: readgate.UnreadTarget, Shards: []string{"plan-b"}}})
 	}
 	s.do(200, "PUT", "/t/"+adminToken+"/v1/admin/shard?name=plan", "final")
 	b.eval(`location.hash = "shard=plan"`)

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,6 +15,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 // An IssuedToken is the answer to POST /v1/admin/tokens: the only place where
@@ -30,36 +30,36 @@ type TokenList struct {
 	Tokens []access.Token `json:"tokens"`
 }
 
-func (s *Server) mountAdmin() {
+func (s *Router) mountAdmin() {
 	s.MountJSON("GET /v1/cluster", func(*http.Request) (any, error) { return s.cfg.Status(), nil })
 	s.MountJSON("DELETE /v1/cluster/nodes/{id}", s.removeNode)
 	s.MountJSON("GET /v1/admin/tokens", s.listTokens)
 	s.MountJSON("POST /v1/admin/tokens", s.issueToken)
-	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", max(s.clock.Timeout, timing.RequestTimeout), s.revokeToken)
-	s.MountJSONWithin("POST /v1/admin/tokens/retire", max(s.clock.Timeout, timing.RequestTimeout), s.retireToken)
+	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", max(s.server.Config().Timeout, timing.RequestTimeout), s.revokeToken)
+	s.MountJSONWithin("POST /v1/admin/tokens/retire", max(s.server.Config().Timeout, timing.RequestTimeout), s.retireToken)
 	s.MountJSON("POST /v1/admin/tokens/resume", s.resumeTokens)
 	s.MountJSON("GET /v1/admin/epochs", s.listEpochs)
 	s.MountJSON("POST /v1/admin/epochs", s.beginEpoch)
-	s.MountJSONWithin("DELETE /v1/admin/epochs/{number}", max(s.clock.Timeout, timing.RequestTimeout), s.retireEpoch)
+	s.MountJSONWithin("DELETE /v1/admin/epochs/{number}", max(s.server.Config().Timeout, timing.RequestTimeout), s.retireEpoch)
 	// Not /cmdline: the admin token may have been given as a flag.
-	s.admin.HandleFunc("/debug/pprof/", pprof.Index)
-	s.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	s.admin.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	s.admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	s.mux.HandleFunc("/debug/pprof/", pprof.Index)
+	s.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	s.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	s.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 }
 
 // MountJSON is Mount for a function with the usual deadline. Its value is sent
 // as JSON, nil as 204, and its error as a problem.
-func (s *Server) MountJSON(pattern string, f func(*http.Request) (any, error)) {
-	s.MountJSONWithin(pattern, s.clock.Timeout, f)
+func (s *Router) MountJSON(pattern string, f func(*http.Request) (any, error)) {
+	s.MountJSONWithin(pattern, s.server.Config().Timeout, f)
 }
 
 // MountJSONWithin is MountJSON with a deadline of its own. A server that stops waits for it no longer than for an agent's request.
-func (s *Server) MountJSONWithin(pattern string, timeout time.Duration, f func(*http.Request) (any, error)) {
-	s.admin.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+func (s *Router) MountJSONWithin(pattern string, timeout time.Duration, f func(*http.Request) (any, error)) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
 		defer cancel()
-		defer context.AfterFunc(s.streams, func() { time.AfterFunc(cmp.Or(s.cfg.Drain, DefaultDrain)+s.clock.Timeout, cancel) })()
+		defer context.AfterFunc(s.server.Running(), func() { time.AfterFunc(s.server.Config().Drain+s.server.Config().Timeout, cancel) })()
 		value, err := f(r.WithContext(ctx))
 		switch {
 		case err != nil:
@@ -67,7 +67,7 @@ func (s *Server) MountJSONWithin(pattern string, timeout time.Duration, f func(*
 		case value == nil:
 			w.WriteHeader(http.StatusNoContent)
 		default:
-			w.Header().Set("Content-Type", jsonType)
+			w.Header().Set("Content-Type", edge.JSONType)
 			_ = json.NewEncoder(w).Encode(value)
 		}
 	})
@@ -76,15 +76,15 @@ func (s *Server) MountJSONWithin(pattern string, timeout time.Duration, f func(*
 // WriteProblem answers a mounted handler's request with the problem for err.
 func WriteProblem(w http.ResponseWriter, err error) {
 	p := api.ProblemOf(err)
-	if retryable(p.Status) {
+	if edge.Retryable(p.Status) {
 		w.Header().Set("Retry-After", "1")
 	}
-	w.Header().Set("Content-Type", problemType)
+	w.Header().Set("Content-Type", edge.ProblemType)
 	w.WriteHeader(p.Status)
 	_ = json.NewEncoder(w).Encode(p)
 }
 
-func (s *Server) removeNode(r *http.Request) (any, error) {
+func (s *Router) removeNode(r *http.Request) (any, error) {
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 31)
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", r.PathValue("id"))
@@ -102,17 +102,17 @@ func (s *Server) removeNode(r *http.Request) (any, error) {
 }
 
 // ShareTokens has revocations reach the other nodes before they are acknowledged. Call it before Serve.
-func (s *Server) ShareTokens(peers access.Peers) { s.tokens.Join(peers) }
+func (s *Router) ShareTokens(peers access.Peers) { s.tokens.Join(peers) }
 
 // ReplaceAdminToken puts another token in the place of Config.AdminToken.
-func (s *Server) ReplaceAdminToken(secret string) { s.tokens.ReplaceFirst(secret) }
+func (s *Router) ReplaceAdminToken(secret string) { s.tokens.ReplaceFirst(secret) }
 
-func (s *Server) listTokens(r *http.Request) (any, error) {
+func (s *Router) listTokens(r *http.Request) (any, error) {
 	tokens, err := s.tokens.List(r.Context())
 	return TokenList{Tokens: tokens}, err
 }
 
-func (s *Server) issueToken(r *http.Request) (any, error) {
+func (s *Router) issueToken(r *http.Request) (any, error) {
 	var asked struct {
 		access.Grant
 		Session *string `json:"session"`
@@ -140,18 +140,18 @@ func (s *Server) issueToken(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.cfg.Logger.Info("token issued", "id", token.ID, "holder", token.Holder)
+	s.server.Config().Logger.Info("token issued", "id", token.ID, "holder", token.Holder)
 	return IssuedToken{Token: token, Secret: secret}, nil
 }
 
-func (s *Server) revokeToken(r *http.Request) (any, error) {
+func (s *Router) revokeToken(r *http.Request) (any, error) {
 	id := r.PathValue("id")
 	err := s.tokens.Revoke(r.Context(), id)
 	if errors.Is(err, access.ErrUnknownToken) {
 		return nil, api.Problemf(api.NotFound, "No token has that ID: take one from the list of tokens.")
 	}
 	if err == nil {
-		s.cfg.Logger.Info("token revoked", "id", id)
+		s.server.Config().Logger.Info("token revoked", "id", id)
 	}
 	return nil, err
 }

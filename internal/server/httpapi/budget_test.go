@@ -14,6 +14,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/knownbug"
 )
@@ -97,7 +98,7 @@ func TestOnlyTheClientsOwnTimeDelaysItsAnswer(t *testing.T) {
 				}
 				began := time.Now()
 				ln := stalledPipes{make(pipes), began.Add(c.stallFrom), began.Add(c.stallUntil)}
-				s := httpapi.New(httpapi.Config{Gateway: slowToBegin{cluster.Nodes[0].Gateway(), c.beforeBody}, Tokens: httpapi.TokensOptional, Check: unwellFor()})
+				s := httpapi.New(httpapi.Config{Gateway: slowToBegin{cluster.Nodes[0].Gateway(), c.beforeBody}, Tokens: edge.TokensOptional, Check: unwellFor()})
 				go func() { _ = s.Serve(ln) }()
 				t.Cleanup(func() { _ = s.Shutdown(context.Background()) })
 				client, server := net.Pipe()

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/knownbug"
 )
@@ -26,6 +27,6 @@ func TestShutdownLosesNoRequestOfAnAgentThatWasThinking(t *testing.T) {
 		return err
 	}
 	equal(t, "with a drain above its pause", send(think+time.Second), nil)
-	err := send(httpapi.DefaultDrain)
+	err := send(edge.DefaultDrain)
 	knownbug.Open(t, "KB23", err == nil, "with the default drain its request met: %v", err)
 }

@@ -26,19 +26,19 @@ type NewEpoch struct {
 }
 
 // FullName is access.Store.FullName.
-func (s *Server) FullName(ctx context.Context, session string) (string, error) {
+func (s *Router) FullName(ctx context.Context, session string) (string, error) {
 	return s.tokens.FullName(ctx, session)
 }
 
 // HasHadEpochs is access.Store.HasHadEpochs.
-func (s *Server) HasHadEpochs(ctx context.Context) (bool, error) { return s.tokens.HasHadEpochs(ctx) }
+func (s *Router) HasHadEpochs(ctx context.Context) (bool, error) { return s.tokens.HasHadEpochs(ctx) }
 
-func (s *Server) listEpochs(r *http.Request) (any, error) {
+func (s *Router) listEpochs(r *http.Request) (any, error) {
 	epochs, err := s.tokens.Epochs(r.Context())
 	return EpochList{epochs}, err
 }
 
-func (s *Server) beginEpoch(r *http.Request) (any, error) {
+func (s *Router) beginEpoch(r *http.Request) (any, error) {
 	var asked NewEpoch
 	err := json.NewDecoder(r.Body).Decode(&asked)
 	if err == nil && (len(asked.Holders) == 0 || asked.Number != 0) {
@@ -54,13 +54,13 @@ func (s *Server) beginEpoch(r *http.Request) (any, error) {
 		return nil, api.Problemf(api.BadRequest, "No epoch was begun: %v.", err)
 	}
 	if asked.Number, err = s.tokens.BeginEpoch(r.Context(), asked.Holders, asked.AgentsHaveStopped); err == nil {
-		s.cfg.Logger.Info("epoch begun", "epoch", asked.Number, "holders", asked.Holders)
+		s.server.Config().Logger.Info("epoch begun", "epoch", asked.Number, "holders", asked.Holders)
 	}
 	return asked, err
 }
 
 // retireEpoch drops the tombstones only once no token can ask for them.
-func (s *Server) retireEpoch(r *http.Request) (any, error) {
+func (s *Router) retireEpoch(r *http.Request) (any, error) {
 	number, err := strconv.ParseUint(r.PathValue("number"), 10, 16)
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "%.40q is not an epoch's number: take one from the list of epochs.", r.PathValue("number"))
@@ -69,8 +69,8 @@ func (s *Server) retireEpoch(r *http.Request) (any, error) {
 	if err := s.tokens.RetireEpoch(r.Context(), epoch); err != nil {
 		return nil, err
 	}
-	s.cfg.Logger.Info("epoch retired", "epoch", epoch)
-	if s.cfg.Gateway.DropEpoch(r.Context(), epoch) != nil {
+	s.server.Config().Logger.Info("epoch retired", "epoch", epoch)
+	if s.server.Config().Gateway.DropEpoch(r.Context(), epoch) != nil {
 		return nil, api.Problemf(readgate.Unavailable, "Epoch %d is retired, but its tombstones may not all have been dropped: send the same request again.", epoch)
 	}
 	return nil, nil

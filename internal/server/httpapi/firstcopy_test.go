@@ -14,6 +14,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/knownbug"
 )
@@ -140,7 +141,7 @@ func TestRetryIsDatedByAFirstCopyThatStillWaitsInItsNode(t *testing.T) {
 func TestRefusalOfOneSessionsKeyRejectsNoOtherSession(t *testing.T) {
 	withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, _, follower int, cut func()) {
 		server := httpapi.New(httpapi.Config{
-			Gateway: nodes.Nodes[follower].Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root",
+			Gateway: nodes.Nodes[follower].Gateway(), Tokens: edge.TokensRequired, AdminToken: "root",
 			Naming: func() (cluster.Naming, bool) { return cluster.Naming{Header: "X-Task"}, true },
 		})
 		n := &pipedNode{server, t, listenOnPipes(t, server)}

@@ -31,7 +31,7 @@ func TestTheFirstAdminTokenIsAnsweredInTimeWithoutTheTable(t *testing.T) {
 	const timeout = 10 * time.Second
 	g := &unreachableTable{stub: newStub(), limit: timeout}
 	s := serve(t, httpapi.Config{Gateway: g, AdminToken: "root", Timeout: timeout}, mountOperatorsPages, func(server *httpapi.Server) {
-		server.MountJSON("GET /v1/admin/late", func(*http.Request) (any, error) { return nil, api.Problemf(readgate.Unavailable, "Time is up.") })
+		server.Admin.MountJSON("GET /v1/admin/late", func(*http.Request) (any, error) { return nil, api.Problemf(readgate.Unavailable, "Time is up.") })
 	})
 	s.do("GET", "/t/root/dashboard/diff", "").want(503, readgate.Unavailable)
 	equal(t, "a wait beyond the timeout", g.overran.Load(), false)

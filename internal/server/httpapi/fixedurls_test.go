@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -86,7 +87,7 @@ func TestMountIsGuardedLikeTheRest(t *testing.T) {
 func TestProxyAnswersOnlyForNamedHosts(t *testing.T) {
 	g := newStub()
 	s := serve(t, httpapi.Config{
-		Gateway: g, Tokens: httpapi.TokensRequired, AdminToken: "root",
+		Gateway: g, Tokens: edge.TokensRequired, AdminToken: "root",
 		ShardMounts: mounts(t, "docs.test=docs/"), AllowedHosts: []string{"gate.test"},
 	})
 	credentials, agentsOwn := "Proxy-"+basic("task-17", "root"), basic("fleet", "for the old service")
@@ -109,14 +110,14 @@ func TestProxyAnswersOnlyForNamedHosts(t *testing.T) {
 
 // Some clients send the proxy's credentials only after a 407, and their own login at once.
 func TestAProxiedAgentsOwnLoginNamesNoSession(t *testing.T) {
-	for tokens, want := range map[httpapi.TokenPolicy]struct {
+	for tokens, want := range map[edge.TokenPolicy]struct {
 		code    readgate.Code
 		session string
-	}{httpapi.TokensOptional: {api.NoSession, "task-17"}, httpapi.TokensRequired: {api.Unauthorized, "admin/task-17"}} {
+	}{edge.TokensOptional: {api.NoSession, "task-17"}, edge.TokensRequired: {api.Unauthorized, "admin/task-17"}} {
 		g := newStub()
 		s := serve(t, httpapi.Config{Gateway: g, Tokens: tokens, AdminToken: "root", ShardMounts: mounts(t, "docs.test=docs/")})
 		agentsOwn, password := basic("fleet", "for the old service"), "none"
-		if tokens == httpapi.TokensRequired {
+		if tokens == edge.TokensRequired {
 			password = "root"
 		}
 		a := s.dial(head("GET http://docs.test/a", agentsOwn)).answer().want(407, want.code)
@@ -151,7 +152,7 @@ else:
 			if err := exec.Command(client.present[0], client.present[1:]...).Run(); err != nil {
 				t.Skipf("%s is missing: %v", name, err)
 			}
-			s := serveNode(t, httpapi.Config{Tokens: httpapi.TokensRequired, AdminToken: "root", ShardMounts: mounts(t, "docs.test/files=docs/")})
+			s := serveNode(t, httpapi.Config{Tokens: edge.TokensRequired, AdminToken: "root", ShardMounts: mounts(t, "docs.test/files=docs/")})
 			secret := s.issue(`{"holder": "fleet", "write": ["docs/"]}`).Secret
 			send := func(session, method, body string) string {
 				cmd := exec.CommandContext(t.Context(), client.run[0], append(client.run[1:], method, "http://docs.test/files/budget", body)...)

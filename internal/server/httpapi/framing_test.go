@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
 func TestBodyOfUnknownLengthIsNotTakenForEmpty(t *testing.T) {
 	g := newStub()
 	s := serve(t, httpapi.Config{Gateway: g}, func(server *httpapi.Server) {
-		server.MountJSON("PUT /operator", func(*http.Request) (any, error) { return "written", nil })
+		server.Admin.MountJSON("PUT /operator", func(*http.Request) (any, error) { return "written", nil })
 	})
 	for _, line := range []string{"PUT /s/a/v1/shards/a", "POST /s/a/v1/shards/a", "POST /s/a/v1/commits", "PUT /operator"} {
 		// The last has a body that is yet to be sent.
@@ -29,7 +30,7 @@ func TestBodyOfUnknownLengthIsNotTakenForEmpty(t *testing.T) {
 }
 
 func TestOverlongURLIsToldFromOverlongHeaders(t *testing.T) {
-	s, long := serve(t, httpapi.Config{Gateway: newStub()}), strings.Repeat("x", httpapi.MaxHeaderBytes)
+	s, long := serve(t, httpapi.Config{Gateway: newStub()}), strings.Repeat("x", edge.MaxHeaderBytes)
 	s.dial(head("GET /s/a/v1/shards/"+long)).answer().want(414, api.HeadersTooLarge)
 	s.dial(head("GET /s/a/v1/shards/a", "X: "+long)).answer().want(431, api.HeadersTooLarge)
 }

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -29,8 +30,8 @@ func TestGivingUpBundlesNeedsNoTableOfTokens(t *testing.T) {
 		c.Restart(0) // the leader now cannot tell whether the token was retired before
 		c.AwaitReady()
 		n := c.Nodes[0]
-		server := httpapi.New(httpapi.Config{Gateway: tableLost{n.Gateway()}, Tokens: httpapi.TokensRequired, AdminToken: "root"})
-		operator.Mount(server, n)
+		server := httpapi.New(httpapi.Config{Gateway: tableLost{n.Gateway()}, Tokens: edge.TokensRequired, AdminToken: "root"})
+		operator.Mount(server.Admin, n)
 		blind := &pipedNode{server, t, listenOnPipes(t, server)}
 		blind.do("DELETE "+operator.LostBundlesPath, "", asAdmin).want(412, readgate.PreconditionFailed) // the leader has looked, and found none lost
 	})

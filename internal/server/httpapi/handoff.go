@@ -6,31 +6,32 @@ import (
 	"slices"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 // maxHandoffBytes bounds the body of a launcher's request.
 const maxHandoffBytes = 1 << 20
 
 // reset serves DELETE /v1/session.
-func (x *exchange) reset() *api.Problem {
-	body, p := x.readJSON(maxHandoffBytes)
+func reset(x *edge.Exchange) *api.Problem {
+	body, p := readJSON(x, maxHandoffBytes)
 	if p != nil {
 		return p
 	}
-	naming, p := x.server.identity.AwaitNaming(x.ctx, x.head().Route, identifying{x})
+	naming, p := x.AwaitNaming()
 	if p != nil {
 		return p
 	}
-	args := x.target.args()
+	args := x.Target.Args()
 	if args.Del(naming.Query); args.Len() > 0 || !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(body))) {
 		return api.Problemf(api.BadRequest, `Nothing was done, because a DELETE ends all reads, and takes no query or body: to keep some, POST {"keep": [names]} to /v1/session/reset.`)
 	}
-	return x.resetKeeping(nil)
+	return resetKeeping(x, nil)
 }
 
 // compact serves /v1/session/reset.
-func (x *exchange) compact() *api.Problem {
-	body, p := x.readJSON(maxHandoffBytes)
+func compact(x *edge.Exchange) *api.Problem {
+	body, p := readJSON(x, maxHandoffBytes)
 	if p != nil {
 		return p
 	}
@@ -38,30 +39,30 @@ func (x *exchange) compact() *api.Problem {
 	if p != nil {
 		return p
 	}
-	return x.resetKeeping(keep)
+	return resetKeeping(x, keep)
 }
 
-func (x *exchange) resetKeeping(keep []string) *api.Problem {
-	key, p := x.idempotencyKey()
+func resetKeeping(x *edge.Exchange, keep []string) *api.Problem {
+	key, p := x.IdempotencyKey()
 	if p != nil {
 		return p
 	}
-	if p := x.checkWhoseSession(); p != nil {
+	if p := checkWhoseSession(x); p != nil {
 		return p
 	}
-	replayed, p := x.caller.Reset(x.ctx, key, keep)
+	replayed, p := x.Caller.Reset(x.Ctx, key, keep)
 	if p != nil {
 		return p
 	}
-	x.begin(http.StatusNoContent)
-	x.answer.setReplayed(replayed)
-	x.send("", nil)
+	x.Begin(http.StatusNoContent)
+	x.Answer.SetReplayed(replayed)
+	x.Send("", nil)
 	return nil
 }
 
 // copyReads serves /v1/session/fork and /v1/session/join.
-func (x *exchange) copyReads() *api.Problem {
-	body, p := x.readJSON(maxHandoffBytes)
+func copyReads(x *edge.Exchange) *api.Problem {
+	body, p := readJSON(x, maxHandoffBytes)
 	if p != nil {
 		return p
 	}
@@ -69,19 +70,19 @@ func (x *exchange) copyReads() *api.Problem {
 	if p != nil {
 		return p
 	}
-	key, p := x.idempotencyKey()
+	key, p := x.IdempotencyKey()
 	if p != nil {
 		return p
 	}
-	if p := x.checkWhoseSession(handoff.From); p != nil {
+	if p := checkWhoseSession(x, handoff.From); p != nil {
 		return p
 	}
-	outcome, p := x.caller.Copy(x.ctx, key, handoff)
+	outcome, p := x.Caller.Copy(x.Ctx, key, handoff)
 	if p != nil {
 		return p
 	}
-	x.begin(http.StatusOK)
-	x.answer.setReplayed(outcome.Replayed)
-	x.sendJSON(jsonType, outcome.Copied)
+	x.Begin(http.StatusOK)
+	x.Answer.SetReplayed(outcome.Replayed)
+	x.SendJSON(edge.JSONType, outcome.Copied)
 	return nil
 }

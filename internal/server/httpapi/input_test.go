@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -84,7 +85,7 @@ func TestBadRequestsNeverReachTheGateway(t *testing.T) {
 		head("PUT /s/a/v1/shards/a", "Content-Encoding: br"):                                            api.UnsupportedEncoding,
 		head("PUT /s/a/v1/shards/a", "Content-Length: 4194305"):                                         readgate.TooLarge,
 		head("POST /s/a/v1/commits", "Content-Length: 9999999999"):                                      readgate.TooLarge,
-		head("GET /s/a/v1/shards/a", "X: "+strings.Repeat("x", httpapi.MaxHeaderBytes)):                 api.HeadersTooLarge,
+		head("GET /s/a/v1/shards/a", "X: "+strings.Repeat("x", edge.MaxHeaderBytes)):                    api.HeadersTooLarge,
 		head("MOVE /s/a/v1/shards/a"):                                                                   api.MethodNotAllowed,
 		head("GET /s/a/v2/shards/a"):                                                                    api.NoRoute,
 

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -20,7 +21,7 @@ const annsTask, bobsTask = "X-Task: ann", "X-Task: bob"
 func withoutTheNaming(t *testing.T, test func(sound, starting *pipedNode, learn func())) {
 	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
 		pipe := func(node int, naming func() (cluster.Naming, bool)) *pipedNode {
-			server := httpapi.New(httpapi.Config{Gateway: c.Nodes[node].Gateway(), Tokens: httpapi.TokensOptional, Naming: naming})
+			server := httpapi.New(httpapi.Config{Gateway: c.Nodes[node].Gateway(), Tokens: edge.TokensOptional, Naming: naming})
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		byTask := cluster.Naming{Header: "X-Task"}

@@ -14,12 +14,13 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/knownbug"
 )
 
 func TestNoBucketIsGuessed(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired, AllowedHosts: []string{"gate.example"}, OwnHost: "node0.example:7400"})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired, AllowedHosts: []string{"gate.example"}, OwnHost: "node0.example:7400"})
 	ann := s.as("ann", s.issue(`"write": [""]`).Secret)
 	for _, host := range []string{"team.other.example", "other.example", "team.gate", "s3.gate.example", "team.s3.gate.example"} {
 		for _, line := range []string{"PUT /plans/q3", "GET /plans/q3", "DELETE /plans/q3", "GET /plans?list-type=2", "PUT /v1/shards/q3", "PUT /s/ann/plans/q3"} {

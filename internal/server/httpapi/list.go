@@ -5,12 +5,13 @@ import (
 	"strconv"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/urltext"
 )
 
-// limit returns the length of the page that the request asks for.
-func (x *exchange) limit(usual, most int) (int, *api.Problem) {
-	text := x.target.args().Peek("limit")
+// limitOf returns the length of the page that the request asks for.
+func limitOf(x *edge.Exchange, usual, most int) (int, *api.Problem) {
+	text := x.Target.Args().Peek("limit")
 	if len(text) == 0 {
 		return usual, nil
 	}
@@ -21,29 +22,31 @@ func (x *exchange) limit(usual, most int) (int, *api.Problem) {
 	return min(n, most), nil
 }
 
-func (x *exchange) list() *api.Problem {
-	limit, p := x.limit(api.DefaultPageNames, api.MaxPageNames)
+func list(x *edge.Exchange) *api.Problem {
+	limit, p := limitOf(x, api.DefaultPageNames, api.MaxPageNames)
 	if p != nil {
 		return p
 	}
-	query := x.target.args()
-	prefixes, p := urltext.MeaningsOf(x.target.query, "prefix")
+	query := x.Target.Args()
+	prefixes, p := urltext.MeaningsOf(x.Target.Query, "prefix")
 	if p != nil {
 		return p
 	}
 	listing, p := inWhicheverExists(prefixes, func(prefix string) (api.Listing, bool, *api.Problem) {
-		listing, p := x.caller.List(x.ctx, prefix, string(query.Peek("cursor")), limit)
+		listing, p := x.Caller.List(x.Ctx, prefix, string(query.Peek("cursor")), limit)
 		return listing, len(listing.Shards) > 0, p
 	})
 	if p != nil {
-		x.caller.Withhold() // the agent has seen no names
+		x.Caller.Withhold() // the agent has seen no names
 		return p
 	}
-	if isGlance(x.req.Header) {
-		x.caller.Withhold()
+	if edge.IsGlance(x.Req.Header) {
+		x.Caller.Withhold()
 	}
-	x.begin(http.StatusOK)
-	x.send(jsonType, x.answer.listing(listing))
+	x.Begin(http.StatusOK)
+	page := x.Answer.Page()
+	*page = append(listing.AppendJSON(*page), '\n')
+	x.Send(edge.JSONType, *page)
 	return nil
 }
 

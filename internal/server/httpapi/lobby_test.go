@@ -15,6 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -134,7 +135,7 @@ func TestRefusedRequestsKeepTheirConnections(t *testing.T) {
 		equal(t, "wait of a newcomer", refusedAfter(conns[1]), admission.RefusalDelay)
 		refusedAfter(conns[2])
 		refusedAfter(conns[3])
-		if waited := 2*time.Second + refusedAfter(first); waited > httpapi.DefaultTimeout {
+		if waited := 2*time.Second + refusedAfter(first); waited > edge.DefaultTimeout {
 			t.Errorf("the request that queued was refused after %v", waited)
 		}
 		close(n.hold)

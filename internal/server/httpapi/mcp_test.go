@@ -17,6 +17,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -404,7 +405,7 @@ func TestMCPListsOneLevel(t *testing.T) {
 func TestMCPCallsAreObservedAsWhatTheyAre(t *testing.T) {
 	events := make(chan string, 100)
 	observe := func(s *httpapi.Server) {
-		s.Observe(func(e *httpapi.Event) {
+		s.Observe(func(e *edge.Event) {
 			events <- fmt.Sprintf("%s %s %q %d %q %d %t", e.Session, e.Kind, e.Shard, e.Status, e.Code, e.Outcome.Verdict, e.SentBytes > 0)
 		})
 	}

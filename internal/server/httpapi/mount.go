@@ -6,18 +6,55 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/meaning"
 	"readgate/internal/server/urltext"
 )
+
+// A Router is one node's front for operators. It has the routes of tokens, epochs and health, and takes others by Mount.
+type Router struct {
+	cfg    RouterConfig
+	server *edge.Server
+	tokens *access.Store
+	mux    *http.ServeMux
+
+	forLaunchers []string    // patterns of mux
+	caughtUp     atomic.Bool // since the node started
+}
+
+// RouterConfig is what a Router knows of its node.
+type RouterConfig struct {
+	Check  func(node.Effect) node.Reasons // see node.Node.Check
+	Status func() any                     // the JSON of /v1/cluster
+	Remove func(context.Context, cluster.NodeID) error
+	// Spared, if set, reports whether a load balancer should keep agents off the node.
+	Spared func() bool
+}
+
+// NewRouter returns the router of a server.
+func NewRouter(server *edge.Server, cfg RouterConfig) *Router {
+	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux()}
+	s.mountAdmin()
+	return s
+}
+
+// CheckNames is edge.Server.CheckNames.
+func (s *Router) CheckNames(ctx context.Context, names ...string) error {
+	return s.server.CheckNames(ctx, names...)
+}
 
 // Mount serves h to admins at a pattern of http.ServeMux. Call it before Serve.
 //
@@ -25,57 +62,58 @@ import (
 // request's body has arrived whole and is at most MaxCommitBytes. The answer
 // may be streamed and flushed. The context has no deadline; it ends when a
 // write fails or the server shuts down. The answer to a GET is sent only while its token lasts.
-func (s *Server) Mount(pattern string, h http.Handler) { s.admin.Handle(pattern, h) }
+func (s *Router) Mount(pattern string, h http.Handler) { s.mux.Handle(pattern, h) }
 
-func (x *exchange) serveAdmin() *api.Problem {
-	ctx := access.WithGrant(x.server.streams, x.caller.Grant)
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.conn.HungUp))
+// ServeMounted is the handler of all that has been mounted.
+func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
+	ctx := access.WithGrant(x.Server().Running(), x.Caller.Grant)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.Req.Conn().HungUp))
 	defer cancel()
-	r, p := x.standardRequest(ctx)
+	r, p := standardRequest(ctx, x)
 	if p != nil {
 		return p
 	}
-	_, pattern := x.server.admin.Handler(r)
+	_, pattern := s.mux.Handler(r)
 	if pattern == "" {
-		x.event.Kind = KindOther
+		x.Event.Kind = edge.KindOther
 		return api.Problemf(api.NoRoute, "Nothing answers %.20s at this path: shards are under /v1/shards/, and /v1/openapi.json describes the rest.", r.Method)
 	}
-	asLauncher := x.caller.Grant.Reset && slices.Contains(x.server.forLaunchers, pattern)
-	if !x.mayOperate() && !asLauncher {
+	asLauncher := x.Caller.Grant.Reset && slices.Contains(s.forLaunchers, pattern)
+	if !mayOperate(x) && !asLauncher {
 		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
 	}
-	x.conn.SetUnhurried(x.mayOperate()) // a restore sends several batches at once, over any link
-	defer x.conn.SetUnhurried(false)
-	if p := x.attachBody(r); p != nil {
+	x.Req.Conn().SetUnhurried(mayOperate(x)) // a restore sends several batches at once, over any link
+	defer x.Req.Conn().SetUnhurried(false)
+	if p := attachBody(x, r); p != nil {
 		return p
 	}
-	x.serveAudited(r, cancel)
+	serveAudited(x, s.mux, r, cancel)
 	return nil
 }
 
 // standardRequest returns the request as net/http has it, less its credentials and body.
-func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Problem) {
-	path, p := urltext.Unescape(x.target.path)
+func standardRequest(ctx context.Context, x *edge.Exchange) (*http.Request, *api.Problem) {
+	path, p := urltext.Unescape(x.Target.Path)
 	if p != nil {
 		return nil, p
 	}
-	query, p := urltext.StandardQuery(x.target.query)
+	query, p := urltext.StandardQuery(x.Target.Query)
 	if p != nil {
 		return nil, p
 	}
 	r := &http.Request{
-		Method: string(x.req.Header.Method()),
-		URL:    &url.URL{Path: path, RawPath: x.target.path, RawQuery: query},
+		Method: string(x.Req.Header.Method()),
+		URL:    &url.URL{Path: path, RawPath: x.Target.Path, RawQuery: query},
 		Proto:  "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header:     make(http.Header),
-		Host:       string(x.req.Header.Host()),
-		RemoteAddr: x.conn.RemoteAddr().String(),
+		Host:       string(x.Req.Header.Host()),
+		RemoteAddr: x.Req.Conn().RemoteAddr().String(),
 	}
 	r.RequestURI = r.URL.RequestURI()
-	for name, value := range x.req.Header.All() {
+	for name, value := range x.Req.Header.All() {
 		r.Header.Add(string(name), string(value))
 	}
-	key, p := x.idempotencyKey()
+	key, p := x.IdempotencyKey()
 	if p != nil {
 		return nil, p
 	}
@@ -85,14 +123,14 @@ func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Pro
 	return r.WithContext(ctx), nil
 }
 
-func (x *exchange) attachBody(r *http.Request) *api.Problem {
-	request := meaning.Request{Header: x.req.Header}
+func attachBody(x *edge.Exchange, r *http.Request) *api.Problem {
+	request := meaning.Request{Header: x.Req.Header}
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		if p := request.CheckHead(); p != nil {
 			return p
 		}
 	}
-	body, p := x.readChecked(&request, readgate.MaxCommitBytes)
+	body, p := x.ReadChecked(&request, readgate.MaxCommitBytes)
 	if p == nil && r.Method == http.MethodPut {
 		_, p = request.CheckContent(body)
 	}
@@ -100,17 +138,17 @@ func (x *exchange) attachBody(r *http.Request) *api.Problem {
 	return p
 }
 
-func (x *exchange) serveStandard(h http.Handler, r *http.Request, onBroken func()) {
+func serveStandard(x *edge.Exchange, h http.Handler, r *http.Request, onBroken func()) {
 	defer func() {
 		// As in net/http, a panic cuts the answer short, so that the client can tell.
 		if cause := recover(); cause != nil {
-			x.answer.Break()
+			x.Answer.Break()
 			if cause != http.ErrAbortHandler { //nolint:errorlint // compared as net/http does
-				x.server.cfg.Logger.Error("handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+				x.Server().Config().Logger.Error("handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 			}
 		}
 	}()
-	x.answer.text.Reset()
+	x.Answer.Text.Reset()
 	w := &responseWriter{x: x, request: r, header: make(http.Header), onBroken: onBroken}
 	h.ServeHTTP(w, r)
 	w.close()
@@ -122,7 +160,7 @@ const streamAfterBytes = 64 << 10
 
 // A responseWriter lets a net/http handler answer an exchange.
 type responseWriter struct {
-	x         *exchange
+	x         *edge.Exchange
 	request   *http.Request
 	header    http.Header
 	status    int
@@ -140,10 +178,10 @@ func (w *responseWriter) WriteHeader(status int) {
 
 func (w *responseWriter) Write(p []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	if w.x.answer.text.Write(p); w.x.answer.text.Len() >= streamAfterBytes {
+	if w.x.Answer.Text.Write(p); w.x.Answer.Text.Len() >= streamAfterBytes {
 		w.Flush()
 	}
-	if w.x.answer.Broken() {
+	if w.x.Answer.Broken() {
 		return 0, io.ErrClosedPipe
 	}
 	return len(p), nil
@@ -152,18 +190,18 @@ func (w *responseWriter) Write(p []byte) (int, error) {
 // begin starts the answer with the handler's headers, and returns its type.
 func (w *responseWriter) begin() (contentType string) {
 	w.WriteHeader(http.StatusOK)
-	w.x.begin(w.status)
-	w.x.audit(w.request)
-	w.x.answer.SetAll(w.header, map[string]bool{
+	w.x.Begin(w.status)
+	audit(w.x, w.request)
+	w.x.Answer.SetAll(w.header, map[string]bool{
 		"Cache-Control": true, "Connection": true, "Content-Length": true, "Content-Type": true,
 		"Date": true, "Transfer-Encoding": true, "X-Content-Type-Options": true,
 	})
 	if w.status == http.StatusNoContent || w.status == http.StatusNotModified {
-		w.x.answer.text.Reset()
+		w.x.Answer.Text.Reset()
 		return ""
 	}
 	if contentType = w.header.Get("Content-Type"); contentType == "" {
-		contentType = http.DetectContentType(w.x.answer.text.Bytes())
+		contentType = http.DetectContentType(w.x.Answer.Text.Bytes())
 	}
 	return contentType
 }
@@ -174,13 +212,13 @@ func (w *responseWriter) checkToken(within time.Duration) error {
 	if w.status == http.StatusServiceUnavailable { // which shows nothing, and may have used up the request's time
 		return nil
 	}
-	isProfile := strings.HasPrefix(w.x.target.path, "/debug/pprof/") // wanted most of a node that has no quorum
-	if !w.x.req.Header.IsGet() && !w.x.req.IsHead || showsHealth(w.x.target.path) || isProfile && w.x.caller.Grant.IsFirst() {
+	isProfile := strings.HasPrefix(w.x.Target.Path, "/debug/pprof/") // wanted most of a node that has no quorum
+	if !w.x.Req.Header.IsGet() && !w.x.Req.IsHead || w.x.Target.ShowsHealth || isProfile && w.x.Caller.Grant.IsFirst() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(w.request.Context(), within)
 	defer cancel()
-	return w.x.caller.Grant.Check(ctx)
+	return w.x.Caller.Grant.Check(ctx)
 }
 
 // Flush sends what has been written so far.
@@ -188,35 +226,60 @@ func (w *responseWriter) Flush() {
 	x := w.x
 	if w.checkToken(http1.SendTimeout) != nil {
 		w.streaming = true
-		x.answer.Break() // which cuts the answer short, so that the client can tell
+		x.Answer.Break() // which cuts the answer short, so that the client can tell
 		w.onBroken()
-		x.answer.text.Reset()
+		x.Answer.Text.Reset()
 		return
 	}
 	if !w.streaming {
 		w.streaming = true
 		contentType := w.begin()
-		x.answer.Set("Content-Type", contentType)
-		x.answer.BeginStream()
+		x.Answer.Set("Content-Type", contentType)
+		x.Answer.BeginStream()
 	}
-	ahead := x.answer.Frame(&x.answer.text)
-	if x.transmit(ahead, x.answer.text.Bytes()); x.answer.Broken() {
+	ahead := x.Answer.Frame(&x.Answer.Text)
+	if x.Transmit(ahead, x.Answer.Text.Bytes()); x.Answer.Broken() {
 		w.onBroken()
 	}
-	x.answer.text.Reset()
+	x.Answer.Text.Reset()
 }
 
 func (w *responseWriter) close() {
 	if !w.streaming {
-		if err := w.checkToken(w.x.server.clock.Timeout); err != nil {
-			w.x.refuse(api.ProblemOf(err))
+		if err := w.checkToken(w.x.Server().Config().Timeout); err != nil {
+			w.x.Refuse(api.ProblemOf(err))
 			return
 		}
 		contentType := w.begin()
-		w.x.send(contentType, w.x.answer.text.Bytes())
+		w.x.Send(contentType, w.x.Answer.Text.Bytes())
 		return
 	}
-	if w.Flush(); !w.x.answer.Broken() {
-		w.x.complete(w.x.answer.EndStream(), nil)
+	if w.Flush(); !w.x.Answer.Broken() {
+		w.x.Complete(w.x.Answer.EndStream(), nil)
 	}
+}
+
+// MountForLaunchers is MountJSONWithin for a route that is also open to tokens that may reset
+// sessions. f must keep a caller that is no admin to its own sessions and folders.
+func (s *Router) MountForLaunchers(pattern string, timeout time.Duration, f func(*http.Request, *access.Grant) (any, error)) {
+	s.forLaunchers = append(s.forLaunchers, pattern)
+	s.MountJSONWithin(pattern, timeout, func(r *http.Request) (any, error) { return f(r, access.GrantOf(r.Context())) })
+}
+
+// MetricsPath is the only path that a token for metrics may use.
+const MetricsPath = "/metrics"
+
+// ShowsHealth reports whether a path is one that operators need while the cluster
+// has no quorum. None of them changes anything, or shows a shard's content.
+func ShowsHealth(p string) bool {
+	switch p {
+	case MetricsPath, "/v1/cluster", "/dashboard", "/dashboard/", "/dashboard/overview":
+		return true
+	}
+	return strings.HasPrefix(p, "/dashboard/") && path.Ext(p) != "" // the page's files
+}
+
+// mayOperate reports whether the caller may use the operators' path that it asks for.
+func mayOperate(x *edge.Exchange) bool {
+	return x.Caller.Grant.Admin || x.Caller.Grant.Metrics && x.Target.Path == MetricsPath
 }

@@ -7,13 +7,14 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
 
 func TestATokenIsNoName(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	secret := s.issue(`"write": [""], "reset": true`).Secret
 	own := "Authorization: Bearer " + secret
 	refused := func(a answer) {
@@ -74,7 +75,7 @@ func TestAFleetsUserNameIsIgnoredWhereTheConnectionNamesTheSession(t *testing.T)
 
 func TestANameThatOnlyLooksLikeATokenIsServed(t *testing.T) {
 	const name = "org_ABCDEFGHIJKLMNOPQRSTUVWXYZ"
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	s.do("POST", "/v1/admin/epochs", `{"holders": ["`+name+`"]}`, asAdmin).ok()
 	own := s.bearer(`{"holder": "` + name + `", "write": ["a/", "` + name + `/"]}`)
 	s.do("PUT", "/s/"+name+"/v1/shards/a/b", "", own).ok()
@@ -85,7 +86,7 @@ func TestANameThatOnlyLooksLikeATokenIsServed(t *testing.T) {
 }
 
 func TestImportsAndSettingsTakeNoTokenAsAName(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	secret := s.issue(`"write": [""]`).Secret
 	var batch strings.Builder
 	w := archive.NewWriter(&batch, archive.Header{})

@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 // On the launchers' routes an admin names its own holder's sessions, as every token does. But operators see and
@@ -15,13 +16,13 @@ import (
 const maxNamesakes = 16
 
 // checkWhoseSession refuses an admin's request if its session, or another that it names, must mean another holder's.
-func (x *exchange) checkWhoseSession(others ...string) *api.Problem {
-	grant := x.caller.Grant
-	if !grant.Admin || x.caller.Session == "" {
+func checkWhoseSession(x *edge.Exchange, others ...string) *api.Problem {
+	grant := x.Caller.Grant
+	if !grant.Admin || x.Caller.Session == "" {
 		return nil
 	}
-	for _, name := range append(others, strings.TrimPrefix(readgate.ShowSession(x.caller.Session), grant.Qualify(""))) {
-		switch meant, err := x.namesakeOf(name); {
+	for _, name := range append(others, strings.TrimPrefix(readgate.ShowSession(x.Caller.Session), grant.Qualify(""))) {
+		switch meant, err := namesakeOf(x, name); {
 		case err != nil:
 			return api.ProblemOf(err)
 		case meant != "":
@@ -34,22 +35,22 @@ func (x *exchange) checkWhoseSession(others ...string) *api.Problem {
 
 // namesakeOf returns the session that an admin must mean by a name under which it has no reads of its own, or "".
 // That is one whose full name this is, if it is in use, or one with this bare name, if its commits would fail.
-func (x *exchange) namesakeOf(name string) (string, error) {
-	candidates := fullNamesFor(name, x.server.tokens.OtherHolders(x.caller.Grant))
+func namesakeOf(x *edge.Exchange, name string) (string, error) {
+	candidates := fullNamesFor(name, x.Server().Tokens().OtherHolders(x.Caller.Grant))
 	if candidates == nil {
 		return "", nil
 	}
-	x.arrive()
-	own, isFull := x.caller.Grant.Qualify(name), candidates[0] == name
-	if ours, err := x.caller.Gateway.Standing(x.ctx, own); err != nil || len(ours.Reads) > 0 || ours.Pruned && !isFull {
+	x.Arrive()
+	own, isFull := x.Caller.Grant.Qualify(name), candidates[0] == name
+	if ours, err := x.Caller.Gateway.Standing(x.Ctx, own); err != nil || len(ours.Reads) > 0 || ours.Pruned && !isFull {
 		return "", err
 	}
 	for _, candidate := range candidates {
-		full, err := x.server.tokens.FullName(x.ctx, candidate)
+		full, err := x.Server().Tokens().FullName(x.Ctx, candidate)
 		if err != nil || full == own {
 			return "", err
 		}
-		theirs, err := x.caller.Gateway.Standing(x.ctx, full)
+		theirs, err := x.Caller.Gateway.Standing(x.Ctx, full)
 		if err != nil {
 			return "", err
 		}

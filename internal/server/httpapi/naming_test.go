@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -31,7 +32,7 @@ func TestNoSessionIsNamedBeforeTheClustersWayIsKnown(t *testing.T) {
 func TestTheWaitForTheNamingCountsAgainstTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, began := &tokenTable{stub: newStub(), deadlines: make(chan time.Time, 1)}, time.Now()
-		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensOptional, Naming: func() (cluster.Naming, bool) {
+		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: edge.TokensOptional, Naming: func() (cluster.Naming, bool) {
 			return cluster.Naming{}, time.Since(began) > 3*time.Second
 		}})
 		answerOn(t, dial(head("PUT /s/a/v1/shards/a", "Content-Length: 4")+"text")).ok()

@@ -37,8 +37,8 @@ func serveUnchecked(t *testing.T, cfg httpapi.Config) *site {
 	cfg.Status = func() any { return n.Status() }
 	cfg.Timeout = time.Minute // however slow the machine
 	return serve(t, cfg, func(server *httpapi.Server) {
-		operator.Mount(server, n)
-		server.Mount("GET /metrics", metrics.Handler(metrics.Config{
+		operator.Mount(server.Admin, n)
+		server.Admin.Mount("GET /metrics", metrics.Handler(metrics.Config{
 			Node: n, Monitor: monitor.New(n, slog.New(slog.DiscardHandler)), Traffic: new(transport.Traffic), FS: vfs.NewMem(),
 		}))
 	})

@@ -8,6 +8,6 @@ import (
 )
 
 // ObservedHolders returns the holders of the tokens that are in observe mode, as far as the node knows.
-func (s *Server) ObservedHolders(ctx context.Context) []string {
+func (s *Router) ObservedHolders(ctx context.Context) []string {
 	return access.ObservedHolders(s.tokens.LastKnownGrants(ctx), time.Now())
 }

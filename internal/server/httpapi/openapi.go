@@ -3,10 +3,12 @@ package httpapi
 import (
 	_ "embed" // for the document
 	"net/http"
+	"sync"
 
 	"sigs.k8s.io/yaml"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 // The document is kept as YAML for its readers and served as JSON for its tools.
@@ -14,16 +16,16 @@ import (
 //go:embed openapi.yaml
 var openAPIYAML []byte
 
-func openAPIJSON() []byte {
+var openAPIJSON = sync.OnceValue(func() []byte {
 	document, err := yaml.YAMLToJSON(openAPIYAML)
 	if err != nil {
 		panic(err) // it is part of the binary
 	}
 	return document
-}
+})
 
-func (x *exchange) openAPI() *api.Problem {
-	x.begin(http.StatusOK)
-	x.send(jsonType, x.server.openAPI())
+func openAPI(x *edge.Exchange) *api.Problem {
+	x.Begin(http.StatusOK)
+	x.Send(edge.JSONType, openAPIJSON())
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -24,7 +25,7 @@ func TestSlowHeadersDoNotUseUpARequestsTime(t *testing.T) {
 		g := deadlines{newStub(), make(chan time.Time, 1)}
 		c := servePipes(t, httpapi.Config{Gateway: g})("")
 		fmt.Fprint(&thinLink{c, 5, time.Second}, head("DELETE /s/a/v1/shards/a"))
-		equal(t, "the gateway's time", time.Until(<-g.seen), httpapi.DefaultTimeout)
+		equal(t, "the gateway's time", time.Until(<-g.seen), edge.DefaultTimeout)
 		answerOn(t, c).ok()
 	})
 }
@@ -64,7 +65,7 @@ func TestAnUploadUnderTLSIsTooSlowOnlyIfItsBytesStop(t *testing.T) {
 // The batches of a restore or an import share a link, so each may take many minutes.
 func TestAnOperatorsUploadTakesAsLongAsItNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], httpapi.DefaultTimeout)
+		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], edge.DefaultTimeout)
 		link := &thinLink{Conn: n.dial(""), bytes: 100, pause: time.Second}
 		var uploads sync.WaitGroup
 		upload := func(line string) answer {
@@ -84,7 +85,7 @@ func TestAnOperatorsUploadTakesAsLongAsItNeeds(t *testing.T) {
 // A node cannot tell a reader that has stopped from its own pause, which a backup's command waits out.
 func TestAnOperatorsDownloadOutlastsAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], httpapi.DefaultTimeout)
+		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], edge.DefaultTimeout)
 		n.do("PUT /s/ann/v1/shards/a", "plan", "Authorization: Bearer root").ok()
 		backup := n.send("GET "+operator.BackupPath, "", "Authorization: Bearer root")
 		time.Sleep(timing.MaxSilence)

@@ -6,31 +6,39 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/part"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 const partsPath = "/v1/parts/"
 
-// readPart serves a GET or HEAD of a part, up to the round that records it.
-func (x *exchange) readPart() *api.Problem {
-	if _, p := x.shardAfter(partsPath); p != nil {
+// readPart serves a GET or HEAD of a part.
+func readPart(x *edge.Exchange) *api.Problem {
+	if _, p := shardAfter(x, partsPath); p != nil {
 		return p
 	}
-	args := x.target.args()
+	var question readgate.Question
+	args := x.Target.Args()
 	for _, kind := range part.Kinds {
 		for _, text := range args.PeekMulti(string(kind)) {
-			if p := api.Ask(&x.fetch.question, kind, string(text)); p != nil {
+			if p := api.Ask(&question, kind, string(text)); p != nil {
 				return p
 			}
 		}
 	}
-	if x.fetch.question == "" {
+	if question == "" {
 		return api.Problemf(api.BadRequest, "The request names no part: add ?outline, ?section=HEADING, ?pointer=/a/b or ?lines=TEXT, percent-encoded.")
 	}
-	x.fetch.glance = isGlance(x.req.Header)
-	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
+	return readQuestion(x, question, false)
+}
+
+// readQuestion reads a part. steered is set if the request was for the whole; see prefersOutline.
+func readQuestion(x *edge.Exchange, question readgate.Question, steered bool) *api.Problem {
+	return x.Read(edge.Read{Shard: x.Event.Shard, Question: question, Glance: edge.IsGlance(x.Req.Header), Show: func(x *edge.Exchange, doc readgate.ShownDocument) *api.Problem {
+		sendPart(x, question, steered, doc.Version, doc.Content)
+		return nil
+	}})
 }
 
 // outlinePreference matches that preference in a Prefer header (RFC 7240).
@@ -42,35 +50,35 @@ const outlineHint = "This is only the outline, because others change this shard 
 // prefersOutline reports whether a request for a whole shard is to get its outline, as MCP's read
 // does. Once a session has read all of a busy shard, any change to it rejects the session's
 // commits. So a launcher can send Prefer: outline on behalf of agents that know how to read parts.
-func (x *exchange) prefersOutline() bool {
-	if !x.caller.Gateway.InParts(x.event.Shard) || !slices.ContainsFunc(x.req.Header.PeekAll("Prefer"), outlinePreference.Match) {
+func prefersOutline(x *edge.Exchange) bool {
+	if !x.Caller.Gateway.InParts(x.Event.Shard) || !slices.ContainsFunc(x.Req.Header.PeekAll("Prefer"), outlinePreference.Match) {
 		return false
 	}
-	return !x.target.mounted && !x.target.args().Has("whole") // a mount has no way to ask for anything else
+	return !x.Target.Mounted && !x.Target.Args().Has("whole") // a mount has no way to ask for anything else
 }
 
 // sendPart gives no ETag. That names a version of the whole, and a client that sent it back in If-Match would lose to every other writer.
-func (x *exchange) sendPart(version readgate.Shown, text []byte) {
-	if p := api.Unanswered(x.event.Shard, x.fetch.question, x.fetch.reading.Part); p != nil {
-		if x.fetch.steered && p.Code == api.WrongFormat {
+func sendPart(x *edge.Exchange, question readgate.Question, steered bool, version readgate.Shown, text []byte) {
+	if p := api.Unanswered(x.Event.Shard, question, x.Reading().Part); p != nil {
+		if steered && p.Code == api.WrongFormat {
 			p.Detail += " For the whole, add ?whole to this URL."
 		}
-		x.beginProblem(p)
-		x.showSteering()
-		x.answer.setVersion(version)
-		x.sendJSON(problemType, p)
+		x.BeginProblem(p)
+		showSteering(x, steered)
+		x.Answer.SetVersion(version)
+		x.SendJSON(edge.ProblemType, p)
 		return
 	}
-	x.begin(http.StatusOK)
-	x.answer.setVersion(version)
-	if x.showSteering(); x.fetch.steered {
+	x.Begin(http.StatusOK)
+	x.Answer.SetVersion(version)
+	if showSteering(x, steered); steered {
 		text = append([]byte(outlineHint), text...)
 	}
-	x.send(textType, text)
+	x.Send(edge.TextType, text)
 }
 
-func (x *exchange) showSteering() {
-	if x.fetch.steered {
-		x.answer.Set("Preference-Applied", "outline")
+func showSteering(x *edge.Exchange, steered bool) {
+	if steered {
+		x.Answer.Set("Preference-Applied", "outline")
 	}
 }

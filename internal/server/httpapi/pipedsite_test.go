@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
 // pipeSite serves a gateway on pipes, inside testing/synctest. No stall can change a verdict there, since the clock is fake.
 func pipeSite(t *testing.T, g api.Gateway) *s3Site {
-	server, ln := httpapi.New(httpapi.Config{Gateway: g, Tokens: httpapi.TokensOptional, AdminToken: "root"}), make(pipes)
+	server, ln := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensOptional, AdminToken: "root"}), make(pipes)
 	go func() { _ = server.Serve(ln) }()
 	client := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 		here, there := net.Pipe()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/identity"
 )
 
@@ -15,18 +16,18 @@ import (
 var bearersHeaders = []string{"Host", "Connection", "Expect", "Transfer-Encoding", "Proxy-Authorization", "Content-", "Digest", "Repr-Digest", "Range", "If-"}
 
 // keepToSignature leaves an identified request nothing that its signer has not agreed to.
-func (x *exchange) keepToSignature() *api.Problem {
-	signature, h := x.token.Signature(), x.req.Header
+func keepToSignature(x *edge.Exchange) *api.Problem {
+	signature, h := x.Token.Signature(), x.Req.Header
 	if signature == nil {
 		return nil
 	}
-	if x.target.authority != "" && x.target.host(h) != identity.HostOf(string(h.Host())) {
+	if x.Target.Authority != "" && x.Target.Host(h) != identity.HostOf(string(h.Host())) {
 		return api.Problemf(api.Unauthorized, "The request was refused, because its URL has another host than its signed Host header: send it to the host that it was signed for.")
 	}
 	if !signature.Presigned() {
 		return nil
 	}
-	key, _ := x.idempotencyKey()
+	key, _ := x.IdempotencyKey()
 	var unsigned []string
 	for field := range h.All() {
 		name := string(field)
@@ -37,15 +38,15 @@ func (x *exchange) keepToSignature() *api.Problem {
 	for _, name := range unsigned {
 		h.Del(name)
 	}
-	if signed, _ := x.idempotencyKey(); signed != key { // its sender believes that a retry is safe
+	if signed, _ := x.IdempotencyKey(); signed != key { // its sender believes that a retry is safe
 		return api.Problemf(api.Unauthorized, "The request was refused, because its presigned URL does not cover its idempotency key: have that header signed too, or leave it out.")
 	}
 	return nil
 }
 
 // isPresigned reports whether the request has no other credential than a presigned URL.
-func (x *exchange) isPresigned() bool {
-	signature := x.token.Signature()
+func isPresigned(x *edge.Exchange) bool {
+	signature := x.Token.Signature()
 	return signature != nil && signature.Presigned()
 }
 

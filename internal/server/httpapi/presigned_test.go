@@ -9,6 +9,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -30,7 +31,7 @@ func (s *s3Site) visit(method, uri, body string, headers ...string) s3Answer {
 }
 
 func TestAPresignedURLThatShowsItsTokenIsRefused(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	secret := s.issue(`"write": ["team/"]`).Secret
 	ann := s.as("ann", secret)
 	ann.do("PUT", "/team/a", "1").ok()
@@ -51,7 +52,7 @@ func TestAPresignedURLExpiresAlsoWhereItProvesNothing(t *testing.T) {
 }
 
 func TestAPresignedURLShowsNothingElse(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	secret := s.issue(`"write": ["team/", "pay/"]`).Secret
 	ann, bob := s.as("ann", secret), s.as("bookkeeper", secret)
 	bob.do("PUT", "/pay/salaries", "100\n").ok()
@@ -83,7 +84,7 @@ func TestAPresignedURLObeysNothingUnsigned(t *testing.T) {
 	naming := byAddress
 	naming.Header, naming.Cookie = "X-Task", "task"
 	for _, naming.From = range []cluster.SessionSource{cluster.FromRequest, cluster.FromAddress} {
-		s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired, Naming: named(naming), AllowedHosts: []string{"gate.test"}})
+		s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired, Naming: named(naming), AllowedHosts: []string{"gate.test"}})
 		secret := s.issue(`"write": [""]`).Secret
 		ann, fleet := s.as("ann", secret), s.as("minioadmin", secret)
 		for _, name := range []string{"Agent-Session: bob", "X-Task: bob", "Cookie: task=bob"} {
@@ -99,7 +100,7 @@ func TestAPresignedURLObeysNothingUnsigned(t *testing.T) {
 }
 
 func TestASignatureCoversWhatIsObeyed(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired, AllowedHosts: []string{"team.gate.test", "gate.test"}, ShardMounts: mounts(t, "wiki.test/team=wiki/")})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired, AllowedHosts: []string{"team.gate.test", "gate.test"}, ShardMounts: mounts(t, "wiki.test/team=wiki/")})
 	ann := s.as("ann", s.issue(`"write": [""]`).Secret)
 	ann.do("PUT", "/team/a b", "secret").ok()
 	status := func(line string, headers ...string) int {

@@ -55,7 +55,7 @@ func TestPlusInASessionsName(t *testing.T) {
 
 func TestOperatorsQueriesAreReadAsAgentsAre(t *testing.T) {
 	s := serve(t, httpapi.Config{Gateway: newStub()}, func(server *httpapi.Server) {
-		server.MountJSON("GET /echo", func(r *http.Request) (any, error) { return r.URL.Query().Get("name"), nil })
+		server.Admin.MountJSON("GET /echo", func(r *http.Request) (any, error) { return r.URL.Query().Get("name"), nil })
 	})
 	for value, want := range map[string]string{"c++/a": "c++/a", "a;b/": "a;b/", "a%2Fb+c": "a/b c"} {
 		equal(t, value, decode[string](s.do("GET", "/echo?name="+value, "").ok()), want)

@@ -13,8 +13,8 @@ import (
 
 	"readgate"
 	"readgate/internal/base/recent"
-	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/s3api"
 )
@@ -41,22 +41,20 @@ func rcloneTime(written time.Time, sum []byte) (name, value string) {
 
 // skipSettingTime serves the copy onto itself by which rclone sets the date of an unchanged object. No date is kept,
 // so that is a HEAD and no commit. But the run is one that writes, so its reads replace nothing.
-func (x *exchange) skipSettingTime() *api.Problem {
-	x.server.cfg.Gateway.NoteToolWrite(x.caller.Session)
-	x.endToolWrite(nil)
-	x.filing.complete(x)
-	x.fetch.glance = true
-	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
+func skipSettingTime(x *edge.Exchange) *api.Problem {
+	gatewayOf(x).NoteToolWrite(x.Caller.Session)
+	endToolWrite(x, nil)
+	return x.Read(edge.Read{Shard: x.Event.Shard, Glance: true, Show: sendObject})
 }
 
 // sendUnchanged answers that copy.
-func (x *exchange) sendUnchanged(doc readgate.ShownDocument, written time.Time) *api.Problem {
-	if given := x.change.write[0].ContentType; given != "" && given != cmp.Or(doc.ContentType, textType) {
+func sendUnchanged(x *edge.Exchange, doc readgate.ShownDocument, written time.Time) *api.Problem {
+	if given := x.OneWrite()[0].ContentType; given != "" && given != cmp.Or(doc.ContentType, edge.TextType) {
 		return api.Problemf(readgate.PreconditionFailed, "Nothing was written, because the object's type is not the one that rclone gave with its new date: upload it to change its type, or else run the command again.")
 	}
-	x.begin(http.StatusOK)
-	x.answer.setVersion(doc.Version)
-	x.send(s3api.ContentType, s3api.Copied(doc.Version, written))
+	x.Begin(http.StatusOK)
+	x.Answer.SetVersion(doc.Version)
+	x.Send(s3api.ContentType, s3api.Copied(doc.Version, written))
 	return nil
 }
 
@@ -97,7 +95,7 @@ func (r *rejectedRclones) retrying(session string) bool {
 
 // startsOver notes a request of rclone's, and reports whether it begins to list a folder in which the connection's last request lay.
 // A listing that is to be shown goes from a folder to what is in it. So this one is a retry's, or that by which cat or delete finds one object.
-func (c *conn) startsOver(r *s3api.Request) bool {
+func (c *connNotes) startsOver(r *s3api.Request) bool {
 	last := c.last
 	c.last = r.Path()
 	return r.BeginsListing() && strings.HasPrefix(last, c.last)
@@ -106,13 +104,13 @@ func (c *conn) startsOver(r *s3api.Request) bool {
 // reportDeleted comes before a listing. rclone never sends a GET for an object that is gone. It sends a HEAD, lists the folder
 // of that name, and succeeds with nothing to do. If the session's read of the object is stale, that listing fails
 // with the news instead. The model then sees it, so it counts as a fetch.
-func (x *exchange) reportDeleted() *api.Problem {
-	r, shard := x.target.s3, x.conn.absent
+func reportDeleted(x *edge.Exchange) *api.Problem {
+	r, shard := requestOf(x), notesOf(x).absent
 	if shard == "" || shard+"/" != r.Name() {
-		x.conn.absent = ""
+		notesOf(x).absent = ""
 		return nil
 	}
-	if news, p := x.caller.FetchDeletion(x.ctx, shard); !news {
+	if news, p := x.Caller.FetchDeletion(x.Ctx, shard); !news {
 		return p
 	}
 	return r.Deleted()

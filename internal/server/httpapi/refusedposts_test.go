@@ -15,6 +15,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/knownbug"
 )
@@ -158,7 +159,7 @@ func TestWhichNoticesAFullNodeTakes(t *testing.T) {
 	for name, outage := range map[string]bool{"a short one in an outage": true, "a long one": false} {
 		t.Run(name, func(t *testing.T) {
 			withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
-				server := httpapi.New(httpapi.Config{Gateway: c.Nodes[follower].Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", MaxConnections: 1})
+				server := httpapi.New(httpapi.Config{Gateway: c.Nodes[follower].Gateway(), Tokens: edge.TokensRequired, AdminToken: "root", MaxConnections: 1})
 				sound, full := pipeNode(t, c.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
 				bearer, _ := sound.issue(0)
 				sound.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
@@ -230,7 +231,7 @@ func TestPostsThatCannotBeIdentifiedLeaveRoomForOperators(t *testing.T) {
 		for range 300 {
 			defer dial(head("POST /s/a/mcp", "Content-Length: 20000")).Close()
 		}
-		time.Sleep(httpapi.DefaultTimeout + time.Second) // they are now being read
+		time.Sleep(edge.DefaultTimeout + time.Second) // they are now being read
 		answerOn(t, dial(head("GET /v1/cluster"))).ok()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/knownbug"
 )
@@ -18,7 +19,7 @@ func TestARelayDoesNotBringTheNetworkToLoopback(t *testing.T) {
 	for _, host := range []string{"127.0.0.2:8080", "[::1]", "0.0.0.0:7400", "192.0.2.8"} {
 		s.do("GET", "/v1/cluster", "", "Host: "+host).ok()
 	}
-	serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensOptional}).do("GET", "/v1/cluster", "", "Host: 192.0.2.7").ok()
+	serve(t, httpapi.Config{Gateway: newStub(), Tokens: edge.TokensOptional}).do("GET", "/v1/cluster", "", "Host: 192.0.2.7").ok()
 
 	forged := s.do("GET", "/v1/admin/tokens", "", "Host: localhost")
 	knownbug.Open(t, "KB26", forged.status == 401, "a relay's client that calls the node localhost got %d", forged.status)

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -26,7 +27,7 @@ var asFleet = basic("fleet", "old") + "\r\nX-Task: task"
 func withARenaming(t *testing.T, test func(*testing.T, *renaming)) {
 	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
 		n := c.Nodes[follower]
-		server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Naming: n.Naming, Tokens: httpapi.TokensOptional})
+		server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Naming: n.Naming, Tokens: edge.TokensOptional})
 		r := &renaming{pipedNode: &pipedNode{server, t, listenOnPipes(t, server)}, sound: c.Nodes[leader].Gateway()}
 		r.across = func(line, body string) answer {
 			cut()

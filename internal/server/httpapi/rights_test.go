@@ -16,6 +16,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -28,8 +29,8 @@ type pipedNode struct {
 }
 
 func pipeNode(t *testing.T, n *node.Node, timeout time.Duration) *pipedNode {
-	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Remove: n.Remove, Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: timeout})
-	operator.Mount(server, n)
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Remove: n.Remove, Tokens: edge.TokensRequired, AdminToken: "root", Timeout: timeout})
+	operator.Mount(server.Admin, n)
 	return &pipedNode{server, t, listenOnPipes(t, server)}
 }
 
@@ -143,7 +144,7 @@ func TestAReadThatIsHeldDoesNotOutliveItsToken(t *testing.T) {
 
 func TestALateAnswerOfAnOperatorsRouteIsNotShownToAnEndedToken(t *testing.T) {
 	withOneNode(t, func(_ *testing.T, n *pipedNode) {
-		n.MountJSON("GET /slow", func(*http.Request) (any, error) {
+		n.Admin.MountJSON("GET /slow", func(*http.Request) (any, error) {
 			time.Sleep(2 * time.Second)
 			return "a secret", nil
 		})
@@ -190,7 +191,7 @@ func TestNoWaitKeepsANodeWithoutAMajorityFromStopping(t *testing.T) {
 		}
 		began := time.Now()
 		equal(t, "Shutdown", n.Shutdown(context.Background()), nil)
-		if took := time.Since(began); took > httpapi.DefaultDrain+timing.RequestTimeout+time.Second {
+		if took := time.Since(began); took > edge.DefaultDrain+timing.RequestTimeout+time.Second {
 			t.Errorf("it took %v to stop", took)
 		}
 	})
@@ -226,7 +227,7 @@ func TestAProxyDoesNotBringTheNetworkToLoopback(t *testing.T) {
 		equal(t, header+" needs no token", s.do("GET", "/s/a/v1/shards/a", "", header).status == http.StatusOK, local)
 		s.do("GET", "/s/a/v1/shards/a", "", header, asAdmin).ok()
 	}
-	serve(t, httpapi.Config{Gateway: behindProxy{newStub()}, Tokens: httpapi.TokensOptional}).do("GET", "/s/a/v1/shards/a", "", "X-Forwarded-For: 10.0.0.7").ok()
+	serve(t, httpapi.Config{Gateway: behindProxy{newStub()}, Tokens: edge.TokensOptional}).do("GET", "/s/a/v1/shards/a", "", "X-Forwarded-For: 10.0.0.7").ok()
 }
 
 func TestARejectionDoesNotShowTheToken(t *testing.T) {

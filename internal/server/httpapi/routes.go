@@ -1,128 +1,130 @@
 package httpapi
 
 import (
-	"net/http"
+	"slices"
+	"strings"
 
-	"readgate"
-	"readgate/internal/node"
-	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
-	"readgate/internal/server/sigv4"
 )
 
-// route takes a request through the steps that all share, and to its handler.
-func (x *exchange) route() *api.Problem {
-	kind, handle, p := x.conn.match(x.req.Header, &x.target)
-	if r := x.target.s3; r != nil && r.fromRclone {
-		r.startsOver = x.conn.startsOver(&r.Request)
-	}
-	x.event.Kind, x.event.TraceParent = kind, string(x.req.Header.Peek("Traceparent"))
-	x.change.upload.noteHead(x)
-	if x.filing.noteHead(x); x.target.s3 != nil {
-		x.closeIfNothingToContinue()
-		x.followCommand()
-	}
-	if kind == KindCommit && x.target.mounted && x.target.query != "" {
-		p = x.refuseOwnQuery()
-	}
-	if x.event.Kind != KindRead && x.event.Kind != KindCommit && x.event.Kind != KindMCP {
-		x.GoAlone() // the others have no use for the round, and some take long
-	}
-	matched := p == nil
-	if matched && x.event.Kind != KindPublic {
-		p = x.admit()
-	}
-	if p == nil {
-		p = handle(x)
-	}
-	if p != nil && x.target.s3 != nil && (!matched || x.conn.Surplus()) {
-		x.noteUnidentifiedWrite()
-	}
-	if p != nil && p.Code == readgate.Overloaded && x.mayBeNotice() {
-		p = x.takeNotice(p)
-	}
-	if p != nil && x.req.Length == http1.Chunked && retryable(p.Status) {
-		x.useUpStream()
-	}
-	if p != nil {
-		x.challenge(p)
-	}
-	return p
+// A route is one of the node's own paths. Whoever adds one thereby keeps mounts from it, and from all beneath it.
+type route struct {
+	path  string
+	named bool // a name follows the path
+	// yields is set if a mount that names a host may take the path. No other route yields: a rejection links to
+	// agents' routes, an agent would take an absent shard for an empty answer, and a command a shard's answer for its own success.
+	yields bool
+
+	// These serve a GET or a HEAD, a POST, a DELETE, a PUT or a PATCH, and an OPTIONS. all serves any method.
+	fetch, post, remove, put, options, all edge.Route
+	// each, if set, makes the route for each request, with any method.
+	each func() edge.Route
+	// allowed is what any other method is told to use.
+	allowed string
 }
 
-// match takes apart the URL of a request on the connection, which may be a pipelined one, and returns its handler. It does not wait.
-func (c *conn) match(h *http1.Header, t *target) (kind Kind, handle handler, p *api.Problem) {
-	if *t, p = parseTarget(string(h.RequestURI())); p != nil {
-		return KindOther, nil, p
+const listPath = "/v1/shards"
+
+// routes are tried in order, so the hot path comes first.
+type routes []route
+
+func to(kind edge.Kind, serve edge.Handler) edge.Route { return edge.Route{Kind: kind, Serve: serve} }
+
+func routesOf(operators *Router) routes {
+	const fetches, posts = "GET, HEAD", "POST"
+	commitOne := to(edge.KindCommit, commitOne)
+	copyReads, admin := to(edge.KindSession, copyReads), to(edge.KindAdmin, operators.ServeMounted)
+	return routes{
+		{path: edge.ShardsPath, named: true, fetch: to(edge.KindRead, Read), post: commitOne, remove: commitOne, put: commitOne, allowed: "GET, HEAD, PUT, POST, PATCH, DELETE"},
+		{path: listPath, fetch: to(edge.KindList, list), allowed: fetches},
+		{path: "/v1/commits", post: to(edge.KindCommit, commitMany), allowed: posts},
+		{path: "/mcp", each: MCPRoute},
+		{path: "/mcp/", each: MCPRoute},
+		{path: partsPath, named: true, fetch: to(edge.KindRead, readPart), allowed: fetches},
+		{path: "/v1/search", fetch: to(edge.KindList, search), allowed: fetches},
+		{path: "/v1/takes", post: to(edge.KindCommit, take), allowed: posts},
+		{path: diffsPath, named: true, fetch: to(edge.KindDiff, diff), allowed: fetches},
+		{path: "/v1/changes", fetch: to(edge.KindChanges, changes), allowed: fetches},
+		// No error may suggest a reset.
+		{path: "/v1/session", fetch: to(edge.KindSession, session), remove: to(edge.KindReset, reset), allowed: fetches},
+		{path: "/v1/session/reset", post: to(edge.KindReset, compact), allowed: posts},
+		{path: "/v1/session/fork", post: copyReads, allowed: posts},
+		{path: "/v1/session/join", post: copyReads, allowed: posts},
+		public("/v1/openapi.json", openAPI),
+		public("/healthz", operators.Alive),
+		public("/readyz", operators.Ready),
+		public("/routez", operators.Routable),
+		public("/servez", operators.Serving),
+		// Router.Mount has what is beneath these.
+		{path: "/v1/admin", all: admin},
+		{path: "/v1/cluster", all: admin},
+		{path: MetricsPath, all: admin, yields: true},
+		{path: "/dashboard", all: admin, yields: true},
+		{path: "/debug", all: admin, yields: true},
+		// Package edge takes off what begins with these.
+		{path: "/s", all: admin},
+		{path: "/t", all: admin},
 	}
-	if p := c.checkProxied(h, t); p != nil {
-		return KindOther, nil, p
+}
+
+// public returns a route that needs no token. It refuses a request whose client would take a 200 to mean
+// that something was stored. OPTIONS is served, since HAProxy checks health with it by default.
+func public(path string, handle edge.Handler) route {
+	a := to(edge.KindPublic, handle)
+	return route{path: path, yields: true, fetch: a, options: a, allowed: "GET, HEAD, OPTIONS"}
+}
+
+// find returns the route of a request for a path, and false if the table has none.
+func (rs routes) find(h *http1.Header, path string) (edge.Route, bool) {
+	if path == edge.ShardsPath && (h.IsGet() || h.IsHead()) {
+		path = listPath
 	}
-	if sigv4.ForS3(h, t.query) {
-		if kind, handle, p = c.matchS3(h, t); t.s3 != nil {
-			return kind, handle, p
+	for i := range rs {
+		if r := &rs[i]; path == r.path || r.named && strings.HasPrefix(path, r.path) {
+			return r.byMethod(h), true
 		}
 	}
-	if p := t.followMount(h, c.server.cfg.ShardMounts); p != nil {
-		return KindOther, nil, p
-	}
-	kind, handle = handlerOf(h, t.path)
-	return kind, handle, nil
+	return edge.Route{}, false
 }
 
-func allow(methods string) handler {
-	return func(x *exchange) *api.Problem {
-		p := api.Problemf(api.MethodNotAllowed, "This path does not take %.20s: use %s.", x.req.Header.Method(), methods)
-		x.beginProblem(p)
-		x.answer.Set("Allow", methods)
-		x.sendJSON(problemType, p)
+func (r *route) byMethod(h *http1.Header) (a edge.Route) {
+	switch {
+	case r.each != nil:
+		a = r.each()
+	case r.all.Serve != nil:
+		a = r.all
+	case h.IsGet(), h.IsHead():
+		a = r.fetch
+	case h.IsPut(), h.IsPatch():
+		a = r.put
+	case h.IsPost():
+		a = r.post
+	case h.IsDelete():
+		a = r.remove
+	case h.IsOptions():
+		a = r.options
+	}
+	switch {
+	case a.Serve != nil:
+		return a
+	case r.fetch.Kind == edge.KindPublic:
+		return to(edge.KindPublic, edge.Allow(r.allowed))
+	}
+	return to(edge.KindOther, edge.Allow(r.allowed))
+}
+
+// ownPaths is the table for those who look only at its paths.
+var ownPaths = routesOf(nil)
+
+// routeOver returns the route that a path is, or lies beneath, or nil.
+func routeOver(path string) *route {
+	i := slices.IndexFunc(ownPaths, func(r route) bool {
+		rest, ok := strings.CutPrefix(path, strings.TrimSuffix(r.path, "/"))
+		return ok && (rest == "" || rest[0] == '/')
+	})
+	if i < 0 {
 		return nil
 	}
-}
-
-func (x *exchange) alive() *api.Problem {
-	x.begin(http.StatusOK)
-	x.send(textType, []byte("ok\n"))
-	return nil
-}
-
-func (x *exchange) ready() *api.Problem { return x.freeOf(node.Unready) }
-
-// serving answers a pod's readiness probe, which both paces a rollout and fills the Service. So it waits for the node
-// to catch up once. After that only one of the unwell nodes that serve fails it, or full disks would take all pods out at once.
-func (x *exchange) serving() *api.Problem {
-	if !x.server.caughtUp.Load() && !x.server.cfg.Check(node.Unready).LeftToOperator() {
-		return x.ready()
-	}
-	x.server.caughtUp.Store(true)
-	return x.freeOf(node.Withdrawn)
-}
-
-// freeOf answers 200 unless the node is stopping, or has a reason with an effect.
-func (x *exchange) freeOf(effect node.Effect) *api.Problem {
-	if x.server.streams.Err() != nil {
-		return api.Problemf(readgate.Unavailable, "This node is stopping: use another node.")
-	}
-	reasons := x.server.cfg.Check(effect)
-	if len(reasons) == 0 {
-		return x.alive()
-	}
-	p := api.Problemf(readgate.Unavailable, "%s Use another node, or try again in a second.", reasons)
-	x.beginProblem(p)
-	x.sendJSON(problemType, struct {
-		*api.Problem
-		Reasons node.Reasons `json:"reasons"`
-	}{p, reasons})
-	return nil
-}
-
-// routable answers a load balancer's health check.
-func (x *exchange) routable() *api.Problem {
-	if spared := x.server.cfg.Spared; spared != nil && spared() {
-		return api.Problemf(readgate.Unavailable, "This node is drained, or is best left to its work for the cluster: send agents to the other nodes.")
-	}
-	if x.conn.Surplus() || x.server.http1.Full() {
-		return api.Problemf(readgate.Unavailable, "This node has all the connections that it may have: send agents to the other nodes.")
-	}
-	return x.freeOf(node.Unserving)
+	return &ownPaths[i]
 }

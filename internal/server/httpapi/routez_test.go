@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/node"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -20,7 +21,7 @@ func unwellFor(codes ...node.ReasonCode) func(node.Effect) node.Reasons {
 
 func TestLoadBalancersAreTurnedAwayFromANodeThatIsSparedOrCannotServe(t *testing.T) {
 	yes, no := func() bool { return true }, func() bool { return false }
-	spared := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Spared: yes})
+	spared := serve(t, httpapi.Config{Gateway: newStub(), Tokens: edge.TokensRequired, Spared: yes})
 	spared.do("GET", "/readyz", "").ok()
 	spared.do("GET", "/routez", "").want(503, readgate.Unavailable)
 

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -32,8 +33,8 @@ func TestRealS3Clients(t *testing.T) {
 	sites := map[string]*s3Site{
 		"plain":          serveS3On(t, httpapi.Config{Gateway: g}),
 		"TLS":            serveS3On(t, httpapi.Config{Gateway: g, TLS: secure}),
-		"tokens":         serveS3On(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired}),
-		"TLS and tokens": serveS3On(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired, TLS: secure}),
+		"tokens":         serveS3On(t, httpapi.Config{Gateway: g, Tokens: edge.TokensRequired}),
+		"TLS and tokens": serveS3On(t, httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, TLS: secure}),
 	}
 	secrets := map[bool]string{false: "none", true: sites["tokens"].issue(`"write": ["team/"]`).Secret}
 	for name, start := range map[string]func(*testing.T) s3Client{

@@ -8,6 +8,7 @@ import (
 	"readgate"
 	"readgate/internal/core/arrival"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 // A mount of rclone's tells its agent that a file is saved, and retries the upload for ever. That upload was made before
@@ -22,15 +23,15 @@ type rejectedUpload struct {
 }
 
 // recall keeps a write from being applied if it has been rejected before. It may still be rejected again, and so be told what is stale.
-func (u *rejectedUpload) recall(x *exchange, w *readgate.Write) *api.Problem {
-	if !x.target.s3.mayBeRclone {
+func (u *rejectedUpload) recall(x *edge.Exchange, w *readgate.Write) *api.Problem {
+	if !requestOf(x).mayBeRclone {
 		return nil
 	}
-	file := xxh3.HashStringSeed(w.Shard+"\x00"+string(x.req.Header.Peek(rcloneTimeHeader)), xxh3.Hash(w.Content))
-	u.tag = arrival.StaleListing.Tag(xxh3.HashString(x.caller.Session), file)
+	file := xxh3.HashStringSeed(w.Shard+"\x00"+string(x.Req.Header.Peek(rcloneTimeHeader)), xxh3.Hash(w.Content))
+	u.tag = arrival.StaleListing.Tag(xxh3.HashString(x.Caller.Session), file)
 	x.GoAlone()
-	x.arrive()
-	earlier, err := x.server.cfg.Gateway.Sightings(x.ctx, u.tag)
+	x.Arrive()
+	earlier, err := gatewayOf(x).Sightings(x.Ctx, u.tag)
 	if err != nil {
 		return api.ProblemOf(err)
 	}
@@ -41,21 +42,21 @@ func (u *rejectedUpload) recall(x *exchange, w *readgate.Write) *api.Problem {
 }
 
 // note takes the upload's problem, and returns the one to send.
-func (u *rejectedUpload) note(x *exchange, p *api.Problem) *api.Problem {
+func (u *rejectedUpload) note(x *edge.Exchange, p *api.Problem) *api.Problem {
 	switch {
 	case u.tag == arrival.Tag{}:
 		return p
 	case p.Code == api.StaleRead, p.Code == api.UnreadTarget:
-		u.failure = uint64(x.caller.Outcome.Position) << 16
+		u.failure = uint64(x.Caller.Outcome.Position) << 16
 	case p.Code == readgate.PreconditionFailed && u.failure != 0:
 		u.failure++
 		p = api.Problemf(readgate.PreconditionFailed, "Nothing was written, because this very file has been rejected, and so was made before you read again: revise it and save it again, which gives it a new date.")
 	default:
 		return p
 	}
-	table, tag, word := x.server.arrivals, u.tag, arrival.Sighting{Kind: arrival.StaleListing, Reached: u.failure, Stage: arrival.Stopped}
+	table, tag, word := gatewayOf(x).Arrivals(), u.tag, arrival.Sighting{Kind: arrival.StaleListing, Reached: u.failure, Stage: arrival.Stopped}
 	table.SightAndShare(time.Now(), tag, word)
-	if command := x.conn.command.Load(); command != nil {
+	if command := x.Client().Command.Load(); command != nil {
 		command.AtExit(func() {
 			word.Stage = arrival.Over
 			table.SightAndShare(time.Now(), tag, word)

@@ -28,7 +28,7 @@ type s3Site struct{ *site }
 func serveS3(t *testing.T, cfg httpapi.Config) *s3Site {
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
 	cfg.Gateway = n.Gateway()
-	return serveS3On(t, cfg, func(server *httpapi.Server) { operator.Mount(server, n) })
+	return serveS3On(t, cfg, func(server *httpapi.Server) { operator.Mount(server.Admin, n) })
 }
 
 func serveS3On(t *testing.T, cfg httpapi.Config, prepare ...func(*httpapi.Server)) *s3Site {

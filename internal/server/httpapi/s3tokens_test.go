@@ -18,13 +18,14 @@ import (
 
 	"readgate"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
 
 func TestS3Signatures(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	token := s.issue(`"write": ["team/"]`)
 	ann := s.as("ann", token.Secret)
 	ann.do("PUT", "/team/a", "1", "Content-Type: text/plain;   charset=utf-8").ok()

@@ -18,12 +18,28 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/s3api"
 )
 
 // defaultToolExit is less than the shortest idleness after which rclone or s3cmd is likely to be set to close a connection.
 const defaultToolExit = 750 * time.Millisecond
+
+// connNotes is the edge.Client.Notes of a connection that has had a request for S3.
+type connNotes struct {
+	notS3cmd bool   // see noteRejection
+	absent   string // see reportDeleted
+	last     string // see startsOver
+}
+
+func notesOf(x *edge.Exchange) *connNotes {
+	client := x.Client()
+	if client.Notes == nil {
+		client.Notes = new(connNotes)
+	}
+	return client.Notes.(*connNotes)
+}
 
 func isAWSCLI(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("aws-cli/")) }
 
@@ -70,31 +86,31 @@ func sightOf(r *s3Request, h *http1.Header) gateway.Sight {
 }
 
 // isUnseenListing reports whether a listing is known to be a tool's own, or may be one whose run cannot be followed.
-func (x *exchange) isUnseenListing() bool {
-	r := x.target.s3
-	return r.startsOver || r.NeedsKeepAlives || x.conn.command.Load() == nil && x.server.rclones.retrying(x.caller.Session)
+func isUnseenListing(x *edge.Exchange) bool {
+	r := requestOf(x)
+	return r.startsOver || r.NeedsKeepAlives || x.Client().Command.Load() == nil && r.endpoint.rclones.retrying(x.Caller.Session)
 }
 
 // followCommand takes the end of a tool's connection for that of its run. That
 // is not so if a proxy owns the connection, or if the tool opens one for each request.
-func (x *exchange) followCommand() {
-	r, log, h := x.target.s3, x.server.cfg.Gateway, x.req.Header
-	if !r.fromRclone && !isAWSCLI(h) && (!r.fromS3cmd || x.conn.notS3cmd) {
+func followCommand(x *edge.Exchange) {
+	r, log, h := requestOf(x), gatewayOf(x), x.Req.Header
+	if !r.fromRclone && !isAWSCLI(h) && (!r.fromS3cmd || notesOf(x).notS3cmd) {
 		return
 	}
 	r.toolWrites = !h.IsGet() && !h.IsHead()
 	if r.Operation == s3api.ListObjects {
 		r.Sight = sightOf(r, h)
 	}
-	if x.conn.command.Load() == nil && !h.ConnectionClose() && !log.BehindHTTPProxy() {
+	if x.Client().Command.Load() == nil && !h.ConnectionClose() && !log.BehindHTTPProxy() {
 		command := &gateway.Command{DeliveryLog: log}
 		if !isAWSCLI(h) {
-			command.MaxExit = cmp.Or(x.server.cfg.ToolExit, defaultToolExit)
+			command.MaxExit = cmp.Or(r.endpoint.ToolExit, defaultToolExit)
 		}
-		x.conn.command.Store(command)
-		x.conn.OnEnd(command.End)
+		x.Client().Command.Store(command)
+		x.Req.Conn().OnEnd(command.End)
 	}
-	if command := x.conn.command.Load(); r.Sight == gateway.Unseen && command == nil {
+	if command := x.Client().Command.Load(); r.Sight == gateway.Unseen && command == nil {
 		r.Sight = gateway.Unfollowed
 	} else if command != nil && r.toolWrites {
 		command.NoteWrite()
@@ -113,55 +129,54 @@ func (g unfollowedRun) Settle(r gateway.Receipt, delivered bool) {
 }
 
 // noteUnidentifiedWrite is endToolWrite for a request that is refused before anything has looked for its session.
-func (x *exchange) noteUnidentifiedWrite() {
-	if !x.target.s3.toolWrites || x.caller.Session != "" {
+func noteUnidentifiedWrite(x *edge.Exchange) {
+	if !requestOf(x).toolWrites || x.Caller.Session != "" {
 		return
 	}
-	caller, head := api.Caller{Gateway: x.server.cfg.Gateway}, x.conn.headOf(x.req.Header, &x.target, KindCommit)
-	if _, p := x.server.identity.Identify(x.ctx, &head, &caller, identifying{x}); p == nil && caller.Session != "" {
-		x.server.cfg.Gateway.NoteToolWrite(caller.Session)
+	if session := x.FindSession(); session != "" {
+		gatewayOf(x).NoteToolWrite(session)
 	}
 }
 
 // beginToolWrite lets a run's other connections know of a write that has no decision yet, in case the run is killed.
-func (x *exchange) beginToolWrite() {
-	if r := x.target.s3; r.toolWrites {
+func beginToolWrite(x *edge.Exchange) {
+	if r := requestOf(x); r.toolWrites {
 		r.undecided = arrival.Sighting{Kind: arrival.ToolWrite, Serial: rand.Uint64()}
-		x.server.arrivals.Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.caller.Session)), r.undecided, x.conn.Ended)
+		gatewayOf(x).Arrivals().Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.Caller.Session)), r.undecided, x.Req.Conn().Ended)
 	}
 }
 
 // endToolWrite comes before a request is refused, or with nil before a write is acknowledged.
-func (x *exchange) endToolWrite(p *api.Problem) {
-	r := x.target.s3
-	if r == nil || !r.toolWrites || x.caller.Session == "" {
+func endToolWrite(x *edge.Exchange, p *api.Problem) {
+	r := requestOf(x)
+	if !r.toolWrites || x.Caller.Session == "" {
 		return
 	}
-	if command := x.conn.command.Load(); command != nil {
+	if command := x.Client().Command.Load(); command != nil {
 		command.NoteAnswer()
 	}
 	if p != nil && p.Status != http.StatusConflict { // a decision is in the log
-		x.server.cfg.Gateway.NoteToolWrite(x.caller.Session)
+		gatewayOf(x).NoteToolWrite(x.Caller.Session)
 	}
 	if r.undecided.Kind != 0 {
 		r.undecided.Stage = arrival.Over
-		x.server.arrivals.Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.caller.Session)), r.undecided, nil)
+		gatewayOf(x).Arrivals().Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.Caller.Session)), r.undecided, nil)
 	}
 }
 
 // noteRejection comes before an S3 client is told of one.
-func (x *exchange) noteRejection() {
-	switch r := x.target.s3; {
-	case r.mayBeRclone && x.conn.command.Load() == nil:
-		x.server.rclones.noteRejection(x.caller.Session, x.conn.Conn)
+func noteRejection(x *edge.Exchange) {
+	switch r := requestOf(x); {
+	case r.mayBeRclone && x.Client().Command.Load() == nil:
+		r.endpoint.rclones.noteRejection(x.Caller.Session, x.Req.Conn())
 	case r.nameless: // s3cmd never reads again by itself, so whatever does is a program that only looks like it
-		x.conn.notS3cmd = true
-		x.conn.command.Store(nil)
+		notesOf(x).notS3cmd = true
+		x.Client().Command.Store(nil)
 	}
 }
 
 // md5Of returns the sum by which tools compare an object with a file. The ETag is none.
-func (x *exchange) md5Of(content []byte) []byte {
+func md5Of(x *edge.Exchange, content []byte) []byte {
 	if len(content) > admission.SmallBytes {
 		x.GoAlone()
 	}

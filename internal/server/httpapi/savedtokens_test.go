@@ -9,6 +9,7 @@ import (
 	"readgate"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -18,8 +19,8 @@ func TestARetirementThatWasAnsweredOutlivesACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
 		start := func(g api.Gateway) *pipedNode {
-			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired, AdminToken: "old", TokensFile: file, Status: func() any { return 0 }})
-			server.ShareTokens(c.Nodes[1])
+			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, AdminToken: "old", TokensFile: file, Status: func() any { return 0 }})
+			server.Admin.ShareTokens(c.Nodes[1])
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		const old = "Authorization: Bearer old"
@@ -34,8 +35,8 @@ func TestANodeWithoutTheTableAsksItsPeersWhetherATokenHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
 		start := func(g api.Gateway, first, file string) *pipedNode {
-			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired, AdminToken: first, TokensFile: filepath.Join(dir, file), Status: func() any { return 0 }})
-			operator.Mount(server, c.Nodes[1])
+			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, AdminToken: first, TokensFile: filepath.Join(dir, file), Status: func() any { return 0 }})
+			operator.Mount(server.Admin, c.Nodes[1])
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		informed := pipeNode(t, c.Nodes[0], 0)

@@ -9,34 +9,35 @@ import (
 	"readgate/internal/base/grep"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/urltext"
 )
 
-func (x *exchange) search() *api.Problem {
-	query, p := searchQuery(&x.target)
+func search(x *edge.Exchange) *api.Problem {
+	query, p := searchQuery(&x.Target)
 	if p != nil {
 		return p
 	}
-	prefixes, p := urltext.MeaningsOf(x.target.query, "prefix")
+	prefixes, p := urltext.MeaningsOf(x.Target.Query, "prefix")
 	if p != nil {
 		return p
 	}
 	matches, p := inWhicheverExists(prefixes, func(prefix string) (gateway.Matches, bool, *api.Problem) {
-		matches, p := x.caller.Search(x.ctx, prefix, query)
+		matches, p := x.Caller.Search(x.Ctx, prefix, query)
 		return matches, len(matches.Shards) > 0, p
 	})
-	if p != nil && (p.Code != readgate.TooLarge || len(prefixes) > 1) || isGlance(x.req.Header) { // that refusal is a search's answer
-		x.caller.Withhold()
+	if p != nil && (p.Code != readgate.TooLarge || len(prefixes) > 1) || edge.IsGlance(x.Req.Header) { // that refusal is a search's answer
+		x.Caller.Withhold()
 	}
 	if p == nil {
-		x.begin(http.StatusOK)
-		x.sendJSON(jsonType, matches)
+		x.Begin(http.StatusOK)
+		x.SendJSON(edge.JSONType, matches)
 	}
 	return p
 }
 
-func searchQuery(t *target) (q grep.Query, p *api.Problem) {
-	args := t.args()
+func searchQuery(t *edge.Target) (q grep.Query, p *api.Problem) {
+	args := t.Args()
 	text := func(name string) string {
 		if len(args.PeekMulti(name)) > 1 {
 			p = api.Problemf(api.BadRequest, `The search gives %q more than once: keep one, and write alternatives as a|b in a regex, or as {a,b} in a glob.`, name)
@@ -47,7 +48,7 @@ func searchQuery(t *target) (q grep.Query, p *api.Problem) {
 		if text(name) == "" {
 			return ""
 		}
-		value, doubt := urltext.Pattern(t.query, name, name == "regex")
+		value, doubt := urltext.Pattern(t.Query, name, name == "regex")
 		p = cmp.Or(p, doubt)
 		return value
 	}

@@ -1,195 +1,96 @@
-// Package httpapi serves Readgate over HTTP/1.1. It takes the requests of package http1
-// through batches, and has their routes and answers.
-//
-// It promises that a read is announced, and settled as delivered, only after its
-// answer has been written to a client that was still there;
-// that a usual answer costs one write, with its body never copied outside TLS; and
-// that the memory held for requests is bounded.
+// Package httpapi assembles a node's HTTP server: package edge, which takes every request through the same steps, and
+// the front of each protocol. It owns the table of routes and the mounts, which say whose a request is.
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
-	"net/http"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"readgate/internal/base/cores"
 	"readgate/internal/base/networks"
-	"readgate/internal/base/timing"
-	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
-	"readgate/internal/net/socket"
 	"readgate/internal/node"
-	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
-	"readgate/internal/server/identity"
-	"readgate/internal/server/schedule"
-)
-
-// A TokenPolicy says whether a request needs a token.
-type TokenPolicy uint8
-
-// The token policies. Without a token, a request has every right.
-const (
-	TokensOffLoopback TokenPolicy = iota // required unless the listener is on loopback
-	TokensRequired
-	TokensOptional
-)
-
-func (p TokenPolicy) requiresToken(onLoopback bool) bool {
-	return p == TokensRequired || p == TokensOffLoopback && !onLoopback
-}
-
-// The defaults for a Config.
-const (
-	DefaultTimeout        = timing.RequestTimeout
-	DefaultDrain          = time.Second
-	DefaultMaxConnections = 100_000
 )
 
 // Config is what a Server is made from. The first four fields are required.
 type Config struct {
 	Gateway api.Gateway
-	Check   func(node.Effect) node.Reasons // see node.Node.Check
-	Status  func() any                     // the JSON of /v1/cluster
-	Remove  func(context.Context, cluster.NodeID) error
-	// Spared, if set, reports whether a load balancer should keep agents off the node.
+
+	// These are as in a RouterConfig.
+	Check  func(node.Effect) node.Reasons
+	Status func() any
+	Remove func(context.Context, cluster.NodeID) error
 	Spared func() bool
 
-	// Timeout is how long the gateway has for a request that has arrived whole.
-	Timeout time.Duration
-	// Drain is how long Shutdown leaves idle connections open. To close one loses the
-	// request that its client may be sending just then: it is better told with its next answer.
-	Drain time.Duration
-	// ToolExit, if set, stands in for defaultToolExit; see gateway.Command.MaxExit.
-	ToolExit time.Duration
-	// Naming, if set, returns the cluster's further ways to name a session, and whether those are known yet.
-	Naming func() (cluster.Naming, bool)
+	ShardMounts []ShardMount
+	ToolExit    time.Duration // as in an S3Endpoint
 
-	Tokens     TokenPolicy
-	AdminToken string // honoured besides the issued tokens, even without a quorum
-	TokensFile string // if set, keeps the hashes of the issued tokens for a start without a quorum
-	// ReplacedTokens were once the AdminToken. They are not honoured, but open what was sealed under them.
+	// These are as in an edge.Config.
+	Timeout, Drain time.Duration
+	Naming         func() (cluster.Naming, bool)
+	Tokens         edge.TokenPolicy
+	AdminToken     string
+	TokensFile     string
 	ReplacedTokens []string
-	// AllowedHosts are the names, besides loopback's, by which a request
-	// without a token may address a listener on loopback.
-	// A request that uses the node as a proxy may ask for these, and for OwnHost.
-	AllowedHosts []string
-	OwnHost      string
-	ShardMounts  []ShardMount
-	TLS          *tls.Config   // nil for plain HTTP
-	Balancers    networks.List // see http1.Config
-
-	// WithinRate, if set, counts a request of a token's holder, and says whether its quota allows it.
-	WithinRate func(holder string) bool
-
+	AllowedHosts   []string
+	OwnHost        string
+	TLS            *tls.Config
+	Balancers      networks.List
+	WithinRate     func(holder string) bool
 	MaxConnections int
 	Admission      admission.Config
-
-	Logger *slog.Logger
+	Logger         *slog.Logger
 }
 
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
-	cfg       Config
-	http1     *http1.Server
-	streams   context.Context // ends at Shutdown, for streams, which never finish by themselves
-	tokens    *access.Store
-	identity  *identity.Resolver
-	admin     *http.ServeMux
-	openAPI   func() []byte
-	observers []func(*Event)
+	*edge.Server
+	Admin *Router
 
-	denials      denials
-	adminLines   sync.Map    // of *adminLines, by holder
-	forLaunchers []string    // patterns of admin
-	caughtUp     atomic.Bool // since the node started
-
-	clock     schedule.Clock
-	admission *admission.Controller
-	batches   sync.Pool
-	workers   schedule.Workers
-	woken     schedule.Lobby[*exchange]
-	refused   schedule.Lobby[*exchange]
-	sleepers  sleepers
-	ticker    schedule.Ticker
-	arrivals  *arrival.Table
-	spent     spentStreams
-	rclones   rejectedRclones
-
-	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
-	keptNotices, keptCopies keptHeads
-	pendingNotices          pendingNotices
-
-	// See witness.go.
-	unwatched unwatched
-	pipelines pipelines
-	inHand    noticesInHand
+	s3     S3Endpoint
+	mounts mounts
+	routes routes
 }
 
-// New returns a server that is ready for Mount, Observe and then Serve.
+// New returns a server that is ready for Observe, for mounting routes on Admin, and then for Serve.
 func New(cfg Config) *Server {
-	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{
-		cfg:       cfg,
-		arrivals:  cfg.Gateway.Arrivals(),
-		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
-		admin:     http.NewServeMux(),
-		openAPI:   sync.OnceValue(openAPIJSON),
-		clock:     schedule.Clock{Timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
-		admission: admission.New(cfg.Admission),
-	}
-	s.tokens.HadFirst(cfg.ReplacedTokens)
-	s.tokens.KeepIn(cfg.TokensFile)
-	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
-	s.sleepers.server = s
-	s.woken = schedule.Lobby[*exchange]{Delay: gatherDelay, Open: s.serveLobby}
-	s.refused = schedule.Lobby[*exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
-	s.ticker.Idle = cores.Idle
-	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
-	s.http1 = http1.New(http1.Config{
-		Own:            s.own,
-		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled},
-		Run:            func(f func()) { s.workers.Run(schedule.Func(f)) },
-		Listening:      s.followTokens,
-		TLS:            cfg.TLS,
-		Balancers:      cfg.Balancers,
-		NotTLS:         notTLS(),
-		MaxConnections: cmp.Or(cfg.MaxConnections, DefaultMaxConnections),
-		Drain:          cmp.Or(cfg.Drain, DefaultDrain),
-		Logger:         cfg.Logger,
+	s := &Server{mounts: cfg.ShardMounts}
+	s.Server = edge.New(edge.Config{
+		Gateway: cfg.Gateway, Match: s.match, Timeout: cfg.Timeout, Drain: cfg.Drain, Naming: cfg.Naming,
+		Tokens: cfg.Tokens, AdminToken: cfg.AdminToken, TokensFile: cfg.TokensFile, ReplacedTokens: cfg.ReplacedTokens,
+		AllowedHosts: slices.Concat(cfg.AllowedHosts, s.mounts.hosts()), OwnHost: cfg.OwnHost, TLS: cfg.TLS, Balancers: cfg.Balancers,
+		WithinRate: cfg.WithinRate, MaxConnections: cfg.MaxConnections, Admission: cfg.Admission, Logger: cfg.Logger,
 	})
-	s.streams = s.http1.Running()
-	s.unwatched.current.Store(newCohort())
-	s.arrivals.SetReader(s.testify)
-	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
-	s.denials.lines.Interval = denialGap
-	s.mountAdmin()
+	s.Admin = NewRouter(s.Server, RouterConfig{Check: cfg.Check, Status: cfg.Status, Remove: cfg.Remove, Spared: cfg.Spared})
+	s.s3 = S3Endpoint{Server: s.Server, Mounts: s.mounts, ToolExit: cfg.ToolExit}
+	s.routes = routesOf(s.Admin)
 	return s
 }
 
-// Serve accepts connections until Shutdown, and then returns nil.
-func (s *Server) Serve(ln net.Listener) error { return s.http1.Serve(ln) }
-
-// followTokens keeps the table of tokens up to date for a listener.
-func (s *Server) followTokens(onLoopback bool) {
-	if s.cfg.Tokens.requiresToken(onLoopback) {
-		s.http1.Go(func() { s.tokens.Follow(s.streams) })
-	} else {
-		s.http1.Go(func() { s.tokens.FollowOnceUsed(s.streams) })
+// match implements edge.Config.Match.
+func (s *Server) match(h *http1.Header, t *edge.Target) edge.Route {
+	if route, signed := s.s3.Match(h, t); signed {
+		return route
 	}
-}
-
-// Shutdown stops accepting, ends each connection with its next answer, and closes
-// those that stay idle. If ctx ends first, it cuts the requests in flight.
-func (s *Server) Shutdown(ctx context.Context) error {
-	defer s.workers.Close()
-	return s.http1.Shutdown(ctx)
+	if p := s.mounts.follow(h, t); p != nil {
+		return edge.Route{Problem: p}
+	}
+	route, found := s.routes.find(h, t.Path)
+	switch {
+	case t.Mounted:
+		route.Front = AtMount{}
+	case found:
+	case h.IsConnect():
+		route = edge.Route{Kind: edge.KindOther, Serve: edge.OpenTunnel}
+	default:
+		route = edge.Route{Kind: edge.KindAdmin, Serve: s.Admin.ServeMounted}
+	}
+	t.ShowsHealth = route.Kind == edge.KindAdmin && ShowsHealth(t.Path)
+	return route
 }

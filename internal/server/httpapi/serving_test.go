@@ -22,6 +22,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -190,7 +191,7 @@ func TestLoadIsShed(t *testing.T) {
 
 func TestAtTheLimitOfConnectionsOperatorsAreAnsweredAndBalancersAreTold(t *testing.T) {
 	s := serve(t, httpapi.Config{Gateway: newStub(), MaxConnections: 2}, func(s *httpapi.Server) {
-		s.MountJSON("GET /metrics", func(*http.Request) (any, error) { return 1, nil })
+		s.Admin.MountJSON("GET /metrics", func(*http.Request) (any, error) { return 1, nil })
 	})
 	balancer := s.dial(head("GET /routez"))
 	balancer.answer().ok()
@@ -235,7 +236,7 @@ func TestShutdownAnswersAClientThatWasAboutToAsk(t *testing.T) {
 		answerOn(t, conn).ok()
 		stopped := make(chan error)
 		go func() { stopped <- server.Shutdown(t.Context()) }()
-		time.Sleep(httpapi.DefaultDrain / 2)
+		time.Sleep(edge.DefaultDrain / 2)
 		_, err := io.WriteString(conn, head("GET /healthz"))
 		equal(t, "the write", err, nil)
 		equal(t, "closes", answerOn(t, conn).ok().closes, true)
@@ -244,7 +245,7 @@ func TestShutdownAnswersAClientThatWasAboutToAsk(t *testing.T) {
 }
 
 func TestNodeThatIsNotReadyIsAlive(t *testing.T) {
-	s := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Check: unwellFor("catching_up")})
+	s := serve(t, httpapi.Config{Gateway: newStub(), Tokens: edge.TokensRequired, Check: unwellFor("catching_up")})
 	s.do("GET", "/healthz", "").ok()
 	s.do("GET", "/readyz", "").want(503, readgate.Unavailable)
 }
@@ -281,19 +282,19 @@ func TestTLS(t *testing.T) {
 func TestMountedHandlers(t *testing.T) {
 	ended := make(chan struct{})
 	s := serve(t, httpapi.Config{Gateway: newStub()}, func(s *httpapi.Server) {
-		s.Mount("POST /echo/{word}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.Admin.Mount("POST /echo/{word}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Word", r.PathValue("word")+r.URL.Query().Get("q"))
 			w.Header().Set("Cache-Control", "max-age=60")
 			_, _ = io.Copy(w, r.Body)
 		}))
-		s.Mount("GET /stream", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.Admin.Mount("GET /stream", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			for r.Context().Err() == nil {
 				fmt.Fprintln(w, "event")
 				w.(http.Flusher).Flush()
 			}
 			close(ended)
 		}))
-		s.Mount("GET /abort", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		s.Admin.Mount("GET /abort", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.(http.Flusher).Flush()
 			panic(http.ErrAbortHandler)
 		}))
@@ -325,9 +326,9 @@ func TestMountedHandlers(t *testing.T) {
 }
 
 func TestObserver(t *testing.T) {
-	events := make(chan httpapi.Event, 1)
+	events := make(chan edge.Event, 1)
 	s := serve(t, httpapi.Config{Gateway: newStub()}, func(s *httpapi.Server) {
-		s.Observe(func(e *httpapi.Event) { events <- *e })
+		s.Observe(func(e *edge.Event) { events <- *e })
 	})
 	next := func() string {
 		e := <-events
@@ -378,7 +379,7 @@ func (p pipes) Accept() (net.Conn, error) {
 }
 
 func servePipes(t *testing.T, cfg httpapi.Config) (dial func(text string) net.Conn) {
-	cfg.Tokens, cfg.Check, cfg.Status = httpapi.TokensOptional, unwellFor(), func() any { return 0 }
+	cfg.Tokens, cfg.Check, cfg.Status = edge.TokensOptional, unwellFor(), func() any { return 0 }
 	return listenOnPipes(t, httpapi.New(cfg))
 }
 

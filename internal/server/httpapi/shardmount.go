@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/identity"
 	"readgate/internal/server/s3api"
@@ -46,10 +47,36 @@ func ParseShardMount(text string) (ShardMount, error) {
 	return m, nil
 }
 
-// mountOf returns the mount in which a path lies, or the zero one. The longest path wins, and between
+// mounts are those of one node.
+type mounts []ShardMount
+
+func (ms mounts) hosts() (hosts []string) {
+	for _, m := range ms {
+		hosts = append(hosts, m.Host)
+	}
+	return hosts
+}
+
+// PlaceOf implements S3Mounts.
+func (ms mounts) PlaceOf(host, path string) s3api.Place {
+	if m := ms.over(host, path, false); m.Path != "" {
+		return m.place()
+	}
+	return s3api.Unmounted
+}
+
+// PlacesBeneath implements S3Mounts.
+func (ms mounts) PlacesBeneath(host, path string, own s3api.Place) (paths []string) {
+	for _, m := range ms.beneath(host, path, own) {
+		paths = append(paths, m.Path)
+	}
+	return paths
+}
+
+// over returns the mount in which a path lies, or the zero one. The longest path wins, and between
 // equals one that names the host. A path that is ours yields only to such a one.
-func mountOf(mounts []ShardMount, host, path string, ours bool) (best ShardMount) {
-	for _, m := range mounts {
+func (ms mounts) over(host, path string, ours bool) (best ShardMount) {
+	for _, m := range ms {
 		applies := (m.Host == host || m.Host == "" && !ours) && strings.HasPrefix(path, m.Path)
 		if applies && (len(m.Path) > len(best.Path) || m.Path == best.Path && m.Host != "") {
 			best = m
@@ -58,64 +85,52 @@ func mountOf(mounts []ShardMount, host, path string, ours bool) (best ShardMount
 	return best
 }
 
-// mountsBeneath returns the mounts that show other shards beneath a path than its own mount does.
-func mountsBeneath(mounts []ShardMount, host, path string, outer s3api.Place) (inner []ShardMount) {
-	for _, m := range mounts {
-		if len(m.Path) > len(path) && strings.HasPrefix(m.Path, path) && mountOf(mounts, host, m.Path, false) == m && outer.Name(m.Path) != m.Folder {
+// beneath returns the mounts that show other shards beneath a path than its own mount does.
+func (ms mounts) beneath(host, path string, outer s3api.Place) (inner []ShardMount) {
+	for _, m := range ms {
+		if len(m.Path) > len(path) && strings.HasPrefix(m.Path, path) && ms.over(host, m.Path, false) == m && outer.Name(m.Path) != m.Folder {
 			inner = append(inner, m)
 		}
 	}
 	return inner
 }
 
-// followMount rewrites the target, if it lies in a mount, to the one under /v1/shards
+// follow rewrites the target, if it lies in a mount, to the one under /v1/shards
 // that it stands for.
-func (t *target) followMount(h *http1.Header, mounts []ShardMount) *api.Problem {
-	if len(mounts) == 0 {
+func (ms mounts) follow(h *http1.Header, t *edge.Target) *api.Problem {
+	if len(ms) == 0 {
 		return nil
 	}
-	own := routeOver(t.path)
+	own := routeOver(t.Path)
 	if own != nil && !own.yields {
 		return nil
 	}
-	path, p := urltext.Unescape(t.path)
-	if path != t.path {
+	path, p := urltext.Unescape(t.Path)
+	if path != t.Path {
 		own = routeOver(path) // the operators' routes are found by the decoded path
 	}
 	if p != nil || own != nil && !own.yields && strings.HasPrefix(path, "/v1/") {
 		return p
 	}
-	host := t.host(h)
-	best := mountOf(mounts, host, path, own != nil)
+	host := t.Host(h)
+	best := ms.over(host, path, own != nil)
 	if best.Path == "" {
 		return nil
 	}
 	name := best.Folder + path[len(best.Path):]
 	if !h.IsGet() && !h.IsHead() || !strings.HasSuffix(path, "/") {
-		t.path, t.mounted, t.postReplaces = shardsPath+url.PathEscape(name), true, best.PostReplaces
+		t.Path, t.Mounted, t.PostReplaces = edge.ShardsPath+url.PathEscape(name), true, best.PostReplaces
 		return nil
 	}
-	if inner := mountsBeneath(mounts, host, path, best.place()); inner != nil {
+	if inner := ms.beneath(host, path, best.place()); inner != nil {
 		folders := []string{name}
 		for _, m := range inner {
 			folders = append(folders, m.Folder)
 		}
 		return api.Problemf(api.BadRequest, "This path has the shards of several folders beneath it: list each of %q with %s?prefix=.", folders, listPath)
 	}
-	t.path, t.query = listPath, "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query
+	t.Path, t.Query = listPath, "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.Query
 	return nil
 }
 
 func (m ShardMount) place() s3api.Place { return s3api.Place{Path: m.Path, Folder: m.Folder} }
-
-// refuseOwnQuery refuses a write at a mount whose query holds anything but the session's name.
-// The service that was here may have told /item?id=1 from /item?id=2.
-func (x *exchange) refuseOwnQuery() *api.Problem {
-	shard, _ := x.shardAfter(shardsPath) // which followMount has escaped
-	naming, p := x.server.identity.AwaitNaming(x.ctx, x.head().Route, identifying{x})
-	values, err := url.ParseQuery(x.target.query)
-	if values.Del(naming.Query); p == nil && (err != nil || len(values) > 0) {
-		return api.Problemf(api.BadRequest, "The path alone names the shard %.80q, and nothing was written: leave out the query.", shard)
-	}
-	return p
-}

@@ -5,11 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
 func TestASignatureHoldsForItsPathWithFewerEscapesAndForNoOtherObject(t *testing.T) {
-	s := serveS3(t, httpapi.Config{Tokens: httpapi.TokensRequired})
+	s := serveS3(t, httpapi.Config{Tokens: edge.TokensRequired})
 	ann := s.as("ann", s.issue(`"write": ["team/"]`).Secret)
 	fetch := func(signed, sent string) answer {
 		_, query, _ := strings.Cut(ann.presign("GET", "/team/"+signed), "?")

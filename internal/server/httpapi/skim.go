@@ -8,40 +8,29 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
 )
 
-// postSoFar returns what has been read of an MCP post, or all of one that fits the parser's buffer.
-func postSoFar(x *exchange) (body []byte) {
-	switch {
-	case x.event.Kind != KindMCP:
-	case x.body.bytes() != nil:
-		body = x.body.bytes()
-	default:
-		body = x.req.Peek()
-	}
-	return body
-}
-
 // skimPost reads the rest of an MCP post that has got 429 or 503, and that the node may have no room for. It keeps
 // only the keys, for the table of arrivals, and the IDs, for the refusal.
-func skimPost(x *exchange, p *api.Problem) {
-	if x.req.Header == nil || x.req.Length > readgate.MaxCommitBytes {
+func skimPost(x *edge.Exchange, p *api.Problem) {
+	if x.Req.Length > readgate.MaxCommitBytes {
 		return
 	}
 	x.GoAlone()
 	var ends mcpapi.Ends
 	// A retry may come before a slow post has shown its keys, so that is entered like one that broke off.
-	hidesKeys := func() { x.server.arrivals.AddBrokenOff(entryWithSender(x)) }
-	rest := timedReader{io.LimitReader(&x.req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout), sync.OnceFunc(hidesKeys)}
-	keys, err := mcpapi.ScanKeys(io.TeeReader(io.MultiReader(bytes.NewReader(x.body.bytes()), rest), &ends))
-	x.filing.add(x, keys)
-	if err != nil || x.req.Unread() {
-		x.req.MakeLast()
+	hidesKeys := x.Post().FileUnread
+	rest := timedReader{io.LimitReader(&x.Req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout), sync.OnceFunc(hidesKeys)}
+	keys, err := mcpapi.ScanKeys(io.TeeReader(io.MultiReader(bytes.NewReader(x.Post().Taken()), rest), &ends))
+	x.Post().FileKeys(keys)
+	if err != nil || x.Req.Unread() {
+		x.Req.MakeLast()
 		hidesKeys()
 	} else {
-		x.refusePost(ends.Post(), p)
+		refusePost(x, ends.Post(), p)
 	}
 }
 
@@ -50,15 +39,14 @@ const maxSkimmedBytes = 8 * readgate.MaxCommitBytes
 
 // skimTooLarge makes a tool error of p, for a post whose stated length is over the limit. It keeps only the post's ends.
 // One that is chunked would hold its memory meanwhile, so that gets the status, as does one that asks before it is sent.
-func skimTooLarge(x *exchange, p *api.Problem) {
-	if !x.req.Untouched() || x.req.AwaitsContinue() || x.req.Length > maxSkimmedBytes {
+func skimTooLarge(x *edge.Exchange, p *api.Problem) {
+	if !x.Req.Untouched() || x.Req.AwaitsContinue() || x.Req.Length > maxSkimmedBytes {
 		return
 	}
-	x.GoAlone()
-	x.filing.noteWait(x)
+	x.BeforeLongWork()
 	var ends mcpapi.Ends
-	if _, err := io.Copy(&ends, &x.req); err == nil {
-		x.post.toolErrors = mcpapi.Refuse(ends.Post(), p)
+	if _, err := io.Copy(&ends, &x.Req); err == nil {
+		mcpFrontOf(x).toolErrors = mcpapi.Refuse(ends.Post(), p)
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
 // With syncs of 600 ms a round takes up to twice that, and a read has no time for more than its own.
 func TestARequestDoesNotWaitForTheTableOfTokensWhereRoundsAreSlow(t *testing.T) {
-	for _, mode := range []httpapi.TokenPolicy{httpapi.TokensRequired, httpapi.TokensOptional} {
+	for _, mode := range []edge.TokenPolicy{edge.TokensRequired, edge.TokensOptional} {
 		t.Run(fmt.Sprint(mode), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				dial := servePipes(t, httpapi.Config{Gateway: &slowTable{tokenTable{stub: newStub(), rights: `"admin": true`}}, Tokens: mode})
@@ -43,7 +44,7 @@ func (g *slowTable) Latest(ctx context.Context, shard string) (readgate.Document
 func TestANewTokenWaitsForOneFetchOfTheTableAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &lateTable{slowTable{tokenTable{stub: newStub(), rights: `"admin": true`}}, time.Now().Add(200 * time.Millisecond)}
-		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired})
+		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: edge.TokensRequired})
 		other := dial(head("GET /t/rg_other/s/a/v1/shards/a")) // so that a fetch is under way
 		defer other.Close()
 		time.Sleep(300 * time.Millisecond)

@@ -1,47 +1,34 @@
 package httpapi
 
 import (
-	"cmp"
 	"net/http"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 )
 
 // maxTakeBytes bounds the body of a take.
 const maxTakeBytes = 64 << 10
 
 // take serves /v1/takes.
-func (x *exchange) take() *api.Problem {
-	body, p := x.readJSON(maxTakeBytes)
+func take(x *edge.Exchange) *api.Problem {
+	body, p := readJSON(x, maxTakeBytes)
 	if p != nil {
 		return p
 	}
-	if x.change.take, p = api.DecodeTake(body); p != nil {
-		return p
-	}
-	return x.commit(nil, x.change.take.Receipt)
-}
-
-func (x *exchange) beginTake() (p *api.Problem) {
-	x.change.committing, p = x.caller.BeginTake(x.ctx, &x.batch.round, x.change.key, x.change.take)
-	if p == nil {
-		x.next.await(begun, (*exchange).answerTake)
-	}
-	return p
-}
-
-func (x *exchange) answerTake() *api.Problem {
-	taken, p := x.caller.FinishTake(x.ctx, x.change.committing)
+	take, p := api.DecodeTake(body)
 	if p != nil {
 		return p
 	}
-	x.event.Shard = cmp.Or(taken.Shard, x.change.take.Shard)
-	x.begin(http.StatusOK)
-	x.answer.setVersion(taken.Position.Made())
-	x.answer.setReplayed(x.caller.Outcome.Replayed)
+	return x.Commit(edge.Intent{Take: take, Receipt: take.Receipt, ShowTake: sendTaken})
+}
+
+func sendTaken(x *edge.Exchange, taken api.Taken) {
+	x.Begin(http.StatusOK)
+	x.Answer.SetVersion(taken.Position.Made())
+	x.Answer.SetReplayed(x.Caller.Outcome.Replayed)
 	if taken.Observed != nil {
-		x.answer.Set("Readgate-Observed", string(taken.Observed.WouldBe))
+		x.Answer.Set("Readgate-Observed", string(taken.Observed.WouldBe))
 	}
-	x.sendJSON(jsonType, taken)
-	return nil
+	x.SendJSON(edge.JSONType, taken)
 }

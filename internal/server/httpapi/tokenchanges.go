@@ -20,7 +20,7 @@ type Retirement struct {
 	Secret string `json:"secret"`
 }
 
-func (s *Server) resumeTokens(r *http.Request) (any, error) {
+func (s *Router) resumeTokens(r *http.Request) (any, error) {
 	var asked Resumption
 	err := json.NewDecoder(r.Body).Decode(&asked)
 	switch {
@@ -35,19 +35,19 @@ func (s *Server) resumeTokens(r *http.Request) (any, error) {
 		return nil, api.Problemf(api.NotFound, "No token was resumed, since one of those IDs is unknown: take them from the list of tokens.")
 	}
 	if err == nil {
-		s.cfg.Logger.Info("tokens resumed", "ids", asked.IDs, "all", asked.All)
+		s.server.Config().Logger.Info("tokens resumed", "ids", asked.IDs, "all", asked.All)
 	}
 	return nil, err
 }
 
-func (s *Server) retireToken(r *http.Request) (any, error) {
+func (s *Router) retireToken(r *http.Request) (any, error) {
 	var asked Retirement
 	if err := json.NewDecoder(r.Body).Decode(&asked); err != nil || asked.Secret == "" {
 		return nil, api.Problemf(api.BadRequest, `No token was retired: send {"secret": "..."} with the admin token that the nodes had before.`)
 	}
 	err := s.tokens.Retire(r.Context(), asked.Secret)
 	if err == nil {
-		s.cfg.Logger.Info("first admin token retired")
+		s.server.Config().Logger.Info("first admin token retired")
 	}
 	return nil, err
 }

@@ -16,13 +16,14 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
 const asAdmin = "Authorization: Bearer root"
 
 func serveGuarded(t *testing.T) *site {
-	return serveNode(t, httpapi.Config{Tokens: httpapi.TokensRequired, AdminToken: "root"})
+	return serveNode(t, httpapi.Config{Tokens: edge.TokensRequired, AdminToken: "root"})
 }
 
 func (s *site) issue(grant string) httpapi.IssuedToken {
@@ -155,7 +156,7 @@ func TestWaitForTheTokenTableCountsAgainstTheDeadline(t *testing.T) {
 
 func mountOperatorsPages(server *httpapi.Server) {
 	for _, path := range []string{"/metrics", "/dashboard", "/dashboard/"} {
-		server.MountJSON("GET "+path, func(*http.Request) (any, error) { return "fine", nil })
+		server.Admin.MountJSON("GET "+path, func(*http.Request) (any, error) { return "fine", nil })
 	}
 }
 
@@ -178,7 +179,7 @@ func TestExpiredTokenIsToldSo(t *testing.T) {
 func TestIssuedTokenCanWatchANodeWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	g := &tokenTable{stub: newStub(), rights: `"admin": true`}
-	s := serve(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired, Timeout: time.Minute}, mountOperatorsPages)
+	s := serve(t, httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, Timeout: time.Minute}, mountOperatorsPages)
 	s.do("GET", "/t/rg_secret/dashboard/diff", "").ok()
 	g.down.Store(true)
 	time.Sleep(access.MaxTableAge)

@@ -16,6 +16,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -35,8 +36,8 @@ func TestAClustersFirstTokenIsNotTakenForNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var nodes []*pipedNode
 		for _, n := range nodetest.Start(t, nodetest.Options{Nodes: 3}).Nodes {
-			server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: httpapi.TokensOptional, AdminToken: "root"})
-			operator.Mount(server, n)
+			server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: edge.TokensOptional, AdminToken: "root"})
+			operator.Mount(server.Admin, n)
 			nodes = append(nodes, &pipedNode{server, t, listenOnPipes(t, server)})
 		}
 		get := func(secret string) int {

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/net/socket"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -57,7 +58,7 @@ func TestACommitThatLayInAnUndatedSocketArrivesWithItsFirstByte(t *testing.T) {
 			polled, err := socket.Polled(tcp, socket.Pacing{})
 			equal(t, "Polled", err, nil)
 			ln := &heldSockets{Listener: polled, inQueue: inQueue, resume: make(chan struct{})}
-			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: httpapi.TokensOptional, Check: unwellFor()})
+			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensOptional, Check: unwellFor()})
 			go func() { _ = server.Serve(ln) }()
 			t.Cleanup(func() { _ = server.Shutdown(context.Background()) })
 

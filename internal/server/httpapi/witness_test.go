@@ -9,6 +9,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 )
 
@@ -23,7 +24,7 @@ func TestNoCommitOvertakesANoticeThatIsBeingServed(t *testing.T) {
 	for name, thought := range map[string]time.Duration{"at once": 0, "long after the read": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
-				server := httpapi.New(httpapi.Config{Gateway: slowToCancel{c.Nodes[follower].Gateway()}, Tokens: httpapi.TokensRequired, AdminToken: "root"})
+				server := httpapi.New(httpapi.Config{Gateway: slowToCancel{c.Nodes[follower].Gateway()}, Tokens: edge.TokensRequired, AdminToken: "root"})
 				sound, slow := pipeNode(t, c.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
 				sound.do("PUT /s/mate/v1/shards/budget", "900", asAdmin).ok()
 				for session, at := range map[string]*pipedNode{"/s/a": sound, "/s/b": slow} {

@@ -22,7 +22,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/metrics"
 	"readgate/internal/server/monitor"
 )
@@ -30,13 +30,13 @@ import (
 const alertsFile = "../../../docs/alerts.yml"
 
 // scrape returns the metrics of a cluster of one that has observed the events.
-func scrape(t *testing.T, events ...httpapi.Event) (text string) {
+func scrape(t *testing.T, events ...edge.Event) (text string) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) { text = scrapeNewNode(t, events) })
 	return text
 }
 
-func scrapeNewNode(t *testing.T, events []httpapi.Event) string {
+func scrapeNewNode(t *testing.T, events []edge.Event) string {
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
 	for _, e := range events {
@@ -73,15 +73,15 @@ func readFile(t *testing.T, path string) string {
 }
 
 func TestFigures(t *testing.T) {
-	rejected := httpapi.Event{
-		Kind: httpapi.KindCommit, Code: api.StaleRead, Session: "s",
+	rejected := edge.Event{
+		Kind: edge.KindCommit, Code: api.StaleRead, Session: "s",
 		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.ShownRead{{Subject: readgate.Subject{Name: "a\"} 1\n"}, Carried: true}}},
 	}
 	text := scrape(t,
-		httpapi.Event{Kind: httpapi.KindRead, Duration: 25 * time.Millisecond, SentBytes: 7},
-		httpapi.Event{Kind: httpapi.KindRead, Duration: 26 * time.Millisecond, Code: api.NotFound},
-		httpapi.Event{Kind: httpapi.KindCommit, Outcome: readgate.Outcome{Verdict: readgate.Accepted}},
-		httpapi.Event{Kind: httpapi.KindCommit, Outcome: readgate.Outcome{Verdict: readgate.Accepted, Replayed: true}},
+		edge.Event{Kind: edge.KindRead, Duration: 25 * time.Millisecond, SentBytes: 7},
+		edge.Event{Kind: edge.KindRead, Duration: 26 * time.Millisecond, Code: api.NotFound},
+		edge.Event{Kind: edge.KindCommit, Outcome: readgate.Outcome{Verdict: readgate.Accepted}},
+		edge.Event{Kind: edge.KindCommit, Outcome: readgate.Outcome{Verdict: readgate.Accepted, Replayed: true}},
 		rejected, rejected, rejected,
 	)
 	for _, line := range []string{
@@ -171,7 +171,7 @@ func TestObservedCommitsAreCountedOnce(t *testing.T) {
 	spared := readgate.Outcome{Verdict: readgate.Accepted, Observed: readgate.StaleRead}
 	replay := spared
 	replay.Replayed = true
-	text := scrape(t, httpapi.Event{Kind: httpapi.KindCommit, Outcome: spared}, httpapi.Event{Kind: httpapi.KindCommit, Outcome: replay})
+	text := scrape(t, edge.Event{Kind: edge.KindCommit, Outcome: spared}, edge.Event{Kind: edge.KindCommit, Outcome: replay})
 	for _, line := range []string{`readgate_observed_commits_total{would_be="stale_read"} 1`, `readgate_verdicts_total{verdict="stale_read"} 0`, "readgate_observing 0"} {
 		if !strings.Contains(text, line+"\n") {
 			t.Errorf("there is no %s", line)

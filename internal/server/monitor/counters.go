@@ -10,24 +10,24 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"readgate"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // OK stands as the code of an answer that is no problem.
 const OK readgate.Code = "ok"
 
 // kinds has the most frequent first. The last also stands for any that is missing.
-var kinds = [...]httpapi.Kind{
-	httpapi.KindRead, httpapi.KindCommit, httpapi.KindList, httpapi.KindDiff, httpapi.KindSession,
-	httpapi.KindChanges, httpapi.KindReset, httpapi.KindMCP, httpapi.KindPublic, httpapi.KindAdmin, httpapi.KindOther,
+var kinds = [...]edge.Kind{
+	edge.KindRead, edge.KindCommit, edge.KindList, edge.KindDiff, edge.KindSession,
+	edge.KindChanges, edge.KindReset, edge.KindCalls, edge.KindPublic, edge.KindAdmin, edge.KindOther,
 }
 
-func indexOf(kind httpapi.Kind) int {
+func indexOf(kind edge.Kind) int {
 	// Comparing with a constant takes no call.
 	switch kind {
-	case httpapi.KindRead:
+	case edge.KindRead:
 		return 0
-	case httpapi.KindCommit:
+	case edge.KindCommit:
 		return 1
 	default:
 		if i := slices.Index(kinds[:], kind); i >= 0 {
@@ -76,7 +76,7 @@ func (c *counters) init() {
 	}
 }
 
-func (c *counters) count(e *httpapi.Event) {
+func (c *counters) count(e *edge.Event) {
 	s := c.mine.Get().(*stripe)
 	s.count(e)
 	c.mine.Put(s)
@@ -85,7 +85,7 @@ func (c *counters) count(e *httpapi.Event) {
 	}
 }
 
-func (s *stripe) count(e *httpapi.Event) {
+func (s *stripe) count(e *edge.Event) {
 	k := &s.byKind[indexOf(e.Kind)]
 	if e.Code == "" {
 		k.okWaits[bucketOf(e.Duration)].Add(1)
@@ -124,7 +124,7 @@ func (k *codeCounters) problem(code readgate.Code) *atomic.Int64 {
 
 // Totals is what a node has answered since it started.
 type Totals struct {
-	Kinds    map[httpapi.Kind]*Requests
+	Kinds    map[edge.Kind]*Requests
 	Verdicts map[readgate.Code]int64 // "accepted" and the codes of rejections; no replays
 	Observed map[readgate.Code]int64 // the accepts in observe mode, by what they would have been
 	Replays  int64
@@ -142,7 +142,7 @@ type Requests struct {
 // Totals reads the counters one by one, so they may disagree by the requests
 // that end meanwhile.
 func (m *Monitor) Totals() Totals {
-	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}, Observed: map[readgate.Code]int64{}}
+	t := Totals{Kinds: map[edge.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}, Observed: map[readgate.Code]int64{}}
 	for i, kind := range kinds {
 		// Alerts rest on these, and cannot see the first rise of a counter that was absent.
 		t.Kinds[kind] = &Requests{Codes: map[readgate.Code]int64{readgate.Unavailable: 0, readgate.Overloaded: 0, readgate.SessionPruned: 0}}

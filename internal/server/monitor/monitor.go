@@ -18,7 +18,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/node"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/waste"
 )
 
@@ -54,20 +54,20 @@ func New(n *node.Node, logger *slog.Logger) *Monitor {
 }
 
 // Observe takes note of an answered request.
-func (m *Monitor) Observe(e *httpapi.Event) {
+func (m *Monitor) Observe(e *edge.Event) {
 	m.counters.count(e)
 	if refused(e) {
 		m.refusals.note(e)
 	}
 	switch {
-	case e.Kind == httpapi.KindRead, e.Kind == httpapi.KindList:
+	case e.Kind == edge.KindRead, e.Kind == edge.KindList:
 		if m.readers.picks(e.Duration) {
 			m.readers.add(e.Session)
 		}
 	case failed(e):
 		m.noteFailure(e)
 	case e.Outcome.Replayed: // the accept that it repeats may be old
-	case e.Outcome.Verdict == readgate.Accepted, e.Kind == httpapi.KindReset && e.Code == "":
+	case e.Outcome.Verdict == readgate.Accepted, e.Kind == edge.KindReset && e.Code == "":
 		m.troubles.recovered(e.Session)
 		if e.Outcome.Crowd != nil || e.Outcome.Stale != nil { // stale, if it was accepted in observe mode
 			m.noteSharing(e)
@@ -76,7 +76,7 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 	}
 }
 
-func (m *Monitor) noteFailure(e *httpapi.Event) {
+func (m *Monitor) noteFailure(e *edge.Event) {
 	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
 	m.rejections.add(&r)
 	again := m.troubles.failed(&r, e.Began)
@@ -89,7 +89,7 @@ func (m *Monitor) noteFailure(e *httpapi.Event) {
 }
 
 // noteSharing looks in a commit's outcome for a sign that several agents use its session's name.
-func (m *Monitor) noteSharing(e *httpapi.Event) {
+func (m *Monitor) noteSharing(e *edge.Event) {
 	if crowd := e.Outcome.Crowd; crowd != nil && crowd.Writes >= smallestCrowd {
 		// The more writes in a row, the less likely it is that one agent made them.
 		m.troubles.looksShared(e.Session, crowd.Shard, e.Outcome.Position, crowd.Writes >= certainCrowd)

@@ -15,7 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 func equal[T comparable](t *testing.T, what string, got, want T) {
@@ -30,26 +30,26 @@ func quietMonitor(t testing.TB) *Monitor {
 	return New(nodetest.Start(t, nodetest.Options{}).Nodes[0], slog.New(slog.DiscardHandler))
 }
 
-func read(wait time.Duration) *httpapi.Event {
-	return &httpapi.Event{Kind: httpapi.KindRead, Duration: wait, Session: "reader", SentBytes: 15_000}
+func read(wait time.Duration) *edge.Event {
+	return &edge.Event{Kind: edge.KindRead, Duration: wait, Session: "reader", SentBytes: 15_000}
 }
 
-func accept(session string) *httpapi.Event {
-	return &httpapi.Event{
-		Kind: httpapi.KindCommit, Duration: 5 * time.Millisecond, Session: session, ReceivedBytes: 15_000, SentBytes: 20,
+func accept(session string) *edge.Event {
+	return &edge.Event{
+		Kind: edge.KindCommit, Duration: 5 * time.Millisecond, Session: session, ReceivedBytes: 15_000, SentBytes: 20,
 		Outcome: readgate.Outcome{Verdict: readgate.Accepted},
 	}
 }
 
-func stale(session string, version readgate.Shown, carried bool) *httpapi.Event {
+func stale(session string, version readgate.Shown, carried bool) *edge.Event {
 	r := readgate.ShownRead{Subject: readgate.Subject{Name: "plan"}, Version: version, Current: version + 1, Carried: carried}
-	return &httpapi.Event{
-		Kind: httpapi.KindCommit, Code: api.StaleRead, Began: time.Now(), Session: session,
+	return &edge.Event{
+		Kind: edge.KindCommit, Code: api.StaleRead, Began: time.Now(), Session: session,
 		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.ShownRead{r}},
 	}
 }
 
-func (m *Monitor) observeTimes(n int, e *httpapi.Event) {
+func (m *Monitor) observeTimes(n int, e *edge.Event) {
 	for range n {
 		m.Observe(e)
 	}
@@ -67,8 +67,8 @@ func neitherAllocateNorLock(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 	}
-	absent := &httpapi.Event{Kind: httpapi.KindRead, Code: api.NotFound}
-	for _, e := range []*httpapi.Event{read(time.Millisecond), absent, accept("in none"), accept("in a streak")} {
+	absent := &edge.Event{Kind: edge.KindRead, Code: api.NotFound}
+	for _, e := range []*edge.Event{read(time.Millisecond), absent, accept("in none"), accept("in a streak")} {
 		equal(t, "allocations", testing.AllocsPerRun(100, func() { m.Observe(e) }), 0)
 	}
 }
@@ -80,12 +80,12 @@ func TestNoCountIsLostWhileCodesAreAdded(t *testing.T) {
 	for range observers {
 		observing.Go(func() {
 			for i := range codes {
-				m.Observe(&httpapi.Event{Kind: "unheard of", Code: readgate.Code(fmt.Sprint(i))})
+				m.Observe(&edge.Event{Kind: "unheard of", Code: readgate.Code(fmt.Sprint(i))})
 			}
 		})
 	}
 	observing.Wait()
-	other := m.Totals().Kinds[httpapi.KindOther]
+	other := m.Totals().Kinds[edge.KindOther]
 	for i := range codes {
 		equal(t, "count", other.Codes[readgate.Code(fmt.Sprint(i))], observers)
 	}
@@ -138,11 +138,11 @@ func TestWhenASessionKeepsFailing(t *testing.T) {
 				e := stale("agent", version.Made(), true)
 				switch letter {
 				case 'u':
-					e = &httpapi.Event{Kind: httpapi.KindCommit, Session: "agent", Code: readgate.Unavailable}
+					e = &edge.Event{Kind: edge.KindCommit, Session: "agent", Code: readgate.Unavailable}
 				case 'a':
 					e = accept("agent")
 				case 'r':
-					e = &httpapi.Event{Kind: httpapi.KindReset, Session: "agent"}
+					e = &edge.Event{Kind: edge.KindReset, Session: "agent"}
 				}
 				m.Observe(e)
 				m.Observe(accept("another"))
@@ -194,7 +194,7 @@ func TestTheConditionFollowsWhatAgentsAreAnswered(t *testing.T) {
 			return Survey(t.Context(), w.Nodes[0], 0, Filter{}).Condition
 		}
 		equal(t, "at first", after(time.Second), Condition{Fine, "Healthy"})
-		w.monitors[1].observeTimes(5, &httpapi.Event{Kind: httpapi.KindRead, Code: readgate.Overloaded})
+		w.monitors[1].observeTimes(5, &edge.Event{Kind: edge.KindRead, Code: readgate.Overloaded})
 		equal(t, "while all fail", after(10*time.Second), Condition{Down, "5 of 5 requests got 429 or 503 in the last 30 s"})
 		w.monitors[2].observeTimes(95, read(time.Millisecond))
 		equal(t, "once they succeed", after(2*time.Second), Condition{Impaired, "5 of 100 requests got 429 or 503 in the last 30 s"})
@@ -205,7 +205,7 @@ func TestTheConditionFollowsWhatAgentsAreAnswered(t *testing.T) {
 func TestALongWaitIsShownAsLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := watch(t, nodetest.Options{})
-		p99 := func(events ...*httpapi.Event) float64 {
+		p99 := func(events ...*edge.Event) float64 {
 			for _, e := range events {
 				w.monitors[0].Observe(e)
 			}
@@ -258,8 +258,8 @@ func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {
 			m.observeTimes(100, read(time.Duration(math.Pow10(i))*time.Millisecond))
 			m.observeTimes(i, accept("writer"))
 			m.observeTimes(3, stale("roamer", 1, true))
-			m.Observe(&httpapi.Event{Kind: httpapi.KindList, Code: readgate.Unavailable})
-			m.Observe(&httpapi.Event{Kind: httpapi.KindPublic, Code: readgate.Unavailable})
+			m.Observe(&edge.Event{Kind: edge.KindList, Code: readgate.Unavailable})
+			m.Observe(&edge.Event{Kind: edge.KindPublic, Code: readgate.Unavailable})
 			go m.Run(ctx)
 		}
 		time.Sleep(2 * time.Second)
@@ -289,8 +289,8 @@ func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {
 }
 
 // peakMix returns events in the proportions of the peak, with waits of a few milliseconds.
-func peakMix() []*httpapi.Event {
-	events := make([]*httpapi.Event, 1024)
+func peakMix() []*edge.Event {
+	events := make([]*edge.Event, 1024)
 	for i := range events {
 		events[i] = read(0)
 		if i%8 == 0 {

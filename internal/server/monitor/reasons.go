@@ -3,7 +3,7 @@ package monitor
 import (
 	"readgate"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // A Reason says what is the matter with a session.
@@ -60,11 +60,11 @@ func (r Reason) Remedy() string {
 
 // failed reports whether an event is a commit that failed through something that its
 // session did. A 429 or a 503 is the cluster's failure, and is counted as such.
-func failed(e *httpapi.Event) bool {
+func failed(e *edge.Event) bool {
 	if e.Outcome.Verdict != 0 {
 		return wasted(e.Outcome.Verdict.Code())
 	}
-	return e.Code != "" && e.Kind == httpapi.KindCommit && e.Session != "" && e.Code != readgate.Unavailable && e.Code != readgate.Overloaded
+	return e.Code != "" && e.Kind == edge.KindCommit && e.Session != "" && e.Code != readgate.Unavailable && e.Code != readgate.Overloaded
 }
 
 // wasted reports whether a verdict throws a plan away. A broken bound or an empty folder only answers what was asked.

@@ -11,13 +11,13 @@ import (
 	"readgate"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // A Refusal stands for the agents' requests of one kind that were refused with one code, for a fault of their own.
 // Many have no session, such as those with a wrong token, so no other list can show them.
 type Refusal struct {
-	Kind  httpapi.Kind  `json:"kind"`
+	Kind  edge.Kind     `json:"kind"`
 	Code  readgate.Code `json:"code"`
 	Count int           `json:"count"`
 	Since time.Time     `json:"since"`
@@ -28,22 +28,22 @@ type Refusal struct {
 }
 
 // refused reports whether an agent's request was turned away for a fault of its own. A read that finds nothing was served.
-func refused(e *httpapi.Event) bool {
+func refused(e *edge.Event) bool {
 	switch e.Code {
 	case "", readgate.Unavailable, readgate.Overloaded:
 		return false
 	case api.NotFound:
-		return e.Kind == httpapi.KindCommit
+		return e.Kind == edge.KindCommit
 	}
 	return e.Outcome.Verdict == 0 && fromAgents(e.Kind)
 }
 
-func fromAgents(kind httpapi.Kind) bool {
-	return kind != httpapi.KindPublic && kind != httpapi.KindAdmin
+func fromAgents(kind edge.Kind) bool {
+	return kind != edge.KindPublic && kind != edge.KindAdmin
 }
 
 type refusalKey struct {
-	kind httpapi.Kind
+	kind edge.Kind
 	code readgate.Code
 }
 
@@ -75,7 +75,7 @@ type refusals struct {
 	table refusalTable
 }
 
-func (r *refusals) note(e *httpapi.Event) {
+func (r *refusals) note(e *edge.Event) {
 	now := time.Now()
 	latest := Refusal{Kind: e.Kind, Code: e.Code, Count: 1, Since: now, Last: now, Session: strings.Clone(e.Session)}
 	if readgate.ValidShard(e.Shard) {

@@ -10,7 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/net/wire"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 const (
@@ -52,7 +52,7 @@ type Cause struct {
 }
 
 // rejectionOf describes a failed commit. It shares the event's strings.
-func rejectionOf(e *httpapi.Event, known readgate.Position) Rejection {
+func rejectionOf(e *edge.Event, known readgate.Position) Rejection {
 	o := &e.Outcome
 	r := Rejection{Time: e.Began.Add(e.Duration), Position: o.Position, Session: e.Session, Code: cmp.Or(o.Verdict.Code(), e.Code), Replayed: o.Replayed}
 	if o.Verdict == 0 || o.Replayed {

@@ -6,7 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // TimelineSeconds is how far back a node remembers.
@@ -39,10 +39,10 @@ type sample struct {
 }
 
 func (t Totals) sample() sample {
-	s := sample{ReadWaits: t.Kinds[httpapi.KindRead].Waits, CommitWaits: t.Kinds[httpapi.KindCommit].Waits}
-	s.ReadMicros, s.CommitMicros = t.Kinds[httpapi.KindRead].WaitedMicros, t.Kinds[httpapi.KindCommit].WaitedMicros
-	s.Reads = t.Kinds[httpapi.KindRead].Codes[OK] + t.Kinds[httpapi.KindRead].Codes[api.NotFound]
-	s.Unjudged = t.Kinds[httpapi.KindCommit].Refused + t.Replays
+	s := sample{ReadWaits: t.Kinds[edge.KindRead].Waits, CommitWaits: t.Kinds[edge.KindCommit].Waits}
+	s.ReadMicros, s.CommitMicros = t.Kinds[edge.KindRead].WaitedMicros, t.Kinds[edge.KindCommit].WaitedMicros
+	s.Reads = t.Kinds[edge.KindRead].Codes[OK] + t.Kinds[edge.KindRead].Codes[api.NotFound]
+	s.Unjudged = t.Kinds[edge.KindCommit].Refused + t.Replays
 	for verdict, n := range t.Verdicts {
 		if verdict == readgate.Accepted.Code() {
 			s.Accepted = n

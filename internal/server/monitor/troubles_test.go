@@ -16,7 +16,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // A watched cluster has a running monitor on each node, which observes the requests
@@ -38,7 +38,7 @@ func watch(t *testing.T, options nodetest.Options) *watched {
 	return w
 }
 
-func (w *watched) serve(node int, session string, e httpapi.Event, call func(context.Context, *api.Caller) *api.Problem) readgate.Code {
+func (w *watched) serve(node int, session string, e edge.Event, call func(context.Context, *api.Caller) *api.Problem) readgate.Code {
 	c := &api.Caller{Gateway: w.Nodes[node].Gateway(), Grant: &w.grant, Session: session}
 	e.Began = time.Now()
 	if p := call(w.t.Context(), c); p != nil {
@@ -53,7 +53,7 @@ func (w *watched) serve(node int, session string, e httpapi.Event, call func(con
 }
 
 func (w *watched) get(node int, session, shard string) (content string) {
-	w.serve(node, session, httpapi.Event{Kind: httpapi.KindRead, Shard: shard}, func(ctx context.Context, c *api.Caller) *api.Problem {
+	w.serve(node, session, edge.Event{Kind: edge.KindRead, Shard: shard}, func(ctx context.Context, c *api.Caller) *api.Problem {
 		var round gateway.Round
 		var reading gateway.Reading
 		if p := c.BeginRead(ctx, &round, &reading, gateway.ReadRequest{Shard: shard}); p != nil {
@@ -68,7 +68,7 @@ func (w *watched) get(node int, session, shard string) (content string) {
 }
 
 func (w *watched) commit(node int, session, key string, write readgate.Write) readgate.Code {
-	return w.serve(node, session, httpapi.Event{Kind: httpapi.KindCommit, Shard: write.Shard}, func(ctx context.Context, c *api.Caller) *api.Problem {
+	return w.serve(node, session, edge.Event{Kind: edge.KindCommit, Shard: write.Shard}, func(ctx context.Context, c *api.Caller) *api.Problem {
 		var round gateway.Round
 		committing, p := c.BeginCommit(ctx, &round, key, []readgate.Write{write})
 		if p == nil {

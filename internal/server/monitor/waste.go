@@ -9,7 +9,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/waste"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // noteWaste counts a commit that was not replayed, if it lost to other sessions or would have.
 // again is set if its session had lost just before, and has read anew.
-func (m *Monitor) noteWaste(e *httpapi.Event, again bool) {
+func (m *Monitor) noteWaste(e *edge.Event, again bool) {
 	o, rules := &e.Outcome, &m.node.Map().Settings.Rules // there is a map, since there is a verdict
 	loss := waste.Loss{Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version}
 	if o.Verdict == readgate.NotYourTurn {

@@ -6,20 +6,20 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 func TestWhichLosersCouldNotWaitForTheirTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := quietMonitor(t)
-		lose := func(session string, version readgate.Position, held, patience time.Duration) *httpapi.Event {
+		lose := func(session string, version readgate.Position, held, patience time.Duration) *edge.Event {
 			e := stale(session, version.Made(), false)
 			e.Writes, e.Duration, e.Patience = []readgate.Write{{Shard: "plan"}}, held, patience
 			time.Sleep(held)
 			return e
 		}
 		counted := 0
-		observe := func(what string, e *httpapi.Event, want int) {
+		observe := func(what string, e *edge.Event, want int) {
 			m.Observe(e)
 			now := m.Waste().Shards[0].NoTurn
 			equal(t, "the count for "+what, now-counted, want)

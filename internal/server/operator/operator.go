@@ -49,11 +49,11 @@ const timeout = 25 * time.Second
 type routes struct {
 	*gateway.Gateway
 	node   *node.Node
-	server *httpapi.Server
+	server *httpapi.Router
 }
 
 // Mount adds the routes to a node's server.
-func Mount(server *httpapi.Server, n *node.Node) {
+func Mount(server *httpapi.Router, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
 	server.ShareTokens(n)
 	o.mountBackups()

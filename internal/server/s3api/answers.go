@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
+	"readgate/internal/server/edge"
 )
 
 // ContentType is that of every body but an object's.
@@ -36,11 +37,8 @@ func (r *Request) listedTag(shard string, version readgate.Shown) string {
 	if !r.NeedsOwnTags {
 		return etag(version)
 	}
-	return fmt.Sprintf(`"%d%s%016x"`, uint64(version), TagNameMark, xxh3.HashString(shard))
+	return fmt.Sprintf(`"%d%s%016x"`, uint64(version), edge.TagNameMark, xxh3.HashString(shard))
 }
-
-// TagNameMark follows the version in a tag that also stands for a name.
-const TagNameMark = ".key."
 
 func date(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 

@@ -21,14 +21,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"readgate/internal/server/access"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 )
 
 // LogSlow returns an observer that logs an agent's request that took longer than a limit, at most once a second.
-func LogSlow(limit time.Duration, logger *slog.Logger) func(*httpapi.Event) {
+func LogSlow(limit time.Duration, logger *slog.Logger) func(*edge.Event) {
 	lines, unlogged := &rate.Sometimes{Interval: time.Second}, new(atomic.Int64)
-	return func(e *httpapi.Event) {
-		if e.Duration <= limit || e.Kind == httpapi.KindAdmin || e.Kind == httpapi.KindSession || e.Kind == httpapi.KindChanges || e.Kind == httpapi.KindPublic { // those wait by design
+	return func(e *edge.Event) {
+		if e.Duration <= limit || e.Kind == edge.KindAdmin || e.Kind == edge.KindSession || e.Kind == edge.KindChanges || e.Kind == edge.KindPublic { // those wait by design
 			return
 		}
 		unlogged.Add(1)
@@ -46,9 +46,9 @@ func LogSlow(limit time.Duration, logger *slog.Logger) func(*httpapi.Event) {
 	}
 }
 
-func idOf(e *httpapi.Event) string { return strconv.FormatUint(e.ID, 10) }
+func idOf(e *edge.Event) string { return strconv.FormatUint(e.ID, 10) }
 
-func parentOf(e *httpapi.Event) context.Context {
+func parentOf(e *edge.Event) context.Context {
 	return propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{"traceparent": e.TraceParent})
 }
 
@@ -66,7 +66,7 @@ func NewExporter(ctx context.Context, url string, node int) (*Exporter, error) {
 }
 
 // Observe makes a span of a request whose client has sampled it, and one of each of its steps.
-func (x *Exporter) Observe(e *httpapi.Event) {
+func (x *Exporter) Observe(e *edge.Event) {
 	if e.TraceParent == "" {
 		return
 	}

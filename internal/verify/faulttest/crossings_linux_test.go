@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/edge"
 	"readgate/internal/verify/history"
 )
 
@@ -40,8 +40,8 @@ func crossings(t *testing.T, path string) (n int64) {
 			t.Log("crossed with a close, and was sent again:", op)
 			n++
 		}
-		paused := known && strings.HasPrefix(op.Session, "thinkers.") && time.Duration(op.EndNanos-before.startNanos) >= httpapi.DefaultDrain
-		prompt := time.Duration(op.EndNanos-op.StartNanos) < httpapi.DefaultDrain
+		paused := known && strings.HasPrefix(op.Session, "thinkers.") && time.Duration(op.EndNanos-before.startNanos) >= edge.DefaultDrain
+		prompt := time.Duration(op.EndNanos-op.StartNanos) < edge.DefaultDrain
 		last[op.Session] = trail{op.StartNanos, op.Status == history.NoAnswer && op.Kind == history.Commit && paused && prompt}
 	}
 }

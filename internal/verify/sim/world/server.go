@@ -6,6 +6,7 @@ import (
 
 	"readgate/internal/gateway/admission"
 	"readgate/internal/node"
+	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/verify/sim/kernel"
 )
@@ -14,7 +15,7 @@ import (
 func (h *host) serveAgents(l *incarnation, n *node.Node) {
 	l.server = httpapi.New(httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Spared: n.Spared, Naming: n.Naming, Remove: n.Remove, Status: func() any { return n.Status() },
-		Tokens: httpapi.TokensOptional, Drain: spread(10*time.Millisecond, httpapi.DefaultDrain), Logger: h.logger.With("node", h.id),
+		Tokens: edge.TokensOptional, Drain: spread(10*time.Millisecond, edge.DefaultDrain), Logger: h.logger.With("node", h.id),
 		ShardMounts: []httpapi.ShardMount{s3Bucket}, MaxConnections: 500, Admission: admission.Config{Cores: 1, Serving: n.Gateway().Serving},
 	})
 	l.port = kernel.Listen()
@@ -34,7 +35,7 @@ func (h *host) serveAgents(l *incarnation, n *node.Node) {
 // leave is what a node's process does on a signal, before it closes the node.
 func (l *incarnation) leave(n *node.Node) {
 	n.Gateway().Turns.Release()
-	draining, cancel := context.WithTimeout(context.Background(), httpapi.DefaultDrain+serverDeadline+time.Second)
+	draining, cancel := context.WithTimeout(context.Background(), edge.DefaultDrain+serverDeadline+time.Second)
 	defer cancel()
 	_ = l.server.Shutdown(draining) // it stops either way
 	handingOver, cancel := context.WithTimeout(context.Background(), time.Second)

@@ -1,0 +1,327 @@
+package edge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"readgate/internal/base/assert"
+	"readgate/internal/core/arrival"
+	"readgate/internal/gateway"
+	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
+)
+
+// maxBatch bounds the connections in a batch, so that a busy node uses more cores.
+const maxBatch = 64
+
+// A batch serves the connections that one poll found ready. It takes all their requests through
+// one step before any takes the next, and their reads share one round of Raft. Between two steps a
+// request waits in a state; see step.go. While the round is in Raft, the batch has no goroutine.
+//
+// Every request takes this path, whatever it asks for. A request may block only when it is alone in its
+// batch. So a commit gets a batch of its own, once it has been parsed and admitted. Any other request
+// that has to wait for something of its own (the rest of its head or body, a token, a turn, another
+// node, a full socket) calls GoAlone first. The rest of the batch then moves to a new goroutine.
+//
+// The invariants are:
+//
+//  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is asleep or being served.
+//  2. A batch that has other requests waits only for what they share: their round, the calls for
+//     their content, their second records, and their announcement. So one slow client holds up no other.
+//  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
+//     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
+type batch struct {
+	server   *Server
+	parser   *http1.Parser
+	ordering bool     // its round has been started, and not yet heard
+	parts    [][]byte // of one write
+
+	work
+	announcement gateway.Announcement
+}
+
+// work is what a batch has left to do. Each request is in one queue, but for the one being served.
+type work struct {
+	round    gateway.Round
+	deadline context.Context // of the first request in the round
+	polled   bool            // the requests have waited for the tick
+	// When the last first bytes were taken, and when the round began and ended.
+	receivedAt, submittedAt, orderedAt time.Time
+
+	ready    queue[readyConn] // a request has begun to arrive
+	received queue[readyConn] // its first bytes are in the inbox
+	inbox    http1.Inbox
+	in       [batchStates]queue[*Exchange]
+}
+
+// A readyConn has a request that the node has yet to read.
+type readyConn struct {
+	*conn
+	unread arrival.Unread
+}
+
+// serveReady is told of connections that have something to read.
+func (s *Server) serveReady(owners []any, since time.Time) {
+	batches := max(1, (len(owners)+maxBatch-1)/maxBatch)
+	if batches > 1 {
+		s.cfg.Gateway.Expect(batches)
+	}
+	unread := s.arrivals.AddUnread(len(owners), since)
+	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
+		b := s.batches.Get().(*batch)
+		b.polled = true
+		for _, c := range chunk {
+			b.ready.push(readyConn{c.(*conn), unread})
+		}
+		s.workers.Run(b)
+	}
+	s.ticker.CountRequests(len(owners))
+}
+
+// Serve is the life of every request. It can be called again at any point, and goes on from there.
+func (b *batch) Serve() {
+	if b.ordering {
+		b.round.Hear()
+		b.ordering, b.orderedAt = false, time.Now()
+	} else if b.begin(); b.order() { // which puts the requests on a majority of disks, and then has Serve called again
+		return
+	}
+	for b.answer(); !b.idle(); b.answer() {
+		if b.in[overdue].empty() {
+			b.round.AwaitFetch()
+			b.in[begun], b.in[fetching] = b.in[fetching], b.in[begun]
+		} else {
+			b.recordAgain()
+		}
+	}
+	b.deadline = nil
+	b.server.batches.Put(b)
+}
+
+// begin takes each request as far as it can go without the sequencer.
+func (b *batch) begin() {
+	for !b.ready.empty() || !b.received.empty() {
+		b.receive()
+		b.receivedAt = time.Now()
+		for c := range b.received.drain() {
+			b.parse(c) // check its rights, and add its read to the round
+		}
+		b.inbox.Empty()
+	}
+	b.each(returning, (*batch).resume)
+}
+
+// order starts the round, and reports whether there is one. If so, the batch may already be another
+// goroutine's. Each commit then starts in a batch of its own, so that it is judged while the reads are in Raft.
+func (b *batch) order() bool {
+	var room [maxBatch]*batch
+	others, s := room[:0], b.server
+	for x := range b.in[leaving].drain() {
+		own := s.batches.Get().(*batch)
+		own.polled = b.polled && b.idle() // or else it goes to the leader with the next tick's reads
+		own.in[returning].push(x)
+		others = append(others, own)
+	}
+	earlier := b.submittedAt // requests that GoAlone moved here may have had their round already
+	b.ordering, b.submittedAt = true, time.Now()
+	started := b.round.Start(b.deadline, b.polled, b.wake)
+	if !started {
+		b.ordering, b.submittedAt = false, earlier
+	}
+	for _, own := range others {
+		s.workers.Run(own)
+	}
+	return started
+}
+
+func (b *batch) wake() { b.server.workers.Run(b) }
+
+// answer takes to their ends the requests that lack nothing.
+func (b *batch) answer() {
+	b.each(begun, (*batch).finish) // compose the answer
+	b.each(recorded, (*batch).deliver)
+	b.each(composed, (*batch).deliverIfPrompt)
+	b.announce()
+	b.each(answered, (*batch).conclude)
+	assert.That(b.idle() || !b.in[overdue].empty() || !b.in[fetching].empty(), "what is left of a batch waits for a record or for content")
+}
+
+// each takes a step for every request that is in a state. It keeps the next ones on their way into the processor's cache.
+func (b *batch) each(s state, step func(*batch, *Exchange)) {
+	q := &b.in[s]
+	prefetchFirst(q.waiting())
+	for x := range q.drain() {
+		prefetchAhead(q.waiting())
+		b.turnTo(x)
+		step(b, x)
+	}
+}
+
+// receive takes the first bytes of as many requests as the inbox holds.
+func (b *batch) receive() {
+	prefetchConns(b.ready.waiting())
+	for b.inbox.HasRoom() && !b.ready.empty() {
+		if c := b.ready.pop(); c.Receive(&b.inbox) {
+			c.expect()
+			b.received.push(c)
+		} else {
+			c.unread.Read()
+		}
+	}
+}
+
+// parse takes a request as far as it can go by itself.
+func (b *batch) parse(c readyConn) {
+	x := c.exchange
+	x.init(c.conn)
+	b.turnTo(x)
+	x.filing.unread = c.unread
+	x.mark(takenUp, b.receivedAt)
+	x.budget.open(c.Conn)
+	p := x.readHead(b.parser)
+	if !x.suitsRound() {
+		x.GoAlone()
+	}
+	if p == nil {
+		p = x.route()
+	}
+	b.advance(x, p)
+}
+
+// resume calls the rest of a request's handler.
+func (b *batch) resume(x *Exchange) {
+	if x.next.state == queued {
+		x.mark(admitted, time.Now())
+		b.advance(x, x.afterQueue(x.pass.Woken()))
+	} else {
+		b.advance(x, x.next.take()(x))
+	}
+}
+
+// finish takes a request on from the sequencer's answer.
+func (b *batch) finish(x *Exchange) {
+	x.mark(submitted, b.submittedAt)
+	x.mark(ordered, b.orderedAt)
+	if x.fetch.reading.Fetching() {
+		b.setAside(x, fetching)
+	} else {
+		b.resume(x)
+	}
+}
+
+// advance puts a request in the queue for its next step, once a handler has returned.
+func (b *batch) advance(x *Exchange, p *api.Problem) {
+	if p != nil {
+		x.Front.Failed(x, p)
+		x.change.upload.end(x, p)
+		x.filing.noteRefusal(x, p)
+	}
+	if x.filing.complete(x); x.next.state != leaving { // a commit that is leaving is not in the table of arrivals yet
+		x.filing.release()
+	}
+	if p == overloaded || p == overRate {
+		b.turnAway(x)
+		return
+	}
+	if p != nil {
+		x.Refuse(p)
+	}
+	x.Req.ReleaseParser()
+	switch next := x.next.state; {
+	case next == queued:
+		b.queueForWork(x)
+	case next == sleeping:
+		b.turnFrom(x).next.asleep()
+	case next != running:
+		if b.deadline == nil && next == begun {
+			b.deadline = x.budget.bare()
+		}
+		b.setAside(x, next)
+	case x.Caller.Delivery.Pending():
+		b.setAside(x, composed)
+	default:
+		b.conclude(x)
+	}
+}
+
+// recordAgain gives the overdue answers their second records, in one round. A round for each would add load just when rounds are slow.
+func (b *batch) recordAgain() {
+	var latecomers gateway.Latecomers
+	var first *Exchange // the one whose deadline is earliest
+	for x := range b.in[overdue].drain() {
+		if first == nil || x.budget.deadline().Before(first.budget.deadline()) {
+			first = x
+		}
+		latecomers.Add(&x.Caller.Delivery)
+		b.in[recorded].push(x)
+	}
+	latecomers.Record(first.budget.bare(), b.server.cfg.Gateway)
+}
+
+func (b *batch) deliverIfPrompt(x *Exchange) {
+	if x.Caller.Delivery.Overdue() && !x.unsent.begun {
+		b.setAside(x, overdue)
+	} else {
+		b.deliver(x)
+	}
+}
+
+// deliver writes an answer that shows reads.
+func (b *batch) deliver(x *Exchange) {
+	x.deliver()
+	b.setAside(x, written)
+}
+
+func (*batch) conclude(x *Exchange) { x.conclude() }
+
+// announce tells the sequencer, in one message, of the reads whose answers have been written.
+// Only then do they let their sessions write.
+func (b *batch) announce() {
+	for x := range b.in[written].drain() {
+		b.announcement.Add(&x.Caller.Delivery)
+		b.in[answered].push(x)
+	}
+	b.announcement.Send(b.server.cfg.Gateway)
+}
+
+// setAside leaves the request that is being served in one of the batch's queues.
+func (b *batch) setAside(x *Exchange, s state) { b.in[s].push(b.turnFrom(x)) }
+
+// turnTo makes x the request that is being served.
+func (b *batch) turnTo(x *Exchange) {
+	assert.That(x.batch == nil && x.conn != nil, "a request is served by one batch at a time, and not after its end")
+	x.batch = b
+}
+
+// turnFrom undoes that, and returns x for a queue or a lobby. Another goroutine may take it from there at once.
+func (b *batch) turnFrom(x *Exchange) *Exchange {
+	assert.That(x.batch == b, "a request is put aside by the batch that serves it")
+	assert.That(x.Req.Header == nil, "a request that is put aside has left the parser to the next")
+	x.batch = nil
+	return x
+}
+
+// GoAlone implements gateway.Sharer. It leaves the batch nothing to do but this request.
+func (x *Exchange) GoAlone() {
+	x.filing.release()
+	b := x.batch
+	assert.That(b != nil, "a request waits only while it is being served")
+	if b.idle() {
+		return
+	}
+	//sim:probe request left a batch of several
+	rest := b.server.batches.Get().(*batch)
+	rest.work, b.work = b.work, rest.work
+	b.polled = false
+	b.server.workers.Run(rest)
+}
+
+func (w *work) idle() bool {
+	for i := range w.in {
+		if !w.in[i].empty() {
+			return false
+		}
+	}
+	return w.ready.empty() && w.received.empty()
+}

@@ -1,0 +1,63 @@
+package edge
+
+import (
+	"readgate/internal/base/assert"
+	"readgate/internal/server/api"
+)
+
+// A state says what a request is waiting for. It has no goroutine meanwhile.
+type state uint8
+
+// In these a request is in a batch, which has a queue for each. They are in the order of a request's life.
+const (
+	running   state = iota // nothing: a batch is serving it
+	returning              // a batch, after a lobby
+	leaving                // a batch of its own, in which it may block; it is a commit
+	begun                  // the verdict on its operation, which is in the round
+	fetching               // its content, from another node
+	composed               // its turn to be written; its answer shows a read
+	overdue                // the second record of that read
+	recorded               // its turn to be written, after that
+	written                // the announcement of that read
+	answered               // its turn to be settled
+	batchStates
+)
+
+// In these it is in none, and comes back through a lobby.
+const (
+	queued   = batchStates + iota // the admission of its work
+	sleeping                      // a change of its session; see waiting.go
+	refused                       // the end of admission.RefusalDelay
+)
+
+// A step is the rest of a handler that has stopped, so that its goroutine can serve other requests.
+type step struct {
+	state  state
+	resume Handler
+	cost   int    // of the work for which it is queued
+	asleep func() // is called once a sleeping request has left its batch
+}
+
+// await has the request wait in a state, and a handler called after that.
+func (s *step) await(in state, rest Handler) {
+	assert.That(s.state == running, "a request has one next step")
+	s.state, s.resume = in, rest
+}
+
+// take returns the rest of the handler, once the wait is over.
+func (s *step) take() Handler {
+	assert.That(s.resume != nil, "a request that is taken up has a next step")
+	rest := s.resume
+	*s = step{}
+	return rest
+}
+
+// leave goes on to the rest of a handler, which may block and may not use the parser, in a batch that has no other request.
+func (x *Exchange) leave(rest Handler) *api.Problem {
+	if x.batch.idle() {
+		return rest(x)
+	}
+	//sim:probe commit left its batch
+	x.next.await(leaving, rest)
+	return nil
+}

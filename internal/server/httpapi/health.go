@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"readgate"
+	"readgate/internal/node"
+	"readgate/internal/server/api"
+	"readgate/internal/server/edge"
+)
+
+// Alive answers a probe of liveness.
+func (s *Router) Alive(x *edge.Exchange) *api.Problem {
+	x.Begin(http.StatusOK)
+	x.Send(edge.TextType, []byte("ok\n"))
+	return nil
+}
+
+// Ready answers 200 if the node can serve, and has caught up.
+func (s *Router) Ready(x *edge.Exchange) *api.Problem { return s.freeOf(x, node.Unready) }
+
+// Serving answers a pod's readiness probe, which both paces a rollout and fills the Service. So it waits for the node
+// to catch up once. After that only one of the unwell nodes that serve fails it, or full disks would take all pods out at once.
+func (s *Router) Serving(x *edge.Exchange) *api.Problem {
+	if !s.caughtUp.Load() && !s.cfg.Check(node.Unready).LeftToOperator() {
+		return s.Ready(x)
+	}
+	s.caughtUp.Store(true)
+	return s.freeOf(x, node.Withdrawn)
+}
+
+// freeOf answers 200 unless the node is stopping, or has a reason with an effect.
+func (s *Router) freeOf(x *edge.Exchange, effect node.Effect) *api.Problem {
+	if x.Server().Running().Err() != nil {
+		return api.Problemf(readgate.Unavailable, "This node is stopping: use another node.")
+	}
+	reasons := s.cfg.Check(effect)
+	if len(reasons) == 0 {
+		return s.Alive(x)
+	}
+	p := api.Problemf(readgate.Unavailable, "%s Use another node, or try again in a second.", reasons)
+	x.BeginProblem(p)
+	x.SendJSON(edge.ProblemType, struct {
+		*api.Problem
+		Reasons node.Reasons `json:"reasons"`
+	}{p, reasons})
+	return nil
+}
+
+// Routable answers a load balancer's health check.
+func (s *Router) Routable(x *edge.Exchange) *api.Problem {
+	if spared := s.cfg.Spared; spared != nil && spared() {
+		return api.Problemf(readgate.Unavailable, "This node is drained, or is best left to its work for the cluster: send agents to the other nodes.")
+	}
+	if x.Req.Conn().Surplus() || s.server.Full() {
+		return api.Problemf(readgate.Unavailable, "This node has all the connections that it may have: send agents to the other nodes.")
+	}
+	return s.freeOf(x, node.Unserving)
+}
