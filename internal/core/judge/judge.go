@@ -51,8 +51,9 @@ const (
 	Lack Kind = iota
 	// Refuse gives an error, which is not stored under the key.
 	Refuse
-	// Reject gives a 409, and Accept applies the writes. Those two decide the commit.
+	// Reject gives a 409, which decides the commit.
 	Reject
+	// Accept applies the writes, which does so too.
 	Accept
 )
 

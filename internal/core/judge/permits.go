@@ -30,7 +30,7 @@ func (t *trial) testPermits() bool {
 	t.j.memory.fetches = append(t.j.memory.fetches, t.Origins...)
 	for i := range t.Targets {
 		permit, ok := t.permit(i)
-		//~sim:plant unread-source-moved insert ok = ok || t.in.Take == nil && t.in.Writes[i].Kind == readgate.Delete && t.copies()
+		//~sim:plant unread-source-moved insert ok = ok || t.in.Take == nil && t.in.Writes[i].Kind == readgate.Delete && slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.From != "" })
 		if t.j.Permits = append(t.j.Permits, permit); !ok {
 			t.unread = append(t.unread, t.in.Writes[i].Shard)
 		}
@@ -101,10 +101,6 @@ func (t *trial) permit(write int) (_ Permit, ok bool) {
 func (s *Subject) isEditable(p *Part) bool { return p.Editable && !s.partIsAnswered(p) }
 
 func (s *Subject) partIsAnswered(p *Part) bool { return p.Changed != nil && s.answered(p.Reads) }
-
-func (t *trial) copies() bool {
-	return slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.From != "" })
-}
 
 // addUnreadSources adds the sources of copies that the session has not fetched. Rule 5 will let it overwrite the copy, so only a take
 // needs no fetch. Whether they exist makes no difference, even to their place in the list, or the answer would tell so without a read.
