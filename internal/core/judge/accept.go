@@ -61,7 +61,7 @@ func (t *trial) needsAdvances() bool {
 func (t *trial) decide() {
 	o, d := &t.j.Outcome, &t.j.Decision
 	o.Internal, o.Digest, o.Hash, o.RequestID, o.Undelivered = t.in.Internal, t.in.Digest, event.Highway, t.in.RequestID, t.lacksDelivery()
-	d.View, d.Key = t.JudgedFrom(), t.in.Key
+	d.View, d.Key, d.Version = t.JudgedFrom(), t.in.Key, t.Version
 	assert.That(d.View <= t.At, "a decision validates no read that its commit was not judged by")
 	// These two say nothing against the agent's plans, and ask for no fetch.
 	d.Remembered = o.Verdict != readgate.NothingToTake && o.Verdict != readgate.OutOfBounds
@@ -77,7 +77,8 @@ func (t *trial) decide() {
 			d.Doubted = t.Span.To()
 		}
 	default:
-		d.Effect, d.Straddles, d.SparesForgiven = event.Accepted, t.PrecedesReset() && t.View.ResetFrom <= t.At, t.SparesForgiven
+		d.Effect, d.Straddles = event.Accepted, t.PrecedesReset() && t.View.ResetFrom <= t.At
+		d.SparesForgiven, d.BesideCopy = t.SparesForgiven, t.BesideCopy
 		t.countWritesAsReads()
 	}
 	if t.j.Kind == Accept || o.Fact != nil {

@@ -52,8 +52,9 @@ type Testimony struct {
 	Partial bool
 	// Repeated are the subjects of the reads that the commit asks for again, which an accept ends.
 	Repeated []readgate.Subject
-	// SparesForgiven is as in event.Decision.
-	SparesForgiven bool
+	// These are as in the event.Decision of an accept in scope session. Every decision has the Version.
+	SparesForgiven, BesideCopy bool
+	Version                    cluster.Version
 	// Unheard are fetches that no sent set has shown in time. They permit nothing.
 	Unheard []event.RequestID
 }
