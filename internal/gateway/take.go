@@ -201,6 +201,7 @@ func (c *commit) confirmChoice() error {
 	//sim:plant taken-twice false 1
 	if !from.base.Exists || to.base.Exists {
 		//sim:probe take chose again
+		c.compareChoice(nil)
 		if !k.lost {
 			k.lost, k.candidates = true, nil
 		}
