@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/storage/blob"
@@ -44,7 +43,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		c.tight = true
 		refusal, err = c.overQuota(ctx)
 	}
-	if c.shadow.met, c.shadow.noRoom = c.shadow.met|judge.NeedRoom, refusal; refusal != nil && c.riding { // only a composed write is charged exactly
+	if refusal != nil && c.riding { // only a composed write is charged exactly
 		c.misfit = true
 		return nil, errOvertaken
 	} else if refusal != nil || err != nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/core/judge"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
@@ -43,7 +42,6 @@ func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
 
 // describeBases is the first step: it finds each write's base, with its content only if that is small.
 func (c *commit) describeBases(ctx context.Context) error {
-	c.shadow.met |= judge.NeedBases
 	var missing []*target
 	for _, t := range c.targets {
 		s := t.subject

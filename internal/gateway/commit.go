@@ -74,7 +74,6 @@ type attempt struct {
 // A commit is one request on its way to an outcome.
 type commit struct {
 	witness
-	shadow shadow
 	CommitRequest
 	// onlyRejects is set if the client has already had a 503. The commit may then be rejected, but never applied; see refused.go.
 	onlyRejects bool
@@ -189,7 +188,6 @@ func (c *commit) prepare(ctx context.Context) error {
 	if err == nil {
 		c.insists = c.checked && !j.rides
 		c.attempt = c.newAttempt(ctx, j)
-		c.compareAttempt(c.attempt)
 	}
 	return err
 }

@@ -9,7 +9,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/core/judge"
 	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
@@ -37,7 +36,7 @@ type target struct {
 }
 
 // compose works out each shard's new content, or why there is none.
-func (c *commit) compose(ctx context.Context) (unfit *readgate.Refusal, _ error) {
+func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	if c.Take != nil && len(c.targets) > 0 {
 		if err := c.confirmChoice(); err != nil {
 			return nil, err
@@ -48,7 +47,6 @@ func (c *commit) compose(ctx context.Context) (unfit *readgate.Refusal, _ error)
 			return t.blame(refusal), nil
 		}
 	}
-	defer func() { c.shadow.met, c.shadow.unfit = c.shadow.met|judge.NeedContent, unfit }()
 	if refusal, err := c.carry(ctx); refusal != nil || err != nil {
 		return refusal, err
 	}

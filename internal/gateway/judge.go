@@ -8,8 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/core/judge"
-	"readgate/internal/core/observe"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/net/transport"
@@ -35,7 +33,6 @@ type subject struct {
 	vacant        bool         // it is a take's new name, which is used only if it has nothing to throw away
 	// answeredAt is a version whose writers' answers have replaced its reads; see refusalparallel.go.
 	answeredAt readgate.Position
-	streak     judge.Streak
 }
 
 // moved reports whether the subject is known to have changed since it was read.
@@ -89,7 +86,6 @@ type judgement struct {
 	seat     int               // its index in that convoy, once it has one
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
-	findings *observe.Findings
 	attached event.Attachment // if the lists of the outcome are too long for the log
 	unseen   []*target        // whose results the session does not know, in observe mode
 }
@@ -121,7 +117,6 @@ var errPruned = &readgate.Refusal{
 
 // judge applies the tests in the order in which their errors take precedence.
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
-	c.shadow = shadow{met: judge.NeedChoice}
 	switch c.stopRiding(); {
 	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
 		return nil, errUnavailable
@@ -144,10 +139,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	}
 	j, err := tests(c, ctx)
 	if err == nil && j.unfit && c.Take != nil {
-		c.compareChoice(j.refusal)
-		if j, err = c.passOver(ctx, j); j != nil {
-			c.shadow.untaken = j
-		}
+		j, err = c.passOver(ctx, j)
 	}
 	if errors.Is(err, errOvertaken) {
 		return c.judge(ctx)
@@ -253,8 +245,6 @@ func (c *commit) judgeFact(ctx context.Context) (*judgement, error) {
 
 // stale returns the counted reads that are known to have moved on, and who moved them.
 func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) {
-	c.shadow.met |= judge.NeedHeads | judge.NeedParts | judge.NeedStreaks
-	c.shadow.before = slices.Clone(c.subjects)
 	if err := c.lookAtTold(ctx); err != nil {
 		return nil, err
 	}

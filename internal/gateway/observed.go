@@ -11,7 +11,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/core/judge"
 	"readgate/internal/core/observe"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -126,7 +125,6 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if c.scope() == readgate.ScopeSession {
 		findings[readgate.ScopeCommit] = c.finding(c.withoutCarriedReads())
 	}
-	j.findings = &findings
 	report := observe.ReportOf(c.judgedBy.Version, time.Now(), c.Session, &findings)
 	j.events = append(j.events, event.New(event.KindObserved, c.session, report))
 	return j, nil
@@ -140,7 +138,6 @@ func (t *target) restsOnNothingCurrent() bool {
 
 // straying returns the shards whose edits do not fit the parts that were read, and lets those edits go anywhere.
 func (c *commit) straying(ctx context.Context) (shards []string) {
-	c.shadow.met |= judge.NeedStrays
 	for _, t := range c.targets {
 		if t.within == nil {
 			continue
@@ -148,7 +145,6 @@ func (c *commit) straying(ctx context.Context) (shards []string) {
 		if t.compose(ctx, false); t.made.Mismatch != nil {
 			t.keepWithin(nil)
 			shards = append(shards, t.Shard)
-			c.shadow.strays = shards
 		}
 	}
 	return shards

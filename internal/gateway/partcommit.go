@@ -227,7 +227,6 @@ func (c *commit) advances(ctx context.Context, t *target, spent *int) (advances 
 	if (t.within != nil || c.needsNoRead(t)) && t.subject.counted && !t.subject.stale() { // a HEAD moves on too, and still permits nothing
 		advances = append(advances, event.Advance{Subject: t.subject.Subject})
 	}
-	defer func(whole int) { c.shadow.noteAdvances(t, advances[whole:]) }(len(advances))
 	work := t.resultWork()
 	if *spent+work > maxInquiryWork {
 		return advances

@@ -180,13 +180,11 @@ func (in *inquiry) firstChanged(ctx context.Context, reads []session.Counted, ve
 type checkedPart struct {
 	reads []session.Counted
 	// answer is the current one, or empty if it is not known. editable is set if it has text to edit.
-	answer      readgate.Digest
-	editable    bool
-	searched    int              // what an edit goes through in it
-	stale       *session.Counted // the oldest read that had another answer
-	changed     *session.Counted
-	wasEditable bool
-	answered    bool // it would be stale, but for excuseFacts
+	answer   readgate.Digest
+	editable bool
+	searched int              // what an edit goes through in it
+	stale    *session.Counted // the oldest read that had another answer
+	answered bool             // it would be stale, but for excuseFacts
 }
 
 // check asks a version of a shard the questions of some reads.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/core/judge"
 	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
@@ -16,7 +15,6 @@ import (
 
 // clashingPatches returns a stale read for each composed patch that changes a value which a parallel commit has changed.
 func (c *commit) clashingPatches(ctx context.Context) (stale []readgate.Stale, err error) {
-	defer func() { c.shadow.met, c.shadow.clashes = c.shadow.met|judge.NeedClashes, stale }()
 	for _, t := range c.targets {
 		s := t.subject
 		if !t.isPatch() || c.Forced || !s.head.Own || s.head.Version <= s.Version {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
@@ -48,11 +47,6 @@ func (c *commit) excuseFacts(ctx context.Context, s *subject) error {
 			c.beforeAsking()
 			own, err = c.Partitions.Head(ctx, s.Subject, replica.Asker{Session: s.head.By, Arrival: max(s.oldest(), c.view.Inherited, c.view.Reset)}, s.head.AsOf)
 		}
-		if err == nil {
-			if s.streak = (judge.Streak{After: s.head.Version, Through: s.head.Version}); own.Own {
-				s.streak.After = own.Before
-			}
-		}
 		return err == nil && own.Own && own.Before <= oldestVersion(reads)
 	}
 	if s.stale() && answered(s.reads) {
@@ -60,7 +54,6 @@ func (c *commit) excuseFacts(ctx context.Context, s *subject) error {
 	}
 	for i := range s.checkedParts() {
 		if p := &s.parts.checked[i]; p.stale != nil && answered(p.reads) {
-			p.changed, p.wasEditable = p.stale, p.editable
 			p.stale, p.editable, p.answered = nil, false, true
 		}
 	}

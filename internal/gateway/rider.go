@@ -108,7 +108,6 @@ func (c *commit) startRiding() *judgement {
 	}
 	if c.joinsConvoy() && !c.span.Closed() {
 		// If the leader found its view out of date, it would send back all the riders behind it too.
-		c.shadow.defersToRide = true
 		return &judgement{deferred: true}
 	} else if c.riding {
 		c.beforeWaiting()
@@ -255,6 +254,5 @@ func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, index
 		total += len(t.made.Content)
 	}
 	r.attempt = c.newAttempt(ctx, &j)
-	c.compareAttempt(r.attempt)
 	return total <= readgate.MaxCommitBytes
 }

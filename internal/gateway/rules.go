@@ -87,7 +87,6 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 		o, err = c.checkRestore(ctx)
 	}
 	if o != nil {
-		c.shadow = shadow{objection: o}
 		return &judgement{refusal: o.refusal, deferred: o.refusal == nil}, err
 	}
 	return c.judge(ctx)

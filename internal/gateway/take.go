@@ -201,7 +201,6 @@ func (c *commit) confirmChoice() error {
 	//sim:plant taken-twice false 1
 	if !from.base.Exists || to.base.Exists {
 		//sim:probe take chose again
-		c.compareChoice(nil)
 		if !k.lost {
 			k.lost, k.candidates = true, nil
 		}

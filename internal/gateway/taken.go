@@ -12,13 +12,11 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/core/judge"
 	"readgate/internal/core/record"
 )
 
 // findUnseen sets unseen in each subject whose text the commit would keep or copy.
 func (c *commit) findUnseen(ctx context.Context) (err error) {
-	defer func() { c.shadow.met, c.shadow.origins = c.shadow.met|judge.NeedOrigins, slices.Clone(c.fetches) }()
 	for _, t := range c.targets {
 		if s := t.subject; err == nil && !s.replaced && (!c.needsNoRead(t) || s.counted) {
 			s.unseen, err = c.mayHaveTaken(ctx, s)

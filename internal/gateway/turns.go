@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/turns"
@@ -73,9 +72,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	c.bill.pass.Rest()
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
 	age, mayWait := c.Directory.Stamp().Time-c.born, c.span.Closed()
-	answer := c.Turns.AwaitCommit(ctx, c.Session, c.Writes, c, age, mayWait)
-	c.shadow.met, c.shadow.turn = c.shadow.met|judge.NeedTurn, &answer
-	switch {
+	switch answer := c.Turns.AwaitCommit(ctx, c.Session, c.Writes, c, age, mayWait); {
 	case answer.Abandoned:
 		return nil, errUnavailable
 	case !c.span.Closed() && !answer.Clear():

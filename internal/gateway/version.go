@@ -21,7 +21,7 @@ func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 			continue
 		}
 		named, current := *t.RestsOn, t.base.Version
-		if named == current || readgate.Shown(named) == c.shown(current) || named == 0 && !t.base.Exists || c.shadow.noteNamed(t, c.partsRestOn(ctx, t)) {
+		if named == current || readgate.Shown(named) == c.shown(current) || named == 0 && !t.base.Exists || c.partsRestOn(ctx, t) {
 			continue
 		}
 		read := readgate.Read{Subject: t.subject.Subject, Version: named}

@@ -6,13 +6,6 @@ const reachedPrefix = "reached: "
 // probes names the rare paths that are counted, to show that the simulation gets there.
 // Each has a marker in the product's source; see markers.go.
 var probes = []string{
-	"judges agree: accept",
-	"judges agree: rejection",
-	"judges agree: refusal",
-	"judges agree: fence",
-	"judges agree: convoy",
-	"judges agree: rider's accept",
-	"judges agree: another choice",
 	"stale view refreshed",
 	"arrival in doubt",
 	"commit judged by a kept view",
