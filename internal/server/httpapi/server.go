@@ -16,6 +16,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/s3api"
 )
 
 // Config is what a Server is made from. The first four fields are required.
@@ -29,7 +30,7 @@ type Config struct {
 	Spared func() bool
 
 	ShardMounts []ShardMount
-	ToolExit    time.Duration // as in an S3Endpoint
+	ToolExit    time.Duration // as in an s3api.Endpoint
 
 	// These are as in an edge.Config.
 	Timeout, Drain time.Duration
@@ -53,7 +54,7 @@ type Server struct {
 	*edge.Server
 	Admin *Router
 
-	s3     S3Endpoint
+	s3     s3api.Endpoint
 	mounts mounts
 	routes routes
 }
@@ -68,7 +69,7 @@ func New(cfg Config) *Server {
 		WithinRate: cfg.WithinRate, MaxConnections: cfg.MaxConnections, Admission: cfg.Admission, Logger: cfg.Logger,
 	})
 	s.Admin = NewRouter(s.Server, RouterConfig{Check: cfg.Check, Status: cfg.Status, Remove: cfg.Remove, Spared: cfg.Spared})
-	s.s3 = S3Endpoint{Server: s.Server, Mounts: s.mounts, ToolExit: cfg.ToolExit}
+	s.s3 = s3api.Endpoint{Server: s.Server, Mounts: s.mounts, ToolExit: cfg.ToolExit}
 	s.routes = routesOf(s.Admin)
 	return s
 }

@@ -57,7 +57,7 @@ func (ms mounts) hosts() (hosts []string) {
 	return hosts
 }
 
-// PlaceOf implements S3Mounts.
+// PlaceOf implements s3api.Mounts.
 func (ms mounts) PlaceOf(host, path string) s3api.Place {
 	if m := ms.over(host, path, false); m.Path != "" {
 		return m.place()
@@ -65,7 +65,7 @@ func (ms mounts) PlaceOf(host, path string) s3api.Place {
 	return s3api.Unmounted
 }
 
-// PlacesBeneath implements S3Mounts.
+// PlacesBeneath implements s3api.Mounts.
 func (ms mounts) PlacesBeneath(host, path string, own s3api.Place) (paths []string) {
 	for _, m := range ms.beneath(host, path, own) {
 		paths = append(paths, m.Path)

@@ -1,4 +1,4 @@
-package httpapi
+package s3api
 
 // A presigned URL is handed to somebody who has no token. It allows the request that was signed, and tells of nothing else.
 

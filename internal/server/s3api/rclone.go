@@ -1,4 +1,4 @@
-package httpapi
+package s3api
 
 import (
 	"bytes"
@@ -16,7 +16,6 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
-	"readgate/internal/server/s3api"
 )
 
 func isRclone(h *http1.Header) bool { return bytes.HasPrefix(h.UserAgent(), []byte("rclone/")) }
@@ -54,7 +53,7 @@ func sendUnchanged(x *edge.Exchange, doc readgate.ShownDocument, written time.Ti
 	}
 	x.Begin(http.StatusOK)
 	x.Answer.SetVersion(doc.Version)
-	x.Send(s3api.ContentType, s3api.Copied(doc.Version, written))
+	x.Send(ContentType, Copied(doc.Version, written))
 	return nil
 }
 
@@ -95,7 +94,7 @@ func (r *rejectedRclones) retrying(session string) bool {
 
 // startsOver notes a request of rclone's, and reports whether it begins to list a folder in which the connection's last request lay.
 // A listing that is to be shown goes from a folder to what is in it. So this one is a retry's, or that by which cat or delete finds one object.
-func (c *connNotes) startsOver(r *s3api.Request) bool {
+func (c *connNotes) startsOver(r *Request) bool {
 	last := c.last
 	c.last = r.Path()
 	return r.BeginsListing() && strings.HasPrefix(last, c.last)
@@ -105,7 +104,7 @@ func (c *connNotes) startsOver(r *s3api.Request) bool {
 // of that name, and succeeds with nothing to do. If the session's read of the object is stale, that listing fails
 // with the news instead. The model then sees it, so it counts as a fetch.
 func reportDeleted(x *edge.Exchange) *api.Problem {
-	r, shard := requestOf(x), notesOf(x).absent
+	r, shard := frontOf(x), notesOf(x).absent
 	if shard == "" || shard+"/" != r.Name() {
 		notesOf(x).absent = ""
 		return nil

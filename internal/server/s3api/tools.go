@@ -1,4 +1,4 @@
-package httpapi
+package s3api
 
 // Command-line tools send requests that no model asked for, and that none sees. See gateway.Command.
 
@@ -20,7 +20,6 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
-	"readgate/internal/server/s3api"
 )
 
 // defaultToolExit is less than the shortest idleness after which rclone or s3cmd is likely to be set to close a connection.
@@ -75,7 +74,7 @@ var (
 )
 
 // sightOf says whether a tool shows a listing. rclone's are all alike. The others' transfers list with no delimiter.
-func sightOf(r *s3Request, h *http1.Header) gateway.Sight {
+func sightOf(r *front, h *http1.Header) gateway.Sight {
 	switch {
 	case transfers.Match(h.UserAgent()):
 		return gateway.Unseen
@@ -87,19 +86,19 @@ func sightOf(r *s3Request, h *http1.Header) gateway.Sight {
 
 // isUnseenListing reports whether a listing is known to be a tool's own, or may be one whose run cannot be followed.
 func isUnseenListing(x *edge.Exchange) bool {
-	r := requestOf(x)
+	r := frontOf(x)
 	return r.startsOver || r.NeedsKeepAlives || x.Client().Command.Load() == nil && r.endpoint.rclones.retrying(x.Caller.Session)
 }
 
 // followCommand takes the end of a tool's connection for that of its run. That
 // is not so if a proxy owns the connection, or if the tool opens one for each request.
 func followCommand(x *edge.Exchange) {
-	r, log, h := requestOf(x), gatewayOf(x), x.Req.Header
+	r, log, h := frontOf(x), gatewayOf(x), x.Req.Header
 	if !r.fromRclone && !isAWSCLI(h) && (!r.fromS3cmd || notesOf(x).notS3cmd) {
 		return
 	}
 	r.toolWrites = !h.IsGet() && !h.IsHead()
-	if r.Operation == s3api.ListObjects {
+	if r.Operation == ListObjects {
 		r.Sight = sightOf(r, h)
 	}
 	if x.Client().Command.Load() == nil && !h.ConnectionClose() && !log.BehindHTTPProxy() {
@@ -130,7 +129,7 @@ func (g unfollowedRun) Settle(r gateway.Receipt, delivered bool) {
 
 // noteUnidentifiedWrite is endToolWrite for a request that is refused before anything has looked for its session.
 func noteUnidentifiedWrite(x *edge.Exchange) {
-	if !requestOf(x).toolWrites || x.Caller.Session != "" {
+	if !frontOf(x).toolWrites || x.Caller.Session != "" {
 		return
 	}
 	if session := x.FindSession(); session != "" {
@@ -140,7 +139,7 @@ func noteUnidentifiedWrite(x *edge.Exchange) {
 
 // beginToolWrite lets a run's other connections know of a write that has no decision yet, in case the run is killed.
 func beginToolWrite(x *edge.Exchange) {
-	if r := requestOf(x); r.toolWrites {
+	if r := frontOf(x); r.toolWrites {
 		r.undecided = arrival.Sighting{Kind: arrival.ToolWrite, Serial: rand.Uint64()}
 		gatewayOf(x).Arrivals().Sight(time.Now(), gateway.ToolWrites(readgate.SessionID(x.Caller.Session)), r.undecided, x.Req.Conn().Ended)
 	}
@@ -148,7 +147,7 @@ func beginToolWrite(x *edge.Exchange) {
 
 // endToolWrite comes before a request is refused, or with nil before a write is acknowledged.
 func endToolWrite(x *edge.Exchange, p *api.Problem) {
-	r := requestOf(x)
+	r := frontOf(x)
 	if !r.toolWrites || x.Caller.Session == "" {
 		return
 	}
@@ -166,7 +165,7 @@ func endToolWrite(x *edge.Exchange, p *api.Problem) {
 
 // noteRejection comes before an S3 client is told of one.
 func noteRejection(x *edge.Exchange) {
-	switch r := requestOf(x); {
+	switch r := frontOf(x); {
 	case r.mayBeRclone && x.Client().Command.Load() == nil:
 		r.endpoint.rclones.noteRejection(x.Caller.Session, x.Req.Conn())
 	case r.nameless: // s3cmd never reads again by itself, so whatever does is a program that only looks like it

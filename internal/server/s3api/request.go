@@ -1,8 +1,3 @@
-// Package s3api translates between S3's protocol and package api: what a request asks for, and the XML of its answer.
-// Package httpapi takes each request through the same steps as the plain one that does the same.
-//
-// It promises that a request which asks for more than Readgate would do gets NotImplemented,
-// and that SDKs retry an error only if the plain API would tell a client to.
 package s3api
 
 import (

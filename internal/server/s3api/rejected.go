@@ -1,4 +1,4 @@
-package httpapi
+package s3api
 
 import (
 	"time"
@@ -24,7 +24,7 @@ type rejectedUpload struct {
 
 // recall keeps a write from being applied if it has been rejected before. It may still be rejected again, and so be told what is stale.
 func (u *rejectedUpload) recall(x *edge.Exchange, w *readgate.Write) *api.Problem {
-	if !requestOf(x).mayBeRclone {
+	if !frontOf(x).mayBeRclone {
 		return nil
 	}
 	file := xxh3.HashStringSeed(w.Shard+"\x00"+string(x.Req.Header.Peek(rcloneTimeHeader)), xxh3.Hash(w.Content))
