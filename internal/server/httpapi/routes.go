@@ -6,6 +6,7 @@ import (
 
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/mcpapi"
 )
 
 // A route is one of the node's own paths. Whoever adds one thereby keeps mounts from it, and from all beneath it.
@@ -39,8 +40,8 @@ func routesOf(operators *Router) routes {
 		{path: edge.ShardsPath, named: true, fetch: to(edge.KindRead, Read), post: commitOne, remove: commitOne, put: commitOne, allowed: "GET, HEAD, PUT, POST, PATCH, DELETE"},
 		{path: listPath, fetch: to(edge.KindList, list), allowed: fetches},
 		{path: "/v1/commits", post: to(edge.KindCommit, commitMany), allowed: posts},
-		{path: "/mcp", each: MCPRoute},
-		{path: "/mcp/", each: MCPRoute},
+		{path: "/mcp", each: mcpapi.Route},
+		{path: "/mcp/", each: mcpapi.Route},
 		{path: partsPath, named: true, fetch: to(edge.KindRead, readPart), allowed: fetches},
 		{path: "/v1/search", fetch: to(edge.KindList, search), allowed: fetches},
 		{path: "/v1/takes", post: to(edge.KindCommit, take), allowed: posts},

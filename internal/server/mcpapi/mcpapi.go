@@ -1,4 +1,4 @@
-// Package mcpapi offers the agents' API as tools of the Model Context Protocol.
+// Package mcpapi is the front for the Model Context Protocol. It offers the agents' API as tools; follow a post from Route.
 //
 // The endpoint is stateless. The session is the HTTP request's, never the MCP
 // transport's: a client that reconnects has not forgotten what it read. It speaks

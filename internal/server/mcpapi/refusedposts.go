@@ -1,4 +1,4 @@
-package httpapi
+package mcpapi
 
 import (
 	"context"
@@ -8,14 +8,13 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/identity"
-	"readgate/internal/server/mcpapi"
 )
 
 // An MCP post may get 429 or 503 before it is served. Its client never sends a notice of
 // cancellation twice, so the node keeps any that the post has, and serves it later. Some clients'
 // libraries give up at such a status, so calls are refused inside a 200.
 
-func (*mcpFront) TurnedAway(x *edge.Exchange, p *api.Problem, whole bool) {
+func (*front) TurnedAway(x *edge.Exchange, p *api.Problem, whole bool) {
 	if whole {
 		refusePost(x, x.Post().SoFar(), p)
 	} else {
@@ -28,10 +27,10 @@ func refusePost(x *edge.Exchange, post []byte, p *api.Problem) {
 	if describeAnyway(x, post) {
 		return
 	}
-	mcpFrontOf(x).toolErrors = mcpapi.Refuse(post, p)
-	if notices := mcpapi.Notices(post, edge.MaxNoticeBytes); notices != nil {
-		x.Post().KeepNotices(mcpapi.Cancelled(post, x.Req.Header.Peek(mcpClientHeader)), func(ctx context.Context, caller *api.Caller, head *identity.Head) {
-			mcpapi.Serve(ctx, mcpapi.Post{Caller: caller, Body: notices, Client: head.Header.Peek(mcpClientHeader)}).Release()
+	frontOf(x).toolErrors = Refuse(post, p)
+	if notices := Notices(post, edge.MaxNoticeBytes); notices != nil {
+		x.Post().KeepNotices(Cancelled(post, x.Req.Header.Peek(clientHeader)), func(ctx context.Context, caller *api.Caller, head *identity.Head) {
+			Serve(ctx, Post{Caller: caller, Body: notices, Client: head.Header.Peek(clientHeader)}).Release()
 		})
 	}
 }
@@ -44,19 +43,19 @@ func describeAnyway(x *edge.Exchange, post []byte) bool {
 			return false
 		}
 	}
-	if !mcpapi.OnlyDescribes(post) {
+	if !OnlyDescribes(post) {
 		return false
 	}
-	answer := mcpapi.Serve(x.Ctx, mcpapi.Post{Caller: &api.Caller{Gateway: x.Server().Config().Gateway}, Body: post, Headers: x.Req.Header})
+	answer := Serve(x.Ctx, Post{Caller: &api.Caller{Gateway: x.Server().Config().Gateway}, Body: post, Headers: x.Req.Header})
 	defer answer.Release()
 	if answer.Status == http.StatusOK {
-		mcpFrontOf(x).toolErrors, mcpFrontOf(x).client = slices.Clone(answer.Body), answer.Client
+		frontOf(x).toolErrors, frontOf(x).client = slices.Clone(answer.Body), answer.Client
 	}
 	return answer.Status == http.StatusOK
 }
 
 // Refuse sends what refusePost has made of p, if anything. Observers are shown p itself.
-func (f *mcpFront) Refuse(x *edge.Exchange, p *api.Problem) {
+func (f *front) Refuse(x *edge.Exchange, p *api.Problem) {
 	if f.toolErrors == nil {
 		f.Plain.Refuse(x, p)
 		return
@@ -66,7 +65,7 @@ func (f *mcpFront) Refuse(x *edge.Exchange, p *api.Problem) {
 		x.Send(edge.TextType, nil)
 	} else {
 		if x.Begin(http.StatusOK); f.client != "" {
-			x.Answer.Set(mcpClientHeader, f.client)
+			x.Answer.Set(clientHeader, f.client)
 		}
 		x.Send(edge.JSONType, f.toolErrors)
 	}

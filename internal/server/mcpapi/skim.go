@@ -1,4 +1,4 @@
-package httpapi
+package mcpapi
 
 import (
 	"bytes"
@@ -10,7 +10,6 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
-	"readgate/internal/server/mcpapi"
 )
 
 // skimPost reads the rest of an MCP post that has got 429 or 503, and that the node may have no room for. It keeps
@@ -20,11 +19,11 @@ func skimPost(x *edge.Exchange, p *api.Problem) {
 		return
 	}
 	x.GoAlone()
-	var ends mcpapi.Ends
+	var ends Ends
 	// A retry may come before a slow post has shown its keys, so that is entered like one that broke off.
 	hidesKeys := x.Post().FileUnread
 	rest := timedReader{io.LimitReader(&x.Req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout), sync.OnceFunc(hidesKeys)}
-	keys, err := mcpapi.ScanKeys(io.TeeReader(io.MultiReader(bytes.NewReader(x.Post().Taken()), rest), &ends))
+	keys, err := ScanKeys(io.TeeReader(io.MultiReader(bytes.NewReader(x.Post().Taken()), rest), &ends))
 	x.Post().FileKeys(keys)
 	if err != nil || x.Req.Unread() {
 		x.Req.MakeLast()
@@ -44,9 +43,9 @@ func skimTooLarge(x *edge.Exchange, p *api.Problem) {
 		return
 	}
 	x.BeforeLongWork()
-	var ends mcpapi.Ends
+	var ends Ends
 	if _, err := io.Copy(&ends, &x.Req); err == nil {
-		mcpFrontOf(x).toolErrors = mcpapi.Refuse(ends.Post(), p)
+		frontOf(x).toolErrors = Refuse(ends.Post(), p)
 	}
 }
 

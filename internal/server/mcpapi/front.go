@@ -1,4 +1,4 @@
-package httpapi
+package mcpapi
 
 import (
 	"bytes"
@@ -8,39 +8,38 @@ import (
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
-	"readgate/internal/server/mcpapi"
 	"readgate/internal/server/meaning"
 )
 
-const mcpClientHeader = "Mcp-Session-Id"
+const clientHeader = "Mcp-Session-Id"
 
 var kindOfAction = [...]edge.Kind{
-	mcpapi.Protocol: edge.KindCalls, mcpapi.Read: edge.KindRead, mcpapi.Diff: edge.KindDiff, mcpapi.List: edge.KindList, mcpapi.Commit: edge.KindCommit,
+	Protocol: edge.KindCalls, Read: edge.KindRead, Diff: edge.KindDiff, List: edge.KindList, Commit: edge.KindCommit,
 }
 
-// MCPRoute returns the route of one request to the endpoint.
-func MCPRoute() edge.Route {
-	return edge.Route{Kind: edge.KindCalls, Serve: serveMCP, Front: new(mcpFront)}
+// Route returns the route of one request to the endpoint.
+func Route() edge.Route {
+	return edge.Route{Kind: edge.KindCalls, Serve: readPost, Front: new(front)}
 }
 
-// A mcpFront is the edge.Calls of one post. It has the answer if that was served, or toolErrors if it was refused.
-type mcpFront struct {
+// A front is the edge.Calls of one post. It has the answer if that was served, or toolErrors if it was refused.
+type front struct {
 	edge.Plain
-	answer     *mcpapi.Answer
+	answer     *Answer
 	toolErrors []byte // the body with which it is refused
 	client     string // the Mcp-Session-Id to go with that
 }
 
-var _ edge.Calls = (*mcpFront)(nil)
+var _ edge.Calls = (*front)(nil)
 
-func (*mcpFront) Keys(body []byte) []string    { return mcpapi.Keys(body) }
-func (*mcpFront) Commits(body []byte) bool     { return mcpapi.Commits(body) }
-func (*mcpFront) OnlyCancels(body []byte) bool { return mcpapi.OnlyCancels(body) }
+func (*front) Keys(body []byte) []string    { return Keys(body) }
+func (*front) Commits(body []byte) bool     { return Commits(body) }
+func (*front) OnlyCancels(body []byte) bool { return OnlyCancels(body) }
 
-func mcpFrontOf(x *edge.Exchange) *mcpFront { return x.Front.(*mcpFront) }
+func frontOf(x *edge.Exchange) *front { return x.Front.(*front) }
 
-// serveMCP serves /mcp. The body and the answer are JSON, whatever Content-Type and Accept say.
-func serveMCP(x *edge.Exchange) *api.Problem {
+// readPost serves /mcp. The body and the answer are JSON, whatever Content-Type and Accept say.
+func readPost(x *edge.Exchange) *api.Problem {
 	if p := x.Caller.HasSession(); p != nil {
 		return p
 	}
@@ -62,28 +61,28 @@ func serveMCP(x *edge.Exchange) *api.Problem {
 		}
 		return p
 	}
-	return mcpFrontOf(x).Serve(x, body)
+	return frontOf(x).Serve(x, body)
 }
 
-func (f *mcpFront) Serve(x *edge.Exchange, body []byte) *api.Problem {
+func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 	key, p := x.IdempotencyKey()
 	if p != nil {
 		return p
 	}
 	if bytes.Contains(body, []byte("cancelled")) || bytes.Contains(body, []byte(`\u006`)) { // which begins any escape of those letters
-		defer x.Post().TakeInHand(mcpapi.Cancelled(mcpapi.Notices(body, edge.MaxNoticeBytes), x.Req.Header.Peek(mcpClientHeader)))()
+		defer x.Post().TakeInHand(Cancelled(Notices(body, edge.MaxNoticeBytes), x.Req.Header.Peek(clientHeader)))()
 	}
 	if p := x.Post().RecallFirstCopies(key, body); p != nil {
 		return p
 	}
 	x.Caller.Wish = x.Wish(api.Wish{Bytes: api.DefaultChangeBytes, Unasked: true}) // a model learns of receipts from the tools' schemas
 	round, reading, committing := x.Post().Operation()
-	answer := mcpapi.Serve(x.Ctx, mcpapi.Post{
-		Caller: &x.Caller, Body: body, Headers: x.Req.Header, Key: key, Client: x.Req.Header.Peek(mcpClientHeader),
+	answer := Serve(x.Ctx, Post{
+		Caller: &x.Caller, Body: body, Headers: x.Req.Header, Key: key, Client: x.Req.Header.Peek(clientHeader),
 		Arrive: func() { x.Arrive(); x.Post().File() }, Round: round, Reading: reading, Committing: committing,
 	})
 	// No client sends a notice twice, so one that went to the wrong session is served again.
-	if answer.Status == http.StatusAccepted && mcpapi.OnlyCancels(body) {
+	if answer.Status == http.StatusAccepted && OnlyCancels(body) {
 		if renamed, p := x.Rename(); renamed || p != nil {
 			if answer.Release(); p != nil {
 				return p
@@ -99,30 +98,30 @@ func (f *mcpFront) Serve(x *edge.Exchange, body []byte) *api.Problem {
 
 func beginPost(x *edge.Exchange) *api.Problem {
 	round, _, _ := x.Post().Operation()
-	mcpFrontOf(x).answer.Begin(x.Ctx, round)
+	frontOf(x).answer.Begin(x.Ctx, round)
 	return awaitPost(x)
 }
 
 // awaitPost answers the post, unless it has put an operation in the round.
 func awaitPost(x *edge.Exchange) *api.Problem {
-	if mcpFrontOf(x).answer.Pending() {
+	if frontOf(x).answer.Pending() {
 		x.Post().AfterRound(finishPost)
 	} else {
-		sendMCP(x, mcpFrontOf(x).answer)
+		sendAnswer(x, frontOf(x).answer)
 	}
 	return nil
 }
 
 func finishPost(x *edge.Exchange) *api.Problem {
-	mcpFrontOf(x).answer.Finish(x.Ctx)
-	sendMCP(x, mcpFrontOf(x).answer)
+	frontOf(x).answer.Finish(x.Ctx)
+	sendAnswer(x, frontOf(x).answer)
 	return nil
 }
 
-func sendMCP(x *edge.Exchange, answer *mcpapi.Answer) {
+func sendAnswer(x *edge.Exchange, answer *Answer) {
 	// A batch may have run out of time before some of its calls were made.
-	if slices.ContainsFunc(answer.Calls, func(c mcpapi.Call) bool {
-		return c.Action == mcpapi.Commit && c.Problem != nil && edge.Retryable(c.Problem.Status)
+	if slices.ContainsFunc(answer.Calls, func(c Call) bool {
+		return c.Action == Commit && c.Problem != nil && edge.Retryable(c.Problem.Status)
 	}) {
 		x.Post().File()
 	} else {
@@ -130,7 +129,7 @@ func sendMCP(x *edge.Exchange, answer *mcpapi.Answer) {
 	}
 	x.Begin(answer.Status)
 	if answer.Client != "" {
-		x.Answer.Set(mcpClientHeader, answer.Client)
+		x.Answer.Set(clientHeader, answer.Client)
 	}
 	if edge.Retryable(answer.Status) {
 		x.Answer.Set("Retry-After", "1")
@@ -142,7 +141,7 @@ func sendMCP(x *edge.Exchange, answer *mcpapi.Answer) {
 	}
 }
 
-func (f *mcpFront) Answered(x *edge.Exchange) {
+func (f *front) Answered(x *edge.Exchange) {
 	if answer := f.answer; answer != nil {
 		observeCalls(x, answer.Calls)
 		answer.Release()
@@ -151,7 +150,7 @@ func (f *mcpFront) Answered(x *edge.Exchange) {
 
 // observeCalls shows each call of a post to observers as the plain request that does the same.
 // It leaves the last in the request's own event.
-func observeCalls(x *edge.Exchange, calls []mcpapi.Call) {
+func observeCalls(x *edge.Exchange, calls []Call) {
 	for i, call := range calls {
 		if i > 0 {
 			x.Post().ObserveCall()
