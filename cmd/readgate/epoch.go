@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"readgate/internal/cli/admin"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/adminapi"
 )
 
 const epochsPath = "/v1/admin/epochs"
@@ -41,7 +41,7 @@ func epochListCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var list httpapi.EpochList
+			var list adminapi.EpochList
 			if err := client.Call(cmd.Context(), http.MethodGet, epochsPath, nil, &list); err != nil {
 				return err
 			}
@@ -79,7 +79,7 @@ func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			epoch := httpapi.NewEpoch{Holders: holders, AgentsHaveStopped: stopped}
+			epoch := adminapi.NewEpoch{Holders: holders, AgentsHaveStopped: stopped}
 			if err := client.Call(cmd.Context(), http.MethodPost, epochsPath, epoch, &epoch); err != nil {
 				return err
 			}

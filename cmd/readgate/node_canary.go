@@ -20,8 +20,8 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // Nodes that speak a version before 8 cannot work with this build, and refuse a directory that it has opened. So a node
@@ -98,7 +98,7 @@ func (o *nodeOptions) serveRefusals(security *tls.Config, reason func() string, 
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteProblem(w, api.Problemf(readgate.Unavailable, "%s", reason()))
+		adminapi.WriteProblem(w, api.Problemf(readgate.Unavailable, "%s", reason()))
 	})
 	uncached := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store, no-transform")

@@ -18,7 +18,7 @@ import (
 	"readgate/internal/core/observe"
 	"readgate/internal/node"
 	"readgate/internal/server/access"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/server/waste"
 )
@@ -149,7 +149,7 @@ func printObserving(ctx context.Context, out io.Writer, client *admin.Client, s 
 	if s.Leader == cluster.NoNode || !s.Formed {
 		return // the tokens cannot be read, and no commit is applied
 	}
-	var list httpapi.TokenList
+	var list adminapi.TokenList
 	_ = client.Call(ctx, http.MethodGet, tokensPath, nil, &list) // the status matters most when this fails
 	var grants []*access.Grant
 	for i := range list.Tokens {

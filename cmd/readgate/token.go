@@ -17,7 +17,7 @@ import (
 	"readgate/internal/base/textfile"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/access"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/adminapi"
 )
 
 const tokensPath = "/v1/admin/tokens"
@@ -65,7 +65,7 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 					folders[i] = strings.TrimPrefix(folder, "/")
 				}
 			}
-			var issued httpapi.IssuedToken
+			var issued adminapi.IssuedToken
 			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, grant, &issued); err != nil {
 				return err
 			}
@@ -114,7 +114,7 @@ func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var list httpapi.TokenList
+			var list adminapi.TokenList
 			if err := client.Call(cmd.Context(), http.MethodGet, tokensPath, nil, &list); err != nil {
 				return err
 			}
@@ -153,7 +153,7 @@ func tokenRevokeCommand(connect func() (*admin.Client, error)) *cobra.Command {
 }
 
 func tokenResumeCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	var asked httpapi.Resumption
+	var asked adminapi.Resumption
 	cmd := &cobra.Command{
 		Use:   "resume (ID... | --all)",
 		Short: "Put tokens that a restore or a vouch has suspended in force again",
@@ -196,7 +196,7 @@ func tokenRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath+"/retire", httpapi.Retirement{Secret: secret}, nil); err != nil {
+			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath+"/retire", adminapi.Retirement{Secret: secret}, nil); err != nil {
 				return err
 			}
 			cmd.PrintErrln("Retired. It can read and change nothing, on any node.")

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
 
@@ -205,7 +205,7 @@ func TestARevertAsksNothingOfANodeThatHasNoTrash(t *testing.T) {
 		if r.URL.Path != operator.UndoPath || r.Method != http.MethodPut {
 			return false
 		}
-		httpapi.WriteProblem(w, api.Problemf(api.NoRoute, "Nothing answers PUT at this path.")) // as version 8 does
+		adminapi.WriteProblem(w, api.Problemf(api.NoRoute, "Nothing answers PUT at this path.")) // as version 8 does
 		return true
 	})...)
 }

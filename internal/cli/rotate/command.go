@@ -18,8 +18,8 @@ import (
 	"readgate/internal/cli/enroll"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // maxSeeds is how many nodes' addresses a new secret has.
@@ -172,7 +172,7 @@ func (r *Rotation) retireToken(ctx context.Context) error {
 	}
 	r.Client = r.Client.WithToken(r.secret.AdminToken)
 	for _, token := range earlier {
-		if err := r.call(ctx, http.MethodPost, "/v1/admin/tokens/retire", httpapi.Retirement{Secret: token}, nil); err != nil {
+		if err := r.call(ctx, http.MethodPost, "/v1/admin/tokens/retire", adminapi.Retirement{Secret: token}, nil); err != nil {
 			return fmt.Errorf("an earlier admin token has not been retired: %w", err)
 		}
 	}

@@ -9,15 +9,15 @@ import (
 
 	"readgate"
 	"readgate/internal/cli/admin"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 func TestAStepWaitsForANodeThatIsStillBeingDialled(t *testing.T) {
 	var tries atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if tries.Add(1) == 1 {
-			httpapi.WriteProblem(w, api.Problemf(readgate.Unavailable, "Node 2 does not answer."))
+			adminapi.WriteProblem(w, api.Problemf(readgate.Unavailable, "Node 2 does not answer."))
 			return
 		}
 		_, _ = io.WriteString(w, `{"cluster": "c"}`)

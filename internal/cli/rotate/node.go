@@ -19,6 +19,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -78,7 +79,7 @@ func passOn(n *node.Node, r *http.Request) (*state, error) {
 	if err := json.NewDecoder(r.Body).Decode(&s); err != nil {
 		return nil, api.Problemf(api.BadRequest, "That is no step of a rotation: use readgate cluster rotate.")
 	}
-	httpapi.Note(r, "step", s.Action, "for", s.Node)
+	adminapi.Note(r, "step", s.Action, "for", s.Node)
 	m := n.Map()
 	if m == nil || m.Node(s.Node) == nil {
 		return nil, api.Problemf(api.NotFound, "There is no node %d: run the command again.", s.Node)

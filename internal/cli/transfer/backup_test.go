@@ -22,8 +22,8 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/tombstone"
 )
@@ -43,7 +43,7 @@ func (s *site) restore(file string) error {
 
 func (s *site) issue(grant access.Grant) (bearer string) {
 	s.t.Helper()
-	var token httpapi.IssuedToken
+	var token adminapi.IssuedToken
 	must(s.t, s.admin.Call(s.t.Context(), http.MethodPost, "/v1/admin/tokens", grant, &token))
 	return "Authorization: Bearer " + token.Secret
 }

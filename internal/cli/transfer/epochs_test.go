@@ -8,8 +8,8 @@ import (
 	"readgate"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
 
@@ -20,7 +20,7 @@ func (s *site) writer(holder string) string {
 }
 
 func (s *site) revokeAll() {
-	for _, token := range decode[httpapi.TokenList](s.t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens {
+	for _, token := range decode[adminapi.TokenList](s.t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens {
 		s.want("", "-", "DELETE", "/v1/admin/tokens/"+token.ID, "")
 	}
 }
@@ -63,7 +63,7 @@ func TestAHolderKeepsItsEpochUntilThatIsRetired(t *testing.T) {
 	next := s.writer("team")
 	s.want(readgate.UnreadTarget.Code(), "a", "PUT", "plan", "4", next)
 	s.want("", "a", "PUT", "new", "4", next, key)
-	equal(t, "the epochs", fmt.Sprint(decode[httpapi.EpochList](t, s.want("", "-", "GET", epochsPath, "")).Epochs), "[{0 true [others] 1} {2 false [team] 1}]")
+	equal(t, "the epochs", fmt.Sprint(decode[adminapi.EpochList](t, s.want("", "-", "GET", epochsPath, "")).Epochs), "[{0 true [others] 1} {2 false [team] 1}]")
 }
 
 func TestEpochsOutliveARestore(t *testing.T) {
@@ -100,7 +100,7 @@ func TestNoEpochIsBegunForAHolderThatIsBetweenTokens(t *testing.T) {
 	const begin, beginAnyway = `{"holders": ["team"]}`, `{"holders": ["team"], "agents_have_stopped": true}`
 	s := newSite(t, nodetest.Options{})
 	holders := func() string {
-		return fmt.Sprint(decode[httpapi.EpochList](t, s.want("", "-", "GET", epochsPath, "")).Epochs[0].Holders)
+		return fmt.Sprint(decode[adminapi.EpochList](t, s.want("", "-", "GET", epochsPath, "")).Epochs[0].Holders)
 	}
 	s.writer("team")
 	s.writer("others")

@@ -21,8 +21,8 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
@@ -192,7 +192,7 @@ func TestTokensCannotChangeUntilARestoreIsOver(t *testing.T) {
 	err := s.admin.Call(t.Context(), http.MethodPost, "/v1/admin/tokens", access.Grant{Holder: "new", Reset: true}, nil)
 	equal(t, "issuing before the restore", codeOf(err), readgate.Unavailable)
 	s.want("", "-", "POST", operator.RestorePath, asBatch(t, file)) // a restore that is cut short after the tokens
-	tokens := decode[httpapi.TokenList](t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens
+	tokens := decode[adminapi.TokenList](t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens
 	s.want(readgate.Unavailable, "-", "DELETE", "/v1/admin/tokens/"+tokens[0].ID, "")
 	must(t, s.restore(file))
 	s.want("", "a", "DELETE", "/v1/session", "", s.issue(access.Grant{Holder: "new", Reset: true}))
@@ -203,7 +203,7 @@ func TestATokenThatWasRevokedAfterABackupStaysRevoked(t *testing.T) {
 	bearer := old.issue(access.Grant{Holder: "leaked", Read: []string{""}})
 	kept, other := old.issue(access.Grant{Holder: "kept", Read: []string{""}}), old.issue(access.Grant{Holder: "other", Read: []string{""}})
 	file, _ := old.backup()
-	tokens := decode[httpapi.TokenList](t, old.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens
+	tokens := decode[adminapi.TokenList](t, old.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens
 	old.want("", "-", "DELETE", "/v1/admin/tokens/"+tokens[0].ID, "")
 	s := foundFor(t, file, nodetest.Options{})
 	must(t, s.restore(file))
@@ -213,7 +213,7 @@ func TestATokenThatWasRevokedAfterABackupStaysRevoked(t *testing.T) {
 	s.want("", "-", "POST", resume, `{"ids": ["`+tokens[1].ID+`"]}`)
 	s.want(api.Unauthorized, "a", "GET", "/v1/shards", "", bearer)
 	s.want("", "a", "GET", "/v1/shards", "", kept)
-	for _, token := range decode[httpapi.TokenList](t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens {
+	for _, token := range decode[adminapi.TokenList](t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens {
 		equal(t, token.Holder+" is suspended", token.Suspended, token.Holder != "kept")
 	}
 	s.want("", "-", "DELETE", "/v1/admin/tokens/"+tokens[0].ID, "")

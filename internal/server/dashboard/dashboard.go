@@ -20,8 +20,8 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/node"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 )
 
@@ -37,11 +37,11 @@ const hotShardsTimeout = 500 * time.Millisecond
 type dashboard struct {
 	node    *node.Node
 	gateway *gateway.Gateway
-	server  *httpapi.Router
+	server  *adminapi.Router
 }
 
 // Mount serves the dashboard to admins at /dashboard.
-func Mount(server *httpapi.Router, n *node.Node) {
+func Mount(server *adminapi.Router, n *node.Node) {
 	d := dashboard{n, n.Gateway(), server}
 	server.Mount("GET /dashboard", http.HandlerFunc(serveFile))
 	server.Mount("GET /dashboard/{file}", http.HandlerFunc(serveFile))
@@ -97,7 +97,7 @@ func (d dashboard) overview(r *http.Request) (any, error) {
 
 // search returns the rejections and troubles in which a name contains some text, or that one shard has caused.
 func (d dashboard) search(r *http.Request) (any, error) {
-	httpapi.Routine(r)
+	adminapi.Routine(r)
 	filter := monitor.Filter{Text: r.URL.Query().Get("text"), Shard: r.URL.Query().Get("shard")}
 	if text := filter.Text + filter.Shard; !utf8.ValidString(text) {
 		return nil, api.Problemf(api.BadName, "%.80q is part of no name, since names are UTF-8.", text)

@@ -12,8 +12,8 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
 
@@ -105,7 +105,7 @@ func TestNoTokenIsIssuedOrRevokedByOneThatHasExpired(t *testing.T) {
 	for _, line := range []string{"POST /v1/admin/tokens", "DELETE /v1/admin/tokens/"} {
 		withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
 			here, there := pipeNode(t, c.Nodes[leader], 0), pipeNode(t, c.Nodes[follower], 20*time.Second)
-			if other := decode[httpapi.IssuedToken](here.do("POST /v1/admin/tokens", `{"holder": "other", "metrics": true}`, asAdmin).ok()); strings.HasSuffix(line, "/") {
+			if other := decode[adminapi.IssuedToken](here.do("POST /v1/admin/tokens", `{"holder": "other", "metrics": true}`, asAdmin).ok()); strings.HasSuffix(line, "/") {
 				line += other.ID
 			}
 			lasting, _ := here.issue(time.Hour)
@@ -120,7 +120,7 @@ func TestNoTokenIsIssuedOrRevokedByOneThatHasExpired(t *testing.T) {
 			answerOn(t, refused).want(401, api.Unauthorized)
 			answerOn(t, allowed).ok()
 			var holders []string
-			for _, token := range decode[httpapi.TokenList](here.do("GET /v1/admin/tokens", "", asAdmin).ok()).Tokens {
+			for _, token := range decode[adminapi.TokenList](here.do("GET /v1/admin/tokens", "", asAdmin).ok()).Tokens {
 				holders = append(holders, token.Holder)
 			}
 			equal(t, "the holders", strings.Join(holders, " "), "other ann ann first last")

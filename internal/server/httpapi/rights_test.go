@@ -15,6 +15,7 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
@@ -55,7 +56,7 @@ func (n *pipedNode) issue(lasting time.Duration) (bearer string, revoke func()) 
 	if lasting > 0 {
 		grant = fmt.Sprintf(`{"holder": "ann", "admin": true, "expires": %q}`, time.Now().Add(lasting).Format(time.RFC3339Nano))
 	}
-	token := decode[httpapi.IssuedToken](n.do("POST /v1/admin/tokens", grant, asAdmin).ok())
+	token := decode[adminapi.IssuedToken](n.do("POST /v1/admin/tokens", grant, asAdmin).ok())
 	return "Authorization: Bearer " + token.Secret, func() { n.do("DELETE /v1/admin/tokens/"+token.ID, "", asAdmin).want(204, "") }
 }
 

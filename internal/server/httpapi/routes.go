@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
@@ -32,7 +33,7 @@ type routes []route
 
 func to(kind edge.Kind, serve edge.Handler) edge.Route { return edge.Route{Kind: kind, Serve: serve} }
 
-func routesOf(operators *Router) routes {
+func routesOf(operators *adminapi.Router) routes {
 	const fetches, posts = "GET, HEAD", "POST"
 	commitOne := to(edge.KindCommit, commitOne)
 	copyReads, admin := to(edge.KindSession, copyReads), to(edge.KindAdmin, operators.ServeMounted)
@@ -60,7 +61,7 @@ func routesOf(operators *Router) routes {
 		// Router.Mount has what is beneath these.
 		{path: "/v1/admin", all: admin},
 		{path: "/v1/cluster", all: admin},
-		{path: MetricsPath, all: admin, yields: true},
+		{path: adminapi.MetricsPath, all: admin, yields: true},
 		{path: "/dashboard", all: admin, yields: true},
 		{path: "/debug", all: admin, yields: true},
 		// Package edge takes off what begins with these.

@@ -19,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -41,8 +42,8 @@ func serveS3On(t *testing.T, cfg httpapi.Config, prepare ...func(*httpapi.Server
 	return &s3Site{s}
 }
 
-func (s *s3Site) issue(rights string) httpapi.IssuedToken {
-	return decode[httpapi.IssuedToken](s.do("POST", "/v1/admin/tokens", `{"holder": "planners", `+rights+`}`, asAdmin).ok())
+func (s *s3Site) issue(rights string) adminapi.IssuedToken {
+	return decode[adminapi.IssuedToken](s.do("POST", "/v1/admin/tokens", `{"holder": "planners", `+rights+`}`, asAdmin).ok())
 }
 
 // newSDK returns a client with the settings that the SDK's package config gives by default.

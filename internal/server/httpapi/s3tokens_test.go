@@ -18,6 +18,7 @@ import (
 
 	"readgate"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
@@ -104,7 +105,7 @@ func TestS3TokenWorksOnEveryNodeAndIsNeverTakenForNone(t *testing.T) {
 	g := nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()
 	here, there := serveS3On(t, httpapi.Config{Gateway: g}), serveS3On(t, httpapi.Config{Gateway: g})
 	there.as("anyone", "none").do("PUT", "/other/a", "").ok()
-	var tokens []httpapi.IssuedToken
+	var tokens []adminapi.IssuedToken
 	for _, s := range []*s3Site{here, there, here} {
 		tokens = append(tokens, s.issue(`"write": ["team/"]`))
 	}

@@ -13,6 +13,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/node"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
@@ -23,7 +24,7 @@ import (
 type Config struct {
 	Gateway api.Gateway
 
-	// These are as in a RouterConfig.
+	// These are as in an adminapi.Config.
 	Check  func(node.Effect) node.Reasons
 	Status func() any
 	Remove func(context.Context, cluster.NodeID) error
@@ -52,7 +53,7 @@ type Config struct {
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
 	*edge.Server
-	Admin *Router
+	Admin *adminapi.Router
 
 	s3     s3api.Endpoint
 	mounts mounts
@@ -68,7 +69,7 @@ func New(cfg Config) *Server {
 		AllowedHosts: slices.Concat(cfg.AllowedHosts, s.mounts.hosts()), OwnHost: cfg.OwnHost, TLS: cfg.TLS, Balancers: cfg.Balancers,
 		WithinRate: cfg.WithinRate, MaxConnections: cfg.MaxConnections, Admission: cfg.Admission, Logger: cfg.Logger,
 	})
-	s.Admin = NewRouter(s.Server, RouterConfig{Check: cfg.Check, Status: cfg.Status, Remove: cfg.Remove, Spared: cfg.Spared})
+	s.Admin = adminapi.New(s.Server, adminapi.Config{Check: cfg.Check, Status: cfg.Status, Remove: cfg.Remove, Spared: cfg.Spared})
 	s.s3 = s3api.Endpoint{Server: s.Server, Mounts: s.mounts, ToolExit: cfg.ToolExit}
 	s.routes = routesOf(s.Admin)
 	return s
@@ -92,6 +93,6 @@ func (s *Server) match(h *http1.Header, t *edge.Target) edge.Route {
 	default:
 		route = edge.Route{Kind: edge.KindAdmin, Serve: s.Admin.ServeMounted}
 	}
-	t.ShowsHealth = route.Kind == edge.KindAdmin && ShowsHealth(t.Path)
+	t.ShowsHealth = route.Kind == edge.KindAdmin && adminapi.ShowsHealth(t.Path)
 	return route
 }

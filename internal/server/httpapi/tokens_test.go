@@ -15,6 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
@@ -26,9 +27,9 @@ func serveGuarded(t *testing.T) *site {
 	return serveNode(t, httpapi.Config{Tokens: edge.TokensRequired, AdminToken: "root"})
 }
 
-func (s *site) issue(grant string) httpapi.IssuedToken {
+func (s *site) issue(grant string) adminapi.IssuedToken {
 	s.t.Helper()
-	return decode[httpapi.IssuedToken](s.do("POST", "/v1/admin/tokens", grant, asAdmin).ok())
+	return decode[adminapi.IssuedToken](s.do("POST", "/v1/admin/tokens", grant, asAdmin).ok())
 }
 
 // bearer returns the header of a new token.

@@ -15,6 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
@@ -50,7 +51,7 @@ func TestAClustersFirstTokenIsNotTakenForNone(t *testing.T) {
 			return answerOn(t, nodes[1].dial(text.String())).status
 		}
 		equal(t, "the status with no token", get("anything"), 404)
-		token := decode[httpapi.IssuedToken](nodes[0].do("POST /v1/admin/tokens", `{"holder": "a", "read": ["other/"]}`, asAdmin).ok())
+		token := decode[adminapi.IssuedToken](nodes[0].do("POST /v1/admin/tokens", `{"holder": "a", "read": ["other/"]}`, asAdmin).ok())
 		equal(t, "the status with a token for another folder", get(token.Secret), 403)
 	})
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
-	"readgate/internal/server/httpapi"
 )
 
 // The routes of a continuous backup. Like BackupPath, each takes ?lineage= in hexadecimal, and then refuses to serve for another cluster.
@@ -29,7 +29,7 @@ func (o *routes) mountBackups() {
 	o.server.MountJSONWithin("POST "+ReportPath, timeout, o.reportBackup)
 	o.server.Mount("GET "+SegmentPath, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := o.segment(w, r); err != nil {
-			httpapi.WriteProblem(w, err)
+			adminapi.WriteProblem(w, err)
 		}
 	}))
 }
@@ -73,7 +73,7 @@ func (o *routes) checkLineage(r *http.Request) (err error) {
 
 // beginLineage gives the cluster one, unless it has one. It also marks an object, if one is named.
 func (o *routes) beginLineage(r *http.Request) (any, error) {
-	httpapi.Routine(r)
+	adminapi.Routine(r)
 	for {
 		l, err := o.lineage(r)
 		if query := r.URL.Query(); err == nil && query.Has("mark") {
@@ -102,7 +102,7 @@ func (o *routes) reportBackup(r *http.Request) (any, error) {
 		return nil, api.Problemf(api.BadRequest, `Send JSON such as {"kind": "whole", "time": "2027-01-31T09:00:00Z"}. The other kinds are continuous and gap.`)
 	}
 	if report.Kind == backups.Continuous {
-		httpapi.Routine(r)
+		adminapi.Routine(r)
 	}
 	content, err := json.Marshal(report)
 	if err = cmp.Or(err, o.checkLineage(r)); err == nil {

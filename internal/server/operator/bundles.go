@@ -7,15 +7,15 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // LostBundlesPath takes a DELETE, which gives up the log from a bundle that no holder has.
 const LostBundlesPath = "/v1/admin/lost-bundles"
 
 func (o *routes) giveUpBundles(r *http.Request) (any, error) {
-	ctx, cancel := httpapi.WhileWanted(r)
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	// The table of tokens may be in what is lost. So the first admin token is taken on the node's word, as for a vouch.
 	if access.GrantOf(ctx).IsFirst() {

@@ -12,8 +12,8 @@ import (
 	"readgate"
 	"readgate/internal/core/record"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // changesWait is how long a request for changes waits, if it asks to. It is short, so that a client can tell a silent node from a quiet cluster.
@@ -139,7 +139,7 @@ func (o *routes) queryOf(r *http.Request) (q record.Query, err error) {
 	}
 	if query.Has("wait") {
 		q.Wait = changesWait
-		httpapi.Routine(r)
+		adminapi.Routine(r)
 	}
 	if q.After, err = o.positionOf(ctx, query.Get("since")); err == nil && query.Get("until") != "" {
 		q.Through, err = o.positionOf(ctx, query.Get("until"))

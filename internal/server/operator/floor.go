@@ -13,9 +13,9 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
@@ -94,7 +94,7 @@ func (o *routes) begin(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	ctx, cancel := httpapi.WhileWanted(r)
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	floor, err := o.floorOfRun(ctx, backups.RunShard(markOf(cmp.Or(r.URL.Query().Get("run"), r.URL.RawQuery))), FloorAt(now, b.Header))
 	if err == nil {

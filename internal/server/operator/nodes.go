@@ -10,8 +10,8 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // The routes that move work between nodes.
@@ -51,7 +51,7 @@ func aboutNode(r *http.Request, command func(context.Context, cluster.NodeID) er
 	if err != nil {
 		return api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", text)
 	}
-	ctx, cancel := httpapi.WhileWanted(r)
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	switch err = command(ctx, cluster.NodeID(id)); {
 	case errors.Is(err, consensus.ErrNoSuchNode):

@@ -15,8 +15,8 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // The routes. Names go in the query, where any text is safe.
@@ -49,11 +49,11 @@ const timeout = 25 * time.Second
 type routes struct {
 	*gateway.Gateway
 	node   *node.Node
-	server *httpapi.Router
+	server *adminapi.Router
 }
 
 // Mount adds the routes to a node's server.
-func Mount(server *httpapi.Router, n *node.Node) {
+func Mount(server *adminapi.Router, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
 	server.ShareTokens(n)
 	o.mountBackups()
@@ -98,9 +98,9 @@ func Mount(server *httpapi.Router, n *node.Node) {
 		"POST " + SumsPath:  o.sums,
 	} {
 		server.Mount(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			httpapi.Note(r, "shows", "content")
+			adminapi.Note(r, "shows", "content")
 			if err := serve(w, r); err != nil {
-				httpapi.WriteProblem(w, err)
+				adminapi.WriteProblem(w, err)
 			}
 		}))
 	}

@@ -8,8 +8,8 @@ import (
 
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 // resetSession ends all the reads of the session that an operator names. It
@@ -17,7 +17,7 @@ import (
 func (o *routes) resetSession(r *http.Request, grant *access.Grant) (any, error) {
 	ctx := r.Context()
 	request := gateway.ResetRequest{
-		Scope: readgate.ScopeOfCluster, Key: r.Header.Get("Idempotency-Key"), Arrived: time.Now(), HungUp: httpapi.HungUp(ctx), Right: grant,
+		Scope: readgate.ScopeOfCluster, Key: r.Header.Get("Idempotency-Key"), Arrived: time.Now(), HungUp: adminapi.HungUp(ctx), Right: grant,
 	}
 	var err error
 	if request.Session, err = o.sessionOf(r, grant); err != nil {

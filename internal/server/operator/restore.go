@@ -14,9 +14,9 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
@@ -154,7 +154,7 @@ func (o *routes) open(r *http.Request) (any, error) {
 	case shards != b.Shards || bytes != b.Bytes:
 		return nil, api.Problemf(readgate.PreconditionFailed, "The cluster has %d shards of %d bytes, and the backup %d of %d: run the restore again.", shards, bytes, b.Shards, b.Bytes)
 	}
-	ctx, cancel := httpapi.WhileWanted(r)
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	if r.URL.Query().Get("settings") == "true" && len(b.Settings) > 0 {
 		if _, err := o.node.ChooseAtFloor(ctx, b.Settings, floor); err != nil {
@@ -176,7 +176,7 @@ func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 	if _, err := o.Settings(r.Context()); err != nil {
 		return nil, err
 	}
-	ctx, cancel := httpapi.WhileWanted(r)
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	return nil, o.node.Advance(ctx, consensus.LiftQuarantine())
 }

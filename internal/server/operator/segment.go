@@ -11,9 +11,9 @@ import (
 
 	"readgate"
 	"readgate/internal/core/record"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
@@ -54,7 +54,7 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
 	if object := r.URL.Query().Get("prove"); object != "" {
-		httpapi.Routine(r)
+		adminapi.Routine(r)
 		w.Header().Set("Content-Type", archive.ContentType)
 		return o.prove(ctx, object, q, now.Position)
 	}
@@ -75,8 +75,8 @@ func (o *routes) segment(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return err
 	}
-	if httpapi.Routine(r); slices.ContainsFunc(versions, func(v []archive.Version) bool { return len(v) > 0 }) { // a follower asks every second
-		httpapi.Note(r, "shows", "content")
+	if adminapi.Routine(r); slices.ContainsFunc(versions, func(v []archive.Version) bool { return len(v) > 0 }) { // a follower asks every second
+		adminapi.Note(r, "shows", "content")
 	}
 	commits := page.Commits[:len(versions)]
 	if len(commits) < len(page.Commits) {

@@ -10,8 +10,8 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 )
 
@@ -59,7 +59,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 		return nil, err
 	}
 	if !grant.Admin { // a launcher may ask about each of its agents
-		httpapi.Routine(r)
+		adminapi.Routine(r)
 	}
 	ctx := r.Context()
 	standing, err := o.Standing(ctx, name)

@@ -8,8 +8,8 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/observe"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
 	"readgate/internal/server/waste"
 )
@@ -41,8 +41,8 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	if err := before.CheckRenaming(choices); err != nil && r.URL.Query().Get("agents-have-stopped") != "true" {
 		return nil, api.Problemf(readgate.PreconditionFailed, "No setting was changed, because %v.", err)
 	}
-	httpapi.Note(r, "settings", choices.Flags())
-	ctx, cancel := httpapi.WhileWanted(r)
+	adminapi.Note(r, "settings", choices.Flags())
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	after, err := o.node.Choose(ctx, choices)
 	return Changed{before.Stored(), after.Stored()}, err

@@ -13,8 +13,8 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 )
 
 func (o *routes) get(w http.ResponseWriter, r *http.Request) error {
@@ -115,7 +115,7 @@ func codeOf(err error) readgate.Code {
 // overwrite commits writes whatever their shards hold.
 func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
-		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: httpapi.HungUp(ctx), Right: access.GrantOf(ctx),
+		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: adminapi.HungUp(ctx), Right: access.GrantOf(ctx),
 		Scope: readgate.ScopeCommit, Forced: true, Writes: writes, RestoreFloor: by.floor,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {

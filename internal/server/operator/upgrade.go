@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/server/httpapi"
+	"readgate/internal/server/adminapi"
 )
 
 // FinalizePath is the route that ends an upgrade: POST.
@@ -16,7 +16,7 @@ type Finalized struct {
 }
 
 func (o *routes) finalize(r *http.Request) (any, error) {
-	ctx, cancel := httpapi.WhileWanted(r)
+	ctx, cancel := adminapi.WhileWanted(r)
 	defer cancel()
 	version, err := o.node.Finalize(ctx)
 	return Finalized{version}, err
