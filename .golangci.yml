@@ -178,6 +178,20 @@ linters:
             - readgate/internal/server/identity$
             - readgate/internal/server/meaning$
             - readgate/internal/server/schedule$
+        # Only package httpapi knows all the fronts.
+        fronts:
+          files: ["**/internal/server/restapi/**", "**/internal/server/s3api/**", "**/internal/server/mcpapi/**", "**/internal/server/adminapi/**", "!$test"]
+          list-mode: lax
+          deny: *server
+          allow:
+            - readgate/internal/server/access$
+            - readgate/internal/server/api$
+            - readgate/internal/server/edge$
+            - readgate/internal/server/http1$
+            - readgate/internal/server/identity$
+            - readgate/internal/server/meaning$
+            - readgate/internal/server/sigv4$
+            - readgate/internal/server/urltext$
         schedule:
           files: ["**/internal/server/schedule/**", "!$test"]
           list-mode: lax

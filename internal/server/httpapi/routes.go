@@ -8,6 +8,7 @@ import (
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
+	"readgate/internal/server/restapi"
 )
 
 // A route is one of the node's own paths. Whoever adds one thereby keeps mounts from it, and from all beneath it.
@@ -35,22 +36,22 @@ func to(kind edge.Kind, serve edge.Handler) edge.Route { return edge.Route{Kind:
 
 func routesOf(operators *adminapi.Router) routes {
 	const fetches, posts = "GET, HEAD", "POST"
-	commitOne := to(edge.KindCommit, commitOne)
-	copyReads, admin := to(edge.KindSession, copyReads), to(edge.KindAdmin, operators.ServeMounted)
+	commitOne := to(edge.KindCommit, restapi.CommitOne)
+	copyReads, admin := to(edge.KindSession, restapi.CopyReads), to(edge.KindAdmin, operators.ServeMounted)
 	return routes{
-		{path: edge.ShardsPath, named: true, fetch: to(edge.KindRead, Read), post: commitOne, remove: commitOne, put: commitOne, allowed: "GET, HEAD, PUT, POST, PATCH, DELETE"},
-		{path: listPath, fetch: to(edge.KindList, list), allowed: fetches},
-		{path: "/v1/commits", post: to(edge.KindCommit, commitMany), allowed: posts},
+		{path: edge.ShardsPath, named: true, fetch: to(edge.KindRead, restapi.Read), post: commitOne, remove: commitOne, put: commitOne, allowed: "GET, HEAD, PUT, POST, PATCH, DELETE"},
+		{path: listPath, fetch: to(edge.KindList, restapi.List), allowed: fetches},
+		{path: "/v1/commits", post: to(edge.KindCommit, restapi.CommitMany), allowed: posts},
 		{path: "/mcp", each: mcpapi.Route},
 		{path: "/mcp/", each: mcpapi.Route},
-		{path: partsPath, named: true, fetch: to(edge.KindRead, readPart), allowed: fetches},
-		{path: "/v1/search", fetch: to(edge.KindList, search), allowed: fetches},
-		{path: "/v1/takes", post: to(edge.KindCommit, take), allowed: posts},
-		{path: diffsPath, named: true, fetch: to(edge.KindDiff, diff), allowed: fetches},
-		{path: "/v1/changes", fetch: to(edge.KindChanges, changes), allowed: fetches},
+		{path: restapi.PartsPath, named: true, fetch: to(edge.KindRead, restapi.ReadPart), allowed: fetches},
+		{path: "/v1/search", fetch: to(edge.KindList, restapi.Search), allowed: fetches},
+		{path: "/v1/takes", post: to(edge.KindCommit, restapi.Take), allowed: posts},
+		{path: restapi.DiffsPath, named: true, fetch: to(edge.KindDiff, restapi.Diff), allowed: fetches},
+		{path: "/v1/changes", fetch: to(edge.KindChanges, restapi.Changes), allowed: fetches},
 		// No error may suggest a reset.
-		{path: "/v1/session", fetch: to(edge.KindSession, session), remove: to(edge.KindReset, reset), allowed: fetches},
-		{path: "/v1/session/reset", post: to(edge.KindReset, compact), allowed: posts},
+		{path: "/v1/session", fetch: to(edge.KindSession, restapi.Session), remove: to(edge.KindReset, restapi.Reset), allowed: fetches},
+		{path: "/v1/session/reset", post: to(edge.KindReset, restapi.ResetKeeping), allowed: posts},
 		{path: "/v1/session/fork", post: copyReads, allowed: posts},
 		{path: "/v1/session/join", post: copyReads, allowed: posts},
 		public("/v1/openapi.json", openAPI),

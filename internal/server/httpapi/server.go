@@ -17,6 +17,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/restapi"
 	"readgate/internal/server/s3api"
 )
 
@@ -86,7 +87,7 @@ func (s *Server) match(h *http1.Header, t *edge.Target) edge.Route {
 	route, found := s.routes.find(h, t.Path)
 	switch {
 	case t.Mounted:
-		route.Front = AtMount{}
+		route.Front = restapi.AtMount{}
 	case found:
 	case h.IsConnect():
 		route = edge.Route{Kind: edge.KindOther, Serve: edge.OpenTunnel}

@@ -1,4 +1,8 @@
-package httpapi
+// Package restapi is the front for plain HTTP: the handlers of the agents' routes under /v1. Each turns a request into a
+// read, an intent or a call of package api, and renders the result. Follow a GET from Read, and a PUT from CommitOne.
+//
+// It keeps no state, and promises that a request which may mean something else than it would do is refused.
+package restapi
 
 import (
 	"cmp"
@@ -12,7 +16,8 @@ import (
 	"readgate/internal/server/urltext"
 )
 
-const diffsPath = "/v1/diffs/"
+// DiffsPath is followed by a shard's name.
+const DiffsPath = "/v1/diffs/"
 
 // shardAfter returns the name that follows a route in the path.
 func shardAfter(x *edge.Exchange, route string) (name string, p *api.Problem) {
@@ -49,8 +54,9 @@ func sendShard(x *edge.Exchange, doc readgate.ShownDocument) *api.Problem {
 	return nil
 }
 
-func diff(x *edge.Exchange) *api.Problem {
-	shard, p := shardAfter(x, diffsPath)
+// Diff serves the diff of a shard from a version that was read.
+func Diff(x *edge.Exchange) *api.Problem {
+	shard, p := shardAfter(x, DiffsPath)
 	if p != nil {
 		return p
 	}

@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 // maxHandoffBytes bounds the body of a launcher's request.
 const maxHandoffBytes = 1 << 20
 
-// reset serves DELETE /v1/session.
-func reset(x *edge.Exchange) *api.Problem {
+// Reset serves DELETE /v1/session.
+func Reset(x *edge.Exchange) *api.Problem {
 	body, p := readJSON(x, maxHandoffBytes)
 	if p != nil {
 		return p
@@ -26,11 +26,11 @@ func reset(x *edge.Exchange) *api.Problem {
 	if args.Del(naming.Query); args.Len() > 0 || !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(body))) {
 		return api.Problemf(api.BadRequest, `Nothing was done, because a DELETE ends all reads, and takes no query or body: to keep some, POST {"keep": [names]} to /v1/session/reset.`)
 	}
-	return resetKeeping(x, nil)
+	return reset(x, nil)
 }
 
-// compact serves /v1/session/reset.
-func compact(x *edge.Exchange) *api.Problem {
+// ResetKeeping serves /v1/session/reset.
+func ResetKeeping(x *edge.Exchange) *api.Problem {
 	body, p := readJSON(x, maxHandoffBytes)
 	if p != nil {
 		return p
@@ -39,10 +39,10 @@ func compact(x *edge.Exchange) *api.Problem {
 	if p != nil {
 		return p
 	}
-	return resetKeeping(x, keep)
+	return reset(x, keep)
 }
 
-func resetKeeping(x *edge.Exchange, keep []string) *api.Problem {
+func reset(x *edge.Exchange, keep []string) *api.Problem {
 	key, p := x.IdempotencyKey()
 	if p != nil {
 		return p
@@ -60,8 +60,8 @@ func resetKeeping(x *edge.Exchange, keep []string) *api.Problem {
 	return nil
 }
 
-// copyReads serves /v1/session/fork and /v1/session/join.
-func copyReads(x *edge.Exchange) *api.Problem {
+// CopyReads serves /v1/session/fork and /v1/session/join.
+func CopyReads(x *edge.Exchange) *api.Problem {
 	body, p := readJSON(x, maxHandoffBytes)
 	if p != nil {
 		return p

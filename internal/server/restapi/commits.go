@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"net/http"
@@ -10,8 +10,8 @@ import (
 	"readgate/internal/server/meaning"
 )
 
-// commitOne serves a PUT, POST, PATCH or DELETE of a shard.
-func commitOne(x *edge.Exchange) *api.Problem {
+// CommitOne serves a PUT, POST, PATCH or DELETE of a shard.
+func CommitOne(x *edge.Exchange) *api.Problem {
 	p := x.Caller.HasSession()
 	if p != nil {
 		return p
@@ -95,8 +95,8 @@ func readJSON(x *edge.Exchange, limit int) ([]byte, *api.Problem) {
 	return x.ReadChecked(&request, limit)
 }
 
-// commitMany serves /v1/commits.
-func commitMany(x *edge.Exchange) *api.Problem {
+// CommitMany serves /v1/commits.
+func CommitMany(x *edge.Exchange) *api.Problem {
 	body, p := readJSON(x, readgate.MaxCommitBytes)
 	if p != nil {
 		return p

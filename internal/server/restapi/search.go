@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"cmp"
@@ -13,7 +13,8 @@ import (
 	"readgate/internal/server/urltext"
 )
 
-func search(x *edge.Exchange) *api.Problem {
+// Search serves a search.
+func Search(x *edge.Exchange) *api.Problem {
 	query, p := searchQuery(&x.Target)
 	if p != nil {
 		return p

@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"net/http"
@@ -12,8 +12,8 @@ import (
 	"readgate/internal/server/urltext"
 )
 
-// changes answers GET /v1/changes with the next page of commits.
-func changes(x *edge.Exchange) *api.Problem {
+// Changes answers GET /v1/changes with the next page of commits.
+func Changes(x *edge.Exchange) *api.Problem {
 	q, fromNow, p := feedQuery(x)
 	if p != nil {
 		return p

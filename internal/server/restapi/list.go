@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"net/http"
@@ -22,7 +22,8 @@ func limitOf(x *edge.Exchange, usual, most int) (int, *api.Problem) {
 	return min(n, most), nil
 }
 
-func list(x *edge.Exchange) *api.Problem {
+// List serves a listing of a folder.
+func List(x *edge.Exchange) *api.Problem {
 	limit, p := limitOf(x, api.DefaultPageNames, api.MaxPageNames)
 	if p != nil {
 		return p

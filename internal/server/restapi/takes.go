@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"net/http"
@@ -10,8 +10,8 @@ import (
 // maxTakeBytes bounds the body of a take.
 const maxTakeBytes = 64 << 10
 
-// take serves /v1/takes.
-func take(x *edge.Exchange) *api.Problem {
+// Take serves /v1/takes.
+func Take(x *edge.Exchange) *api.Problem {
 	body, p := readJSON(x, maxTakeBytes)
 	if p != nil {
 		return p

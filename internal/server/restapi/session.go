@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"net/http"
@@ -13,9 +13,9 @@ import (
 // maxSessionWait bounds the wait that GET /v1/session can be asked for.
 const maxSessionWait = 5 * time.Minute
 
-// session answers with the session's reads. If the request asks for it, it first waits
+// Session answers with the session's reads. If the request asks for it, it first waits
 // until one of them is stale.
-func session(x *edge.Exchange) *api.Problem {
+func Session(x *edge.Exchange) *api.Problem {
 	if p := x.Caller.HasSession(); p != nil {
 		return p
 	}

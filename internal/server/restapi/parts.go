@@ -1,4 +1,4 @@
-package httpapi
+package restapi
 
 import (
 	"net/http"
@@ -11,11 +11,12 @@ import (
 	"readgate/internal/server/edge"
 )
 
-const partsPath = "/v1/parts/"
+// PartsPath is followed by a shard's name.
+const PartsPath = "/v1/parts/"
 
-// readPart serves a GET or HEAD of a part.
-func readPart(x *edge.Exchange) *api.Problem {
-	if _, p := shardAfter(x, partsPath); p != nil {
+// ReadPart serves a GET or HEAD of a part.
+func ReadPart(x *edge.Exchange) *api.Problem {
+	if _, p := shardAfter(x, PartsPath); p != nil {
 		return p
 	}
 	var question readgate.Question
