@@ -160,7 +160,7 @@ func checkSwarmHistory(ctx context.Context, path string, report *swarm.Report, o
 	if err != nil {
 		return err
 	}
-	report.Check = &swarm.Check{Requests: found.Ops, Rejections: found.Rejected, Needless: found.Needless, NotYourTurn: found.NotYourTurn, BySelf: found.BySelf}
+	report.Check = &swarm.Check{Requests: found.Ops, Rejections: found.Rejected, Needless: found.Needless, NotYourTurn: found.NotYourTurn, BySelf: found.BySelf, Excused: found.Excused}
 	if found.OK() {
 		return nil
 	}

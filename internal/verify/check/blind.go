@@ -64,7 +64,7 @@ func (m *memory) weigh(cm *commit) {
 		return
 	}
 	// Only a strict check can be sure that the server knew of a fetch's delivery.
-	cm.mayBeNoDecision, cm.noDecision = !m.Strict || cm.take != nil, len(cm.writes) == 0
+	cm.mayBeNoDecision, cm.noDecision = cm.take != nil || m.afterFault(lostSecondReport), len(cm.writes) == 0
 	for _, w := range cm.writes {
 		_, mayFetch, fetched := m.footing(cm, w.shard)
 		cm.mayBeNoDecision, cm.noDecision = cm.mayBeNoDecision || !fetched, cm.noDecision || !mayFetch

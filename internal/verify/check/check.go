@@ -78,16 +78,15 @@ type checker struct {
 	shards   []shard   // by the name's number
 	order    order
 	folders  map[nameID]*folder // by prefix
-	findings findings
+	findings *findings
+	without  excuse // is set while a session is checked again; see excuses.go
 }
 
 func newChecker(options Options) *checker {
 	if options.Strict {
 		options.Doubt = 0
 	}
-	c := &checker{Options: options, table: newTable()}
-	c.findings.found, c.findings.kept = map[Kind]int{}, map[Kind][]finding{}
-	return c
+	return &checker{Options: options, table: newTable(), findings: newFindings()}
 }
 
 const batchOps = 1 << 12
@@ -139,6 +138,7 @@ func (c *checker) run() *Report {
 	c.buildFolders()
 	c.handOver()
 	inParallel(c.sessions, c.checkSession)
+	inParallel(c.sessions, c.countExcuses)
 	return c.report()
 }
 

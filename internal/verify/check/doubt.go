@@ -27,6 +27,9 @@ const (
 // earliestOf returns where the span of doubt of one attempt begins, and whether its op says so.
 func (c *checker) earliestOf(s *session, id opID) (nanos int64, bounded bool) {
 	start := c.spanOf(s, id).start
+	if c.without&spanOfDoubt != 0 {
+		return start, true
+	}
 	if notBefore := c.detail(id).notBeforeNanos; notBefore != 0 && !c.Strict {
 		return start - max(0, c.row(id).start-notBefore), true
 	}
@@ -63,18 +66,20 @@ func (cm *commit) retried() bool { return cm.firstSent < cm.start }
 // mayBeDisowned reports whether a read may have lost its right to write by an accept in scope commit,
 // because that commit or this one was retried or had a vague span. A read that may have been retired permits nothing.
 func (m *memory) mayBeDisowned(r *read, cm *commit) bool {
-	return m.retiring.has(span{r.start, cm.end}, func(d *commit) bool {
+	return m.excuses(disowned, m.retiring.has(span{r.start, cm.end}, func(d *commit) bool {
 		return d != cm && (d.retried() || d.vague && d.start <= r.end || (cm.retried() || cm.vague) && d.end >= cm.firstSent)
-	})
+	}))
 }
 
 // straddlesReset reports whether a commit may have been taken for that of an earlier memory (rule 7).
-func (m *memory) straddlesReset(cm *commit) bool { return m.resets.has(cm.doubt(), anything) }
+func (m *memory) straddlesReset(cm *commit) bool {
+	return m.excuses(acrossReset, m.resets.has(cm.doubt(), anything))
+}
 
 // mayBeUnproved reports whether a verdict can be that of a server which no longer knew all the reads
 // at the commit's arrival, and knew of no stale one. It then names every target as unread.
 func (m *memory) mayBeUnproved(cm *commit) bool {
-	return cm.verdict == unreadTarget && len(cm.shards) == len(cm.writes) && m.mayBePartial(cm)
+	return m.excuses(unproved, cm.verdict == unreadTarget && len(cm.shards) == len(cm.writes) && m.mayBePartial(cm))
 }
 
 // mayBeForgotten reports whether a rejection need not name a read of a subject, because
@@ -89,7 +94,7 @@ func (m *memory) mayBeForgotten(sub *subject, cm *commit) bool {
 	ended := m.retiring.has(inFlight, func(d *commit) bool { return d != cm }) || m.resets.has(inFlight, anything) ||
 		sub.writes.has(inFlight, anything) || sub.reads.has(inFlight, fetched) ||
 		m.deciding.has(inFlight, func(d *commit) bool { return d != cm && d.Echo != "" })
-	return ended && m.mayBePartial(cm)
+	return m.excuses(forgottenRead, ended && m.mayBePartial(cm))
 }
 
 // mayBePartial reports whether the server may no longer have known all the reads

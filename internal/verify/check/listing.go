@@ -252,7 +252,7 @@ func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	}
 	inherited := m.resets.has(made, anything)
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
-		forgotten := m.Forgets && older && made.start <= ch.end && ch.start <= listing.end+m.clock.uncertaintyNanos
+		forgotten := m.excuses(forgottenAuthor, m.Forgets && older && made.start <= ch.end && ch.start <= listing.end+m.clock.uncertaintyNanos)
 		return ch.by.session != m.session || inherited || forgotten ||
 			m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
 			m.deciding.has(span{min(listing.start, between.start), cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })

@@ -291,7 +291,7 @@ func (m *memory) checkStaleParts(cm *commit) (needed bool) {
 				return r.end >= cm.firstSent || !r.whole || r.version > e.read && mayDiffer(m.answerTo(r))
 			}):
 			needed = true
-		case m.Strict:
+		case !m.afterFault(sameAnswer):
 			m.violation(UnjustifiedRejection, ops(cm.op), "%v in %q has the answer that was read", e.Question, m.name(name))
 		}
 	}

@@ -53,7 +53,7 @@ func (m *memory) unshownReads(cm *commit, others []subject) (reads []read) {
 		return nil
 	}
 	r := read{span: cm.span, op: cm.op, unshown: true}
-	if !m.Strict {
+	if m.afterFault(unshownRecord) {
 		r.end = never // its node may have given up on a record that was then made
 	}
 	add := func(id subjectID) {
@@ -73,7 +73,7 @@ func (m *memory) unshownReads(cm *commit, others []subject) (reads []read) {
 // checkEcho checks that a rejection names no read which its echo has replaced. Much can withdraw
 // a receipt, so this is checked only if the session has done nothing else since the rejection that had it.
 func (m *memory) checkEcho(cm *commit) {
-	if cm.Echo == "" || !m.Strict {
+	if cm.Echo == "" || m.afterFault(lostSecondReport) {
 		return
 	}
 	earlier, ok := m.deciding.lastBefore(cm.start, func(d *commit) bool { return d.Receipt == cm.Echo })

@@ -46,11 +46,11 @@ func (m *memory) saysExists(d *detail, shard nameID) bool {
 
 // mayHaveTold reports whether a refusal's read can be an entry of a stale_read.
 func (m *memory) mayHaveTold(r *read, cm *commit, e staleEntry) bool {
-	if _, writes := cm.write(e.subject.name()); r.op == cm.op || writes && m.Strict { // which asks afresh
+	if _, writes := cm.write(e.subject.name()); r.op == cm.op || writes && !m.afterFault(oldRefusal) { // which asks afresh
 		return false
 	}
 	sh := &m.shards[e.subject.name()]
-	if i, known := sh.search(e.current); m.Strict && m.verdictOf(r.op) == unreadTarget && known && sh.versions[i].presence == present {
+	if i, known := sh.search(e.current); m.verdictOf(r.op) == unreadTarget && known && sh.versions[i].presence == present && !m.afterFault(oldRefusal) {
 		return false // it told only that the shard exists
 	}
 	return m.mayHaveMet(r, e)
@@ -163,7 +163,7 @@ func (m *memory) checkTold(refusal *commit, sh *shard, contradicts func(*version
 			return slices.ContainsFunc(m.detail(id).writes, func(w write) bool { return w.shard == sh.name }) && m.mayReplace(id, refusal, sh.name)
 		}
 		v := sh.met(cm)
-		if v == nil || !contradicts(v) || m.mayPredate(cm, refusal) {
+		if v == nil || !contradicts(v) || m.excuses(repeatedRequest, m.mayPredate(cm, refusal)) {
 			continue
 		}
 		if !m.resets.has(between, anything) && !m.retiring.has(between, func(d *commit) bool { return d != cm }) && !slices.ContainsFunc(m.ops, asksAgain) &&

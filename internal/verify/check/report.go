@@ -70,6 +70,8 @@ type Report struct {
 	// in order of time: one fault tends to cause many, and the first tells most.
 	Found      map[Kind]int
 	Violations []Violation
+	// Excused counts, for each of Excuses, the answers that would be violations without it.
+	Excused map[string]int
 }
 
 // OK reports whether the history keeps the contract.
@@ -84,6 +86,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "%d ops of %d sessions: %d reads, %d commits accepted, %d rejected, %d of unknown outcome\n",
 		r.Ops, r.Sessions, r.Reads, r.Accepted, r.Rejected, r.Unknown)
 	fmt.Fprintf(&b, "%d needless rejections, %d of them not_your_turn and %d by a parallel commit\n", r.Needless, r.NotYourTurn, r.BySelf)
+	b.WriteString(excusedText(r.Excused))
 	for _, kind := range slices.Sorted(maps.Keys(r.Found)) {
 		fmt.Fprintf(&b, "%8d  %s\n", r.Found[kind], kind)
 	}
@@ -107,6 +110,8 @@ type findings struct {
 	kept  map[Kind][]finding // the earliest, in order
 }
 
+func newFindings() *findings { return &findings{found: map[Kind]int{}, kept: map[Kind][]finding{}} }
+
 type finding struct {
 	nanos  int64 // when the wrong answer arrived
 	kind   Kind
@@ -125,7 +130,7 @@ func ops(ids ...opID) []opID {
 
 func (c *checker) violation(kind Kind, evidence []opID, format string, args ...any) {
 	f := finding{c.row(evidence[len(evidence)-1]).end, kind, fmt.Sprintf(format, args...), evidence}
-	all := &c.findings
+	all := c.findings
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.found[kind]++
@@ -136,7 +141,7 @@ func (c *checker) violation(kind Kind, evidence []opID, format string, args ...a
 }
 
 func (c *checker) report() *Report {
-	r := &Report{Ops: c.rowCount, Sessions: len(c.sessions), Found: c.findings.found}
+	r := &Report{Ops: c.rowCount, Sessions: len(c.sessions), Found: c.findings.found, Excused: map[string]int{}}
 	for i := range c.sessions {
 		n := c.sessions[i].counts
 		r.Reads += n.Reads
@@ -146,6 +151,9 @@ func (c *checker) report() *Report {
 		r.Needless += n.Needless
 		r.NotYourTurn += n.NotYourTurn
 		r.BySelf += n.BySelf
+		for name, n := range c.sessions[i].excused {
+			r.Excused[name] += n
+		}
 	}
 	kept := slices.Concat(slices.Collect(maps.Values(c.findings.kept))...)
 	slices.SortFunc(kept, finding.compare)

@@ -338,5 +338,6 @@ func ExampleReport() {
 	//
 	// 5 ops of 2 sessions: 2 reads, 3 commits accepted, 0 rejected, 0 of unknown outcome
 	// 0 needless rejections, 0 of them not_your_turn and 0 by a parallel commit
+	// 0 answers needed an excuse
 	//        1  promise 2: a commit was accepted on a stale read
 }

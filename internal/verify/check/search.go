@@ -247,7 +247,7 @@ func (m *memory) checkStaleSearch(cm *commit, e stalePart) (needed bool) {
 	prefix, answers := e.subject.name(), 0
 	// What a name has written may be taken for an earlier memory's, or its author be forgotten.
 	ownCommit := m.order.at(e.current) != nil && m.order.at(e.current).session == m.session && m.order.at(e.current).end < cm.start
-	mayDisown := m.resets.has(allTime, anything) || m.Forgets && len(m.copies) > 0 || m.Evicts && !ownCommit
+	mayDisown := m.resets.has(allTime, anything) || m.excuses(forgottenAuthor, m.Forgets && len(m.copies) > 0 || m.Evicts && !ownCommit)
 	mayBeStale := func(r *partRead) bool {
 		answers++
 		return r.page == nil || m.row(r.op).kind == searchFetch && !r.whole || answers > maxKeptAnswers ||
@@ -267,8 +267,8 @@ func (m *memory) checkStaleSearch(cm *commit, e stalePart) (needed bool) {
 		m.violation(UnjustifiedRejection, ops(cm.op), "no %v of %q counts", e.Question, m.name(prefix))
 	case m.mayCountPart(prefix, e.Question, cm, mayBeStale):
 		return true
-	case e.Kind == history.Followed && !m.KeepsRecord: // it is stale too if the record no longer reaches back to it
-	case m.Strict:
+	case m.excuses(trimmedRecord, e.Kind == history.Followed && !m.KeepsRecord): // it is stale too if the record no longer reaches back to it
+	case !m.afterFault(sameAnswer):
 		m.violation(UnjustifiedRejection, ops(cm.op), "no other session has changed the answer to the %v of %q", e.Question, m.name(prefix))
 	}
 	return false

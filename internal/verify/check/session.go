@@ -16,6 +16,8 @@ type session struct {
 	heritage heritage
 	parts    map[nameID]partReads
 	counts   Counts
+	leanedOn excuse // those whose conditions have held
+	excused  map[string]int
 }
 
 // A clock is that of one source, or the reference that all are compared by.

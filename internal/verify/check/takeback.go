@@ -54,5 +54,5 @@ func (m *memory) mayHaveLostItsGround(r *read) bool {
 				(!m.Strict || m.mayCount(sub, r.write, func(counted *read) bool { return counted == ground })) && lost(ground)
 		})
 	}
-	return lost(r)
+	return m.excuses(lostGround, lost(r))
 }

@@ -151,7 +151,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			if r.refusal {
 				return m.mayHaveTold(r, cm, e)
 			}
-			return !r.sure || r.version == e.read || e.read == 0 && m.mayBeTakenBack(r)
+			return !r.sure || r.version == e.read || e.read == 0 && m.excuses(takenBack, m.mayBeTakenBack(r))
 		}
 		isStale := func(r *read) bool { return r.version < e.current }
 		if e.subject.listing() {
@@ -167,7 +167,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		counts := m.mayCount(sub, cm, isNamed)
 		if (counts || m.impliesAbsence(cm, e)) && m.spared(sub, cm, e) {
 			bySelf = true
-			if m.Strict && !m.straddlesReset(cm) { // after a reset, the name's writes may be the next agent's
+			if !m.straddlesReset(cm) && !m.afterFault(parallelRejects) { // after a reset, the name's writes may be the next agent's
 				m.violation(SelfRejected, ops(m.shards[e.subject.name()].after(e.read).witness, cm.op),
 					"only the session's own commits had moved %q", name)
 			}
@@ -178,10 +178,10 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		case m.impliesAbsence(cm, e):
 			needed = true
 		case e.read == 0 && sub.writes.has(m.unretired(sub, cm), m.mayHaveLostItsGround):
-		case m.mayBeForgiven(sub, cm, isNamed):
+		case m.excuses(forgiven, m.mayBeForgiven(sub, cm, isNamed)):
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
 			m.checkFirstRecord(sub, cm, e)
-		case m.Strict:
+		case !m.afterFault(lostSecondReport):
 			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
 		}
 		// A failed fetch may count, but the agent cannot be relying on it.
@@ -207,7 +207,7 @@ func (m *memory) checkFirstRecord(sub *subject, cm *commit, e staleEntry) {
 		}
 		return false // so that it sees them all
 	})
-	if _, existed := m.shards[e.subject.name()].search(e.read); existed && earliest != nil && !e.subject.listing() && !m.Strict {
+	if _, existed := m.shards[e.subject.name()].search(e.read); existed && earliest != nil && !e.subject.listing() && m.afterFault(unshownRecord) {
 		m.checkCurrent(sub, e.read, earliest.span, cm.op)
 		return
 	}
@@ -233,17 +233,17 @@ func lastRead(sub *subject, cm *commit) opID {
 // checkUnreadList checks each name of an unread_target. It reports whether any of
 // them may have lacked a counted GET.
 func (m *memory) checkUnreadList(cm *commit) (needed bool) {
-	unproved := m.mayBeUnproved(cm)
+	partial := m.mayBeUnproved(cm)
 	for _, name := range cm.shards {
 		w, writes := cm.write(name)
 		copies := m.isSource(cm, name)
 		if cm.takesShard() || m.needsNoRead(w) && !copies {
-			if m.Strict && !m.mayBePartial(cm) {
+			if !m.excuses(unproved, m.mayBePartial(cm)) && !m.afterFault(needsNoRead) {
 				m.violation(UnjustifiedRejection, ops(cm.op), "the write to %q needs no read", m.name(name))
 			}
 			continue
 		}
-		if !copies && (!writes || !unproved && m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent) {
+		if !copies && (!writes || !partial && m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent) {
 			m.violation(UnjustifiedRejection, ops(cm.op), "%q is no existing shard that the commit writes", m.name(name))
 			continue
 		}
@@ -254,8 +254,8 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 			needed = true
 		case m.resets.has(span{r.start, cm.end}, anything), r.write != nil && m.straddlesReset(r.write):
 			needed = true // it counts, but may be the earlier agent's
-		case unproved, m.mayBeDisowned(r, cm), m.mayHoldUnseenCopy(name, cm), r.write != nil && m.mayHaveLostItsGround(r):
-		case r.end < cm.earliest && (m.Strict || r.write != nil && !r.advanced): // word of a GET can be lost at any time
+		case partial, m.mayBeDisowned(r, cm), m.excuses(unseenCopy, m.mayHoldUnseenCopy(name, cm)), r.write != nil && m.mayHaveLostItsGround(r):
+		case r.end < cm.earliest && (r.write != nil && !r.advanced || !m.afterFault(lostFirstReport)): // word of a GET can be lost at any time
 			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
 		}
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -82,8 +83,8 @@ func (c *campaign) runSeed(ctx context.Context, binary string, seed uint64) resu
 		text := strings.TrimSpace(string(line))
 		if name, ok := strings.CutPrefix(text, reachedPrefix); ok {
 			name, count, _ := strings.Cut(name, " ×")
-			n, _ := strconv.Atoi(count) // a line without a count stands for one
-			r.reached[name] += max(1, n)
+			n, _ := strconv.Atoi(cmp.Or(count, "1"))
+			r.reached[name] += n
 		} else if r.failure == "" && (strings.HasPrefix(text, "FAILED: ") || strings.HasPrefix(text, "panic: ")) {
 			r.failure = text
 		}

@@ -68,7 +68,7 @@ func (c *campaign) verify(ctx context.Context) error {
 		}
 		for name, n := range r.reached {
 			times[name] += n
-			seeds[name]++
+			seeds[name] += min(n, 1)
 		}
 	}
 	fmt.Fprintf(c.out, "%12s %9s\n", "times", "in seeds")

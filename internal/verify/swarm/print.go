@@ -3,6 +3,8 @@ package swarm
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -52,6 +54,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	if c := r.Check; c != nil {
 		fmt.Fprintf(w, "check:   %d violations in %d requests; %d of %d rejections were needless (%.2f%%), %d of them not_your_turn and %d by a parallel commit\n",
 			c.Violations, c.Requests, c.Needless, c.Rejections, 100*ratio(float64(c.Needless), float64(c.Rejections)), c.NotYourTurn, c.BySelf)
+		for _, name := range slices.Sorted(maps.Keys(c.Excused)) {
+			fmt.Fprintf(w, "         %d excused: %s\n", c.Excused[name], name)
+		}
 	}
 	return nil
 }

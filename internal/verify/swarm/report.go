@@ -41,6 +41,8 @@ type Check struct {
 	Needless    int `json:"needless"`
 	NotYourTurn int `json:"not_your_turn"` // of the needless ones
 	BySelf      int `json:"by_self"`       // of those too: by a parallel commit of the same session
+	// Excused is as in check.Report.
+	Excused map[string]int `json:"excused,omitempty"`
 }
 
 // A GroupReport is one group's part of a Report.

@@ -31,6 +31,8 @@ type exchange struct {
 	opened time.Time
 	// It is undelivered if its answer never left the node, and seemsTaken if a later request may pass for proof of that.
 	undelivered, seemsTaken bool
+	// without has, for each excuse that its Op holds, a way to take that out; see excuses.go.
+	without map[string]func(*history.Op)
 }
 
 // send makes one request. If the connection is refused, nothing is recorded, and its Op has no times.

@@ -101,6 +101,7 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 	}
 	op.Replayed = response.Header.Get("Idempotent-Replayed") == "true"
 	if r.stream.rightlyDoubted(op.Status, op.Replayed, body) {
+		w.reach(excusedPrefix + restOfStream)
 		op.Code = "bad_request"
 		return a
 	}

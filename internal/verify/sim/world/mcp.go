@@ -83,6 +83,8 @@ func dateByBrokenPosts(exchanges []*exchange) {
 		s := sender{x.conn.process, x.Session}
 		earliest, broken := notBeforeNanos[s]
 		if broken && x.mcp && x.Key != "" {
+			own := x.NotBeforeNanos
+			x.excuse(datedByBrokenPost, func(op *history.Op) { op.NotBeforeNanos = own })
 			x.NotBeforeNanos = earliest
 		}
 		if !broken && x.mcp && x.begun.IsZero() {

@@ -69,6 +69,7 @@ func (w *world) check() *check.Report {
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)
 	}
+	w.countExcuses(report, exchanges)
 	w.checkConsumers(exchanges)
 	// An answer that never left its node helps no commit.
 	w.checkAccepts(w.historyOf(exchanges, func(x *exchange) bool { return x.undelivered }), func(v check.Violation) bool {
@@ -129,6 +130,7 @@ func (w *world) witness(conn *connection) {
 			if almost, _ := trace.Writes.Of(end - len("}\r\n\r\n")); x.Kind == history.Get && len(body) > kernel.MaxUnsentBytes {
 				x.PendingNanos = max(x.PendingNanos, w.nanosOf(almost.At)) // a large answer is recorded again before its last byte
 			}
+			x.excuse(answeredEarly, func(op *history.Op) { op.PendingNanos = max(op.PendingNanos, w.nanosOf(x.written)-1) })
 			if sent := (history.Op{Kind: x.Kind, Part: x.Part}); !x.taken {
 				hungUp := !trace.HungUp.IsZero() && x.written.Sub(trace.HungUp) > w.blindFor(x)
 				if x.undelivered = hungUp || x.breaksOff; !x.undelivered {
@@ -151,6 +153,7 @@ func (w *world) witnessArrival(x *exchange, trace kernel.Trace) {
 		// The kernel keeps only the time of the last of the packets that came before the node looked.
 		joined := min(look.LastPacket.Sub(x.arrived), timing.MaxBlindSpell)
 		x.PendingNanos = w.nanosOf(x.arrived.Add(joined + timing.MaxDatingError))
+		x.excuse(datedLate, func(op *history.Op) { op.PendingNanos = min(op.PendingNanos, w.nanosOf(x.arrived)) })
 	}
 	if x.Take != nil && x.taken { // its answer is a read too, which counts from its end at the latest
 		x.PendingNanos = min(x.PendingNanos, x.EndNanos)
