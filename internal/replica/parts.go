@@ -69,6 +69,11 @@ func (s *cachedSession) Fields(c *wire.Codec) {
 		s.SetFloor(s.IntactSince())
 	}
 	if !c.Added(partsGroup, s.parts != nil) {
+		if c.Added(floorGroup, false) { // which saveParts adds
+			var floor readgate.Position
+			wire.Int(c, &floor)
+			s.SetFloor(floor)
+		}
 		return
 	}
 	if c.Reading() {
@@ -183,11 +188,17 @@ func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
 	r.deleteParts(id, s)
 	whole := r.encode(s)
 	small := int64(len(whole)) < min(largeSessionBytes, r.store.MemoryBytes/largeSessionShare)
+	intact := s.IntactSince()
+	floor := min(s.StoredFloor(), intact)
 	if small && !s.unloading || s.Pruned() {
-		return whole
+		c := wire.Writer(whole)
+		if c.Added(floorGroup, floor < intact && !s.Pruned() && r.store.Directory.Version() >= 9) {
+			wire.Int(&c, &floor)
+		}
+		return c.Buffer()
 	}
 	r.set(r.partKey(id, 0), whole)
-	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: min(s.StoredFloor(), s.IntactSince())}
+	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: floor}
 	return r.encode(s)
 }
 
