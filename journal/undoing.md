@@ -1,7 +1,7 @@
 # Undoing a fetch
 
 Chosen: **a fetch names the node that serves it, and only proof of its delivery ends a stale read for good.**
-The code is `servers.go`, `takeback.go` and `grounds.go` in `internal/core/session`, and `internal/gateway/rollcall/trace.go`.
+The code is `servers.go`, `takeback.go`, `reserve.go` and `grounds.go` in `internal/core/session`, and `internal/gateway/rollcall/trace.go`.
 
 ## The problem
 A client can drop an answer or cancel a call after the fetch has already helped. Five listed wrong accepts came from that, and each earlier fix had covered one way in which a record turns into another: a write, a diff, a merge, an echo.
@@ -42,5 +42,32 @@ It found two mistakes in the first form of the fix, after 723 and 24 runs, and t
 - I had spared a second unproved GET from keeping what the first kept, so that the chain would end. Two drops and an overwrite then lost the stale read. The exception is gone, and the chain is bounded like that of MCP reads.
 - The third place above was not known.
 
-### What could not be deleted
+## After a hand-off
+A notice goes to the giver's session, which may be in another partition than the receiver's.
+
+| option | verdict |
+|---|---|
+| Copy the older read, and let it count. | An MCP read can be cancelled for as long as it counts. So each child would be rejected once for every shard that its parent had ever read again. |
+| The giver remembers its receivers, and its notices are passed on. | A notice reaches the log by three paths, and each would have to forward it. A node that dies between the two events loses it. |
+| A hand-off holds a roll call. | It misses a notice that is sent afterwards. |
+| **Copy the older read in reserve, and have the receiver's commit ask the giver.** | Nothing is sent, so nothing can be lost. |
+
+A reserve is an ordinary record with a mark. So it is decided, replaced, kept, merged and handed on by the code that does that for any read, and whatever loses the mark rejects. The code is `reserve.go` in the session, and `reserves.go` in the gateway.
+With a node away, a reserve counts if its read would count for the giver, as a forgiven one. To count them all would cost every child a plan for as long as one node is down.
+
+The random test found one more hole here, after 797 runs. A take-back left a notice only if it found its fetch, and a later GET could have ended that. Every take-back now leaves one.
+
+## A notice whose session is unknown
+A node that cannot check a token files the notice under a hash of that token and the session's name. A commit looked only under its own.
+
+| option | verdict |
+|---|---|
+| A roll call waits until each node has identified all that it keeps. | Any stranger could slow every commit. |
+| File the notice under its call's ID alone. | A client that ignores `Mcp-Session-Id` counts from 1, so a stranger could cancel its reads. |
+| Send the notice's credentials to the commit's node. | Tokens would travel between nodes. |
+| **The session keeps the senders of its calls, and a commit looks under those.** | A client sends a notice as it sent the call. It costs up to 20 bytes in each MCP read's event. |
+
+A node that lacks the cluster's naming cannot even make that hash. While it keeps such a notice, it shows it to the commits of every session with that token. That is [the fault of an earlier bug](bugs/notice-cancels-other-sessions.md), but for seconds in place of ten minutes, and it only rejects clients that ignore `Mcp-Session-Id`.
+
+## What could not be deleted
 Replicas of versions 8 and 9 apply the same events, and must reach the same state. So the old rules stay for events that name no node: the search of all answers, its guess, and the stand-in of version 0. The first two can go with version 8.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"readgate"
@@ -58,6 +59,9 @@ func (g *Gateway) noticeSharer(tag arrival.Tag, call event.CallID) (arrival.Doub
 // withdrawNotice tells all nodes that a notice is in the log. They keep it for longer than its
 // session does, so they would log it again, and it would stop a later call with the same ID.
 func (g *Gateway) withdrawNotice(notice arrival.Doubt) {
+	if notice.IsShared() {
+		return
+	}
 	notice.Logged = true
 	g.arrivals.AddNotice(time.Now(), notice)
 }
@@ -72,6 +76,16 @@ func (g *Gateway) call(id event.CallID, arrived time.Time) event.Call {
 		return event.Call{}
 	}
 	return event.Call{ID: id, After: g.Sequencer.ReachedBy(orNow(arrived))}
+}
+
+// appendSenders adds the tags of some senders' unidentified notices, unless they are there.
+func appendSenders(tags []arrival.Tag, senders []uint64) []arrival.Tag {
+	for _, sender := range senders {
+		if tag := arrival.NoticesFrom(sender); !slices.Contains(tags, tag) {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
 }
 
 var errCancelled = &readgate.Refusal{

@@ -116,6 +116,9 @@ func (w *witness) tags(tags []arrival.Tag, bySender bool) []arrival.Tag {
 			tags = append(tags, arrival.CopiesFrom(w.source.Sender, w.source.Path, w.clientKey))
 		}
 	}
+	if bySender && w.view.Cancellable {
+		tags = appendSenders(tags, w.view.Senders)
+	}
 	return tags
 }
 

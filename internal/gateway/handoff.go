@@ -48,7 +48,8 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 	}
 	if h.source == nil {
 		k.beforeWaiting()
-		if h.source, err = k.latestView(ctx, h.from); err == nil && h.source.Quarantined { // the answer will say that it is pruned
+		request := replica.ViewRequest{Session: h.from, ToCopy: k.Directory.Version() >= 9}
+		if h.source, err = k.viewNow(ctx, request); err == nil && h.source.Quarantined { // the answer will say that it is pruned
 			err = k.store(ctx, h.from)
 		}
 		if err != nil {
@@ -101,9 +102,15 @@ func (h *handoff) copyInto(into *session.View, maxReads int) ruling {
 	}
 	copies := h.source.Copies(func(s readgate.Subject) bool { return h.only == nil || session.Names(h.only, s) })
 	e := &event.Handoff{Copies: copies, Pruned: h.source.Pruned || subjectsWith(into, copies) > maxReads}
+	counted := 0
+	for i := range copies {
+		if copies[i].Reserve == nil {
+			counted++
+		}
+	}
 	if len(wire.Marshal(e)) > maxCopiedBytes {
 		return refused(&readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
-			`Nothing was copied, because those %d reads come to over %d bytes: send several requests, each with some of their names in "only".`, len(copies), maxCopiedBytes)})
+			`Nothing was copied, because those %d reads come to over %d bytes: send several requests, each with some of their names in "only".`, counted, maxCopiedBytes)})
 	}
-	return ruling{effect: event.Copied, handoff: e, copied: readgate.Copied{Reads: len(copies), Pruned: e.Pruned}}
+	return ruling{effect: event.Copied, handoff: e, copied: readgate.Copied{Reads: counted, Pruned: e.Pruned}}
 }

@@ -71,9 +71,12 @@ func mayUndo(found *rollcall.Findings, view *session.View, shard string, grounds
 		return t.Receipt.Subject.Name == shard || t.Receipt.Again != nil && hasFetch(grounds, t.Receipt.Again.First)
 	}
 	return slices.ContainsFunc(found.TakeBacks, undoes) ||
-		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool {
-			return n.Call != 0 && !view.HasNotice(n.Call, n.After) && !slices.ContainsFunc(found.Doubts, func(d arrival.Doubt) bool { return d.Ends(&n) })
-		})
+		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool { return isUnlogged(&n, found, view) })
+}
+
+// isUnlogged reports whether one of the doubts that a roll call has found is a notice that a view lacks.
+func isUnlogged(n *arrival.Doubt, found *rollcall.Findings, view *session.View) bool {
+	return n.Call != 0 && !view.HasNotice(n.Call, n.After) && !slices.ContainsFunc(found.Doubts, func(d arrival.Doubt) bool { return d.Ends(n) })
 }
 
 // newestFetches returns the newest version of a shard, up to a limit, that any of some reads has fetched, and those reads.

@@ -21,7 +21,7 @@ import (
 
 // Session returns the reads that count for a session.
 func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error) {
-	view, err := g.latestView(ctx, readgate.SessionID(name))
+	view, err := g.countingView(ctx, name)
 	if err != nil {
 		return SessionState{}, refusal(err)
 	}
@@ -49,15 +49,28 @@ func repeats(r, before *readgate.Read) bool {
 	return r.Version == before.Version && (r.Subject == before.Subject || r.Question == readgate.Exists.Of("") && before.Covers(r.Subject))
 }
 
-func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
-	if err := admission.From(ctx).WorkWithReads(ctx, inspectionWork, nil); err != nil {
-		return nil, err
-	}
-	at, err := g.barrier(ctx)
+// countingView is latestView without the reads in reserve that do not count.
+func (g *Gateway) countingView(ctx context.Context, name string) (*replica.View, error) {
+	view, err := g.latestView(ctx, readgate.SessionID(name))
 	if err != nil {
 		return nil, err
 	}
-	view, err := g.view(ctx, replica.ViewRequest{Session: session, AtLeast: at}, func() {})
+	return view, new(givers).weigh(ctx, g, &view.View, func() {})
+}
+
+func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
+	return g.viewNow(ctx, replica.ViewRequest{Session: session})
+}
+
+// viewNow takes a view that has every event which was answered before the call.
+func (g *Gateway) viewNow(ctx context.Context, request replica.ViewRequest) (_ *replica.View, err error) {
+	if err := admission.From(ctx).WorkWithReads(ctx, inspectionWork, nil); err != nil {
+		return nil, err
+	}
+	if request.AtLeast, err = g.barrier(ctx); err != nil {
+		return nil, err
+	}
+	view, err := g.view(ctx, request, func() {})
 	if err == nil {
 		admission.From(ctx).NoteReads(max(0, len(view.Reads)-admission.FreeReads))
 	}

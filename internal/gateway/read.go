@@ -36,7 +36,8 @@ type Reading struct {
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
 	call     event.Call
-	encoded  bool // see ReadRequest
+	senders  event.Senders // of that call
+	encoded  bool          // see ReadRequest
 	named    Named
 	sharer   Sharer
 	found    *replica.Head // set for what a search or a listing has found already
@@ -81,7 +82,8 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Shown
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
 	r.arrived, r.named, r.sharer = orNow(request.Arrived), request.Named, request.Sharer
-	r.call, r.shard, r.encoded = g.call(request.Call, request.Arrived), readgate.ShardID(request.Shard), request.Encoded
+	r.call, r.senders = g.call(request.Call, request.Arrived), request.Senders
+	r.shard, r.encoded = readgate.ShardID(request.Shard), request.Encoded
 	g.Partitions.Bodies.Expect(r.shard)
 	if request.Conditional || !g.isOpen() {
 		r.goAlone()
@@ -330,6 +332,9 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	if r.read.RequestID != 0 {
 		o.body = wire.Writer(o.body.Buffer()[:0])
 		read := event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call, Held: r.restsOn}
+		if r.call.ID != 0 && r.read.Server != event.UnnamedServer { // which needs version 9 too
+			read.Senders = r.senders
+		}
 		if r.found != nil {
 			read.FoundAt, read.Version = r.found.AsOf, r.found.Version
 		}
@@ -362,7 +367,7 @@ func (r *Reading) guessAnywhere(ctx context.Context, atLeast readgate.Position) 
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
-	r := Reading{call: g.call(request.Call, request.Arrived), named: request.Named}
+	r := Reading{call: g.call(request.Call, request.Arrived), senders: request.Senders, named: request.Named}
 	r.arrived = orNow(request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)

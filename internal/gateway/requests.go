@@ -26,8 +26,9 @@ type ReadRequest struct {
 	Conditional bool
 	// DiffFrom is set if the answer may be a diff from that version, which the session holds.
 	DiffFrom readgate.Shown
-	// Call, if set, is the ID by which the client can cancel the request.
-	Call event.CallID
+	// Call, if set, is the ID by which the client can cancel the request. Senders then find a notice that no node has identified.
+	Call    event.CallID
+	Senders event.Senders
 	// Encoded is set if the content will be encoded or compared. Large content is then charged for that, and comes in one piece.
 	Encoded bool
 	// Arrived is the earliest time at which the request's first byte may have come. Zero is now.
@@ -49,8 +50,9 @@ type ListRequest struct {
 	Shallow bool
 	// Sight says whether a model will see the names.
 	Sight Sight
-	// Call, if set, is the ID by which the client can cancel the request.
-	Call event.CallID
+	// Call, if set, is the ID by which the client can cancel the request. Senders then find a notice that no node has identified.
+	Call    event.CallID
+	Senders event.Senders
 	// Arrived is as in a ReadRequest.
 	Arrived time.Time
 }

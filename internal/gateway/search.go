@@ -25,6 +25,7 @@ type SearchRequest struct {
 	Named   Named
 	Search  *grep.Search
 	Call    event.CallID
+	Senders event.Senders
 	Arrived time.Time
 }
 
@@ -182,7 +183,7 @@ func (g *Gateway) recordSearch(ctx context.Context, request *SearchRequest, call
 	add := func(subject readgate.Subject, version readgate.Position, answer readgate.Digest) {
 		r := &Reading{named: request.Named, found: &replica.Head{Version: version, AsOf: page.Position}}
 		if r.arrived, r.read.Answer = request.Arrived, answer; subject.IsSearch() {
-			r.call = call
+			r.call, r.senders = call, request.Senders
 		}
 		g.begin(r, request.Session, subject, subject.IsSearch())
 		round.addRead(r, nil)

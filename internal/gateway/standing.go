@@ -48,7 +48,7 @@ func (g *Gateway) roomOf(reads []session.Counted) Room {
 // that shard seem stale. So a read is reported as stale only if it still counts
 // after the newer version has been seen.
 func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
-	view, err := g.latestView(ctx, readgate.SessionID(name))
+	view, err := g.countingView(ctx, name)
 	if err != nil {
 		return Standing{}, refusal(err)
 	}

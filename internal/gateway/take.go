@@ -229,7 +229,7 @@ func (c *commit) yieldToSibling(ctx context.Context) error {
 func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.ShownDocument, Receipt, error) {
 	c := begun.commit
 	taken := cmp.Or(c.line, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}})
-	request := ReadRequest{Session: c.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Arrived: c.Arrived}
+	request := ReadRequest{Session: c.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived}
 	doc, receipt, err := g.Read(ctx, request)
 	if err == nil && c.mayBeEarlierAgents(ctx, &receipt, outcome.Position) {
 		g.retract(receipt, event.KindWithdrawn)

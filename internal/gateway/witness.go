@@ -33,6 +33,8 @@ type witness struct {
 	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
 	asked time.Time
 	found rollcall.Findings
+	// givers are the sessions whose reads it holds in reserve; see reserves.go.
+	givers givers
 
 	newView bool // see hasNewView
 	// repeated are the facts that the commit asks for again. They have been taken out of its view; see blind.go.

@@ -66,6 +66,8 @@ func (v *View) Fields(c *wire.Codec) {
 		v.Grounds = nil
 	}
 	v.ServersFields(c, 150)
+	v.ReserveFields(c, 151)
+	session.SendersFields(c, 152, &v.Senders)
 }
 
 // A ViewRequest says whose view to take, and when.
@@ -83,6 +85,8 @@ type ViewRequest struct {
 	Earliest readgate.Position
 	// OrPartial asks for a partial view in place of ErrGone.
 	OrPartial bool
+	// ToCopy asks for the reads that a hand-off copies in reserve too. It needs version 9.
+	ToCopy bool
 	// Room, if it is not nil, is where this node's own replica makes the view.
 	Room *ViewRoom
 }
@@ -117,6 +121,7 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 	c.Bool(&q.Early)
 	wire.Int(c, &q.Earliest)
 	c.Bool(&q.OrPartial)
+	q.ToCopy = c.Added(1, q.ToCopy)
 }
 
 // inQuarantine reports whether the cluster may be in quarantine. The log can bring a loss before a heartbeat brings its map.
@@ -146,7 +151,9 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.Quarantined = r.inQuarantine(m) && s.Active().Position == 0; v.Quarantined {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
-		kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads)
+		if kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads); q.ToCopy {
+			state.AddReserves(&v.View, q.Session)
+		}
 		v.Late = state.LateFetches()
 		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {

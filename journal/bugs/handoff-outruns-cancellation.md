@@ -1,6 +1,6 @@
 # handoff-outruns-cancellation
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the fixes to grounds, takes and quotas, by a model.
 
@@ -8,9 +8,8 @@ Status: open.
 
 **Cause.** `View.Copies` copies only the reads that count now, and not those that a cancellation would bring back. The notice reaches only the giver's session.
 
-**Considered, and not built.** Copying those reads too needs a new field in the view. It would also reject each receiver once for every shard that an honest giver had read again by MCP, since such a fetch stays cancellable for as long as it counts.
-An exact fix would have the giver's session remember its receivers, and pass each notice on to them.
+**Fix.** From version 9 on a hand-off copies those reads too, [in reserve](../undoing.md#after-a-hand-off). Each names its giver and the call. A commit of the receiver asks the nodes and the log about that giver, and counts the read only if the call has been cancelled or its answer dropped.
 
-**What to do.** Hand off only after each of the giver's cancellations has had its 202.
+**Cost.** Such a commit takes a roll call, a barrier and two small views more, until the receiver has fetched that shard. If the giver has been pruned, or has since dropped a later notice from its memory, the read counts, and the receiver is rejected once.
 
-**Test.** `TestAHandOffCarriesWhatACancellationBringsBack`, which is marked.
+**Tests.** `internal/node/handoffcancel_test.go`, whose first history failed before, and `TestWhatRestsOnAnUndoneFetchReplacesAndPermitsNothing`. The simulation has a plant of this name.

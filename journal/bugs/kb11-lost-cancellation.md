@@ -1,6 +1,6 @@
 # kb11-lost-cancellation
 
-Status: narrowed, still open.
+Status: fixed, but for a limit of the idea.
 
 **Found by** the models that wrote the MCP endpoint, and shown by the independent check of a record against the promises, by a model.
 
@@ -20,21 +20,22 @@ While a node is away, a stale read that was replaced before any rejection counts
 
 **Fourth fix.** A commit that rested only on first fetches waited 50 ms for a node. With a read that can be cancelled it now waits 150 ms for each, and [longer for the fetch's own](../roll-call.md#tracing-a-fetch).
 
-**What stays open.** A notice that gets 503, or no answer, is lost if its node reaches no other before the commit comes. To the other nodes these two histories are the same:
+**Fifth fix.** From version 9 on a session keeps [the senders of its calls](../undoing.md#a-notice-whose-session-is-unknown). So a commit with another token, or a receiver's, finds a notice that no node has identified. So does a commit at another node, if the notice's node lacks the cluster's naming.
+
+**The limit.** A notice that gets 503, or no answer, is lost if its node reaches no other before the commit comes. To the other nodes these two histories are the same:
 1. The agent was rejected, read again, sent no notice, and commits. This must be accepted.
 2. The agent was rejected, and cancelled the new read at a node that was cut off and then died, and commits.
 
 A first fetch that is cancelled there likewise permits a blind write. A node that takes over 150 ms is alike to one that is down, beside which a commit is promised its answer within 250 ms. That much is a limit of the idea.
 Rejecting both while a node is silent would lock MCP agents out for as long as it is down. Keeping the notice on that node's disk helps only if the node is back before the commit, which comes within seconds, and would put a sync on the path of a request. It was not built.
 
-These are not alike, and are open:
-- A commit with another token overtakes a notice whose sender no node has identified yet. An unchecked token must not cancel a session's reads.
-- A commit at another node overtakes a notice that a node [without the cluster's naming](notice-cancels-other-sessions.md) has yet to identify, if the session's name depends on that naming.
-- Its node has died or already kept 1,024, and the session's next commit comes over ten minutes or 32,768 doubts later.
+Three smaller cases come to the same, since no node that can be reached has anything that ties the notice to the session.
 
-For the first two, a roll call could wait until each node has identified all that it keeps. But any unchecked sender could then slow every commit of the cluster. Sending the notice's credentials to the commit's node would avoid that, and has not been attempted.
+- Its node has died, or had no room, and all others have dropped it after ten minutes or 32,768 doubts. A node that drops a doubt [is no witness](../forgetting.md), so this is as if it were away.
+- Its token can be checked nowhere, and is neither the commit's nor one of the last eight with which the session has made a call. A stranger's notice looks the same, and must cancel nothing.
+- Its node lacked the naming, and has died since.
 
 **Cost.** A refusal of a small MCP post waits for its body.
 
 **Tests.** `TestABusyNodeTakesACancellation` is in `internal/server/httpapi`. So are `TestNoCommitOvertakesANoticeThatIsBeingServed`, `TestWhichNoticesOutlastAnOutage` and `TestWhichNoticesAFullNodeTakes`. `TestACancellationThatGot503`, `TestCommitHeedsANoticeAtASlowNodeThatDidNotServeItsFetch` and `TestCommitLogsTheNoticeThatAnotherNodeCannot` are in `internal/node`.
-`TestACancellationAtANodeThatStaysCutOff` is expected to fail, and so is `TestWhichCommitsOvertakeAKeptNotice` with another token.
+`TestNoCommitOvertakesAKeptNotice` and `TestNoCommitElsewhereOvertakesANoticeAtANodeWithoutTheNaming` test the fifth fix. `TestACancellationAtANodeThatStaysCutOff` shows the limit, and is marked as expected to fail.

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Failed attempt.** That alone lets the right session's commit overtake the notice at the node that keeps it, and be accepted. So that node again holds the commits that may be the notice's sender's, until it has identified the notice.
 
-**Cost.** A commit at another node can overtake such a notice until then, as it could before the roll call. That is part of [kb11](kb11-lost-cancellation.md).
+**Cost.** Until version 9, a commit at another node could overtake such a notice until then. That was part of [kb11](kb11-lost-cancellation.md).
 
 **Test.** `TestANoticeAtANodeWithoutTheNamingCancelsOnlyItsSessionsCall` in `internal/server/httpapi`. It fails without either half of the fix.

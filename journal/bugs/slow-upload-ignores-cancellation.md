@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** If the session has had a cancellation since, the held reads are not used, and the commit is rejected as `unread_target`. The script now shows 0 of 6.
 
-**Siblings.** A delivery that is taken back during such an upload is not seen; that belongs to [kb9-lost-answer](kb9-lost-answer.md).
+**Siblings.** A delivery that was taken back during such an upload was not seen. From version 9 on [a take-back leaves a notice](../undoing.md#after-a-hand-off) too.
 
 **Cost.** Any cancellation does that, if the replicas have also forgotten the arrival.
 

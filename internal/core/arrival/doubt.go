@@ -21,7 +21,7 @@ type Doubt struct {
 	// Call is set for a notice. Log time had reached After when it came.
 	Call  event.CallID
 	After time.Duration
-	// Serial is random, and tells it from other notices with the same ID.
+	// Serial is random, and tells it from other notices with the same ID. But see IsShared.
 	Serial uint64
 	// Logged makes it the word that this notice is in the log after all. That ends the doubt, whoever its witness was.
 	Logged bool
@@ -57,6 +57,9 @@ func (d *Doubt) Fields(c *wire.Codec) {
 	c.Bool(&d.Dated)
 	wire.Int(c, &d.FirstByte)
 }
+
+// IsShared reports whether a notice may be any of several sessions'. That one of them has logged it then ends no doubt.
+func (d *Doubt) IsShared() bool { return d.Serial == 0 }
 
 // Ends reports whether d says that another doubt's notice is in the log.
 func (d *Doubt) Ends(other *Doubt) bool {
@@ -107,4 +110,12 @@ type Source struct {
 	// Sender is its Entry.Sender under the cluster's naming. The one under no naming will not do, since a whole fleet may share it.
 	Sender uint64
 	Path   uint64
+	// Nameless is set for an MCP post whose session depends on the naming. It is made from the sender under none.
+	Nameless uint64
 }
+
+// Senders returns those under which the notice of one of the request's calls may be found.
+func (s *Source) Senders() event.Senders { return event.Senders{s.Sender, s.Nameless} }
+
+// Nameless returns Source.Nameless for a sender under no naming. No node tells of a notice under that, and it is found only while its node keeps it.
+func Nameless(sender uint64) uint64 { return ^sender }

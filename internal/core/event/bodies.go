@@ -126,6 +126,8 @@ type Read struct {
 	Fetch bool
 	// Call is set if the client can cancel the read.
 	Call Call
+	// Senders may be set with Call. It needs version 9.
+	Senders Senders
 	// Fact is set if the session is about to be told the outcome at position Outcome, and not the present.
 	Fact    *Fact
 	Outcome readgate.Position
@@ -187,6 +189,12 @@ func (r *Read) Fields(c *wire.Codec) {
 		r.Held = Held{}
 	}
 	r.serverField(c, 8)
+	if c.Added(9, r.Senders != Senders{}) {
+		wire.Int(c, &r.Senders[0])
+		wire.Int(c, &r.Senders[1])
+	} else if c.Reading() {
+		r.Senders = Senders{}
+	}
 }
 
 // An Effect is what a decision does to its session's reads.
@@ -290,6 +298,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		d.Bases = nil
 	}
+	d.Handoff.reserveFields(c, 16)
 	if c.Added(30, d.Version != 0) {
 		wire.Int(c, &d.Version)
 	} else if c.Reading() {

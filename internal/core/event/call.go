@@ -22,6 +22,9 @@ type Call struct {
 	After readgate.Position
 }
 
+// Senders are those under which a node may file a call's notice, if it cannot tell the session. See arrival.Source.
+type Senders [2]uint64
+
 // added codes a call as a group of added fields, which is left out if it has no ID.
 func (call *Call) added(c *wire.Codec, group uint8) {
 	if c.Reading() {

@@ -1,6 +1,9 @@
 package event
 
 import (
+	"slices"
+	"time"
+
 	"readgate"
 	"readgate/internal/net/wire"
 )
@@ -24,6 +27,27 @@ type Copy struct {
 	Answer        readgate.Digest
 	// Empty is set for a listing that stands for a take's finding that its folder is empty.
 	Empty bool
+	// Reserve is set if the read had been replaced, and may count again. It needs version 9.
+	Reserve *Reserve
+}
+
+// A Reserve says when a copied read counts: once its giver has undone the fetch that had replaced it.
+type Reserve struct {
+	Giver readgate.ID
+	// Call is the ID in the notice that undoes the fetch, or 0 if any may.
+	Call  CallID
+	Fetch Served
+	// After is the log time of the giver's last notice before the hand-off.
+	After time.Duration
+}
+
+// Fields implements wire.Message.
+func (r *Reserve) Fields(c *wire.Codec) {
+	c.Array(r.Giver[:])
+	r.Call.Fields(c)
+	wire.Int(c, &r.Fetch.At)
+	wire.Int(c, &r.Fetch.By)
+	wire.Int(c, &r.After)
 }
 
 // Fields implements wire.Message.
@@ -34,6 +58,15 @@ func (h *Handoff) Fields(c *wire.Codec) {
 	wire.Slice(c, &h.Copies)
 	c.Bool(&h.Pruned)
 	wire.Int(c, &h.Inherited)
+}
+
+// reserveFields codes the copies' marks, as a group of its decision's added fields. It may be called on nil.
+func (h *Handoff) reserveFields(c *wire.Codec, group uint8) {
+	if h != nil && c.Added(group, slices.ContainsFunc(h.Copies, func(r Copy) bool { return r.Reserve != nil })) {
+		for i := range h.Copies {
+			wire.Optional(c, &h.Copies[i].Reserve)
+		}
+	}
 }
 
 // Fields implements wire.Message.

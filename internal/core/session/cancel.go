@@ -96,6 +96,10 @@ func (s *State) undo(notice Notice) {
 		}
 	}
 	s.undoGrounds(func(g ground) bool { return g.undoable && (g.call == call || g.call == anyCall) })
+	s.keepNotice(notice)
+}
+
+func (s *State) keepNotice(notice Notice) {
 	s.forgetNotices()
 	s.notices = append(s.notices, notice)
 }
@@ -132,6 +136,9 @@ func (s *State) forgetNotices() {
 	n := max(0, len(s.notices)-maxNotices)
 	for n < len(s.notices) && s.active.Time-s.notices[n].time > timing.KeepNotices {
 		n++
+	}
+	if n > 0 {
+		s.forgetNotice(s.notices[n-1].time)
 	}
 	s.notices = slices.Delete(s.notices, 0, n)
 }

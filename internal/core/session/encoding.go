@@ -33,6 +33,8 @@ func (s *State) Fields(c *wire.Codec) {
 	s.impliedFields(c)
 	s.groundsFields(c)
 	s.serversFields(c)
+	s.reserveFields(c)
+	SendersFields(c, 31, (*[]uint64)(&s.senders))
 	s.heldFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected

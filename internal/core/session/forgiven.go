@@ -83,6 +83,11 @@ func (f *Forgiven) with(read forgivenRead, from, fetch readgate.Position) *Forgi
 	return next
 }
 
+// Has reports whether the reads may include one of a subject.
+func (f *Forgiven) Has(subject readgate.Subject) bool {
+	return f.isFull() || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.Subject.Name == subject.Name })
+}
+
 func (f *Forgiven) isFull() bool { return len(f.reads) >= maxForgiven }
 
 // isEndedBy reports whether an event is what the agent was asked for, by a rejection that named one of the reads.

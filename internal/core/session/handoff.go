@@ -24,7 +24,7 @@ func Names(list []readgate.Subject, subject readgate.Subject) bool {
 func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) {
 	for i := range v.Reads {
 		r := &v.Reads[i]
-		next := event.Copy{Subject: r.Subject, Version: r.Version, AsOf: r.AsOf, Answer: r.Answer, Empty: r.Fact && r.Listing}
+		next := event.Copy{Subject: r.Subject, Version: r.Version, AsOf: r.AsOf, Answer: r.Answer, Empty: r.Fact && r.Listing, Reserve: r.Reserve}
 		//sim:plant copy-is-newest insert if n := len(copies) - 1; n >= 0 && copies[n].Subject == r.Subject { copies = copies[:n] }
 		if wanted(r.Subject) && (len(copies) == 0 || !standsFor(&copies[len(copies)-1], &next)) {
 			copies = append(copies, next)
@@ -36,7 +36,7 @@ func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) 
 // standsFor reports whether a copy is stale whenever a later one is, and takes as much to replace.
 // An older search is not, even with the same answer: it excuses more of the receiving session's own writes.
 func standsFor(old, next *event.Copy) bool {
-	return old.Subject == next.Subject && old.Answer == next.Answer && old.Empty == next.Empty &&
+	return old.Subject == next.Subject && old.Answer == next.Answer && old.Empty == next.Empty && (old.Reserve == nil || sameReserve(old.Reserve, next.Reserve)) &&
 		(old.Subject.Question == "" || old.Answer != "" && !old.Subject.IsSearch() || old.Version == next.Version)
 }
 
@@ -50,7 +50,7 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 	}
 	for _, c := range h.Copies {
 		r := s.about(c.Subject, record{version: c.Version, first: c.AsOf, last: at})
-		s.setAnswer(&r, c.Answer)
+		s.setExtra(&r, extra{answer: c.Answer, reserve: c.Reserve})
 		//sim:plant copy-permits insert r.fetched = true
 		if c.Empty {
 			s.setNames(&r, noNames(c.Subject.Name))
@@ -72,5 +72,5 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 // sameCopy reports whether the record differs from a new copy in nothing but the position at which it came.
 func (a *annex) sameCopy(r, other *record) bool {
 	return r.first == other.first && r.version == other.version && a.answer(r) == a.answer(other) && a.names(r) == a.names(other) &&
-		r.decided == 0 && r.requestID == 0 && !r.fetched && !r.undoable
+		sameReserve(a.extra(r).reserve, a.extra(other).reserve) && r.decided == 0 && r.requestID == 0 && !r.fetched && !r.undoable
 }

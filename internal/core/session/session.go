@@ -110,6 +110,9 @@ type State struct {
 	// as a receipt, add or end no read at their own positions. They only say what became of an earlier read.
 	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
+	// forgottenNotice is the time of the last that was dropped; see reserve.go.
+	forgottenNotice time.Duration
+	senders         senders // of its calls, since it last had no reads
 	// refetched has the refetched shards whose records were retired in scope commit.
 	refetched event.ShardFilter
 	// takenBack is set if a fetch has been taken back since the last reset.
@@ -170,6 +173,8 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		s.backdate(&r, read)
 	}
 	s.restOnHeld(&r, read.Held)
+	//sim:plant other-token-overtakes-notice skip
+	s.senders = s.senders.with(read.Senders)
 	s.insert(s.asCall(r, read.Call))
 	s.enforceLimit(h.MaxReads)
 }
@@ -324,7 +329,7 @@ func (s *State) Room(maxReads int) int {
 func (s *State) Skip(decision readgate.Position) {
 	s.emptyAnnex()
 	s.pages = pages{first: page{records: s.pages.first.records[:0]}}
-	s.subjects, s.ended, s.floor, s.offer = 0, s.ended[:0], decision, nil
+	s.subjects, s.ended, s.floor, s.offer, s.senders = 0, s.ended[:0], decision, nil, nil
 }
 
 // wrote replaces the validated reads of each shard with a read of the new version. The
@@ -409,7 +414,9 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	}
 	s.retireEnded(until)
 	s.pages.dropEmpty()
-	s.subjects = s.countSubjects()
+	if s.subjects = s.countSubjects(); s.subjects == 0 {
+		s.senders = nil
+	}
 }
 
 // retireEnded marks the ended records as retired at a position, unless they were before.

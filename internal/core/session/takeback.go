@@ -53,17 +53,14 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	for _, r := range standIns {
 		s.insert(r)
 	}
-	unproved := receipt.Unproved
-	isDropped := func(g ground) bool {
-		dropped := g.first <= at && at <= g.last
-		unproved = unproved || dropped && g.undoable && !g.cancellable()
-		return dropped
-	}
-	if s.undoGrounds(isDropped) || found {
+	if s.undoGrounds(func(g ground) bool { return g.first <= at && at <= g.last }) || found {
 		s.takenBack = true
 	}
-	if unproved {
-		s.undo(Notice{call: callOfDrop(at), time: s.active.Time}) // which stops no later call
+	// The notice stops no later call. It tells receivers, and uploads that hold an earlier view.
+	if notice := (Notice{call: callOfDrop(at), time: s.active.Time}); receipt.Unproved {
+		s.undo(notice)
+	} else if receipt.Server != event.UnnamedServer {
+		s.keepNotice(notice)
 	}
 }
 

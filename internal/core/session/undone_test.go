@@ -50,6 +50,8 @@ type fickle struct {
 	current readgate.Position
 	deeds   []*deed
 	undos   []func()
+	// receivers have had hand-offs, each after so many of the deeds.
+	receivers map[*agent]int
 }
 
 func (f *fickle) draw(t *rapid.T) {
@@ -111,23 +113,50 @@ func (f *fickle) undo(t *rapid.T) {
 	}
 }
 
+func (f *fickle) handOff(*rapid.T) {
+	view, receiver := f.view(), newAgent()
+	f.AddReserves(&view, readgate.SessionID("giver"))
+	f.now++
+	receiver.now = f.now
+	receiver.Decide(&f.header, f.now, &event.Decision{Effect: event.Copied, Handoff: &event.Handoff{Copies: view.Copies(func(readgate.Subject) bool { return true })}})
+	f.receivers[receiver] = len(f.deeds)
+}
+
 func (f *fickle) check(t *rapid.T) {
+	f.header.Time++
+	giver := f.view()
+	for receiver, deeds := range f.receivers {
+		view := receiver.view()
+		view.KeepReserves(func(r *Counted) bool { return giver.MayHaveUndone(r.Reserve) })
+		if oldest, _ := truth(f.deeds[:deeds]); !hasReadBy(view.Reads, oldest) {
+			t.Fatalf("version %d does not count for a receiver: %+v", oldest, view.Reads)
+		}
+	}
 	oldest, known := truth(f.deeds)
-	if reads := f.view().Reads; oldest != unmet && !slices.ContainsFunc(reads, func(r Counted) bool { return r.Version <= oldest }) {
+	if reads := f.view().Reads; !hasReadBy(reads, oldest) {
 		t.Fatalf("version %d does not count: %+v", oldest, reads)
 	} else if f.mayWrite(plan.Name, f.current) && !known[f.current] {
 		t.Fatalf("the plan may be written unseen: %+v", reads)
 	}
 }
 
+func hasReadBy(reads []Counted, version readgate.Position) bool {
+	return version == unmet || slices.ContainsFunc(reads, func(r Counted) bool { return r.Version <= version })
+}
+
 func TestWhatRestsOnAnUndoneFetchReplacesAndPermitsNothing(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
-		f := &fickle{agent: newAgent(), proxied: rapid.Bool().Draw(r, "proxied"), current: 1}
+		f := &fickle{agent: newAgent(), proxied: rapid.Bool().Draw(r, "proxied"), current: 1, receivers: map[*agent]int{}}
 		f.now = f.current
 		actions := map[string]func(*rapid.T){
-			"": f.check, "fetch": f.draw, "fetch again": f.draw, "commit": f.commit, "commit again": f.commit, "undo": f.undo,
+			"": f.check, "fetch": f.draw, "fetch again": f.draw, "commit": f.commit, "commit again": f.commit, "undo": f.undo, "hand off": f.handOff,
 			"change": func(*rapid.T) { f.now++; f.current = f.now },
-			"reload": func(*rapid.T) { f.reload(t) },
+			"reload": func(*rapid.T) {
+				f.reload(t)
+				for receiver := range f.receivers {
+					receiver.reload(t)
+				}
+			},
 		}
 		if rapid.Bool().Draw(r, "polls") {
 			actions["poll"] = func(r *rapid.T) {

@@ -47,6 +47,9 @@ type View struct {
 	Forgiven *Forgiven
 	// Grounds are those of the reads that permit a write. Nor are they in Fields.
 	Grounds []Ground
+	// ForgottenNotice is as in reserve.go, and Senders as in senders.go, whatever the view's position. Nor are these.
+	ForgottenNotice time.Duration
+	Senders         []uint64
 }
 
 // HasNotice reports whether a call has been cancelled since a log time.
@@ -85,7 +88,9 @@ type Counted struct {
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
 	Crowd uint8
 	Echo  Echo
-	id    readgate.ID // unless it is zero
+	// Reserve is set for a copy that counts only once its giver has undone a fetch. View.Fields leaves it to ReserveFields.
+	Reserve *event.Reserve
+	id      readgate.ID // unless it is zero
 }
 
 // ID returns the subject's ID. A session with many reads remembers those, since each commit needs them all.
@@ -115,6 +120,7 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 	*v = View{
 		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched, Renewed: s.renewal(),
 		Progress: max(s.accepted, s.reset), Changed: max(s.changed, s.lastHeld()), Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited, Forgiven: s.forgiven(),
+		ForgottenNotice: s.forgottenNotice, Senders: s.senders,
 	}
 	if s.pruned {
 		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
@@ -165,7 +171,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
 	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
+	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r), Reserve: s.extra(r).reserve}
 	if c.FirstHand = c.Fact && r.firstHand; s.subjects > pageRecords {
 		c.id = s.id(r)
 	}

@@ -33,11 +33,16 @@ type keptHeads struct{ issued, other atomic.Int64 }
 func (p Post) KeepNotices(cancelled []event.CallID, serve func(context.Context, *api.Caller, *identity.Head)) {
 	var reminders []func()
 	x, s := p.x, p.x.server
-	sender := s.sender(x.head())
+	senders := s.senders(x.head())
+	sender := senders[0]
 	for _, call := range cancelled {
 		reminders = append(reminders, s.cfg.Gateway.CancelFrom(sender, call))
 	}
-	x.keep(&s.keptNotices, reminders, s.pendingNotices.add(sender), serve)
+	passedOn, putDown := s.pendingNotices.add(sender), func() {}
+	if sender == senders[1] { // it may lack the naming. Until it has that, the notice is for each session that may have sent it
+		putDown = s.inHand.add(arrival.NoticesFrom(arrival.Nameless(sender)), cancelled, 0)
+	}
+	x.keep(&s.keptNotices, reminders, func() { putDown(); passedOn() }, serve)
 }
 
 // keepCopy moves a refused commit's entries to its session, unless a retry has done so first.

@@ -2,6 +2,8 @@ package edge
 
 import (
 	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
@@ -58,6 +60,11 @@ func (p Post) Taken() []byte { return p.x.body.bytes() }
 // RecallFirstCopies comes before the calls are served. It returns once the gateway can find any earlier copy of each commit.
 func (p Post) RecallFirstCopies(key string, body []byte) *api.Problem {
 	p.x.change.key = key
+	if s := p.x.server; s.NamingSoFar() != (cluster.Naming{}) {
+		if senders := s.senders(p.x.head()); senders[0] != senders[1] {
+			p.x.Caller.Source.Nameless = arrival.Nameless(senders[1])
+		}
+	}
 	return p.x.filing.recallFirstCopy(p.x, body)
 }
 

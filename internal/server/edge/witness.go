@@ -146,7 +146,7 @@ func (p *pipelines) of(tags []arrival.Tag) (found []*conn) {
 	return found
 }
 
-// noticesInHand has the cancellations of the posts that are being served.
+// noticesInHand has the cancellations of the posts that are being served, and of those that are kept for want of the naming.
 type noticesInHand struct {
 	mu    sync.Mutex
 	byTag map[arrival.Tag][]*[]arrival.Doubt
@@ -154,11 +154,14 @@ type noticesInHand struct {
 
 // TakeInHand enters the calls that a post cancels. Call the result once they have been served or kept.
 func (p Post) TakeInHand(cancelled []event.CallID) (done func()) {
-	x := p.x
+	return p.x.server.inHand.add(arrival.Tag{ID: readgate.SessionID(p.x.Caller.Session)}, cancelled, rand.Uint64()|1)
+}
+
+// add enters some cancelled calls, until the result is called. serial is as in arrival.Doubt.
+func (n *noticesInHand) add(tag arrival.Tag, cancelled []event.CallID, serial uint64) (done func()) {
 	var notices []arrival.Doubt
-	tag, n := arrival.Tag{ID: readgate.SessionID(x.Caller.Session)}, &x.server.inHand
 	for _, call := range cancelled {
-		notices = append(notices, arrival.Doubt{Tag: tag, Call: call, Serial: rand.Uint64()})
+		notices = append(notices, arrival.Doubt{Tag: tag, Call: call, Serial: serial})
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

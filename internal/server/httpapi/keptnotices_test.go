@@ -54,6 +54,20 @@ func TestANoticeAtANodeWithoutTheNamingCancelsOnlyItsSessionsCall(t *testing.T) 
 	})
 }
 
+func TestNoCommitElsewhereOvertakesANoticeAtANodeWithoutTheNaming(t *testing.T) {
+	withoutTheNaming(t, func(sound, starting *pipedNode, learn func()) {
+		sound.do("POST /mcp", toolCall(2, "read", readBudget), bobsTask).ok()
+		sound.do("POST /mcp", toolCall(1, "read", readBudget), annsTask).ok()
+		starting.do("POST /mcp", cancelFirst, annsTask).want(503, readgate.Unavailable)
+		sound.do("PUT /v1/shards/notes", "x", bobsTask).ok() // which must not end the doubt
+		sound.do("PUT /v1/shards/budget", "850", annsTask).want(409, api.UnreadTarget)
+		sound.do("PUT /v1/shards/budget", "800", bobsTask).ok()
+		sound.do("POST /mcp", toolCall(3, "read", readBudget), annsTask).ok()
+		sound.do("PUT /v1/shards/budget", "750", annsTask).ok()
+		learn()
+	})
+}
+
 func TestACopyAtANodeWithoutTheNamingDatesNoOtherSessionsCommit(t *testing.T) {
 	withoutTheNaming(t, func(sound, starting *pipedNode, _ func()) {
 		const key = "\r\nIdempotency-Key: step-1"

@@ -270,17 +270,17 @@ func TestAKeptNoticeHoldsOnlyItsSendersCommits(t *testing.T) {
 	})
 }
 
-func TestWhichCommitsOvertakeAKeptNotice(t *testing.T) {
-	for name, elsewhere := range map[string]bool{"at another node": true, "with another token": false} {
-		t.Run(name, func(t *testing.T) {
+func TestNoCommitOvertakesAKeptNotice(t *testing.T) {
+	for _, how := range []string{"at another node", "with another token", "at another node, with another token"} {
+		t.Run(how, func(t *testing.T) {
 			withAKeptNotice(t, time.Second, func(sound, n *pipedNode, bearer string) {
-				if elsewhere {
-					sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
-					return
+				if strings.Contains(how, "token") {
+					bearer, _ = sound.issue(0)
 				}
-				bearer, _ = sound.issue(0)
-				write := n.do("PUT /s/a/v1/shards/budget", "850", bearer)
-				knownbug.Open(n.t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
+				if strings.Contains(how, "node") {
+					n = sound
+				}
+				n.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
 			})
 		})
 	}

@@ -34,6 +34,7 @@ var probes = []string{
 	"watchers missed some news",
 	"record trimmed",
 	"record read from the database",
+	"givers asked about reserves",
 	"receipt echoed",
 	"search asked of other replicas",
 	"search checked again",

@@ -63,6 +63,8 @@ var scripted = map[string]string{
 	"echo-forgets-its-base":               "node TestEchoWaitsForTheSlowNodeThatServedItsBase",
 	"late-answer-outlives-its-base":       "node TestLate304RestsOnItsBaseThoughACommitHasEndedItsRecord",
 	"fetch-names-no-node":                 "node TestCommitWaitsForItsFetchsNodeThoughAnotherHasForgottenItsAnswers",
+	"handoff-outruns-cancellation":        "node TestAHandOffCarriesWhatACancellationBringsBack",
+	"other-token-overtakes-notice":        "server/httpapi TestNoCommitOvertakesAKeptNotice",
 	"news-before-the-watch":               "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unanswered-news-dropped":             "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unwatched-session":                   "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
