@@ -97,7 +97,7 @@ func (a *Arrival) end(barrier readgate.Position) {
 
 // isVague reports whether a span whose barrier has just come may start well before its request arrived.
 func (g *Gateway) isVague(span *arrival.Span, barrier readgate.Position) bool {
-	return g.age(span) > timing.MaxBlindSpell || !g.Sequencer.DatesExactly(min(span.From(), barrier))
+	return g.age(span) > timing.MaxBlindSpell || g.arrivals.MayStartEarly(span) || !g.Sequencer.DatesExactly(min(span.From(), barrier))
 }
 
 var closed = func() chan struct{} {

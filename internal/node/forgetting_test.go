@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/base/recent"
 	"readgate/internal/core/arrival"
+	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 )
 
@@ -84,6 +85,27 @@ func TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterReads(t *testing.T)
 				expect("stale_read plan", "owner get plan, owner put plan a3, agent get plan, agent put plan old key=k")
 				expect("accepted", "agent get plan, agent put plan new key=l")
 				expect("accepted", "last get plan, last put plan a4, agent get plan, agent put plan newer key=m") // it pays once
+			})
+		})
+	}
+}
+
+// The commit may have been sent after the accept that ended its session's reads (rule 8).
+func TestCommitThatIsDatedEarlyIsNotTakenForParallel(t *testing.T) {
+	for early, want := range map[bool]readgate.Verdict{false: readgate.Accepted, true: readgate.UnreadTarget} {
+		t.Run(fmt.Sprint(early), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.on(0, "owner put plan 1 => accepted v1", "agent get plan => v1 1", "sleep 200ms")
+				g, date := s.Nodes[0].Gateway(), time.Now()
+				if s.on(0, "sleep 1ms", "agent put notes x scope=commit => accepted v2"); early {
+					g.Arrivals().NoteEarlyDate(date)
+				}
+				outcome, err := g.Commit(s.t.Context(), gateway.CommitRequest{
+					Session: "agent", Scope: readgate.ScopeCommit, Arrived: date, Writes: []readgate.Write{{Shard: "plan", Content: []byte("2")}},
+				})
+				if err != nil || outcome.Verdict != want {
+					s.t.Errorf("dated early: %t; the commit got %v, %v", early, outcome.Verdict, err)
+				}
 			})
 		})
 	}

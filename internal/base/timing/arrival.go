@@ -14,6 +14,8 @@ const (
 	DriftShare = 2000
 	// MaxBlindSpell is how long a node may have left a socket alone before it counts as having stalled.
 	MaxBlindSpell = 100 * time.Millisecond
+	// MaxJoinedGap is the longest time between two polls in which several packets count as having come with the last of them.
+	MaxJoinedGap = 30 * time.Millisecond
 	// RollCallWait is how long a commit waits to hear what another node has seen. That node is then not waited for until it has answered.
 	RollCallWait = 150 * time.Millisecond
 	// BriefRollCall takes its place for a commit that shows no sign of a stale plan, so that the loss of a node holds up few.

@@ -21,6 +21,8 @@ type stalls struct {
 	latest atomic.Pointer[Stall] // until it has ended
 	// quietFrom is MaxWait after the last one ended, or 0 if there has been none.
 	quietFrom atomic.Int64
+	// earlyUntil is just past the latest date that NoteEarlyDate has had, or 0.
+	earlyUntil atomic.Int64
 
 	mu       sync.Mutex
 	unread   *sync.WaitGroup // counts the requests that have come since the last call of Stall.Drain
@@ -135,4 +137,17 @@ func (t *Table) JustStalled(now time.Time) bool {
 	}
 	quietFrom := time.Duration(t.stalls.quietFrom.Load())
 	return quietFrom != 0 && t.Since(now) < quietFrom
+}
+
+// NoteEarlyDate is for a request that has been dated from the start of a stall, since nothing shows when in that it came.
+func (t *Table) NoteEarlyDate(date time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stalls.earlyUntil.Store(max(t.stalls.earlyUntil.Load(), int64(t.Since(date))+1))
+}
+
+// MayStartEarly reports whether a span may be that of such a request.
+func (t *Table) MayStartEarly(span *Span) bool {
+	until := time.Duration(t.stalls.earlyUntil.Load())
+	return until != 0 && span.firstByte < until
 }

@@ -16,7 +16,8 @@ import (
 // or after their connection was opened. A poll that has seen the first of them takes the place of a later stamp.
 
 // pulseEvery is how often a poller looks at its sockets when none has an event.
-const pulseEvery = timing.MaxBlindSpell / 5
+// Two polls are then at most a quarter more apart, which is within timing.MaxJoinedGap.
+const pulseEvery = timing.MaxJoinedGap * 2 / 3
 
 // keepPulse lets a quiet spell be told from one in which the process did not run.
 func (p *poller) keepPulse() {
@@ -25,7 +26,7 @@ func (p *poller) keepPulse() {
 	for {
 		select {
 		case <-pulse.C:
-			p.refresh(pulseEvery / 2)
+			p.refresh(pulseEvery / 4)
 		case <-p.closed:
 			return
 		}
@@ -111,15 +112,19 @@ func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 	if seen := c.poller.timeOf(c.unread.took(int64(now.Sub(c.poller.began)))); seen.Before(latest) {
 		latest = seen
 	}
+	//sim:plant kb8-first-byte-window insert if latest.Sub(since) <= timing.MaxBlindSpell && !latest.Before(since) { return latest }
 	switch {
 	case latest.Before(since): // the stamp is on the wall clock, which may have been set
 		return since
-	case latest.Sub(since) <= timing.MaxBlindSpell, !stamp.IsZero() && !wallClockSet(since, now) && c.askKernel(fd):
+	case latest.Sub(since) <= timing.MaxJoinedGap, !stamp.IsZero() && !wallClockSet(since, now) && c.askKernel(fd):
 		return latest
 	case unused:
 		c.dateOpening(fd, now)
 	}
-	return c.poller.timeOf(c.unread.since)
+	if since = c.poller.timeOf(c.unread.since); c.poller.DatedEarly != nil {
+		c.poller.DatedEarly(since)
+	}
+	return since
 }
 
 // dateOpening moves on the time after which the input came, for a connection on which nothing has been sent.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestJoinedPacketsAreDatedByThePollThatSawTheFirst(t *testing.T) {
@@ -31,15 +30,17 @@ func TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const noSocket = -1 // so the kernel never says that they were one packet
 		c := new(pacedConn)
-		c.poller = &poller{began: time.Now()}
+		var early time.Time
+		c.poller = &poller{began: time.Now(), Pacing: Pacing{DatedEarly: func(date time.Time) { early = date }}}
 		time.Sleep(time.Second)
 		c.poller.polled.Store(int64(time.Since(c.poller.began)))
 		time.Sleep(time.Millisecond)
 		first := time.Now()
 		time.Sleep(timing.MaxBlindSpell / 3)
 		c.beforeTaking()
-		late := c.dateOf(noSocket, time.Now()).Sub(first)
-		knownbug.Open(t, "kb8-first-byte-window", late <= 0, "they are dated %v after the first was sent", late)
+		if date := c.dateOf(noSocket, time.Now()); date.After(first) || !date.Equal(early) {
+			t.Errorf("they are dated %v after the first was sent, and the early date is %v", date.Sub(first), early)
+		}
 	})
 }
 

@@ -15,6 +15,8 @@ type Pacing struct {
 	// Stalled, if set, is called when the sockets have gone unpolled for over timing.MaxBlindSpell, before
 	// Ready is given any of what came meanwhile. It must not block. flush is Listener.Flush.
 	Stalled func(flush func())
+	// DatedEarly, if set, is given each date of some input that may have come well after it. It must not block.
+	DatedEarly func(date time.Time)
 }
 
 // untilBeat returns the time to the next whole multiple of a pause on the wall clock. Nodes whose

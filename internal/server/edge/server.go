@@ -143,7 +143,7 @@ func New(cfg Config) *Server {
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,
-		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.Stalled},
+		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.Stalled, DatedEarly: s.arrivals.NoteEarlyDate},
 		Run:            func(f func()) { s.workers.Run(schedule.Func(f)) },
 		Listening:      s.followTokens,
 		TLS:            cfg.TLS,

@@ -75,6 +75,7 @@ var plants = map[string]int{
 	"restart-ends-doubt-of-stream": 1, // a fetch from before a node's start permits what may be the rest of a stream
 
 	// Sockets.
+	"kb8-first-byte-window":       1, // packets that were joined in a short stall are dated by the last
 	"joined-packets-pass-for-one": 1, // a request that came in pieces during a stall is dated by its last
 
 	// Resets.

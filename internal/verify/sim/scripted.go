@@ -72,6 +72,7 @@ var scripted = map[string]string{
 	"group-dropped-early":                 "node TestAClosedGroupStillFeedsANodeThatIsBehind",
 	"refetch-hides-lost-copy":             "node TestRetryWhoseCopyWasLostInARestartGainsNothingFromLaterReads",
 	"any-rejection-ends-forgiven":         "node TestStaleReadThatNamesAnotherShardEndsNoForgivenRead",
+	"kb8-first-byte-window":               "net/socket TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem",
 	"accept-forgets-other-copy":           "node TestAcceptSparesForgivenReadsWhileANodeHasAFirstCopy",
 	"unread-key-is-no-copy":               "server/httpapi TestRetryGainsNothingFromAPostThatNeverShowedItsKey",
 	"restart-forgets-stray":               "node TestRemovedNodeThatStillRunsIsMissedByNodesThatHaveStartedSince",

@@ -151,7 +151,7 @@ func (w *world) seenPipelined(ahead, x *exchange) bool {
 func (w *world) witnessArrival(x *exchange, trace kernel.Trace) {
 	if look, ok := trace.Reads.Of(x.from); ok {
 		// The kernel keeps only the time of the last of the packets that came before the node looked.
-		joined := min(look.LastPacket.Sub(x.arrived), timing.MaxBlindSpell)
+		joined := min(look.LastPacket.Sub(x.arrived), timing.MaxJoinedGap)
 		x.PendingNanos = w.nanosOf(x.arrived.Add(joined + timing.MaxDatingError))
 		x.excuse(datedLate, func(op *history.Op) { op.PendingNanos = min(op.PendingNanos, w.nanosOf(x.arrived)) })
 	}
