@@ -87,21 +87,3 @@ func appendSenders(tags []arrival.Tag, senders []uint64) []arrival.Tag {
 	}
 	return tags
 }
-
-var errCancelled = &readgate.Refusal{
-	Code:   readgate.Cancelled,
-	Detail: "Your client cancelled this call and nothing was written; make a new call if you still want the change.",
-}
-
-// cancelled reports whether the client has called the commit off. One with a key goes
-// ahead, as it does after a hang-up, since its client can still learn the outcome.
-// The sequencer sends back a commit whose view misses a notice.
-//
-// A notice is the event that Cancel logs. The commit marks it as spent, so that a later call with the same ID gets through.
-func (c *commit) cancelled() bool {
-	cancelled, spend := c.view.Cancelled(c.intent.Call)
-	if spend != nil {
-		c.Sequencer.Post(noticeOp(c.session, spend))
-	}
-	return cancelled
-}

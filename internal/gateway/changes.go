@@ -13,6 +13,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/record"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
@@ -145,7 +146,7 @@ func (r *searchRead) followFeed(ctx context.Context, g *Gateway, at readgate.Pos
 			return err
 		}
 		if i := slices.IndexFunc(page.Commits, func(c record.Commit) bool { return c.Session != r.own }); i >= 0 {
-			r.stale = &replica.Head{Version: page.Commits[i].Position, By: page.Commits[i].Session}
+			r.Stale = &judge.Head{Version: page.Commits[i].Position, By: page.Commits[i].Session}
 			return nil
 		}
 		r.through = g.checkedSearches.raise(r.key, search.After)

@@ -18,8 +18,6 @@ const (
 	listingWork = 128 << 10
 	// An inspection of a session goes through its reads, whose number may not be known beforehand.
 	inspectionWork = 128 << 10
-	// searchesPerWork is how many bytes edits search in one unit of work.
-	searchesPerWork = 8
 )
 
 func charge(ctx context.Context, cost int) error { return admission.From(ctx).Work(ctx, cost, nil) }
@@ -58,10 +56,10 @@ func chargeForWhole(ctx context.Context, doc *content.Document) error {
 
 // A bill is the work of a commit, as far as that is known.
 type bill struct {
-	pass                                 *admission.Pass
-	writes, reads, parts, bases, folders int
-	search                               int // of a take
-	sources, formats, trash              int
+	pass                 *admission.Pass
+	writes, reads, parts int
+	search               int // of a take, or of checking searches
+	made                 int // by its maker
 	// resent is set if the commit may be in the log without the gateway having heard.
 	resent bool
 }
@@ -100,7 +98,7 @@ func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
 // pay returns when the request may do all the work on its bill.
 func (k *keyed) pay(ctx context.Context) error {
 	b := &k.bill
-	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.sources+b.formats+b.trash+b.folders, k.beforeWaiting))
+	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.search+b.made, k.beforeWaiting))
 }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.
@@ -124,12 +122,4 @@ func (b *bill) refusal(err error) error {
 		return errUnavailable
 	}
 	return err
-}
-
-// payForLog charges the session for what a placed operation has in the log that its client did not send.
-func (c *commit) payForLog(a *attempt) {
-	if op := &a.op; len(op.Events) > 0 {
-		decision := op.Events[len(op.Events)-1]
-		c.bill.pass.Logged(len(decision.Body) + a.readSetBytes + int(a.attached.Bytes) + c.bill.folders/admission.EventWork*touchBytes)
-	}
 }

@@ -14,9 +14,9 @@ import (
 	"readgate/internal/core/event"
 )
 
-func putOn(s seed, content string) *commit {
+func putOn(s seed, content string) *witness {
 	g := &Gateway{Config: Config{Directory: cluster.NewDirectory(time.Now)}, arrivals: arrival.NewTable(time.Now()), seed: s}
-	return g.newCommit(CommitRequest{Key: "k", Writes: []readgate.Write{{Shard: "a", Content: []byte(content)}}})
+	return &g.newCommit(&CommitRequest{Key: "k", Writes: []readgate.Write{{Shard: "a", Content: []byte(content)}}}).witness
 }
 
 func TestStoredDigestsOfEveryFormatMatchOnlyTheirRequest(t *testing.T) {

@@ -13,6 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/core/judge"
+	"readgate/internal/gateway/convoy"
+	"readgate/internal/gateway/maker"
+	"readgate/internal/gateway/take"
+
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
@@ -22,7 +27,6 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
-	"readgate/internal/gateway/queues"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/gateway/rollcall"
 	"readgate/internal/gateway/turns"
@@ -55,24 +59,24 @@ type Gateway struct {
 	Space quota.Space
 	Rates quota.Rates
 
-	arrivals       *arrival.Table
-	roll           *rollcall.Roll
-	seed           seed
-	cache          *content.Cache
-	forecast       content.Forecast
-	views          *views.Table
-	pursuedWrites  atomic.Int64 // see refused.go
-	holding        *holding
-	held           atomic.Bool // see HoldCommits
-	observedQueues queues.ByShard
-	watchers       *watchers.Table
-	convoys        convoys
-	takeQueues     takeQueues
-	lookouts       lookouts
-	texts          part.Texts
-	unechoed       unechoed
-	runs           toolRuns
-	answered       answeredInQuarantine
+	arrivals      *arrival.Table
+	roll          *rollcall.Roll
+	seed          seed
+	cache         *content.Cache
+	forecast      content.Forecast
+	views         *views.Table
+	pursuedWrites atomic.Int64 // see refused.go
+	holding       *holding
+	held          atomic.Bool // see HoldCommits
+	watchers      *watchers.Table
+	makers        maker.Node
+	convoys       convoy.Station
+	takes         take.Folders
+	lookouts      lookouts
+	texts         part.Texts
+	unechoed      unechoed
+	runs          toolRuns
+	answered      answeredInQuarantine
 
 	largeSearches, largeChecks *largeSearches // a commit does not wait behind searches
 	checkedSearches            checkedSearches
@@ -83,6 +87,9 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.roll = rollcall.New(&cfg.Partitions.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals)
 	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
+	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Space: &g.Space}
+	g.convoys = convoy.Station{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
+	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	cfg.Sequencer.Watch(g.views)
@@ -116,11 +123,8 @@ func (g *Gateway) barrier(ctx context.Context) (readgate.Position, error) {
 }
 
 var (
-	errUnavailable = &readgate.Refusal{
-		Code:   readgate.Unavailable,
-		Detail: "The cluster could not answer in time; send the same request again, with the same Idempotency-Key if it had one.",
-	}
-	errShed = errors.New("the sequencer's log is at its budget")
+	errUnavailable, errPruned = judge.ErrUnavailable, judge.ErrPruned
+	errShed                   = errors.New("the sequencer's log is at its budget")
 )
 
 // refusal turns any failure to finish into the refusal that says to try again.

@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
@@ -82,7 +83,7 @@ var errUnknownSource = &readgate.Refusal{
 
 // subjectsWith counts the distinct reads that a session would have with some copies, which are in order.
 func subjectsWith(v *session.View, copies []event.Copy) (n int) {
-	for range bySubject(v.Reads) {
+	for range judge.BySubject(v.Reads) {
 		n++
 	}
 	for i, r := range copies {

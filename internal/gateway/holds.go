@@ -8,6 +8,7 @@ import (
 	"readgate"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
@@ -48,7 +49,7 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 		if mayUndo(&found, &view.View, shard, grounds) {
 			return 0, nil
 		}
-		settled, requestIDs := fetchesAmong(fetches, nil)
+		settled, requestIDs := judge.AppendFetches(nil, fetches, nil)
 		if settled || requestIDs == nil {
 			return version, nil
 		}

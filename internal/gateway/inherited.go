@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/core/event"
 	"readgate/internal/replica"
 )
 
@@ -59,19 +58,4 @@ func (k *keyed) findInherited(ctx context.Context, listings []readgate.Read, atL
 		}
 	}
 	return inherited, nil
-}
-
-// tellAgain records, as tell does, that a replay is about to show the session a fact.
-func (c *commit) tellAgain(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
-	read := event.Read{Fact: fact, Outcome: outcome}
-	if fact.Subject.Listing {
-		now, err := c.Gateway.barrier(ctx)
-		if err == nil {
-			read.Inherited, err = c.findInherited(ctx, []readgate.Read{{Subject: fact.Subject, Version: outcome}}, now)
-		}
-		if err != nil {
-			return errUnavailable
-		}
-	}
-	return c.tell(ctx, read)
 }

@@ -20,6 +20,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/part"
@@ -56,7 +57,7 @@ type OfferRequest struct {
 
 // An offering is an offer on its way to the log.
 type offering struct {
-	*commit
+	*witness
 	stale   []readgate.ShownRead
 	oldest  []*session.Counted // the read that each of those names
 	offer   event.Offer
@@ -68,12 +69,12 @@ type offering struct {
 // Offer records that a finished commit's rejection will show what Render was last given, and returns
 // the ID for the agent to echo. If it returns 0, the answer must show none of that.
 func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readgate.Outcome, request OfferRequest) event.OfferID {
-	c := finished.commit
-	ignored := c.view != nil && c.view.Offer != 0 && c.view.Offer != c.Echo
+	c := &finished.parts.witness
+	ignored := c.view != nil && c.view.Offer != 0 && c.view.Offer != c.intent.Echo
 	if outcome.Verdict != readgate.StaleRead || len(outcome.Stale) > MaxChanges || request.Unasked && ignored || c.hasOutcome() || c.view.Partial {
 		return 0
 	}
-	o := &offering{commit: c, stale: outcome.Stale, offer: event.Offer{Rejection: outcome.Position}}
+	o := &offering{witness: c, stale: outcome.Stale, offer: event.Offer{Rejection: outcome.Position}}
 	if !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
 		return 0
 	}
@@ -139,7 +140,7 @@ func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bo
 	o.bill.pass.Rest()
 	o.changes, o.work = nil, 0
 	return !slices.ContainsFunc(hot, func(s readgate.ShownRead) bool {
-		return o.Turns.AwaitRead(ctx, o.CommitRequest.Session, s.Name, 0).Abandoned
+		return o.Turns.AwaitRead(ctx, o.name, s.Name, 0).Abandoned
 	})
 }
 
@@ -218,7 +219,7 @@ func (o *offering) version(ctx context.Context, shard readgate.ID, version readg
 // held returns the version of a read if a diff may rest on it, and otherwise a document that does not exist.
 func (o *offering) held(ctx context.Context, oldest *session.Counted) readgate.Document {
 	_, fetches := newestFetches(o.view.Reads, oldest.Name, oldest.Version)
-	settled, requestIDs := fetchesAmong(fetches, o.unheard)
+	settled, requestIDs := judge.AppendFetches(nil, fetches, o.unheard)
 	//sim:plant diff-on-unsent-version insert settled = true
 	if !settled && requestIDs == nil {
 		return readgate.Document{}
@@ -233,7 +234,7 @@ func (o *offering) held(ctx context.Context, oldest *session.Counted) readgate.D
 // repeatsOpenOffer reports whether the session's open offer shows just the same versions. It then keeps its ID,
 // or the calls of one turn would each withdraw the offer that the other is about to echo.
 func (o *offering) repeatsOpenOffer() bool {
-	return o.view.Offer != 0 && o.view.Offer != o.Echo && o.view.Offers(o.offer.Shown)
+	return o.view.Offer != 0 && o.view.Offer != o.intent.Echo && o.view.Offers(o.offer.Shown)
 }
 
 // op returns the operation that records the offer. It is placed only if the versions are still current, the fetches that the

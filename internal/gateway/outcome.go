@@ -4,53 +4,106 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/commit"
 	"readgate/internal/net/wire"
 )
 
-// finish answers with a judgement that the sequencer has placed.
-func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position) (readgate.Outcome, error) {
-	if j.refusal != nil {
-		return readgate.Outcome{}, cmp.Or[error](c.reveal(ctx, j.reveals, at), j.refusal)
-	}
-	absent, err := c.revealUnread(ctx, &j.outcome, at, false)
-	if err := cmp.Or(err, c.revealMismatches(ctx, &j.outcome)); err != nil {
-		return readgate.Outcome{}, err
-	}
-	if j.outcome.Verdict == readgate.Accepted {
-		for _, t := range c.targets {
-			if t.base.Release(); !t.subject.rides { // so that it can be changed in place
-				c.cache.NoteWrite(t.subject.id, at, t.revision, t.made.Content)
-			}
-		}
-	}
-	if j.outcome.Verdict != readgate.Accepted && c.isNews(j.outcome.Fact) {
-		if err := c.tell(ctx, event.Read{Fact: j.outcome.Fact, Outcome: at}); err != nil {
-			return readgate.Outcome{}, err
-		}
-	} else if j.outcome.Verdict != readgate.Accepted && j.outcome.Fact != nil {
-		// As a refusal's read, it is replaced by the same fetch as the read that implies it.
-		if err := c.reveal(ctx, []event.Fact{*j.outcome.Fact}, at); err != nil {
-			return readgate.Outcome{}, err
-		}
-	}
-	outcome := c.outcome(&j.outcome, at, absent)
-	if outcome.Verdict == readgate.Accepted {
-		outcome.Crowd = c.crowd()
-	}
-	return outcome, nil
+// A teller makes a commit's answer, and records what that tells its session of any shard; see revealed.go.
+type teller struct {
+	g        *Gateway
+	request  *witness
+	surveyor *surveyor
+	in       *judge.Intent
+	facts    *judge.Facts
+
+	// These are as in a CommitRequest.
+	call    event.CallID
+	arrived time.Time
+
+	permits []judge.Permit // of the judgement that has been placed
+	line    *event.Fact    // set once the commit has taken a line
 }
 
-// finishRejected answers with the decision that the sequencer has placed instead of the judgement's.
-func (c *commit) finishRejected(body []byte, at readgate.Position) (readgate.Outcome, error) {
+// Tell implements commit.Teller.
+func (t *teller) Tell(ctx context.Context, a *commit.Attempt) (readgate.Outcome, error) {
+	j, at := a.Judgement, a.Position
+	if t.permits = j.Permits; len(a.Rejection) > 0 {
+		return t.tellRejection(a.Rejection, at)
+	} else if j.Kind == judge.Refuse {
+		return readgate.Outcome{}, cmp.Or[error](t.reveal(ctx, j.Reveals, at), j.Refusal)
+	} else if j.Kind == judge.Accept {
+		outcome := t.outcome(&j.Outcome, at, nil)
+		outcome.Crowd = t.crowd()
+		return outcome, nil
+	}
+	absent, err := t.revealUnread(ctx, &j.Outcome, at, false)
+	if err = cmp.Or(err, t.revealMismatches(ctx, &j.Outcome)); err == nil && j.Outcome.Fact != nil {
+		err = t.tellFinding(ctx, j.Outcome.Fact, at)
+	}
+	if err != nil {
+		return readgate.Outcome{}, err
+	}
+	return t.outcome(&j.Outcome, at, absent), nil
+}
+
+// tellRejection answers with the decision that the sequencer has placed instead of the judgement's.
+func (t *teller) tellRejection(body []byte, at readgate.Position) (readgate.Outcome, error) {
 	var decision event.Decision
 	var outcome event.Outcome
 	if wire.Unmarshal(body, &decision) != nil || wire.Unmarshal(decision.Outcome, &outcome) != nil {
 		return readgate.Outcome{}, errUnavailable
 	}
-	return c.outcome(&outcome, at, nil), nil
+	return t.outcome(&outcome, at, nil), nil
+}
+
+// tellFinding records what a failed add or take has found. That is news unless the session has a current read of the whole
+// shard, which implies it. But a commit with a blind write always records it as news: such a commit
+// may be no decision, and the fact must still count after a later fetch has replaced that read.
+func (t *teller) tellFinding(ctx context.Context, fact *event.Fact, at readgate.Position) error {
+	shows := func(target judge.Target) bool {
+		s := &t.facts.Subjects[target.Subject]
+		return s.Name == fact.Subject.Name && s.Counted() && !s.Moved()
+	}
+	if slices.ContainsFunc(t.permits, func(p judge.Permit) bool { return p.Blind }) || !slices.ContainsFunc(t.facts.Targets, shows) {
+		return t.tell(ctx, event.Read{Fact: fact, Outcome: at})
+	}
+	return t.reveal(ctx, []event.Fact{*fact}, at) // as a refusal's read, it is replaced by the same fetch as the read that implies it
+}
+
+// tell records that the session is about to learn the fact of an outcome.
+// It fails with a 503, whose retry is a replay and comes here again.
+func (t *teller) tell(ctx context.Context, read event.Read) error {
+	//sim:plant unrecorded-fact insert return nil
+	read.Receipt, read.FirstHand = event.Receipt{Subject: read.Fact.Subject, RequestID: newRequestID()}, !t.request.hasOutcome()
+	answer, err := t.g.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindRead, t.request.session, &read)}}, nil)
+	if err != nil || answer.Status != sequencer.Placed {
+		return errUnavailable
+	}
+	if read.Fact.Subject.Listing && t.in.Take != nil && t.request.toldOf != nil {
+		return t.revealOfTake(ctx, nil, read.Outcome, false)
+	}
+	return nil
+}
+
+// tellAgain records, as tell does, that a replay is about to show the session a fact.
+func (t *teller) tellAgain(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
+	read := event.Read{Fact: fact, Outcome: outcome}
+	if fact.Subject.Listing {
+		now, err := t.g.barrier(ctx)
+		if err == nil {
+			read.Inherited, err = t.request.findInherited(ctx, []readgate.Read{{Subject: fact.Subject, Version: outcome}}, now)
+		}
+		if err != nil {
+			return errUnavailable
+		}
+	}
+	return t.tell(ctx, read)
 }
 
 var (
@@ -64,61 +117,95 @@ var (
 	}
 )
 
-// replay answers from the key's outcome, which may be this very request's: an
-// earlier round whose result was lost.
-func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
-	if err := c.lookBeforeReplay(ctx); err != nil {
+// Replay implements commit.Teller. The outcome may be this very request's: an earlier round whose result was lost.
+func (t *teller) Replay(ctx context.Context) (readgate.Outcome, error) {
+	w := t.request
+	if w.view.Expired && t.in.Policy != judge.Force && w.quarantined() {
+		if err := w.keepPruned(ctx); err != nil {
+			return readgate.Outcome{}, err
+		}
+	}
+	if err := t.lookBeforeReplay(ctx); err != nil {
 		return readgate.Outcome{}, err
 	}
-	c.gatherIfRenewed(ctx)
-	switch held := c.view.Outcome; {
-	case held == nil:
+	held, at := w.view.Outcome, w.view.Decided
+	if held == nil {
 		return readgate.Outcome{}, errKeyExpired
-	case !c.matches(held):
+	} else if !w.matches(held) {
 		return readgate.Outcome{}, errKeyReused
-	default:
-		if err := c.fetchAttached(ctx, held); err != nil {
-			return readgate.Outcome{}, err
-		}
-		if held.Verdict != readgate.Accepted && held.Fact != nil && !c.onlyRejects {
-			if err := c.tellAgain(ctx, held.Fact, c.view.Decided); err != nil {
-				return readgate.Outcome{}, err
-			}
-		}
-		absent, err := c.revealUnread(ctx, held, c.view.Decided, true)
-		if err := cmp.Or(err, c.revealMismatches(ctx, held)); err != nil {
-			return readgate.Outcome{}, err
-		}
-		return c.outcome(held, c.view.Decided, absent), nil
+	} else if err := t.fetchAttached(ctx, held); err != nil {
+		return readgate.Outcome{}, err
 	}
+	if held.Verdict != readgate.Accepted && held.Fact != nil && t.in.Policy != judge.RejectOnly {
+		if err := t.tellAgain(ctx, held.Fact, at); err != nil {
+			return readgate.Outcome{}, err
+		}
+	}
+	absent, err := t.revealUnread(ctx, held, at, true)
+	if err := cmp.Or(err, t.revealMismatches(ctx, held)); err != nil {
+		return readgate.Outcome{}, err
+	}
+	return t.outcome(held, at, absent), nil
 }
 
-// lookBeforeReplay brings the view up to date if a replay may tell of a shard. What it must record depends on
+// lookBeforeReplay brings the view and its subjects up to date if a replay may tell of a shard. What it must record depends on
 // the reads that count, and no round at the sequencer confirms the view of a replay.
-func (c *commit) lookBeforeReplay(ctx context.Context) error {
-	if o := c.view.Outcome; o == nil || o.Verdict != readgate.UnreadTarget && (o.Verdict != readgate.StaleRead || !c.namesVersions()) {
+func (t *teller) lookBeforeReplay(ctx context.Context) error {
+	w, namesVersions := t.request, slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.RestsOn != nil })
+	if o := w.view.Outcome; o == nil || o.Verdict != readgate.UnreadTarget && (o.Verdict != readgate.StaleRead || !namesVersions) {
 		return nil
 	}
-	c.beforeWaiting()
-	now, err := c.Gateway.barrier(ctx)
-	if err != nil {
-		return err
+	w.beforeWaiting()
+	now, err := t.g.barrier(ctx)
+	if err == nil {
+		err = w.look(ctx, now)
 	}
-	return c.look(ctx, now)
+	if err == nil {
+		w.describe(t.facts)
+		t.surveyor.adoptView(ctx)
+	}
+	return err
 }
 
-func (c *commit) namesVersions() bool {
-	return slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.RestsOn != nil })
-}
-
-func (c *commit) outcome(o *event.Outcome, at readgate.Position, absent []string) readgate.Outcome {
+func (t *teller) outcome(o *event.Outcome, at readgate.Position, absent []string) readgate.Outcome {
 	taken := o.Taken
 	if o.Verdict == readgate.Accepted && o.Fact != nil {
-		c.line = o.Fact
+		t.line = o.Fact
 		_, taken = o.Fact.Subject.Question.Split()
 	}
 	return readgate.Outcome{
-		Verdict: o.Verdict, Position: at, Stale: c.shownReads(o.Stale, at), Shards: o.Shards, ToRead: c.toRead(o, absent), Taken: taken,
-		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
+		Verdict: o.Verdict, Position: at, Stale: t.shownReads(o.Stale, at), Shards: o.Shards, ToRead: t.toRead(o, absent), Taken: taken,
+		Replayed: o.RequestID != t.request.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
 	}
+}
+
+func (t *teller) needsNoRead(w *readgate.Write) bool {
+	return t.in.NeedsNoRead(w, cmp.Or(t.request.judgedBy, t.g.rules()))
+}
+
+// toRead returns the shards that an agent must fetch after an unread_target. It leaves out those
+// that are absent or whose writes need no read, which the outcome has if its view was partial.
+func (t *teller) toRead(o *event.Outcome, absent []string) []string {
+	if o.Verdict != readgate.UnreadTarget || t.in.Take != nil {
+		return nil
+	}
+	waived := map[string]bool{}
+	for i := range t.in.Writes {
+		waived[t.in.Writes[i].Shard] = t.needsNoRead(&t.in.Writes[i])
+	}
+	for _, shard := range absent {
+		waived[shard] = true
+	}
+	return slices.DeleteFunc(slices.Clone(o.Shards), func(shard string) bool { return waived[shard] })
+}
+
+// crowd returns the sign, if there is one, that an accepted commit came from one of several agents under one
+// name. Only a write of the whole shard counts, since edits and appends are made on the current text and lose nothing.
+func (t *teller) crowd() *readgate.Crowd {
+	for i := range t.in.Writes {
+		if s := t.facts.SubjectOf(i); s.Replaced && len(s.Reads) == 1 && s.Reads[0].Crowd > 0 {
+			return &readgate.Crowd{Shard: t.in.Writes[i].Shard, Writes: int(s.Reads[0].Crowd)}
+		}
+	}
+	return nil
 }

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/replica/staging"
 )
 
 // checkRoom refuses an agent's commit while a disk that the cluster needs is about to fill. A delete too takes room at first.
@@ -31,15 +29,4 @@ func (g *Gateway) spareRoom(ctx context.Context) {
 	if _, out := g.Partitions.OutOfRoom(); out {
 		wait.For(ctx, time.Until(time.Now().Truncate(sparedRoundGap).Add(sparedRoundGap)))
 	}
-}
-
-// refuseIfNoRoom names the cause if a blob could not be staged for want of room.
-func refuseIfNoRoom(err error) error {
-	full, is := errors.AsType[*staging.NoRoomError](err)
-	if !is {
-		return err
-	}
-	return &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(
-		"The disks of the nodes %v are nearly full, so this content cannot be stored until an operator makes room; "+
-			"then send the same request again, with the same Idempotency-Key if it had one.", full.Nodes)}
 }

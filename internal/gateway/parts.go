@@ -11,6 +11,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/pure"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
@@ -176,25 +177,14 @@ func (in *inquiry) firstChanged(ctx context.Context, reads []session.Counted, ve
 	return nil, nil
 }
 
-// A checkedPart is what has become of one question.
-type checkedPart struct {
-	reads []session.Counted
-	// answer is the current one, or empty if it is not known. editable is set if it has text to edit.
-	answer   readgate.Digest
-	editable bool
-	searched int              // what an edit goes through in it
-	stale    *session.Counted // the oldest read that had another answer
-	answered bool             // it would be stale, but for excuseFacts
-}
-
 // check asks a version of a shard the questions of some reads.
-func (in *inquiry) check(ctx context.Context, reads []session.Counted, version readgate.Position) (parts []checkedPart, text *part.Text, err error) {
+func (in *inquiry) check(ctx context.Context, reads []session.Counted, version readgate.Position) (parts []judge.Part, text *part.Text, err error) {
 	var questions []readgate.Question
-	for reads := range bySubject(reads) {
-		parts, questions = append(parts, checkedPart{reads: reads}), append(questions, reads[0].Question)
+	for reads := range judge.BySubject(reads) {
+		parts, questions = append(parts, judge.Part{Reads: reads}), append(questions, reads[0].Question)
 	}
 	if len(parts) == 1 && questions[0] == readgate.Exists.Of("") && in.onExistence < maxExistenceChecks {
-		parts[0].answer, err = in.exists(ctx, reads[0].ID(), version)
+		parts[0].Answer, err = in.exists(ctx, reads[0].ID(), version)
 	} else {
 		text, err = in.text(ctx, reads[0].ID(), version, questions...)
 	}
@@ -202,12 +192,12 @@ func (in *inquiry) check(ctx context.Context, reads []session.Counted, version r
 		p := &parts[i]
 		if text != nil {
 			var answer part.Answer
-			if answer, err = ask(ctx, text, p.reads[0].Question); err != nil {
+			if answer, err = ask(ctx, text, p.Reads[0].Question); err != nil {
 				break
 			}
-			p.answer, p.editable, p.searched = answer.Digest(), answer.Editable(), answer.SearchedBytes()
+			p.Answer, p.Editable, p.SearchedBytes = answer.Digest(), answer.Editable(), answer.SearchedBytes()
 		}
-		p.stale, err = in.firstChanged(ctx, p.reads, version, p.answer)
+		p.Changed, err = in.firstChanged(ctx, p.Reads, version, p.Answer)
 	}
 	return parts, text, err
 }
@@ -215,7 +205,7 @@ func (in *inquiry) check(ctx context.Context, reads []session.Counted, version r
 // spareUnchangedParts takes out of some moved subjects the parts whose answers are as they were.
 func (g *Gateway) spareUnchangedParts(ctx context.Context, parts []session.Counted, moved map[readgate.Subject]replica.Head) error {
 	in := inquiry{g: g, pay: charge}
-	for reads := range byShard(parts) {
+	for reads := range judge.ByShard(parts) {
 		var version readgate.Position
 		for i := range reads {
 			version = max(version, moved[reads[i].Subject].Version)
@@ -229,8 +219,8 @@ func (g *Gateway) spareUnchangedParts(ctx context.Context, parts []session.Count
 		} else if err != nil {
 			return err
 		}
-		for _, p := range slices.DeleteFunc(checked, func(p checkedPart) bool { return p.stale != nil }) {
-			delete(moved, p.reads[0].Subject)
+		for _, p := range slices.DeleteFunc(checked, func(p judge.Part) bool { return p.Changed != nil }) {
+			delete(moved, p.Reads[0].Subject)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"readgate/internal/base/recent"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 )
 
@@ -59,16 +60,16 @@ func (g *Gateway) open(ctx context.Context, session string) error {
 //
 // The map may be newer than the rules that the commit is judged by, or out of date. But every
 // step of a restore changes the rules' version, so the sequencer then sends the commit back.
-func (c *commit) checkRestore(ctx context.Context) (*objection, error) {
+func (w *witness) checkRestore(ctx context.Context) (*objection, error) {
 	switch {
-	case c.name == RestoreSession && c.Directory.Map().Settings.Awaits == 0:
+	case w.name == RestoreSession && w.Directory.Map().Settings.Awaits == 0:
 		return &objection{ErrRestored}, nil
-	case c.RestoreFloor != 0 && c.RestoreFloor < c.Directory.Map().Settings.Floor:
+	case w.restoreFloor != 0 && w.restoreFloor < w.Directory.Map().Settings.Floor:
 		return &objection{ErrBegunAgain}, nil
-	case c.Forced:
+	case w.intent.Policy == judge.Force:
 		return nil, nil
 	}
-	return c.checkQuarantine(ctx, c.look)
+	return w.checkQuarantine(ctx, w.look)
 }
 
 // checkQuarantine returns the objection, if any, of the quarantine that follows a restore. In that, sessions count

@@ -9,6 +9,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/maker"
 )
 
 // The cluster's rules are in its map, of which a gateway's copy may be out of date. So a
@@ -80,18 +81,6 @@ func (k *keyed) adoptRules(ctx context.Context) (*objection, error) {
 	return nil, nil
 }
 
-// judgeByRules judges the commit by the latest rules that the gateway knows.
-func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
-	o, err := c.adoptRules(ctx)
-	if o == nil {
-		o, err = c.checkRestore(ctx)
-	}
-	if o != nil {
-		return &judgement{refusal: o.refusal, deferred: o.refusal == nil}, err
-	}
-	return c.judge(ctx)
-}
-
 // awaitRules gives the map a moment to bring rules that the sequencer already has.
 func (k *keyed) awaitRules(ctx context.Context) error {
 	if k.rules().Version == k.judgedBy.Version {
@@ -111,7 +100,7 @@ func (k *keyed) scope() readgate.Scope {
 	return k.judgedBy.Scope
 }
 
-// takesTurns reports whether the commit has a place in the queues for contended shards.
-func (c *commit) takesTurns() bool {
-	return !c.Forced && c.judgedBy != nil && !c.judgedBy.NoTurns && !c.isObserved()
+// Allows reports whether the cluster's rules let an operator write a document to a shard, as far as this node knows them.
+func (g *Gateway) Allows(shard string, doc *readgate.Document) bool {
+	return maker.Allows(g.rules(), shard, doc)
 }

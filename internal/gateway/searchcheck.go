@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/base/grep"
 	"readgate/internal/base/recent"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
@@ -21,15 +22,14 @@ import (
 
 // A searchRead is a counted search, and what is known of it.
 type searchRead struct {
-	*session.Counted
+	judge.Search
 	search *grep.Search
 	answer searchAnswer
 	// own is the session whose writes are excused, or empty.
 	own string
 	key checkedKey
-	// through is a position up to which it is known to be current. stale is a write that has changed its answer, or nil.
+	// through is a position up to which it is known to be current.
 	through readgate.Position
-	stale   *replica.Head
 }
 
 // checkedSearches remembers through which position each of many searches has been found current. The zero value is ready.
@@ -61,7 +61,7 @@ func (g *Gateway) searchesAmong(reads []session.Counted, at readgate.Position, a
 		if !reads[i].IsSearch() || reads[i].Answer == answerRefused {
 			continue
 		}
-		r := &searchRead{Counted: &reads[i], own: asker(reads[i].Read).Session}
+		r := &searchRead{Search: judge.Search{Counted: &reads[i]}, own: asker(reads[i].Read).Session}
 		r.key = checkedKey{readgate.KeyID(readgate.KeyID(r.ID(), r.own), string(r.Question)), r.Version}
 		r.through = g.checkedSearches.raise(r.key, r.Version)
 		var err error
@@ -84,13 +84,13 @@ func (g *Gateway) searchesAmong(reads []session.Counted, at readgate.Position, a
 
 // giveUp makes a search stale that cannot be checked as of a position.
 func (r *searchRead) giveUp(at readgate.Position) {
-	r.stale = &replica.Head{Version: max(at, r.Version+1)}
+	r.Stale = &judge.Head{Version: max(at, r.Version+1)}
 }
 
 // check brings what is known of some searches up to a position. written, unless it is empty, has every
 // shard that has been written by then and that any of them has yet to be checked against.
 func (w *searchWork) check(ctx context.Context, searches []*searchRead, at readgate.Position, written []string) error {
-	searches = slices.DeleteFunc(slices.Clone(searches), func(r *searchRead) bool { return r.stale != nil || r.through >= at })
+	searches = slices.DeleteFunc(slices.Clone(searches), func(r *searchRead) bool { return r.Stale != nil || r.through >= at })
 	var feeds []*searchRead
 	byFolder := map[string][]*searchRead{}
 	for _, r := range searches {
@@ -176,14 +176,14 @@ func (r *searchRead) check(ctx context.Context, w *searchWork, at readgate.Posit
 	}
 	for shards := range slices.Chunk(shards, maxScannedAtOnce) {
 		scanned, err := w.scan(ctx, replica.Scan{Search: r.search, Shards: shards, For: replica.ForDigests, At: at, Latest: true, Since: r.through})
-		for i := 0; i < len(scanned.Found) && err == nil && r.stale == nil; i++ {
+		for i := 0; i < len(scanned.Found) && err == nil && r.Stale == nil; i++ {
 			now, id := &scanned.Found[i], shards[scanned.Found[i].Index]
 			//sim:plant only-hits-checked insert if shown[id] == (grep.Digest{}) { continue }
 			if now.Digest != shown[id] {
-				r.stale, err = r.changedByOthers(ctx, w, id, shown[id], now)
+				r.Stale, err = r.changedByOthers(ctx, w, id, shown[id], now)
 			}
 		}
-		if err != nil || r.stale != nil {
+		if err != nil || r.Stale != nil {
 			return err
 		}
 	}
@@ -203,11 +203,11 @@ const maxExcusedVersions = 1024
 
 // changedByOthers is for a shard that no longer gives what it did. It returns nil if the session's own writes have made
 // all the difference: that is, if what others wrote before, between and after those left the shard's finding as it was.
-func (r *searchRead) changedByOthers(ctx context.Context, w *searchWork, shard readgate.ID, then grep.Digest, now *replica.ShardFinding) (*replica.Head, error) {
+func (r *searchRead) changedByOthers(ctx context.Context, w *searchWork, shard readgate.ID, then grep.Digest, now *replica.ShardFinding) (*judge.Head, error) {
 	partitions := w.g.Partitions
 	head, err := partitions.HeadOf(ctx, shard, replica.Asker{Session: r.own, Arrival: r.Version}, now.Version)
 	//sim:plant own-write-hides-match insert if err == nil && head.Own { return nil, nil }
-	//sim:plant own-match-rejects insert return head, err
+	//sim:plant own-match-rejects insert return (*judge.Head)(head), err
 	if err != nil || head.Own && head.Before <= r.Version {
 		return nil, err
 	}
@@ -226,11 +226,11 @@ func (r *searchRead) changedByOthers(ctx context.Context, w *searchWork, shard r
 	// The history goes back in time, and may end early. Whatever it lacks counts as others' writes.
 	// after is the finding that the writes which are still to be looked at must have led to.
 	after := now.Digest
-	var other *replica.Head // the latest write of the others' that were last come to
+	var other *judge.Head // the latest write of the others' that were last come to
 	for i := 0; i < len(changes) && err == nil; i++ {
 		own, followsOwn := changes[i].Session == r.own, i+1 < len(changes) && changes[i+1].Session == r.own
 		if precedesOther := i > 0 && changes[i-1].Session != r.own; !own && !precedesOther {
-			other = &replica.Head{Version: changes[i].Version, By: changes[i].Session}
+			other = &judge.Head{Version: changes[i].Version, By: changes[i].Session}
 		} else if own && precedesOther && digestAt(changes[i].Version) != after && err == nil {
 			return other, nil
 		}
@@ -242,21 +242,5 @@ func (r *searchRead) changedByOthers(ctx context.Context, w *searchWork, shard r
 	if err != nil || after == then {
 		return nil, err
 	}
-	return cmp.Or(other, head), nil
-}
-
-// appendStaleSearches adds each stale search to some stale reads, once, and keeps them in order.
-func appendStaleSearches(stale []readgate.Stale, searches []*searchRead) []readgate.Stale {
-	for _, r := range searches {
-		i, named := slices.BinarySearchFunc(stale, r.Subject, func(s readgate.Stale, search readgate.Subject) int { return s.Compare(search) })
-		if r.stale == nil {
-			continue
-		}
-		if entry := (readgate.Stale{Read: r.Read, Current: r.stale.Version, By: r.stale.By}); !named {
-			stale = slices.Insert(stale, i, entry)
-		} else if r.Question == readgate.Feed && r.Version < stale[i].Version { // the follower must go on from its lowest
-			stale[i] = entry
-		}
-	}
-	return stale
+	return cmp.Or(other, (*judge.Head)(head)), nil
 }

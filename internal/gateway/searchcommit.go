@@ -6,36 +6,25 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"readgate"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
 // searching is what a commit knows of its searches. The zero value has none.
 type searching struct {
-	searches   []*searchRead
-	unsearched []session.Counted // the other reads of its view
+	searches []*searchRead
 	// quickCheck is set if the gateway took less than sequencer.QuickCheck to check the shards that the leader last named.
 	quickCheck bool
-}
-
-// setAsideSearches tells the searches of a new view from its other reads.
-func (c *commit) setAsideSearches() {
-	isSearch := func(r session.Counted) bool { return r.IsSearch() }
-	if c.searches, c.unsearched = nil, c.view.Reads; slices.ContainsFunc(c.view.Reads, isSearch) {
-		c.searches, c.unsearched = c.searchesAmong(c.view.Reads, c.view.At, c.asker), slices.DeleteFunc(slices.Clone(c.view.Reads), isSearch)
-	}
 }
 
 // folders returns the claim that the searches which are not stale rest on, or nil.
 func (s *searching) folders() (claim *sequencer.Folders) {
 	for _, r := range s.searches {
-		if r.stale != nil {
+		if r.Stale != nil {
 			continue
 		} else if claim == nil {
 			claim = &sequencer.Folders{Quick: s.quickCheck}
@@ -45,25 +34,31 @@ func (s *searching) folders() (claim *sequencer.Folders) {
 	return claim
 }
 
-func (s *searching) hasStaleSearch() bool {
-	return slices.ContainsFunc(s.searches, func(r *searchRead) bool { return r.stale != nil })
+// findSearches gives the facts those of a new view.
+func (v *surveyor) findSearches() {
+	v.searches, v.f.Searches = v.g.searchesAmong(v.f.View.Reads, v.f.At, v.request.asker), nil
+	for _, r := range v.searches {
+		v.f.Searches = append(v.f.Searches, &r.Search)
+	}
+	v.f.Folders = v.folders()
 }
 
 // catchUpSearches checks the searches again, if the leader has sent the commit back for writes in their folders.
-func (c *commit) catchUpSearches(ctx context.Context, answer *submit.Answer) error {
+func (v *surveyor) catchUpSearches(ctx context.Context, answer *submit.Answer) error {
 	if answer.Written == nil {
 		return nil
 	}
 	//sim:probe search checked again
-	c.beforeWaiting()
+	v.request.beforeWaiting()
 	began := time.Now()
-	w := &searchWork{g: c.Gateway, session: c.session, large: c.largeChecks, pay: func(ctx context.Context, work int) error {
-		c.bill.search = max(c.bill.search, work)
-		return c.pay(ctx)
+	w := &searchWork{g: v.g, session: v.in.SessionID, large: v.g.largeChecks, pay: func(ctx context.Context, work int) error {
+		v.request.bill.search = max(v.request.bill.search, work)
+		return v.request.pay(ctx)
 	}}
-	err := w.check(ctx, c.searches, answer.Position, answer.Written.Shards)
-	c.quickCheck = len(answer.Written.Shards) > 0 && time.Since(began) < sequencer.QuickCheck
-	return c.bill.refusal(err)
+	err := w.check(ctx, v.searches, answer.Position, answer.Written.Shards)
+	v.quickCheck = len(answer.Written.Shards) > 0 && time.Since(began) < sequencer.QuickCheck
+	v.f.Folders = v.folders()
+	return v.request.bill.refusal(err)
 }
 
 // staleSearches returns the stale searches of a session, whose state is as of a position. It checks
@@ -82,30 +77,19 @@ func (g *Gateway) staleSearches(ctx context.Context, name string, state *Session
 		}
 		s.noteCurrent(g, answer.Position)
 	}
-	return appendStaleSearches(nil, s.searches), nil
+	var stale []readgate.Stale
+	for _, r := range s.searches {
+		stale = r.AppendStale(stale)
+	}
+	return stale, nil
 }
 
 // noteCurrent remembers that the searches were still current at a position. The next commit's claim
 // can start there, so the leader's list of recent writes is likelier to reach back far enough.
 func (s *searching) noteCurrent(g *Gateway, at readgate.Position) {
 	for _, r := range s.searches {
-		if r.stale == nil {
+		if r.Stale == nil {
 			g.checkedSearches.raise(r.key, at)
 		}
 	}
-}
-
-// uncarriedSearches returns those that came after the session's last accepted commit.
-func (s *searching) uncarriedSearches() []*searchRead {
-	return slices.DeleteFunc(slices.Clone(s.searches), func(r *searchRead) bool { return r.Carried })
-}
-
-// readsOf returns the reads of one search.
-func (s *searching) readsOf(search readgate.Subject) (reads []session.Counted) {
-	for _, r := range s.searches {
-		if r.Subject == search {
-			reads = append(reads, *r.Counted)
-		}
-	}
-	return reads
 }

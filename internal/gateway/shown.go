@@ -21,19 +21,19 @@ func (g *Gateway) shownDocument(doc readgate.Document) readgate.ShownDocument {
 
 // shownReads returns the stale reads of an outcome. One from before a loss is replayed as it was given.
 // A version that a write has named is the agent's own word, and is quoted as it came.
-func (c *commit) shownReads(stale []readgate.Stale, decided readgate.Position) []readgate.ShownRead {
+func (t *teller) shownReads(stale []readgate.Stale, decided readgate.Position) []readgate.ShownRead {
 	if stale == nil {
 		return nil
 	}
-	show := c.shown
-	if decided < c.Directory.Map().Settings.Floor {
+	show := t.g.shown
+	if decided < t.g.Directory.Map().Settings.Floor {
 		show = func(version readgate.Position) readgate.Shown { return readgate.Shown(version) }
 	}
 	reads := make([]readgate.ShownRead, len(stale))
 	for i, s := range stale {
 		reads[i] = readgate.ShownRead{Subject: s.Subject, Version: show(s.Version), Current: show(s.Current), Carried: s.Carried, By: s.By}
 		names := func(w readgate.Write) bool { return w.Shard == s.Name && w.RestsOn != nil && *w.RestsOn == s.Version }
-		if quoted := readgate.Shown(s.Version); quoted != reads[i].Version && s.Whole() && slices.ContainsFunc(c.Writes, names) {
+		if quoted := readgate.Shown(s.Version); quoted != reads[i].Version && s.Whole() && slices.ContainsFunc(t.in.Writes, names) {
 			reads[i].Version = quoted
 		}
 	}

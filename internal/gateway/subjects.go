@@ -3,163 +3,170 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"iter"
 	"slices"
 
 	"readgate"
+	"readgate/internal/consensus/submit"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/commit"
 	"readgate/internal/replica"
 )
+
+// A surveyor finds out what has become of a commit's subjects: their versions and writers, and the answers to its session's questions.
+type surveyor struct {
+	g       *Gateway
+	request *witness // whose arrival says what is parallel to the commit, and who pays
+	in      *judge.Intent
+	f       *judge.Facts
+	searching
+}
 
 // maxCheckedReads is the most reads that the sequencer is asked to check one by one.
 // It is the default of Config.MaxCheckedReads.
 const maxCheckedReads = 64
 
-// gather lists the subjects of the view and the writes. Of a large read set it lists only those
+// adoptView lists the subjects of the witness's view, if that is new.
+func (v *surveyor) adoptView(ctx context.Context) {
+	if v.request.hasNewView() {
+		v.findSearches()
+		v.list(ctx, 0)
+	}
+}
+
+// list gives the facts the subjects of the view and the writes. Of a large read set it lists only those
 // that need attention, as of atLeast or later, and the rest become one claim.
-func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
-	if len(c.targets) == 0 {
-		c.targets = c.room.lists.Make(len(c.Writes))
-		for i := range c.Writes {
-			c.targets[i] = c.room.targets.New()
-			c.targets[i].Write = &c.Writes[i]
-		}
-		c.sources = sourcesOf(c.targets)
+func (v *surveyor) list(ctx context.Context, atLeast readgate.Position) {
+	f, reads := v.f, v.f.View.Reads
+	if isSearch := func(r session.Counted) bool { return r.IsSearch() }; slices.ContainsFunc(reads, isSearch) {
+		reads = slices.DeleteFunc(slices.Clone(reads), isSearch)
 	}
-	c.setAsideChosen()
-	c.checked, c.readSet = false, nil
-	if len(c.unsearched) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
-		c.subjects = c.sift(ctx, atLeast)
+	if f.DropSubjects(); len(reads) > cmp.Or(v.g.MaxCheckedReads, maxCheckedReads) {
+		v.sift(ctx, reads, atLeast)
 	} else {
-		c.subjects = c.room.subjects.Make(len(c.unsearched) + len(c.Writes) + len(c.sources))[:0]
-		for reads := range byShard(c.unsearched) {
-			c.subjects = append(c.subjects, subjectOf(reads, reads[0].ID()))
+		for reads := range judge.ByShard(reads) {
+			f.Subjects = append(f.Subjects, judge.NewSubject(reads, reads[0].ID()))
 		}
 	}
-	c.gatherTargets()
-	c.gatherSources()
+	f.AddTargets(v.in)
 
 	// This node's own replicas are cheap to ask, and spare some commits the staging of their bodies.
-	horizon := c.Sequencer.Horizon()
-	for i := range c.subjects {
-		if s := &c.subjects[i]; !s.Listing && (!s.known || s.head.AsOf < horizon || c.Partitions.MayHaveMoved(s.id, s.head.AsOf)) {
-			if head, ok := c.Partitions.LocalHead(s.id); ok && head.AsOf >= s.head.AsOf {
-				s.head, s.known = head, true
+	horizon := v.g.Sequencer.Horizon()
+	for i := range f.Subjects {
+		if s := &f.Subjects[i]; !s.Listing && (!s.Known || s.Head.AsOf < horizon || v.g.Partitions.MayHaveMoved(s.ID, s.Head.AsOf)) {
+			if head, ok := v.g.Partitions.LocalHead(s.ID); ok && head.AsOf >= s.Head.AsOf {
+				s.Head, s.Known = judge.Head(head), true
 			}
 		}
 	}
 }
 
-// bySubject yields the reads of each subject in turn.
-func bySubject(reads []session.Counted) iter.Seq[[]session.Counted] {
-	return runs(reads, func(a, b *session.Counted) bool { return a.Subject == b.Subject })
-}
-
-// byShard is bySubject, but takes a shard and its parts together.
-func byShard(reads []session.Counted) iter.Seq[[]session.Counted] {
-	return runs(reads, func(a, b *session.Counted) bool { return a.Name == b.Name && a.Listing == b.Listing })
-}
-
-func runs(reads []session.Counted, together func(a, b *session.Counted) bool) iter.Seq[[]session.Counted] {
-	return func(yield func([]session.Counted) bool) {
-		for from, to := 0, 1; to <= len(reads); to++ {
-			if to < len(reads) && together(&reads[from], &reads[to]) {
-				continue
-			}
-			if !yield(reads[from:to]) {
-				return
-			}
-			from = to
-		}
-	}
-}
-
-func subjectOf(reads []session.Counted, id readgate.ID) subject {
-	oldest, whole := &reads[0], len(reads)
-	for whole > 0 && reads[whole-1].Question != "" {
-		whole--
-	}
-	s := subject{
-		Read: oldest.Read, id: id, counted: whole > 0, reads: reads[:whole],
-		head: replica.Head{Version: oldest.Version, AsOf: oldest.AsOf}, known: true,
-	}
-	if whole < len(reads) {
-		s.Question = ""
-		s.addParts(reads[whole:])
-	}
-	return s
-}
-
-// gatherTargets gives each write its subject. c.subjects must have room for one more for each.
-func (c *commit) gatherTargets() {
-	read := c.subjects
-	for _, t := range c.targets {
-		shard := readgate.Subject{Name: t.Shard}
-		i, found := slices.BinarySearchFunc(read, shard, func(s subject, shard readgate.Subject) int { return s.Compare(shard) })
-		if !found {
-			i, c.subjects = len(c.subjects), append(c.subjects, subject{Read: readgate.Read{Subject: shard}, id: shard.ID()})
-		}
-		t.subject = &c.subjects[i]
-		//sim:plant parallel-overwrites false
-		t.subject.replaced = t.ReplacesWhole()
-		t.subject.vacant = c.Take != nil && t.From != ""
-	}
-}
-
-// sift checks a large read set against replicas. It puts the shards that have not moved in
-// c.readSet, unless they are written or copied, and returns the other subjects.
-func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects []subject) {
+// sift checks a large read set against replicas. The shards that have not moved go in the facts' ReadSet, unless they are written or copied.
+func (v *surveyor) sift(ctx context.Context, all []session.Counted, atLeast readgate.Position) {
 	//sim:probe large read set sifted
-	c.beforeWaiting()
-	ids := make([]readgate.ID, 0, len(c.unsearched))
-	for reads := range byShard(c.unsearched) {
+	v.request.beforeWaiting()
+	ids := make([]readgate.ID, 0, len(all))
+	for reads := range judge.ByShard(all) {
 		ids = append(ids, reads[0].ID())
 	}
-	written := make(map[string]bool, len(c.Writes))
-	for i := range c.Writes {
-		written[c.Writes[i].Shard], written[c.Writes[i].From] = true, true
+	written := make(map[string]bool, len(v.in.Writes))
+	for i := range v.in.Writes {
+		written[v.in.Writes[i].Shard], written[v.in.Writes[i].From] = true, true
 	}
-	since := max(atLeast, c.Directory.Stamp().Position)
-	versions := c.Partitions.Versions(ctx, ids, since)
-	c.readSet = sequencer.NewReadSet(since, len(ids))
+	f, since := v.f, max(atLeast, v.g.Directory.Stamp().Position)
+	versions := v.g.Partitions.Versions(ctx, ids, since)
+	f.ReadSet = sequencer.NewReadSet(since, len(ids))
 	i := 0
-	for reads := range byShard(c.unsearched) {
+	for reads := range judge.ByShard(all) {
 		oldest, id, version := &reads[0], ids[i], versions[i]
 		i++
 		//sim:plant unsifted-read-set true 1
-		if version <= oldestVersion(reads) && !oldest.Listing && !written[oldest.Name] {
-			c.readSet.Add(id)
+		if version <= judge.OldestVersion(reads) && !oldest.Listing && !written[oldest.Name] {
+			f.ReadSet.Add(id)
 			continue
 		}
-		if len(subjects) == cap(subjects) { // append would copy a long list five times over
-			subjects = slices.Grow(subjects, min(3*len(subjects), len(ids)-i)+len(c.Writes))
+		if len(f.Subjects) == cap(f.Subjects) { // append would copy a long list five times over
+			f.Subjects = slices.Grow(f.Subjects, min(3*len(f.Subjects), len(ids)-i)+len(written))
 		}
-		s := subjectOf(reads, id)
-		if version != replica.Unknown && version >= s.head.Version && !oldest.Listing {
-			s.head = replica.Head{Version: version, AsOf: max(since, version)}
+		s := judge.NewSubject(reads, id)
+		if version != replica.Unknown && version >= s.Head.Version && !oldest.Listing {
+			s.Head = judge.Head{Version: version, AsOf: max(since, version)}
 		}
-		subjects = append(subjects, s)
+		f.Subjects = append(f.Subjects, s)
 	}
-	return slices.Grow(subjects, len(c.Writes)+len(c.sources))
 }
 
-// siftAgain brings all that is known of a large read set up to a position.
-func (c *commit) siftAgain(ctx context.Context, atLeast readgate.Position) error {
-	//sim:probe large read set sifted again
-	err := c.gatherAsOf(ctx, atLeast)
-	c.checked = true
+// listAsOf is list, but knows every subject as of a position.
+func (v *surveyor) listAsOf(ctx context.Context, atLeast readgate.Position) error {
+	v.list(ctx, atLeast)
+	var behind []int
+	for i := range v.f.Subjects {
+		if v.f.Subjects[i].Head.AsOf < atLeast {
+			behind = append(behind, i)
+		}
+	}
+	return v.refresh(ctx, behind, atLeast)
+}
+
+// refresh asks the replicas of some subjects for their versions, as of atLeast or later.
+func (v *surveyor) refresh(ctx context.Context, subjects []int, atLeast readgate.Position) error {
+	goroutines := maxParallel
+	if len(subjects) > maxParallel && v.g.Partitions.HoldsAll() {
+		goroutines = 1 // no answer waits for a peer, so more would only take the cores from other requests
+	}
+	return forEachOn(goroutines, subjects, func(i int) error {
+		if err := ctx.Err(); err != nil { // a local replica would answer all the same
+			return err
+		}
+		s := &v.f.Subjects[i]
+		head, err := v.g.Partitions.Head(ctx, s.Subject, v.request.asker(s.Read), max(atLeast, s.Head.AsOf))
+		if err == nil {
+			s.SetHead(judge.Head(*head), v.f.At)
+		}
+		return err
+	})
+}
+
+// overtake refreshes a subject whose version is no longer kept. It fails, with commit.ErrOvertaken if the commit can be judged again.
+func (v *surveyor) overtake(ctx context.Context, subject int) error {
+	if err := pause(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(v.refresh(ctx, []int{subject}, v.g.Directory.Stamp().Position), commit.ErrOvertaken)
+}
+
+// catchUp refreshes whatever the sequencer has found to have moved.
+func (v *surveyor) catchUp(ctx context.Context, answer *submit.Answer) (err error) {
+	if err := v.catchUpSearches(ctx, answer); err != nil {
+		return err
+	}
+	if answer.ReadSetMoved {
+		//sim:probe large read set sifted again
+		err = v.listAsOf(ctx, answer.Position)
+	} else {
+		//sim:probe checks refreshed
+		for _, i := range answer.Moved {
+			v.f.Subjects[i].SentBack = true
+		}
+		err = v.refresh(ctx, answer.Moved, answer.Position)
+	}
+	v.f.Checked = true
 	return err
 }
 
-// gatherAsOf is gather, but knows every subject as of a position.
-func (c *commit) gatherAsOf(ctx context.Context, atLeast readgate.Position) error {
-	c.gather(ctx, atLeast)
-	var behind []*subject
-	for i := range c.subjects {
-		if s := &c.subjects[i]; s.head.AsOf < atLeast {
-			behind = append(behind, s)
+// findStreaks asks since when only the session's present memory has written some subjects.
+func (v *surveyor) findStreaks(ctx context.Context, subjects []int) error {
+	for _, i := range subjects {
+		s := &v.f.Subjects[i]
+		v.request.beforeAsking()
+		asker := replica.Asker{Session: s.Head.By, Arrival: max(s.Oldest(), v.f.View.Inherited, v.f.View.Reset)}
+		head, err := v.g.Partitions.Head(ctx, s.Subject, asker, s.Head.AsOf)
+		if err != nil {
+			return err
+		} else if s.Streak = (judge.Streak{}); head.Own {
+			s.Streak = judge.Streak{After: head.Before, Through: s.Head.Version}
 		}
 	}
-	return c.refresh(ctx, behind, atLeast)
+	return nil
 }

@@ -1,9 +1,6 @@
 package gateway
 
-// Rule 12 lets a commit build on what its session's parallel commits have written, since the session composed that
-// text. A take is the exception: it puts another's text under a new name, and shows it only in its own answer.
-// A commit that arrived before then has not seen that text, even if it had fetched the name's absence.
-// The same holds wherever further commits copy it, and for a copy of anything that was fetched too late.
+// This file follows a text back through the record of a session's parallel commits, for judge.NeedOrigins.
 
 import (
 	"context"
@@ -12,36 +9,28 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/record"
+	"readgate/internal/core/sequencer"
 )
 
-// findUnseen sets unseen in each subject whose text the commit would keep or copy.
-func (c *commit) findUnseen(ctx context.Context) (err error) {
-	for _, t := range c.targets {
-		if s := t.subject; err == nil && !s.replaced && (!c.needsNoRead(t) || s.counted) {
-			s.unseen, err = c.mayHaveTaken(ctx, s)
-		}
-	}
-	for _, from := range c.sources {
-		if err == nil {
-			from.subject.unseen, err = c.mayHaveTaken(ctx, from.subject)
-		}
+// findUnseen says of some subjects whether parallel commits may have brought them text that the session had not fetched.
+func (v *surveyor) findUnseen(ctx context.Context, subjects []int) (err error) {
+	v.request.beforeAsking()
+	for i := 0; i < len(subjects) && err == nil; i++ {
+		s := &v.f.Subjects[subjects[i]]
+		s.Unseen, err = v.mayHaveTaken(ctx, s)
 	}
 	return err
 }
 
-// mayHaveTaken reports whether parallel commits may have brought a subject some text that the session had not fetched.
-func (c *commit) mayHaveTaken(ctx context.Context, s *subject) (bool, error) {
-	if !s.head.Own || c.Take != nil || c.Forced {
-		return false, nil
-	}
-	c.beforeAsking()
-	wanted := make(map[readgate.Position][]string, len(s.head.OwnWrites))
-	for _, version := range s.head.OwnWrites {
+func (v *surveyor) mayHaveTaken(ctx context.Context, s *judge.Subject) (bool, error) {
+	wanted := make(map[readgate.Position][]string, len(s.Head.OwnWrites))
+	for _, version := range s.Head.OwnWrites {
 		wanted[version] = []string{s.Name}
 	}
 	for range maxTracedCommits {
-		earlier, err := c.originsOf(ctx, wanted, s.Name)
+		earlier, err := v.originsOf(ctx, wanted, s.Name)
 		if errors.Is(err, errChangesGone) || errors.Is(err, errNotParallel) {
 			break
 		} else if wanted = earlier; err != nil || len(wanted) == 0 {
@@ -58,10 +47,10 @@ var errNotParallel = errors.New("no parallel commit of the session made that ver
 
 // originsOf is given some shards by their versions. It returns the versions from which parallel commits
 // made those, except for any that the session had fetched. The subject's own earlier versions are left to rules 6 and 12.
-func (c *commit) originsOf(ctx context.Context, wanted map[readgate.Position][]string, subject string) (map[readgate.Position][]string, error) {
+func (v *surveyor) originsOf(ctx context.Context, wanted map[readgate.Position][]string, subject string) (map[readgate.Position][]string, error) {
 	earlier, found := map[readgate.Position][]string{}, 0
-	err := c.findIn(ctx, c.partitionOfSession(c.Session), slices.Collect(maps.Keys(wanted)), false, func(sibling *record.Commit) {
-		if sibling.Session != c.Session || sibling.Position <= c.judgedFrom() {
+	err := v.g.findIn(ctx, v.g.partitionOfSession(v.in.Session), slices.Collect(maps.Keys(wanted)), false, func(sibling *record.Commit) {
+		if sibling.Session != v.in.Session || sibling.Position <= v.f.JudgedFrom() {
 			return
 		}
 		found++
@@ -75,7 +64,7 @@ func (c *commit) originsOf(ctx context.Context, wanted map[readgate.Position][]s
 			} else if shard == "" && w.Existed && w.Shard != subject {
 				shard, version = w.Shard, w.Before
 			}
-			if shard != "" && !c.hadFetched(shard, version) {
+			if shard != "" && !v.hadFetched(shard, version) {
 				earlier[version] = append(earlier[version], shard)
 			}
 		}
@@ -95,8 +84,15 @@ func movedTo(shard string, c *record.Commit) *record.Write {
 	return &c.Writes[1-to]
 }
 
-// hadFetched reports whether the session had been sent a version of a shard when the commit arrived.
-func (c *commit) hadFetched(shard string, version readgate.Position) bool {
-	newest, fetches := newestFetches(c.view.Reads, shard, version)
-	return newest == version && c.claimFetch(fetches)
+// hadFetched reports whether the session had been sent a version of a shard when the commit arrived, and claims that if it must.
+func (v *surveyor) hadFetched(shard string, version readgate.Position) bool {
+	newest, fetches := newestFetches(v.f.View.Reads, shard, version)
+	if newest != version {
+		return false
+	}
+	settled, requestIDs := judge.AppendFetches(nil, fetches, v.f.Unheard)
+	if requestIDs != nil {
+		v.f.Origins = append(v.f.Origins, sequencer.Fetch{RequestIDs: requestIDs})
+	}
+	return settled || requestIDs != nil
 }

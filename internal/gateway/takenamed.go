@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"readgate/internal/core/judge"
+	"readgate/internal/gateway/part"
+
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -21,19 +24,19 @@ func (w *witness) takeOccasion() *occasion {
 }
 
 // revealOfTake is reveal for an answer to a take that has looked at its folder.
-func (c *commit) revealOfTake(ctx context.Context, news []event.Fact, asOf readgate.Position, implied bool) error {
-	glimpse := &event.Glimpse{AsOf: asOf, Refusal: true, OfTake: true, Ends: c.toldOf, Implied: implied}
+func (t *teller) revealOfTake(ctx context.Context, news []event.Fact, asOf readgate.Position, implied bool) error {
+	glimpse := &event.Glimpse{AsOf: asOf, Refusal: true, OfTake: true, Ends: t.request.toldOf, Implied: implied}
 	for _, told := range news {
 		if told.Subject.Question == "" {
 			glimpse.Shown = append(glimpse.Shown, told)
 		}
 		if !told.Subject.Listing {
-			mark := existence(told.Subject.Name, told.Version)
-			mark.Answer += readgate.Digest(wire.Marshal(c.takeOccasion()))
+			mark := part.Existence(told.Subject.Name, told.Version)
+			mark.Answer += readgate.Digest(wire.Marshal(t.request.takeOccasion()))
 			glimpse.Shown = append(glimpse.Shown, mark)
 		}
 	}
-	return c.recordRefusal(ctx, glimpse)
+	return t.recordRefusal(ctx, glimpse)
 }
 
 // setAsideNamed takes out of a take's view the reads of the shards that its earlier refusals have named.
@@ -67,28 +70,23 @@ func (w *witness) setAsideNamed() {
 	}
 }
 
-// ofChosen reports whether a read is a refusal's, of one of the two shards that the take has chosen to write.
-func (c *commit) ofChosen(r session.Counted) bool {
-	return isRefusals(&r) && slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.Shard == r.Name })
+// choose gives a take the writes that it has chosen, or none, and updates the facts.
+func (w *witness) choose(writes []readgate.Write, f *judge.Facts) {
+	w.intent.Writes = writes
+	w.setAsideChosen(f)
 }
 
-// setAsideChosen takes such reads out of a take's view, and puts back those of its earlier choice.
-func (c *commit) setAsideChosen() {
-	if c.Take != nil && c.beforeChoice != nil {
-		c.view.Reads = slices.DeleteFunc(slices.Clone(c.beforeChoice), c.ofChosen)
-		c.unsearched = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool { return r.IsSearch() })
+// setAsideChosen takes out of a take's view what refusals have told of the two shards that it has chosen, which an accept
+// ends. It puts back those reads of its earlier choice.
+func (w *witness) setAsideChosen(f *judge.Facts) {
+	if f.Repeated = slices.Clip(w.repeated); w.intent.Take == nil || w.beforeChoice == nil {
+		return
 	}
-}
-
-// appendChosen adds the subjects of those reads, which an accept ends.
-func (c *commit) appendChosen(ends []readgate.Subject) []readgate.Subject {
-	if c.Take == nil {
-		return ends
-	}
-	for _, r := range c.beforeChoice {
-		if c.ofChosen(r) && !slices.Contains(ends, r.Subject) {
-			ends = append(ends, r.Subject)
+	w.view.Reads = slices.DeleteFunc(slices.Clone(w.beforeChoice), func(r session.Counted) bool {
+		chosen := isRefusals(&r) && slices.ContainsFunc(w.intent.Writes, func(write readgate.Write) bool { return write.Shard == r.Name })
+		if chosen && !slices.Contains(f.Repeated, r.Subject) {
+			f.Repeated = append(f.Repeated, r.Subject)
 		}
-	}
-	return ends
+		return chosen
+	})
 }

@@ -2,12 +2,11 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sort"
 	"time"
 
 	"readgate"
-	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/turns"
@@ -59,67 +58,64 @@ func (g *Gateway) AwaitTurnToFollow(ctx context.Context, session, prefix string)
 	return nil
 }
 
-// acceptInTurn accepts the commit, once no other session has a turn on its shards.
-//
-// Waiting wastes less than rejecting at once. If the other session commits, the sequencer finds this one stale; if it walks
-// away, this one is still good. A write that is blind, or rests only on parts, goes ahead when it can wait no longer, since
-// reading the shard again would not help its session. Only a firm turn makes the gateway refuse such a write.
-func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
-	if !c.takesTurns() || !c.Turns.MayHoldCommit(c.Writes) {
-		return c.accept(ctx)
-	}
-	c.beforeAsking()
-	c.bill.pass.Rest()
-	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
-	age, mayWait := c.Directory.Stamp().Time-c.born, c.span.Closed()
-	switch answer := c.Turns.AwaitCommit(ctx, c.Session, c.Writes, c, age, mayWait); {
-	case answer.Abandoned:
-		return nil, errUnavailable
-	case !c.span.Closed() && !answer.Clear():
-		return &judgement{deferred: true}, nil
-	case slices.ContainsFunc(answer.Reserved, c.RestsOn):
-		return &judgement{outcome: event.Outcome{Verdict: readgate.NotYourTurn, Shards: answer.Reserved}}, nil
-	case answer.Firm:
-		return &judgement{refusal: errFirmTurn}, nil
-	}
-	return c.accept(ctx)
+// A turnTaker is one commit's side of the queues for contended shards.
+type turnTaker struct {
+	turns   *turns.Client
+	request *witness
+	facts   *judge.Facts
+	rider   *rider
 }
 
-var errFirmTurn = &readgate.Refusal{
-	Code:   readgate.Overloaded,
-	Detail: "Nothing was written, because another writer has the whole shard for a few seconds: send the same request again, with no new read.",
+// takesTurns reports whether the commit has been judged, and has a place in the queues.
+func (w *witness) takesTurns() bool { return w.judgedBy != nil && w.intent.TakesTurns(w.judgedBy) }
+
+// mayWait reports whether another session may have a turn on one of the commit's shards.
+func (t *turnTaker) mayWait() bool {
+	return t.request.takesTurns() && t.turns.MayHoldCommit(t.request.intent.Writes)
+}
+
+// await meets judge.NeedTurn. Waiting wastes less than rejecting at once. If the other session
+// commits, the sequencer finds this one stale; if it walks away, this one is still good.
+func (t *turnTaker) await(ctx context.Context) error {
+	w := t.request
+	w.beforeAsking()
+	w.bill.pass.Rest()
+	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
+	age, fixed := w.Directory.Stamp().Time-w.born, w.span.Closed()
+	answer := t.turns.AwaitCommit(ctx, w.name, w.intent.Writes, t, age, fixed)
+	if answer.Abandoned {
+		return errUnavailable
+	}
+	t.facts.Deferred, t.facts.Reserved, t.facts.FirmTurn = !fixed && !answer.Clear(), answer.Reserved, answer.Firm
+	return nil
 }
 
 // report tells the queues how the commit ended, and holds a rejection for as long as they say.
-func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err error) {
-	switch {
-	case !c.takesTurns() || outcome.Replayed:
+func (t *turnTaker) report(ctx context.Context, outcome *readgate.Outcome, err error) {
+	switch w := t.request; {
+	case !w.takesTurns() || outcome.Replayed:
 	case err != nil, outcome.Verdict == readgate.OutOfBounds, outcome.Verdict == readgate.NothingToTake:
-		c.Turns.Failed(c.Session, c.Writes)
+		t.turns.Failed(w.name, w.intent.Writes)
 	default:
-		c.Turns.Decided(ctx, c.session, c.Session, c.Writes, outcome, c)
+		t.turns.Decided(ctx, w.session, w.name, w.intent.Writes, outcome, t)
 	}
 }
 
 // RestsOn implements turns.Attempt.
-func (c *commit) RestsOn(shard string) bool {
-	return c.Take == nil && slices.ContainsFunc(c.targets, func(t *target) bool {
-		return t.Shard == shard && t.subject != nil && (t.subject.counted || t.subject.replaced)
-	})
-}
+func (t *turnTaker) RestsOn(shard string) bool { return t.facts.RestsOn(&t.request.intent, shard) }
 
 // Blocks implements turns.Attempt.
-func (c *commit) Blocks() bool { return c.leaveQueue != nil }
+func (t *turnTaker) Blocks() bool { return t.rider.Blocks() }
 
 // Thought implements turns.Attempt. The log has no times, so it searches the node's timeline for the latest read.
-func (c *commit) Thought() time.Duration {
+func (t *turnTaker) Thought() time.Duration {
 	const step, steps = 100 * time.Millisecond, 1024
 	var latest readgate.Position
-	for i := range c.view.Reads {
-		latest = max(latest, c.view.Reads[i].AsOf)
+	for i := range t.request.view.Reads {
+		latest = max(latest, t.request.view.Reads[i].AsOf)
 	}
-	arrived := c.firstByte(&c.span)
+	arrived := t.request.firstByte(&t.request.span)
 	return step * time.Duration(sort.Search(steps, func(i int) bool {
-		return latest == 0 || c.Sequencer.ReachedBy(arrived.Add(-step*time.Duration(i+1))) < latest
+		return latest == 0 || t.request.Sequencer.ReachedBy(arrived.Add(-step*time.Duration(i+1))) < latest
 	}))
 }

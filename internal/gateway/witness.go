@@ -30,6 +30,8 @@ type witness struct {
 	mayBeRest bool
 	request   string // see requestDigest
 
+	restoreFloor readgate.Position // as in a CommitRequest
+
 	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
 	asked time.Time
 	found rollcall.Findings
@@ -59,6 +61,7 @@ func (w *witness) init(g *Gateway, request *CommitRequest, r *room) {
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, &r.view)
 	w.room, w.clientKey, w.unparsed, w.source, w.mayBeRest = r, request.Key, request.Unread, request.Source, request.MayBeRest
+	w.restoreFloor = request.RestoreFloor
 	if request.CommandKey != "" {
 		// The copies are one request, so the operator, who ran the command once, is told of no replay.
 		id := readgate.KeyID(w.session, request.CommandKey)

@@ -46,8 +46,8 @@ func (t *trial) needsConvoy() bool {
 // knowsResult reports whether the session knows all the text that a write leaves, so that the write counts as a read of it (rule 5).
 func (t *trial) knowsResult(write int) bool {
 	p := &t.j.Permits[write]
-	//~sim:plant blind-write-widens true 3
-	//~sim:plant part-edit-widens true 2
+	//sim:plant blind-write-widens true 3
+	//sim:plant part-edit-widens true 2
 	return !p.Unseen && p.Within == nil && !p.Blind && !t.SubjectOf(write).Vacant
 }
 
@@ -101,7 +101,7 @@ func (t *trial) countWritesAsReads() {
 			continue
 		}
 		m.written = append(m.written, w.Shard)
-		if madeFrom := w.From; madeFrom != "" || ChangesBase(w) && target.Base.Exists {
+		if madeFrom := w.From; madeFrom != "" || w.ChangesBase() && target.Base.Exists {
 			if madeFrom == "" {
 				madeFrom = w.Shard
 			}
@@ -134,7 +134,7 @@ func (t *trial) blindEffects() *event.Blind {
 			b.Sequels = append(b.Sequels, event.Sequel{Shard: t.in.Writes[i].Shard, Base: base})
 		}
 	}
-	//~sim:plant blind-commit-decides false
+	//sim:plant blind-commit-decides false
 	b.Undecided = someBlind && allCouldBe
 	if d := &t.j.Decision; d.Effect == event.Accepted {
 		b.Ends = t.appendAnswered(slices.Clip(t.Repeated))

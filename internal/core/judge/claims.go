@@ -47,7 +47,7 @@ func (t *trial) showReads() {
 	for i := range t.Subjects {
 		if s := &t.Subjects[i]; s.Parts != nil { // only a gateway can tell whether a write has changed them
 			m.seen = append(m.seen, sequencer.Seen{Version: math.MaxInt64})
-			//~sim:plant leader-rejects-parts insert m.seen[i].Version = s.Parts.Oldest
+			//sim:plant leader-rejects-parts insert m.seen[i].Version = s.Parts.Oldest
 		} else if s.Counted() {
 			m.seen = append(m.seen, sequencer.Seen{Version: s.Version, Carried: s.Carried})
 		}

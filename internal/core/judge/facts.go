@@ -73,7 +73,7 @@ func (t *Testimony) PrecedesReset() bool { return t.JudgedFrom() < t.View.Reset 
 // InDoubt reports whether the commit may have been sent after some of the decisions in its span, or after a reset there.
 func (t *Testimony) InDoubt() bool { return t.Span.InDoubt() || t.Span.Wide() && t.PrecedesReset() }
 
-// Gathered has the facts that hold only while the view, the rules and every subject's head stay as they are. Clear it when one changes.
+// Gathered has the facts that hold only while the view, the rules and every subject's head stay as they are. See Forget.
 type Gathered struct {
 	// Met are the needs that have been met.
 	Met Need
@@ -173,7 +173,7 @@ func (f *Facts) AddTargets(in *Intent) {
 		w := &in.Writes[i]
 		f.Targets = append(f.Targets, Target{Subject: index(w.Shard)})
 		s := f.SubjectOf(i)
-		//~sim:plant parallel-overwrites false
+		//sim:plant parallel-overwrites false
 		s.Replaced = w.ReplacesWhole()
 		s.Vacant = in.Take != nil && w.From != ""
 	}
@@ -199,6 +199,23 @@ func (f *Facts) SetDown() (rode bool) {
 	}
 	return rode
 }
+
+// Forget drops what has been gathered for a judgement, since the view, the rules or some head may have changed.
+func (f *Facts) Forget() {
+	f.Gathered = Gathered{}
+	for i := range f.Targets {
+		f.Targets[i].Made = Made{}
+	}
+	f.SetDown()
+}
+
+// DropSubjects leaves no subject and no target, and keeps their memory.
+func (f *Facts) DropSubjects() {
+	f.Subjects, f.Targets, f.ReadSet, f.Checked = emptied(f.Subjects), emptied(f.Targets), nil, false
+}
+
+// Reset readies the facts for another commit.
+func (f *Facts) Reset() { *f = Facts{Subjects: emptied(f.Subjects), Targets: emptied(f.Targets)} }
 
 // Clone returns facts whose subjects and targets can be changed without changing these.
 func (f *Facts) Clone() *Facts {

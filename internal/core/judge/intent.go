@@ -76,8 +76,3 @@ func (in *Intent) PolicyUnder(rules *cluster.Rules) Policy {
 func (in *Intent) TakesTurns(rules *cluster.Rules) bool {
 	return in.PolicyUnder(rules) == Enforce && !rules.NoTurns
 }
-
-// ChangesBase reports whether a write is made from the content of the version that it follows.
-func ChangesBase(w *readgate.Write) bool { return w.Kind != readgate.Put && w.Kind != readgate.Delete }
-
-func isPatch(w *readgate.Write) bool { return w.Kind == readgate.Merge || w.Kind == readgate.Patch }

@@ -90,7 +90,8 @@ func TestEachPolicy(t *testing.T) {
 		verdict, code := j.Outcome.Verdict, readgate.Code("")
 		if j.Kind == judge.Accept {
 			verdict = j.Outcome.Observed
-		} else if j.Kind == judge.Refuse {
+		}
+		if j.Refusal != nil {
 			code = j.Refusal.Code
 		}
 		if j.Kind != c.kind || verdict != c.verdict || code != c.code {
@@ -112,7 +113,7 @@ func TestDecideDependsOnlyOnItsArguments(t *testing.T) {
 				t.Errorf("%s, policy %d: the facts or the intent have changed", history, policy)
 			}
 			show := func(j *judge.Judgement) string {
-				return fmt.Sprint(j.Kind, j.Refusal, j.Reveals, j.Touched, j.Permits, j.Claims, wire.Marshal(&j.Outcome), wire.Marshal(&j.Decision))
+				return fmt.Sprint(j.Kind, j.Refusal, j.Reveals, j.Touched, j.Permits, j.Claims, string(wire.Marshal(&j.Outcome)), string(wire.Marshal(&j.Decision)))
 			}
 			if show(first) != show(used) {
 				t.Errorf("%s, policy %d: it gives\n%s and then\n%s", history, policy, show(first), show(used))

@@ -55,7 +55,7 @@ func (t *trial) observe() bool {
 	isUnseen := func(s *Subject) bool { return s.Stale() || slices.Contains(t.unread, s.Name) }
 	for i, target := range t.Targets {
 		w := &t.in.Writes[i]
-		t.j.Permits[i].Unseen = ChangesBase(w) && isUnseen(t.SubjectOf(i)) || w.From != "" && isUnseen(&t.Subjects[target.Source])
+		t.j.Permits[i].Unseen = w.ChangesBase() && isUnseen(t.SubjectOf(i)) || w.From != "" && isUnseen(&t.Subjects[target.Source])
 	}
 
 	found, o := t.finding(stale, unread), &t.j.Outcome

@@ -30,7 +30,7 @@ func (t *trial) testPermits() bool {
 	t.j.memory.fetches = append(t.j.memory.fetches, t.Origins...)
 	for i := range t.Targets {
 		permit, ok := t.permit(i)
-		//~sim:plant unread-source-moved insert ok = ok || t.in.Take == nil && t.in.Writes[i].Kind == readgate.Delete && slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.From != "" })
+		//sim:plant unread-source-moved insert ok = ok || t.in.Take == nil && t.in.Writes[i].Kind == readgate.Delete && slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.From != "" })
 		if t.j.Permits = append(t.j.Permits, permit); !ok {
 			t.unread = append(t.unread, t.in.Writes[i].Shard)
 		}
@@ -87,7 +87,7 @@ func (t *trial) permit(write int) (_ Permit, ok bool) {
 		return Permit{}, true
 	}
 	// An edit may still change the parts that the session has been sent.
-	//~sim:plant part-permits-whole insert if s.Parts != nil && s.Replaced { return Permit{}, true }
+	//sim:plant part-permits-whole insert if s.Parts != nil && s.Replaced { return Permit{}, true }
 	var within []readgate.Question
 	for _, p := range s.CheckedParts() {
 		if t.in.Writes[write].Kind == readgate.Edit && s.isEditable(&p) && t.claimFetch(p.Reads) {
@@ -107,8 +107,8 @@ func (s *Subject) partIsAnswered(p *Part) bool { return p.Changed != nil && s.an
 func (t *trial) addUnreadSources() {
 	for i, target := range t.Targets {
 		from, source := t.in.Writes[i].From, &t.Subjects[target.Source]
-		//~sim:plant unread-source-copied false
-		//~sim:plant unread-source-moved skip if t.WriteOf(target.Source) >= 0
+		//sim:plant unread-source-copied false
+		//sim:plant unread-source-moved skip if t.WriteOf(target.Source) >= 0
 		if from != "" && t.in.Take == nil && t.policy != Force && (source.isUnseen() || !t.claimFetch(source.Reads)) {
 			t.unread = append(slices.DeleteFunc(t.unread, func(name string) bool { return name == from }), from)
 		}
@@ -162,7 +162,7 @@ func (t *trial) testVersions() bool {
 // namesOtherVersion reports whether a write names a version that is not current. Version 0 stands for any absence.
 func (t *trial) namesOtherVersion(write int) bool {
 	named := t.in.Writes[write].RestsOn
-	//~sim:plant ignored-version true
+	//sim:plant ignored-version true
 	if named == nil {
 		return false
 	}
@@ -200,12 +200,12 @@ func sorted(stale []readgate.Stale) []readgate.Stale {
 // missingVersion refuses a whole write, a delete or a patch of a refetched shard, if it has no version and no condition.
 // The refusal does not say which is current, since a model would only copy that.
 func (t *trial) missingVersion() *readgate.Refusal {
-	//~sim:plant unasked-version true
+	//sim:plant unasked-version true
 	if !t.in.AskForVersions || t.in.Take != nil { // a take moves whatever version there is
 		return nil
 	}
 	for i := range t.Targets {
-		if w, s := &t.in.Writes[i], t.SubjectOf(i); (s.Replaced || isPatch(w)) && w.RestsOn == nil && w.Condition == nil && t.isRefetched(s) {
+		if w, s := &t.in.Writes[i], t.SubjectOf(i); (s.Replaced || w.IsPatch()) && w.RestsOn == nil && w.Condition == nil && t.isRefetched(s) {
 			return &readgate.Refusal{Code: readgate.VersionNeeded, Detail: fmt.Sprintf(
 				`Nothing was written, because another agent in this session may have changed %q: make the call again with "version" set to `+
 					`the version that your own last read of it showed (or the position of your own later write, or 0 if it did not exist).`, w.Shard)}

@@ -20,7 +20,7 @@ func (t *trial) testReads() bool {
 	} else if t.policy == Observe {
 		return false
 	}
-	//~sim:plant partial-view-hides-stale insert if t.Partial && t.policy != Force { return t.rejectUnproved() }
+	//sim:plant partial-view-hides-stale insert if t.Partial && t.policy != Force { return t.rejectUnproved() }
 	if stale := t.staleReads(); stale != nil {
 		return t.yieldsToSibling() || t.rejectStale(stale)
 	}
@@ -136,7 +136,7 @@ func (t *trial) hasLostChoice() bool {
 	if t.in.Take == nil || len(t.Targets) == 0 {
 		return false
 	}
-	//~sim:plant taken-twice false 1
+	//sim:plant taken-twice false 1
 	if !t.Targets[0].Base.Exists || t.Targets[1].Base.Exists {
 		t.j.Need = NeedAnotherChoice
 		return true

@@ -136,7 +136,7 @@ func (s *Subject) SetHead(head Head, viewAt readgate.Position) {
 		next, _ := slices.BinarySearch(head.OwnWrites, r.Version+1)
 		return next < len(head.OwnWrites) && head.OwnWrites[next] <= viewAt && Outlasts(r, head.OwnWrites[next])
 	}
-	//~sim:plant doubt-overlooks-own-write false
+	//sim:plant doubt-overlooks-own-write false
 	s.Overtaken = slices.ContainsFunc(s.Reads, overtakes)
 }
 
@@ -179,8 +179,8 @@ func (s *Subject) PartIsStale(p *Part) bool { return p.Changed != nil && !s.answ
 // conflicts reports whether the subject has changed since a version in a way that the commit cannot pass. Under rule 12 it
 // can if only the session's parallel commits have moved the subject, and this commit does not throw their work away.
 func (s *Subject) conflicts(read readgate.Position) bool {
-	//~sim:plant parallel-rejects false
-	//~sim:plant parallel-hides-others true 2
+	//sim:plant parallel-rejects false
+	//sim:plant parallel-hides-others true 2
 	parallel := s.Head.Own && s.Head.Before <= read
 	return s.Head.Version > read && (!parallel || s.Replaced && !s.Vacant || s.Overtaken)
 }

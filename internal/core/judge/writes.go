@@ -62,7 +62,7 @@ func (t *trial) refuseWrites(refusal *readgate.Refusal, blamed *readgate.Write) 
 		w, s, within := &t.in.Writes[i], t.SubjectOf(i), t.j.Permits[i].Within
 		switch {
 		case blamed != nil && blamed != w:
-		case !target.Base.Exists && !ChangesBase(w) && w.Condition == nil: // only what it brings itself can be wrong
+		case !target.Base.Exists && !w.ChangesBase() && w.Condition == nil: // only what it brings itself can be wrong
 		case within != nil && refusal == t.Unfit && blamed == w && target.Made.Misfit: // which rests on nothing but the parts that were read
 			for _, p := range s.CheckedParts() {
 				if slices.Contains(within, p.Question()) {
@@ -123,7 +123,7 @@ func (t *trial) testFindings() bool {
 // mayClash reports whether a write is a patch that rule 12 has made on the text which its session's parallel commits left.
 func (t *trial) mayClash(write int) bool {
 	s := t.SubjectOf(write)
-	return isPatch(&t.in.Writes[write]) && t.policy != Force && s.Head.Own && s.Head.Version > s.Version
+	return t.in.Writes[write].IsPatch() && t.policy != Force && s.Head.Own && s.Head.Version > s.Version
 }
 
 func (t *trial) needsClashes() bool { return t.needsOf(NeedClashes, len(t.Targets), t.mayClash) }

@@ -112,7 +112,7 @@ func (l *lane) hasPartsOf(s *judge.Subject) (same bool) {
 }
 
 func (l *lane) answersAsBefore(s *judge.Subject) bool {
-	//~sim:probe rider's parts asked again
+	//sim:probe rider's parts asked again
 	text, questions := l.draft.Text(), maker.Questions(s)
 	if part.WorkOn(l.draft.Content(), questions...) > maxRiddenWork { // the shard may have grown since the rider was judged
 		return false

@@ -103,7 +103,7 @@ func (r *ride) judge(ctx context.Context, lanes map[readgate.ID]*lane, seat int)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f, j := r.facts, r.trip.Judgement
-	//~sim:plant rider-trusts-its-parts false 2
+	//sim:plant rider-trusts-its-parts false 2
 	if r.intent == nil || slices.ContainsFunc(r.legs, func(l leg) bool { return !lanes[l.id].hasPartsOf(&f.Subjects[l.subject]) }) {
 		return false
 	}

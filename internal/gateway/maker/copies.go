@@ -47,7 +47,7 @@ func (m *Maker) loadSources(ctx context.Context) (*readgate.Refusal, error) {
 	}
 	total := 0
 	for _, s := range lacking {
-		//~sim:plant taken-twice false
+		//sim:plant taken-twice false
 		if total += s.Size(); !s.Exists {
 			return &readgate.Refusal{Code: readgate.EditMismatch, Detail: fmt.Sprintf("Nothing was written, because there is no shard %q to copy or move: check its name.", s.copy.From)}, nil
 		}

@@ -87,7 +87,7 @@ func (e *Encoder) describe(in *judge.Intent, f *judge.Facts, observed readgate.V
 	summary := record.AppendAuthor(e.spare(), in.Session, forced, observed)
 	for i := range f.Targets {
 		w, t, behind := &in.Writes[i], &f.Targets[i], 0
-		//~sim:plant rider-follows-nothing false
+		//sim:plant rider-follows-nothing false
 		if t.Base.Version >= bundle.ByRider(0) { // a convoy's riders are placed one right after the other
 			behind = int(bundle.ByRider(f.Seat) - t.Base.Version)
 		}
@@ -112,7 +112,7 @@ func (e *Encoder) describe(in *judge.Intent, f *judge.Facts, observed readgate.V
 	}
 	body := record.BeginBody(e.spare(), summary, newest)
 	for ofSubject := range judge.BySubject(reads) {
-		//~sim:plant record-omits-listings insert if ofSubject[0].Listing { continue }
+		//sim:plant record-omits-listings insert if ofSubject[0].Listing { continue }
 		body.Add(&ofSubject[0].Read, ofSubject[0].Answer)
 	}
 	return e.keep(body.End(!forced && (f.View.Pruned || f.Partial)))

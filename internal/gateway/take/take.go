@@ -73,7 +73,7 @@ func (c *Chooser) Meet(ctx context.Context, j *judge.Judgement) error {
 			return err
 		}
 	default: // its shard has gone, or its new name is in use
-		//~sim:probe take chose again
+		//sim:probe take chose again
 		if !c.lost {
 			c.lost, c.candidates = true, nil
 		}
@@ -130,7 +130,7 @@ func (c *Chooser) showWhyNone(ctx context.Context) error {
 // restOn has the sequencer check that nobody has changed a folder's names since the take listed them.
 func (c *Chooser) restOn(prefix string) {
 	s := readgate.Subject{Name: prefix, Listing: true}
-	//~sim:plant unchecked-emptiness skip
+	//sim:plant unchecked-emptiness skip
 	c.Facts.Subjects = append(c.Facts.Subjects, judge.Subject{Read: readgate.Read{Subject: s}, ID: s.ID(), Head: judge.Head{AsOf: c.listed}, Known: true})
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/record"
-	"readgate/internal/gateway"
+	"readgate/internal/gateway/maker"
 	"readgate/internal/server/backups"
 )
 
@@ -19,7 +19,7 @@ import (
 
 // mostMarks bounds those that are kept. A follower needs three, and may leave two behind each time that it starts.
 // They never become a body, since no command could replace one of which every copy is damaged.
-const mostMarks = gateway.MaxInlineBytes / len("0123456789abcdef\n")
+const mostMarks = maker.MaxInlineBytes / len("0123456789abcdef\n")
 
 func markOf(object string) string { return fmt.Sprintf("%016x", xxh3.HashString(object)) }
 

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"readgate/internal/consensus/submit"
+	"readgate/internal/core/judge"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/commit"
+	"readgate/internal/gateway/convoy"
+	"readgate/internal/gateway/maker"
+)
+
+// An orderer takes a commit's judgements to the sequencer: in a round, alone, or with a convoy.
+//
+// A commit without a key must not be applied once its client is seen to have hung up, because that client cannot learn the outcome and
+// will plan afresh. What a leader has been sent cannot be called back, however long it then waits for a majority. So such a commit stays
+// here until a barrier has shown that there is a majority now, and the client is looked at each time that it is sent. That takes two rounds.
+type orderer struct {
+	sequencer *submit.Client
+	request   *witness
+	teller    *teller
+	facts     *judge.Facts
+	maker     *maker.Maker
+	rider     *rider
+
+	// These are of the latest judgement. heard is set once that has its answer, or err.
+	attempt   commit.Attempt
+	stored    *maker.Stored
+	operation maker.Operation
+	heard     bool
+	err       error
+}
+
+// A rider is a commit's side of convoys.
+type rider struct {
+	convoy.Rider
+	// insists is set once the commit asks the leader for a ticket, which gives it precedence over later writers.
+	insists bool
+}
+
+// Stage implements commit.Orderer.
+func (o *orderer) Stage(ctx context.Context, j *judge.Judgement) (err error) {
+	w := o.request
+	if j.Spends != nil {
+		o.sequencer.Post(noticeOp(w.session, j.Spends))
+	}
+	if o.stored, err = o.maker.Store(ctx, j); err != nil {
+		return err
+	}
+	o.teller.noteVersions(ctx, &j.Outcome)
+	if err := o.attachIfLong(ctx, &j.Outcome); err != nil {
+		return err
+	}
+	o.attempt, o.heard = commit.Attempt{Judgement: j}, false
+	o.rider.insists = o.facts.Checked && !o.rides()
+	j.Claims.Began, j.Claims.Right, j.Claims.Insists = w.born, w.allowedBy, o.rider.insists
+	o.operation = o.maker.Operation(j, o.stored)
+	return nil
+}
+
+func (o *orderer) rides() bool { return o.attempt.Judgement.Need == judge.NeedConvoy }
+
+// join adds to a round what can go with it: the operation that has been staged, or the barrier that must come before that.
+func (o *orderer) join(round *Round) {
+	switch w := o.request; {
+	case o.rides():
+	case !w.endsWithClient():
+		round.add(w.Gateway, o, &o.operation.Op)
+	case w.barrier == nil:
+		round.add(w.Gateway, (*roundBarrier)(o), &sequencer.Op{})
+	}
+}
+
+func (o *orderer) hear(answer submit.Answer, err error, _ time.Time) {
+	o.attempt.Answer, o.err, o.heard = answer, err, true
+}
+
+// A roundBarrier is a commit's barrier as a participant in a round.
+type roundBarrier orderer
+
+func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
+	w := b.request
+	w.barrier, b.err = w.arrivedBy(w.span.FirstByte(), answer.Barrier), err
+}
+
+// Submit implements commit.Orderer.
+func (o *orderer) Submit(ctx context.Context) (*commit.Attempt, error) {
+	w, a := o.request, &o.attempt
+	if !o.heard && o.err == nil {
+		o.err = o.send(ctx)
+	}
+	if w.bill.resent = w.bill.resent || a.Resent; o.err != nil || !o.heard {
+		return nil, o.err
+	}
+	switch a.Status {
+	case sequencer.Placed:
+		if w.bill.pass.Logged(o.operation.LoggedBytes); a.Judgement.Kind == judge.Accept && len(a.Rejection) == 0 {
+			o.maker.Accepted(a.Position)
+		}
+	case sequencer.Restage:
+		//sim:probe blob staged again
+		o.maker.Restage()
+		return a, pause(ctx)
+	case sequencer.Expired, sequencer.Shed:
+		return nil, errShed
+	}
+	return a, nil
+}
+
+// send submits the operation outside any round, unless the commit's client has gone.
+func (o *orderer) send(ctx context.Context) (err error) {
+	w, a := o.request, &o.attempt
+	if w.endsWithClient() {
+		if err := w.barrier.Await(ctx); err != nil {
+			return err
+		}
+	}
+	if !o.rides() {
+		a.Answer, err = o.sequencer.Submit(ctx, &o.operation.Op, w.hungUp)
+		o.heard = true
+		return err
+	}
+	trip, err := o.rider.Ride(ctx, a.Judgement, o.stored)
+	if w.bill.resent, o.rider.insists = w.bill.resent || trip.Resent, trip.Ticketed; trip.Answer != nil {
+		a.Judgement, a.Answer, o.operation, o.heard = trip.Judgement, *trip.Answer, trip.Operation, true
+	}
+	return err
+}
