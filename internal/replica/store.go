@@ -366,7 +366,8 @@ func (s *Store) LowDisk() bool { return s.stager.LowDisk() }
 // HoldsAll reports whether this node has an up-to-date replica of every partition,
 // so that no query need wait for another.
 func (s *Store) HoldsAll() bool {
-	return int(s.held.Load()) == len(s.Directory.Map().Partitions) && !s.lagging()
+	m := s.Directory.Map() // the leader may answer a new node before it has one
+	return m != nil && int(s.held.Load()) == len(m.Partitions) && !s.lagging()
 }
 
 // Holdings fills in what a report says about partitions. It answers to the node's

@@ -17,6 +17,7 @@ import (
 	"readgate/internal/gateway/content"
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/delta"
+	"readgate/internal/storage/trash"
 )
 
 // Small content and small changes go in the log. The rest is staged as a blob.
@@ -69,7 +70,8 @@ func (e *Encoder) Revise(w *readgate.Write, shard readgate.ID, base *content.Doc
 		}
 	}
 	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(made.Content)
-	rev.Blob = event.BlobID{Shard: shard, Born: by.Born, Nonce: event.NewNonce(rand.Uint64(), readgate.IsSystemShard(w.Shard))}
+	vital := readgate.IsSystemShard(w.Shard) && !trash.Owns(w.Shard) // which a restore writes
+	rev.Blob = event.BlobID{Shard: shard, Born: by.Born, Nonce: event.NewNonce(rand.Uint64(), vital)}
 	return v
 }
 

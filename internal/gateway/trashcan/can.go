@@ -57,6 +57,9 @@ func (c Can) Each(ctx context.Context, match func(shard string) bool, visit func
 	})
 }
 
+// Age returns how long an entry has been in the trash, while the cluster ran.
+func (c Can) Age(e Entry) time.Duration { return c.Gateway.Directory.Stamp().Time - e.LogTime }
+
 // Newest returns the latest version of a shard that is in the trash, or 0.
 func (c Can) Newest(ctx context.Context, shard string) (newest readgate.Position, err error) {
 	err = c.Each(ctx, func(other string) bool { return other == shard }, func(e Entry) error {
@@ -89,7 +92,7 @@ func (c Can) Expire(ctx context.Context, retention time.Duration) (oldest time.D
 		return c.commit(ctx, Purges(due))
 	}
 	err := c.Each(ctx, func(string) bool { return true }, func(e Entry) error {
-		switch age := e.Age(time.Now(), c.Gateway.Directory.Stamp().Time); {
+		switch age := c.Age(e); {
 		case e.UntilPurged:
 		case age < retention:
 			oldest = max(oldest, age)

@@ -18,6 +18,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
 	"readgate/internal/storage/archive"
+	"readgate/internal/storage/trash"
 )
 
 // A cluster is founded for its restore, so there is no moment at which an
@@ -103,6 +104,7 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	if err := access.SuspendTokens(b.writes); err != nil {
 		return nil, api.Problemf(api.BadRequest, "The backup cannot be restored: %v.", err)
 	}
+	trash.Redate(b.writes, o.Directory.Stamp().Time)
 	var spending errgroup.Group // so that they share rounds
 	for _, k := range b.keys {
 		spending.Go(func() error { return o.Partitions.Spend(r.Context(), k.Partition, &k.Spent) })

@@ -39,9 +39,9 @@ func (o *routes) listTrash(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/json")
 	out, separator := json.NewEncoder(w), "["
 	err = o.trash().Each(r.Context(), func(shard string) bool { return name == "" || shard == name || strings.HasPrefix(shard, folder) }, func(e trashcan.Entry) error {
-		shown, now := Trashed{Entry: e}, time.Now()
+		shown := Trashed{Entry: e}
 		if !e.UntilPurged {
-			shown.Expires = now.Add(settings.Rules.KeepsTrashFor() - e.Age(now, o.Directory.Stamp().Time)).UTC()
+			shown.Expires = time.Now().Add(settings.Rules.KeepsTrashFor() - o.trash().Age(e)).UTC()
 		}
 		_, _ = io.WriteString(w, separator) // if it fails, so does the next
 		separator = ","

@@ -114,6 +114,7 @@ func writeObject(x *edge.Exchange) *api.Problem {
 	case marker != nil:
 		return marker
 	case r.Operation == DeleteObject:
+		//sim:plant s3-delete-skips-trash insert w.Kind = readgate.Delete; break
 		w.Kind, w.Trash = readgate.Delete, readgate.TrashUntilExpired // a tool may delete what it has not copied
 	case r.Operation == CopyObject:
 		p = readSource(x, w)

@@ -37,13 +37,17 @@ func ParseName(name string) (ID, bool) {
 	return ID{shard, readgate.Position(version)}, err == nil
 }
 
+// Owns reports whether a shard is an entry.
+func Owns(name string) bool { return strings.HasPrefix(name, prefix) }
+
 // A Label is all that is known of an entry besides its content. It is stored as the system shard's content type,
 // since the content may already be as large as a shard can be.
 type Label struct {
 	ContentType string `json:"content_type"`
-	// By is the session that replaced the version, as people are shown it. It did so at Time, and at the log time LogTime.
-	By      string        `json:"by"`
-	Time    time.Time     `json:"time"`
+	// By is the session that replaced the version, as people are shown it. It did so at Time, by its node's clock.
+	By   string    `json:"by"`
+	Time time.Time `json:"time"`
+	// LogTime is what the entry's age counts from, so that no wrong clock makes it expire early or late.
 	LogTime time.Duration `json:"-"`
 	// UntilPurged is set if the entry does not expire.
 	UntilPurged bool `json:"until_purged,omitzero"`
@@ -67,11 +71,13 @@ func ParseLabel(text string) Label {
 	return Label{fields.Get("type"), fields.Get("by"), at, logTime, fields.Get("expires") != "true" || badTime != nil || badLogTime != nil}
 }
 
-// Age returns how long the entry has been in the trash, by whichever of the wall clock and the log says less.
-// So neither a wrong clock nor the time that a backup has lain in its store makes it expire early.
-func (l Label) Age(now time.Time, logTime time.Duration) time.Duration {
-	if l.LogTime <= logTime { // otherwise it is from a backup, and has been here for about as long as this cluster's log
-		logTime -= l.LogTime
+// Redate starts the time again for the entries among a restore's writes, since the log time of one cluster means nothing in another.
+func Redate(writes []readgate.Write, logTime time.Duration) {
+	for i := range writes {
+		if w := &writes[i]; Owns(w.Shard) && w.Kind != readgate.Delete {
+			label := ParseLabel(w.ContentType)
+			label.LogTime = logTime
+			w.ContentType = label.String()
+		}
 	}
-	return min(now.Sub(l.Time), logTime)
 }

@@ -37,18 +37,11 @@ func FuzzAnEntryComesBackAsItWasStored(f *testing.F) {
 	})
 }
 
-func TestAnEntryIsAsOldAsTheSlowerClockSays(t *testing.T) {
-	const day = 24 * time.Hour
-	began := time.Unix(1e9, 0)
-	label := Label{Time: began, LogTime: 30 * day}
-	for name, c := range map[string]struct{ wall, logTime, want time.Duration }{
-		"both agree":                       {2 * day, 32 * day, 2 * day},
-		"the wall clock has jumped":        {900 * day, 32 * day, 2 * day},
-		"it was restored a day ago":        {90 * day, day, day},
-		"a node's log time is just behind": {time.Second, 30*day - time.Second, time.Second},
-	} {
-		if got := label.Age(began.Add(c.wall), c.logTime); got != c.want {
-			t.Errorf("%s: its age is %v, want %v", name, got, c.want)
-		}
+func TestARestoreStartsAnEntrysTimeAgain(t *testing.T) {
+	label := Label{"text/csv", "ann", time.Unix(1e9, 0).UTC(), 900 * time.Hour, false}
+	writes := []readgate.Write{{Shard: ID{"plan", 7}.Name(), ContentType: label.String()}, {Shard: "trash/7/plan", ContentType: "text/html"}}
+	Redate(writes, time.Minute)
+	if label.LogTime = time.Minute; ParseLabel(writes[0].ContentType) != label || writes[1].ContentType != "text/html" {
+		t.Errorf("the writes are %+v", writes)
 	}
 }

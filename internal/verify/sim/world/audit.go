@@ -34,6 +34,7 @@ func (w *world) audit() {
 		}
 	}
 	w.auditRecord()
+	w.auditTrash()
 	for _, p := range some(30, w.keyed) {
 		w.insist(func() history.Op { return client{world: w}.commit(p) })
 		w.compareReplicas(p.session)
@@ -73,6 +74,7 @@ func (w *world) compareReplicas(session string) {
 
 // auditDisks waits until all garbage should have gone, and checks that it has.
 func (w *world) auditDisks() {
+	trashed := w.listTrash()
 	w.idle = true
 	defer func() { w.idle = false }()
 	time.Sleep(2*timing.CommitLifetime + 15*time.Second)
@@ -87,6 +89,9 @@ func (w *world) auditDisks() {
 	}
 	for _, size := range latest {
 		liveBytes += int64(size) + 2<<10
+	}
+	for _, size := range trashed {
+		liveBytes += int64(size)
 	}
 	historyBytes := w.config.HistoryBytes
 	if w.config.HistoryRetention > 0 { // which has passed

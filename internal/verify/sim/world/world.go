@@ -63,6 +63,7 @@ type world struct {
 	stopping   bool // the agents are to finish
 	background sync.WaitGroup
 	keyed      []plan // to send again, much later
+	discarded  []discarded
 	names      int
 	sharedPool *pool
 	gone       []*host // for good
@@ -117,6 +118,7 @@ func run(seed uint64, trace bool) {
 	w.background.Go(w.runUnseeing)
 	w.background.Go(w.runCrossing)
 	w.background.Go(w.runLaunchers)
+	w.background.Go(w.runDiscarder)
 	for range w.agents {
 		w.background.Go(w.runAgent)
 	}
@@ -153,6 +155,7 @@ func run(seed uint64, trace bool) {
 		w.outage(w.hosts, (*host).powerOff)
 		w.heal()
 		w.audit()
+		w.expireTrash()
 		if chance(0.3) {
 			w.loseSite()
 		}

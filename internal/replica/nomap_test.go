@@ -1,0 +1,16 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"readgate/internal/core/cluster"
+)
+
+// The gateway asks this at each answer from the leader, and a new node can get one before its first map.
+func TestANodeWithNoMapHoldsNothing(t *testing.T) {
+	s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now)}}
+	if s.HoldsAll() {
+		t.Error("it holds every partition")
+	}
+}
