@@ -223,12 +223,6 @@ func (k *keyed) earliestBarrier(ctx context.Context, answered readgate.Position)
 	return answered
 }
 
-// inDoubt reports whether the commit may have been sent after some of the decisions in its span, or after a reset there.
-func (w *witness) inDoubt() bool { return w.span.InDoubt() || w.span.Wide() && w.precedesReset() }
-
-// precedesReset reports whether the request may have arrived before its session's latest reset.
-func (k *keyed) precedesReset() bool { return k.judgedFrom() < k.view.Reset }
-
 // asker returns on whose behalf to look up the subject of a read. What the session's name has written
 // counts as the commit's own only if both are sure to be from the same side of every reset (rule 7).
 func (w *witness) asker(read readgate.Read) replica.Asker {
@@ -257,10 +251,11 @@ func (k *keyed) viewRequest(atLeast readgate.Position) replica.ViewRequest {
 	return request
 }
 
-// judgedFrom returns the earliest position at which the request may have arrived, as far as its session can tell.
-func (k *keyed) judgedFrom() readgate.Position {
-	if k.span.Wide() {
-		return k.span.From()
-	}
-	return k.view.At
+// testimony returns what the request's span and view say of its arrival.
+func (k *keyed) testimony() judge.Testimony {
+	return judge.Testimony{View: &k.view.View, Span: k.span, At: k.view.At, KeyAt: k.view.KeyAt, Partial: k.view.Partial}
 }
+
+func (k *keyed) judgedFrom() readgate.Position { return new(k.testimony()).JudgedFrom() }
+
+func (k *keyed) precedesReset() bool { return new(k.testimony()).PrecedesReset() }

@@ -28,7 +28,7 @@ type Committing struct{ parts *commitParts }
 // Call FinishCommit once the round has been submitted.
 func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitRequest) Committing {
 	c := g.newCommit(&request)
-	if c.err = c.loop.Prepare(ctx); c.err == nil && !c.witness.KeyIsUsed() {
+	if c.loop.Prepare(ctx) {
 		c.orderer.join(round)
 	}
 	return Committing{c}
@@ -58,7 +58,6 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 type commitParts struct {
 	loop  commit.Loop
 	facts judge.Facts
-	err   error // of the first preparation
 
 	witness  witness
 	room     room
@@ -101,9 +100,6 @@ func (c *commitParts) run(ctx context.Context) (readgate.Outcome, error) {
 		c.witness.dropBarrier()
 		c.maker.Drop()
 	}()
-	if c.err != nil {
-		return readgate.Outcome{}, c.err
-	}
 	return c.loop.Run(ctx)
 }
 
@@ -113,7 +109,7 @@ func (finished Committing) Release() {
 		c.loop.Reset()
 		c.maker.Release()
 		c.room.reset()
-		c.err, c.witness, c.gatherer, c.orderer, c.teller, c.surveyor, c.rider = nil, witness{}, gatherer{}, orderer{}, teller{}, surveyor{}, rider{}
+		c.witness, c.gatherer, c.orderer, c.teller, c.surveyor, c.rider = witness{}, gatherer{}, orderer{}, teller{}, surveyor{}, rider{}
 		spareCommits.Put(c)
 	}
 }

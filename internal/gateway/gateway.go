@@ -6,7 +6,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -17,8 +16,6 @@ import (
 	"readgate/internal/gateway/convoy"
 	"readgate/internal/gateway/maker"
 	"readgate/internal/gateway/take"
-
-	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/consensus/submit"
@@ -144,30 +141,4 @@ func newRequestID() event.RequestID { return event.RequestID(rand.Uint64() | 1) 
 func pause(ctx context.Context) error {
 	time.Sleep(time.Millisecond)
 	return ctx.Err()
-}
-
-// maxParallel bounds the lookups that one request has under way.
-const maxParallel = 64
-
-// forEach calls f on all items side by side, and returns the first error.
-func forEach[T any](items []T, f func(T) error) error {
-	return forEachOn(maxParallel, items, f)
-}
-
-// forEachOn is forEach on a given number of goroutines at most.
-func forEachOn[T any](goroutines int, items []T, f func(T) error) error {
-	if len(items) == 1 {
-		return f(items[0])
-	}
-	var group errgroup.Group
-	var taken atomic.Int64
-	for range min(goroutines, len(items)) {
-		group.Go(func() (first error) {
-			for i := taken.Add(1) - 1; i < int64(len(items)); i = taken.Add(1) - 1 {
-				first = cmp.Or(first, f(items[i]))
-			}
-			return first
-		})
-	}
-	return group.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
@@ -64,7 +65,7 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]Listed, 
 }
 
 func (g *Gateway) recordGlances(ctx context.Context, all []*glance, at readgate.Position) error {
-	err := forEach(all, func(r *glance) (err error) {
+	err := parallel.Each(all, func(r *glance) (err error) {
 		r.change, err = g.changeAt(ctx, r.shard, at)
 		return err
 	})

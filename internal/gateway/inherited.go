@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/parallel"
 	"readgate/internal/replica"
 )
 
@@ -29,7 +30,7 @@ func (k *keyed) findInherited(ctx context.Context, listings []readgate.Read, atL
 		changed[i] = &listing{Read: read}
 	}
 	k.beforeWaiting()
-	err := forEach(changed, func(l *listing) (err error) {
+	err := parallel.Each(changed, func(l *listing) (err error) {
 		if l.IsSearch() { // no one record says who has written in a folder
 			l.head = &replica.Head{Version: atLeast, By: k.name}
 			return nil

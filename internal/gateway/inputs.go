@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/assert"
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/record"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -81,7 +82,7 @@ func (g *Gateway) Origins(ctx context.Context, shards []string) ([]Origin, error
 		}
 		byCommit[c.Position] = append(byCommit[c.Position], &origins[i])
 	}
-	return origins, refusal(forEach(distinct, func(c *record.Commit) error {
+	return origins, refusal(parallel.Each(distinct, func(c *record.Commit) error {
 		inputs, err := g.inputs(ctx, c, at)
 		changed := slices.DeleteFunc(inputs, func(in readgate.Stale) bool { return in.Current == in.Version })
 		for _, o := range byCommit[c.Position] {
@@ -97,7 +98,7 @@ func (g *Gateway) lastCommits(ctx context.Context, shards []string, at readgate.
 	for i := range indexes {
 		indexes[i] = i
 	}
-	err := forEach(indexes, func(i int) error {
+	err := parallel.Each(indexes, func(i int) error {
 		head, err := g.Partitions.Head(ctx, readgate.Subject{Name: shards[i]}, stranger, at)
 		if err == nil {
 			refs[i] = record.Ref{Position: head.Version, Session: head.By}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/observe"
 )
 
@@ -16,7 +17,7 @@ func (g *Gateway) Observed(ctx context.Context) (observe.Report, error) {
 	}
 	reports := make([]*observe.Report, len(g.Directory.Map().Partitions))
 	var calls errgroup.Group
-	calls.SetLimit(maxParallel)
+	calls.SetLimit(parallel.Max)
 	for partition := range reports {
 		calls.Go(func() (err error) {
 			reports[partition], err = g.Partitions.Observed(ctx, partition, now)

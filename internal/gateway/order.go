@@ -76,7 +76,7 @@ func (b *obeying) run(ctx context.Context) (readgate.Outcome, error) {
 	return b.replay(ctx)
 }
 
-// endsWithClient reports whether the client can call the order off by hanging up; see keyless.go.
+// endsWithClient reports whether the client can call the order off by hanging up; see orderer.
 func (b *obeying) endsWithClient() bool { return b.keyHash == readgate.ID{} && b.hungUp != nil }
 
 // begin takes the session's reads at the order's arrival.

@@ -46,7 +46,9 @@ func (g *Gateway) pursue(first *witness) {
 		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), pursueFor)
 		defer cancel()
 		again.witness.beforeWaiting()
-		again.err = again.witness.barrier.Await(ctx)
-		_, _ = again.run(ctx) // a retry gets the stored rejection as a replay
+		defer again.witness.dropBarrier()
+		if again.witness.barrier.Await(ctx) == nil {
+			_, _ = again.run(ctx) // a retry gets the stored rejection as a replay
+		}
 	}()
 }

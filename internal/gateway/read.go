@@ -59,17 +59,25 @@ type Reading struct {
 	charged bool
 }
 
-// Read records that the session reads a shard, and returns the version recorded.
-// Once the answer has been written, call Announce and then Settle.
+// Read records that the session reads a shard, and returns the version recorded. Its caller then writes the answer, and
+// calls Announce and Settle: until then the read counts against the session, and does not help it.
+//
+// The server takes the same three steps for a whole batch of reads, with one round for all.
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.ShownDocument, Receipt, error) {
 	var round Round
 	var r Reading
 	request.Encoded = true
+
+	// Guess the shard's version from what this node has.
 	if err := g.BeginRead(ctx, &round, &r, request); err != nil {
 		return readgate.ShownDocument{}, Receipt{}, err
 	}
-	round.Submit(ctx, false)
 	defer r.Release()
+
+	// Order the read. The leader confirms or corrects the guess, and answers once the record is on a majority of disks.
+	round.Submit(ctx, false)
+
+	// Build that version's content, and find out whether its delivery will need proof.
 	doc, err := g.FinishRead(ctx, &r)
 	if err != nil {
 		return readgate.ShownDocument{}, Receipt{}, err
@@ -85,27 +93,8 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	r.call, r.senders = g.call(request.Call, request.Arrived), request.Senders
 	r.shard, r.encoded = readgate.ShardID(request.Shard), request.Encoded
 	g.Partitions.Bodies.Expect(r.shard)
-	if request.Conditional || !g.isOpen() {
-		r.goAlone()
-	}
-	if err := g.open(ctx, request.Session); err != nil {
+	if err := r.enter(ctx, g, &request); err != nil {
 		return refusal(err)
-	}
-	if request.Conditional { // before this read is recorded, or it would count itself
-		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
-	}
-	r.restsOn = event.Held{}
-	if base := max(r.held, readgate.Position(request.DiffFrom)); base != 0 {
-		r.restsOn = event.Held{Version: base, Diff: request.DiffFrom != 0}
-	}
-	if err := g.awaitTurnToRead(ctx, &r.Receipt, &request); err != nil {
-		return err
-	}
-	if !admission.From(ctx).TryWork(admission.ReadWork) {
-		r.goAlone()
-		if err := charge(ctx, admission.ReadWork); err != nil {
-			return refusal(err)
-		}
 	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
 	if !g.Partitions.Remote(r.shard) {
@@ -116,6 +105,29 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	r.beginRemote(round, &guess, ok)
 	round.addRead(r, &guess)
 	return nil
+}
+
+// enter returns once the read may be recorded: the cluster is open, the session has had its turn, and the node has room.
+// It also finds the text that the answer may leave out. A plain read waits for none of that.
+func (r *Reading) enter(ctx context.Context, g *Gateway, request *ReadRequest) error {
+	if request.Conditional || !g.isOpen() {
+		r.goAlone()
+	}
+	if err := g.open(ctx, request.Session); err != nil {
+		return err
+	}
+	if request.Conditional { // before this read is recorded, or it would count itself
+		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
+	}
+	r.restsOn = event.Held{}
+	if base := max(r.held, readgate.Position(request.DiffFrom)); base != 0 {
+		r.restsOn = event.Held{Version: base, Diff: request.DiffFrom != 0}
+	}
+	if err := g.awaitTurnToRead(ctx, &r.Receipt, request); err != nil || admission.From(ctx).TryWork(admission.ReadWork) {
+		return err
+	}
+	r.goAlone()
+	return charge(ctx, admission.ReadWork)
 }
 
 // firstGuess returns the shard's version, if this node knows one that the sequencer would take.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/record"
 	"readgate/internal/replica"
 )
@@ -137,7 +138,7 @@ func (g *Gateway) FindCommits(ctx context.Context, refs []record.Ref) ([]*record
 	}
 	var mu sync.Mutex
 	found := map[readgate.Position]*record.Commit{}
-	err = forEachOn(workers, slices.Sorted(maps.Keys(sought)), func(partition int) error {
+	err = parallel.EachOn(workers, slices.Sorted(maps.Keys(sought)), func(partition int) error {
 		return g.findIn(ctx, partition, sought[partition], true, func(c *record.Commit) {
 			mu.Lock()
 			defer mu.Unlock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -48,7 +49,7 @@ func (all *givers) weigh(ctx context.Context, g *Gateway, view *session.View, be
 	if unasked != nil {
 		//sim:probe givers asked about reserves
 		beforeWaiting()
-		if err := forEach(unasked, func(v *giver) error { return v.ask(ctx, g) }); err != nil {
+		if err := parallel.Each(unasked, func(v *giver) error { return v.ask(ctx, g) }); err != nil {
 			*all = nil
 			return err
 		}

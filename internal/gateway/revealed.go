@@ -17,6 +17,7 @@ import (
 	"math"
 	"slices"
 
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/judge"
 
 	"readgate"
@@ -70,7 +71,7 @@ func (t *teller) noteVersions(ctx context.Context, o *event.Outcome) {
 		return
 	}
 	t.request.beforeWaiting()
-	_ = forEach(o.Shards, func(shard string) error { // rejectUnproved names absent shards too
+	_ = parallel.Each(o.Shards, func(shard string) error { // rejectUnproved names absent shards too
 		if version := places[shard]; !t.existed(ctx, readgate.ShardID(shard), *version) {
 			*version = 0
 		}
@@ -122,7 +123,7 @@ func (t *teller) revealUnversioned(ctx context.Context, news []event.Fact, at re
 	for i := range news {
 		shards[i] = &namedShard{Fact: news[i], asOf: at}
 	}
-	if forEach(shards, func(s *namedShard) error { return t.lookUp(ctx, s, replayed) }) != nil {
+	if parallel.Each(shards, func(s *namedShard) error { return t.lookUp(ctx, s, replayed) }) != nil {
 		return nil, errUnavailable
 	}
 	var later []event.Fact
@@ -202,7 +203,7 @@ func (t *teller) revealAsOf(ctx context.Context, news []event.Fact, asOf, decide
 	if len(news) == 0 {
 		return nil
 	}
-	if forEach(news, func(f event.Fact) error { return t.confirm(ctx, f, asOf) }) != nil {
+	if parallel.Each(news, func(f event.Fact) error { return t.confirm(ctx, f, asOf) }) != nil {
 		return errUnavailable
 	}
 	if t.in.Take == nil && news[0].Subject.Question == readgate.Exists.Of("") {
@@ -258,7 +259,7 @@ func (t *teller) revealMismatches(ctx context.Context, o *event.Outcome) error {
 	if told == nil {
 		return nil
 	}
-	return forEach(told, func(told judge.ToldVersion) (err error) {
+	return parallel.Each(told, func(told judge.ToldVersion) (err error) {
 		s := t.facts.SubjectOf(told.Write)
 		version, asOf := s.Head.Version, s.Head.AsOf
 		if readgate.Position(t.g.shown(version)) != told.Shown { // it is a replay

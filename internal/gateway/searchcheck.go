@@ -13,6 +13,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/grep"
+	"readgate/internal/base/parallel"
 	"readgate/internal/base/recent"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
@@ -120,13 +121,13 @@ func (w *searchWork) check(ctx context.Context, searches []*searchRead, at readg
 			names, err = w.listWritten(ctx, ofFolder, at)
 		}
 		if err == nil {
-			err = forEachOn(maxParallelChecks, ofFolder, func(r *searchRead) error { return giveUpOn(r.check(ctx, w, at, names, len(written) == 0), r) })
+			err = parallel.EachOn(maxParallelChecks, ofFolder, func(r *searchRead) error { return giveUpOn(r.check(ctx, w, at, names, len(written) == 0), r) })
 		}
 		if err := giveUpOn(err, ofFolder...); err != nil {
 			return err
 		}
 	}
-	return forEachOn(maxParallelChecks, feeds, func(r *searchRead) error { return r.checkFeed(ctx, w.g, at, written) })
+	return parallel.EachOn(maxParallelChecks, feeds, func(r *searchRead) error { return r.checkFeed(ctx, w.g, at, written) })
 }
 
 const maxParallelChecks = 16

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/parallel"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
@@ -84,7 +85,7 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at
 			doubts = append(doubts, &doubt{Read: r.Read})
 		}
 	}
-	err := forEach(doubts, func(d *doubt) (err error) {
+	err := parallel.Each(doubts, func(d *doubt) (err error) {
 		if ctx.Err() != nil { // which a local replica would not notice
 			return ctx.Err()
 		}

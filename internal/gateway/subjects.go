@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/parallel"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
@@ -111,11 +112,11 @@ func (v *surveyor) listAsOf(ctx context.Context, atLeast readgate.Position) erro
 
 // refresh asks the replicas of some subjects for their versions, as of atLeast or later.
 func (v *surveyor) refresh(ctx context.Context, subjects []int, atLeast readgate.Position) error {
-	goroutines := maxParallel
-	if len(subjects) > maxParallel && v.g.Partitions.HoldsAll() {
+	goroutines := parallel.Max
+	if len(subjects) > parallel.Max && v.g.Partitions.HoldsAll() {
 		goroutines = 1 // no answer waits for a peer, so more would only take the cores from other requests
 	}
-	return forEachOn(goroutines, subjects, func(i int) error {
+	return parallel.EachOn(goroutines, subjects, func(i int) error {
 		if err := ctx.Err(); err != nil { // a local replica would answer all the same
 			return err
 		}

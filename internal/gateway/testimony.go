@@ -44,10 +44,8 @@ func (w *witness) Testify(ctx context.Context, f *judge.Facts) (err error) {
 func (w *witness) describe(f *judge.Facts) {
 	accepted := event.Decision{Effect: event.Accepted}
 	w.noteWitnesses(&accepted)
-	f.Floor, f.Testimony = readgate.Position(w.shown(0)), judge.Testimony{
-		View: &w.view.View, Span: w.span, At: w.view.At, KeyAt: w.view.KeyAt, Partial: w.view.Partial, Unheard: w.unheard,
-		SparesForgiven: accepted.SparesForgiven, BesideCopy: accepted.BesideCopy, Version: accepted.Version,
-	}
+	f.Floor, f.Testimony = readgate.Position(w.shown(0)), w.testimony()
+	f.Unheard, f.SparesForgiven, f.BesideCopy, f.Version = w.unheard, accepted.SparesForgiven, accepted.BesideCopy, accepted.Version
 	w.setAsideChosen(f)
 }
 

@@ -76,7 +76,7 @@ func (w *witness) adoptView(ctx context.Context) error {
 	if w.mayBeRest {
 		w.doubtRest()
 	}
-	if w.inDoubt() {
+	if new(w.testimony()).InDoubt() {
 		for i := range w.view.Reads {
 			r := &w.view.Reads[i]
 			r.Fetched = r.Fetched && !r.Retired

@@ -39,7 +39,7 @@ type witness struct {
 	givers givers
 
 	newView bool // see hasNewView
-	// repeated are the facts that the commit asks for again. They have been taken out of its view; see blind.go.
+	// repeated are the facts that the commit asks for again. They have been taken out of its view; see aside.go.
 	repeated []readgate.Subject
 	// occasions are those of the refusals that the view had of the shards that the commit writes; see repeat.go.
 	occasions map[string]occasion

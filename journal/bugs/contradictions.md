@@ -49,12 +49,12 @@ Where the code falls short, the promise stays, and the shortfall is in [the know
 | XA14 | Every answer comes in 4 s; some took 4.5 s. A node waits 3 s for a close; a commit waits 250 ms. | **Late answers are a shortfall.** One cause was [a bug](deadline-starts-at-parse.md). An answer is still late if its node stalls or has no core, or if its request was pipelined. The others are two timers: a connection behind a balancer waits for its proof (`closedFirstBehindBalancer`), and a commit waits to hear of it (`SettleWait`). A later close does not help that commit. | That bug is fixed, and the rest is a known issue. |
 | XA15 | A fetch counts once it is delivered; once it is recorded. | It counts against its session once it is recorded, and helps once it is delivered. | The README is corrected. |
 | XA16 | A range from byte 0 is a fetch; it is a HEAD if it omits a byte. | Both. The plain API sends the whole shard whatever the range (`isGlance`). S3 sends only the range (`sendObject`). | Rule 1 has both. |
-| XA17 | A 409 is a decision, and an error replaces nothing; two 409s are none, and a search's 413 replaces. | The narrower statements. The first is stricter than rule 4 (`gateway/blind.go`). The 413 is recorded as that search's answer (`answerRefused`), or a session whose folder had grown could never commit again. | Rule 4 names both. |
+| XA17 | A 409 is a decision, and an error replaces nothing; two 409s are none, and a search's 413 replaces. | The narrower statements. The first is stricter than rule 4 (`core/judge/accept.go`). The 413 is recorded as that search's answer (`answerRefused`), or a session whose folder had grown could never commit again. | Rule 4 names both. |
 | XA18 | A blind retry is rejected for ever; a part or a search that changes back passes. | Such a read counts for ever too, but promise 2 judges it by its answer (`gateway/parts.go`). A version never comes back, so the read of a whole shard stays stale. | Rule 3 says so. |
 | XA19 | A reset ends all reads; a commit can get `stale_read` for earlier ones. | **The code falls short** when the reset's or the commit's arrival is in doubt. It only rejects. | The rule stays. It is open as [reset-in-any-slow-moment](reset-in-any-slow-moment.md), which has been narrowed, and [seed-70916](seed-70916.md). A commit that waits through a restart of all is a known issue too. |
 | XA20 | Keys go with a pruned session; outcomes go after an hour. A `detail` is one sentence; the API's page gives no length. | An outcome goes and its key's tombstone stays, as in X5. The page says less about `detail`, and nothing different. **Some details have more than one sentence.** | It is a known issue. |
 | XA21 | Blind writers never see their races; they get 429 in a firm turn. A notice cancels many reads; the first call uses it up. | The 429 is for a writer of the whole shard, and no race among blind ones (`gateway/turns/firm.go`). A notice stops one later call, but **undoes every earlier read with its ID** (`State.Cancel`). | Both pages have both halves. The second is [one-notice-cancels-many](one-notice-cancels-many.md), a limit of the idea that only rejects. |
-| XA22 | In observe mode nothing is rejected; blind 409s, `no_session` and `http_proxy` occur. | Observe mode sets aside only the verdicts on reads (`gateway/observed.go`). The 503s of a busy shard are X11. | The rollout page is corrected. The 503s are [fixed](observed-hot-shard-gets-503.md), except as X11 says. |
+| XA22 | In observe mode nothing is rejected; blind 409s, `no_session` and `http_proxy` occur. | Observe mode sets aside only the verdicts on reads (`core/judge/observed.go`). The 503s of a busy shard are X11. | The rollout page is corrected. The 503s are [fixed](observed-hot-shard-gets-503.md), except as X11 says. |
 | XA23 | Errors are problem documents, and a busy node gives 429; by S3 it gives 503. The layout gains 59 times; it gains forty. | S3 has its own forms (`server/s3api/errors.go`). The runs gave 141 to 143 tasks a minute against 2.2 to 2.6, which is about sixty times. | The pages on the API and on layout are corrected. |
 
 ### For operators

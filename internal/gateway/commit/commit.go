@@ -68,37 +68,31 @@ type Loop struct {
 	Teller   Teller
 
 	judgement judge.Judgement
-	prepared  bool
+	// early is set if Prepare has been called, and err is what came of that.
+	early bool
+	err   error
 }
 
 // Run returns the commit's outcome. A judgement rests on what the node knows, and the sequencer places it only if
 // that is still true. Mostly it is, and the loop runs once. A rejection is an outcome, and a refusal is an error.
 func (l *Loop) Run(ctx context.Context) (readgate.Outcome, error) {
-	for ; ; l.prepared = false {
-		if err := l.Prepare(ctx); err != nil {
+	for err := l.prepareFirst(ctx); ; err = l.prepare(ctx) {
+		if err != nil {
 			return readgate.Outcome{}, err
 		} else if l.Witness.KeyIsUsed() {
 			return l.Teller.Replay(ctx)
 		}
-		attempt, err := l.Orderer.Submit(ctx)
-		if attempt != nil && err == nil {
-			err = l.follow(ctx, attempt)
-		}
+		attempt, err := l.submit(ctx)
 		if err != nil {
 			return readgate.Outcome{}, err
-		} else if attempt != nil && attempt.Status == sequencer.Placed && attempt.Judgement.Kind != judge.Lack {
+		} else if attempt.isFinal() {
 			return l.Teller.Tell(ctx, attempt)
 		}
 	}
 }
 
-// Prepare judges the commit and stages the result, unless its key has been used.
-// It may be called before Run, so that the first operations of many commits can share a round.
-func (l *Loop) Prepare(ctx context.Context) error {
-	if l.prepared {
-		return nil
-	}
-	l.prepared = true
+// prepare judges the commit and stages the result, unless its key has been used.
+func (l *Loop) prepare(ctx context.Context) error {
 	if err := l.Witness.Testify(ctx, l.Facts); err != nil || l.Witness.KeyIsUsed() {
 		return err
 	}
@@ -122,16 +116,37 @@ func (l *Loop) Prepare(ctx context.Context) error {
 // metBySubmitting are the needs that only the sequencer, or a convoy on its way there, can meet.
 const metBySubmitting = judge.NeedFence | judge.NeedConvoy
 
-func (l *Loop) follow(ctx context.Context, attempt *Attempt) error {
-	if err := l.Witness.Follow(ctx, attempt); err != nil {
-		return err
+// submit has the sequencer check and place what has been staged, and refreshes any fact that it could not confirm.
+func (l *Loop) submit(ctx context.Context) (*Attempt, error) {
+	attempt, err := l.Orderer.Submit(ctx)
+	if attempt == nil || err != nil {
+		return nil, err
+	} else if err := l.Witness.Follow(ctx, attempt); err != nil {
+		return nil, err
 	}
-	return l.Gatherer.Follow(ctx, attempt)
+	return attempt, l.Gatherer.Follow(ctx, attempt)
+}
+
+func (a *Attempt) isFinal() bool {
+	return a != nil && a.Status == sequencer.Placed && a.Judgement.Kind != judge.Lack
+}
+
+// Prepare takes Run's first step ahead of it, so that the operations of many commits can share a round. It reports whether one has been staged.
+func (l *Loop) Prepare(ctx context.Context) (staged bool) {
+	l.early, l.err = true, l.prepare(ctx)
+	return l.err == nil && !l.Witness.KeyIsUsed()
+}
+
+func (l *Loop) prepareFirst(ctx context.Context) error {
+	if l.early {
+		return l.err
+	}
+	return l.prepare(ctx)
 }
 
 // Reset readies the loop for another commit.
 func (l *Loop) Reset() {
 	l.judgement.Reset()
 	l.Facts.Reset()
-	l.prepared = false
+	l.early, l.err = false, nil
 }
