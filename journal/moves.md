@@ -1,5 +1,7 @@
 # How an undo knows that text has moved
 
+This describes the first design. [The trash](trash.md) has since replaced all that compares texts.
+
 `revert --session` must not erase the only copy of someone's work. It knew a move by its shape, one commit that deletes a shard and writes another.
 Agents also move text by a copy and a delete, by a fetch, a write and a delete in either order, or by cutting a line from one list and pasting it into another.
 
