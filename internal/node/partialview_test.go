@@ -37,6 +37,6 @@ func TestACommitFromBeforeAllNodesRestartedIsToldItsStaleReads(t *testing.T) {
 			sleep 6s
 			agent get other => v0 absent
 			sleep 100ms
-			agent put mine 2 key=k sent=late => stale_read plan:v1>v3`)
+			agent put mine 2 key=k sent=late => stale_read notes:v1>v3 plan:v1>v3`)
 	})
 }
