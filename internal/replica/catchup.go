@@ -116,7 +116,7 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 			r.stored.add(decisionOf(id))
 		}
 	}
-	if !s.appendToParts(events, &w.decoded.Decision) {
+	if !s.appendToParts(events) {
 		r.loadParts(id, s)
 	}
 	if s.loaded() {

@@ -166,6 +166,21 @@ func TestACheckpointWritesOnlyWhatIsNewOfALargeSession(t *testing.T) {
 	}
 }
 
+func TestALargeSessionKeepsWhatItsRejectionNamed(t *testing.T) {
+	f, id := newFollower(t, 256<<20, 10_000), readgate.SessionID("agent")
+	defer func() { f.must(f.Close()) }()
+	for i := range 1000 {
+		f.fetch(id, fmt.Sprint(i))
+	}
+	f.must(f.Close())
+	f.open()
+	outcome := event.Outcome{Verdict: readgate.UnreadTarget, Shards: []string{"7"}}
+	f.next(event.KindDecision, id, &event.Decision{Effect: event.Rejected, View: f.header.Position, Key: id, Outcome: wire.Marshal(&outcome), Remembered: true, Version: 9})
+	f.must(f.Close())
+	f.open()
+	f.compare(id)
+}
+
 func TestASessionIsAloneOnlyUntilItsFirstDecision(t *testing.T) {
 	f, id := newFollower(t, 256<<20, 100), readgate.SessionID("task")
 	defer func() { f.must(f.Close()) }()

@@ -108,21 +108,16 @@ func (d *deferred) Fields(c *wire.Codec) {
 
 // appendToParts keeps some events for the session's next part. It reports false
 // if the session is to be written whole instead, and must be loaded for that.
-func (s *cachedSession) appendToParts(events []deferred, scratch *event.Decision) bool {
+func (s *cachedSession) appendToParts(events []deferred) bool {
 	p := s.parts
 	if p == nil || p.rewrite {
 		return false
 	}
 	c := wire.Writer(p.unsaved)
 	for _, d := range events {
-		if d.Kind == event.KindDecision {
-			// After these two the state is small, and the outcome is kept elsewhere.
-			if d.effect == event.Reset || d.effect == event.AcceptedOnly || wire.Unmarshal(d.Body, scratch) != nil {
-				p.rewrite = true
-				return false
-			}
-			scratch.Outcome = nil
-			d.Body = wire.Marshal(scratch)
+		if d.Kind == event.KindDecision && (d.effect == event.Reset || d.effect == event.AcceptedOnly) { // after these the state is small
+			p.rewrite = true
+			return false
 		}
 		d.Fields(&c)
 	}
