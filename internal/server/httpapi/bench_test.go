@@ -21,6 +21,9 @@ type instant struct {
 	content []byte
 }
 
+func (instant) Remember(context.Context, string, gateway.Waiter) error { return nil }
+func (instant) Restoring() error                                       { return nil }
+
 func (instant) Late(context.Context, ...gateway.Receipt) error { return nil }
 
 func (instant) BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error {
