@@ -74,6 +74,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
+| | [fronts](fronts.md) | How do four protocols share one path that knows none of them? |
 | | [ticks](ticks.md) | Where do a read's milliseconds go? |
 | | [connections](connections.md) | What does a new connection cost, and what makes it cheaper? |
 | | [system-calls](system-calls.md) | Which of a request's system calls can go, and why does no proof need them? |
