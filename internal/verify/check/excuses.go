@@ -15,12 +15,17 @@ import (
 // An excuse is a bit, so that several make a set.
 type excuse uint32
 
+// They are taken away in this order, and an answer is counted under the one whose loss makes it a violation.
+// Those that ask for no more than a fault come first, so that they count only what no other explains.
 const (
-	spanOfDoubt excuse = 1 << iota
+	lostFirstReport excuse = 1 << iota
+	lostSecondReport
+	parallelRejects
+	needsNoRead
+	sameAnswer
+	oldRefusal
 	unproved
 	forgottenRead
-	lostFirstReport
-	lostSecondReport
 	takenBack
 	lostGround
 	forgiven
@@ -28,17 +33,13 @@ const (
 	disowned
 	unseenCopy
 	acrossReset
-	parallelRejects
-	needsNoRead
-	sameAnswer
 	forgottenAuthor
 	trimmedRecord
-	oldRefusal
 	repeatedRequest
+	spanOfDoubt
 )
 
-// AnyExcuse is the key of Report.Excused for the answers that needed some excuse. That can be more than
-// the sum of the others, since an answer that either of two excuses would cover is counted under neither.
+// AnyExcuse is the key of Report.Excused for the sum of the others.
 const AnyExcuse = "in all"
 
 var excuseNames = map[excuse]string{
@@ -85,22 +86,23 @@ func (c *checker) countExcuses(s *session) {
 	if s.leanedOn == 0 {
 		return
 	}
-	leanedOn, counts, anyway := s.leanedOn, s.counts, 0
+	counts, found := s.counts, 0
 	defer func() { s.counts = counts }()
 	if len(c.findings.found) > 0 {
-		anyway = c.violationsWithout(0, s)
+		found = c.violationsWithout(0, s)
 	}
-	all := c.violationsWithout(^excuse(0), s) - anyway
-	if all <= 0 {
+	if c.violationsWithout(^excuse(0), s) <= found {
 		return
 	}
-	s.excused = map[string]int{AnyExcuse: all}
-	for e, name := range excuseNames {
-		if leanedOn&e == 0 {
+	s.excused = map[string]int{}
+	for e := excuse(1); e <= spanOfDoubt; e <<= 1 {
+		if s.leanedOn&e == 0 { // each check may add to these
 			continue
 		}
-		if n := c.violationsWithout(e, s) - anyway; n > 0 {
-			s.excused[name] = n
+		if n := c.violationsWithout(e<<1-1, s) - found; n > 0 {
+			s.excused[excuseNames[e]] = n
+			s.excused[AnyExcuse] += n
+			found += n
 		}
 	}
 }

@@ -23,7 +23,9 @@ func TestAReportCountsTheAnswersThatNeededEachExcuse(t *testing.T) {
 		"two after a fetch":           {check.Options{}, []op{fetch, rejected.sent(6000, 1), rejected.sent(7000, 1)}, map[string]int{notReplaced: 2, check.AnyExcuse: 2}},
 		"unread after a fetch":        {check.Options{}, []op{fetch, unread.sent(6000, 1)}, map[string]int{notPermitted: 1, check.AnyExcuse: 1}},
 		"a rejection after a reset":   {faulty, []op{reset("ann").sent(5000, 1), rejected.sent(6000, 1)}, map[string]int{inDoubt: 1, check.AnyExcuse: 1}},
-		"a violation is not excused":  {calm, []op{fetch, rejected.sent(6000, 1)}, nil},
+		"one that two excuses cover": {check.Options{Evicts: true}, []op{fetch, unread.sent(6000, 200), get("ann", "w", 0).sent(6100, 1)},
+			map[string]int{"the reads at a commit's arrival were no longer known": 1, check.AnyExcuse: 1}},
+		"a violation is not excused": {calm, []op{fetch, rejected.sent(6000, 1)}, nil},
 		"nor does it hide an excuse": {check.Options{}, []op{fetch, rejected.sent(6000, 1), get("ann", "x", 1).sent(7000, 1)},
 			map[string]int{notReplaced: 1, check.AnyExcuse: 1}},
 	} {

@@ -70,7 +70,7 @@ type Report struct {
 	// in order of time: one fault tends to cause many, and the first tells most.
 	Found      map[Kind]int
 	Violations []Violation
-	// Excused counts, for each of Excuses, the answers that would be violations without it.
+	// Excused counts, for each of Excuses, the answers that needed it.
 	Excused map[string]int
 }
 
