@@ -107,6 +107,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [checker](checker.md) | How is a history checked without a search? |
 | | [race-detector](race-detector.md) | Why do most tests run with one CPU under the race detector? |
 | | [earlier-forms](earlier-forms.md) | Do the loosened tests pass in their earlier forms, and how often are the checker's excuses needed? |
+| | [checks-that-fail](checks-that-fail.md) | How does a test of an open bug stop depending on chance, and how are the checker's excuses counted? |
 | | [strictness](strictness.md) | Are the tests that were changed with the fixes as strict as they were? |
 | | [simulation](simulation.md), [simulated-connections](simulated-connections.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
 
