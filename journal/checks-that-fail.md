@@ -43,7 +43,7 @@ Seed 910177 was [a bug of the product](bugs/restart-rejects-forked-session.md).
 |---|---|
 | Count each time that an excuse's condition holds. | Not built. Most conditions hold for answers that pass anyway, so the count would follow the load. |
 | Check the whole history again without each. | [Done by hand before](earlier-forms.md#the-checkers-excuses-again). It takes 19 more checks. The simulation does it for its own three, since its histories are small. |
-| Check a session again without each, one at a time. | Built first, in "Count the answers that need each of the checker's excuses". In 60 seeds 170 answers needed an excuse, and the rows explained only 65. The others were covered twice, mostly by an excuse that asks for nothing but a fault. |
+| Check a session again without each, one at a time. | Built first, in "Count the answers that need each of the checker's excuses". In 60 seeds 170 answers needed an excuse, and the rows explained only 71. The others were covered twice, mostly by an excuse that asks for nothing but a fault. |
 | Take them away one after another, the vaguest first. | Chosen. The rows add up. An answer that only a vague excuse covers is one that nobody has explained. |
 
 A session is first checked without any, and only one that then fails is checked further. With spans of doubt, on 500,000 requests and a very busy machine, the benchmark's CPU time went from 5.6, 6.1 and 6.1 s to 8.1, 7.9 and 8.2 s. That includes making the history.
