@@ -81,7 +81,10 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 		return err
 	}
 	consensus.Found(log, id, genesis)
-	return errors.Join(log.Close(), replica.Found(env, id, genesis), markReplicated(files, dir, genesis))
+	if err := errors.Join(log.Close(), replica.Found(env, id, genesis)); err != nil {
+		return err
+	}
+	return markReplicated(files, dir, genesis)
 }
 
 // readLabel returns a directory's label to a build whose latest version is newest. It fails with fs.ErrNotExist if there is none,

@@ -132,7 +132,7 @@ func (s *Store) erase(partition int) {
 			lower, upper = boundsOf(partition)
 			err = errors.Join(err, batch.DeleteRange(lower, upper, nil))
 		}
-		err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close())
+		err = pebbledb.Commit(batch, err)
 	}
 	if err != nil {
 		s.Env.Fatal(err)

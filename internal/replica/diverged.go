@@ -5,13 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/pebbledb"
 )
 
 // diverged returns why the node must stop, now that some replicas have applied entries that the log lacks.
@@ -54,7 +53,7 @@ func (s *Store) dropGivenUp(r *replica, m *cluster.Map) {
 // since the replica that stopped in time may have been lost meanwhile.
 func (s *Store) setAside(r *replica) {
 	batch := s.db.NewBatch()
-	err := errors.Join(batch.Delete(r.key(checkpoints), nil), batch.Set(r.key(givenUp), wire.Marshal(&r.at), nil), batch.Commit(pebble.NoSync), batch.Close())
+	err := pebbledb.Commit(batch, errors.Join(batch.Delete(r.key(checkpoints), nil), batch.Set(r.key(givenUp), wire.Marshal(&r.at), nil)))
 	if err != nil {
 		s.Env.Fatal(err)
 	}

@@ -320,7 +320,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 func (r *replica) commitBatch() error {
 	r.fresh.shrink()
 	all := r.store.db.NewBatchWithSize(r.batch.Len() + len(r.fresh.data) + batchBytesPerWrite*len(r.fresh.list))
-	return errors.Join(all.Apply(r.batch, nil), r.fresh.moveTo(all), all.Commit(pebble.NoSync), all.Close())
+	return pebbledb.Commit(all, errors.Join(all.Apply(r.batch, nil), r.fresh.moveTo(all)))
 }
 
 // emptyBatch forgets the writes that a checkpoint has saved. It keeps their memory only within the replica's share.

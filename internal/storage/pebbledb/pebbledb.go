@@ -228,3 +228,11 @@ func (l logger) Fatalf(format string, args ...any) {
 	l.env.Fatal(fmt.Errorf(format, args...))
 	<-l.env.Stopped
 }
+
+// Commit commits a batch without a sync, unless building it has failed, and closes it.
+func Commit(batch *pebble.Batch, building error) error {
+	if building != nil {
+		return errors.Join(building, batch.Close())
+	}
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+}
