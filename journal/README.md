@@ -66,6 +66,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [groups-in-the-map](groups-in-the-map.md) | Which nodes form groups, and which relay does a gateway use? |
 | | [continuous-backup](continuous-backup.md) | How does a backup stay a second behind, and give back any moment? |
 | | [history-by-time](history-by-time.md) | How long are old versions kept, without filling a disk? |
+| | [horizon](horizon.md) | When may a replica do without an old version, and a node erase its copy? |
 | | [record](record.md) | Where is every commit kept, with what it rested on, and what does that cost? |
 | | [feed](feed.md) | How does a page of changes count as a read, and how is a session undone? |
 | | [moves](moves.md) | How does an undo know that text has moved? |

@@ -18,7 +18,7 @@ import (
 func clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink, inspect and set a cluster that spans hosts"}
 	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterFoundCommand(), clusterRemoveCommand())
-	cmd.AddCommand(clusterDrainCommand(), clusterLeadCommand(), clusterVouchCommand(), clusterGiveUpCommand(), clusterStatusCommand(), clusterSetCommand())
+	cmd.AddCommand(clusterDrainCommand(), clusterLeadCommand(), clusterVouchCommand(), clusterGiveUpCommand(), clusterGiveUpVersionsCommand(), clusterStatusCommand(), clusterSetCommand())
 	cmd.AddCommand(clusterSecretCommand(), clusterRotateCommand(), clusterUpgradeCommand())
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/replica"
 )
@@ -31,11 +32,11 @@ func TestTheStatusClaimsEveryOldVersionOnlyIfNoneIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestTheStatusDoesNotPromiseOldVersionsOnceTheirHolderIsBeingRemoved(t *testing.T) {
-	for _, leaving := range []bool{false, true} {
-		s := node.Status{Nodes: []node.Summary{{ID: 3, Leaving: true}, {ID: 4, LastHolder: true, Leaving: leaving}}}
-		if got := describeLastHolders(&s); strings.Contains(got, "may save only its current versions") != leaving {
-			t.Errorf("with leaving %v, the status says %q", leaving, got)
+func TestTheStatusNamesTheCommandThatGivesUpALastHoldersVersions(t *testing.T) {
+	for version, want := range map[cluster.Version]string{8: "cluster remove NODE", 9: "cluster give-up-versions NODE"} {
+		s := node.Status{Version: version, Nodes: []node.Summary{{ID: 4, LastHolder: true, Leaving: true}}}
+		if got := obstacleToRemoval(&s); !strings.Contains(got, want) {
+			t.Errorf("in version %d a removal says %q", version, got)
 		}
 	}
 }

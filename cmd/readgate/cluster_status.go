@@ -84,7 +84,7 @@ func shorterReach(a, b replica.Reach) replica.Reach {
 	if !b.Whole && (a.Whole || b.Seconds < a.Seconds) {
 		a, b = b, a
 	}
-	a.Away, a.Lost = a.Away || b.Away, a.Lost || b.Lost
+	a.Away, a.Lost, a.LimitedBy = a.Away || b.Away, a.Lost || b.Lost, cmp.Or(a.LimitedBy, b.LimitedBy) // only the node that moved a horizon knows why
 	return a
 }
 
@@ -175,20 +175,20 @@ func printHistory(out io.Writer, s *node.Status, reasons node.Reasons) {
 // describeLastHolders returns sentences on the nodes that are down and may have the only copies of bodies, or "".
 func describeLastHolders(s *node.Status) string {
 	var ids []cluster.NodeID
-	var givenUp string
 	for _, m := range s.Nodes {
 		if m.LastHolder {
 			ids = append(ids, m.ID)
-		}
-		if m.LastHolder && m.Leaving {
-			givenUp = " If you have already run cluster remove for one while it was down, starting it may save only its current versions."
 		}
 	}
 	if ids == nil {
 		return ""
 	}
-	return fmt.Sprintf("Some content may be only on the nodes %v, which are down, and removals wait for it. Start them, or run readgate cluster remove for each, "+
-		"which gives up the old versions that only they have. Then use readgate rm on any shard that the logs say no replica has.%s", ids, givenUp)
+	command := "give-up-versions"
+	if s.Version == 8 { // in which a removal does that
+		command = "remove"
+	}
+	return fmt.Sprintf("Some content may be only on the nodes %v, which are down, and removals wait for it. Start them. For each that is lost for good, run readgate cluster %s NODE, "+
+		"which gives up the old versions that only it has. Then use readgate rm on any shard that the logs say no replica has.", ids, command)
 }
 
 // printReach says how far back changes can be undone.
@@ -255,7 +255,8 @@ func clusterRemoveCommand() *cobra.Command {
 		Long: `Move everything off a node and forget it, while agents are served.
 
 The node may be up or lost for good. If it is up, leave it running: it stops by
-itself at the end. If it is down, the old versions that only it has are given up.
+itself at the end. If it is down and alone has some versions, the removal waits
+until you start it, or run readgate cluster give-up-versions.
 Its number and its key cannot be used again.`,
 		Args: cobra.ExactArgs(1),
 	}

@@ -77,7 +77,7 @@ func askForChange[M any, P message[M]](ctx context.Context, p *Peer, kind rpc.Ki
 	var result sequencer.Result
 	leader, _ := p.Directory.Leader()
 	switch err = p.RPC.Call(ctx, time.Second, leader.Address, kind, &request, &result); {
-	case err == ErrNoSuchNode || err == ErrTooFew || err == ErrNoneLost || err == ErrUneven: //nolint:errorlint // they arrive unwrapped
+	case err == ErrNoSuchNode || err == ErrTooFew || err == ErrNodeIsUp || err == ErrNoneLost || err == ErrUneven: //nolint:errorlint // they arrive unwrapped
 		return err
 	case err == nil && result.Status != sequencer.Placed:
 		return a.ended(a.right.Recheck(ctx, result))

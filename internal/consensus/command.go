@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -21,6 +22,10 @@ const (
 	ErrNoSuchNode rpc.Error = "the cluster has no such node"
 	// ErrTooFew means that the nodes left would be fewer than the replicas.
 	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
+	// ErrNodeIsUp means that the leader hears from the node.
+	ErrNodeIsUp rpc.Error = "it is up, and passes its versions on"
+	// ErrNotFinalized means that the cluster still speaks version 8.
+	ErrNotFinalized rpc.Error = "until readgate cluster upgrade finalize has been run, readgate cluster remove gives them up"
 	// ErrNoMember means that the node is no member of the sequencer.
 	ErrNoMember rpc.Error = "only a member of the sequencer can lead"
 	// ErrNotPreferred means that the lead would leave the node again by itself.
@@ -34,6 +39,7 @@ const (
 	remove verb = iota
 	drain
 	lead
+	giveUpVersions
 )
 
 // A command names the state that it is for, so that one which is delayed or repeated cannot undo a later one.
@@ -63,6 +69,11 @@ func (o *leaderState) onCommand(r *command) error {
 		}
 		n = o.amend().Node(r.node)
 		n.Leaving, n.WrittenOff = true, o.next.Epoch
+	case r.verb == giveUpVersions:
+		if placement.Live(o.healthOf(n.ID)) {
+			return ErrNodeIsUp
+		}
+		o.amend().Node(r.node).VersionsGivenUp = true
 	case r.verb == drain && r.drains > n.Drains:
 		o.amend().Node(r.node).Drains = r.drains
 	case r.verb == lead && r.term == o.term && n.MemberID != 0 && n.MemberID != o.memberID && o.well(n.MemberID):
@@ -98,7 +109,7 @@ func (p *Peer) command(ctx context.Context, next func(*cluster.Map) (*command, e
 }
 
 // Remove marks a node as leaving. The cluster then moves what it holds, and forgets it.
-// One that is down is written off, also if it was leaving already.
+// For one that is down the map notes that it may not have heard of this, also if it was leaving already.
 func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 	err := p.command(ctx, func(m *cluster.Map) (*command, error) {
 		lost := id != p.Self.ID && slices.Contains(p.Silent(), id)
@@ -113,6 +124,19 @@ func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 		}
 	}
 	return err
+}
+
+// GiveUpVersions has replicas stop waiting for the old versions that only a node which is down may have, unless it returns.
+func (p *Peer) GiveUpVersions(ctx context.Context, id cluster.NodeID) error {
+	return p.command(ctx, func(m *cluster.Map) (*command, error) {
+		switch n := m.Node(id); {
+		case p.Directory.Version() < 9:
+			return nil, ErrNotFinalized
+		case n != nil && n.VersionsGivenUp, slices.Contains(m.Removed, id):
+			return nil, nil
+		}
+		return &command{nodeRequest: nodeRequest{id}, verb: giveUpVersions}, nil
+	})
 }
 
 // SetDrained marks a node as drained, or takes that back. It asks the leader even if its own map, which may be old, says so already.

@@ -10,7 +10,6 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // rejectAtLength has "wide" rejected under the key k, with names that are too many for the log, and returns the answer.
@@ -53,8 +52,8 @@ func TestALongRejectionIsReplayedWholeForAsLongAsItsKeyIsHeld(t *testing.T) {
 
 func TestALongRejectionsKeyIsAnsweredAfterTheLastHoldersOfItsListAreRemoved(t *testing.T) {
 	t.Parallel()
-	for name, down := range map[string]bool{"while they are up": false, "while they are down": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, holders := range []string{"up", "down and started", "lost"} {
+		t.Run(holders, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 6, Configure: func(cfg *node.Config) { cfg.MaxLoggedNameBytes = 1 }}, func(whole *stage) {
 				s := whole.shortage()
 				m, agent := s.Nodes[s.leader].Map(), "agent"
@@ -71,17 +70,23 @@ func TestALongRejectionsKeyIsAnsweredAfterTheLastHoldersOfItsListAreRemoved(t *t
 					t.Fatal("the commit got", first)
 				}
 				time.Sleep(time.Second)
-				if down {
+				if holders != "up" {
 					s.Crash(s.lost...)
 				}
 				s.Restart(s.survivor)
 				s.beginRemoval(s.lost...)
 				time.Sleep(time.Minute)
-				s.eventually("both are removed", func() bool { return len(s.Nodes[s.leader].Map().Removed) == 2 && !s.moving() })
-				again := commit()
-				if replayed := again == first+" replayed"; down {
-					knownbug.Open(t, "lost-list-blocks-replay", replayed || again == "key_expired", "the replay got %q", again)
-				} else if !replayed {
+				want := first + " replayed"
+				switch holders {
+				case "down and started":
+					s.Restart(s.lost[0])
+					s.Restart(s.lost[1])
+				case "lost":
+					s.giveUpVersions(s.lost...)
+					want = "key_expired"
+				}
+				s.awaitRemovals()
+				if again := commit(); again != want {
 					t.Errorf("the commit got %q, and its replay %q", first, again)
 				}
 			})

@@ -15,3 +15,8 @@ func (n *Node) SetDrained(ctx context.Context, id cluster.NodeID, drained bool) 
 func (n *Node) MoveLead(ctx context.Context, id cluster.NodeID) error {
 	return n.peer.MoveLead(ctx, id)
 }
+
+// GiveUpVersions has the cluster do without the old versions that only a node which is down may have.
+func (n *Node) GiveUpVersions(ctx context.Context, id cluster.NodeID) error {
+	return n.peer.GiveUpVersions(ctx, id)
+}

@@ -2,15 +2,17 @@ package node_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"readgate"
+	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // These are about old versions that only absent nodes have.
@@ -32,6 +34,16 @@ func (s shortage) beginRemoval(nodes ...int) {
 	for _, i := range nodes {
 		s.must(s.Nodes[s.leader].Remove(s.t.Context(), cluster.NodeID(i)))
 	}
+}
+
+func (s shortage) giveUpVersions(nodes ...int) {
+	for _, i := range nodes {
+		s.must(s.Nodes[s.leader].GiveUpVersions(s.t.Context(), cluster.NodeID(i)))
+	}
+}
+
+func (s shortage) awaitRemovals() {
+	s.eventually("both are removed", func() bool { return len(s.Nodes[s.leader].Map().Removed) == 2 && !s.moving() })
 }
 
 func (s shortage) namedAsLastHolder(i int) bool {
@@ -96,7 +108,12 @@ func TestLostLastHoldersCanBeRemoved(t *testing.T) {
 			s.t.Fatal("the holders of a current version are not waited for:", s.Nodes[s.leader].Status().Nodes)
 		}
 		s.on(s.leader, "owner delete "+s.shard+" => accepted v2")
-		s.eventually("both are removed", func() bool { return len(s.Nodes[s.leader].Map().Removed) == 2 && !s.moving() })
+		time.Sleep(time.Minute)
+		if !s.namedAsLastHolder(s.lost[0]) || !s.namedAsLastHolder(s.lost[1]) {
+			s.t.Fatal("the holders of an old version are not waited for:", s.Nodes[s.leader].Status().Nodes)
+		}
+		s.giveUpVersions(s.lost...)
+		s.awaitRemovals()
 		s.AwaitReady()
 		m := s.Nodes[s.leader].Map()
 		knows := func(id cluster.NodeID) bool { return s.Nodes[id].Status().Usage.History.Lost }
@@ -119,9 +136,52 @@ func TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions(t *testing
 		for _, i := range s.lost {
 			s.Restart(i)
 		}
-		s.eventually("both are removed", func() bool { return len(s.Nodes[s.leader].Map().Removed) == 2 && !s.moving() })
+		s.awaitRemovals()
 		s.on(s.leader, "auditor get "+s.shard+" => v3 "+marked("body"))
-		got, err := peek()
-		knownbug.Open(s.t, "started-last-holder-erases-old-versions", got == marked("old"), "a read of the old version got %v", err)
+		if got, err := peek(); got != marked("old") {
+			s.t.Error("a read of the old version got", err)
+		}
 	})
+}
+
+func TestGivingUpVersionsLosesOnlyThoseThatNoOtherNodeHas(t *testing.T) {
+	t.Parallel()
+	for _, version := range []cluster.Version{8, 9} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6, Version: version}, func(whole *stage) {
+				s := whole.shortage()
+				for _, mark := range []string{"earlier", "lost", "later", "current"} {
+					s.mustAccept("owner put " + s.shard + " " + marked(mark))
+				}
+				time.Sleep(time.Second)
+				giveUp := func(i int) error { return s.Nodes[s.leader].GiveUpVersions(s.t.Context(), cluster.NodeID(i)) }
+				if err := giveUp(s.lost[0]); !errors.Is(err, map[cluster.Version]error{8: consensus.ErrNotFinalized, 9: consensus.ErrNodeIsUp}[version]) {
+					s.t.Error("giving up the versions of a node that is up got", err)
+				}
+				s.Crash(s.lost...)
+				s.rot(s.survivor, "lost")
+				time.Sleep(time.Minute)
+				if s.beginRemoval(s.lost...); version == 9 {
+					s.giveUpVersions(s.lost[0])
+					time.Sleep(time.Minute)
+					if m := s.Nodes[s.leader].Map(); len(m.Removed) > 0 || !s.namedAsLastHolder(s.lost[1]) {
+						s.t.Fatal("with one last holder left, the cluster has removed", m.Removed)
+					}
+					s.giveUpVersions(s.lost[1])
+				}
+				s.awaitRemovals()
+				s.AwaitReady()
+				s.Crash(s.survivor)
+				history, err := s.Nodes[s.leader].Gateway().History(s.t.Context(), s.shard)
+				s.must(err)
+				for i, mark := range []string{"current", "later", "", "earlier"} {
+					doc, err := s.Nodes[s.leader].Gateway().Peek(s.t.Context(), s.shard, history[i].Version)
+					refusal, _ := errors.AsType[*readgate.Refusal](err)
+					if mark == "" && (refusal == nil || refusal.Code != readgate.VersionGone) || mark != "" && string(doc.Content) != marked(mark) {
+						s.t.Errorf("the version %q got %v", mark, err)
+					}
+				}
+			})
+		})
+	}
 }

@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/replica"
@@ -43,4 +46,39 @@ func TestOldVersionsAreKeptForTheRetentionWhileTheDiskHasRoom(t *testing.T) {
 		s.AwaitReady()
 		expect("after a restart", 3, "", 5*time.Second, 30*time.Second)
 	})
+}
+
+func TestANodeWithLittleRoomMovesTheHorizonAndErasesOnlyItsOwnCopies(t *testing.T) {
+	t.Parallel()
+	for _, version := range []cluster.Version{8, 9} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			const budget = 20_000
+			play(t, nodetest.Options{Nodes: 3, Version: version, Configure: func(cfg *node.Config) {
+				if cfg.CheckpointEvery = time.Second; cfg.ID == 1 {
+					cfg.HistoryBytes = budget
+				}
+			}}, func(s *stage) {
+				horizonOn := func(i int) readgate.Position {
+					at, _ := s.Nodes[i].Gateway().Partitions.Horizon(readgate.ShardID("busy"))
+					return at
+				}
+				s.Stop(2) // which keeps no other from making room
+				for i := range 20 {
+					s.mustAccept("writer put busy node=0 " + marked(string(rune('a'+i))))
+				}
+				time.Sleep(10 * time.Second)
+				if used, kept := s.usage(1).HistoryBytes, s.kept("busy"); used > budget || kept != 20 {
+					s.t.Errorf("the small node keeps %d bytes, and the large one %d versions", used, kept)
+				}
+				s.restart(2)
+				s.Stop(0)
+				s.restart(0)
+				for _, i := range []int{0, 2} {
+					if logged := horizonOn(i) == horizonOn(1); horizonOn(1) == 0 || logged != (version == 9) {
+						s.t.Errorf("node %d has the horizon %d, and the small node %d", i, horizonOn(i), horizonOn(1))
+					}
+				}
+			})
+		})
+	}
 }

@@ -189,6 +189,8 @@ func (r *replica) apply(h *event.Header, e *event.Event, served bool) {
 		r.spend(e)
 	case event.KindPrune:
 		r.prune(h, e)
+	case event.KindHorizon:
+		r.applyHorizon(e)
 	default:
 		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
 	}
@@ -211,9 +213,8 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	if rev.Form != event.Delta {
 		r.missAsOld(&now.chain, e.Position)
 		if now.version != 0 {
-			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
 			old := r.encode(&oldChain{now.chain, h.Time})
-			r.set(key, old)
+			r.set(r.supersededKey(e.Owner, e.Position), old)
 			//sim:plant past-chain-unlisted skip
 			r.set(r.pastChainKey(e.Owner, now.start()), old)
 			r.at.historyBytes += now.bytes

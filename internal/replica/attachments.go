@@ -25,8 +25,7 @@ func (h *heldAttachment) Fields(c *wire.Codec) {
 	h.Attachment.Fields(c)
 }
 
-// asMissing describes the blob for repair. Each replica expires attachments at its own
-// time, so repair must give up on one that all the others lack, as it does with an old version.
+// asMissing describes the blob for repair.
 func (h *heldAttachment) asMissing() missingBlob {
 	return missingBlob{id: h.Blob, version: h.decided.Position, ended: h.decided.Position, attachment: true, bytes: h.Bytes, due: time.Now().Add(repairAfter)}
 }
@@ -70,14 +69,30 @@ func (r *replica) findAttachments(ids []blob.ID, found map[blob.ID]missingBlob) 
 
 // expireAttachments deletes the attachments of the outcomes that were decided before a log time.
 func (s *Store) expireAttachments(r *replica, before time.Duration) error {
-	return each(s, r.key(attachments), r.key(attachments+1), func(key []byte, held *heldAttachment) bool {
+	return each(s, r.key(attachments), r.key(attachments+1), func(_ []byte, held *heldAttachment) bool {
 		return held.decided.Time >= before || r.with(func() {
 			//sim:probe attachment expired
-			r.delete(key)
-			r.doWithout(held.Blob)
-			s.blobs.Delete(held.Blob)
+			r.dropAttachment(held.Blob)
 		}) == nil
 	})
+}
+
+// giveUpAttachment drops an attachment that the replica's sources lack, if it is lost or they may have
+// expired it, and reports whether it did. Its key is then answered like any other that has expired.
+func (r *replica) giveUpAttachment(id blob.ID, lost bool) bool {
+	var held heldAttachment
+	retention := r.store.keyRetention()
+	expired := r.get(r.attachmentKey(id), &held) && retention != 0 && held.decided.Time < r.logTime()-retention
+	if lost || expired {
+		r.dropAttachment(id)
+	}
+	return lost || expired
+}
+
+func (r *replica) dropAttachment(id blob.ID) {
+	r.delete(r.attachmentKey(id))
+	r.doWithout(id)
+	r.store.blobs.Delete(id)
 }
 
 // Attachment returns the lists of an outcome that was decided at a position. It fails with ErrGone once they have expired.

@@ -65,11 +65,10 @@ func (s *Store) collect(r *replica) {
 // collectKeys drops the outcomes that are past the cluster's retention. Replicas need not
 // agree on when: with an outcome or with only its tombstone, a key is never run again.
 func (s *Store) collectKeys(r *replica, now time.Duration) error {
-	m := s.Directory.Map()
-	if m == nil || m.Settings.Rules.KeyRetention == 0 {
+	retention := s.keyRetention()
+	if retention == 0 {
 		return nil
 	}
-	retention := max(m.Settings.Rules.KeyRetention, 2*timing.CommitLifetime)
 	r.dropOutcomes(now - retention)
 	// The tables have to be searched. Partitions take turns, so that the work is spread out.
 	every := retention / 4
@@ -79,6 +78,15 @@ func (s *Store) collectKeys(r *replica, now time.Duration) error {
 	}
 	r.keySearch = search
 	return errors.Join(s.expireKeys(r, now-retention), s.expireAttachments(r, now-retention))
+}
+
+// keyRetention returns how long outcomes are kept, or 0 if none may be dropped.
+func (s *Store) keyRetention() time.Duration {
+	m := s.Directory.Map()
+	if m == nil || m.Settings.Rules.KeyRetention == 0 {
+		return 0
+	}
+	return max(m.Settings.Rules.KeyRetention, 2*timing.CommitLifetime)
 }
 
 // dropOutcomes drops the pages whose outcomes were all decided before a log time. The caller does not hold mu.

@@ -48,17 +48,24 @@ func (s *Store) confirmedMap() *cluster.Map {
 	return nil
 }
 
-// An assignment is the period for which the map has given this node a partition. A blob that was staged in
-// that period was sent to this node too, or is on a majority without it. The node has to fetch earlier ones.
+// An assignment is the period for which a partition's holders have been the same, with this node among them. A blob that
+// was staged in that period was sent to this node too, or is on a majority without it. The node has to fetch earlier ones.
 type assignment struct {
-	move  uint64            // the partition's Since
-	since readgate.Position // one that is not before the map which had that move
+	epoch uint64            // the partition's Since
+	since readgate.Position // one that is not before the map which had that
 }
 
-// answers reports whether t is still the node's assignment of a partition. A node does not see every map, so
-// a move to it may have been called off and begun again unseen. Blobs were then staged without it in between.
-func (t *assignment) answers(p *cluster.Partition, self cluster.NodeID) bool {
-	return t != nil && (p.Incoming != self || p.Since == t.move)
+// assigned returns the replica's assignment in a map's partition, or nil if it has none yet. It takes no lock.
+//
+// Any change of the holders begins a new one. So a replica that is behind in the log cannot vouch for a node that has left, nor a
+// newcomer for the time in which its move was called off and begun again.
+func (r *replica) assigned(p *cluster.Partition) *assignment {
+	t := r.assignment.Load()
+	if t != nil && t.epoch != p.Since {
+		t = &assignment{p.Since, r.store.Directory.Stamp().Position}
+		r.assignment.Store(t)
+	}
+	return t
 }
 
 // place makes the node's replicas those that the map gives it, until ctx ends.
@@ -84,9 +91,7 @@ func (s *Store) place(ctx context.Context) {
 			}
 			switch {
 			case holds && r != nil:
-				if p := &m.Partitions[number]; !r.assignment.Load().answers(p, s.Self.ID) {
-					r.assignment.Store(&assignment{p.Since, since})
-				}
+				r.assignment.CompareAndSwap(nil, &assignment{m.Partitions[number].Since, since})
 			case holds:
 				lacking = append(lacking, number)
 			case r != nil:

@@ -54,13 +54,13 @@ func (l *library) collect() {
 // check holds every answer to the versions that were current at the replica's horizon or later.
 func (l *library) check(snapshotAt readgate.Position) {
 	r, horizonAt := l.replica(), new(trimmed)
-	l.must(r.with(func() { r.get(r.key(horizon), horizonAt) }))
+	l.must(r.with(func() { r.get(r.key(trimmedTo), horizonAt) }))
 	stood := map[string]readgate.Position{}
 	for shard, all := range l.versions {
 		id, firstKept := readgate.ShardID(fmt.Sprint(shard)), 0
 		var want, got []readgate.Position
 		for i, v := range all {
-			if v.form != event.Delta && v.at <= horizonAt.to {
+			if v.form != event.Delta && v.at <= horizonAt.Position {
 				firstKept = i
 			}
 			if v.at <= snapshotAt {
@@ -91,7 +91,7 @@ func (l *library) check(snapshotAt readgate.Position) {
 		}
 	}
 	page, err := (&snapshotQuery{pageQuery{target: target{atLeast: snapshotAt}}}).answer(r)
-	if snapshotAt < horizonAt.to && errors.Is(err, ErrGone) {
+	if snapshotAt < horizonAt.Position && errors.Is(err, ErrGone) {
 		return
 	}
 	l.must(err)

@@ -30,7 +30,8 @@ const (
 	revisions    table = 'r' // shard ID, version → Revision, unless that is in a page; see revisions.go
 	pastChains   table = 'e' // shard ID, first version → oldChain
 	superseded   table = 'q' // position, shard ID → oldChain
-	horizon      table = 't' // → trimmed
+	trimmedTo    table = 't' // → trimmed
+	horizon      table = 'H' // → cluster.Stamp; see horizon.go
 	folders      table = 'f' // folder ID → folder
 	observed     table = 'v' // → observe.Report
 	names        table = 'n' // shard name → nothing
@@ -65,6 +66,10 @@ func (r *replica) revisionKey(shard readgate.ID, version readgate.Position) []by
 
 func (r *replica) pastChainKey(shard readgate.ID, start readgate.Position) []byte {
 	return binary.BigEndian.AppendUint64(r.idKey(pastChains, shard), uint64(start))
+}
+
+func (r *replica) supersededKey(shard readgate.ID, end readgate.Position) []byte {
+	return append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(end)), shard[:]...)
 }
 
 // versionOf returns the version in a revision's key.

@@ -15,8 +15,8 @@ import (
 // A replica may lack millions of blobs, and lists only a few. It counts the others, and finds
 // them again by a search of its own records, a page at a time, as repair gets through the list.
 //
-// Invariant: a blob that the replica keeps and the node lacks is listed, shelved, or still to be found by
-// its stage's search under way or the next. In the first and the last case that stage's earliest covers it.
+// Invariant: a blob that the replica keeps and the node lacks is listed, or still to be found by its stage's search under way
+// or the next, and that stage's earliest covers it. Only one behind the horizon may be neither; see horizon.go.
 
 const (
 	// Store.MemoryBytes over missingShare is for a stage's lists, and as much again for its pages that are being fetched.
@@ -25,6 +25,8 @@ const (
 	searchPageBytes, searchPageRecords = 4 << 20, 16 << 10
 	// recordsPerLock take well under a millisecond, if the disk is not needed.
 	recordsPerLock = 256
+	// searchRest lies between two searches for blobs that only absent nodes have. It ends early if one of them is back.
+	searchRest = 30 * time.Second
 )
 
 // A missingBlob starts a chain that the replica keeps, or is an attachment, and is not on this node.
@@ -38,7 +40,7 @@ type missingBlob struct {
 
 	due   time.Time     // for the next try
 	pause time.Duration // before that
-	// At the last try its sources denied having it, and those were all the other replicas.
+	// At the last try its sources denied having it, and those were all the nodes that could have it.
 	denied, deniedByAll bool
 	reported            bool // the log says that no replica has it
 }
@@ -56,6 +58,8 @@ type unlisted struct {
 	sought tally  // by the search under way
 	next   []byte // the key at which that goes on
 	later  tally  // left out since it began
+	// restUntil puts off the next search.
+	restUntil time.Time
 }
 
 // A shortfall is a replica's missing blobs of one stage. The replica's mutex guards all but the atomics.
@@ -71,6 +75,16 @@ type shortfall struct {
 func (m *shortfall) mayInclude(id blob.ID) bool {
 	_, listed := m.listed[id]
 	return listed || m.sought.earliest != 0 || m.later.earliest != 0
+}
+
+// awaitsAbsent reports whether some of the blobs can only be on a node that is down.
+func (m *shortfall) awaitsAbsent() bool {
+	for _, b := range m.listed {
+		if b.denied && !b.deniedByAll {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *tally) subtract(b missingBlob) {
@@ -115,7 +129,6 @@ func (r *replica) doWithout(id blob.ID) {
 	for st := range stages {
 		delete(r.missing[st].listed, id)
 	}
-	delete(r.shelved, id)
 }
 
 func (r *replica) leaveOut(st stage, t tally) {
@@ -180,8 +193,7 @@ func (r *replica) needHistory() {
 
 // mayLack reports whether a blob that the node does not have may be one that the replica is still to fetch.
 func (r *replica) mayLack(id blob.ID) bool {
-	_, shelved := r.shelved[id]
-	return shelved || r.missing[currentBlobs].mayInclude(id) || r.missing[oldBlobs].mayInclude(id)
+	return r.missing[currentBlobs].mayInclude(id) || r.missing[oldBlobs].mayInclude(id)
 }
 
 // lacking returns about how many blobs the replica lacks, and their bytes.
@@ -197,7 +209,7 @@ func (r *replica) lacking() (blobs, bytes int64) {
 }
 
 // reviewMissing forgets the listed blobs that have arrived, and returns those that it is time to fetch.
-// It also reports whether to search for more, which would be useless while those that are listed cannot be had.
+// It also reports whether to search for more, which would be useless while the list is full of those that are still to be asked for.
 func (r *replica) reviewMissing(st stage) (due []missingBlob, search bool) {
 	_ = r.with(func() { // a replica that has gone misses nothing
 		m := &r.missing[st]
@@ -205,19 +217,21 @@ func (r *replica) reviewMissing(st stage) (due []missingBlob, search bool) {
 		earliest, now, denied, waiting := unlisted, time.Now(), true, 0
 		for id, b := range m.listed {
 			if r.has(id) {
-				delete(m.listed, id)
+				if delete(m.listed, id); b.denied {
+					m.restUntil = time.Time{}
+				}
 				continue
 			}
 			earliest, denied = earlier(earliest, b.version), denied && b.denied
 			if now.After(b.due) {
 				due = append(due, b)
 			}
-			if !b.deniedByAll {
+			if !b.denied {
 				waiting++
 			}
 		}
 		m.earliest.Store(uint64(earliest))
-		search = unlisted != 0 && waiting < r.store.maxListed()
+		search = unlisted != 0 && waiting < r.store.maxListed() && (m.next != nil || now.After(m.restUntil))
 		m.denied.Store(len(m.listed) > 0 && denied && !search)
 		if len(m.listed) == 0 {
 			m.listed = map[blob.ID]missingBlob{} // a map keeps the memory of its largest page
@@ -287,8 +301,7 @@ func (r *replica) searchOn(st stage, found func(missingBlob)) (more bool) {
 		case t == attachments && r.decode(value, &held):
 			b, lacked = held.asMissing(), !r.has(held.Blob)
 		}
-		_, listed := r.listed(b.id)
-		if _, shelved := r.shelved[b.id]; lacked && !listed && !shelved {
+		if _, listed := r.listed(b.id); lacked && !listed {
 			r.list(b)
 			u.sought.subtract(b)
 			found(b)

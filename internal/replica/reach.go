@@ -2,6 +2,8 @@ package replica
 
 import (
 	"time"
+
+	"readgate/internal/core/cluster"
 )
 
 // A node keeps Budgets.HistoryBytes of old versions whatever their age. Beyond that it keeps those that were replaced
@@ -30,9 +32,9 @@ const (
 type Reach struct {
 	// Seconds is the time within which every change can be undone.
 	Seconds int64 `json:"seconds"`
-	// Whole is set if no version has ever been trimmed.
+	// Whole is set if no horizon has ever been moved.
 	Whole bool `json:"whole,omitempty"`
-	// Some within that time may be only on a node that is down, if Away is set. Some are on no replica, if Lost is.
+	// Away is set if some within that time may be only on a node that is down, and Lost if histories list earlier ones that no node has.
 	Away bool `json:"away,omitempty"`
 	Lost bool `json:"lost,omitempty"`
 	// LimitedBy is set while a version is missing that is younger than the retention.
@@ -67,18 +69,11 @@ func (b *Budgets) historyRoom(use historyUse) (room int64, limit HistoryLimit) {
 }
 
 // reach returns how far back the replicas' old versions go, given the latest of their horizons.
-func (s *Store) reach(latest trimmed) Reach {
-	age := max(0, s.Directory.Stamp().Time-latest.ended)
-	reach := Reach{Seconds: int64(age / time.Second), Whole: latest.to == 0}
+func (s *Store) reach(latest cluster.Stamp) Reach {
+	age := max(0, s.Directory.Stamp().Time-latest.Time)
+	reach := Reach{Seconds: int64(age / time.Second), Whole: latest.Position == 0}
 	if limit, known := s.historyLimit.Load().(HistoryLimit); known && !reach.Whole && age < s.HistoryRetention {
 		reach.LimitedBy = limit
 	}
 	return reach
-}
-
-// loadHorizon reads how far the replica has trimmed. Formats up to 6 do not say when that was, so it may have been just now.
-func (r *replica) loadHorizon() {
-	if r.get(r.key(horizon), &r.horizon) && r.horizon.ended == 0 {
-		r.horizon.ended = r.at.stamp.Time
-	}
 }

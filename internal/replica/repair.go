@@ -62,10 +62,6 @@ func (p repairer) run(ctx context.Context) {
 		var turns errgroup.Group
 		turns.SetLimit(repairWorkers)
 		for _, r := range p.replicas() {
-			if r.hasShelved.Load() {
-				bell.ring()
-				r.unshelve()
-			}
 			if p.stage == currentBlobs {
 				r.countUnknownLosses()
 			}
@@ -133,7 +129,6 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 		p.network.Release(weight)
 		return nil
 	}
-	before := p.Directory.Map()
 	sources, began := p.blobSources(r.number), time.Now()
 	fetched, left, err := p.stager.Fetch(ctx, sources, ids, bytes)
 	fetchedBytes := bytes * int64(len(fetched)) / int64(len(ids))
@@ -161,25 +156,18 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 		_, err := p.blobs.Get(id)
 		return err == nil // the disk reads it again
 	})
-	// The blob may have been stored on a majority that is now down. A replica then goes on waiting for
-	// it, so that no move starts from its incomplete copy. A node to which the partition is moving need
-	// not wait: its move began with half of the replicas up, or with a whole one. But sources that are
-	// themselves filling say nothing of what a node that is down has.
-	down := p.down(r.number, sources)
-	enough := (anyFilled(before, r.number, sources) && anyFilled(after, r.number, sources) || len(down) == 0) && (2*len(down) <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
+	byAll := denied && p.askedAll(r.number, sources)
+	var lostTo cluster.Stamp
 	_ = r.with(func() { // a replica that has gone misses nothing
 		for _, id := range left {
-			r.failed(id, denied && enough, down)
+			lostTo = later(lostTo, r.failed(id, denied, byAll))
 		}
 	})
+	if lostTo.Position != 0 && p.moveHorizons(ctx, horizonMove{r, lostTo}) {
+		p.Env.Logger.Warn("no node has the content of some old versions, so their partition's horizon has moved past them", "partition", r.number, "horizon", lostTo.Position)
+		_ = r.with(func() { r.lostTo = max(r.lostTo, lostTo.Position) }) // likewise
+	}
 	return err
-}
-
-// anyFilled reports whether one of some sources is a replica of a partition that is not filling.
-func anyFilled(m *cluster.Map, partition int, sources []string) bool {
-	return slices.ContainsFunc(m.Partitions[partition].Replicas, func(id cluster.NodeID) bool {
-		return !m.Fills(id, partition) && slices.Contains(sources, m.Node(id).Address)
-	})
 }
 
 // suspectUnwanted leaves to the sweep those of some fetched blobs that were trimmed on their way, or whose replica has gone.
@@ -198,74 +186,67 @@ func (r *replica) suspectUnwanted(ids []blob.ID) {
 	}
 }
 
-// custodians returns a partition's custodians that are neither this node nor replicas.
-func (s *Store) custodians(m *cluster.Map, partition int) []cluster.NodeID {
-	return slices.DeleteFunc(m.Custodians(partition), func(id cluster.NodeID) bool {
-		return id == s.Self.ID || slices.Contains(m.Partitions[partition].Replicas, id)
-	})
-}
-
-// blobSources returns the addresses of a partition's other replicas, and then of its custodians, that the leader is hearing from.
+// blobSources returns the addresses of the other nodes that may have a partition's blobs, and that the leader is hearing from. Its replicas come first.
 func (s *Store) blobSources(partition int) []string {
 	sources, m := s.router.Sources(partition, false), s.Directory.Map()
-	for _, id := range s.custodians(m, partition) {
-		if !slices.Contains(s.Peer.Silent(), id) {
+	for _, id := range m.BodyHolders(partition) {
+		if id != s.Self.ID && !slices.Contains(m.Partitions[partition].Replicas, id) && !slices.Contains(s.Peer.Silent(), id) {
 			sources = append(sources, m.Node(id).Address)
 		}
 	}
 	return sources
 }
 
-// down returns a partition's replicas and custodians that are not this node, nor among some sources, nor written off.
-func (s *Store) down(partition int, sources []string) (down []cluster.NodeID) {
+// askedAll reports whether some sources are all the other nodes that may have a partition's blobs, but for those
+// that are down and whose versions an operator has given up. Without a leader the node's map may not have them all.
+func (s *Store) askedAll(partition int, sources []string) bool {
+	_, led := s.Directory.Leader()
 	m := s.Directory.Map()
-	for _, id := range slices.Concat(m.Partitions[partition].Replicas, s.custodians(m, partition)) {
-		n, silent := m.Node(id), slices.Contains(s.Peer.Silent(), id)
-		if id != s.Self.ID && (silent && n.WrittenOff == 0 || !silent && !slices.Contains(sources, n.Address)) {
-			down = append(down, id)
+	return led && !slices.ContainsFunc(m.BodyHolders(partition), func(id cluster.NodeID) bool {
+		if slices.Contains(s.Peer.Silent(), id) {
+			//sim:plant absent-holder-given-up insert return false
+			return id != s.Self.ID && !m.GivenUp(id)
 		}
-	}
-	return down
-}
-
-// unshelve counts the shelved blobs as missing again, if one of the nodes that were down no longer is.
-func (r *replica) unshelve() {
-	down := r.store.down(r.number, r.store.blobSources(r.number))
-	_ = r.with(func() { // a replica that has gone misses nothing
-		if len(r.shelved) > 0 && !slices.ContainsFunc(r.shelvedFor, func(id cluster.NodeID) bool { return !slices.Contains(down, id) }) {
-			return
-		}
-		for _, b := range r.shelved {
-			r.miss(b)
-		}
-		clear(r.shelved)
-		r.shelvedFor = nil
-		r.hasShelved.Store(false)
+		return id != s.Self.ID && !slices.Contains(sources, m.Node(id).Address)
 	})
 }
 
-// failed puts off the next try for a blob. denied says that enough replicas are up and all lack the blob.
-// Each replica trims history by itself, so an old version that is denied is given up. If a node that is down may have it,
-// it is shelved: it is tried again once such a node is back. It holds up no move meanwhile, but a move then leaves a custodian.
-func (r *replica) failed(id blob.ID, denied bool, down []cluster.NodeID) {
-	byAll := denied && len(down) == 0
+// failed puts off the next try for a blob. denied says that its sources all lack it, and byAll that no other node could have it.
+// If the blob is an old version's and is lost, failed returns the horizon that would let the replica do without it.
+func (r *replica) failed(id blob.ID, denied, byAll bool) (lostTo cluster.Stamp) {
 	b, missing := r.listed(id)
 	if !missing {
-		return
+		return lostTo
 	}
-	if denied && b.ended != 0 {
-		if r.doWithout(id); !byAll {
-			r.shelved[id] = b
-			r.shelvedFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.shelvedFor, down))))
-			r.hasShelved.Store(true)
-		} else if !b.attachment {
-			r.lostTo = max(r.lostTo, b.ended)
-		}
-		return
+	m := &r.missing[b.stage()]
+	// One round of denials proves little, since the sources are asked in turn, by a map that may be a moment old.
+	lost := byAll && b.deniedByAll && b.pause == maxRepairPause
+	if byAll {
+		m.restUntil = time.Time{}
+	}
+	//sim:plant denied-body-given-up insert if denied && b.stage() == oldBlobs { r.doWithout(id); return lostTo }
+	switch {
+	case !denied:
+	case b.attachment && r.giveUpAttachment(id, lost):
+		return lostTo
+	case b.stage() == oldBlobs && b.ended <= r.horizon.Position:
+		//sim:probe body behind the horizon done without
+		r.doWithout(id)
+		return lostTo
+	case b.stage() == oldBlobs && lost:
+		var old oldChain
+		r.get(r.supersededKey(id.Shard, b.ended), &old)
+		lostTo = cluster.Stamp{Position: b.ended, Time: old.ended}
+	case !byAll && len(m.listed) > r.store.maxListed():
+		// An absent node may alone have millions. They make way for those that can be had.
+		r.doWithout(id)
+		r.leaveOut(b.stage(), tally{1, b.bytes, b.version})
+		m.restUntil = time.Now().Add(searchRest)
+		return lostTo
 	}
 	b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)
 	var rev Revision
-	if byAll && b.pause == maxRepairPause && !b.reported && r.revision(id.Shard, r.head(id.Shard), b.version, &rev) {
+	if lost && b.ended == 0 && !b.reported && r.revision(id.Shard, r.head(id.Shard), b.version, &rev) {
 		advice := "delete the shard with `readgate rm`, and then write it anew"
 		if readgate.IsSystemShard(rev.Shard) { // of which only the tokens and their signers have bodies
 			advice = "a node that has its current version in a file writes it anew, so start any node that is down, and if requests that need the shard still get 503, restore a backup"
@@ -274,5 +255,6 @@ func (r *replica) failed(id blob.ID, denied bool, down []cluster.NodeID) {
 		b.reported = true
 	}
 	b.due, b.denied, b.deniedByAll = time.Now().Add(b.pause), denied, byAll
-	r.missing[b.stage()].listed[id] = b
+	m.listed[id] = b
+	return lostTo
 }

@@ -46,7 +46,8 @@ type replica struct {
 	stored       filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
 	cutoff       cluster.Stamp // see prune.go
 	gaps         gaps
-	horizon      trimmed
+	horizon      cluster.Stamp // see horizon.go
+	trimmed      trimmed       // never past the horizon
 	pages        pages
 	at           checkpoint // its index and stamp are those of the last one
 	checkpointed int        // times, in this incarnation
@@ -54,12 +55,10 @@ type replica struct {
 	nameLog      nameLog
 	tallies      []*folderTally
 	lineage      lineage
-	folders      [16]*recentFolder       // by their IDs
-	missing      [stages]shortfall       // see missing.go
-	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go
-	shelvedFor   []cluster.NodeID        // the nodes that were down when they were shelved
-	lostTo       readgate.Position       // the end of the latest old version that all have denied having
-	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
+	folders      [16]*recentFolder // by their IDs
+	missing      [stages]shortfall // see missing.go
+	lostTo       readgate.Position // the end of the latest old version that no node has
+	loaded       byte              // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed   bool // see usedkeys.go
 	revivals        revivals
@@ -78,8 +77,6 @@ type replica struct {
 	assignment atomic.Pointer[assignment]
 	// unknownLosses is the count of Store.unknownLosses that it has taken into account. The first stage's repairer owns it.
 	unknownLosses int64
-	// hasShelved is set if shelved may not be empty.
-	hasShelved atomic.Bool
 
 	// untidy is set by a checkpoint, which has all that the last collection changed.
 	untidy atomic.Bool
@@ -103,7 +100,7 @@ type inbox struct {
 
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
-	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), shelved: map[blob.ID]missingBlob{}}
+	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch()}
 	for st := range stages {
 		r.missing[st].listed = map[blob.ID]missingBlob{}
 	}

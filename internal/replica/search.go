@@ -261,7 +261,7 @@ func (r *replica) describeAt(shard readgate.ID, at readgate.Position) (doc readg
 			return false
 		})
 		// With no version it had yet to be created, unless that one has been trimmed.
-		kept = doc.Version != 0 || h.only || r.horizon.to <= at
+		kept = doc.Version != 0 || h.only || r.trimmed.Position <= at
 	})
 	if err == nil && !kept {
 		err = ErrGone

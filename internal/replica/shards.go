@@ -136,7 +136,7 @@ func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
 	h.Own = h.Own || r.lineage.lookBehind(q.subject, q.asking, h)
 	slices.Reverse(h.OwnWrites)
 	if !h.Own { // the asker created the shard, unless an earlier version has been trimmed
-		h.Own = r.horizon.to <= q.asking.Arrival
+		h.Own = r.trimmed.Position <= q.asking.Arrival
 	}
 }
 
@@ -228,7 +228,7 @@ func (q *contentQuery) Fields(c *wire.Codec) {
 func (q *contentQuery) answer(r *replica) (*Content, error) {
 	t, buffer := q.Room.newContent()
 	found := true
-	var version readgate.Position
+	var version, start readgate.Position
 	var rev outline
 	var bad error
 	// walk goes back to the version that the gateway has or to the start of the chain,
@@ -239,7 +239,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 			if found = encoded != nil; !found {
 				return
 			}
-			bad = rev.readStored(encoded)
+			start, bad = version, rev.readStored(encoded)
 			if version == t.Version && bad == nil {
 				bad = wire.Unmarshal(encoded, &t.Revision)
 				t.Revision.Data = nil
@@ -282,15 +282,15 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case t.Whole && rev.Form == event.Staged && q.MaxBytes > 0 && rev.Bytes > q.MaxBytes:
 		t.WithheldBytes, t.Deltas = rev.Bytes, nil
 	case t.Whole && rev.Form == event.Staged:
-		t.Base, err = r.blob(rev.Blob, buffer)
+		t.Base, err = r.blob(rev.Blob, start, buffer)
 	case t.Whole:
 		t.Base = rev.Data
 	}
 	return t, err
 }
 
-// blob reads a blob. It fails with route.ErrBehind if that is still to be fetched.
-func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
+// blob reads the blob of the chain that starts at a version. It fails with route.ErrBehind if that is still to be fetched.
+func (r *replica) blob(id blob.ID, start readgate.Position, buffer *[]byte) (data []byte, err error) {
 	if buffer != nil {
 		data, err = r.store.blobs.GetCached(id, buffer)
 	} else {
@@ -301,8 +301,7 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	}
 	gone := false
 	_ = r.with(func() { // a replica that has gone cannot tell
-		h := r.head(id.Shard)
-		gone = !r.mayLack(id) && (!h.staged || h.blob != id) && !r.has(id) // it may just have come
+		gone = !r.promises(id.Shard, start) && !r.mayLack(id) && !r.has(id) // it may just have come
 	})
 	if gone {
 		return nil, ErrGone

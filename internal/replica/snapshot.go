@@ -103,19 +103,6 @@ func (h *holds) oldest() readgate.Position {
 	return oldest
 }
 
-// trimmed is the position at which the last chain to be dropped was superseded.
-// The replica has every version that was current there or later.
-type trimmed struct {
-	to    readgate.Position
-	ended time.Duration // the log time of that position
-}
-
-func (t *trimmed) Fields(c *wire.Codec) {
-	if wire.Int(c, &t.to); c.Added(1, true) {
-		wire.Int(c, &t.ended)
-	}
-}
-
 // An Entry is a shard that existed at a snapshot's position, or had been Deleted by then.
 type Entry struct {
 	Shard   string
@@ -153,7 +140,7 @@ type snapshotQuery struct{ pageQuery }
 func (q *snapshotQuery) answer(r *replica) (*SnapshotPage, error) {
 	page, kept := new(SnapshotPage), false
 	err := r.with(func() {
-		if kept = r.horizon.to <= q.atLeast; kept {
+		if kept = r.trimmed.Position <= q.atLeast; kept {
 			q.fill(r, page)
 		}
 	})

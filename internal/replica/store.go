@@ -17,7 +17,7 @@
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	the record    logbook.go, logbooksearch.go, logbooktrim.go
 //	placing       copy.go, spool.go, missing.go, stages.go, repair.go, rebuild.go, scrub.go
-//	collecting    collect.go, prune.go, cutoff.go, trim.go, reach.go, sweep.go
+//	collecting    collect.go, prune.go, cutoff.go, horizon.go, trim.go, reach.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
 // staging moves blobs, and package recovery copies a checkpoint.
@@ -384,7 +384,6 @@ func (s *Store) Holdings(report *cluster.Report) {
 		if report.Stored.Add(r.number); report.Durable == 0 || saved < report.Durable {
 			report.Durable = saved
 		}
-		shelved := r.hasShelved.Load() // and again below, since a blob may pass either way meanwhile
 		switch {
 		case m == nil:
 		case r.vouches(oldBlobs, &m.Partitions[r.number]):
@@ -392,7 +391,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 		case r.vouches(currentBlobs, &m.Partitions[r.number]):
 			report.Current.Add(r.number)
 		}
-		if shelved || r.hasShelved.Load() {
+		if s.Directory.Version() < horizonVersion && !report.Whole.Has(r.number) {
 			report.Shelved.Add(r.number)
 		}
 		if r.stranded() && r.tombstones.Whole() {
@@ -402,10 +401,10 @@ func (s *Store) Holdings(report *cluster.Report) {
 	report.Stuck = m != nil && s.headway.review(m, s.Self.ID, report.Whole)
 }
 
-// vouches reports whether, up to a stage, a newcomer has all that was staged without it, or another replica all that it knows of.
+// vouches reports whether, up to a stage, the replica has all from before its assignment. Unless it is a newcomer, it must also have all that it knows of.
 func (r *replica) vouches(upTo stage, p *cluster.Partition) bool {
-	t, self := r.assignment.Load(), r.store.Self.ID
-	return t.answers(p, self) && r.tombstones.Whole() && r.complete(upTo, t.since) && (p.Incoming == self || r.complete(upTo, r.position()))
+	t := r.assigned(p)
+	return t != nil && r.tombstones.Whole() && r.complete(upTo, t.since) && (p.Incoming == r.store.Self.ID || r.complete(upTo, r.position()))
 }
 
 // Usage is what a store holds.
@@ -424,17 +423,17 @@ func (s *Store) Usage() Usage {
 		DatabaseBytes: int64(s.db.Metrics().DiskSpaceUsage()), BlobBytes: s.blobs.DiskBytes(),
 		Applied: readgate.Position(s.applied.Get()),
 	}
-	var latest trimmed
+	var latest cluster.Stamp
 	var away, lost bool
 	for _, r := range s.replicas() {
 		_ = r.with(func() { // a replica that has just gone counts for nothing
-			latest = trimmed{max(latest.to, r.horizon.to), max(latest.ended, r.horizon.ended)}
+			latest = later(latest, r.horizon)
 			u.Partitions++
 			u.SessionBytes += r.at.sessionBytes
 			u.HistoryBytes += r.at.historyBytes
 			blobs, _ := r.lacking()
 			u.MissingBlobs += int(blobs)
-			away, lost = away || len(r.shelved) > 0, lost || r.lostTo > r.horizon.to
+			away, lost = away || r.missing[oldBlobs].awaitsAbsent(), lost || r.lostTo > r.trimmed.Position
 		})
 	}
 	u.History = s.reach(latest)

@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
 )
 
 // All of a node's partitions share its room for history; see reach.go. Past that, whole chains are dropped, beginning with
-// those that were superseded longest ago. Replicas need not agree on this: only operators, snapshots and diffs read history.
+// those that were superseded longest ago. The log must first have a horizon that allows it; see horizon.go.
 
 // maxTrimmed bounds the chains that are dropped in one step.
 const maxTrimmed = 16 << 10
@@ -31,6 +32,20 @@ type trimming struct {
 type trimmedChain struct {
 	key []byte
 	oldChain
+}
+
+func (c *trimmedChain) end() cluster.Stamp {
+	return cluster.Stamp{Position: endOf(c.key), Time: c.ended}
+}
+
+// horizonsFor returns the horizons that allow the chosen chains to be dropped.
+func horizonsFor(trimmings []*trimming) (moves []horizonMove) {
+	for _, t := range trimmings {
+		if len(t.chosen) > 0 {
+			moves = append(moves, horizonMove{t.replica, t.chosen[len(t.chosen)-1].end()})
+		}
+	}
+	return moves
 }
 
 // trimHistory brings the node's history back within its budget, as far as checkpoints have saved it.
@@ -66,6 +81,9 @@ func (s *Store) trimHistory(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+		if !s.moveHorizons(ctx, horizonsFor(trimmings)...) {
+			return nil // without the log no history is added either
 		}
 		for _, t := range trimmings {
 			t.drop()
@@ -122,8 +140,8 @@ func (t *trimming) drop() {
 			for i := range chains {
 				t.dropChain(&chains[i])
 			}
-			t.horizon = trimmed{endOf(t.lastTrimmed), chains[len(chains)-1].ended}
-			t.set(t.key(horizon), wire.Marshal(&t.horizon))
+			t.trimmed = trimmed(chains[len(chains)-1].end())
+			t.set(t.key(trimmedTo), wire.Marshal(&t.trimmed))
 		})
 	}
 }

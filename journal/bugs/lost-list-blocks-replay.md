@@ -1,6 +1,6 @@
 # The replay of a long rejection gets 503 once its list is lost
 
-Status: open.
+Status: fixed.
 
 **Found by** the simulation: seed 500 at 84504ec3.
 
@@ -18,9 +18,7 @@ By its code, d6ae0848 writes no node off and would have waited for node 1, but a
 
 **Tried, and not kept.** A repeated removal did not write the node off. Seed 500 then copied the blob after the cut, and passed. But that is the only way to end a removal whose last holder is lost on the way.
 
-**Not tried.** A replica could answer that a blob which it has given up is gone. The seed would still have lost the list. One replica's word ends the search if the others are away, and `key_expired` tells an agent to start again, so a mistake would be worse than the 503.
+**Fix.** From version 9 on [a removal gives up nothing](../horizon.md), so the list is fetched when its holder is back. If every node that could have it denies it, the replica drops its record, and the key gets `key_expired`.
+That is safe, since only a rejection has such a list.
 
-The simulated world is unchanged, so other seeds may show this. Seed 500 is one of CI's, and `internal/verify/sim/known.go` marks this failure of it as expected.
-That seed's history is not checked meanwhile, and the mark would hide another request of its audit that got no answer.
-
-**Test.** `TestALongRejectionsKeyIsAnsweredAfterTheLastHoldersOfItsListAreRemoved` in `internal/node` marks it, with three replicas. The replay succeeds if the holders are up when they are removed.
+**Test.** `TestALongRejectionsKeyIsAnsweredAfterTheLastHoldersOfItsListAreRemoved` in `internal/node`, with holders that are up, that return, and that are given up.

@@ -60,14 +60,16 @@ type Node struct {
 	LentVote bool
 	// Version is the latest that this incarnation can speak, or 0 if it has never reported one. It is coded like PreferMember.
 	Version Version
-	// Filling holds the partitions of which it is a replica, but has yet to fetch the old versions.
-	// It is empty before version 8, and is coded like Drains.
+	// Filling holds the partitions of which it is a replica, but has yet to fetch some bodies. It is coded like Drains.
 	Filling PartitionSet
-	// Custody holds the partitions whose bodies it keeps even if it is no replica, since they may be on no other node. It is like Filling.
+	// Custody holds the partitions that it has left, and whose bodies it keeps until their replicas have them all. It is coded like Drains.
 	Custody PartitionSet
 	// WrittenOff is the epoch in which an operator last asked for its removal, until it reports that it has seen that map, and else 0.
-	// While it is silent meanwhile, it counts as lost for good, and nobody waits for its bodies. It is like Filling.
+	// It is coded like Drains.
 	WrittenOff uint64
+	// VersionsGivenUp is set from an operator's word that the node is lost for good, until it reports again.
+	// It is false before version 9, and is coded like Drains.
+	VersionsGivenUp bool
 }
 
 // Drained reports whether an operator wants the node to have no work for now.
@@ -79,7 +81,7 @@ type Partition struct {
 	// Incoming, unless it is NoNode, is copying the partition. Once it has all
 	// of it, it joins Replicas, and Outgoing, unless that is NoNode, leaves.
 	Incoming, Outgoing NodeID
-	// Since is the epoch in which that move began, or 0.
+	// Since is the epoch in which that move began. For a partition with none, it is that in which the last one ended, or 0.
 	Since uint64
 }
 
@@ -185,6 +187,18 @@ func (m *Map) Custodians(partition int) (ids []NodeID) {
 	return ids
 }
 
+// BodyHolders returns the nodes that may have a partition's bodies: its holders and its custodians.
+func (m *Map) BodyHolders(partition int) []NodeID {
+	holders := m.Partitions[partition].Holders()
+	return append(slices.DeleteFunc(m.Custodians(partition), m.Partitions[partition].Holds), holders...)
+}
+
+// GivenUp reports whether replicas need not wait for a node's old versions while it is down. Version 8 takes a removal to say so.
+func (m *Map) GivenUp(id NodeID) bool {
+	n := m.Node(id)
+	return n.VersionsGivenUp || m.Version < 9 && n.WrittenOff != 0
+}
+
 // LastHolder reports whether a node is one of those that are silent, and may have bodies that the others lack.
 func (m *Map) LastHolder(id NodeID, silent []NodeID) bool {
 	if !slices.Contains(silent, id) {
@@ -192,11 +206,11 @@ func (m *Map) LastHolder(id NodeID, silent []NodeID) bool {
 	}
 	for i, p := range m.Partitions {
 		filled := func(other NodeID) bool { return !slices.Contains(silent, other) && !m.Fills(other, i) }
-		if slices.Contains(p.Replicas, id) && (!slices.ContainsFunc(p.Replicas, filled) || len(m.Custodians(i)) > 0) {
+		if (slices.Contains(p.Replicas, id) || m.Node(id).Custody.Has(i)) && !slices.ContainsFunc(p.Replicas, filled) {
 			return true
 		}
 	}
-	return m.Node(id).Custody.Len() > 0
+	return false
 }
 
 // AllNodes returns the map's nodes, and none of a nil map.
@@ -356,6 +370,11 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(59, m.Settings.Rules.TrashRetention != 0) {
 		wire.Int(c, &m.Settings.Rules.TrashRetention)
+	}
+	if c.Added(70, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.VersionsGivenUp })) {
+		for i := range m.Nodes {
+			c.Bool(&m.Nodes[i].VersionsGivenUp)
+		}
 	}
 }
 

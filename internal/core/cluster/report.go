@@ -14,6 +14,9 @@ type PartitionSet [MaxPartitions / 8]byte
 // Add puts partition p in the set.
 func (s *PartitionSet) Add(p int) { s[p/8] |= 1 << (p % 8) }
 
+// Remove takes partition p out of the set.
+func (s *PartitionSet) Remove(p int) { s[p/8] &^= 1 << (p % 8) }
+
 // Len returns the number of partitions.
 func (s *PartitionSet) Len() (n int) {
 	for _, b := range s {
@@ -42,11 +45,12 @@ type Report struct {
 	// Durable at least.
 	Stored  PartitionSet
 	Durable uint64
-	// Whole holds those of them that are up to date and lack no body.
+	// Whole holds those of them that lack no body, as of a position that is not before the partition's Since in that map.
 	Whole PartitionSet
 	// Current holds those that lack only old versions. It is empty before version 8, and Fields leaves it to the heartbeat to code.
 	Current PartitionSet
-	// Shelved holds those that do without old versions which a node that is down may have. They may be in Whole too. It is like Current.
+	// Shelved is empty from version 9 on, and is coded like Current. Builds for version 8 put a partition in both Whole and Shelved if it does
+	// without old versions that an absent node may have. Later builds put in it all that are not whole, so that such a leader leaves a custodian.
 	Shelved PartitionSet
 	// Stranded lists those that lack only bodies which their sources have denied having.
 	Stranded []int

@@ -64,6 +64,7 @@ const (
 	KindOffer                      // an Offer, of a session
 	KindCommit                     // what package record keeps of an accepted commit, of the partition of the session whose decision follows
 	KindGlimpse                    // a Glimpse, of a session
+	KindHorizon                    // a cluster.Stamp, of a partition: old versions that were replaced by then may be dropped
 )
 
 // Writes reports whether an event of this kind gives its owner a new version.

@@ -7,24 +7,26 @@ import (
 )
 
 // A copy has its current versions long before its old ones. A partition that has lost a replica does not wait for those:
-// the newcomer takes the lost one's place, and the map lists it as filling until it is whole. So is a replica that has lost its copy.
-//
-// A node does without an old version once its sources deny having it, and the absent replicas may then be replaced.
-// A denial from one that is filling does not count for that. So the last holder of an old version keeps its place.
+// the newcomer takes the lost one's place, and the map lists it as filling until it is whole. So is a replica that has lost its copy,
+// or that lacks bodies which no live node has. A node that is down is a last holder if the live replicas are all filling.
 
-// fillingVersion is the first whose maps have cluster.Node.Filling and Custody.
-const fillingVersion = 8
-
-// endsEarly reports whether the move of partition i may end though its newcomer lacks old versions. That is only in place of a node
-// that is gone, beside a replica that has them all, and for one replica at a time. So most replicas still have them.
+// endsEarly reports whether the move of partition i may end though its newcomer lacks old versions.
+// That is in place of a node that is gone, or if the newcomer has all those that live nodes have.
 func (p *plan) endsEarly(i int, to *member) bool {
-	part := &p.Partitions[i]
-	if p.Version < fillingVersion || !to.current.Has(i) || !p.replacesGone(part) {
-		return false
+	return to.current.Has(i) && (p.replacesGone(&p.Partitions[i]) || to.isStranded(i))
+}
+
+func (m *member) isStranded(i int) bool { return slices.Contains(m.stranded, i) }
+
+// unshelve takes a partition that a build for version 8 calls both whole and shelved for what it is: one that lacks old versions which no live node has.
+func (m *member) unshelve(shelved cluster.PartitionSet) {
+	for i := 0; i < cluster.MaxPartitions && shelved != (cluster.PartitionSet{}); i++ {
+		if shelved.Has(i) && m.whole.Has(i) {
+			m.whole.Remove(i)
+			m.current.Add(i)
+			m.stranded = append(slices.Clip(m.stranded), i)
+		}
 	}
-	rest := filter(p.membersOf(part.Replicas), func(m *member) bool { return m.ID != part.Outgoing })
-	return slices.ContainsFunc(rest, func(m *member) bool { return m.whole.Has(i) }) &&
-		!slices.ContainsFunc(rest, func(m *member) bool { return m.fills(i) })
 }
 
 func (p *plan) replacesGone(part *cluster.Partition) bool {
@@ -40,14 +42,14 @@ func (p *plan) redirect(i int) {
 	}
 }
 
-// fills reports whether a replica of partition i has yet to fetch its old versions.
+// fills reports whether a replica of partition i has yet to fetch some of its bodies.
 func (m *member) fills(i int) bool {
-	return !m.whole.Has(i) && (m.Filling.Has(i) || m.live && !m.kept.Has(i))
+	return !m.whole.Has(i) && (m.Filling.Has(i) || m.live && !m.kept.Has(i) || m.isStranded(i))
 }
 
 // noteFilling brings each node's Filling up to date.
 func (p *plan) noteFilling() {
-	if p.Version < fillingVersion || !p.Formed {
+	if !p.Formed {
 		return
 	}
 	for i := range p.Partitions {

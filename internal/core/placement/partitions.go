@@ -71,13 +71,13 @@ func (p *plan) endMoves() {
 		if part.Incoming == cluster.NoNode {
 			continue
 		}
-		to, custodian := p.member(part.Incoming), p.nextCustodian(i)
+		to, from := p.member(part.Incoming), part.Outgoing
 		if p.endMove(part, func(to *member) bool { return to.whole.Has(i) || p.endsEarly(i, to) || p.rescues(i, to) }); part.Incoming == cluster.NoNode {
-			if part.Holds(to.ID) && !to.whole.Has(i) {
+			if part.Since = p.Epoch; part.Holds(to.ID) && !to.whole.Has(i) {
 				to.filling.Add(i)
 			}
-			if part.Holds(to.ID) && custodian != nil {
-				custodian.Custody.Add(i)
+			if part.Holds(to.ID) && from != cluster.NoNode {
+				p.member(from).Custody.Add(i)
 			}
 			continue
 		}
@@ -85,6 +85,7 @@ func (p *plan) endMoves() {
 		other := func(m *member) bool { return m.takes() && !m.stuck && !part.Holds(m.ID) }
 		if to.stuck && !to.reborn && p.short(part) && slices.ContainsFunc(p.members, other) {
 			*part, p.changed = settled(part.Replicas), true
+			part.Since = p.Epoch
 		}
 	}
 }
@@ -146,7 +147,7 @@ func (p *plan) tallyHolders(i, sign int) {
 func (p *plan) tallyMove(i int) {
 	if part := &p.Partitions[i]; part.Incoming != cluster.NoNode {
 		to := p.member(part.Incoming)
-		if slices.Contains(to.stranded, i) {
+		if to.isStranded(i) {
 			return // it has nothing to copy, perhaps for ever
 		}
 		pressing := 1

@@ -158,7 +158,6 @@ type member struct {
 	running, offer cluster.MemberID
 	epoch          uint64
 	whole, current cluster.PartitionSet
-	shelved        cluster.PartitionSet
 	saved          cluster.PartitionSet // those that it has on disk up to the log's cut
 	kept           cluster.PartitionSet // those that it need not copy
 	wholeGroups    []cluster.GroupID
@@ -234,10 +233,11 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		}
 		r := h.Report
 		m.reborn, m.running, m.offer, m.epoch = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch
-		m.stuck, m.stranded, m.shelved, m.wholeGroups = r.Stuck, r.Stranded, r.Shelved, r.WholeGroups
+		m.stuck, m.stranded, m.wholeGroups = r.Stuck, r.Stranded, r.WholeGroups
 		m.full = r.Full && p.Formed // until then there are no bodies to make room for
 		if !h.BehindCut {           // or a move would give up a durable copy for one that is not
 			m.whole, m.current, m.saved = r.Whole, r.Current, r.Stored
+			m.unshelve(r.Shelved)
 		}
 		if !h.BehindCut || !m.reborn {
 			m.kept = r.Stored

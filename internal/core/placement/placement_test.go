@@ -192,7 +192,7 @@ func TestANodeIsReplacedOnlyOnceItIsGone(t *testing.T) {
 }
 
 func TestNoBodyIsGivenUpByAPartitionWithoutAMajority(t *testing.T) {
-	for version, custodians := range map[cluster.Version]int{7: 0, 8: 1} {
+	for version, custodians := range map[cluster.Version]int{8: 1, 9: 1} {
 		w := newWorld(t, 6, 3, cluster.MaxPartitions)
 		w.m.Version = version
 		w.settle()

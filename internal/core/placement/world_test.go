@@ -30,7 +30,7 @@ type world struct {
 	moves  int // completed
 	// unfetchable are the partitions that have a body which no live node has.
 	unfetchable cluster.PartitionSet
-	// lastHolder is the only node that has some old version of a partition. While it is down, the others shelve that.
+	// lastHolder is the only node that has some old version of a partition. While it is down, the others lack that.
 	lastHolder map[int]cluster.NodeID
 }
 
@@ -138,14 +138,8 @@ func (w *world) follow(h *host) {
 		r.Node.MemberID, r.Offer = r.Offer, w.newMemberID(n.ID)
 	}
 	was := r.Whole
-	r.Stranded, r.Shelved = nil, cluster.PartitionSet{}
-	for i, id := range w.lastHolder {
-		if w.hosts[id].down {
-			r.Shelved.Add(i)
-		} else {
-			delete(w.lastHolder, i) // the others fetch it
-		}
-	}
+	r.Stranded = nil
+	maps.DeleteFunc(w.lastHolder, func(_ int, id cluster.NodeID) bool { return !w.hosts[id].down }) // the others fetch it
 	r.Whole, r.Current, r.Stored, r.WholeGroups = cluster.PartitionSet{}, cluster.PartitionSet{}, cluster.PartitionSet{}, nil
 	if !h.stalled {
 		r.WholeGroups = w.m.GroupsOf(r.Node.ID)
@@ -155,9 +149,13 @@ func (w *world) follow(h *host) {
 			r.Stuck = h.stalled
 		}
 		if slices.Contains(p.Replicas, r.Node.ID) || p.Incoming == r.Node.ID && !h.stalled {
+			_, away := w.lastHolder[i]
 			switch r.Stored.Add(i); {
 			case w.unfetchable.Has(i):
 				r.Stranded = append(r.Stranded, i)
+			case away:
+				r.Stranded = append(r.Stranded, i)
+				r.Current.Add(i)
 			case h.slow && !was.Has(i):
 				r.Current.Add(i)
 			default:
@@ -229,20 +227,12 @@ func (w *world) checkStep(next *cluster.Map) {
 	}
 }
 
-// mayEndEarly reports whether a newcomer has the current versions, replaces a node that is gone, and is the only replica to lack the old ones.
-func (w *world) mayEndEarly(i int, next *cluster.Map) bool {
-	move, replicas := w.m.Partitions[i], next.Partitions[i].Replicas
-	return next.Version >= 8 && w.hosts[move.Incoming].report.Current.Has(i) && move.Outgoing != cluster.NoNode && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter &&
-		slices.ContainsFunc(replicas, func(id cluster.NodeID) bool { return placement.Live(w.health()[id]) && w.hosts[id].report.Whole.Has(i) }) &&
-		(!w.m.Formed || !slices.ContainsFunc(replicas, func(id cluster.NodeID) bool { return next.Fills(id, i) != (id == move.Incoming) }))
-}
-
-// mayEndInCustody reports whether a newcomer has all the current bodies that it can get, and replaces a node that is gone and keeps its own.
-func (w *world) mayEndInCustody(i int, next *cluster.Map) bool {
+// mayEndEarly reports whether a newcomer replaces a node that is gone and has all the current bodies that it can get, or lacks only old ones that no live node has.
+func (w *world) mayEndEarly(i int) bool {
 	move := w.m.Partitions[i]
 	r := &w.hosts[move.Incoming].report
-	return next.Version >= 8 && (r.Current.Has(i) || slices.Contains(r.Stranded, i)) &&
-		slices.Contains(next.Custodians(i), move.Outgoing) && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter
+	stranded, replacesGone := slices.Contains(r.Stranded, i), move.Outgoing != cluster.NoNode && w.hosts[move.Outgoing].silent >= placement.DefaultGoneAfter
+	return replacesGone && (r.Current.Has(i) || stranded) || r.Current.Has(i) && stranded
 }
 
 func (w *world) checkPartition(i int, next *cluster.Map) {
@@ -250,12 +240,15 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 	old, p := w.m.Partitions[i], next.Partitions[i]
 	if !slices.Equal(p.Replicas, old.Replicas) {
 		h := w.hosts[old.Incoming]
-		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i, next) && !w.mayEndInCustody(i, next) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
+		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) && !w.mayEndEarly(i) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
 			w.t.Fatalf("partition %d went from %+v to %+v without a whole copy", i, old, p)
+		}
+		if old.Outgoing != cluster.NoNode && !slices.Contains(next.Custodians(i), old.Outgoing) {
+			w.t.Fatalf("node %d left partition %d, and is no custodian", old.Outgoing, i)
 		}
 		w.moves++
 	}
-	lacks := func(id cluster.NodeID) bool { return !w.hosts[id].report.Whole.Has(i) }
+	lacks := func(id cluster.NodeID) bool { return !w.hosts[id].report.Whole.Has(i) && !w.hosts[id].report.Full }
 	if id, only := w.lastHolder[i]; only && !p.Holds(id) && !slices.Contains(next.Custodians(i), id) {
 		w.t.Fatalf("node %d will erase the last copy of an old version of partition %d", id, i)
 	}
@@ -275,11 +268,11 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 		if h := w.hosts[p.Incoming]; h.report.Full && !h.down && w.m.Formed {
 			w.t.Fatalf("partition %d moves to a full node", i)
 		}
-		// Any half of the replicas has a node of each majority. Fewer must have a copy, in version 7 a whole one, and replace only one that is gone.
+		// Any half of the replicas has a node of each majority. Fewer must have a copy, and replace only one that is gone.
 		rescued := func() bool {
 			whole := func(id cluster.NodeID) bool {
 				h := w.hosts[id]
-				return h.silent <= tickInterval && (h.report.Whole.Has(i) || next.Version >= 8 && h.report.Stored.Has(i))
+				return h.silent <= tickInterval && h.report.Stored.Has(i)
 			}
 			return slices.ContainsFunc(p.Replicas, whole) && (p.Outgoing == cluster.NoNode || w.hosts[p.Outgoing].silent >= placement.DefaultGoneAfter)
 		}

@@ -18,6 +18,8 @@ import (
 const (
 	DrainPath = "/v1/admin/drain" // PUT and DELETE ?node=
 	LeadPath  = "/v1/admin/lead"  // PUT ?node=
+	// VersionsPath is the old versions that only one node has.
+	VersionsPath = "/v1/admin/old-versions" // DELETE ?node=
 )
 
 // leadTimeout is how long a member has to become able to take the lead.
@@ -44,6 +46,10 @@ func (o *routes) lead(r *http.Request) (any, error) {
 	})
 }
 
+func (o *routes) giveUpVersions(r *http.Request) (any, error) {
+	return nil, aboutNode(r, o.node.GiveUpVersions)
+}
+
 // aboutNode runs a command about the node that a request names.
 func aboutNode(r *http.Request, command func(context.Context, cluster.NodeID) error) error {
 	text := r.URL.Query().Get("node")
@@ -58,6 +64,8 @@ func aboutNode(r *http.Request, command func(context.Context, cluster.NodeID) er
 		return api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)
 	case errors.Is(err, consensus.ErrNoMember), errors.Is(err, consensus.ErrNotPreferred):
 		return api.Problemf(api.BadRequest, "Node %d cannot have the lead: %v.", id, err)
+	case errors.Is(err, consensus.ErrNodeIsUp), errors.Is(err, consensus.ErrNotFinalized):
+		return api.Problemf(api.BadRequest, "The versions of node %d were not given up: %v.", id, err)
 	}
 	return err
 }

@@ -84,6 +84,7 @@ func Mount(server *adminapi.Router, n *node.Node) {
 		"PUT " + DrainPath:         o.drain,
 		"DELETE " + DrainPath:      o.drain,
 		"POST " + FinalizePath:     o.finalize,
+		"DELETE " + VersionsPath:   o.giveUpVersions,
 		"PUT " + LeadPath:          o.lead,
 		"GET " + QuotasPath:        o.quotas,
 		"GET " + ObservedPath:      o.observed,

@@ -248,6 +248,12 @@ var plants = map[string]int{
 	"repeat-unnoticed":           1, // a record passes for the latest though one index has a later one
 	"outcome-dropped-early":      1, // a page of outcomes goes within the retention
 
+	// Old versions.
+	"unlogged-horizon":       1, // a replica drops old versions on its own word
+	"denied-body-given-up":   1, // a replica does without a version after the horizon, once its sources lack it
+	"absent-holder-given-up": 1, // a version counts as lost while a node that may have it is down
+	"custody-ends-at-once":   1, // a node that has left a partition erases its bodies before the replicas have them
+
 	// Paths that seeds seldom reach, and scripted tests do.
 	"folders-outlast-recent-writes":    1, // the leader takes a folder's writes that it has forgotten for none
 	"move-ignores-newcomer":            1, // a majority of the old holders is enough during a move

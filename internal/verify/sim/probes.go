@@ -58,6 +58,8 @@ var probes = []string{
 	"attachment replayed",
 	"attachment expired",
 	"history trimmed",
+	"horizon logged",
+	"body behind the horizon done without",
 	"history kept for its age",
 	"fingerprint of a session made",
 	"fingerprint reset",

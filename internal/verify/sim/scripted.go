@@ -12,6 +12,9 @@ import (
 // scripted names the ordinary tests that fail under some plants. Unlike a seed, such a test stays the same run when the product changes.
 var scripted = map[string]string{
 	"holder-whole-at-once":                "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
+	"denied-body-given-up":                "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
+	"absent-holder-given-up":              "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
+	"custody-ends-at-once":                "node TestAnAbsentNodeKeepsTheOldVersionsThatTheOthersDoWithout",
 	"empty-part":                          "consensus/holder TestAMergedFeedHasTheEventsOfALogThatCarriesThem",
 	"entry-applied-in-part":               "consensus/holder TestAMergedFeedHasTheEventsOfALogThatCarriesThem",
 	"bundle-deleted-before-its-time":      "consensus/holder TestBundlesStayUntilTheCutHasPassedTheirLifetime",

@@ -34,6 +34,7 @@ func (w *world) audit() {
 		}
 	}
 	w.auditRecord()
+	w.auditHistory()
 	w.auditTrash()
 	for _, p := range some(30, w.keyed) {
 		w.insist(func() history.Op { return client{world: w}.commit(p) })

@@ -53,6 +53,8 @@ type world struct {
 	cut        bool      // some path may be
 	apartUntil time.Time // when the last pause, cut or bad network ends
 
+	lostVersions bool // a replica has moved a horizon past a body that it could not find
+
 	finalizations int // that have been asked for, and not refused
 
 	elections elections
@@ -283,6 +285,7 @@ func (w *world) Write(line []byte) (int, error) {
 	if !w.corrupted && bytes.Contains(line, []byte("tombstones is damaged")) { // the peers would hide that
 		w.failf("a node has lost tombstones on a sound disk")
 	}
+	w.lostVersions = w.lostVersions || bytes.Contains(line, []byte("no node has the content of some old versions"))
 	if tell(w.logged); bytes.Contains(line, []byte("voters have changed")) {
 		tell(w.swapped)
 	}
