@@ -43,13 +43,14 @@ func (w *world) loseHost() {
 }
 
 // vouchInPlaceOf is an honest operator. It vouches for each node that says that it waits for
-// a host which is gone for good, if that node's disk really is sound.
+// a host which is gone for good, if that node's disk really is sound, and no other host has its number.
 func (w *world) vouchInPlaceOf(gone *host) {
 	for _, h := range w.hosts {
 		h.call(time.Second, func(ctx context.Context, n *node.Node) {
 			waiting := n.Status().Waiting
 			switch {
 			case waiting == nil || !slices.Contains(waiting.For, gone.id) || h.lost || h.tainted:
+			case slices.ContainsFunc(w.hosts, func(other *host) bool { return other != h && other.id == h.id }):
 			case waiting.GiveUp != "":
 				w.vouched = true
 				_ = n.GiveUpLongerLog(ctx, h.id) // it is tried again
