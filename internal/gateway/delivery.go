@@ -18,6 +18,7 @@ import (
 	"readgate/internal/base/assert"
 	"readgate/internal/base/prefetch"
 	"readgate/internal/core/delivery"
+	"readgate/internal/core/event"
 )
 
 // A DeliveryLog is told what becomes of answers. A *Gateway is one.
@@ -189,6 +190,7 @@ type watchedRead struct {
 	Receipt
 	answer  delivery.Answer
 	written time.Time
+	forget  func() // is set by Unacknowledged
 }
 
 func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
@@ -201,7 +203,17 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 	}
 	for _, r := range d.receipts {
 		r.provable = r.provable || d.answer.NeedsProof()
-		w.reads = append(w.reads, watchedRead{r, d.answer, written})
+		w.reads = append(w.reads, watchedRead{r, d.answer, written, nil})
+	}
+}
+
+// Unacknowledged says that the client's host is slow to acknowledge the answers. No commit is helped by them while still reports true.
+func (w *Watch) Unacknowledged(still func() bool) {
+	for i := range w.reads {
+		if r := &w.reads[i]; r.forget == nil && r.answer.State() == delivery.Settled && r.read.Server != event.UnnamedServer { // which needs version 9
+			//sim:probe answer slow to be acknowledged
+			r.forget = r.roll.NoteUnacknowledged(r.asAnswer(), still)
+		}
 	}
 }
 
@@ -230,6 +242,9 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate, earliest time
 			log.TakeBack(r.Receipt)
 		default:
 			assert.That(r.answer.State() == delivery.Delivered, "a fate ends an answer")
+		}
+		if forget := reads[i].forget; forget != nil {
+			forget()
 		}
 	}
 }

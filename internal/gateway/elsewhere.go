@@ -26,7 +26,10 @@ func (w *witness) consult(ctx context.Context) error {
 	if w.intent.Policy == judge.Force {
 		return nil
 	}
-	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.awaitsAnswer() || w.awaitsLateAnswer() {
+	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
+		if w.awaitsAcknowledgement() && !wait.For(ctx, timing.MaxDatingError/2) {
+			return ctx.Err()
+		}
 		//sim:probe commit asked the other nodes
 		if err := w.ask(ctx); err != nil {
 			return err
@@ -43,6 +46,9 @@ func (w *witness) consult(ctx context.Context) error {
 		if err := w.dateByAnswer(ctx, &w.found.Answers[i]); err != nil {
 			return err
 		}
+	}
+	if err := w.dateByUnacknowledged(ctx); err != nil {
+		return err
 	}
 	return w.dateByRenewal(ctx)
 }

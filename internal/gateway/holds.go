@@ -66,12 +66,15 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 	}
 }
 
-// mayUndo reports whether some node has a take-back or a notice that may be for a fetch of a shard or one of its grounds, and that a view lacks.
+// mayUndo reports whether some node has a take-back, an unacknowledged answer or a notice that may be for a fetch of a shard or one of its grounds, and that a view lacks.
 func mayUndo(found *rollcall.Findings, view *session.View, shard string, grounds []event.Served) bool {
 	undoes := func(t rollcall.TakeBack) bool {
 		return t.Receipt.Subject.Name == shard || t.Receipt.Again != nil && hasFetch(grounds, t.Receipt.Again.First)
 	}
-	return slices.ContainsFunc(found.TakeBacks, undoes) ||
+	mayBeLost := func(a rollcall.Answer) bool {
+		return hasFetch(grounds, a.First) || slices.ContainsFunc(view.Reads, func(r session.Counted) bool { return r.Name == shard && r.AsOf == a.First })
+	}
+	return slices.ContainsFunc(found.TakeBacks, undoes) || slices.ContainsFunc(found.Unacknowledged, mayBeLost) ||
 		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool { return isUnlogged(&n, found, view) })
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -55,8 +56,12 @@ func (r *Receipt) beginWrite() {
 		return
 	}
 	if r.writeBegan = time.Now(); r.again.Fetch {
-		r.roll.NoteAnswer(rollcall.Answer{Session: r.session, First: r.again.First, Last: max(r.again.First, r.lastRecord), Renews: r.renews, ReplacesAll: r.reached >= r.decided}, r.writeBegan)
+		r.roll.NoteAnswer(r.asAnswer(), r.writeBegan)
 	}
+}
+
+func (r *Receipt) asAnswer() rollcall.Answer {
+	return rollcall.Answer{Session: r.session, First: r.again.First, Last: max(r.again.First, r.lastRecord), Renews: r.renews, ReplacesAll: r.reached >= r.decided}
 }
 
 // permits reports whether a read is a fetch that lets the commit write or copy a shard.
@@ -80,14 +85,37 @@ func (w *witness) awaitsAnswer() bool {
 // dateByAnswer has the commit judged from before a fetch that was written after it arrived, if that could help it.
 // Another is left alone, since a later record may be of a fetch that the agent did have.
 func (w *witness) dateByAnswer(ctx context.Context, a *rollcall.Answer) error {
-	permits := func(r session.Counted) bool { return r.AsOf == a.First && w.permits(&r) }
-	if a.Written <= w.span.FirstByte() || w.hasOutcome() || !a.Renews && !slices.ContainsFunc(w.view.Reads, permits) {
+	if a.Written <= w.span.FirstByte() || w.hasOutcome() || !w.isHelpedBy(a) {
 		return nil
 	}
 	if err := w.closeSpan(ctx); err != nil || w.hadLaterFetch(a) {
 		return err
 	}
 	return w.widenSpan(ctx, w.span.FirstByte(), a.Last-1)
+}
+
+// isHelpedBy reports whether an answer may have replaced a stale read, or permits one of the commit's writes.
+func (w *witness) isHelpedBy(a *rollcall.Answer) bool {
+	return a.Renews || slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return r.AsOf == a.First && w.permits(&r) })
+}
+
+// awaitsAcknowledgement reports whether the commit rests on an answer that its client's host had not acknowledged at the last
+// roll call. If the agent had that answer before it committed, only a delay of the acknowledgement can be the cause.
+func (w *witness) awaitsAcknowledgement() bool {
+	return len(w.found.Unacknowledged) > 0 && !w.hasOutcome() && w.asked.Sub(w.firstByte(&w.span)) < timing.SettleWait &&
+		slices.ContainsFunc(w.found.Unacknowledged, func(a rollcall.Answer) bool { return w.isHelpedBy(&a) })
+}
+
+// dateByUnacknowledged treats those answers as written after the commit arrived, once that wait is over.
+func (w *witness) dateByUnacknowledged(ctx context.Context) error {
+	for _, a := range w.found.Unacknowledged {
+		a.Written = math.MaxInt64
+		//sim:plant unacknowledged-answer-permits skip
+		if err := w.dateByAnswer(ctx, &a); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hadLaterFetch reports whether a later fetch of an answer's shard or part was written before the commit arrived, and is known

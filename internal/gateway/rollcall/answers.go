@@ -95,36 +95,52 @@ func (t *TakeBack) Fields(c *wire.Codec) {
 	c.Nested(&t.Receipt)
 }
 
-type takeBacks struct {
-	mu        sync.Mutex
-	bySession map[readgate.ID][]*TakeBack
-}
-
 // NoteTakeBack has a take-back shown to those who ask, until the result is called.
 func (r *Roll) NoteTakeBack(t TakeBack) (logged func()) {
-	all := &r.takeBacks
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.bySession == nil {
-		all.bySession = map[readgate.ID][]*TakeBack{}
-	}
 	t.Receipt.Subject = t.Receipt.Subject.Clone()
-	all.bySession[t.Session] = append(all.bySession[t.Session], &t)
+	return r.takeBacks.add(t.Session, t)
+}
+
+// An inFlight is an answer that its client's host was slow to acknowledge. still reports whether it has yet to.
+type inFlight struct {
+	Answer
+	still func() bool
+}
+
+// NoteUnacknowledged has an answer shown to those who ask, whenever still reports true, until the result is called.
+// If the network is losing it, that is long before its take-back. still may be called on any goroutine.
+func (r *Roll) NoteUnacknowledged(a Answer, still func() bool) (forget func()) {
+	return r.inFlight.add(a.Session, inFlight{a, still})
+}
+
+// bySession has the few things of some kind that a node holds for each session. The zero value has none.
+type bySession[T any] struct {
+	mu  sync.Mutex
+	all map[readgate.ID][]*T
+}
+
+func (b *bySession[T]) add(session readgate.ID, item T) (remove func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.all == nil {
+		b.all = map[readgate.ID][]*T{}
+	}
+	b.all[session] = append(b.all[session], &item)
 	return func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		rest := slices.DeleteFunc(all.bySession[t.Session], func(other *TakeBack) bool { return other == &t })
-		if all.bySession[t.Session] = rest; len(rest) == 0 {
-			delete(all.bySession, t.Session)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		rest := slices.DeleteFunc(b.all[session], func(other *T) bool { return other == &item })
+		if b.all[session] = rest; len(rest) == 0 {
+			delete(b.all, session)
 		}
 	}
 }
 
-func (all *takeBacks) appendOf(found []TakeBack, session readgate.ID) []TakeBack {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, t := range all.bySession[session] {
-		found = append(found, *t)
+func (b *bySession[T]) appendOf(found []T, session readgate.ID) []T {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, item := range b.all[session] {
+		found = append(found, *item)
 	}
 	return found
 }

@@ -29,16 +29,17 @@ type call struct {
 	prompt    context.Context
 	endPrompt context.CancelFunc
 
-	mu            sync.Mutex
-	awaited       [paces]int
-	nodes, silent int
-	answered      []uint64       // the witnesses that have
-	servers       []event.Server // their nodes
-	since         readgate.Position
-	found         map[arrival.Tag][]arrival.Doubt
-	takeBacks     []TakeBack
-	answers       []Answer
-	undecided     []sessionKey
+	mu             sync.Mutex
+	awaited        [paces]int
+	nodes, silent  int
+	answered       []uint64       // the witnesses that have
+	servers        []event.Server // their nodes
+	since          readgate.Position
+	found          map[arrival.Tag][]arrival.Doubt
+	takeBacks      []TakeBack
+	answers        []Answer
+	unacknowledged []Answer
+	undecided      []sessionKey
 	// These are for a call that waits for slow nodes. heard is closed and replaced whenever a node has answered, or failed to.
 	patient   bool
 	heard     chan struct{}
@@ -74,6 +75,8 @@ type Findings struct {
 	TakeBacks []TakeBack
 	// Answers has those of its session from timing.UnwrittenFor before its first byte on.
 	Answers []Answer
+	// Unacknowledged has those, of any age, that are overdue to be acknowledged. They lack Written.
+	Unacknowledged []Answer
 	// Servers are the nodes that have answered.
 	Servers []event.Server
 	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
@@ -158,6 +161,11 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	for _, k := range c.undecided {
 		if k.session == q.Session {
 			found.Undecided = append(found.Undecided, k.key)
+		}
+	}
+	for _, a := range c.unacknowledged {
+		if a.Session == q.Session {
+			found.Unacknowledged = append(found.Unacknowledged, a)
 		}
 	}
 	for _, a := range c.answers {
@@ -272,7 +280,7 @@ func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest tim
 	}
 	if answer.witness != 0 {
 		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
-		c.servers = append(c.servers, event.ServerOf(node))
+		c.servers, c.unacknowledged = append(c.servers, event.ServerOf(node)), append(c.unacknowledged, answer.unacknowledged...)
 	}
 	c.since, c.undecided = max(c.since, answer.since), append(c.undecided, answer.undecided...)
 	for _, d := range answer.doubts {
@@ -314,6 +322,11 @@ func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testim
 	sessions := make(map[readgate.ID]bool, len(q.sessions))
 	for _, session := range q.sessions {
 		if !sessions[session] {
+			for _, a := range r.inFlight.appendOf(nil, session) { // before the take-backs, since it becomes one
+				if a.still() {
+					t.unacknowledged = append(t.unacknowledged, a.Answer)
+				}
+			}
 			sessions[session], t.takeBacks = true, r.takeBacks.appendOf(t.takeBacks, session)
 			for _, key := range r.table.Undecided(session) {
 				t.undecided = append(t.undecided, sessionKey{session, key})

@@ -38,7 +38,8 @@ type Roll struct {
 	stray     atomic.Bool // a removed node may still run, and cannot be asked
 	placing   atomic.Bool // see placeLoss
 	answers   answers
-	takeBacks takeBacks
+	takeBacks bySession[TakeBack]
+	inFlight  bySession[inFlight]
 
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
@@ -156,7 +157,9 @@ type testimony struct {
 	report
 	takeBacks []TakeBack
 	answers   []Answer
-	forgotten readgate.Position // the node may have answered fetches up to here that it cannot name
+	// unacknowledged is empty before version 9.
+	unacknowledged []Answer
+	forgotten      readgate.Position // the node may have answered fetches up to here that it cannot name
 	// By then the clock of term's leader had reached came.
 	term      uint64
 	came      time.Duration
@@ -180,6 +183,9 @@ func (t *testimony) Fields(c *wire.Codec) {
 	wire.Int(c, &t.came)
 	wire.Int(c, &t.since)
 	wire.Slice(c, &t.undecided)
+	if c.Added(1, len(t.unacknowledged) > 0) {
+		wire.Slice(c, &t.unacknowledged)
+	}
 }
 
 // copies returns the node's own copies that have some tags.

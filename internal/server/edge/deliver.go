@@ -67,6 +67,9 @@ func (c *conn) settle(caller *api.Caller) {
 	}
 }
 
+// Unacknowledged implements http1.Owner.
+func (c *conn) Unacknowledged(still func() bool) { c.watched.Unacknowledged(still) }
+
 // Learn implements http1.Owner.
 func (c *conn) Learn(fate http1.Fate) {
 	defer c.server.pipelines.remove(c, len(c.pipelined)) // until then a roll call waits for this

@@ -16,6 +16,8 @@ type slot int64
 type checks struct {
 	began time.Time
 
+	looking sync.Mutex // is held until the connections that have been taken have been looked at
+
 	mu    sync.Mutex
 	slots map[slot][]*Conn
 }
@@ -28,18 +30,30 @@ func (k *checks) add(c *Conn, at slot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.slots[at] == nil {
-		time.AfterFunc(time.Duration(at)*slotLength-time.Since(k.began), func() {
-			for _, c := range k.take(at) {
-				c.checkAcknowledged(at)
-			}
-		})
+		time.AfterFunc(time.Duration(at)*slotLength-time.Since(k.began), k.look)
 	}
 	k.slots[at] = append(k.slots[at], c)
 }
 
-func (k *checks) take(at slot) []*Conn {
+// look looks at the connections that are due. It returns once all have been that were due when it was called.
+func (k *checks) look() {
+	k.looking.Lock()
+	defer k.looking.Unlock()
+	for at, due := k.takeDue(); due != nil; at, due = k.takeDue() {
+		for _, c := range due {
+			c.checkAcknowledged(at)
+		}
+	}
+}
+
+// takeDue returns the earliest slot and its connections, if it is due.
+func (k *checks) takeDue() (at slot, due []*Conn) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	at = slot(time.Since(k.began) / slotLength)
+	for listed := range k.slots {
+		at = min(at, listed)
+	}
 	defer delete(k.slots, at)
-	return k.slots[at]
+	return at, k.slots[at]
 }

@@ -45,8 +45,10 @@ type owner struct {
 	fates chan Fate
 }
 
-func (*owner) GoAlone()          {}
-func (*owner) BeginWait()        {}
-func (*owner) EndWait()          {}
-func (*owner) Idle()             {}
+func (*owner) GoAlone()                     {}
+func (*owner) BeginWait()                   {}
+func (*owner) EndWait()                     {}
+func (*owner) Idle()                        {}
+func (o *owner) Unacknowledged(func() bool) {}
+
 func (o *owner) Learn(fate Fate) { o.fates <- fate }

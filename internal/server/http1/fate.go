@@ -32,6 +32,8 @@ const (
 )
 
 const (
+	// usuallyAcknowledgedWithin, with a round trip, is more than Linux delays an acknowledgement.
+	usuallyAcknowledgedWithin = -slotLength
 	// acknowledgedWithin is more than a delayed acknowledgement and one retransmission take.
 	acknowledgedWithin = 500 * time.Millisecond
 	// progressWithin, with a round trip, is how long an answer that is slower than that may go without a further acknowledgement.
@@ -57,6 +59,7 @@ type watch struct {
 
 	mu     sync.Mutex
 	on     bool
+	early  bool          // the next look is the first, which is too soon to find the answer lost
 	flight socket.Flight // at the last look
 	// The next look is due in one slot, and the connection is listed for that or an earlier one, or for none.
 	due, listed slot
@@ -71,8 +74,8 @@ func (c *Conn) Watch(keep func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	keep()
-	w.on, w.flight = true, socket.Flight{}
-	c.checkAfter(acknowledgedWithin)
+	w.on, w.early, w.flight = true, true, socket.Flight{}
+	c.checkAfter(usuallyAcknowledgedWithin)
 }
 
 // checkAfter has checkAcknowledged called. Most answers meet their fate sooner, and touch no list. It requires the watch's lock.
@@ -127,6 +130,14 @@ func (c *Conn) checkAcknowledged(now slot) {
 	}
 	switch flight := socket.FlightOf(c.socket); {
 	case !flight.Unacknowledged:
+	case w.early:
+		w.early = false
+		looked := time.Now()
+		c.owner.Unacknowledged(func() bool {
+			flight := socket.FlightOf(c.socket)
+			return flight.Unacknowledged && time.Since(looked) >= flight.RoundTrip
+		})
+		c.checkAfter(acknowledgedWithin - usuallyAcknowledgedWithin)
 	case flight.BackingOff, flight.Sent && flight == w.flight:
 		c.reportLocked(Lost)
 	default:

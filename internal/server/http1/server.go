@@ -198,7 +198,7 @@ func (s *Server) Behind(t time.Time) socket.Listener {
 	return nil
 }
 
-// CatchUp is socket.Listener.CatchUp for every listener.
+// CatchUp is socket.Listener.CatchUp for every listener. It also looks at the watched answers that are due, should their timer be late.
 func (s *Server) CatchUp() {
 	s.mu.Lock()
 	listeners := s.listeners
@@ -208,6 +208,7 @@ func (s *Server) CatchUp() {
 			paced.CatchUp()
 		}
 	}
+	s.checks.look()
 }
 
 // Running returns a context that ends when Shutdown begins.

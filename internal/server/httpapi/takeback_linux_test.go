@@ -179,36 +179,35 @@ func TestAnswerThatNeedsProofIsTakenBackWhileTheNetworkLosesIt(t *testing.T) {
 	equal(t, "a stale write's status", s.do("PUT", bobsBudget, "unseen").status, http.StatusConflict)
 }
 
-// An outrun is a gateway at which every commit comes before the node has given an answer up for lost.
-type outrun struct{ *watched }
-
-func (outrun) TakeBack(gateway.Receipt) {}
-
-func TestFirstFetchThatItsClientHasYetToReadPermitsNothing(t *testing.T) {
-	for name, hinder := range map[string]func(*wire){
-		"it lies unread in an open socket": func(*wire) {},
-		"the network is still losing it":   (*wire).deafen,
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := &watched{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway(), settled: make(chan bool, 100)}
-			s := serve(t, httpapi.Config{Gateway: outrun{g}, Timeout: time.Minute})
-			s.do("PUT", annsShards+"budget", "900").ok()
-			var budget string
-			for session, written := 0, false; !written; session++ { // an answer that stalls in its write is another case
-				budget = fmt.Sprintf("/s/eve-%d/v1/shards/budget", session)
-				w := s.dial("")
-				hinder(w)
-				w.say(head("GET " + budget))
-				written = <-g.settled
-			}
-			time.Sleep(timing.MaxBlindSpell) // no stall dates a new connection's request from so long before it was opened
-			got := s.dial(put(budget, "unseen")).answer().status
-			if got != http.StatusOK && got != http.StatusConflict {
-				t.Fatalf("the blind write got %d", got)
-			}
-			knownbug.Open(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
-		})
+// hinderedFetch has a new session fetch the budget, and read nothing. It returns that session's path of the budget.
+func hinderedFetch(t *testing.T, hinder func(*wire)) (s *site, budget string) {
+	g := &watched{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway(), settled: make(chan bool, 100), takenBack: make(chan bool, 100)}
+	s = serve(t, httpapi.Config{Gateway: g, Timeout: time.Minute})
+	s.do("PUT", annsShards+"budget", "900").ok()
+	for session, written := 0, false; !written; session++ { // an answer that stalls in its write is another case
+		budget = fmt.Sprintf("/s/eve-%d/v1/shards/budget", session)
+		w := s.dial("")
+		hinder(w)
+		w.say(head("GET " + budget))
+		written = <-g.settled
 	}
+	time.Sleep(timing.MaxBlindSpell) // no stall dates a new connection's request from so long before it was opened
+	return s, budget
+}
+
+func TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing(t *testing.T) {
+	s, budget := hinderedFetch(t, func(*wire) {})
+	got := s.dial(put(budget, "unseen")).answer().status
+	if got != http.StatusOK && got != http.StatusConflict {
+		t.Fatalf("the blind write got %d", got)
+	}
+	knownbug.Open(t, "kb9-lost-answer", got == http.StatusConflict, "the blind write got %d", got)
+}
+
+// The write mostly comes well before the take-back. If the machine is slow it comes after, and must be rejected all the same.
+func TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing(t *testing.T) {
+	s, budget := hinderedFetch(t, (*wire).deafen)
+	equal(t, "the blind write's status", s.dial(put(budget, "unseen")).answer().status, http.StatusConflict)
 }
 
 func TestAnswerThatEndsItsConnectionStandsIfItIsRead(t *testing.T) {

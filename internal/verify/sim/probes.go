@@ -35,6 +35,7 @@ var probes = []string{
 	"record trimmed",
 	"record read from the database",
 	"givers asked about reserves",
+	"answer slow to be acknowledged",
 	"receipt echoed",
 	"search asked of other replicas",
 	"search checked again",

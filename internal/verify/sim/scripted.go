@@ -68,6 +68,7 @@ var scripted = map[string]string{
 	"fetch-names-no-node":                 "node TestCommitWaitsForItsFetchsNodeThoughAnotherHasForgottenItsAnswers",
 	"handoff-outruns-cancellation":        "node TestAHandOffCarriesWhatACancellationBringsBack",
 	"other-token-overtakes-notice":        "server/httpapi TestNoCommitOvertakesAKeptNotice",
+	"unacknowledged-answer-permits":       "server/httpapi TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing",
 	"news-before-the-watch":               "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unanswered-news-dropped":             "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unwatched-session":                   "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",

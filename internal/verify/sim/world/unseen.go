@@ -1,10 +1,13 @@
 package world
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"readgate"
 	"readgate/internal/verify/history"
 )
 
@@ -36,7 +39,7 @@ func (w *world) runUnseeing() {
 		}
 		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch,
 			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.putInPiecesAtPausedNode, u.putBehindLateVerdict,
-			u.trustTag, u.resumeFetch, u.getFirstRange, u.retryAfterFetch)()
+			u.putWhileLost, u.cancelAfterFork, u.trustTag, u.resumeFetch, u.getFirstRange, u.retryAfterFetch)()
 		if chance(0.15) {
 			w.background.Go(w.relyOnSize)
 		}
@@ -64,6 +67,45 @@ func (u *unseeing) cancelFetch() {
 		u.reach("fetch cancelled")
 		u.put(u.target)
 	}
+}
+
+// cancelAfterFork hands the session's reads to a child, cancels the last of them, and has the child commit.
+func (u *unseeing) cancelAfterFork() {
+	if u.scope != readgate.ScopeSession || u.version < 9 {
+		return
+	}
+	fetch := u.send(readCall("call", u.fetched))
+	child := &client{world: u.world, session: u.unique("child")}
+	child.send(request{
+		op:     history.Op{Kind: history.Copy, Handoff: &history.Handoff{From: u.session, All: true}},
+		method: http.MethodPost, target: "/v1/session/fork", body: marshal(object{"from": u.session}),
+	})
+	if fetch.Unseen = true; u.cancel("call") {
+		u.reach("fetch cancelled after a fork")
+		child.put(u.unique("report"))
+	}
+}
+
+// putWhileLost commits while the network is losing the answer, before its node has given it up.
+func (u *unseeing) putWhileLost() {
+	if strings.HasPrefix(u.fetched, largePrefix) { // whose last write may come at any time
+		return
+	}
+	conn := u.connect()
+	if conn == nil {
+		return
+	}
+	before := len(conn.Trace().Output)
+	conn.LoseInput(clientTimeout)
+	x := u.write(conn, readRequest(history.Get, u.fetched))
+	for i := 0; i < 1000 && len(conn.Trace().Output) == before; i++ {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(spread(65*time.Millisecond, 450*time.Millisecond))
+	u.put(u.target)
+	conn.Close()
+	u.giveUp(conn, x)
+	x.Unseen = u.faults == nil && u.version >= 9 // a fault may lose the news
 }
 
 // putBehindFetch pipelines the commit. Rule 11 then has no window.
