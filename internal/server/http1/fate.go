@@ -33,7 +33,7 @@ const (
 
 const (
 	// usuallyAcknowledgedWithin, with a round trip, is more than Linux delays an acknowledgement.
-	usuallyAcknowledgedWithin = -slotLength
+	usuallyAcknowledgedWithin = 50 * time.Millisecond
 	// acknowledgedWithin is more than a delayed acknowledgement and one retransmission take.
 	acknowledgedWithin = 500 * time.Millisecond
 	// progressWithin, with a round trip, is how long an answer that is slower than that may go without a further acknowledgement.
