@@ -47,11 +47,6 @@ func (w *witness) consult(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, f := range answeredAmong(w.view.Reads, w.permits) { // a fetch whose node is silent permits nothing
-		if f.By != event.UnnamedServer && !slices.Contains(w.found.Servers, f.By) {
-			w.found.Unacknowledged = append(w.found.Unacknowledged, rollcall.Answer{First: f.At, Last: f.At})
-		}
-	}
 	if err := w.dateByUnacknowledged(ctx); err != nil {
 		return err
 	}
