@@ -11,6 +11,10 @@ import (
 
 // Fields implements wire.Message. It is the session's disk format.
 func (s *State) Fields(c *wire.Codec) {
+	//sim:plant marks-follow-pages false
+	if !c.Reading() && s.calls {
+		s = s.pagedAsRead()
+	}
 	s.active.Fields(c)
 	c.Bool(&s.pruned)
 	wire.Int(c, &s.reset)
@@ -41,6 +45,20 @@ func (s *State) Fields(c *wire.Codec) {
 		s.subjects, s.floor = s.countSubjects(), s.changed
 		s.noteParts()
 	}
+}
+
+// pagedAsRead returns the state with the pages that it will have once it is read back. The order of eachStored depends on those.
+func (s *State) pagedAsRead() *State {
+	if len(s.pages.rest) == 0 && len(s.pages.first.records) <= pageRecords {
+		return s
+	}
+	same := *s
+	same.pages = pages{first: page{records: make([]record, 0, s.pages.count())}}
+	for p := range s.pages.all() {
+		same.pages.first.records = append(same.pages.first.records, p.records...)
+	}
+	same.split(0)
+	return &same
 }
 
 // StoredFloor returns the earliest position for which all that a view needs is stored.

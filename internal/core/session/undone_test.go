@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -211,5 +212,26 @@ func TestAnOverwriteKeepsAStaleReadThatOnlyA304Replaced(t *testing.T) {
 	written := f.now
 	if f.undos[1](); f.mayWrite(plan.Name, written) {
 		t.Fatalf("the first version does not count: %+v", f.view().Reads)
+	}
+}
+
+func TestALargeSessionIsReadBackWithEachGroundInItsPlace(t *testing.T) {
+	for others := range 4 * pageRecords {
+		a := newAgent()
+		for i := others - 1; i >= 0; i-- { // backward, so that its pages end elsewhere than those of a state that is read back
+			a.read(fmt.Sprintf("zone%03d", i), 0)
+		}
+		a.deliver(a.call(1, 0))
+		a.decide(event.Rejected, a.now)
+		a.deliver(a.call(2, 0)) // which keeps the first
+		shard := []string{fmt.Sprintf("zone%03d", others/3)}
+		drop := a.fetch(shard[0], 0)
+		a.now++
+		written := a.now
+		a.Decide(&a.header, written, &event.Decision{Effect: event.Accepted, View: written - 1, Written: shard, Bases: shard, Remembered: true})
+		a.reload(t)
+		if drop(); a.mayWrite(shard[0], written) {
+			t.Errorf("beside %d other shards, an append has outlived its fetch", others)
+		}
 	}
 }

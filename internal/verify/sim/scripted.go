@@ -69,6 +69,7 @@ var scripted = map[string]string{
 	"handoff-outruns-cancellation":        "node TestAHandOffCarriesWhatACancellationBringsBack",
 	"other-token-overtakes-notice":        "server/httpapi TestNoCommitOvertakesAKeptNotice",
 	"unacknowledged-answer-permits":       "server/httpapi TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing",
+	"marks-follow-pages":                  "core/session TestALargeSessionIsReadBackWithEachGroundInItsPlace",
 	"news-before-the-watch":               "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unanswered-news-dropped":             "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unwatched-session":                   "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
