@@ -11,6 +11,7 @@ import (
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/replica"
 )
 
 // Cancel records that a session's client will ignore the answer to a call, whichever
@@ -64,6 +65,47 @@ func (g *Gateway) withdrawNotice(notice arrival.Doubt) {
 	}
 	notice.Logged = true
 	g.arrivals.AddNotice(time.Now(), notice)
+}
+
+// backUpNotice sees to it that another node's notice reaches the log. That node may die, and the session commit only after all have dropped the doubt.
+func (g *Gateway) backUpNotice(notice arrival.Doubt) {
+	//sim:plant orphaned-notice-expires true
+	if notice.Call == 0 || notice.Logged || notice.Tag.BySender {
+		return
+	}
+	// Meanwhile the session would still have the notice, were it logged. Mostly one node comes first, and tells the others.
+	time.AfterFunc(timing.KeepNotices/4+rand.N(timing.KeepNotices/4), func() {
+		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), timing.RequestTimeout)
+		defer cancel()
+		ends := func(d arrival.Doubt) bool { return d.Ends(&notice) }
+		if ctx.Err() != nil || slices.ContainsFunc(g.arrivals.Heard(time.Now(), []arrival.Tag{notice.Tag}), ends) {
+			return
+		}
+		if g.logUnlessLogged(ctx, &notice) {
+			g.withdrawNotice(notice)
+		} else {
+			g.backUpNotice(notice)
+		}
+	})
+}
+
+// logUnlessLogged reports whether a notice is in the log.
+func (g *Gateway) logUnlessLogged(ctx context.Context, notice *arrival.Doubt) bool {
+	now, err := g.barrier(ctx)
+	if err != nil {
+		return false
+	}
+	view, err := g.noticesOf(ctx, notice.Tag.ID, now)
+	if err != nil || view.HasNotice(notice.Call, notice.After) {
+		return err == nil
+	}
+	answer, err := g.Sequencer.Submit(ctx, noticeOp(notice.Tag.ID, &event.Notice{Call: notice.Call}), nil)
+	return err == nil && answer.Status != sequencer.Shed
+}
+
+// noticesOf returns a session's view of position 0, which has no reads. Its notices are the latest all the same.
+func (g *Gateway) noticesOf(ctx context.Context, session readgate.ID, atLeast readgate.Position) (*replica.View, error) {
+	return g.Partitions.View(ctx, replica.ViewRequest{Session: session, AtLeast: atLeast, Fenced: true, OrPartial: true})
 }
 
 func noticeOp(session readgate.ID, notice *event.Notice) *sequencer.Op {

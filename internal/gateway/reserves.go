@@ -59,13 +59,12 @@ func (all *givers) weigh(ctx context.Context, g *Gateway, view *session.View, be
 }
 
 // ask holds a roll call, and then takes a view, since no node tells of what has reached the log. An earlier view has the senders to ask about.
-func (v *giver) ask(ctx context.Context, g *Gateway) error {
+func (v *giver) ask(ctx context.Context, g *Gateway) (err error) {
 	last := slices.MaxFunc(v.fetches, func(a, b event.Served) int { return cmp.Compare(a.At, b.At) })
-	if err := v.look(ctx, g, last.At); err != nil {
+	if v.view, err = g.noticesOf(ctx, v.id, last.At); err != nil {
 		return err
 	}
 	q := rollcall.Inquiry{Session: v.id, FirstByte: time.Now(), Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)}
-	var err error
 	if v.found, err = g.roll.AskFor(ctx, q); err == nil && v.found.Slow {
 		err = g.roll.Trace(ctx, q, q.FirstByte, v.fetches, &v.found)
 	}
@@ -73,15 +72,9 @@ func (v *giver) ask(ctx context.Context, g *Gateway) error {
 		return err
 	}
 	now, err := g.barrier(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		v.view, err = g.noticesOf(ctx, v.id, now)
 	}
-	return v.look(ctx, g, now)
-}
-
-// look takes the view of position 0, which has no reads. Its notices are the latest all the same.
-func (v *giver) look(ctx context.Context, g *Gateway, atLeast readgate.Position) (err error) {
-	v.view, err = g.Partitions.View(ctx, replica.ViewRequest{Session: v.id, AtLeast: atLeast, Fenced: true, OrPartial: true})
 	return err
 }
 

@@ -46,6 +46,22 @@ func TestACancellationThatGot503(t *testing.T) {
 	}
 }
 
+func TestACancellationOutlivesItsNodeHoweverLongItsAgentThinks(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, _ := s.roles()
+		s.Run(rejectedOnce)
+		s.answerFetch(leader, gateway.ReadRequest{Session: "agent", Shard: "plan", Call: 1})
+		s.lose(rpc.Submission, a, anyNode)
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		if s.Nodes[a].Gateway().Cancel(ctx, "agent", 1) == nil {
+			s.t.Fatal("the notice got through")
+		}
+		s.Kill(a)
+		s.on(leader, "sleep 11m", "agent put plan old => stale_read plan:v1>v2")
+	})
+}
+
 func TestACancellationAtANodeThatStaysCutOff(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		leader, a, b := s.roles()

@@ -31,6 +31,7 @@ type Roll struct {
 	endpoint  *rpc.Endpoint
 	directory *cluster.Directory
 	table     *arrival.Table
+	heard     func(arrival.Doubt)
 	self      cluster.NodeID
 	witness   uint64       // stands for this process
 	since     atomic.Int64 // a position by which it had started, and any removed node had left
@@ -87,9 +88,9 @@ func (p *peer) pace() pace {
 	return prompt
 }
 
-// New registers a roll's handlers, and starts it. It stops with the sequencer's client.
-func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table) *Roll {
-	r := &Roll{running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
+// New registers a roll's handlers, and starts it. It stops with the sequencer's client. heard is given each doubt that another node tells of.
+func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table, heard func(arrival.Doubt)) *Roll {
+	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
 	r.since.Store(math.MaxInt64)
 	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)

@@ -132,5 +132,8 @@ func (r *Roll) nextFor(p *peer) (news *report, upTo int, gap time.Duration) {
 
 func (r *Roll) hear(_ context.Context, news *report) (*rpc.None, error) {
 	r.table.Hear(time.Now(), news.doubts...)
+	for _, d := range news.doubts {
+		r.heard(d)
+	}
 	return &rpc.None{}, nil
 }

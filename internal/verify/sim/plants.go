@@ -40,6 +40,7 @@ var plants = map[string]int{
 	"other-token-overtakes-notice":  1, // a commit finds only the unidentified notices of its own token
 	"unacknowledged-answer-permits": 1, // an answer that the network is losing helps until it is taken back
 	"marks-follow-pages":            1, // a large session is read back with its grounds on other records
+	"orphaned-notice-expires":       1, // nobody logs the notice of a node that has died, unless its session commits in time
 	"tag-taken-on-trust":            1, // a 304 goes to a session that was never sent that version
 	"resumed-fetch-counts":          1, // a GET for the end of a shard counts as a fetch
 	"first-range-counts":            1, // an S3 GET of the start of a shard counts as a fetch

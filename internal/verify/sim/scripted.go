@@ -70,6 +70,7 @@ var scripted = map[string]string{
 	"other-token-overtakes-notice":        "server/httpapi TestNoCommitOvertakesAKeptNotice",
 	"unacknowledged-answer-permits":       "server/httpapi TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing",
 	"marks-follow-pages":                  "core/session TestALargeSessionIsReadBackWithEachGroundInItsPlace",
+	"orphaned-notice-expires":             "node TestACancellationOutlivesItsNodeHoweverLongItsAgentThinks",
 	"news-before-the-watch":               "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unanswered-news-dropped":             "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unwatched-session":                   "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
