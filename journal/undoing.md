@@ -35,6 +35,8 @@ The second now needs proof. The other two are *unproved*: such a fetch is treate
 | A take-back always leaves a read of version 0, whether or not it finds its fetch. | It needs no state, but cannot reach a session to which the reads were handed. |
 | **Only an unproved fetch keeps what it replaces.** | Without a proxy, the main job stores nothing more. |
 
+The nodes in the records also exposed [an old fault in how large sessions are stored](bugs/marks-follow-pages.md).
+
 ### The random test
 `TestWhatRestsOnAnUndoneFetchReplacesAndPermitsNothing` plays GETs, MCP reads, 304s, diffs, appends and overwrites, and undoes any fetch that allows it, however late. It compares the session with a replay in which those fetches never happened.
 It found two mistakes in the first form of the fix, after 723 and 24 runs, and then passed 100,000.
@@ -68,6 +70,27 @@ A node that cannot check a token files the notice under a hash of that token and
 | **The session keeps the senders of its calls, and a commit looks under those.** | A client sends a notice as it sent the call. It costs up to 20 bytes in each MCP read's event. |
 
 A node that lacks the cluster's naming cannot even make that hash. While it keeps such a notice, it shows it to the commits of every session with that token. That is [the fault of an earlier bug](bugs/notice-cancels-other-sessions.md), but for seconds in place of ten minutes, and it only rejects clients that ignore `Mcp-Session-Id`.
+
+A notice whose session is known was told to all nodes, but only a commit logged it, and they dropped it after ten minutes. Each now looks for it in the log within a minute, and logs it if it is missing. To keep it for ever was simpler, but every later commit would take the table's lock.
+
+## An answer that the network is losing
+A node gives an answer up after half a second. Until then a first fetch permitted a write. Now the node tells a roll call of an answer that is unacknowledged. The commit waits up to 250 ms, and is then judged as if that answer had been written after it arrived. Nothing is logged, so a slow download costs its session no take-back.
+
+The question is which answers to tell of, since Linux delays an acknowledgement by 40 ms. Both forms were built. They ran on three nodes on loopback and six cores of their own, three times in turn, with 60 commits for each figure. The agent fetches two shards and writes one.
+
+| | version 8 | tell of every answer | **tell after 50 ms and a round trip** |
+|---|---|---|---|
+| median commit at once, on the same connection | 2.1 to 3.1 ms | 1.7 to 2.7 ms | 2.8 to 3.5 ms |
+| at once, at another node | 2.4 to 3.0 ms | 49.6 to 54.7 ms | 3.2 to 4.6 ms |
+| after 60 ms, at another node | 3.7 to 5.6 ms | 3.2 to 5.4 ms | 3.7 to 4.0 ms |
+| blind writes accepted 20 ms after a lost answer (one run) | 10 of 10 | 0 of 10 | 10 of 10 |
+| the same after 70, 200 and 400 ms | 30 of 30 | 0 of 30 | 0 of 30 |
+
+No honest commit was rejected. The loser is the commit "Have a commit wait for the acknowledgement of its fetch". It would hold a hot shard's roaming writers to about 20 commits a second. All that it adds is to stop a client that gives up within 50 ms, and that client could still leave the answer unread in an open socket.
+
+### If the fetch's node is away
+With its node named, it is six lines to let a fetch permit nothing while that node is silent. That is the commit "Try: a fetch whose node is silent permits nothing". Of 135 tests about fetches and faults, four failed, each because an honest agent was rejected.
+An agent that reads at one node and commits at another that cannot reach it would never get through. And the nodes that can be reached see the same whether or not the answer was dropped. So this stays a limit.
 
 ## What could not be deleted
 Replicas of versions 8 and 9 apply the same events, and must reach the same state. So the old rules stay for events that name no node: the search of all answers, its guess, and the stand-in of version 0. The first two can go with version 8.

@@ -21,6 +21,7 @@ While a node is away, a stale read that was replaced before any rejection counts
 **Fourth fix.** A commit that rested only on first fetches waited 50 ms for a node. With a read that can be cancelled it now waits 150 ms for each, and [longer for the fetch's own](../roll-call.md#tracing-a-fetch).
 
 **Fifth fix.** From version 9 on a session keeps [the senders of its calls](../undoing.md#a-notice-whose-session-is-unknown). So a commit with another token, or a receiver's, finds a notice that no node has identified. So does a commit at another node, if the notice's node lacks the cluster's naming.
+A node that is told of a notice also logs it within a minute, unless it is in the log. So a notice outlasts its node, however long the agent thinks.
 
 **The limit.** A notice that gets 503, or no answer, is lost if its node reaches no other before the commit comes. To the other nodes these two histories are the same:
 1. The agent was rejected, read again, sent no notice, and commits. This must be accepted.
@@ -31,7 +32,7 @@ Rejecting both while a node is silent would lock MCP agents out for as long as i
 
 Three smaller cases come to the same, since no node that can be reached has anything that ties the notice to the session.
 
-- Its node has died, or had no room, and all others have dropped it after ten minutes or 32,768 doubts. A node that drops a doubt [is no witness](../forgetting.md), so this is as if it were away.
+- Its node died before it knew the session, and the others have dropped it after ten minutes or 32,768 doubts. They cannot tell it from a stranger's, so they cannot keep all such for ever.
 - Its token can be checked nowhere, and is neither the commit's nor one of the last eight with which the session has made a call. A stranger's notice looks the same, and must cancel nothing.
 - Its node lacked the naming, and has died since.
 

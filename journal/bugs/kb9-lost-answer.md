@@ -1,6 +1,6 @@
 # kb9-lost-answer
 
-Status: partly fixed. Some of the rest is a limit of the idea, and some is open.
+Status: narrowed. A window of 50 ms and a round trip is open, after a failed attempt. The rest is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -25,6 +25,8 @@ Status: partly fixed. Some of the rest is a limit of the idea, and some is open.
 | A download was dropped over 4 s after its end, when commits no longer asked. | A commit that needs a fetch always asks. |
 | A conditional GET or a diff took the dropped version for held, and counted as a fetch. | They hold a roll call too, and send the content in doubt. |
 
+**Fifth fix.** From version 9 on, an answer whose acknowledgement is [overdue](../undoing.md#an-answer-that-the-network-is-losing) helps no commit. Blind writes from 70 to 400 ms after a lost answer fell from 30 of 30 to none.
+
 **What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
 - A library read the answer and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
   The independent test of the connectors, by a model, had 4 of 4 stale writes accepted that way, after a pause of 0.8 s. Its requests are those of a client with no timeout, so no fix is possible in the node.
@@ -42,12 +44,12 @@ In three more cases a node has some sign of the loss. The write is blind, and no
 | must be accepted | must be rejected | are they alike? |
 |---|---|---|
 | An agent reads an answer. Its node then dies, is cut off or stalls for over half a second, and the agent commits at another. | It had dropped the answer. | Only while that node is away. One that comes back from a stall finds the reset, and [now heeds it](stall-ages-reset.md). |
-| An agent reads an answer and commits, and its acknowledgement is delayed or lost for under half a second. | The answer itself is being lost. | Only at that moment. Waiting up to half a second for the acknowledgement would tell them apart, so this is an open bug. |
+| An agent reads an answer and commits, and its acknowledgement is delayed, for under 50 ms. | The answer itself is being lost. | Only at that moment. Waiting for the acknowledgement tells them apart, so this is an open bug. |
 | An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. | Only because a node's memory is bounded. This [has been fixed](forgotten-answers-cut-trace-short.md). |
 
 Rejecting the first would cost a plan to every agent of a node that fails, and would lock out one that reads and commits at two nodes that cannot reach each other.
-The wait in the second has not been built. A roll call would have to report each answer that is still unacknowledged, and a quick agent's commit on another connection would wait for its delayed ACK.
+That was built, and failed four tests of the contract. The wait in the second was built too, and raised a quick agent's commit on another connection from 3 ms to 50. [The journal](../undoing.md#an-answer-that-the-network-is-losing) has both.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 
-**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatItsClientHasYetToReadPermitsNothing` shows what is left.
+**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing` tests the fifth fix, and `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A node that logs such a notice, or finds it in a commit's view, tells all the others so. Each notice has a random number, so that this ends no other with the same ID. That took the place of each node's own list of the notices that it had logged.
 
-**Cost.** There is one more message to each node for each such notice. A node that has refused a notice goes on trying to log it, and does not learn when it has. That notice can still stop a second call, if its session commits nothing for the next two minutes.
+**Cost.** There is one more message to each node for each such notice. A node that has refused a notice goes on trying to log it, and does not learn when it has. The other nodes [look for it in the log](kb11-lost-cancellation.md) within a minute. If they cannot, it can still stop a second call.
 
 **Test.** `TestSpentNoticeDoesNotComeBack` in `internal/node`.
