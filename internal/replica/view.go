@@ -121,7 +121,9 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 	c.Bool(&q.Early)
 	wire.Int(c, &q.Earliest)
 	c.Bool(&q.OrPartial)
-	q.ToCopy = c.Added(1, q.ToCopy)
+	if c.Added(1, q.ToCopy) {
+		c.Bool(&q.ToCopy)
+	}
 }
 
 // inQuarantine reports whether the cluster may be in quarantine. The log can bring a loss before a heartbeat brings its map.

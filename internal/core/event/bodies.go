@@ -76,8 +76,10 @@ func (r *Receipt) Fields(c *wire.Codec) {
 		r.Nested = nested
 	}
 	r.serverField(c, 7)
-	if unproved := c.Added(8, r.Unproved); c.Reading() {
-		r.Unproved = unproved
+	if c.Added(8, r.Unproved) {
+		c.Bool(&r.Unproved)
+	} else if c.Reading() {
+		r.Unproved = false
 	}
 }
 

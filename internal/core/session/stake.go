@@ -92,5 +92,7 @@ func (k *Stake) Fields(c *wire.Codec) {
 	if c.Added(1, k.Feed != nil) {
 		wire.Optional(c, &k.Feed)
 	}
-	k.Shields = c.Added(2, k.Shields)
+	if c.Added(2, k.Shields) {
+		c.Bool(&k.Shields)
+	}
 }
