@@ -33,11 +33,6 @@ func (g *gatherer) Begin(ctx context.Context) {
 // Meet implements commit.Gatherer.
 func (g *gatherer) Meet(ctx context.Context, j *judge.Judgement) error {
 	//sim:plant own-read-of-source-counts insert for i, w := range g.request.intent.Writes { if w.From != "" && g.chooser == nil && j.Need == judge.NeedBases && !g.facts.Subjects[g.facts.Targets[i].Source].Counted() { if _, r, err := g.request.Read(context.Background(), ReadRequest{Session: g.request.name, Named: g.request.named, Shard: w.From}); err == nil { g.request.Announce(r); g.request.Settle(r, true) } } }
-	if j.Need == judge.NeedContent {
-		if again, err := g.rider.Board(ctx, j.Permits, g.rider.insists); again || err != nil {
-			return cmp.Or(err, commit.ErrOvertaken)
-		}
-	}
 	switch {
 	case j.Need&maker.Needs != 0:
 		return g.maker.Meet(ctx, j)
@@ -55,6 +50,11 @@ func (g *gatherer) Meet(ctx context.Context, j *judge.Judgement) error {
 		return g.surveyor.findStreaks(ctx, j.Of)
 	case judge.NeedOrigins:
 		return g.surveyor.findUnseen(ctx, j.Of)
+	case judge.NeedRiders:
+		if again, err := g.rider.Board(ctx, j, g.rider.insists); again || err != nil {
+			return cmp.Or(err, commit.ErrOvertaken)
+		}
+		return nil
 	case judge.NeedNamed:
 		g.surveyor.checkNamed(ctx, j.Of, j.Permits)
 		return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,7 +130,7 @@ func TestObservedWritersOfABusyShardKeepToItsQuota(t *testing.T) {
 	})
 }
 
-// The condition holds for every version, so only the wait for a round can refuse a write.
+// The conditions hold for every later version, so only the wait for a round can refuse a write.
 func TestObservedWritersWithAConditionAreAllAnsweredInTime(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		const writers = 150
@@ -154,7 +155,51 @@ func TestObservedWritersWithAConditionAreAllAnsweredInTime(t *testing.T) {
 		if refused := refusedOf("plain", ""); refused > 0 {
 			s.t.Fatalf("with no condition, %d writers were refused", refused)
 		}
-		refused := refusedOf("careful", "if-match=*")
+		if refused := refusedOf("careful", "if-match=*"); refused > 0 {
+			s.t.Errorf("with If-Match: *, %d writers were refused", refused)
+		}
+		refused := refusedOf("choosy", "if-none-match=v1")
 		knownbug.Open(s.t, "observed-hot-shard-gets-503", refused == 0, "%d of %d writers were refused", refused, writers)
+	})
+}
+
+// Each patch copies a long member, and so adds far more than its own length.
+func TestObservedPatchesOfABusyShardRideAndKeepToItsQuota(t *testing.T) {
+	quota := func(s *cluster.Settings) { s.Rules.Quotas = "q/=10KiB" }
+	play(t, nodetest.Options{Nodes: 3, Found: quota}, func(s *stage) {
+		const writers, memberBytes = 150, 1000
+		s.choose(0, cluster.Observe, "true")
+		commit := func(i int, w readgate.Write) (readgate.Outcome, error) {
+			return s.Nodes[i%3].Gateway().Commit(s.t.Context(), gateway.CommitRequest{Session: fmt.Sprint(w.Shard, i), Writes: []readgate.Write{w}})
+		}
+		// copiesIn has every writer patch a new shard, and returns how many copies that then has, and how long the writers took.
+		copiesIn := func(shard string) (copies int, took time.Duration) {
+			_, err := commit(writers, readgate.Write{Shard: shard, Content: fmt.Appendf(nil, `{"a": %q}`, strings.Repeat("x", memberBytes))})
+			s.must(err)
+			var all sync.WaitGroup
+			var accepted atomic.Int64
+			began := time.Now()
+			for i := range writers {
+				all.Go(func() {
+					patch := fmt.Appendf(nil, `[{"op": "copy", "from": "/a", "path": "/copy%d"}]`, i)
+					if _, err := commit(i, readgate.Write{Shard: shard, Kind: readgate.Patch, Content: patch}); err == nil {
+						accepted.Add(1)
+					}
+				})
+			}
+			all.Wait()
+			took, copies = time.Since(began), strings.Count(s.Do("auditor get "+shard), "copy")
+			if copies != int(accepted.Load()) {
+				s.t.Errorf("%s has %d copies after %d accepts", shard, copies, accepted.Load())
+			}
+			return copies, took
+		}
+		s.Net.SetConditions(slow(hop))
+		if copies, took := copiesIn("free"); copies != writers || took > writers*hop {
+			s.t.Errorf("%d patches took %v, which is about a round for each", copies, took)
+		}
+		if copies, _ := copiesIn("q/held"); copies > 10+len(s.Nodes) {
+			s.t.Errorf("%d members of %d bytes were added under a quota of 10 KiB", copies, memberBytes)
+		}
 	})
 }

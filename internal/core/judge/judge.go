@@ -59,7 +59,7 @@ const (
 
 // A Need is a fact that Decide lacks. Its caller finds that out, puts it in the Facts, and adds the need to Facts.Met.
 // Where it says "subjects" or "writes" below, Judgement.Of has their indexes.
-type Need uint16
+type Need uint32
 
 const (
 	// NeedFence asks for the commit's span to be closed, which submitting the judgement's claims does.
@@ -82,6 +82,9 @@ const (
 	NeedStrays
 	// NeedNamed asks for PartsAsNamed of some writes.
 	NeedNamed
+	// NeedRiders asks which of some subjects are to ride. The judgement would hold for any later version of each.
+	// There may be none: a commit that is observed, blind or held to parts is not rejected for losing a race, and may then wait for others.
+	NeedRiders
 	// NeedContent asks for each write to be Made within its permit, or for Unfit. A write whose subject is set to ride is left out.
 	NeedContent
 	// NeedClashes asks whether some writes clash.

@@ -31,10 +31,41 @@ func (t *trial) testContent() bool {
 			return t.refuseWrites(refusal, w)
 		}
 	}
-	if t.needs(NeedContent) {
+	if t.needsRiders() || t.needs(NeedContent) {
 		return true
 	}
 	return t.Unfit != nil && t.refuseWrites(t.Unfit, t.Blamed)
+}
+
+// needsRiders is for a commit that may lose races for a shard without being rejected.
+func (t *trial) needsRiders() bool {
+	isLight := func(p Permit) bool { return p.Within != nil || p.Blind && t.in.Take == nil }
+	return t.needsOf(NeedRiders, len(t.Subjects), t.holdsForAnyVersion) ||
+		(t.policy == Observe || slices.ContainsFunc(t.j.Permits, isLight)) && t.needs(NeedRiders)
+}
+
+// holdsForAnyVersion reports whether a later version of a subject would get the same judgement, if the session's parts of it are
+// the same there and the write fits. In observe mode that is so once a write rests on a stale read or on none.
+func (t *trial) holdsForAnyVersion(subject int) bool {
+	s := &t.Subjects[subject]
+	if t.policy != Observe && (s.Counted() || s.Listing || s.Replaced) || t.in.Take != nil {
+		return false
+	}
+	write := t.WriteOf(subject)
+	switch {
+	case s.CreatedInParallel() || s.Parts != nil && s.Head.Own: // rule 12 holds only until another session writes
+		return false
+	case write < 0:
+		return s.Parts != nil && t.policy != Observe
+	}
+	w, permit := &t.in.Writes[write], t.j.Permits[write]
+	if c := w.Condition; !t.Targets[write].Base.Exists || c != nil && (c.NoneMatch != nil || c.Match != nil && !c.Match.Any) {
+		return false
+	} else if t.policy != Observe {
+		return permit.Within != nil || permit.Blind && w.RestsOn == nil
+	}
+	copies := slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.From != "" })
+	return s.Parts == nil && (!s.Counted() || s.Stale()) && w.RestsOn == nil && w.Kind != readgate.Delete && w.Trash == readgate.NoTrash && !copies && !t.mayClash(write)
 }
 
 // Unmet returns the refusal for a condition that does not hold for a version of a shard, or nil. The condition

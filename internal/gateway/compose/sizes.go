@@ -28,7 +28,7 @@ func PlainlyAdded(w *readgate.Write) int {
 	return added
 }
 
-// MostAdded returns the most bytes that a write, other than a patch, can add to a base of some size.
+// MostAdded returns the most bytes that a write, other than a patch or an insert, can add to a base of some size.
 func MostAdded(w Write, base *readgate.Document, size int) int {
 	added := PlainlyAdded(w.Write)
 	for _, e := range w.Edits {

@@ -151,7 +151,7 @@ func (r *ride) makeWrite(ctx context.Context, l *leg, on *lane) bool {
 		return false
 	}
 	l.made = on.draft.Apply(ctx, maker.Terms(r.intent, l.write, &f.Subjects[l.subject], l.permit))
-	if !l.made.Made() || r.stored.Tight && len(l.made.Content)-base.Size() > compose.PlainlyAdded(l.write) ||
+	if charged, limited := r.stored.Charged[l.index]; !l.made.Made() || limited && len(l.made.Content)-base.Size() > charged ||
 		compose.CheckFormat(maker.FormatOf(f.Rules, l.write), l.shard, l.made.ContentType, l.made.Content) != nil {
 		return false
 	}

@@ -17,6 +17,7 @@ import (
 const (
 	maxRiddenShards = 16
 	maxRiddenEdits  = 16
+	maxRiddenBytes  = 256 << 10 // of a write, and of the shard that it patches
 	maxRiddenWork   = 128 << 20 // of its questions about one shard
 	// maxRides is how often a commit rides in vain before it goes by itself, with a ticket.
 	maxRides = 3
@@ -44,17 +45,17 @@ type Rider struct {
 	leaveLine func()
 }
 
-// Board comes before a commit's content is made. It marks the subjects that are left to a convoy, if there are any.
+// Board meets judge.NeedRiders: it marks the subjects that are left to a convoy, if there are any.
 // A commit that insists has asked the leader for a ticket, and so waits for nobody here, who might have a later one.
 //
 // It reports whether the commit has to be judged again first: it has waited for other writers, or has been deferred.
-func (r *Rider) Board(ctx context.Context, permits []judge.Permit, insists bool) (again bool, _ error) {
+func (r *Rider) Board(ctx context.Context, j *judge.Judgement, insists bool) (again bool, _ error) {
 	if insists {
 		return false, nil
 	}
-	f, ridden := r.Facts, r.rideable(permits)
+	f, ridden := r.Facts, r.rideable(j.Of)
 	if ridden == nil {
-		return r.queue(ctx, permits)
+		return r.queue(ctx, j.Permits)
 	}
 	r.Leave() // it may have gone stale while it waited in a line
 	if !f.Span.Closed() && slices.ContainsFunc(ridden, func(s *judge.Subject) bool { return r.Station.hasConvoy(s.ID) }) {
@@ -70,25 +71,19 @@ func (r *Rider) Board(ctx context.Context, permits []judge.Permit, insists bool)
 
 func (r *Rider) observed() bool { return r.Intent.PolicyUnder(r.Facts.Rules) == judge.Observe }
 
-// rideable returns the subjects that the commit should leave to a convoy, or nil.
-func (r *Rider) rideable(permits []judge.Permit) (ridden []*judge.Subject) {
+// rideable returns those of some subjects that the commit should leave to a convoy, or nil.
+func (r *Rider) rideable(untied []int) (ridden []*judge.Subject) {
 	f := r.Facts
 	// Each write in the folder of a search would send it back, and the riders behind it.
-	if r.Intent.Take != nil || r.misfit || r.inVain >= maxRides || r.leaveLine != nil && !r.observed() || f.Searches != nil {
+	if r.misfit || r.inVain >= maxRides || f.Searches != nil {
 		return nil
 	}
 	wanted := false
-	for i := range f.Subjects {
-		s := &f.Subjects[i]
-		if r.isTied(i) {
-			continue
-		}
-		switch write := f.WriteOf(i); {
-		case r.mayRide(s, write, permits):
-			// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
-			ridden, wanted = append(ridden, s), wanted || s.SentBack || r.Station.hasConvoy(s.ID) || write >= 0 && f.Targets[write].Base.Size > admission.SmallBytes
-		case s.SentBack: // each race that it lost on this shard would send back the riders behind it too
-			return nil
+	for _, i := range untied {
+		if s, write := &f.Subjects[i], f.WriteOf(i); r.isQuick(s, write) {
+			// Commits that made small changes to a large shard side by side would take all the cores, and all but one in vain.
+			large := write >= 0 && f.Targets[write].Base.Size > admission.SmallBytes && r.Intent.Writes[write].Bytes() <= maker.MaxDeltaBytes
+			ridden, wanted = append(ridden, s), wanted || s.SentBack || large || r.Station.hasConvoy(s.ID)
 		}
 		if len(ridden) > maxRiddenShards {
 			return nil
@@ -97,44 +92,26 @@ func (r *Rider) rideable(permits []judge.Permit) (ridden []*judge.Subject) {
 	if !wanted {
 		return nil
 	}
+	for i := range f.Subjects { // each race that it lost on another shard would send back the riders behind it too
+		if s := &f.Subjects[i]; s.SentBack && !s.Counted() && !s.Listing && !s.Replaced && !slices.Contains(ridden, s) {
+			return nil
+		}
+	}
 	return ridden
 }
 
-// isTied reports whether the judgement holds for only one version of a subject.
-// An observed write that rests on a stale read or on none would do so on any later version too.
-func (r *Rider) isTied(subject int) bool {
-	s := &r.Facts.Subjects[subject]
-	if !r.observed() {
-		return s.Counted() || s.Listing || s.Replaced
-	}
-	write := r.Facts.WriteOf(subject)
-	if write < 0 || slices.ContainsFunc(r.Intent.Writes, func(w readgate.Write) bool { return w.From != "" }) {
-		return true
-	}
-	w := &r.Intent.Writes[write]
-	return s.Parts != nil || w.RestsOn != nil || s.Counted() && !s.Stale() || w.Trash != readgate.NoTrash ||
-		w.Kind == readgate.Put && r.Station.Space.Limits(r.Facts.Rules.Quotas, w.Shard) // what it adds depends on the version
-}
-
-// mayRide reports whether a convoy can do all that is left for a shard to whose version the commit is not tied. write is the index of its write, or -1.
-func (r *Rider) mayRide(s *judge.Subject, write int, permits []judge.Permit) bool {
-	if s.CreatedInParallel() || s.Parts != nil && s.Head.Own { // rule 12 holds only until another session writes
-		return false
-	}
+// isQuick reports whether a convoy would soon be done with a subject. write is the index of its write, or -1.
+func (r *Rider) isQuick(s *judge.Subject, write int) bool {
 	passes := part.Work(maker.Questions(s)...)
 	if write < 0 {
-		return s.Parts != nil && passes*readgate.MaxShardBytes <= maxRiddenWork
+		return passes*readgate.MaxShardBytes <= maxRiddenWork
 	}
-	w, base := &r.Intent.Writes[write], r.Facts.Targets[write].Base
-	light, maxBytes, size := permits[write].Within != nil || permits[write].Blind && w.RestsOn == nil, maker.MaxDeltaBytes, base.Size
-	if r.observed() && (w.Kind == readgate.Put || w.Kind == readgate.Append || w.Kind == readgate.Edit) {
-		light, maxBytes = true, admission.SmallBytes
-	}
+	w, size := &r.Intent.Writes[write], r.Facts.Targets[write].Base.Size
 	if w.Kind == readgate.Put {
 		size = len(w.Content)
 	}
-	return light && base.Exists && w.Condition == nil && len(w.Edits) <= maxRiddenEdits && w.Bytes() <= maxBytes &&
-		passes*base.Size <= maxRiddenWork && maker.CheckWork(maker.FormatOf(r.Facts.Rules, w), size) <= maker.QuickCheck
+	return len(w.Edits) <= maxRiddenEdits && w.Bytes() <= maxRiddenBytes && (!w.IsPatch() || size+w.Bytes() <= maxRiddenBytes) &&
+		passes*size <= maxRiddenWork && maker.CheckWork(maker.FormatOf(r.Facts.Rules, w), size) <= maker.QuickCheck
 }
 
 // queue has a commit that cannot ride, and that is never rejected for losing a race, wait behind those that lost on its shard before it.

@@ -19,7 +19,7 @@ import (
 // makeContent works out each shard's new content, or why there is none.
 func (m *Maker) makeContent(ctx context.Context, permits []judge.Permit) (err error) {
 	f := m.Facts
-	f.Blamed = nil
+	f.Unfit, f.Blamed = nil, nil
 	if err = m.describeBases(ctx); err == nil { // the facts may have gone back to version 0, for which they need no base
 		f.Unfit, err = m.loadSources(ctx)
 	}
@@ -32,7 +32,7 @@ func (m *Maker) makeContent(ctx context.Context, permits []judge.Permit) (err er
 	if f.Unfit == nil && err == nil {
 		f.Unfit, err = m.checkFormats(ctx)
 	}
-	if err == nil && f.Unfit == nil && slices.ContainsFunc(f.Targets, hasFinding) && f.SetDown() {
+	if err == nil && (f.Unfit != nil || slices.ContainsFunc(f.Targets, hasFinding)) && f.SetDown() {
 		return m.makeContent(ctx, permits)
 	}
 	return err

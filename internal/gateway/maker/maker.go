@@ -60,6 +60,7 @@ type Maker struct {
 
 	writes  []write
 	bill    bill
+	charged map[int]int // see Stored
 	stored  Stored
 	encoder Encoder
 }
@@ -98,7 +99,7 @@ const Needs = judge.NeedBases | judge.NeedStrays | judge.NeedContent | judge.Nee
 
 // Meet finds what a judgement lacks, and puts it in the facts.
 //
-// It leaves out the writes whose subjects ride. If the commit is then not to be accepted, it sets those subjects down and
+// It leaves out the writes whose subjects ride. If another write then does not fit, it sets those subjects down and
 // makes their writes too, since only a write that has been made shows which answer takes precedence.
 func (m *Maker) Meet(ctx context.Context, j *judge.Judgement) error {
 	m.follow()
@@ -159,7 +160,7 @@ func (m *Maker) Release() {
 		m.writes = nil
 	}
 	m.encoder.reset()
-	m.Commit, m.QuotaSince, m.bill, m.stored = Commit{}, time.Time{}, bill{}, Stored{}
+	m.Commit, m.QuotaSince, m.bill, m.charged, m.stored = Commit{}, time.Time{}, bill{}, nil, Stored{}
 }
 
 // rebase gives the write a base, and forgets what was made of any other.

@@ -2,7 +2,6 @@ package maker
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"readgate"
@@ -13,14 +12,14 @@ import (
 
 // findRoom checks the composed writes against their folders' quotas.
 //
-// A write that rides has yet to be composed, so it is charged the most that it can add. Failing that it is charged what it
-// plainly adds, and its convoy holds it to that. Failing that too it is set down, since only a composed write is charged exactly.
+// A write that rides has yet to be composed, so its convoy holds it to a charge. That is the most which it is likely to add, or failing
+// that what it plainly adds. Failing that too it is set down, since only a composed write is charged exactly.
 func (m *Maker) findRoom(ctx context.Context, permits []judge.Permit) (err error) {
 	f := m.Facts
 	f.NoRoom, err = m.checkQuotas(ctx, func(w *write) int {
 		return compose.MostAdded(Terms(m.Intent, w.Write, m.subject(w), permits[w.index]), &w.base.Document, w.base.Size())
 	})
-	if m.stored.Tight = f.NoRoom != nil && slices.ContainsFunc(f.Subjects, func(s judge.Subject) bool { return s.Rides }); m.stored.Tight {
+	if f.NoRoom != nil && m.charged != nil {
 		f.NoRoom, err = m.checkQuotas(ctx, func(w *write) int { return compose.PlainlyAdded(w.Write) })
 	}
 	if f.NoRoom != nil && f.SetDown() {
@@ -32,12 +31,19 @@ func (m *Maker) findRoom(ctx context.Context, permits []judge.Permit) (err error
 
 func (m *Maker) checkQuotas(ctx context.Context, addedByRider func(*write) int) (*readgate.Refusal, error) {
 	changes := make([]quota.Change, 0, 4)
+	m.charged = nil
 	for i := range m.writes {
 		w := &m.writes[i]
 		change := quota.Change{Shard: w.Shard}
 		switch change.Bytes = int64(len(w.made.Content) - w.base.Size()); {
+		case !m.node.Space.Limits(m.Facts.Rules.Quotas, w.Shard):
+			continue
 		case m.subject(w).Rides:
-			change.Bytes = int64(addedByRider(w))
+			if m.charged == nil {
+				m.charged = map[int]int{}
+			}
+			m.charged[i] = addedByRider(w)
+			change.Bytes = int64(m.charged[i])
 		case w.Kind == readgate.Delete && w.base.Exists:
 			change.Shards = -1
 		case w.Kind != readgate.Delete && !w.base.Exists:

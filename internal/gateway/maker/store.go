@@ -22,15 +22,17 @@ type Stored struct {
 	Attached event.Attachment
 	// ContentBytes is what the writes that do not ride leave in their shards.
 	ContentBytes int
-	// Tight is set if the quotas leave a write that rides only what compose.PlainlyAdded says.
-	Tight bool
+	// Charged has the bytes that each write which rides may add to its shard, by its index. It lacks those that no quota limits.
+	Charged map[int]int
 }
 
 // Store stages the blobs of a commit that is accepted, or that lacks only its convoy. For any other judgement it stores nothing.
 // The result is good until the next call.
 func (m *Maker) Store(ctx context.Context, j *judge.Judgement) (*Stored, error) {
 	s := &m.stored
-	*s = Stored{Tight: s.Tight}
+	if *s = (Stored{}); m.Facts.Met&judge.NeedRoom != 0 {
+		s.Charged = m.charged
+	}
 	if j.Kind != judge.Accept && j.Need != judge.NeedConvoy {
 		return s, nil
 	}

@@ -1,4 +1,4 @@
-// Package queues keeps the commits that observe mode applies to one shard from racing.
+// Package queues lets requests go one at a time for each shard or session, in the order in which they came.
 package queues
 
 import (
@@ -8,11 +8,10 @@ import (
 	"readgate"
 )
 
-// ByShard lets one gateway's observed commits of a contended shard go one at a time.
+// ByShard has a queue for each ID that is in use.
 //
-// A write rests on the version that it follows, so of many that race, one is placed and the
-// rest start again. None is ever rejected, so without a queue each round would be work for all
-// of them, and some would lose until their deadline. The zero value is ready.
+// Of many writes that race for a shard, one is placed and the rest start again. If those are not rejected, each round
+// would be work for all of them, and some would lose until their deadline. The zero value is ready.
 type ByShard struct {
 	mu     sync.Mutex
 	shards map[readgate.ID]*queue
