@@ -36,8 +36,8 @@ const (
 type Table struct {
 	epoch time.Time
 	// These let a request skip steps 1 and 2 without the lock.
-	anyHidden, anyClue, anyLost atomic.Bool
-	stalls                      stalls
+	anyHidden, anyClue, anyLost, anyBusy atomic.Bool
+	stalls                               stalls
 
 	mu     sync.Mutex
 	hidden map[uint64][]*Hidden // by sender
@@ -46,7 +46,8 @@ type Table struct {
 	named recent.Map[readgate.ID, firstCopy] // by readgate.KeyID
 	// keysOf is by session; see undecided.go.
 	keysOf map[readgate.ID]map[readgate.ID]struct{}
-	// lost is by sender; see unread.go.
+	// These are by sender; see unread.go.
+	busy map[uint64][]*Busy
 	lost recent.Map[uint64, lostRequests]
 
 	ofSessions, ofSenders hearsay
@@ -71,7 +72,10 @@ type Digest = [16]byte
 
 // NewTable returns an empty table, whose times count from epoch.
 func NewTable(epoch time.Time) *Table {
-	return &Table{epoch: epoch, hidden: map[uint64][]*Hidden{}, keysOf: map[readgate.ID]map[readgate.ID]struct{}{}, newsCame: make(chan struct{}, 1)}
+	return &Table{
+		epoch: epoch, hidden: map[uint64][]*Hidden{}, busy: map[uint64][]*Busy{},
+		keysOf: map[readgate.ID]map[readgate.ID]struct{}{}, newsCame: make(chan struct{}, 1),
+	}
 }
 
 // Since returns a time as the table and its spans count it.

@@ -3,6 +3,40 @@ package arrival
 // A request whose key the node has not read could be the first copy of any of its sender's commits. To date them all by it would keep
 // the agent out for good. So for that sender and that time the node counts as no witness, like one that has restarted.
 
+import (
+	"slices"
+	"time"
+)
+
+// A Busy entry is a connection whose request waits, so that the node reads nothing that is pipelined behind it meanwhile.
+type Busy struct {
+	Sender uint64
+	Span   Span
+	// HasInput reports whether more has come. It must not block.
+	HasInput func() bool
+}
+
+// AddBusy enters a connection until RemoveBusy.
+func (t *Table) AddBusy(b *Busy) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.busy[b.Sender] = append(t.busy[b.Sender], b)
+	t.anyBusy.Store(true)
+}
+
+// RemoveBusy undoes AddBusy.
+func (t *Table) RemoveBusy(b *Busy) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.busy[b.Sender] = slices.DeleteFunc(t.busy[b.Sender], func(other *Busy) bool { return other == b }); len(t.busy[b.Sender]) == 0 {
+		delete(t.busy, b.Sender)
+	}
+	t.anyBusy.Store(len(t.busy) > 0)
+}
+
+// AnyBusy reports whether there is a Busy entry.
+func (t *Table) AnyBusy() bool { return t.anyBusy.Load() }
+
 // lostRequests are the first and the last of a sender's requests whose keys will never be read.
 type lostRequests struct{ first, last Span }
 
@@ -36,8 +70,8 @@ func (t *Table) addLost(e *Entry) {
 
 // Unread returns such requests of each sender whose notices some tags ask for. Their tag is UnreadFrom. The
 // first and the last that were lost stand for all between them.
-func (t *Table) Unread(tags []Tag) (doubts []Doubt) {
-	if !t.AnyHidden() && !t.anyLost.Load() {
+func (t *Table) Unread(now time.Time, tags []Tag) (doubts []Doubt) {
+	if !t.AnyHidden() && !t.AnyBusy() && !t.anyLost.Load() {
 		return nil
 	}
 	t.mu.Lock()
@@ -53,6 +87,13 @@ func (t *Table) Unread(tags []Tag) (doubts []Doubt) {
 		if lost, found := t.lost.Get(sender); found {
 			add(lost.first)
 			add(lost.last)
+		}
+		for _, b := range t.busy[sender] {
+			//sim:plant input-behind-a-wait-is-no-copy false
+			if b.HasInput() { // at some time since
+				add(b.Span)
+				add(Since(t.Since(now)))
+			}
 		}
 		for _, h := range t.hidden[sender] {
 			if h.hidesUnknown() {

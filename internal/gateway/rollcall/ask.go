@@ -318,7 +318,7 @@ func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testim
 	for i := range t.doubts {
 		t.doubts[i].Witness, t.doubts[i].After = r.witness, after
 	}
-	t.doubts = append(t.doubts, r.reportOf(r.place(r.table.Unread(q.tags)), came).doubts...)
+	t.doubts = append(t.doubts, r.reportOf(r.place(r.table.Unread(came, q.tags)), came).doubts...)
 	sessions := make(map[readgate.ID]bool, len(q.sessions))
 	for _, session := range q.sessions {
 		if !sessions[session] {

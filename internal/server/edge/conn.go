@@ -27,6 +27,7 @@ type conn struct {
 	watched   gateway.Watch   // the lock of http1.Conn.Watch guards it
 	pipelined []readgate.ID   // and these; see pipelines
 	hidden    *arrival.Hidden // see filing.go
+	busy      *arrival.Busy   // see pipelined.go
 
 	peer   identity.Peer
 	client Client
@@ -56,6 +57,8 @@ func (c *conn) BeginWait() {
 	c.server.admission.BeginStall(&c.stall, &x.pass, c.Conn)
 	if x.Event.Status == 0 { // it is the request that is slow, and not the answer
 		x.Arrive()
+	} else {
+		c.markBusy(x)
 	}
 }
 
@@ -66,5 +69,6 @@ func (c *conn) EndWait() { c.stall.End() }
 func (c *conn) Idle() {
 	c.server.arrivals.Abandon(c.hidden)
 	c.hidden = nil
+	c.unmarkBusy()
 	c.noteCut()
 }

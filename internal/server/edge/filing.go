@@ -32,6 +32,7 @@ func (f *filing) noteHead(x *Exchange) {
 	if !x.Req.Header.IsConnect() { // what follows that has no meaning until the tunnel is open
 		fileFollowers(x)
 	}
+	x.conn.unmarkBusy()
 	if !x.Event.Kind.mayCommit() {
 		f.complete(x)
 	}

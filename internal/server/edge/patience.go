@@ -26,5 +26,8 @@ func (x *Exchange) Patience(ofCluster time.Duration) (latest time.Time, token st
 // Extend implements turns.Requester.
 func (x *Exchange) Extend(deadline time.Time) { x.budget.extend(deadline) }
 
-// AfterHangUp implements turns.Requester.
-func (x *Exchange) AfterHangUp(f func()) (stop func()) { return x.conn.AfterHangUp(f) }
+// AfterHangUp implements turns.Requester. It comes before any long wait for the node's own sake.
+func (x *Exchange) AfterHangUp(f func()) (stop func()) {
+	x.conn.markBusy(x)
+	return x.conn.AfterHangUp(f)
+}

@@ -61,3 +61,24 @@ func (c *conn) fileFollower(header *http1.Header, body []byte) {
 		Span: s.cfg.Gateway.SpanSince(c.Arrived()), Sender: s.sender(c.headOf(header, &t, kind)), Path: xxh3.HashString(t.Path),
 	}, keys...)
 }
+
+// markBusy comes before a request waits for long. A first copy that is pipelined behind it may then lie unread, and a roll call must look for that.
+func (c *conn) markBusy(x *Exchange) {
+	if c.busy != nil || x.Caller.Source.Sender == 0 {
+		return
+	}
+	taken := c.HasUnsearched()
+	c.busy = &arrival.Busy{
+		Sender: x.Caller.Source.Sender, Span: c.server.cfg.Gateway.SpanSince(x.Caller.Arrived),
+		HasInput: func() bool { return taken || c.HasInput() },
+	}
+	c.server.arrivals.AddBusy(c.busy)
+}
+
+// unmarkBusy comes once the connection has been read on, or has ended.
+func (c *conn) unmarkBusy() {
+	if c.busy != nil {
+		c.server.arrivals.RemoveBusy(c.busy)
+		c.busy = nil
+	}
+}

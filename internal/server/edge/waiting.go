@@ -92,7 +92,7 @@ func (w *waiter) after(x *Exchange, memory api.Memory) *api.Problem {
 			s.timer.Reset(time.Until(next))
 		}
 	})
-	s.stopConn = x.conn.AfterHangUp(s.wake)
+	s.stopConn = x.AfterHangUp(s.wake)
 	x.server.sleepers.add(s)
 	w.sleep = s
 	x.next.await(sleeping, w.awake)

@@ -90,6 +90,12 @@ func (c *Conn) LookAhead() {
 // HungUp reports whether the kernel has seen the client close its end. It may be called from any goroutine.
 func (c *Conn) HungUp() bool { return socket.HungUp(c.socket) }
 
+// HasInput reports whether bytes lie in the socket of a client that is still there. It may be called from any goroutine.
+func (c *Conn) HasInput() bool { return socket.Readable(c.socket) && !c.HungUp() }
+
+// HasUnsearched reports whether input has been taken from the socket that Request.Followers has not seen.
+func (c *Conn) HasUnsearched() bool { return !c.searched && len(c.pending) > 0 }
+
 // Ended is socket.Ended.
 func (c *Conn) Ended() bool { return socket.Ended(c.socket) }
 

@@ -69,13 +69,14 @@ var plants = map[string]int{
 	"speaks-before-label":         1, // a node speaks it before its directory says so
 
 	// What nodes forget.
-	"refetch-hides-lost-copy":      1, // a fetch of the same version makes a read seem younger than a restart
-	"any-rejection-ends-forgiven":  1, // a stale_read for another shard ends the forgiven reads
-	"accept-forgets-other-copy":    1, // an accept ends the forgiven reads though a node has another commit's first copy
-	"unread-key-is-no-copy":        1, // a request whose key never came is taken for no first copy
-	"restart-forgets-stray":        1, // a node that starts knows nothing of one that was removed and may still run
-	"flood-ends-doubt-of-stream":   1, // a broken upload that is pushed out of the table leaves nothing
-	"restart-ends-doubt-of-stream": 1, // a fetch from before a node's start permits what may be the rest of a stream
+	"refetch-hides-lost-copy":        1, // a fetch of the same version makes a read seem younger than a restart
+	"any-rejection-ends-forgiven":    1, // a stale_read for another shard ends the forgiven reads
+	"accept-forgets-other-copy":      1, // an accept ends the forgiven reads though a node has another commit's first copy
+	"input-behind-a-wait-is-no-copy": 1, // a request that lies unread behind a slow one is taken for no first copy
+	"unread-key-is-no-copy":          1, // a request whose key never came is taken for no first copy
+	"restart-forgets-stray":          1, // a node that starts knows nothing of one that was removed and may still run
+	"flood-ends-doubt-of-stream":     1, // a broken upload that is pushed out of the table leaves nothing
+	"restart-ends-doubt-of-stream":   1, // a fetch from before a node's start permits what may be the rest of a stream
 
 	// Sockets.
 	"kb8-first-byte-window":       1, // packets that were joined in a short stall are dated by the last

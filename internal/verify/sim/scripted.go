@@ -80,6 +80,7 @@ var scripted = map[string]string{
 	"any-rejection-ends-forgiven":         "node TestStaleReadThatNamesAnotherShardEndsNoForgivenRead",
 	"kb8-first-byte-window":               "net/socket TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem",
 	"accept-forgets-other-copy":           "node TestAcceptSparesForgivenReadsWhileANodeHasAFirstCopy",
+	"input-behind-a-wait-is-no-copy":      "server/httpapi TestRetryGainsNothingFromACopyThatLiesUnreadBehindADownload",
 	"unread-key-is-no-copy":               "server/httpapi TestRetryGainsNothingFromAPostThatNeverShowedItsKey",
 	"restart-forgets-stray":               "node TestRemovedNodeThatStillRunsIsMissedByNodesThatHaveStartedSince",
 	"flood-ends-doubt-of-stream":          "server/httpapi TestTheDoubtOfAStreamOutlastsAFloodOfBrokenUploads",
