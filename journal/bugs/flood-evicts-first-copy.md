@@ -19,7 +19,7 @@ Until the node has had an answer from the leader it claims to know nothing, sinc
 | tools' writes that had no decision | the latest that was dropped counts for every session, so a run that began before it replaces no stale read |
 | connections on which rclone was rejected | none is dropped while it is open |
 | rejected listings, checked searches, signers, settled names, sessions in a quarantine | a missing entry already rejected, or had the work done again |
-| broken-off uploads | not changed; see below |
+| broken-off uploads | not changed at first; [a filter now keeps their tags](../forgetting.md) |
 
 **What is left.** A forgotten copy is now exactly one at a node that has died, so [kb7](kb7-retry-after-503.md)'s limit holds for it: another commit may have had the rejection, or have cleared the read.
 Dating every unknown key by the oldest dropped copy would close that, but would reject a new key after a fresh read too, for good.

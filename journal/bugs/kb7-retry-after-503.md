@@ -1,6 +1,6 @@
 # kb7-retry-after-503
 
-Status: narrowed. Where the first copy's node cannot be reached, what is left is a limit of the idea. Some smaller cases are open.
+Status: narrowed. Most of what is left is a limit of the idea. Two cases that need the session's own write are open, each with a failed attempt.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -23,32 +23,28 @@ And while a node is away, a stale read that was replaced before any rejection co
 
 **Fifth fix.** A rejection excuses [only the reads that it named](unrelated-rejection-forgives-plan.md), and [the reads of outcomes and refusals](replaced-fact-is-not-forgiven.md) count once more too.
 
-**What is left.** In each row a node is dead, paused or cut off, or has lost the first copy in a restart. Every node that can be reached gets the same bytes at the same times in both histories.
+**Sixth fix.** [Whatever a node forgets, or has not read, rejects.](../forgetting.md) That covers an MCP post whose key has not come or never will, at any node, and a copy that lies unread in a pipeline. A `stale_read` ends the forgiven reads only if it names one.
+
+**What is left.** In each row a node is dead, paused or cut off, has forgotten the first copy, or could not read its key. Every node that can be reached gets the same bytes at the same times in both histories.
 
 | must be accepted | looks the same |
 |---|---|
 | An agent is rejected, fetches, plans again and commits. Otherwise no agent that reads again would get through. | Between the rejection and the fetch it sent an old plan under a new key to that node. The commit is its retry. |
+| An agent has lost two attempts in a row to forgiven reads, perhaps with other work between them. It reads again and commits. Otherwise one whose shards go stale by turns would never get through. | It had sent that commit to that node before it read again. |
+| An agent fetches, plans again and commits. A stranger has sent that node the same key and name, with a token that is no good. | That was the agent's own first copy, and its token has since ended. |
 | An agent fetches a shard for the first time, and writes it (rule 6). | It sent that write blindly to that node before the fetch, and now retries it. |
 | An agent writes a shard, and writes it again with no fetch (rule 5). | It sent both writes at once, one of them to that node. The retry of that one overwrites its sibling. |
 
-Only the first row is forced by progress alone. The other two could be rejected, but only by giving up their rules for as long as any node is away.
-That was built for the third: with a silent node, a keyed PUT or DELETE that rested only on the session's own write got `unread_target`. An agent that read again got through.
+The first two rows are forced by progress, and the third because a stranger must not be able to reject another's commits. The last two could be rejected, but only by giving up their rules for as long as any node is away.
+That was built for the last: with a silent node, a keyed PUT or DELETE that rested only on the session's own write got `unread_target`. An agent that read again got through.
 But the independent check of clients' records then failed, with 12 needless rejections in 84,671 requests under one kill, one pause and one cut. A shard's only writer, which is otherwise never rejected, would be refused at each such write. So the change was withdrawn.
 
-The following are not alike, and are open. The last two rows can also happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
+An accepted take that [ends a stale `nothing_to_take`](replaced-fact-is-not-forgiven.md) is a case of that last row. The last two rows can also happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
 
-At the same node a retry is dated by its first copy [once that copy's key has come](late-retry-overtakes-first-copy.md), also in [a post that was refused](second-unread-post-forgotten.md). An MCP post has its key in its body, so a retry [waits 2 s](two-long-posts-share-a-date.md) for one whose upload is under way, and is new after that. So is the retry of a copy that is [pipelined](pipelined-first-copy-overtaken.md) behind a slow request, if the node has not read that far.
-A first copy that the node is [held up in reading](retry-overtakes-held-up-copy.md) is waited for, with two exceptions.
-One that broke off before its key dates the next keyed post of about its length, which may be another call. The node cannot tell which of the later posts is the retry, and cannot reject them all.
-A copy that was refused before its token was known is filed under that token, so a retry with a new token is new until the node has identified the copy. It never does if the old token has ended, if the refusal was for too many connections, or past 1,024 such copies.
-The same holds for a retry at another node, if the copy's node [lacked the naming](copy-dates-other-sessions.md) on which its session's name depends.
-
-While the first copy's node is away, two other commits can clear the way for its retry. An accepted take [ends a stale `nothing_to_take`](replaced-fact-is-not-forgiven.md). A `stale_read` [lets the next fetch end all forgiven reads](unrelated-rejection-forgives-plan.md), even if it named none of them.
-A retry also passes after enough setbacks, which are rejections that met forgiven reads, since [an honest agent must get through](refusal-and-log-starve-agent.md).
-After two, it is rejected only if its agent has [moved on](abandoned-work-keeps-setbacks.md) to a shard that the latest rejection did not name. Even that one passes after an echo, a fetch of a named shard, or an accept that ends the count. After three it passes on any shard, while the count lasts.
-`TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost` in `internal/node` shows all of these but the echo.
+One more case is open. If the session has written the shard of a forgiven read without a key, a `stale_read` for any shard still lets the next fetch end them all. [Demanding the name there was built](unrelated-rejection-forgives-plan.md), and the checker of histories calls the rejection that follows groundless, since the session's write ended that read. It is to learn no new excuse.
 
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
 **Test.** `rollcall_test.go`, `forgiven_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
-So do `TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead` and `TestRetryIsDatedByAPostThatNeverShowedItsKey` in `internal/server/httpapi`. There `TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified` and `TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify` show the second fix.
+So do `TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost` there, and `TestRetryOfAPostThatNeverShowedItsKeyGainsNothingFromAnotherCallsRejection` in `internal/server/httpapi`.
+There `TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified` and `TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify` show the second fix. `TestRetryGainsNothingFromAPostThatNeverShowedItsKey`, `TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead` and `TestRetryGainsNothingFromACopyThatLiesUnreadBehindADownload` show the sixth.

@@ -1,6 +1,6 @@
 # kb8-first-byte-window
 
-Status: open for packets that are joined in a stall of under 100 ms. The rest is a limit of the idea.
+Status: narrowed. What is left is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -29,10 +29,12 @@ The old window of 50 ms stays for a first fetch whose node cannot be reached, or
 - **The measure of the leader's clock, up to 20 ms.** A node's way to the leader took 30 ms for a minute, and the way back 1 ms. A fetch at another node, sent 1 ms after the commit, then let a stale write pass in 30 runs of 30, and a blind one too.
   The node cannot tell which way is slow, and stays up to `MaxDatingError` above the safe bound. Always taking the safe bound would close this, and reject a quick, honest agent where the way back is the slow one.
   The roll call has closed it for fetches, unless the way to their node is the slow one. It stays for siblings.
-- **Joined packets, until the next poll.** The kernel keeps only the last one's time, and `dateOf` trusts that within `MaxBlindSpell` of a look at the empty socket. Between two polls these are alike: an agent has its answer and sends a commit in two packets; or the first packet came before the answer. The first must be accepted, since a quick agent does that every time.
-  A node that stalls stretches the gap to 100 ms. It knows that it did not look, so it could reject. A bound of 40 ms was written and taken out again before it was measured. A span that starts early must count as vague, or rule 12 would excuse a commit that is not parallel. `isVague` goes by age, so every commit that waits 40 ms would lose rule 12. A fix needs the socket to say that its date is early.
+- **Joined packets, until the next poll.** The kernel keeps only the last one's time. Between two polls these are alike: an agent has its answer and sends a commit in two packets; or the first packet came before the answer. The first must be accepted, since a quick agent does that every time. An idle node polls at least every 25 ms.
+
+**Narrowed a sixth time.** A node trusted that stamp for 100 ms, though after a longer gap than usual it knows that it did not look. It now does so for 30 ms. Past that, several packets count as having come when the gap began.
+An earlier try had stopped because such a span must count as vague, or rule 12 would excuse a commit that is not parallel. The socket now says when a date is early. [The figures](../forgetting.md#joined-packets) are with the rule.
 
 **Cost.** See [dating](../dating.md#what-it-costs).
 
 **Test.** `TestRequestsThatOvertakeACommitOnItsWayToTheLeaderAreLaterThanIt` and `TestCommitThatArrivesWhileAnotherRequestIsBeingStoredIsEarlierThanThat` in `internal/node` show the fixes, as do `TestFetchThatIsAnsweredJustAfterACommitArrivedDoesNothingForIt` and `TestFetchHelpsACommitAtAnotherNodeOnlyIfItWasWrittenFirst`. `TestFetchThatIsAnsweredWithinTheClocksErrorOfACommitsArrivalDoesNothingForIt` shows what is left.
-`witness_test.go` and `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there show the fourth fix. `TestFetchThatIsRecordedAgainAndWrittenAfterARollCallPermitsNothing` and `TestJoinedPacketsAreDatedByThePollThatSawTheFirst` show the fifth. What is left of the joined packets is marked in `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket`.
+`witness_test.go` and `TestFetchAfterACommitsFirstByteDoesNothingForItThoughTheWayToTheLeaderHasLongBeenSlow` there show the fourth fix. `TestFetchThatIsRecordedAgainAndWrittenAfterARollCallPermitsNothing` and `TestJoinedPacketsAreDatedByThePollThatSawTheFirst` show the fifth. `TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem` in `internal/net/socket` and `TestCommitThatIsDatedEarlyIsNotTakenForParallel` show the sixth. The simulation allowed 100 ms for joined packets, and now allows 30.

@@ -1,6 +1,6 @@
 # rest-of-stream-passes
 
-Status: narrowed. Where no node that can be reached knows of the first copy, it is a limit of the idea. A short rest with a length is open, and so is a rest after another write or a flood.
+Status: narrowed. Most of what is left is a limit of the idea. A short rest with a length is open, and so are some rests after all nodes have restarted. Each has a failed attempt.
 
 **Found by** a model that read the manual's caveats against the promises.
 
@@ -40,25 +40,30 @@ Nodes tell and ask each other only in version 8.
 | While a node is silent, reject a stream with 409 unless its session has just been rejected and has read again. | This was not built. An agent that reads again would get through. But that second upload can break off just as the first could, so as many of the accepted streams would be rests as now. |
 | Delete the test of Node's order of headers for an empty body. | It is the only guard if the first copy's node cannot be reached. |
 
-**What is left.** In these two rows, every node that can be reached gets the same bytes in both histories.
+**Second fix.** [Whatever a node forgets, rejects.](../forgetting.md) An upload that a flood pushes out of the table leaves its tag in a filter. After a restart, a fetch from before it permits no stream.
+
+**What is left.** In these rows, every node that can be reached gets the same bytes in both histories.
 
 | must be stored | looks the same |
 |---|---|
 | A node is away. A client streams a short text to another. | That text is a rest. Its first copy went to no node, or to one that has been paused or cut off ever since, or that died within about 50 ms. |
 | An upload breaks off, and is sent again from its start. | The text had that start twice, and this is its rest from the second. |
+| An upload without a key breaks off. The next body is refused, and the program sends a new text. | [The refused body was another write](other-key-ends-doubt-of-stream.md), and this is the rest. To refuse a second or a third body only moves the pair that far on. |
+| A session writes a short text while a slow upload of its own is under way (rule 12). | That upload has broken off, its node has not been told, and this is its rest. |
 
-One case is not alike, and is open. A rest of at most 64 KiB with a `Content-Length` can also overtake the news of its first copy, or pass for a parallel write while that copy's connection still looks open.
-To ask for it would put a roll call in every plain PUT. A first copy that gets 401 has no session, and casts no doubt.
+Two cases are not alike, and are open. [The attempts](../forgetting.md#what-lost) have figures.
 
-Two more cases are open, though the node had seen the first copy. The doubt of an upload without a key [ends with the next write that fits](other-key-ends-doubt-of-stream.md), which may be another than its retry. And [a flood of uploads](flood-evicts-first-copy.md) pushes it out of the table.
-`TestAnotherWriteLeavesTheDoubtOfAStreamWithoutAKey` and `TestTheDoubtOfAStreamOutlastsAFloodOfBrokenUploads` show them.
+- A rest of at most 64 KiB with a `Content-Length` can overtake the news of an upload that broke off within 50 ms. Asking for it puts a roll call in every plain PUT.
+- After every node that knew of the upload has restarted, a rest passes unless it needs a fetch to permit it, and is chunked or large.
+
+A first copy that gets 401 has no session, and casts no doubt.
 
 **Cost.** A chunked, empty or large PUT with no digest waits for a round trip to every node, and once for 150 ms if one is silent.
 After a broken upload, a new or a repetitive text gets one 400, now also as a buffer. So does a whole retry of a chunked body of which no byte had come, and a write after a slow upload whose node was lost just as it ended.
 A 429 or 503 waits for a slow stream for a second, and then for its next bytes.
 
 **Tests.** They are in `internal/server/httpapi/spent_test.go`. `TestTheRestOfAStreamIsRefusedWhereverItGoes` was marked as expected to fail, and now runs on three nodes.
-`TestTheRestOfAStreamIsRefusedThoughItsNodeDiedAtOnce` marks what is open. The simulation allows that 400 only for a PUT beside a chunked one of the same session and shard whose end the node may not know of, and once at each node.
+`TestTheRestOfAStreamIsRefusedThoughItsNodeDiedAtOnce` and `TestAnotherWriteLeavesTheDoubtOfAStreamWithoutAKey` mark two of the limits. `TestTheDoubtOfAStreamOutlastsAFloodOfBrokenUploads` and `TestTheRestOfAStreamIsRejectedThoughEveryNodeHasRestarted` show the second fix. The simulation allows that 400 only for a PUT beside a chunked one of the same session and shard whose end the node may not know of, and once at each node.
 
 **Four seeds after the fix.** Seeds 456, 466, 492 and 508 failed at `8532b0e9`. In each a PUT with a length was still in flight when its session sent a chunked one for the same shard and hung up, and the first got the 400.
 The simulation allowed that only if the chunked one had been sent first. But a retry can overtake its first copy, so no node can tell the two orders apart, and the simulation already allowed either for two chunked ones. It now does for these too. The four seeds pass with only that change.
