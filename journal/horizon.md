@@ -47,3 +47,14 @@ It may thus wait, unready, for what its peers have trimmed while a third node is
 - Removing a lost last holder takes a second command, and the replicas that wait for it are not ready.
 - A removal also waits while another replica of the node's partitions is down and has not been replaced.
 - Each move ends with one more change of the map, and a node that is trimming logs one operation a second.
+
+## What was run
+
+| run | result |
+|---|---|
+| The six nodes above, once | 0 of 300 versions were lost, and both removals ended |
+| Seven nodes of both builds with a budget of 3 MB, under writes: one killed and removed, one emptied, then `finalize`. Twice with the old build leading, once with the new | All became ready, and each ended within its budget |
+| The same clusters: two last holders killed and removed, and given up 50 s later | The removals waited, the status named both nodes, and all were ready 5 to 6 s after the command |
+| 72 seeds, whose audit now reads every version back to the horizon from every replica | None failed. Seed 1 finds a replica that trims without the log |
+
+Seeds seldom have a last holder, so scripted tests look for the three plants that need one.
