@@ -28,3 +28,29 @@ func TestAnAdminResetsAnotherHoldersSession(t *testing.T) {
 	typeIn(t, "", "Reset planners/bob", "session", "reset", "planners/bob")
 	expectAnswer(t, http.MethodPut, bob+"/v1/shards/plan", "a new task", http.StatusOK)
 }
+
+func TestARetryOfAnOperatorsResetGetsItsFirstOutcome(t *testing.T) {
+	upWithAdmin(t)
+	url := os.Getenv("READGATE_URL") + "/t/" + tokenIn(typeIn(t, "", "rg_", "token", "issue", "oncall", "--admin"))
+	reset := func(key string, want int) {
+		t.Helper()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, url+"/v1/admin/session?name=oncall/bob", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header.Set("Idempotency-Key", key)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("the reset with the key %s got %d, want %d", key, response.StatusCode, want)
+		}
+	}
+	reset("first", http.StatusNotFound)
+	expectAnswer(t, http.MethodGet, url+"/s/bob/v1/shards/budget", "", http.StatusNotFound)
+	reset("first", http.StatusNoContent)
+	reset("first", http.StatusNoContent)
+	reset("second", http.StatusNotFound)
+}

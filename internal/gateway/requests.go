@@ -127,7 +127,10 @@ type ResetRequest struct {
 	Named   Named
 	Scope   readgate.Scope
 	// Keep, unless it is nil, names the shards and listings whose reads go on counting.
-	Keep    []readgate.Subject
+	Keep []readgate.Subject
+	// MustHaveRead refuses a reset without Keep, as readgate.NotRead, if it has nothing to end. Its key's outcome comes first.
+	MustHaveRead bool
+
 	Key     string
 	Arrived time.Time
 	Arrival *Arrival

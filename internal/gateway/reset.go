@@ -13,13 +13,15 @@ var errNotMended = &readgate.Refusal{
 	Detail: "This session is still unusable, because it has lost reads that may have come after this request; stop its agent, send this request again with a new Idempotency-Key if it had one, and then start again with empty memory.",
 }
 
+var errNothingToReset = &readgate.Refusal{Code: readgate.NotRead, Detail: "No read counts for this session, so there is nothing to reset."}
+
 // Reset ends a session's memory. Unless it keeps some reads, it succeeds only if it leaves the session usable.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
 	if request.Keep != nil {
 		outcome, err := g.newObeying(&request, compaction{namesOf(request.Keep)}).run(ctx)
 		return outcome.Replayed, refusal(err)
 	}
-	b := g.newObeying(&request, reset{})
+	b := g.newObeying(&request, reset{request.MustHaveRead})
 	outcome, err := b.run(ctx)
 	if err == nil {
 		err = b.checkMended(ctx, outcome.Position)
@@ -28,16 +30,18 @@ func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed boo
 }
 
 // A reset is the order that keeps no read. Only it can make a pruned session usable.
-type reset struct{}
+type reset struct{ mustHaveRead bool }
 
 func (reset) digestBy(h hasher) [16]byte { return h.hash(nil) }
 
 // judge accepts the reset, unless the session has lost a read that the reset might not end.
-func (reset) judge(ctx context.Context, k *keyed) (ruling, error) {
+func (r reset) judge(ctx context.Context, k *keyed) (ruling, error) {
 	if o, err := k.adoptRules(ctx); o != nil {
 		return ruling{objection: o}, err
 	} else if k.view.Pruned && k.view.Lost > k.resetsThrough() {
 		return refused(errNotMended), nil
+	} else if r.mustHaveRead && len(k.view.Reads) == 0 && !k.view.Pruned && !k.view.Partial {
+		return refused(errNothingToReset), nil
 	}
 	return ruling{effect: event.Reset}, nil
 }

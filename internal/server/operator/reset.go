@@ -18,18 +18,14 @@ func (o *routes) resetSession(r *http.Request, grant *access.Grant) (any, error)
 	ctx := r.Context()
 	request := gateway.ResetRequest{
 		Scope: readgate.ScopeOfCluster, Key: r.Header.Get("Idempotency-Key"), Arrived: time.Now(), HungUp: adminapi.HungUp(ctx), Right: grant,
+		MustHaveRead: true,
 	}
 	var err error
 	if request.Session, err = o.sessionOf(r, grant); err != nil {
 		return nil, err
 	}
-	standing, err := o.Standing(ctx, request.Session)
-	if err != nil {
-		return nil, err
-	}
-	if len(standing.Reads) == 0 && !standing.Pruned {
+	if _, err = o.Reset(ctx, request); codeOf(err) == readgate.NotRead {
 		return nil, api.Problemf(api.NotFound, "No read counts for %.300q, so there is nothing to reset. If its agent uses a token, its name is holder/name.", request.Session)
 	}
-	_, err = o.Reset(ctx, request)
 	return nil, err
 }
