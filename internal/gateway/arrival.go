@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
@@ -68,18 +70,32 @@ func orNow(t time.Time) time.Time {
 }
 
 // Arrive notes that a request has begun to arrive, at a time that was no earlier
-// than began. It does not wait. Close the result.
+// than began. It does not wait, even for the sequencer's lock. Close the result.
 func (g *Gateway) Arrive(began time.Time) *Arrival {
+	a := newArrival(g, began)
+	time.AfterFunc(g.untilSparedRound(), a.askForBarrier)
+	return a
+}
+
+func newArrival(g *Gateway, began time.Time) *Arrival {
 	a := &Arrival{g: g, span: g.SpanSince(began), done: make(chan struct{})}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	go func() {
-		defer close(a.done)
-		g.spareRoom(a.ctx)
-		answer, err := g.Sequencer.Submit(a.ctx, &sequencer.Op{}, nil)
-		a.end(answer.Barrier)
-		a.err = err
-	}()
 	return a
+}
+
+var spareBarriers = sync.Pool{New: func() any { return new(submit.Ops) }}
+
+// askForBarrier needs no goroutine, since most commits have a barrier and few wait for it.
+func (a *Arrival) askForBarrier() {
+	ops := spareBarriers.Get().(*submit.Ops).Add(&sequencer.Op{})
+	a.g.Sequencer.Start(a.ctx, ops, false, func() {
+		if a.err = ops.Err(); a.err == nil {
+			a.end(ops.Answer(0).Barrier)
+		}
+		ops.Reset()
+		spareBarriers.Put(ops)
+		close(a.done)
+	})
 }
 
 // arrivedBy returns an arrival whose barrier has just come back.
@@ -141,8 +157,13 @@ func (a *Arrival) Await(ctx context.Context) error {
 
 // beforeWaiting asks for the barrier that ends the request's span, unless the span is closed or one has been asked for.
 func (k *keyed) beforeWaiting() {
-	if !k.span.Closed() && k.barrier == nil {
+	switch {
+	case k.span.Closed() || k.barrier != nil:
+	case k.untilSparedRound() > 0:
 		k.barrier = k.Arrive(k.firstByte(&k.span))
+	default:
+		k.barrier = newArrival(k.Gateway, k.firstByte(&k.span))
+		k.barrier.askForBarrier()
 	}
 }
 

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 )
 
 // checkRoom refuses an agent's commit while a disk that the cluster needs is about to fill. A delete too takes room at first.
@@ -24,9 +22,10 @@ func (k *keyed) checkRoom() error {
 // sparedRoundGap lies between the rounds in which requests' arrivals are placed while commits are refused.
 const sparedRoundGap = 500 * time.Millisecond
 
-// spareRoom has those share a few rounds of the log. A server asks for a barrier before it has the body, and so before the commit can be refused.
-func (g *Gateway) spareRoom(ctx context.Context) {
-	if _, out := g.Partitions.OutOfRoom(); out {
-		wait.For(ctx, time.Until(time.Now().Truncate(sparedRoundGap).Add(sparedRoundGap)))
+// untilSparedRound has those share a few rounds of the log. A server asks for a barrier before it has the body, and so before the commit can be refused.
+func (g *Gateway) untilSparedRound() time.Duration {
+	if _, out := g.Partitions.OutOfRoom(); !out {
+		return 0
 	}
+	return time.Until(time.Now().Truncate(sparedRoundGap).Add(sparedRoundGap))
 }
