@@ -1,5 +1,5 @@
 # Example alerts for Prometheus. They expect one job for each cluster; the first three
-# also expect that job's name to start with "readgate". See monitoring.md.
+# also expect that job's name to start with "readgate". See operating.md.
 groups:
   - name: readgate
     rules:

@@ -4,7 +4,7 @@
 At 3862369 a node had two counters, of requests and of body bytes, and started every request under them at once. With 18,000 agents rewriting
 15 KB shards on 4 cores it made 48 accepts a second, where 1,000 agents or fewer got 6,716. No request was refused: all slowed down together, every blob
 outlasted the 240 ms after which it was sent again, and all timed out. Single requests did harm too, since a count says nothing of cost: a
-commit of 30 KB could load 4 GiB, and one of 500 KB could put 240,000 events in the log. [The manual](../docs/overload.md) has the figures, before and after.
+commit of 30 KB could load 4 GiB, and one of 500 KB could put 240,000 events in the log. [The manual](../docs/operating.md#overload) has the figures, before and after.
 
 ## The design
 Each request has a pass, charged from pools of memory and work. A pool is a counter of demand for the node and one for the session's slot. While both are within

@@ -72,7 +72,7 @@ These ran on a busy machine, with SeaweedFS 4.18 on loopback, 1,500 to 10,000 sh
 | its node paused, of six | 5.6, while agents waited 17 s | right |
 
 Four times in those runs, a PUT straight after a GET got `unread_target`. With twenty such agents on overloaded nodes that were paused at random, that befell 1 of 6,250 commits, and 19 of 4,107 at 42a5c23.
-A trace of the one showed that its node had stalled, which left its arrival in doubt. That is one of [the needless rejections](../docs/checker.md#when-they-happen).
+A trace of the one showed that its node had stalled, which left its arrival in doubt. That is one of [the needless rejections](../docs/design/delivery.md#needless-rejections).
 
 A follower that starts reads back the newest base and its segments before it takes another. So one that never lives that long takes no base, though its segments go on.
 To take the base first would mend that, but damage in the segments before it would then go unreported. It [has since been mended](bugs/restarted-follower-takes-no-base.md).

@@ -28,7 +28,7 @@ A launcher's slip here would end a read in silence, so each one is refused.
 A kept read permits no write. It could have, since the session did fetch the shard. But the agent now has a summary, and a whole write from that loses text.
 
 ## What it gains and costs
-[docs/team.md](../docs/team.md#receipts-and-sub-agents) has the figures.
+[docs/team.md](earlier-figures.md#receipts-and-sub-agents) has the figures.
 
 The swarm's team reproduces the trial: 3.1% of its tasks rest on a changed passage if it reads whole specs, and 2.5% if it reads sections. With a fork none does.
 A whole fork costs the readers of whole specs a fifth of their tasks, because the child is also held to four specs that its parent only skimmed. That is why `only` was added. It brings the cost to 7%, and reading parts to 2 to 5%.

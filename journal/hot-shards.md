@@ -290,7 +290,7 @@ Rows with a range are from three runs, and the others from one.
 
 ### Beside other load
 
-Three alternating pairs of 60 s, of [`peak`](../docs/swarm.md#shipped-workloads) and `hot-peak`, on [the quiet machine](../docs/performance.md#method). Every history was checked.
+Three alternating pairs of 60 s, of [`peak`](../internal/verify/swarm/README.md#shipped-workloads) and `hot-peak`, on [the quiet machine](../docs/performance.md#on-one-machine). Every history was checked.
 
 | | without the hot shard | with it |
 |---|---|---|

@@ -463,7 +463,7 @@ Those rounds were unkind to Valkey, so the targets below use each alternative's 
 | the peak through a leader's loss, within 100 / 250 ms | see [below](#losing-the-leader) | met in five runs of six |
 | the peak on 6 cores, for 25 s, at `2d12f1f` | 20 to 23 / 23 to 28 ms, at 590 to 644 µs. ‡ 51 to 894 / 139 to 1,090 ms in six runs, and the build before did not hold it either | met on the quiet machine, **missed** on the busy one |
 | 6 GB of memory a node | 5.3 to 5.4 GB. With `--memory 1GiB` and 3 GB of data †: 935 MB, 21 / 29 ms, 1,255 µs | met |
-| disk within 2.5 times the live data | 3.7 to 4.6 GB a node for about 3 GB, and 5.8 GB after `peak-rewrites`; see [Faults](../docs/faults.md#pruning) for long runs | met in short runs |
+| disk within 2.5 times the live data | 3.7 to 4.6 GB a node for about 3 GB, and 5.8 GB after `peak-rewrites`; see [Faults](earlier-figures.md#pruning) for long runs | met in short runs |
 | 1% needless rejections | none at the peak; at most 4 in a run that lost its leader | met |
 | no cliffs | see [other shapes](#other-shapes-of-load) | met but for wide reads, and random nodes on the busy machine |
 | CPU per accept within 1.5 times that of 3 nodes | see [more nodes](#more-nodes) | **missed**: on 12 narrowly, in two rounds of three |
@@ -513,7 +513,7 @@ These are from the quiet machine, where an older build's deletes had a read p99 
 | workload | accepts/s | CPU per accept, µs | p99 read / commit, ms |
 |---|---|---|---|
 | `peak-many-shards` at `2d12f1f`, cut to 2 to 6 KB to fit the disk | 7,896 | 789 | 19 / 22 |
-| [`hot-peak`](../docs/hot-shards.md) at `70f12f8` | see there | 768 to 805 | see there |
+| [`hot-peak`](../docs/conflicts.md#hot-shards) at `70f12f8` | see there | 768 to 805 | see there |
 | `peak-working-set` in scope `session` † | 5,748 of 8,008 attempts | 1,263 | 17 / 21 |
 
 On the busy machine ‡, `peak-idle` with its 55,000 connections took 922 µs, at 24 / 29 ms. `peak-random-node` cost what `peak` did, but missed the limit for reads in three runs: 25 to 56 / 33 to 121 ms.
@@ -555,7 +555,7 @@ At load 2 this build kept the limits in all three runs, and the last release in 
 ## Shapes of load, before the nodes ticked together
 
 This section stood in docs/performance.md until `d6713b25`. Each row changes one thing about `closed` at load 1, on the same machine and cores. A run is 6 s after 3 s of warm-up, so it shows a cliff but not a difference of 10%.
-Ranges are over the runs. The rows were timed before the nodes ticked together, so compare them with the first row and not with the results above. Every history was checked, and none had a violation. [The swarm](../docs/swarm.md#shipped-workloads) describes the workloads.
+Ranges are over the runs. The rows were timed before the nodes ticked together, so compare them with the first row and not with the results above. Every history was checked, and none had a violation. [The swarm](../internal/verify/swarm/README.md#shipped-workloads) describes the workloads.
 
 ```sh
 go run ./bench/compare --quick --reuse --profile --warmup 3s --duration 6s --workloads closed,closed-listings,closed-diffs
@@ -583,7 +583,7 @@ go run ./bench/compare --quick --reuse --profile --warmup 3s --duration 6s --wor
 | `closed-hot`, all agents together | 1 | 6,499 | 8,502 | 887 | **29** | 3,647 |
 
 - Where accepts fall but attempts do not, the cause is real conflicts: a commit of three shards, or a session that keeps its old reads, meets more of them.
-- A hot shard's writers wait for their [turns](../docs/hot-shards.md), which is what the seconds in those rows are.
+- A hot shard's writers wait for their [turns](../docs/conflicts.md#hot-shards), which is what the seconds in those rows are.
 - With the leader killed, accepts stopped for 50 ms, and it was ready 2.6 s after its restart.
 - With 1 GiB a node, the 3 GB of shards exceed the node's memory but not the system's page cache. Reads that go to the disk have not been timed.
 
@@ -630,7 +630,7 @@ A request waits for its node's tick, for the leader to gather a round, and for a
 
 ## `1e2c7e9` against `42a5c23`
 
-[The performance page](../docs/performance.md#method) has the commands, which ran here with the loads below. Each cell gives the three runs in order, and the release ran first in each pair. No run had an error or a violation.
+[The performance page](../docs/performance.md#on-one-machine) has the commands, which ran here with the loads below. Each cell gives the three runs in order, and the release ran first in each pair. No run had an error or a violation.
 
 Five loads in turn on one cluster, for 7 s each. The release's first run waited 315 s in all for the host's CPUs, and every other run under 1 s.
 
@@ -680,7 +680,7 @@ At load 2, with all but TLS in this order on one cluster:
 
 ## `5586eb96` against `42a5c23`
 
-[The performance page](../docs/performance.md#method) has the commands. Each cell gives the three runs in order, and the release ran first in each pair.
+[The performance page](../docs/performance.md#on-one-machine) has the commands. Each cell gives the three runs in order, and the release ran first in each pair.
 
 Five loads in turn on one cluster, for 7 s each, and then twelve nodes for 6 s. No run had an error or a violation.
 The release's rounds waited 4.5, 1.0 and 1.4 s in all for the host's CPUs, and the new build's 2.1, 2.5 and 1.6 s.
@@ -814,7 +814,7 @@ Three minutes of `closed` at load 1, with the release first in each pair. No vio
 
 ## `d6713b25` against `42a5c23`
 
-[The performance page](../docs/performance.md#method) has the commands. The release ran first in each pair, and only at the six loads. The first round had no time left for 4 cores. No run had an error or a violation.
+[The performance page](../docs/performance.md#on-one-machine) has the commands. The release ran first in each pair, and only at the six loads. The first round had no time left for 4 cores. No run had an error or a violation.
 
 | load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p50, ms | commit p99, ms | busy cores | node MB | disk MB | stolen CPU, s |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|

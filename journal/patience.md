@@ -3,7 +3,7 @@
 ## The problem
 [Turns](hot-shards.md) were tuned for writers who think for 0.1 s. A model thinks for seconds, and a writer could be held for only 6.4 s between attempts.
 300 writers who think for 2.5 to 7.5 s made 79 attempts an accept at `42a5c23`. Fewer than ten writers got no turns at all.
-[The planning team](../docs/team.md) finished about 2 tasks a minute with turns and 3.4 in a race, at more calls for each.
+[The planning team](../internal/verify/swarm/README.md#the-planning-team) finished about 2 tasks a minute with turns and 3.4 in a race, at more calls for each.
 
 ## What saves attempts
 Only holding does. A reservation saves none: whoever has read the current version makes its attempt anyway, and all but one of them lose. It only decides who wins,

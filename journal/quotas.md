@@ -26,4 +26,4 @@ While a large folder is first being counted, the sum so far stands for it. Waiti
 
 Dividing the limit by the number of nodes is wrong for agents that keep their connections: a holder with all its agents on one of twelve nodes would get a twelfth.
 So each node reports its demand to the leader once a second, and takes that share. In the test, demands of 3,000, 900 and 100 against a limit of 1,000 were let in at 1,000 a second, within 1%.
-With the leader away, the shares stay as they were. A refused request is held back like those of [overload](../docs/overload.md), so a flood costs little.
+With the leader away, the shares stay as they were. A refused request is held back like those of [overload](../docs/operating.md#overload), so a flood costs little.

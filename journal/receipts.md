@@ -68,7 +68,7 @@ The first design saves nothing, since any shard with two slow losers has turns. 
 In a long queue the rejection is held to its deadline, and shows nothing. That is as it should be. To show changes there would swap a short call and a second hold for an earlier plan that is bound to lose.
 
 ## The team
-[docs/team.md](../docs/team.md#receipts-and-sub-agents) has the figures.
+[docs/team.md](earlier-figures.md#receipts-and-sub-agents) has the figures.
 
 An echo saves one call for each rejection, or nearly, wherever turns are short or absent. The gain in tasks is 5% for agents that read parts, who are seldom rejected, and 15% for 300 who read whole specs.
 In a race for one board the calls fall by a third and the attempts rise by as much, since everybody comes back sooner. Receipts do not cure contention.

@@ -37,7 +37,7 @@ We traced 1.60.1 and 1.73.3, which send the same operations.
 
 ## Cost
 
-[The page](../docs/s3.md#speed) has the figures. A plain request pays for one look at its `Authorization` header: 62 ns and no allocation, in `BenchmarkPlainRequest`, against about 120 µs for a read.
+[The page](earlier-figures.md#s3) has the figures. A plain request pays for one look at its `Authorization` header: 62 ns and no allocation, in `BenchmarkPlainRequest`, against about 120 µs for a read.
 Under gets of 15 KB, the signature is 6% of a node's profile, the date 6% and the CRC32 3%. We left those.
 
 ## In the simulation

@@ -2,7 +2,7 @@
 
 Later runs are in [few-servers](few-servers.md) and [many-servers](many-servers.md), and the last of these [at the end](#up-to-99-servers). The first aims were the customer's peak on six 4-core servers within 25 and 50 ms; ten times it on about 60, keeping 70% of the accepts
 per core; one run on close to 1,000 machines. **All three were missed.** No promise was found broken.
-[Sizing](../docs/sizing.md) describes the machines and has the current figures.
+[Sizing](../docs/performance.md#sizing) describes the machines and has the current figures.
 
 Every figure here is from a single short run, on shared hosts. Two runs of one binary gave a read p99 of 86 and 166 ms, so
 only large differences mean anything. Waits are read p50 / p99 and commit p50 / p99, in ms. "Cores" are the server
@@ -263,7 +263,7 @@ These sections stood in docs/sizing.md at `3862369`. Their agents follow a timet
 
 ### By number of servers
 
-The [`peak` workload](../docs/swarm.md), from 11 other machines (19 for 24 servers). Each row is one run of 10 to 20 s, at `ca0f270` with timing probes added.
+The [`peak` workload](../internal/verify/swarm/README.md), from 11 other machines (19 for 24 servers). Each row is one run of 10 to 20 s, at `ca0f270` with timing probes added.
 The nine servers had the same changes on `7c73187`. From nine on, the sequencer's three members take no agents.
 Waits include the time behind the timetable, so under overload they grow with the run. CPU per accept is that of the server processes, without the tunnel.
 

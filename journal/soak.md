@@ -10,7 +10,7 @@ All runs here shared their machine with other work.
 |---|---|---|
 | `ea774c1`, 8 cores | 4 GiB | Pruning began at 2 minutes. By 6, two nodes were at 4.9 GiB, sessions were at twice their budget, and there had been three elections. Stopped at 10 |
 | tidying apart from checkpoints, and a cache that gives way; 9 cores | 4 GiB | Memory held, with no election. But from 6 minutes the nodes had no CPU to spare, and sessions crept to 390 MiB of 256. Stopped at 9 |
-| `d14abd2`, 12 cores | 5.5 GiB, the default | Passed every row; see [the figures](../docs/faults.md#pruning) |
+| `d14abd2`, 12 cores | 5.5 GiB, the default | Passed every row; see [the figures](earlier-figures.md#pruning) |
 | `4eda9f7`, fixed names, 11 cores | 5.5 GiB | Passed every row. For its last minutes the simulation ran on all cores at the lowest priority, and its p99 of reads was then 470 to 930 ms |
 
 The third run had more memory and more cores than the others, so it does not show that 4 GiB would now do.
@@ -65,7 +65,7 @@ Only deletions are paced now. A sweep that searched the database for every super
 ## With cutoffs
 
 Seven minutes at `a4e9af4`, in an hour when the host was quick, gave 12 / 17 ms at 617 µs. So the seconds of waiting at `034d2dc` were most likely the host's.
-Its profile led to [cutoffs](pruning.md). At `f15b9ca` both runs passed every row at the first try; see [the figures](../docs/faults.md#pruning).
+Its profile led to [cutoffs](pruning.md). At `f15b9ca` both runs passed every row at the first try; see [the figures](earlier-figures.md#pruning).
 The swarm took 2.2 cores in the first and 2.7 in the second, so the host was slower for the second, which is probably why it cost no less.
 
 What is left above a short run is compaction (6%), shrinking and searching for old keys (4%), and more frequent collections (3%). The small budgets exaggerate the second.
@@ -95,7 +95,7 @@ The log itself can also take one more file for a while, when a checkpoint is lat
 
 ## Both soaks at `2c874a8`
 
-They ran side by side, with 8 cores for each cluster and one disk. [Faults](../docs/faults.md#pruning) has the table. The row on the log's files passed in both: at most 194 MiB, before the last third and in it.
+They ran side by side, with 8 cores for each cluster and one disk. [Faults](earlier-figures.md#pruning) has the table. The row on the log's files passed in both: at most 194 MiB, before the last third and in it.
 
 With a name for each task, the row on the database **failed**: 2,660 MiB in the middle third and 3,783 in the last, or 247 bytes an attempt against 128. It was 109 at `f15b9ca`. It was not run again.
 The cause was not known then; [the next section](#why-the-database-grew) has it. The new [lists of used keys](views.md) explain about 36 bytes by arithmetic. The rest may be compaction that had fallen behind:
@@ -125,7 +125,7 @@ They ran at `f15b9ca`, on 12 cores of a virtual 32-core AMD EPYC. The simulation
 | read p99 in the worst 30 s | 139 ms | 578 ms |
 
 In both, a read from the start still rejected a stale commit and admitted a fresh one at the end, and every pruned session got 410 before and after reading again.
-With fixed names, reads missed their target of 25 ms. No long run has had a quiet machine. [Sizing](../docs/sizing.md#over-days) says what longer ones would meet.
+With fixed names, reads missed their target of 25 ms. No long run has had a quiet machine. [Sizing](earlier-figures.md#over-days) says what longer ones would meet.
 
 ## Why the database grew
 
@@ -205,7 +205,7 @@ With a name for each task the load fell behind by up to 31 s in minutes 5 to 7, 
 
 ## Both soaks at `4a6d553`
 
-They ran side by side, to fit the time that was left, with 13 cores each and one disk. [Faults](../docs/faults.md#pruning) has the table. Both passed every row, and each ran once.
+They ran side by side, to fit the time that was left, with 13 cores each and one disk. [Faults](earlier-figures.md#pruning) has the table. Both passed every row, and each ran once.
 
 The waits were far worse than in the runs above. The clusters fell behind from the 4th and the 6th minute, and both were at their slowest at about the 7th and the 14th, with 5,900 to 7,200 attempts a second.
 That points at something that they shared: the disk, the host, or the memory that six busy cores of tests used too. The same build kept a p99 of 17 ms at that load on a quiet machine, in [runs of 10 s](measurements.md).

@@ -2,7 +2,7 @@
 
 **Problem.** The swarm's agents think for half a second and collide on one attempt in ten, so its figures said nothing of a team whose
 model calls take 3 to 60 s and who all share a board. A scripted trial of such a team, over the official MCP SDK on `42a5c23`, finished 1.8 tasks a minute
-with 100 agents, at 41 attempts for each accept. It took 25 minutes a run and left no history to check. [The workloads](../docs/team.md) repeat its script.
+with 100 agents, at 41 attempts for each accept. It took 25 minutes a run and left no history to check. [The workloads](../internal/verify/swarm/README.md#the-planning-team) repeat its script.
 How agents use parts, takes and adds, and how they slip, comes from a discrete-event model that was written before any of those was built.
 Nothing was adjusted after a run.
 

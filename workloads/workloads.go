@@ -1,5 +1,5 @@
 // Package workloads holds the workload files that ship inside the program.
-// docs/swarm.md describes their keys.
+// internal/verify/swarm/README.md describes their keys.
 package workloads
 
 import "embed"

@@ -1,5 +1,5 @@
 // Command overload shows what a cluster does for steady agents while others flood it, or send
-// it requests that are legal and ruinous. See ../README.md and ../../docs/overload.md.
+// it requests that are legal and ruinous. See ../README.md and ../../docs/design/admission.md.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// A launcher's side of a Readgate session. See docs/handoffs.md.
+// A launcher's side of a Readgate session. See docs/conflicts.md.
 import {randomUUID} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 

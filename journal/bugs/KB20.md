@@ -30,6 +30,6 @@ with `--memory 1GiB` and none of them running, all of 100,000 were let in, which
 A build that logged each cut showed that limit as the cause of all 20 in its runs. Such an upload is read for a while before it can be refused, and counts for 160 KiB or more meanwhile.
 Uploads with a length met it at 3,000, twice. With 1 GiB none of 3,000 of either kind did. Nothing of an upload that is cut off is applied.
 
-[The manual](../../docs/overload.md#measured) also marks the rows that miss a target of speed.
+[The manual](../earlier-figures.md#overload) also marks the rows that miss a target of speed.
 
 **Test.** `TestRequestsThatWereCutOffCostNoOtherARefusal` in `internal/gateway/admission`, expected to fail.

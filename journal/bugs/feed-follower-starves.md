@@ -13,7 +13,7 @@ A tool that polls while the model plans thus moves the read on. The released ver
 
 **Cost.** A session's page that shows a change asks for proof of delivery, so it closes its connection.
 
-**Fix, for the third.** A feed is now an input like a shard that a session only reads. After about ten losses in a row, the follower's next page gets a [guard](../../docs/hot-shards.md#the-rules), and commits beneath the prefix wait for its own.
+**Fix, for the third.** A feed is now an input like a shard that a session only reads. After about ten losses in a row, the follower's next page gets a [guard](../../docs/design/turns.md#the-rules), and commits beneath the prefix wait for its own.
 That page waits 25 ms first, for the commits that were under way. The queues and their messages are unchanged.
 
 Twelve producers wrote to three folders of three nodes for 20 s. Each row is from one run.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** There were two halves.
 
-1. A replica counted as stopped before it had saved the stop, and the log was cut past its checkpoint. That is [crash-at-give-up-loses-partitions](crash-at-give-up-loses-partitions.md); the documented exit is as good as a crash. By its source, `d6ae0848` has this half too. It was not run.
+1. A replica counted as stopped before it had saved the stop, and the log was cut past its checkpoint. That was first filed as crash-at-give-up-loses-partitions; the documented exit is as good as a crash. By its source, `d6ae0848` has this half too. It was not run.
 2. Since `7f9159cd`, a node erased its replicas that were past the give-up at once, on the leader's earlier word that another was left. In `d6ae0848` it stops with its directory intact.
 
 Reading the code showed two more ways for the cut to pass a replica that had saved its stop. The leader cut the log for a further replica that was down, and so could not be copied. And after the give-up it still went by reports of checkpoints that had been given up.

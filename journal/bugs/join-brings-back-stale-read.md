@@ -6,7 +6,7 @@ Status: open.
 
 **How it showed.** With a node paused, an agent fetched a shard and sent a keyed PUT. After each rejection it was forked to a sub-agent and joined again, and the shard changed before its next fetch. On separate processes all ten attempts were rejected. With no fork the second was accepted.
 
-**Cause.** The first rejection is for a [forgiven read](../roll-call.md#widened). The join then brings back a copy of the agent's own read, and [a fetch replaces a copy only after a commit](../../docs/handoffs.md) has been checked against it. So each attempt is rejected for the last join's copy. With no fault, one real rejection starts the same round.
+**Cause.** The first rejection is for a [forgiven read](../roll-call.md#widened). The join then brings back a copy of the agent's own read, and [a fetch replaces a copy only after a commit](../../docs/conflicts.md#hand-offs) has been checked against it. So each attempt is rejected for the last join's copy. With no fault, one real rejection starts the same round.
 
 **Weighed, and not built.** A join could leave out a copy of a read that its session has been judged by, or a fetch could replace it after two setbacks. Both accept more. The sub-agent's report rests on that read, and comes after the rejection, so a plan made from it would pass on a fetch that the agent had not heeded.
 

@@ -15,7 +15,7 @@ The first alone would leave out an agent that fetches its log before it writes t
 
 **Cost.** After two such rejections the next stale plan is not guarded, however much other work has come between. No node can tell it from the honest agent's third attempt. At first that held for [other shards too](abandoned-work-keeps-setbacks.md).
 
-**What is unchanged.** The test's agent that forks and joins after every rejection is still rejected each time. That has [another cause](join-brings-back-stale-read.md): the join brings back a copy of the stale read, and [a fetch replaces a copy only after a commit](../../docs/handoffs.md).
+**What is unchanged.** The test's agent that forks and joins after every rejection is still rejected each time. That has [another cause](join-brings-back-stale-read.md): the join brings back a copy of the stale read, and [a fetch replaces a copy only after a commit](../../docs/conflicts.md#hand-offs).
 After one real rejection, `d6ae0848` and this build both rejected that agent four times of four with no fault. Both accepted it once it fetched and committed with no join between. With a node paused, `25d7b3d2`, from before the cause above, rejected it ten times of ten too.
 
 **Test.** `TestAgentThatDoesOtherWorkBetweenAttemptsGetsThroughWhileANodeIsSilent` in `internal/node`.

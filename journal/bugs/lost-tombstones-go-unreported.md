@@ -8,7 +8,7 @@ Status: fixed.
 The log said that the tombstones would be fetched from another replica, though there was none. No alert or page of the manual covered it.
 
 **Fix.** A node that lacks tombstones is catching up, and so not ready: another node may have the only copy. Once it has failed to mend for 10 s, its reason is `tombstones_lost`, with the epochs and the remedy.
-There is an alert, and [the table of faults](../../docs/faults.md#one-node) has both cases. It still serves all that needs no lost tombstone.
+There is an alert, and [the table of faults](../../docs/operating.md#one-node) has both cases. It still serves all that needs no lost tombstone.
 A first fix only logged it, and the node went on saying that the next one could be taken down.
 
 **Test.** `TestTombstonesThatNoReplicaHasAreReportedAndGoWithTheirEpoch`.

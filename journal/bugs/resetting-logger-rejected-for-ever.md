@@ -1,6 +1,6 @@
 # resetting-logger-rejected-for-ever
 
-Status: intended. It is a [stated limit](../../docs/guarantees.md#a-reset-does-not-say-why).
+Status: intended. It is a [stated limit](../../docs/guarantees.md#limits-of-the-idea).
 
 **Found by** the independent test of the fixes to retries, by a model.
 

@@ -9,6 +9,6 @@ Status: fixed.
 **Cause.** With each verdict the leader tells a node when the positions that it has missed were reached. Past 64 of those it left some out, so that they were a thirty-second of their age apart.
 The node had missed 78. The commit's position was left out, so the fetch counted as begun before that decision. That is the safe side, and can only reject.
 
-**Fix.** Up to 512 are sent as they are, which is about the size of a message that has been thinned. After a longer stall the [stated doubt](../../docs/guarantees.md#how-exactly-a-commits-arrival-is-known) remains.
+**Fix.** Up to 512 are sent as they are, which is about the size of a message that has been thinned. After a longer stall the [stated doubt](../../docs/design/delivery.md#how-exactly-a-commits-arrival-is-known) remains.
 
 **Test.** `TestANodeThatHasStalledBrieflyLosesNoMark` in `internal/consensus/protocol`.

@@ -32,7 +32,7 @@ A second record that took up to twice as long as the first now passes, but only 
 **Options that lost.** Neither was built. Leaving out the second round on a node whose rounds have all been slow would halve the time, but a fetch would then count from its first record after any two faults in a row.
 Dating a commit by what had been stored, and not by what had been ordered, needs no second round at all. But a new leader does not know when its predecessor answered.
 
-**Cost.** Near its deadline, a fetch may count as answered two of its earlier rounds before it was, where that was one. That is still its own last round, as [the guarantees](../../docs/guarantees.md#how-exactly-a-commits-arrival-is-known) say.
+**Cost.** Near its deadline, a fetch may count as answered two of its earlier rounds before it was, where that was one. That is still its own last round, as [the guarantees](../../docs/design/delivery.md#how-exactly-a-commits-arrival-is-known) say.
 A deadline still bounds how slow a disk may be: four syncs must fit in `--timeout`. When the log begins a new file, which is every 32 MiB by default, a round takes two or three syncs more, and one read in the trials got 503 for that at 600 ms.
 
 **Test.** `TestFetchesAreAnsweredInTimeOnSlowDisks` in `internal/node`, with syncs of 0.4, 0.6 and 0.8 s. Each of those failed before, and with only the first change the last two did.

@@ -15,7 +15,7 @@ A stream that is only partly spent has [a record of its own](rest-of-stream-pass
 
 **Tried, and taken out.** `83f9bc3` refused every empty body over a shard with content, unless it came with a digest. That needs no guess, but breaks the contract and programs that empty a shard with `curl -d ''`.
 
-**What is left** is [a limit of the idea](../../docs/guarantees.md#a-body-does-not-say-that-it-is-whole). The contract has a PUT store its body byte for byte, so a declared empty body must empty a shard, and a short text must replace a long one.
+**What is left** is [a limit of the idea](../../docs/guarantees.md#limits-of-the-idea). The contract has a PUT store its body byte for byte, so a declared empty body must empty a shard, and a short text must replace a long one.
 A retry whose first copy reached no node is byte for byte such a request, if its stream was partly spent, or if its head is one that other clients send on purpose.
 Node's is such a head if its caller sets `Connection`, or sets no header at all and keeps no connections. A `Content-Digest` stops all of these.
 

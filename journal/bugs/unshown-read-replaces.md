@@ -17,7 +17,7 @@ Status: open. It is a limit of the idea.
 
 **Why no node can close it.** In each row the nodes get the same requests on the same connections. The second history must be accepted, since reading again is how an agent gets past a rejection (rule 4).
 
-**What was tried.** [Search](../../docs/search.md) gives grep a request that replaces no fetch. [Tools' runs](../tool-runs.md) are followed wherever they differ from an honest read.
+**What was tried.** [Search](../../docs/conflicts.md#search) gives grep a request that replaces no fetch. [Tools' runs](../tool-runs.md) are followed wherever they differ from an honest read.
 A mode in which only an echoed receipt replaces would close the rest, but agents would have to be changed for it.
 As the default it would reject every unchanged agent for good after its first conflict. As an option it would leave the default as it is, so it was not built.
 

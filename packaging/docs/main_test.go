@@ -33,7 +33,7 @@ func TestTheReleaseHasItsDocumentsAndNoDeadLink(t *testing.T) {
 	if err := gather(os.DirFS(dir), t.TempDir()); err != nil {
 		t.Error(err)
 	}
-	for _, name := range []string{"README.md", "docs/alerts.yml", "docs/upgrading.md", "packaging/node.toml"} {
+	for _, name := range []string{"README.md", "docs/alerts.yml", "docs/operating.md", "packaging/node.toml"} {
 		if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
 			t.Error(err)
 		}

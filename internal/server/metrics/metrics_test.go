@@ -158,15 +158,6 @@ func TestPrometheusAcceptsTheAlerts(t *testing.T) {
 	}
 }
 
-func TestEveryMetricIsDocumented(t *testing.T) {
-	page := readFile(t, "../../../docs/monitoring.md")
-	for _, m := range regexp.MustCompile(`# TYPE readgate_(\w+)`).FindAllStringSubmatch(scrape(t), -1) {
-		if !strings.Contains(page, "`"+m[1]+"`") {
-			t.Errorf("monitoring.md does not name %s", m[1])
-		}
-	}
-}
-
 func TestObservedCommitsAreCountedOnce(t *testing.T) {
 	spared := readgate.Outcome{Verdict: readgate.Accepted, Observed: readgate.StaleRead}
 	replay := spared

@@ -11,7 +11,7 @@ import (
 // A server that cannot tell when a commit arrived judges it by the whole span in which it may
 // have. So a rejection may rest on any read that counted in that span, and on no other.
 
-// These are from docs/guarantees.md.
+// These are from docs/design/delivery.md.
 const (
 	// readsKeptFor is how long ended reads are known.
 	readsKeptFor = time.Second

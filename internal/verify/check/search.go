@@ -17,7 +17,7 @@ import (
 // searchFetch is the kind of a row that is a search.
 const searchFetch = partFetch + 1
 
-// These are from docs/search.md.
+// These are from docs/conflicts.md and docs/design/input.md.
 const maxShownLines, maxShownLineBytes, maxKeptAnswers = 100, 500, 8
 
 // A searchPage is the request and the answer of such a row.

@@ -38,7 +38,7 @@ func (c *trial) underLoad(nodes []int, faults func()) string {
 	return fmt.Sprintf("gap %4d ms, longest wait %4.0f ms, errors %v", s.LongestGapMillis, max(s.Read.MaxMillis, s.Commit.MaxMillis), s.Errors)
 }
 
-// TestMeasure makes the figures in docs/faults.md. Agents use only the nodes that survive.
+// TestMeasure makes the figures in journal/earlier-figures.md. Agents use only the nodes that survive.
 func TestMeasure(t *testing.T) {
 	if *measureScale == 0 {
 		t.Skip("it asserts nothing; run it with -measure 0.1")

@@ -15,7 +15,7 @@ import (
 )
 
 // A Team makes its group a planning team, which shares a board of tasks, a log, a budget and
-// many specs. docs/team.md tells what its agents do.
+// many specs. README.md tells what its agents do.
 type Team struct {
 	Specs int `toml:"specs"` // 0 if the group is no team
 	Tasks int `toml:"tasks"` // lines on the board

@@ -22,7 +22,7 @@ import (
 )
 
 // A Workload says which shards there are and how the agents treat them.
-// docs/swarm.md describes every key.
+// README.md describes every key.
 type Workload struct {
 	Name     string        `toml:"-"`
 	Duration time.Duration `toml:"duration"` // measured, after the warm-up

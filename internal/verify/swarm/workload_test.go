@@ -21,13 +21,13 @@ func load(t *testing.T, name string, settings ...string) *Workload {
 }
 
 func TestShippedWorkloadsLoadAndAreDocumented(t *testing.T) {
-	docs, err := os.ReadFile("../../../docs/swarm.md")
+	docs, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range Shipped() {
 		if load(t, name); !bytes.Contains(docs, []byte("`"+name+"`")) {
-			t.Errorf("docs/swarm.md does not mention %s", name)
+			t.Errorf("README.md does not mention %s", name)
 		}
 	}
 }

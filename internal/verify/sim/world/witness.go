@@ -17,7 +17,7 @@ import (
 
 // A real client cannot know when its request reached a host, or what became of an answer that it never had, so the
 // checker gives a server the benefit of that doubt. Here the traces of the connections tell, and this file adds
-// them to the history. It excuses the windows that docs/guarantees.md states, and nothing that the product says of itself.
+// them to the history. It excuses the windows that docs/design/delivery.md states, and nothing that the product says of itself.
 
 // checkOptions is strict if there are no faults.
 func (w *world) checkOptions() check.Options {
