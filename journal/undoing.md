@@ -55,6 +55,7 @@ A notice goes to the giver's session, which may be in another partition than the
 | **Copy the older read in reserve, and have the receiver's commit ask the giver.** | Nothing is sent, so nothing can be lost. |
 
 A reserve is an ordinary record with a mark. So it is decided, replaced, kept, merged and handed on by the code that does that for any read, and whatever loses the mark rejects. The code is `reserve.go` in the session, and `reserves.go` in the gateway.
+At first each reserve had its own record. An independent test then joined five honest children to one parent, which was rejected: past eight records of a shard they were merged, and lost their marks. One record now has up to 64 reserves, and takes none of the room of the others.
 With a node away, a reserve counts if its read would count for the giver, as a forgiven one. To count them all would cost every child a plan for as long as one node is down.
 
 The random test found one more hole here, after 797 runs. A take-back left a notice only if it found its fetch, and a later GET could have ended that. Every take-back now leaves one.

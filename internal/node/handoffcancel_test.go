@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,31 @@ func TestAReserveCountsForNothingUntilItsFetchIsUndone(t *testing.T) {
 			kid get budget        => v2 300
 			ann cancel 5
 			kid put plan 301      => accepted v4`)
+	})
+}
+
+func TestAParentJoinsManyChildrenThatHaveReadAgain(t *testing.T) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		const children = 40
+		each := func(lines ...string) {
+			for child := range children {
+				for _, line := range lines {
+					s.Run(strings.ReplaceAll(line, "#", fmt.Sprint(child)))
+				}
+			}
+		}
+		s.Run("owner put budget 900 => accepted v1")
+		each("kid# get budget call=1 => v1 900")
+		s.Run("owner put budget 300 => accepted v2 \n lead get budget => v2 300")
+		each("kid# put plan# 900 => stale_read budget:v1>v2", "kid# get budget call=2 => v2 300", "lead copy kid# => copied 1")
+		s.Run(`lead put sum 300 => accepted v3
+			next copy lead      => copied 2
+			next put other 300  => accepted v4
+			kid7 cancel 2
+			lead put sum 900    => stale_read budget:v1>v2
+			next put other 900  => stale_read budget:v1>v2
+			lead get budget     => v2 300
+			lead put sum 301    => accepted v5`)
 	})
 }
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** From version 9 on a hand-off copies those reads too, [in reserve](../undoing.md#after-a-hand-off). Each names its giver and the call. A commit of the receiver asks the nodes and the log about that giver, and counts the read only if the call has been cancelled or its answer dropped.
 
-**Cost.** Such a commit takes a roll call, a barrier and two small views more, until the receiver has fetched that shard. If the giver has been pruned, or has since dropped a later notice from its memory, the read counts, and the receiver is rejected once.
+**Cost.** Such a commit takes a roll call, a barrier and two small views more, until the receiver has fetched that shard. If the giver has been pruned, or has since dropped a later notice from its memory, the read counts, and the receiver is rejected once. So it is past 64 such reads of one shard.
 
 **Tests.** `internal/node/handoffcancel_test.go`, whose first history failed before, and `TestWhatRestsOnAnUndoneFetchReplacesAndPermitsNothing`. The simulation has a plant of this name.

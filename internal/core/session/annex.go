@@ -38,8 +38,8 @@ type extra struct {
 	answer readgate.Digest
 	// grounds are as in grounds.go.
 	grounds []ground
-	// reserve is as in reserve.go.
-	reserve *event.Reserve
+	// reserves are as in reserve.go.
+	reserves []reserved
 }
 
 const (
@@ -103,8 +103,8 @@ func (a *annex) extra(r *record) extra {
 }
 
 func (a *annex) setExtra(r *record, x extra) {
-	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" || len(x.grounds) > 0 || x.reserve != nil {
-		a.extras, a.answerBytes = append(a.extras, x), a.answerBytes+len(x.grounds)*int(unsafe.Sizeof(ground{}))
+	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" || len(x.grounds) > 0 || len(x.reserves) > 0 {
+		a.extras, a.answerBytes = append(a.extras, x), a.answerBytes+len(x.grounds)*int(unsafe.Sizeof(ground{}))+len(x.reserves)*int(unsafe.Sizeof(reserved{}))
 		if r.extra = uint32(len(a.extras)); r.isSearch() {
 			a.answerBytes += len(x.answer)
 		}

@@ -22,9 +22,8 @@ type crowd struct {
 // merge adds another record's answer, grounds, marks and count of fetches to r, which is to stand for both.
 func (a *annex) merge(r, other *record) {
 	a.mergeAnswer(r, other)
-	if a.addGrounds(r, a.grounds(other)); !sameReserve(a.extra(r).reserve, a.extra(other).reserve) {
-		a.setReserve(r, nil)
-	}
+	a.addGrounds(r, a.grounds(other))
+	a.mergeReserves(r, other)
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted
 	r.refusal, r.firstHand = r.refusal && other.refusal, r.firstHand && other.firstHand
 	if other.fetched {

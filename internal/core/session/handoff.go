@@ -36,7 +36,7 @@ func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) 
 // standsFor reports whether a copy is stale whenever a later one is, and takes as much to replace.
 // An older search is not, even with the same answer: it excuses more of the receiving session's own writes.
 func standsFor(old, next *event.Copy) bool {
-	return old.Subject == next.Subject && old.Answer == next.Answer && old.Empty == next.Empty && (old.Reserve == nil || sameReserve(old.Reserve, next.Reserve)) &&
+	return old.Subject == next.Subject && old.Answer == next.Answer && old.Empty == next.Empty && (old.Reserve == nil || next.Reserve != nil && *old.Reserve == *next.Reserve) &&
 		(old.Subject.Question == "" || old.Answer != "" && !old.Subject.IsSearch() || old.Version == next.Version)
 }
 
@@ -50,13 +50,17 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 	}
 	for _, c := range h.Copies {
 		r := s.about(c.Subject, record{version: c.Version, first: c.AsOf, last: at})
-		s.setExtra(&r, extra{answer: c.Answer, reserve: c.Reserve})
+		s.setAnswer(&r, c.Answer)
 		//sim:plant copy-permits insert r.fetched = true
 		if c.Empty {
 			s.setNames(&r, noNames(c.Subject.Name))
 		}
 		if d.View < s.reset { // its gateway did not know of that reset
 			s.inherit(&r, s.reset)
+		}
+		if c.Reserve != nil {
+			s.adoptReserve(r, &c)
+			continue
 		}
 		// Each child that joins its parent brings back the reads that it got at the fork. If each copy had its
 		// own record, the subject would run out of room, and they would be merged with the parent's own fetches.
@@ -72,5 +76,5 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 // sameCopy reports whether the record differs from a new copy in nothing but the position at which it came.
 func (a *annex) sameCopy(r, other *record) bool {
 	return r.first == other.first && r.version == other.version && a.answer(r) == a.answer(other) && a.names(r) == a.names(other) &&
-		sameReserve(a.extra(r).reserve, a.extra(other).reserve) && r.decided == 0 && r.requestID == 0 && !r.fetched && !r.undoable
+		!a.isReserve(r) && r.decided == 0 && r.requestID == 0 && !r.fetched && !r.undoable
 }

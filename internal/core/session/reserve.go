@@ -4,7 +4,8 @@ package session
 // the giver's session. So the hand-off copies that read too, in reserve: it counts for a commit of the receiver only if the giver has
 // since had the notice, which the commit's gateway looks up. In all else it is an ordinary copy, and ends as one does.
 //
-// Whatever cannot tell counts the read. So does a record that has lost the mark by being merged.
+// One record has all of a subject's reserves, since a parent may join many children. Whatever cannot tell counts the read. So does
+// a record that has lost its reserves, because they were too many or it was merged with another.
 
 import (
 	"slices"
@@ -102,13 +103,81 @@ func (v *View) KeepReserves(counts func(*Counted) bool) {
 	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(r Counted) bool { return r.Reserve != nil && !counts(&r) })
 }
 
-func sameReserve(a, b *event.Reserve) bool { return a == b || a != nil && b != nil && *a == *b }
+// maxReserves bounds those of one subject, and so the givers that a commit asks for it.
+const maxReserves = 64
 
-func (a *annex) setReserve(r *record, reserve *event.Reserve) {
-	if x := a.extra(r); x.reserve != reserve {
-		x.reserve = reserve
+// A reserved is one read in reserve.
+type reserved struct {
+	event.Reserve
+	version, asOf readgate.Position
+	answer        readgate.Digest
+}
+
+// Fields implements wire.Message.
+func (r *reserved) Fields(c *wire.Codec) {
+	r.Reserve.Fields(c)
+	wire.Int(c, &r.version)
+	wire.Int(c, &r.asOf)
+	c.String((*string)(&r.answer))
+}
+
+func (a *annex) isReserve(r *record) bool { return r.extra != 0 && len(a.extra(r).reserves) > 0 }
+
+func (a *annex) countReserves(records []record) (n int) {
+	for i := range records {
+		if a.isReserve(&records[i]) {
+			n++
+		}
+	}
+	return n
+}
+
+func (a *annex) setReserves(r *record, reserves []reserved) {
+	if x := a.extra(r); len(x.reserves)+len(reserves) > 0 {
+		x.reserves = reserves
 		a.setExtra(r, x)
 	}
+}
+
+// mergeReserves gives r those that it needs in order to stand for another record as well.
+func (a *annex) mergeReserves(r, other *record) {
+	all := slices.Clip(a.extra(r).reserves)
+	for _, one := range a.extra(other).reserves {
+		if !slices.Contains(all, one) {
+			all = append(all, one)
+		}
+	}
+	if !a.isReserve(r) || !a.isReserve(other) || len(all) > maxReserves {
+		all = nil
+	}
+	a.setReserves(r, all)
+}
+
+// adoptReserve adds the record of a copy that is in reserve. It takes in those that the subject has.
+func (s *State) adoptReserve(r record, c *event.Copy) {
+	s.setReserves(&r, []reserved{{*c.Reserve, c.Version, c.AsOf, c.Answer}})
+	s.edit(c.Subject, func(records []record) []record {
+		return slices.DeleteFunc(records, func(old record) bool {
+			if !s.isReserve(&old) {
+				return false
+			}
+			s.merge(&r, &old)
+			s.widen(&r, &old)
+			r.version, r.first = min(r.version, old.version), min(r.first, old.first)
+			return true
+		})
+	})
+	s.insert(r)
+}
+
+// appendReserves adds a read for each of a record's reserves, which is otherwise like the record's own.
+func (a *annex) appendReserves(reads []Counted, r *record, read Counted) []Counted {
+	all := a.extra(r).reserves
+	for i := range all {
+		read.Version, read.AsOf, read.Answer, read.Reserve = all[i].version, all[i].asOf, all[i].answer, &all[i].Reserve
+		reads = append(reads, read)
+	}
+	return reads
 }
 
 // forgetNotice notes that a notice is dropped, which a reserve in another session may have depended on.
@@ -118,17 +187,17 @@ func (s *State) forgetNotice(at time.Duration) {
 	}
 }
 
-// reserveFields codes the records' marks, and the last notice that was forgotten. Each is left out if there is none.
+// reserveFields codes the records' reserves, and the last notice that was forgotten. Each is left out if there is none.
 func (s *State) reserveFields(c *wire.Codec) {
 	present := false
 	if len(s.extras) > 0 {
-		s.eachStored(func(r *record) { present = present || s.extra(r).reserve != nil })
+		s.eachStored(func(r *record) { present = present || s.isReserve(r) })
 	}
 	if c.Added(29, present) {
 		s.eachStored(func(r *record) {
-			reserve := s.extra(r).reserve
-			if wire.Optional(c, &reserve); c.Reading() {
-				s.setReserve(r, reserve)
+			reserves := s.extra(r).reserves
+			if wire.Slice(c, &reserves); c.Reading() {
+				s.setReserves(r, reserves)
 			}
 		})
 	}

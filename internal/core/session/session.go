@@ -491,7 +491,7 @@ func (s *State) absorb(records []record, read record) []record {
 
 // mergeToFit merges a subject's records until there is room for them.
 func (s *State) mergeToFit(records []record) []record {
-	for room := roomFor(records); len(records) > room; {
+	for room := roomFor(records) + s.countReserves(records); len(records) > room; {
 		records = s.mergeOldest(records)
 	}
 	return records
@@ -531,6 +531,9 @@ func (s *State) mergeOldest(records []record) []record {
 // mergeLoss ranks what merging two records could cost the session. An unsettled
 // fetch may yet turn out to have failed, so merged it no longer lets it write.
 func (s *State) mergeLoss(a, b *record) (loss int) {
+	if s.isReserve(a) != s.isReserve(b) { // it would count
+		loss += 8
+	}
 	if (a.decided == 0) != (b.decided == 0) {
 		loss += 4
 	}

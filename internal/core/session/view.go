@@ -137,7 +137,11 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 			s.showGrounds(v, &r.record)
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
-			since, v.Cancellable = append(since, read), v.Cancellable || s.mayBeUndone(&r.record)
+			if v.Cancellable = v.Cancellable || s.mayBeUndone(&r.record); s.isReserve(&r.record) {
+				since = s.appendReserves(since, &r.record, read)
+			} else {
+				since = append(since, read)
+			}
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
@@ -145,7 +149,9 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 	v.Reads = room(s.pages.count() + len(since))[:0]
 	for p := range s.pages.all() {
 		for i := range p.records {
-			if r := &p.records[i]; r.first <= to {
+			if r := &p.records[i]; r.first <= to && s.isReserve(r) {
+				since = s.appendReserves(since, r, s.counted(r, from, offer))
+			} else if r.first <= to {
 				s.showGrounds(v, r)
 				v.Reads, v.Cancellable = append(v.Reads, s.counted(r, from, offer)), v.Cancellable || s.mayBeUndone(r)
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
@@ -171,7 +177,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
 	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r), Reserve: s.extra(r).reserve}
+	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
 	if c.FirstHand = c.Fact && r.firstHand; s.subjects > pageRecords {
 		c.id = s.id(r)
 	}
