@@ -103,6 +103,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [few-servers](few-servers.md), [many-servers](many-servers.md) | How few separate servers carry the peak, and does the rate grow with their number? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
 | | [one-judge](one-judge.md) | How is deciding a commit kept apart from waiting for it? |
+| | [manual](manual.md), [earlier-figures](earlier-figures.md) | How does a manual get short without losing a promise, and which figures did it once hold? |
 | Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |
 | | [team](team.md) | How much work does a planning team get done, and what does each operation gain it? |
 | | [checker](checker.md) | How is a history checked without a search? |

@@ -1,0 +1,57 @@
+# A manual that a newcomer can apply
+
+## The problem
+
+The manual had grown to 82,000 words on over 40 pages. Each fix had added its exceptions beside the promise that it mended, so a user had to read the mechanism to find the rule.
+
+We knew from two reviews by models that had not written it. One set Readgate up from the pages alone, and listed the passages that it could not understand, such as this one:
+
+> That count outlasts a reset with `keep`, and an accept that leaves such reads in place, comes before the agent has read again, or has no key though the rejected commit had one.
+
+It also could not tell which known issues applied to its three nodes, or that the documents have to move into Readgate. The other found figures from 13 builds, named by their commits, and the same figure in three places.
+
+## The options
+
+| option | why it lost, or won |
+|---|---|
+| Tighten each sentence, and keep the pages. | That is how the compressed passages came about. Fewer words for the same facts is harder to read. |
+| Delete the exceptions. | The pages are the contract, and the checker cites them. A deleted exception makes a promise look stronger than it is. |
+| Put each exception in its package's comment. | A release has no source, and a rule such as delivery spans five packages. |
+| **Two layers.** | The manual says what is promised and what to do, and `docs/design` has each mechanism's exceptions. |
+
+Only the last was built. The fourteen pages were written anew. Most passages under `docs/design` were moved there as they stood, so that no exception changed its meaning on the way. Only those that a reviewer had named were rewritten.
+
+| where, in words by `wc -w` | before | after |
+|---|---|---|
+| the README and `docs/*.md` | 73,000 | 27,700 |
+| `docs/design` | 8,400 | 25,800 |
+| `docs/reference`, mostly generated | | 8,200 |
+| the changelog | 12,300 | 4,800 |
+| the swarm's and the checker's own pages, beside their code | | 5,500 |
+| [earlier figures](earlier-figures.md) | | 8,900 |
+
+So a user reads about a third of what they did, but much of the rest has moved and not gone. `docs/design` is still dense. It gets shorter only if the mechanisms lose exceptions.
+
+## Generated lists
+
+Cobra's generator writes a file for each command, repeats the shared flags in each, and brings two modules for its man pages. A test that walks the commands and calls pflag's `FlagUsages` is about 60 lines, and makes one page.
+
+The first idea for metrics was to print a scrape. But no one scrape has them all: a quota's, or `awaits_holder`, appear only in some states. So the test reads the declarations in the source, and fails if a scrape has a metric that it did not find.
+
+Tests now also hold the word budgets, and every link to a heading. The link test found one dead link that was already in the journal.
+
+## Releases
+
+Each release raised the format by one, so the format is its number. Semantic versions would have been a second number to look up, and would promise a compatibility that the format already states. [One table](../CHANGELOG.md#releases) maps them to commits.
+
+## What the rewrite lost, and how we knew
+
+The guess was that moving whole passages would lose nothing. Two checks showed otherwise.
+
+- **A sample.** Of the old pages' 2,518 lines of over nine words, 1,291 appear nowhere word for word. Thirty of those were drawn at random, and the author, a model, looked each up. Twenty were whole. Ten had lost some or all of their fact.
+  Two of the ten mattered. The promise that a retired admin token can do nothing was gone. And "to lose none, set `--drain`" had become too strong, since a connection that is being set up is reset whatever the drain.
+- **Every name.** A script listed each short span of code in the old pages that the new ones lack. It found routes, headers, error codes and log messages.
+
+A third of the sample is too many, so the old pages were gone through again, and about 60 sentences were put back. Small facts will still be missing, such as what `readgate up` leaves in its directory. The old pages are in the parent of the commit "Rewrite the manual on fourteen pages".
+
+The lesson is to draw the sample before landing. What a rewrite drops is the last clause of a sentence, and that is where the exceptions were.
