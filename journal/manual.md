@@ -52,6 +52,9 @@ The guess was that moving whole passages would lose nothing. Two checks showed o
   Two of the ten mattered. The promise that a retired admin token can do nothing was gone. And "to lose none, set `--drain`" had become too strong, since a connection that is being set up is reset whatever the drain.
 - **Every name.** A script listed each short span of code in the old pages that the new ones lack. It found routes, headers, error codes and log messages.
 
-A third of the sample is too many, so the old pages were gone through again, and about 60 sentences were put back. Small facts will still be missing, such as what `readgate up` leaves in its directory. The old pages are in the parent of the commit "Rewrite the manual on fourteen pages".
+A third of the sample is too many, so the old pages were gone through again, and about 60 sentences were put back.
+
+A second sample of 30 then found 22 whole, and eight that had lost a clause. None of the eight was a promise about reads or commits. One was a limit, that other TCP relays may hide a reset as nginx does, and one was a restriction on what a launcher's `why` shows.
+Those were put back too. So expect that about a quarter of the rewritten lines still lack some detail. The old pages are in the parent of the commit "Rewrite the manual on fourteen pages".
 
 The lesson is to draw the sample before landing. What a rewrite drops is the last clause of a sentence, and that is where the exceptions were.
