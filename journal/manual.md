@@ -23,7 +23,7 @@ Only the last was built. The fourteen pages were written anew. Most passages und
 
 | where, in words by `wc -w` | before | after |
 |---|---|---|
-| the README and `docs/*.md` | 73,000 | 27,700 |
+| the README and `docs/*.md` | 73,000 | 28,000 |
 | `docs/design` | 8,400 | 25,800 |
 | `docs/reference`, mostly generated | | 8,200 |
 | the changelog | 12,300 | 4,800 |
@@ -55,6 +55,6 @@ The guess was that moving whole passages would lose nothing. Two checks showed o
 A third of the sample is too many, so the old pages were gone through again, and about 60 sentences were put back.
 
 A second sample of 30 then found 22 whole, and eight that had lost a clause. None of the eight was a promise about reads or commits. One was a limit, that other TCP relays may hide a reset as nginx does, and one was a restriction on what a launcher's `why` shows.
-Those were put back too. So expect that about a quarter of the rewritten lines still lack some detail. The old pages are in the parent of the commit "Rewrite the manual on fourteen pages".
+Those were put back too, and a last pass that looked only for limits, safety steps and upgrade steps added about 20 more. No sample was drawn after it, so expect that up to a quarter of the rewritten lines still lack some detail. The old pages are in the parent of the commit "Rewrite the manual on fourteen pages".
 
 The lesson is to draw the sample before landing. What a rewrite drops is the last clause of a sentence, and that is where the exceptions were.
