@@ -46,6 +46,7 @@ linters:
             - iter
             - maps
             - math
+            - regexp
             - slices
             - sort
             - strconv
@@ -117,6 +118,7 @@ linters:
           files:
             - "**/internal/gateway/compose/*.go"
             - "**/internal/gateway/edit/*.go"
+            - "**/internal/gateway/merge/*.go"
             - "**/internal/gateway/part/*.go"
             - "**/internal/gateway/patch/*.go"
             - "**/internal/gateway/syntax/*.go"
@@ -134,6 +136,8 @@ linters:
             - readgate/internal/base/pure$
             - readgate/internal/core/
             - readgate/internal/gateway/edit$
+            - readgate/internal/gateway/merge$
+            - readgate/internal/net/wire$
             - readgate/internal/gateway/part$
             - readgate/internal/gateway/patch$
             - readgate/internal/gateway/syntax$

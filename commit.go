@@ -169,6 +169,9 @@ type Outcome struct {
 	ToRead   []string    // for UnreadTarget: those of Shards whose writes need a read
 	Taken    string      // for an accepted take: the shard's new name, or the new line
 	Replayed bool
+	// Merged are the shards of an accept whose Puts were merged. NotMerged says, in a StaleRead, why one was not.
+	Merged    []string
+	NotMerged string
 	// Undelivered is set in a rejection if the session has fetched something that it names, and its client did not show that it took the answer.
 	Undelivered bool
 	// Observed is set if the commit was accepted in observe mode. It is the verdict that

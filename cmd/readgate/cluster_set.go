@@ -42,6 +42,12 @@ func newRuleFlags() ruleFlags {
 	f.Bool(cluster.BehindHTTPProxy, false, "whether the cluster serves agents through an HTTP proxy or sidecar, behind which a dropped answer can let a stale commit through")
 	f.StringSlice(cluster.Parts, nil, "a `prefix` of the names of shards that agents may read in parts, or * for all; repeatable, and empty for none")
 	f.StringSlice(cluster.Valid, nil, "a `prefix` whose .json, .yaml and .yml shards must stay valid, or with =json or =yaml all its shards; repeatable, and empty for none")
+	f.StringArray(cluster.Merge, nil, "a `prefix=kind` of shards whose whole PUTs are merged: log, list, sections or numbers:1%; repeatable, and empty for none")
+	f.StringArray(cluster.MergeID, nil, "a `prefix=pattern` for the ids that such shards' entries mention, as board.md=T[0-9]+; repeatable")
+	f.StringArray(cluster.MergeStamp, nil, "a `prefix=text` for their lines that are never compared, as 'board.md=Last updated'; repeatable")
+	f.StringArray(cluster.MergeDrops, nil, "a `prefix=number` of others' entries that a merge may remove, which is otherwise 0; repeatable")
+	f.StringArray(cluster.Deal, nil, "a `prefix=open=>offered` that offers each reader of a list another open entry, as 'board.md=[ ]=>[offered *]'; repeatable")
+	f.Bool(cluster.ShowChanges, false, "whether every rejection shows what has changed, and its receipt may come back as the first line of a body")
 	f.StringSlice(cluster.QuotaRule, nil, "a `limit` for a folder, as plans/=10GiB or plans/=5000shards, or for a holder, as planners=200/s; repeatable, and empty for none")
 	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
 	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")
@@ -58,7 +64,9 @@ func newRuleFlags() ruleFlags {
 func (f ruleFlags) choices() (cluster.Choices, error) {
 	choices := cluster.Choices{}
 	for name, value := range givenSettings(f.FlagSet) {
-		if list, isList := value.([]string); isList {
+		if list, isList := value.([]string); isList && f.Lookup(name).Value.Type() == "stringArray" { // whose values may have commas
+			value = strings.Join(list, "\n")
+		} else if isList {
 			value = strings.Join(list, ",")
 		}
 		choices[name] = fmt.Sprint(value)
@@ -102,6 +110,7 @@ func printChange(out io.Writer, choices cluster.Choices, c operator.Changed) {
 	for _, name := range slices.Sorted(maps.Keys(choices)) {
 		before, stored := c.Before[name]
 		before, after := cmp.Or(before, "empty"), cmp.Or(c.After[name], "empty")
+		before, after = strings.ReplaceAll(before, "\n", " and "), strings.ReplaceAll(after, "\n", " and ")
 		switch {
 		case before == after:
 			fmt.Fprintf(out, "%s is %s, as it was.\n", name, before)

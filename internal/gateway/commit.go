@@ -45,6 +45,9 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	if w.intent.Echo != 0 {
 		g.unechoed.noteEcho(w.allowedBy)
 	}
+	if err == nil && outcome.Verdict == readgate.Accepted && !outcome.Replayed {
+		g.dealing.noteAccept(g.rules(), w.session, w.intent.Writes)
+	}
 	w.bill.pass.Rest() // a rejection may now be held
 	g.runs.noteStale(w.session, outcome.Stale)
 	c.turn.report(ctx, &outcome, err)

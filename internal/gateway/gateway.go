@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/judge"
 	"readgate/internal/gateway/convoy"
 	"readgate/internal/gateway/maker"
+	"readgate/internal/gateway/merge"
 	"readgate/internal/gateway/take"
 
 	"readgate"
@@ -23,6 +24,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/deal"
 	"readgate/internal/gateway/part"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/gateway/rollcall"
@@ -71,6 +73,7 @@ type Gateway struct {
 	takes         take.Folders
 	lookouts      lookouts
 	texts         part.Texts
+	dealing       dealing
 	unechoed      unechoed
 	runs          toolRuns
 	answered      answeredInQuarantine
@@ -84,7 +87,8 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.roll = rollcall.New(&cfg.Partitions.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals, g.backUpNotice)
 	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
-	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Space: &g.Space}
+	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Merges: new(merge.Texts), Space: &g.Space}
+	g.dealing = dealing{deal.New(cfg.RPC, cfg.Directory), g.makers.Merges}
 	g.convoys = convoy.Station{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()

@@ -51,6 +51,8 @@ type OfferRequest struct {
 	// Unasked is set if the agent may know nothing of offers. Once such a session has ignored one, it
 	// gets no more until its next accept. Type unechoed also limits them for a whole token.
 	Unasked bool
+	// Dealt is as in a ReadRequest.
+	Dealt bool
 	// Render is given a change for each stale read, which is good until it returns. It reports whether it can show them all.
 	Render func([]Change) bool
 }
@@ -64,6 +66,7 @@ type offering struct {
 	claims  sequencer.Commit
 	changes []Change
 	work    int
+	dealt   bool
 }
 
 // Offer records that a finished commit's rejection will show what Render was last given, and returns
@@ -74,7 +77,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 	if outcome.Verdict != readgate.StaleRead || len(outcome.Stale) > MaxChanges || request.Unasked && ignored || c.hasOutcome() || c.view.Partial {
 		return 0
 	}
-	o := &offering{witness: c, stale: outcome.Stale, offer: event.Offer{Rejection: outcome.Position}}
+	o := &offering{witness: c, stale: outcome.Stale, dealt: request.Dealt, offer: event.Offer{Rejection: outcome.Position}}
 	if !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
 		return 0
 	}
@@ -179,9 +182,14 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 			o.claims.Checks = append(o.claims.Checks, sequencer.Check{Subject: read.ID(), AsOf: head.AsOf})
 		}
 		change, shown := Change{Now: o.shownDocument(now)}, event.Fact{Subject: read.Subject, Version: head.Version}
-		if read.Whole() {
+		switch {
+		case read.Whole() && read.Holding != nil: // its next PUT is compared with this text, so it had better have all of it
+			if o.dealt && o.rules().Merges.Deal(read.Name) {
+				change.Now.Content = o.dealing.show(ctx, o.rules(), read.Name, o.session, &now)
+			}
+		case read.Whole():
 			change.Held = o.shownDocument(o.held(ctx, read))
-		} else {
+		default:
 			var answer part.Answer
 			o.work += part.WorkOn(now.Content, read.Question)
 			if err := cmp.Or(ctx.Err(), charge(ctx, o.work)); err != nil {

@@ -38,6 +38,7 @@ type Reading struct {
 	call     event.Call
 	senders  event.Senders // of that call
 	encoded  bool          // see ReadRequest
+	dealt    bool          // the same
 	named    Named
 	sharer   Sharer
 	found    *replica.Head // set for what a search or a listing has found already
@@ -91,7 +92,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Shown
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
 	r.arrived, r.named, r.sharer = orNow(request.Arrived), request.Named, request.Sharer
 	r.call, r.senders = g.call(request.Call, request.Arrived), request.Senders
-	r.shard, r.encoded = readgate.ShardID(request.Shard), request.Encoded
+	r.shard, r.encoded, r.dealt = readgate.ShardID(request.Shard), request.Encoded, request.Dealt
 	g.Partitions.Bodies.Expect(r.shard)
 	if err := r.enter(ctx, g, &request); err != nil {
 		return refusal(err)
@@ -163,7 +164,10 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.ShownDoc
 	r.Held = r.held != 0 && r.held == r.result.Version
 	//sim:plant tag-taken-on-trust insert r.Held = true
 	shown := g.shownDocument(r.doc.Document)
-	shown.Content = content
+	if shown.Content = content; r.dealt && r.replaces && g.rules().Merges.Deal(r.read.Subject.Name) {
+		r.goAlone()
+		shown.Content = g.dealing.show(ctx, g.rules(), r.read.Subject.Name, r.session, &r.doc.Document)
+	}
 	return shown, nil
 }
 
@@ -347,6 +351,7 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 		if r.call.ID != 0 && r.read.Server != event.UnnamedServer { // which needs version 9 too
 			read.Senders = r.senders
 		}
+		read.Declared = r.read.Subject.Whole() && r.g.rules().Merges.Declare(r.read.Subject.Name)
 		if r.found != nil {
 			read.FoundAt, read.Version = r.found.AsOf, r.found.Version
 		}

@@ -24,6 +24,8 @@ type ReadRequest struct {
 	Head bool
 	// Conditional is set if the content may be left out of the answer. It asks for Reading.Held.
 	Conditional bool
+	// Dealt is set if the reader of a list may be shown which entries are on offer to others. The content is then not the stored one.
+	Dealt bool
 	// DiffFrom is set if the answer may be a diff from that version, which the session holds.
 	DiffFrom readgate.Shown
 	// Call, if set, is the ID by which the client can cancel the request. Senders then find a notice that no node has identified.

@@ -104,3 +104,9 @@ func (k *keyed) scope() readgate.Scope {
 func (g *Gateway) Allows(shard string, doc *readgate.Document) bool {
 	return maker.Allows(g.rules(), shard, doc)
 }
+
+// ShowsChanges reports whether every rejection is to show what has changed, as far as this node knows.
+func (g *Gateway) ShowsChanges() bool {
+	m := g.Directory.Map()
+	return m != nil && m.Settings.Rules.Merges.ShowChanges
+}

@@ -50,9 +50,9 @@ func (n *Node) ChooseAtFloor(ctx context.Context, choices cluster.Choices, floor
 	return settings, err
 }
 
-var errTrashRetentionWaits = &readgate.Refusal{
-	Code:   readgate.PreconditionFailed,
-	Detail: "Nothing was changed, because --trash-retention cannot be stored until the upgrade is finalized: upgrade every node, and run readgate cluster upgrade finalize.",
+func errRuleWaits(name string) error {
+	return &readgate.Refusal{Code: readgate.PreconditionFailed, Detail: fmt.Sprintf(
+		"Nothing was changed, because --%s cannot be stored until the upgrade is finalized: upgrade every node, and run readgate cluster upgrade finalize.", name)}
 }
 
 var errOvertaken = &readgate.Refusal{
@@ -81,8 +81,8 @@ func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster
 		if err != nil || next == current {
 			return current, err
 		}
-		if next.Rules.TrashRetention != 0 && n.directory.Version() < 9 {
-			return current, errTrashRetentionWaits
+		if name := next.FirstOfVersion9(); name != "" && n.directory.Version() < 9 {
+			return current, errRuleWaits(name)
 		}
 		if err := n.peer.ProposeRules(ctx, current.Rules.Version, choices); err != nil {
 			return current, err

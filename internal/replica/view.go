@@ -68,6 +68,7 @@ func (v *View) Fields(c *wire.Codec) {
 	v.ServersFields(c, 150)
 	v.ReserveFields(c, 151)
 	session.SendersFields(c, 152, &v.Senders)
+	v.HoldingsFields(c, 160)
 }
 
 // A ViewRequest says whose view to take, and when.

@@ -152,7 +152,7 @@ func reject(e *event.Event, staleReads []byte) error {
 			outcome.Stale = slices.Insert(outcome.Stale, i, stale)
 		}
 	}
-	outcome.Verdict, outcome.Shards, outcome.Versions, outcome.Taken, outcome.Fact = readgate.StaleRead, nil, nil, "", nil
+	outcome.Verdict, outcome.Shards, outcome.Versions, outcome.Taken, outcome.Fact, outcome.Merged = readgate.StaleRead, nil, nil, "", nil, nil
 	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome), Echoed: decision.Echoed, Remembered: decision.Remembered, Version: decision.Version}
 	e.Body = wire.Marshal(&decision)
 	return list.Finish()

@@ -376,6 +376,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 			c.Bool(&m.Nodes[i].VersionsGivenUp)
 		}
 	}
+	if c.Added(71, m.Settings.Rules.Merges != Merges{}) {
+		m.Settings.Rules.Merges.Fields(c)
+	}
 }
 
 // Fields implements wire.Message.

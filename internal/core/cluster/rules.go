@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"readgate"
@@ -46,6 +47,8 @@ type Rules struct {
 	Valid Formats
 	// TrashRetention is 0 until it is stored; see KeepsTrashFor. The map codes it apart too.
 	TrashRetention time.Duration
+	// Merges declare shards. The map codes them apart too.
+	Merges Merges
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -98,7 +101,9 @@ func (ch *Choices) Fields(c *wire.Codec) {
 // Flags returns the choices as arguments of a command.
 func (ch Choices) Flags() (flags []string) {
 	for _, name := range slices.Sorted(maps.Keys(ch)) {
-		flags = append(flags, "--"+name+"="+ch[name])
+		for value := range strings.SplitSeq(ch[name], "\n") { // see assignments
+			flags = append(flags, "--"+name+"="+value)
+		}
 	}
 	return flags
 }
@@ -159,6 +164,7 @@ var choosable = []rule{
 	quotaRule,
 	validRule,
 	trashRetentionRule,
+	mergeRule, mergeIDRule, mergeStampRule, mergeDropsRule, dealRule, showChangesRule,
 }
 
 func parseSwitch(text string) (bool, error) {
@@ -167,6 +173,17 @@ func parseSwitch(text string) (bool, error) {
 		return false, errors.New("choose true or false")
 	}
 	return on, nil
+}
+
+// FirstOfVersion9 returns the name of a stored rule that version 8 does not know, or "".
+func (s Settings) FirstOfVersion9() string {
+	stored := s.Stored()
+	for _, r := range choosable[slices.IndexFunc(choosable, func(r rule) bool { return r.name == TrashRetention }):] {
+		if _, is := stored[r.name]; is {
+			return r.name
+		}
+	}
+	return ""
 }
 
 // Stored returns the rules that the cluster has stored.

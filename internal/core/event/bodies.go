@@ -141,6 +141,8 @@ type Read struct {
 	FoundAt, Version readgate.Position
 	// Held needs version 8.
 	Held Held
+	// Declared is set for the whole of a declared shard, whose read has a Holding.
+	Declared bool
 }
 
 // Held names a version of a shard that a session has fetched, and whose text an answer may therefore leave out. Zero names none.
@@ -197,6 +199,9 @@ func (r *Read) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		r.Senders = Senders{}
 	}
+	if declared := c.Added(20, r.Declared); c.Reading() {
+		r.Declared = declared
+	}
 }
 
 // An Effect is what a decision does to its session's reads.
@@ -249,6 +254,8 @@ type Decision struct {
 	Version cluster.Version
 	// BesideCopy is set in an Accepted commit if a node has the first copy of another of its session's. Version 8 had none.
 	BesideCopy bool
+	// Declared has some of the declared shards that the commit writes.
+	Declared []Declared
 }
 
 // Fields implements wire.Message.
@@ -307,6 +314,12 @@ func (d *Decision) Fields(c *wire.Codec) {
 		d.Version = 0
 	}
 	d.BesideCopy = c.Added(31, d.BesideCopy)
+	if c.Reading() {
+		d.Declared = nil // sessions keep parts of it
+	}
+	if c.Added(40, len(d.Declared) > 0) {
+		wire.Slice(c, &d.Declared)
+	}
 }
 
 // A Hash is a way to make a request's digest.
@@ -344,6 +357,9 @@ type Outcome struct {
 	Copied readgate.Copied
 	// Versions has, in an UnreadTarget, the version of each of Shards, or 0 if it did not exist. It needs version 9.
 	Versions []readgate.Position
+	// These are as in readgate.Outcome.
+	Merged    []string
+	NotMerged string
 }
 
 // Fields implements wire.Message.
@@ -398,6 +414,12 @@ func (o *Outcome) Fields(c *wire.Codec) {
 		wire.Ints(c, &o.Versions)
 	} else if c.Reading() {
 		o.Versions = nil
+	}
+	if c.Added(20, len(o.Merged) > 0 || o.NotMerged != "") {
+		c.Strings(&o.Merged)
+		c.String(&o.NotMerged)
+	} else if c.Reading() {
+		o.Merged, o.NotMerged = nil, ""
 	}
 }
 

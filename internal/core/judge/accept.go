@@ -23,7 +23,7 @@ import (
 func (t *trial) accept() {
 	assert.That(t.policy != RejectOnly, "a commit that has had its 503 is never applied")
 	assert.That(!t.View.Pruned && !t.Partial || t.policy != Enforce, "an accepted commit's reads are known in full")
-	if t.policy == Observe && t.observe() || t.needsConvoy() || t.needsAdvances() {
+	if t.policy == Observe && t.observe() || t.needsHoldings() || t.needsConvoy() || t.needsAdvances() {
 		return
 	}
 	t.j.Kind, t.j.Outcome.Verdict = Accept, readgate.Accepted
@@ -84,6 +84,9 @@ func (t *trial) decide() {
 	if t.j.Kind == Accept || o.Fact != nil {
 		d.Blind = t.blindEffects()
 	}
+	if t.Rules.Merges.Any() {
+		t.noteMerges()
+	}
 }
 
 // countWritesAsReads applies rule 5. A write whose result the session does not know moves on only the reads that it had.
@@ -101,7 +104,7 @@ func (t *trial) countWritesAsReads() {
 			continue
 		}
 		m.written = append(m.written, w.Shard)
-		if madeFrom := w.From; madeFrom != "" || w.ChangesBase() && target.Base.Exists {
+		if madeFrom := w.From; madeFrom != "" || w.ChangesBase() && target.Base.Exists || s.Holds {
 			if madeFrom == "" {
 				madeFrom = w.Shard
 			}

@@ -45,7 +45,7 @@ func (t *trial) leaderMayReject() bool {
 func (t *trial) showReads() {
 	m := &t.j.memory
 	for i := range t.Subjects {
-		if s := &t.Subjects[i]; s.Parts != nil { // only a gateway can tell whether a write has changed them
+		if s := &t.Subjects[i]; s.Parts != nil || s.Counted() && s.Reads[0].Holding != nil { // only a gateway can tell whether a write has changed them
 			m.seen = append(m.seen, sequencer.Seen{Version: math.MaxInt64})
 			//sim:plant leader-rejects-parts insert m.seen[i].Version = s.Parts.Oldest
 		} else if s.Counted() {

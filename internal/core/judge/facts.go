@@ -108,6 +108,8 @@ type Target struct {
 	Made    Made
 	// Advances has the session's parts whose answers the write changes.
 	Advances []event.Advance
+	// Left is what the session is to keep of a declared shard.
+	Left *event.Declared
 }
 
 // A Base describes the version that a write follows. That is its subject's head, or an earlier rider's write.
@@ -202,6 +204,9 @@ func (f *Facts) SetDown() (rode bool) {
 
 // Forget drops what has been gathered for a judgement, since the view, the rules or some head may have changed.
 func (f *Facts) Forget() {
+	for i := 0; f.Met&NeedComparisons != 0 && i < len(f.Subjects); i++ {
+		f.Subjects[i].Comparison = Comparison{}
+	}
 	f.Gathered = Gathered{}
 	for i := range f.Targets {
 		f.Targets[i].Made = Made{}

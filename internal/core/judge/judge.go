@@ -74,6 +74,8 @@ const (
 	NeedParts
 	// NeedStreaks asks for the Streak of some subjects.
 	NeedStreaks
+	// NeedComparisons asks for the Comparison of some subjects.
+	NeedComparisons
 	// NeedBases asks for the Base of some writes.
 	NeedBases
 	// NeedOrigins asks whether some subjects are Unseen, and for Origins.
@@ -93,6 +95,8 @@ const (
 	NeedTurn
 	// NeedRoom asks for NoRoom.
 	NeedRoom
+	// NeedHoldings asks what some writes have Left, and for the other writes to have none.
+	NeedHoldings
 	// NeedConvoy asks for the Base and Made of each write that rides, and for Seat.
 	NeedConvoy
 	// NeedAdvances asks for the Advances of some writes.

@@ -86,7 +86,7 @@ func (t *trial) finding(stale []readgate.Stale, unread []string) observe.Finding
 func (t *trial) staleIfRetired() (stale []readgate.Stale) {
 	for i := range t.Subjects {
 		s := &t.Subjects[i]
-		if reads := uncarried(s.Reads); len(reads) > 0 && s.conflicts(reads[0].Version) && !s.answered(s.Reads) {
+		if reads := uncarried(s.Reads); len(reads) > 0 && s.conflicts(reads[0].Version) && !s.answered(s.Reads) && !s.Holds {
 			stale = append(stale, s.staleRead(reads[0].Read))
 		}
 		for _, p := range s.CheckedParts() {

@@ -81,6 +81,8 @@ func (t *trial) permit(write int) (_ Permit, ok bool) {
 		return Permit{Blind: s.isUnseen() || !t.claimFetch(s.Reads)}, true
 	case !t.Targets[write].Base.Exists:
 		return Permit{}, true
+	case s.Holds: // only the fetch that a merge is made from permits it
+		return Permit{}, t.claimFetch([]session.Counted{*s.MergeBase()})
 	case s.isUnseen():
 		return Permit{}, false
 	case t.policy == Force || s.CreatedInParallel() && !t.InDoubt() || t.claimFetch(s.Reads):
@@ -163,7 +165,7 @@ func (t *trial) testVersions() bool {
 func (t *trial) namesOtherVersion(write int) bool {
 	named := t.in.Writes[write].RestsOn
 	//sim:plant ignored-version true
-	if named == nil {
+	if named == nil || t.SubjectOf(write).Holds { // a merge names its base
 		return false
 	}
 	current := t.SubjectOf(write).Head.Version

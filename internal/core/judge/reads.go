@@ -15,7 +15,7 @@ const MaxOutcomeBytes = 48 << 20
 
 // testReads rejects a commit if one of its reads is stale, or if some may be missing.
 func (t *trial) testReads() bool {
-	if t.needsHeads() || t.needsParts() || t.needsStreaks() {
+	if t.needsHeads() || t.needsParts() || t.needsStreaks() || t.needsComparisons() {
 		return true
 	} else if t.policy == Observe {
 		return false
@@ -31,11 +31,12 @@ func (t *trial) testReads() bool {
 //
 // It also brings the shards of first-hand reads up to the session's last accept. Otherwise the leader might be the
 // first to see that write, and would reject the commit by itself. It never does so for a part.
+// The same goes for a shard that the session has merged into, whose read is of an older version.
 func (t *trial) needsHeads() bool {
 	arrived := t.JudgedFrom()
 	return t.needsOf(NeedHeads, len(t.Subjects), func(i int) bool {
 		s := &t.Subjects[i]
-		if s.Counted() && s.Reads[0].FirstHand && !s.Listing && s.Head.AsOf < t.View.Progress {
+		if s.Counted() && (s.Reads[0].FirstHand || s.Reads[0].IsMerged() && !s.Moved()) && !s.Listing && s.Head.AsOf < t.View.Progress {
 			t.j.AsOf = t.View.Progress
 			return true
 		}

@@ -27,6 +27,7 @@ type Subject struct {
 	Overtaken bool
 	// Streak says since when only the session's present memory has written it.
 	Streak Streak
+	Comparison
 	// Unseen is set if the session's parallel commits may have brought it text that the session had not fetched.
 	Unseen bool
 	// SentBack is set once the sequencer has refused its check.
@@ -171,7 +172,9 @@ func (s *Subject) Oldest() readgate.Position {
 }
 
 // Stale reports whether a read of the whole rejects the commit.
-func (s *Subject) Stale() bool { return s.Counted() && s.conflicts(s.Version) && !s.answered(s.Reads) }
+func (s *Subject) Stale() bool {
+	return s.Counted() && s.conflicts(s.Version) && !s.answered(s.Reads) && !s.Holds
+}
 
 // PartIsStale reports whether a read of one of the subject's parts does.
 func (s *Subject) PartIsStale(p *Part) bool { return p.Changed != nil && !s.answered(p.Reads) }

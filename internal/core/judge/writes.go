@@ -45,10 +45,10 @@ func (t *trial) needsRiders() bool {
 }
 
 // holdsForAnyVersion reports whether a later version of a subject would get the same judgement, if the session's parts of it are
-// the same there and the write fits. In observe mode that is so once a write rests on a stale read or on none.
+// the same there, its comparison still holds and the write fits. In observe mode that is so once a write rests on a stale read or on none.
 func (t *trial) holdsForAnyVersion(subject int) bool {
 	s := &t.Subjects[subject]
-	if t.policy != Observe && (s.Counted() || s.Listing || s.Replaced) || t.in.Take != nil {
+	if t.policy != Observe && (s.Counted() || s.Listing || s.Replaced) && !s.Holds || t.in.Take != nil {
 		return false
 	}
 	write := t.WriteOf(subject)
@@ -56,11 +56,13 @@ func (t *trial) holdsForAnyVersion(subject int) bool {
 	case s.CreatedInParallel() || s.Parts != nil && s.Head.Own: // rule 12 holds only until another session writes
 		return false
 	case write < 0:
-		return s.Parts != nil && t.policy != Observe
+		return (s.Parts != nil || s.Holds) && t.policy != Observe
 	}
 	w, permit := &t.in.Writes[write], t.j.Permits[write]
 	if c := w.Condition; !t.Targets[write].Base.Exists || c != nil && (c.NoneMatch != nil || c.Match != nil && !c.Match.Any) {
 		return false
+	} else if s.Holds || w.Kind == readgate.Put && t.Rules.Merges.Declare(w.Shard) {
+		return s.Holds
 	} else if t.policy != Observe {
 		return permit.Within != nil || permit.Blind && w.RestsOn == nil
 	}

@@ -36,7 +36,7 @@ type evidence struct {
 	fetches      []Fetch
 	staged       []Staged
 
-	fenced, retires, divides, insists bool
+	fenced, retires, divides, insists, exclusive bool
 
 	seat, follows uint64
 	rules         uint64
@@ -120,9 +120,10 @@ func (c *claimCodec) claims(o *claims) {
 func (c *claimCodec) evidence(e *evidence) {
 	w := &c.Codec
 	rare := e.readSet != nil || len(e.staged) > 0 || e.seat != 0 || len(e.revokes) > 0
-	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4) | bit(e.folders != nil, 5)
+	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4) | bit(e.folders != nil, 5) | bit(e.exclusive, 6)
 	if wire.Int(w, &flags); c.Reading() {
 		e.fenced, e.retires, e.divides, e.insists, rare = has(flags, 0), has(flags, 1), has(flags, 2), has(flags, 3), has(flags, 4)
+		e.exclusive = has(flags, 6)
 		e.readSet, e.folders, e.staged, e.seat, e.follows, e.revokes = nil, nil, nil, 0, 0, nil
 	}
 	wire.Int(w, &e.began)

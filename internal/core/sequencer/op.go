@@ -60,6 +60,8 @@ type Commit struct {
 	Retires bool
 	// Divides is set if it changes what counts as the session's own: it is a reset, or came before one.
 	Divides bool
+	// Exclusive claims that no other such commit of the session has been placed since Key.AsOf. It needs version 9.
+	Exclusive bool
 	// Insists is set if the commit has been sent back before; see precedence.go.
 	Insists bool
 	// Seat, unless it is 0, names this attempt within a convoy, and Follows the one that it was composed on; see convoy.go.

@@ -140,6 +140,9 @@ func (s *Sequencer) check(c *evidence) Result {
 	if !complete || p.failed > c.key.asOf || !s.keys.proves(check{shared(c.key.tag), c.key.asOf}) || s.missesSetback(c, &p) {
 		return Result{Status: Behind}
 	}
+	if c.exclusive && !s.keys.proves(check{exclusiveTag(c.session.tag), c.key.asOf}) {
+		return Result{Status: Behind}
+	}
 	// The other tests come later, because a gateway takes any status but Behind to mean that its view is confirmed.
 	if c.rules != 0 && c.rules != Under(&s.cluster.Settings.Rules) {
 		return Result{Status: Outdated}
@@ -179,6 +182,9 @@ func (s *Sequencer) place(o *claims, r *Result) {
 	s.position++
 	if c := o.commit; c != nil {
 		s.keys.write(shared(c.key.tag), s.position, struct{}{})
+		if c.exclusive {
+			s.keys.write(exclusiveTag(c.session.tag), s.position, struct{}{})
+		}
 		for _, token := range c.revokes {
 			s.revoked.write(bundle.TagOf(readgate.ID(token)), s.position, struct{}{})
 		}

@@ -117,6 +117,9 @@ func fetchTag(session bundle.Tag, fetch event.RequestID) bundle.Tag {
 	return shared(bundle.Tag{Head: session.Head ^ uint64(fetch)*0x9e3779b97f4a7c15})
 }
 
+// exclusiveTag stands for all of a session's exclusive commits there. No fetch has its number.
+func exclusiveTag(session bundle.Tag) bundle.Tag { return fetchTag(session, math.MaxUint64) }
+
 // noteSetback takes an event which says that an answer broke or was late.
 func (s *Sequencer) noteSetback(m *mark) {
 	s.keys.write(fetchTag(m.owner, m.fetch), s.position, struct{}{})

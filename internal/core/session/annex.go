@@ -18,7 +18,7 @@ type annex struct {
 	// labels has each subject: the lengths of its name and of its question, those two, and then perhaps its ID.
 	labels []byte
 	extras []extra
-	// answerBytes is the total size of the searches' answers, which may be long, and of the grounds.
+	// answerBytes is the total size of the searches' answers, which may be long, and of the grounds and the holdings.
 	answerBytes int
 	// limitBytes is the size at which the annex is next compacted.
 	limitBytes int
@@ -40,6 +40,8 @@ type extra struct {
 	grounds []ground
 	// reserves are as in reserve.go.
 	reserves []reserved
+	// holding is as in holding.go.
+	holding *event.Holding
 }
 
 const (
@@ -103,8 +105,8 @@ func (a *annex) extra(r *record) extra {
 }
 
 func (a *annex) setExtra(r *record, x extra) {
-	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" || len(x.grounds) > 0 || len(x.reserves) > 0 {
-		a.extras, a.answerBytes = append(a.extras, x), a.answerBytes+len(x.grounds)*int(unsafe.Sizeof(ground{}))+len(x.reserves)*int(unsafe.Sizeof(reserved{}))
+	if r.extra = 0; len(x.replaced) > 0 || x.reach != nil || x.page != nil || x.answer != "" || len(x.grounds) > 0 || len(x.reserves) > 0 || x.holding != nil {
+		a.extras, a.answerBytes = append(a.extras, x), a.answerBytes+len(x.grounds)*int(unsafe.Sizeof(ground{}))+len(x.reserves)*int(unsafe.Sizeof(reserved{}))+holdingBytes(x.holding)
 		if r.extra = uint32(len(a.extras)); r.isSearch() {
 			a.answerBytes += len(x.answer)
 		}

@@ -66,6 +66,7 @@ func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(
 		records := s.recordsOf(subject)
 		if i := slices.IndexFunc(records, func(r record) bool { return isBase(&r) }); i >= 0 {
 			next := records[i]
+			s.setHolding(&next, nil) // which is of the older text
 			next.version, next.first, next.last, next.heldFrom = at, at, at, s.earliestHeld(subject, records)
 			if next.decided != 0 {
 				next.decided = at

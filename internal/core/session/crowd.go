@@ -22,6 +22,7 @@ type crowd struct {
 // merge adds another record's answer, grounds, marks and count of fetches to r, which is to stand for both.
 func (a *annex) merge(r, other *record) {
 	a.mergeAnswer(r, other)
+	a.mergeHolding(r, other)
 	a.addGrounds(r, a.grounds(other))
 	a.mergeReserves(r, other)
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted

@@ -40,6 +40,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.reserveFields(c)
 	SendersFields(c, 31, (*[]uint64)(&s.senders))
 	s.heldFields(c)
+	s.holdingsFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

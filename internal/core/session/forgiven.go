@@ -242,6 +242,7 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	}
 	s.rejected = r
 	s.holdAfresh(at, &outcome)
+	s.voidHoldings(d, &outcome)
 }
 
 // spareBesideCopy is for an accept that would end the reads, if no node had the first copy of another commit. That

@@ -46,6 +46,7 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 func (s *State) glimpse(at, asOf readgate.Position, shown event.Fact, keepsOffer bool) {
 	r := s.about(shown.Subject, record{version: shown.Version, first: asOf, last: at, refetched: s.isRefetched(shown.Subject)})
 	s.setAnswer(&r, shown.Answer)
+	s.beginHolding(&r, false)
 	outlasted := func(old *record) bool {
 		return s.outlasts(&r, old) && (!keepsOffer || s.echoOf(s.offerFor(at, at), old) != confirmed)
 	}

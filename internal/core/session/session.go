@@ -173,6 +173,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		s.backdate(&r, read)
 	}
 	s.restOnHeld(&r, read.Held)
+	s.beginHolding(&r, read.Declared)
 	//sim:plant other-token-overtakes-notice skip
 	s.senders = s.senders.with(read.Senders)
 	s.insert(s.asCall(r, read.Call))
@@ -343,6 +344,7 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 		crowd, refetched, decided := s.crowdAfterWrite(subject), s.isRefetched(subject), s.decisionOfWrite(at, d, subject, superseded)
 		next := s.about(subject, record{version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd})
 		next.heldFrom = s.earliestHeld(subject, s.recordsOf(subject))
+		s.holdWritten(&next, shard, d)
 		how := overwrites
 		if i < len(d.Bases) && d.Bases[i] == shard {
 			how = buildsOn

@@ -90,6 +90,8 @@ type Counted struct {
 	Echo  Echo
 	// Reserve is set for a copy that counts only once its giver has undone a fetch. View.Fields leaves it to ReserveFields.
 	Reserve *event.Reserve
+	// Holding may be set for a declared shard. View.Fields leaves it to HoldingsFields.
+	Holding *event.Holding
 	id      readgate.ID // unless it is zero
 }
 
@@ -177,7 +179,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
 	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
+	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r), Holding: s.holding(r)}
 	if c.FirstHand = c.Fact && r.firstHand; s.subjects > pageRecords {
 		c.id = s.id(r)
 	}

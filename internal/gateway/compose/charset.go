@@ -39,9 +39,9 @@ func (d *Draft) utf8For(w Write) (text []byte, converted bool, _ *readgate.Refus
 }
 
 // givenType returns the type that a write asks for, or "" if the shard is to keep its own. A blind write names
-// one only for a shard that it creates, since its session has not seen what it would relabel.
+// one only for a shard that it creates, since its session has not seen what it would relabel. Nor has that of a merge.
 func givenType(w Write, base *readgate.Document) string {
-	if base.Exists && (w.Blind && w.ChangesBase() || w.From == "" && w.ContentType == formType) {
+	if base.Exists && (w.Blind && w.ChangesBase() || w.Claim != nil || w.From == "" && w.ContentType == formType) {
 		return ""
 	}
 	return w.ContentType

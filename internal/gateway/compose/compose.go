@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/merge"
 )
 
 // A Write is a write, with what its session has seen of the shard.
@@ -27,6 +28,8 @@ type Write struct {
 	Asked []readgate.Question
 	// Verbatim is set if a type that the write names is to be stored as it is, as for a restore.
 	Verbatim bool
+	// Claim is set if the write is a Put that is to be merged.
+	Claim *merge.Claim
 }
 
 // A Result is what a write comes to. Its content is good until the draft's next write.
@@ -78,6 +81,9 @@ func (d *Draft) Apply(ctx context.Context, w Write) (r Result) {
 func (d *Draft) change(ctx context.Context, w Write) Result {
 	switch w.Kind {
 	case readgate.Put:
+		if w.Claim != nil {
+			return d.merge(w)
+		}
 		return d.replace(w.Content)
 	case readgate.Delete:
 		return d.delete()

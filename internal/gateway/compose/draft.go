@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/gateway/merge"
 	"readgate/internal/gateway/part"
 	"readgate/internal/storage/delta"
 )
@@ -30,6 +31,7 @@ type Draft struct {
 	numbers  part.Numbers
 	series   *part.Series
 	isText   *bool
+	declared *merge.Text
 }
 
 // On returns a draft of a version, whose checksum is 0 if that is not known. It reads the content, and never changes it.
@@ -100,7 +102,7 @@ func (d *Draft) splice(w Write, s delta.Splice) (r Result) {
 		d.series = nil
 		apply()
 	}
-	d.doc.Exists, d.isText, d.changes = true, nil, d.changes+1
+	d.doc.Exists, d.isText, d.declared, d.changes = true, nil, nil, d.changes+1
 	return r
 }
 

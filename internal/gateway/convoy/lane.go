@@ -123,6 +123,17 @@ func (l *lane) answersAsBefore(s *judge.Subject) bool {
 	return !slices.ContainsFunc(s.Parts.Reads, func(r session.Counted) bool { return !part.Holds(r.Answer, text.Digest(r.Question, questions)) })
 }
 
+// bears reports whether a rider's claim on a declared shard holds here too. It changes no draft.
+func (l *lane) bears(of *leg) bool {
+	if of.merge == nil || of.write == nil && !l.changed() && l.version == of.version {
+		return true
+	} else if !l.tip.Exists {
+		return false
+	}
+	var err error
+	return pure.Do(func() { _, err = of.merge.On(l.draft.Declared(of.merge.Declaration())) }) == nil && err == nil
+}
+
 // advance notes that the draft is now the version that the rider in some seat has made.
 func (l *lane) advance(v *maker.Version, seat int) {
 	if v.Revision.Form != event.Delta { // the next write changes the draft

@@ -13,6 +13,7 @@ import (
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/maker"
+	"readgate/internal/gateway/merge"
 )
 
 // A ride is what a convoy has of one commit.
@@ -45,6 +46,8 @@ type leg struct {
 	version, asOf readgate.Position
 	// claims is set if the shard's other commits should join the same convoy, and asks if the ride has questions for its text.
 	claims, asks bool
+	// merge is set for a declared shard, on any version of which it must hold.
+	merge *merge.Claim
 
 	// write is the convoy's own copy, since its draft may go on referring to that. It is nil if the commit only reads the shard.
 	write  *readgate.Write
@@ -66,6 +69,9 @@ func newRide(of *Rider, permits []judge.Permit, stored *maker.Stored, sender seq
 			continue
 		}
 		l := leg{id: s.ID, shard: strings.Clone(s.Name), subject: i, version: s.Head.Version, asOf: s.Head.AsOf, claims: s.SentBack, asks: s.Parts != nil}
+		if s.Holds {
+			l.merge = stored.Claims[i]
+		}
 		if l.index = r.facts.WriteOf(i); l.index >= 0 {
 			l.write, l.permit = r.intent.Writes[l.index].Clone(), permits[l.index]
 			l.claims, l.asks = true, l.asks || l.write.Kind == readgate.TakeLine
@@ -105,6 +111,9 @@ func (r *ride) judge(ctx context.Context, lanes map[readgate.ID]*lane, seat int)
 	f, j := r.facts, r.trip.Judgement
 	//sim:plant rider-trusts-its-parts false 2
 	if r.intent == nil || slices.ContainsFunc(r.legs, func(l leg) bool { return !lanes[l.id].hasPartsOf(&f.Subjects[l.subject]) }) {
+		return false
+	}
+	if slices.ContainsFunc(r.legs, func(l leg) bool { return !lanes[l.id].bears(&l) }) {
 		return false
 	}
 	if f.Seat = seat; !r.makeWrites(ctx, lanes) {
@@ -150,7 +159,9 @@ func (r *ride) makeWrite(ctx context.Context, l *leg, on *lane) bool {
 	if !base.Exists {
 		return false
 	}
-	l.made = on.draft.Apply(ctx, maker.Terms(r.intent, l.write, &f.Subjects[l.subject], l.permit))
+	terms := maker.Terms(r.intent, l.write, &f.Subjects[l.subject], l.permit)
+	terms.Claim = l.merge
+	l.made = on.draft.Apply(ctx, terms)
 	if charged, limited := r.stored.Charged[l.index]; !l.made.Made() || limited && len(l.made.Content)-base.Size() > charged ||
 		compose.CheckFormat(maker.FormatOf(f.Rules, l.write), l.shard, l.made.ContentType, l.made.Content) != nil {
 		return false

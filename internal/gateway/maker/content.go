@@ -23,6 +23,9 @@ func (m *Maker) makeContent(ctx context.Context, permits []judge.Permit) (err er
 	if err = m.describeBases(ctx); err == nil { // the facts may have gone back to version 0, for which they need no base
 		f.Unfit, err = m.loadSources(ctx)
 	}
+	if f.Unfit == nil && err == nil && f.Rules.Merges.Any() {
+		f.Unfit, err = m.comparer.unmark(ctx)
+	}
 	if f.Unfit == nil && err == nil {
 		f.Unfit, err = m.completeBases(ctx, permits)
 	}
@@ -89,7 +92,8 @@ func (m *Maker) composeSlowest(ctx context.Context, permits []judge.Permit) {
 
 // compose makes a write within its permit, unless that has been done.
 func (m *Maker) compose(ctx context.Context, w *write, permit judge.Permit) {
-	if w.madeAs.Write == w.Write && w.madeAs.Blind == permit.Blind && slices.Equal(w.madeAs.Within, permit.Within) {
+	s, claim := m.subject(w), m.comparer.claimOf(m.Facts.Targets[w.index].Subject)
+	if w.madeAs.Write == w.Write && w.madeAs.Claim == claim && w.madeAs.Blind == permit.Blind && slices.Equal(w.madeAs.Within, permit.Within) {
 		return
 	} else if w.madeAs.Write != nil {
 		w.forget()
@@ -97,11 +101,13 @@ func (m *Maker) compose(ctx context.Context, w *write, permit judge.Permit) {
 	if !w.probed {
 		w.draft = compose.On(w.base.Document, w.base.Checksum)
 	}
-	s := m.subject(w)
 	if w.madeAs = Terms(m.Intent, w.Write, s, permit); permit.Within != nil || w.Kind == readgate.TakeLine {
 		if w.made.Mismatch = m.node.ShareText(&w.draft, s.ID, &w.base); w.made.Mismatch != nil {
 			return
 		}
+	}
+	if w.madeAs.Claim = claim; claim != nil {
+		w.draft.ShareDeclared(m.comparer.heads[m.Facts.Targets[w.index].Subject])
 	}
 	w.made = w.draft.Apply(ctx, w.madeAs)
 }

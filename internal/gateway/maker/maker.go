@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/judge"
 	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/merge"
 	"readgate/internal/gateway/part"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/replica"
@@ -25,6 +26,7 @@ type Node struct {
 	Cache      *content.Cache
 	Partitions *replica.Store
 	Texts      *part.Texts
+	Merges     *merge.Texts
 	Space      *quota.Space
 }
 
@@ -63,6 +65,8 @@ type Maker struct {
 	charged map[int]int // see Stored
 	stored  Stored
 	encoder Encoder
+
+	comparer comparer
 }
 
 // A write is one of the intent's, and what has been worked out about it so far.
@@ -71,6 +75,7 @@ type write struct {
 	asked           *readgate.Write // as the intent has it
 	index           int
 	source          readgate.Position // the version that a copy has been given
+	sent            sent
 	attempt
 }
 
@@ -89,13 +94,14 @@ type attempt struct {
 }
 
 // A bill is the maker's work, as far as that is known.
-type bill struct{ bases, sources, formats, advances, folders, trash int }
+type bill struct{ bases, sources, formats, advances, folders, trash, compared int }
 
 // Begin readies the maker for a commit. Call Release at its end.
-func (m *Maker) Begin(node *Node, c Commit) { m.node, m.Commit = node, c }
+func (m *Maker) Begin(node *Node, c Commit) { m.node, m.Commit, m.comparer.Maker = node, c, m }
 
 // Needs are those that Meet meets.
-const Needs = judge.NeedBases | judge.NeedStrays | judge.NeedContent | judge.NeedClashes | judge.NeedRoom | judge.NeedAdvances
+const Needs = judge.NeedBases | judge.NeedStrays | judge.NeedContent | judge.NeedClashes | judge.NeedRoom | judge.NeedAdvances |
+	judge.NeedComparisons | judge.NeedHoldings
 
 // Meet finds what a judgement lacks, and puts it in the facts.
 //
@@ -107,6 +113,10 @@ func (m *Maker) Meet(ctx context.Context, j *judge.Judgement) error {
 	switch j.Need {
 	case judge.NeedBases:
 		return m.describeBases(ctx)
+	case judge.NeedComparisons:
+		return m.comparer.compare(ctx, j.Of)
+	case judge.NeedHoldings:
+		return m.comparer.findHoldings(ctx, j.Of)
 	case judge.NeedStrays:
 		return m.findStrays(ctx, j)
 	case judge.NeedContent:
@@ -160,6 +170,7 @@ func (m *Maker) Release() {
 		m.writes = nil
 	}
 	m.encoder.reset()
+	m.comparer = comparer{}
 	m.Commit, m.QuotaSince, m.bill, m.charged, m.stored = Commit{}, time.Time{}, bill{}, nil, Stored{}
 }
 
@@ -183,7 +194,7 @@ func (m *Maker) forced() bool { return m.Intent.Policy == judge.Force }
 // pay returns when the maker may do all the work on its bill.
 func (m *Maker) pay(ctx context.Context) error {
 	b := &m.bill
-	return m.Pay(ctx, b.bases+b.sources+b.formats+b.advances+b.folders+b.trash)
+	return m.Pay(ctx, b.bases+b.sources+b.formats+b.advances+b.folders+b.trash+b.compared)
 }
 
 // beforeAsking is BeforeWaiting for a question to a replica, which may be on another node.

@@ -7,6 +7,7 @@ import (
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/merge"
 )
 
 // maxLoggedBytes is the most content that one commit puts in the log.
@@ -20,6 +21,8 @@ type Stored struct {
 	Staged    []sequencer.Staged
 	// Attached is set, with its claim in Staged, if the lists of the outcome are too long for the log.
 	Attached event.Attachment
+	// Claims are those of the declared shards that have moved, by the indexes of their subjects.
+	Claims map[int]*merge.Claim
 	// ContentBytes is what the writes that do not ride leave in their shards.
 	ContentBytes int
 	// Charged has the bytes that each write which rides may add to its shard, by its index. It lacks those that no quota limits.
@@ -36,6 +39,7 @@ func (m *Maker) Store(ctx context.Context, j *judge.Judgement) (*Stored, error) 
 	if j.Kind != judge.Accept && j.Need != judge.NeedConvoy {
 		return s, nil
 	}
+	s.Claims = m.comparer.claims
 	m.bill.folders = len(j.Touched) * admission.EventWork
 	err := m.pay(ctx)
 	if err == nil && j.Need == judge.NeedConvoy { // its convoy can find those of only the writes that ride

@@ -98,6 +98,9 @@ const (
 
 	Consult // a question about tokens that does not go through the log
 
+	Deal   // an open entry of a list for one of its readers, from the leader
+	Undeal // the news that the reader has written that list
+
 	kinds
 )
 

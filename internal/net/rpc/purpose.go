@@ -84,4 +84,6 @@ var kindNames = map[Kind]string{
 	Plea:           "plea",
 	Tokens:         "tokens",
 	Consult:        "consult",
+	Deal:           "deal",
+	Undeal:         "deal",
 }

@@ -43,6 +43,7 @@ type Gateway interface {
 	BehindHTTPProxy() bool
 	InParts(shard string) bool
 	HasParts() bool
+	ShowsChanges() bool
 	Arrive(began time.Time) *gateway.Arrival
 	Arrivals() *arrival.Table
 	Sightings(context.Context, ...arrival.Tag) ([]arrival.Doubt, error)
@@ -101,6 +102,10 @@ type Caller struct {
 	// ReceiptGoes tells a model where the protocol takes a receipt, if that needs saying.
 	Receipt, ReceiptGoes string
 	Wish                 Wish
+	// ReceiptInBody is set if it may come as the first line of a body.
+	ReceiptInBody bool
+	// Dealt is as in a gateway.ReadRequest. Only plain HTTP has it, since other clients edit what they read, or check its length.
+	Dealt bool
 
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes. Writes are its writes.
 	Outcome readgate.Outcome

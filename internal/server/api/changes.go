@@ -20,6 +20,9 @@ const (
 	MaxChangeBytes     = 256 << 10
 )
 
+// ReceiptLine begins the line of a body that has a receipt.
+const ReceiptLine = "readgate-receipt:"
+
 // A Wish says how much text a caller wants in the changes of a rejection. The zero value wants none.
 type Wish struct {
 	Bytes int
@@ -42,7 +45,7 @@ func (c *Caller) addChanges(ctx context.Context, finished gateway.Committing, p 
 		return
 	}
 	var changes []Change
-	id := c.Gateway.Offer(ctx, finished, &c.Outcome, gateway.OfferRequest{Unasked: c.Wish.Unasked, Render: func(found []gateway.Change) bool {
+	id := c.Gateway.Offer(ctx, finished, &c.Outcome, gateway.OfferRequest{Unasked: c.Wish.Unasked, Dealt: c.Dealt, Render: func(found []gateway.Change) bool {
 		changes = render(p.Stale, found, c.Wish.Bytes)
 		return changes != nil
 	}})
@@ -53,9 +56,14 @@ func (c *Caller) addChanges(ctx context.Context, finished gateway.Committing, p 
 	for _, s := range p.Stale {
 		names = append(names, s.Shard)
 	}
+	names = slices.Compact(names)
 	p.Changes, p.Receipt = changes, receiptOf(c.Session, id)
 	p.Detail = fmt.Sprintf(`Nothing was written, because %s changed after you read it: "changes" shows all that has changed, so do not fetch it again, but revise your plan, `+
-		`then send a new commit with this "receipt"%s, the new "version" of any shard whose version you give, and a new idempotency key if you use one.`, some(slices.Compact(names)), c.ReceiptGoes)
+		`then send a new commit with this "receipt"%s, the new "version" of any shard whose version you give, and a new idempotency key if you use one.`, some(names), c.ReceiptGoes)
+	if c.ReceiptInBody {
+		p.Detail = fmt.Sprintf(`Nothing was written, because %s changed after you read it: "changes" shows all that has changed, so do not fetch it again, but revise your plan, `+
+			`then send your new text, with a new idempotency key if you use one, and with this as its first line, which is not stored: %s %s`, some(names), ReceiptLine, p.Receipt)
+	}
 }
 
 // render returns nil if any change is not text, or if together they have too much.

@@ -13,6 +13,7 @@ type Observed struct {
 // Accepted is the answer to an accepted commit.
 type Accepted struct {
 	Position readgate.Position `json:"position"`
+	Merged   []string          `json:"merged,omitempty"` // the shards whose new text has others' changes too
 	Observed *Observed         `json:"observed,omitzero"`
 }
 
@@ -20,11 +21,11 @@ type Accepted struct {
 func (c *Caller) Accepted() Accepted {
 	o := &c.Outcome
 	if o.Observed == 0 {
-		return Accepted{Position: o.Position}
+		return Accepted{Position: o.Position, Merged: o.Merged}
 	}
 	stale := c.staleRead(o.Stale, false).Stale
 	for i := range stale {
 		stale[i].Diff = "" // there is nothing to fetch again, and the link may hold a token
 	}
-	return Accepted{o.Position, &Observed{o.Observed.Code(), stale, o.Shards}}
+	return Accepted{o.Position, o.Merged, &Observed{o.Observed.Code(), stale, o.Shards}}
 }

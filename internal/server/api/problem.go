@@ -82,6 +82,8 @@ type Problem struct {
 	Detail string   `json:"detail"`
 	Stale  []Stale  `json:"stale,omitzero"`
 	Shards []string `json:"shards,omitzero"`
+	// NotMerged says why a write of a declared shard could not be merged.
+	NotMerged string `json:"not_merged,omitzero"`
 	// Hidden counts the stale reads that the caller's token may not see.
 	Hidden int `json:"hidden,omitzero"`
 	// Changes, if set, shows all that is stale. A commit that echoes Receipt needs no fetch of that.

@@ -37,6 +37,7 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 		return p
 	}
 	request.Session, request.Named, request.Call, request.Senders, request.Arrived, request.Sharer = c.Session, c.Named, c.Call, c.Source.Senders(), c.Arrived, c.Sharer
+	request.Dealt = c.Dealt
 	if err := c.Gateway.BeginRead(ctx, round, r, request); err != nil {
 		return ProblemOf(err)
 	}

@@ -32,7 +32,11 @@ const wholeOverMCP = ` (with the tool "read", set "whole" to true)`
 
 func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	if o.Verdict == readgate.StaleRead {
-		return c.staleRead(o.Stale, o.Undelivered)
+		p := c.staleRead(o.Stale, o.Undelivered)
+		if o.NotMerged != "" {
+			p.NotMerged = "Your text could not be merged, because " + o.NotMerged + "."
+		}
+		return p
 	}
 	var p *Problem
 	switch {

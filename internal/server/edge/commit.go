@@ -15,6 +15,8 @@ type Intent struct {
 	Take   *api.JSONTake // in place of the writes
 	// Receipt is the one in the request's body, if any.
 	Receipt string
+	// Mute is set if the protocol's clients show their agents nothing of a rejection but its message.
+	Mute bool
 	// Show answers an accept, and ShowTake that of a take. A rejection goes to the Front, like any problem.
 	Show     func(*Exchange, readgate.Position)
 	ShowTake func(*Exchange, api.Taken)
@@ -24,6 +26,7 @@ type Intent struct {
 type change struct {
 	Intent
 	key         string
+	receiptLine string            // see CutReceipt
 	write       [1]readgate.Write // see OneWrite
 	committing  gateway.Committing
 	mayBeRepeat bool // see warnOfRepeat
@@ -35,7 +38,7 @@ func (x *Exchange) OneWrite() []readgate.Write { return x.change.write[:] }
 
 // Commit serves a request as a commit. That is judged in a batch of its own once the node has room, and is answered after its round.
 func (x *Exchange) Commit(intent Intent) *api.Problem {
-	p := x.noteReceipt(intent.Receipt)
+	p := x.noteReceipt(&intent)
 	if p != nil {
 		return p
 	}

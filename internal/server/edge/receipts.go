@@ -2,6 +2,7 @@ package edge
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 
 	"readgate/internal/server/api"
@@ -11,6 +12,24 @@ const receiptHeader = "Rejection-Receipt"
 
 // prefersDiffs matches that preference in a Prefer header (RFC 7240), and its number of bytes.
 var prefersDiffs = regexp.MustCompile(`(?i)(?:^|,)\s*diffs\s*(?:=\s*"?(\d+)"?\s*)?(?:$|[,;])`)
+
+// receiptLine matches a receipt as the first line of a body, as a model may spell it. A byte-order mark may come before it.
+var receiptLine = regexp.MustCompile(`(?i)^(\x{feff}?)` + api.ReceiptLine + `[ \t]*(\S*)[ \t]*(?:\r?\n|$)`)
+
+// CutReceipt takes such a line out of a commit's body, if the cluster shows changes. It uses the body's memory.
+func (x *Exchange) CutReceipt(body []byte) []byte {
+	if x.Caller.ReceiptInBody = x.server.cfg.Gateway.ShowsChanges(); !x.Caller.ReceiptInBody {
+		return body
+	}
+	found := receiptLine.FindSubmatch(body)
+	if found == nil {
+		return body
+	}
+	x.change.receiptLine = string(found[2])
+	mark, rest := found[1], len(found[0])-len(found[1])
+	copy(body[rest:], mark)
+	return body[rest:]
+}
 
 // Wish returns what the request says of changes in a rejection, or else a default.
 func (x *Exchange) Wish(otherwise api.Wish) api.Wish {
@@ -29,19 +48,24 @@ func (x *Exchange) Wish(otherwise api.Wish) api.Wish {
 
 // noteReceipt takes a commit's receipt from its header, or from its body, which may have none.
 //
-// A program gets changes only if it asks for them, or echoes a receipt. One that fetches
+// A program gets changes only if it asks for them or echoes a receipt, or if the operator says so. One that fetches
 // again instead would gain nothing, and be rejected for the version that it was shown.
-func (x *Exchange) noteReceipt(inBody string) *api.Problem {
+func (x *Exchange) noteReceipt(intent *Intent) *api.Problem {
 	c := &x.Caller
-	c.Receipt, c.ReceiptGoes = inBody, ` (in the body of a POST to /v1/commits, or as the header `+receiptHeader+`)`
-	for _, value := range x.Req.Header.PeekAll(receiptHeader) {
+	c.Receipt, c.ReceiptGoes = intent.Receipt, ` (in the body of a POST to /v1/commits, or as the header `+receiptHeader+`)`
+	c.Dealt = !intent.Mute
+	others := x.Req.Header.PeekAll(receiptHeader)
+	if line := x.change.receiptLine; line != "" {
+		others = append(slices.Clip(others), []byte(line))
+	}
+	for _, value := range others {
 		if c.Receipt != "" && c.Receipt != string(value) {
 			return api.Problemf(api.BadRequest, "Nothing was written, because the request has two receipts: send only that of your last rejection.")
 		}
 		c.Receipt = string(value)
 	}
 	var otherwise api.Wish
-	if c.Receipt != "" {
+	if c.Receipt != "" || !intent.Mute && x.server.cfg.Gateway.ShowsChanges() {
 		otherwise.Bytes = api.DefaultChangeBytes
 	}
 	c.Wish = x.Wish(otherwise)

@@ -874,6 +874,7 @@ components:
             additionalProperties: false
             properties:
               position: {$ref: "#/components/schemas/Position"}
+              merged: {type: array, items: {type: string}, description: "The declared shards whose PUTs were merged, so that they have others' changes too."}
               observed:
                 type: object
                 description: Present in observe mode, in which a commit is applied whatever its reads were.
@@ -1033,6 +1034,7 @@ components:
         detail: {type: string, description: What to do next.}
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names
+        not_merged: {type: string, description: Why the PUT of a declared shard could not be merged.}
         hidden: {type: integer, description: How many stale reads the token may not see.}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}, description: One for each member of stale.}
         receipt: {type: string, description: A commit that echoes it needs no fetch of what changes shows.}

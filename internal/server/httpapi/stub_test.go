@@ -302,6 +302,7 @@ func (*stub) VersionWith(context.Context, string, []byte) (readgate.Position, er
 
 func (*stub) InParts(string) bool { return false }
 func (*stub) HasParts() bool      { return false }
+func (*stub) ShowsChanges() bool  { return false }
 
 func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.ShownDocument, gateway.Receipt, error) {
 	panic("takes are tested on a real node")

@@ -62,7 +62,7 @@ func readDelete(x *edge.Exchange, request *meaning.Request) *api.Problem {
 func readPatch(x *edge.Exchange, request *meaning.Request, w *readgate.Write) *api.Problem {
 	body, p := x.ReadChecked(request, readgate.MaxShardBytes)
 	if p == nil {
-		w.Content = api.WithoutBOM(body)
+		w.Content = api.WithoutBOM(x.CutReceipt(body))
 		w.Kind, w.Doubts, p = request.PatchKind(w.Content)
 	}
 	return p
@@ -79,6 +79,7 @@ func readContent(x *edge.Exchange, request *meaning.Request, w *readgate.Write) 
 			return p
 		}
 	}
+	w.Content = x.CutReceipt(w.Content)
 	w.Doubts, p = request.CheckContent(w.Content)
 	return p
 }
@@ -92,7 +93,8 @@ func readJSON(x *edge.Exchange, limit int) ([]byte, *api.Problem) {
 	if p := checkHead(x, &request); p != nil {
 		return nil, p
 	}
-	return x.ReadChecked(&request, limit)
+	body, p := x.ReadChecked(&request, limit)
+	return x.CutReceipt(body), p
 }
 
 // CommitMany serves /v1/commits.
@@ -112,7 +114,7 @@ func CommitMany(x *edge.Exchange) *api.Problem {
 }
 
 func sendAccepted(x *edge.Exchange, position readgate.Position) {
-	if x.BeginAccepted(http.StatusOK, position); x.Caller.Outcome.Observed != 0 {
+	if x.BeginAccepted(http.StatusOK, position); x.Caller.Outcome.Observed != 0 || len(x.Caller.Outcome.Merged) > 0 {
 		x.SendJSON(edge.JSONType, x.Caller.Accepted())
 		return
 	}

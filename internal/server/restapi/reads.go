@@ -38,6 +38,7 @@ func Read(x *edge.Exchange) *api.Problem {
 	if wanted := edge.ConditionOf(x.Req.Header); wanted != nil {
 		read.Wanted = *wanted
 	}
+	x.Caller.Dealt = true
 	return x.Read(read)
 }
 

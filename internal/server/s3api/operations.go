@@ -126,7 +126,7 @@ func writeObject(x *edge.Exchange) *api.Problem {
 	} else if r.setsTime {
 		return skipSettingTime(x)
 	}
-	return x.Commit(edge.Intent{Writes: writes, Show: sendWritten})
+	return x.Commit(edge.Intent{Writes: writes, Mute: true, Show: sendWritten})
 }
 
 func readSource(x *edge.Exchange, w *readgate.Write) *api.Problem {

@@ -1,0 +1,67 @@
+package event
+
+import (
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// A Text names one that a session has had of a declared shard: a version, with the session's own changes if those were merged.
+type Text struct {
+	Version readgate.Position
+	// Edits is the delta from that version, or empty.
+	Edits string
+	// Refused is a hash of the last PUT that was made from the text and rejected, or 0.
+	Refused uint64
+}
+
+// Fields implements wire.Message.
+func (t *Text) Fields(c *wire.Codec) {
+	wire.Int(c, &t.Version)
+	c.String(&t.Edits)
+	wire.Int(c, &t.Refused)
+}
+
+// A Holding is what the read of a declared shard keeps besides its version. It needs version 9, and is never changed, so views share it.
+//
+// A read without one is judged by its version alone, like that of any other shard. So whatever loses a holding can only reject.
+type Holding struct {
+	// Text is what the read stands for. Merged is set if that is the session's own PUT, which never was a version.
+	Text
+	Merged bool
+	// Void is set if the read may stand for other texts too, if its own was too large to keep, or if a rejection has named it.
+	Void bool
+	// Earlier are the texts that the session had before it was shown this one, newest first, back to its last write.
+	Earlier []Text
+	// Wrote is the position of that write, or 0. Own is what package merge keeps of all that the session has written.
+	Wrote readgate.Position
+	Own   string
+}
+
+// Fields implements wire.Message.
+func (h *Holding) Fields(c *wire.Codec) {
+	h.Text.Fields(c)
+	c.Bool(&h.Merged)
+	c.Bool(&h.Void)
+	wire.Slice(c, &h.Earlier)
+	wire.Int(c, &h.Wrote)
+	c.String(&h.Own)
+}
+
+// A Declared is what a decision says of a declared shard that its commit writes.
+//
+// An accept gives the Holding of the read that it leaves, without Wrote. A rejection gives only Refused.
+type Declared struct {
+	Shard string
+	Holding
+	// These are those of the read that a merge was made from.
+	AsOf   readgate.Position
+	Server Server
+}
+
+// Fields implements wire.Message.
+func (d *Declared) Fields(c *wire.Codec) {
+	c.String(&d.Shard)
+	d.Holding.Fields(c)
+	wire.Int(c, &d.AsOf)
+	wire.Int(c, &d.Server)
+}

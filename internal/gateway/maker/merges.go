@@ -1,0 +1,288 @@
+package maker
+
+// This file finds the texts that package merge compares, and what a session is to keep of a declared shard.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/base/pure"
+	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
+	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/merge"
+	"readgate/internal/replica"
+	"readgate/internal/storage/delta"
+)
+
+const (
+	// maxComparedBytes bounds the texts of one commit. A read that would need more is stale.
+	maxComparedBytes = 64 << 20
+	// workPerComparedByte is the cost of a text, in the admission's units of work.
+	workPerComparedByte = 2
+)
+
+const errGone merge.Refusal = "the text that you read is no longer kept; fetch the document again"
+
+// A comparer is a maker's work on declared shards.
+type comparer struct {
+	*Maker
+	// claims are those that hold, and heads the texts that they hold on, by the indexes of their subjects.
+	claims map[int]*merge.Claim
+	heads  map[int]*merge.Text
+	bytes  int
+}
+
+// compare meets judge.NeedComparisons.
+func (c *comparer) compare(ctx context.Context, subjects []int) error {
+	c.claims, c.heads, c.bytes = map[int]*merge.Claim{}, map[int]*merge.Text{}, 0
+	for _, i := range subjects {
+		s, write := &c.Facts.Subjects[i], c.Facts.WriteOf(i)
+		err := c.compareOne(ctx, i, write)
+		refusal, refused := errors.AsType[merge.Refusal](err)
+		if err != nil && !refused {
+			return err
+		} else if s.Holds = !refused; refused && write >= 0 {
+			s.NotMerged, s.Refused = string(refusal), xxh3.Hash(c.writes[write].asked.Content)
+		}
+	}
+	return nil
+}
+
+// claimOf returns that of a subject whose reads hold, or nil.
+func (c *comparer) claimOf(subject int) *merge.Claim {
+	if c.claims == nil || !c.Facts.Subjects[subject].Holds {
+		return nil
+	}
+	return c.claims[subject]
+}
+
+func (c *comparer) compareOne(ctx context.Context, subject, write int) error {
+	s := &c.Facts.Subjects[subject]
+	d := c.node.Merges.DeclarationOf(c.Facts.Rules, s.Name)
+	head, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
+	if errors.Is(err, errGone) {
+		return c.Overtake(ctx, subject)
+	} else if err != nil {
+		return err
+	} else if head == nil {
+		return merge.ErrMoved
+	}
+	claim, err := c.recall(ctx, d, s)
+	if err == nil && write >= 0 {
+		err = c.addPut(ctx, claim, s, &c.writes[write])
+	}
+	if err != nil {
+		return err
+	}
+	if pure.Do(func() {
+		if err = claim.Check(); err == nil {
+			_, err = claim.On(head)
+		}
+	}) != nil {
+		return merge.ErrMoved
+	} else if err == nil {
+		c.claims[subject], c.heads[subject] = claim, head
+	}
+	return err
+}
+
+// recall returns a claim that has the texts of a subject's reads, and what its session has written.
+func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Subject) (*merge.Claim, error) {
+	claim, base := &merge.Claim{Own: d.Recall("", false)}, s.MergeBase()
+	last := s.LastWrite()
+	if last != nil {
+		claim.Own = d.Recall(last.Own, last.Wrote <= c.Facts.View.Reset)
+	}
+	for i := range s.Reads {
+		r := &s.Reads[i]
+		if r.Holding == nil {
+			continue
+		}
+		text, err := c.text(ctx, d, s.ID, r.Holding.Text)
+		if err != nil {
+			return nil, err
+		} else if text == nil && s.Moved() {
+			return nil, merge.ErrMoved
+		} else if r == base {
+			claim.Base = text
+		}
+		if claim.Reads = append(claim.Reads, text); r.Version > last.Wrote {
+			if err := pure.Do(func() { claim.Own.Fetched(text) }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return claim, nil
+}
+
+// addPut gives a claim its write, and the text that the session had before the write's base.
+func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subject, w *write) error {
+	d := claim.Base.Declaration
+	if err := w.parse(d, claim.Base); err != nil {
+		return err
+	} else if claim.Sent = w.sent.text; d.Kind == merge.Log { // a PUT from an earlier text would lack lines
+		return nil
+	}
+	for _, earlier := range s.MergeBase().Holding.Earlier {
+		// An agent that was told to fetch a busy number again can change nothing else than that number. It must get through, unless it repeats its PUT.
+		if d.Kind == merge.Numbers && earlier.Refused != 0 && earlier.Refused != xxh3.Hash(w.asked.Content) {
+			break
+		}
+		text, err := c.text(ctx, d, s.ID, earlier)
+		news := false
+		if err == nil {
+			err = pure.Do(func() { news = merge.ShowsNews(text, claim.Base) })
+		}
+		if err != nil || news {
+			claim.Before = text
+			return err
+		}
+	}
+	return nil
+}
+
+// A sent is the text of a Put, without the marks of offers. It shares no memory with the request, since a convoy may keep it.
+type sent struct {
+	text *merge.Text
+	// imitation is set if a mark was not that of its entry.
+	imitation error
+}
+
+// parse gives a Put its sent text. base may be nil.
+func (w *write) parse(d *merge.Declaration, base *merge.Text) error {
+	if w.sent.text != nil && w.sent.text.Declaration == d && w.sent.imitation == nil {
+		return nil
+	}
+	return pure.Do(func() { w.sent.text, w.sent.imitation = d.Parse(bytes.Clone(w.asked.Content)).Unmarked(base) })
+}
+
+// unmark takes the marks of offers out of the Puts that are no merges, and refuses any Put that imitates one.
+func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
+	for i := range c.writes {
+		w := &c.writes[i]
+		if w.Kind != readgate.Put || w.From != "" || c.forced() || !c.Facts.Rules.Merges.Deal(w.Shard) {
+			continue
+		}
+		s, d := c.subject(w), c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard)
+		if !d.HasMarks(w.asked.Content) {
+			continue
+		} else if !s.Holds {
+			base, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
+			if _, refused := errors.AsType[merge.Refusal](err); err == nil || refused {
+				err = w.parse(d, base)
+			}
+			if err != nil {
+				return nil, err
+			}
+			w.Write = new(*w.asked)
+			w.Content = w.sent.text.Content()
+		}
+		if w.sent.imitation != nil {
+			c.Facts.Blamed = w.asked
+			return &readgate.Refusal{Code: readgate.EditMismatch, Detail: "Nothing was written, because " + w.sent.imitation.Error() + "."}, nil
+		}
+	}
+	return nil, nil
+}
+
+// text returns one that a session has had, or nil if the shard did not exist.
+func (c *comparer) text(ctx context.Context, d *merge.Declaration, shard readgate.ID, name event.Text) (*merge.Text, error) {
+	text := c.node.Merges.Find(d, shard, name.Version)
+	if text == nil {
+		c.beforeAsking()
+		doc, err := c.node.Cache.Version(ctx, shard, name.Version, content.AnySize)
+		defer doc.Release()
+		if errors.Is(err, replica.ErrGone) {
+			return nil, errGone
+		} else if err != nil || !doc.Exists {
+			return nil, err
+		}
+		text = c.node.Merges.Keep(d, shard, name.Version, d.Parse(bytes.Clone(doc.Content)))
+	}
+	if c.bytes += len(text.Content()); c.bytes > maxComparedBytes {
+		return nil, merge.ErrMoved
+	}
+	if c.bill.compared = max(c.bill.compared, c.bytes*workPerComparedByte); c.bill.compared > QuickCheck*workPerComparedByte {
+		c.BeforeWaiting()
+	}
+	if err := c.pay(ctx); err != nil || name.Edits == "" {
+		return text, err
+	}
+	patch, err := delta.Parse([]byte(name.Edits))
+	if err != nil {
+		return nil, errGone
+	}
+	edited := make([]byte, patch.Size)
+	if delta.Apply(edited, text.Content(), []byte(name.Edits)) != nil {
+		return nil, errGone
+	}
+	return d.Parse(edited), nil
+}
+
+// findHoldings meets judge.NeedHoldings.
+func (c *comparer) findHoldings(ctx context.Context, writes []int) (err error) {
+	for i := range c.writes {
+		c.Facts.Targets[i].Left = nil
+	}
+	c.bytes = 0
+	for _, i := range writes {
+		w := &c.writes[i]
+		s, left := c.subject(w), &event.Declared{Shard: w.Shard}
+		if d := c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard); s.Holds {
+			err = c.leaveMerged(ctx, left, s, c.claims[c.Facts.Targets[i].Subject])
+		} else if d.HasOwners() {
+			left.Own, err = c.ownAfter(ctx, d, w)
+		}
+		if _, refused := errors.AsType[merge.Refusal](err); refused {
+			left.Own, left.Void = merge.Lost(), left.Merged
+		} else if err != nil {
+			return err
+		}
+		c.Facts.Targets[i].Left = left
+	}
+	return nil
+}
+
+// leaveMerged has the session keep the text that it has sent, as a delta from the version that it last fetched or wrote.
+func (c *comparer) leaveMerged(ctx context.Context, left *event.Declared, s *judge.Subject, claim *merge.Claim) error {
+	base := s.MergeBase()
+	left.Merged, left.Version, left.AsOf, left.Server = true, base.Version, base.AsOf, base.Server
+	root, err := c.text(ctx, claim.Base.Declaration, s.ID, event.Text{Version: base.Version})
+	if err != nil {
+		return err
+	}
+	return pure.Do(func() {
+		edits, fits := delta.Make(root.Content(), claim.Sent.Content(), MaxDeltaBytes)
+		if !fits { // the same entries in the version's own layout may
+			if relaid, err := merge.Relay(root, claim.Sent); err == nil {
+				edits, fits = delta.Make(root.Content(), relaid.Content(), MaxDeltaBytes)
+			}
+		}
+		if left.Edits, left.Void = string(edits), !fits; root.HasOwners() {
+			left.Own = claim.Own.Wrote(claim.Base, claim.Sent)
+		}
+	})
+}
+
+// ownAfter returns what the session has written, once it has made a write that is no merge.
+func (c *comparer) ownAfter(ctx context.Context, d *merge.Declaration, w *write) (own string, err error) {
+	s := c.subject(w)
+	if s.Rides { // it is observed, and was made from some other text than it replaces
+		return "", merge.ErrMoved
+	}
+	claim, err := c.recall(ctx, d, s)
+	if err != nil {
+		return "", err
+	}
+	base, err := c.text(ctx, d, s.ID, event.Text{Version: w.base.Version})
+	if err != nil {
+		return "", err
+	}
+	err = pure.Do(func() { own = claim.Own.Wrote(base, d.Parse(w.made.Content)) })
+	return own, err
+}

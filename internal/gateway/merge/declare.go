@@ -1,0 +1,90 @@
+package merge
+
+import (
+	"regexp"
+	"strconv"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+)
+
+var kinds = map[string]Kind{"log": Log, "list": List, "sections": Sections, "numbers": Numbers}
+
+// Declare compiles a declaration that the cluster's rules have checked.
+func Declare(spelled cluster.Declaration) *Declaration {
+	kind, slack, _ := cluster.CutKind(spelled.Kind)
+	d := &Declaration{Kind: kinds[kind], Slack: slack, Stamp: spelled.Stamp, digest: xxh3.HashString(kind + "\n" + spelled.ID + "\n" + spelled.Stamp)}
+	d.Drops, _ = strconv.Atoi(spelled.Drops)
+	if spelled.ID != "" && d.Kind != Numbers {
+		d.ID = regexp.MustCompile(spelled.ID)
+	}
+	if spelled.Deal != "" && d.isList() {
+		d.Deal = newDeal(spelled.Deal)
+	}
+	return d
+}
+
+func (d *Declaration) isList() bool { return d.Kind == List || d.Kind == Sections }
+
+// A text takes up to about four times its size once it is parsed, and a little if it is empty.
+const (
+	maxKeptBytes  = 16 << 20
+	bytesOverhead = 256
+	maxCompiled   = 1024
+)
+
+// Texts has the declarations in force, and the versions that were last compared, so that requests parse each once. The zero value is ready.
+type Texts struct {
+	mu       sync.Mutex
+	compiled map[cluster.Declaration]*Declaration
+	// A text moves to young when it is used. Once that has half of maxKeptBytes, old is dropped.
+	young, old map[textKey]*Text
+	youngBytes int
+}
+
+type textKey struct {
+	*Declaration
+	shard   readgate.ID
+	version readgate.Position
+}
+
+// DeclarationOf returns that of a shard which some rules declare.
+func (ts *Texts) DeclarationOf(rules *cluster.Rules, shard string) *Declaration {
+	spelled := rules.Merges.Of(shard)
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.compiled == nil || len(ts.compiled) > maxCompiled {
+		ts.compiled = map[cluster.Declaration]*Declaration{}
+	}
+	if ts.compiled[spelled] == nil {
+		ts.compiled[spelled] = Declare(spelled)
+	}
+	return ts.compiled[spelled]
+}
+
+// Find returns the text of a version, or nil.
+func (ts *Texts) Find(d *Declaration, shard readgate.ID, version readgate.Position) *Text {
+	return ts.Keep(d, shard, version, nil)
+}
+
+// Keep returns the text of a version. That is the given one, which may be nil, unless another is kept already.
+func (ts *Texts) Keep(d *Declaration, shard readgate.ID, version readgate.Position, text *Text) *Text {
+	key := textKey{d, shard, version}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if kept := ts.young[key]; kept != nil {
+		return kept
+	} else if kept = ts.old[key]; kept != nil {
+		text = kept
+	} else if text == nil {
+		return nil
+	}
+	if ts.young == nil || ts.youngBytes > maxKeptBytes/2 {
+		ts.old, ts.young, ts.youngBytes = ts.young, map[textKey]*Text{}, 0
+	}
+	ts.young[key], ts.youngBytes = text, ts.youngBytes+len(text.content)+bytesOverhead
+	return text
+}

@@ -1,0 +1,135 @@
+package merge
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+)
+
+// These keep apart the keys of things with the same text.
+const (
+	frameSeed = iota + 1
+	stampSeed
+)
+
+// A lineParser finds the entries of Markdown, plain text or JSON Lines.
+//
+// It takes one look at each line, where a full parser of Markdown would cost more than all the rest of a commit.
+// What it misreads becomes frame, or a larger entry, and so can only cause a rejection.
+type lineParser struct {
+	*Text
+	above   [7]uint64 // the key of the heading in force at each level
+	open    bool      // the last span is an entry that may go on
+	fence   []byte    // that has opened a block of code
+	scratch []byte
+}
+
+func (t *Text) parseLines() {
+	p := lineParser{Text: t}
+	t.spans = make([]span, 0, bytes.Count(t.content, []byte("\n"))+1)
+	lead, at := t.top, t.top
+	for line := range bytes.Lines(t.content[t.top:]) {
+		if at += len(line); len(bytes.Trim(line, " \t\r\n")) > 0 {
+			p.add(span{lead: lead, start: at - len(line), end: at}, line)
+			lead = at
+		}
+	}
+}
+
+func (p *lineParser) add(s span, line []byte) {
+	under, marker := p.above[6], markerLength(line)
+	code, level := p.Kind != Log && p.inCode(line), headingLevel(line)
+	goesOn := p.open && (p.Kind == Sections || line[0] == ' ' || line[0] == '\t')
+	p.open = false
+	switch {
+	case p.stamped(line) && !goesOn:
+		s.key, s.frame, s.stamp = under+stampSeed, true, true
+	case p.Kind == Log:
+		s.key = p.digest(0, line[marker:])
+	case level > 0 && !code:
+		s.key, s.frame = p.digest(p.above[level-1], line), p.Kind == List || level == 1
+		for i := level; i < len(p.above); i++ {
+			p.above[i] = s.key
+		}
+		p.open = !s.frame
+	case goesOn:
+		last := &p.spans[len(p.spans)-1]
+		if last.end, p.open = s.end, true; !p.stamped(line) { // an entry's own stamp is written with the entry
+			last.key = p.digest(last.key, line)
+		}
+		return
+	case p.Kind == List && !code && isTableRule(line):
+		if s.key, s.frame = p.digest(under, line), true; len(p.spans) > 0 && p.content[p.spans[len(p.spans)-1].start] == '|' {
+			p.spans[len(p.spans)-1].frame = true // the table's header
+		}
+	case p.Kind == List && !code && (marker > 0 || line[0] == '|' || line[0] == '{'):
+		s.key, p.open = p.digest(under, line[marker:]), true
+	default:
+		s.key, s.frame = p.digest(under+frameSeed, line), true
+	}
+	p.spans = append(p.spans, s)
+}
+
+// inCode reports whether a line is in a fenced block of code that begins at the margin, or is one of its fences.
+func (p *lineParser) inCode(line []byte) bool {
+	if p.fence != nil {
+		if bytes.HasPrefix(line, p.fence) && len(bytes.Trim(line, "`~ \t\r\n")) == 0 {
+			p.fence = nil
+		}
+		return true
+	}
+	if bytes.HasPrefix(line, []byte("```")) || bytes.HasPrefix(line, []byte("~~~")) {
+		if rest := bytes.TrimLeft(line, string(line[0])); bytes.IndexByte(rest, '`') < 0 {
+			p.fence = line[:len(line)-len(rest)]
+		}
+	}
+	return p.fence != nil
+}
+
+// digest hashes a line without its layout: the length of runs of white space, any beside a table's bars, and the length of its rules.
+func (p *lineParser) digest(seed uint64, line []byte) uint64 {
+	line = bytes.Trim(line, " \t\r\n")
+	if !bytes.ContainsAny(line, "|\t\r") && !bytes.Contains(line, []byte("  ")) {
+		return xxh3.HashSeed(line, seed)
+	}
+	out, space, rule := p.scratch[:0], false, isTableRule(line)
+	for _, c := range line {
+		switch {
+		case c == ' ' || c == '\t' || c == '\r':
+			space = true
+		case !rule || c == '|':
+			if space && c != '|' && out[len(out)-1] != '|' {
+				out = append(out, ' ')
+			}
+			out, space = append(out, c), false
+		}
+	}
+	p.scratch = out
+	return xxh3.HashSeed(out, seed)
+}
+
+func isTableRule(line []byte) bool {
+	return len(line) > 0 && line[0] == '|' && len(bytes.Trim(line, "|-: \t\r\n")) == 0 && bytes.IndexByte(line, '-') >= 0
+}
+
+// markerLength returns that of a list item's bullet or number, with the blank after it, or 0.
+func markerLength(line []byte) int {
+	digits := len(line) - len(bytes.TrimLeft(line, "0123456789"))
+	signs := ".)"
+	if digits == 0 {
+		signs = "-*+"
+	}
+	if digits+1 < len(line) && bytes.IndexByte([]byte(signs), line[digits]) >= 0 && isBlank(line[digits+1]) {
+		return digits + 2
+	}
+	return 0
+}
+
+func headingLevel(line []byte) int {
+	if level := len(line) - len(bytes.TrimLeft(line, "#")); level <= 6 && level < len(line) && isBlank(line[level]) {
+		return level
+	}
+	return 0
+}
+
+func isBlank(c byte) bool { return c == ' ' || c == '\t' }

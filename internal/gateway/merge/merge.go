@@ -1,0 +1,141 @@
+// Package merge makes the change that a whole PUT means on a shard that has moved on since its session read it.
+//
+// It works only on shards that an operator has declared, and on three texts: the base that the session holds,
+// the text that it sends, and the current one. It is pure. A merge loses and repeats no entry, leaves
+// every other byte of the current text as it is, and is refused if that cannot be shown.
+package merge
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// A Kind is a kind of document.
+type Kind uint8
+
+// The kinds. The zero value is an undeclared shard.
+const (
+	// Log is lines that are only added to.
+	Log Kind = iota + 1
+	// List is items, table rows, JSON Lines or the items of JSON arrays.
+	List
+	// Sections is a list whose entries are headings below level 1, each with its text.
+	Sections
+	// Numbers is a JSON object whose integers are added to.
+	Numbers
+)
+
+// A Declaration is what an operator has said of a shard.
+type Declaration struct {
+	Kind Kind
+	// Slack is the fraction of an integer by which it may move while a read of it stays current.
+	Slack float64
+	// ID, unless it is nil, matches the ids that entries mention. An entry's first is its own.
+	ID *regexp.Regexp
+	// Stamp, unless it is empty, is in the lines or members that are never compared. Their last writer wins.
+	Stamp string
+	// Drops is how many of others' entries a merge may remove.
+	Drops int
+	// Deal, unless it is nil, has the open entries of a list dealt to its readers.
+	Deal *Deal
+
+	digest uint64 // of all that an entry's key and ids depend on
+}
+
+// A Refusal says why a PUT is not merged, as a clause that tells a model what to do.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// ErrMoved is the refusal for a conflict.
+const ErrMoved Refusal = "another has changed what it changes or rests on; fetch the document again"
+
+const (
+	errFormat      Refusal = "it is not in the format of the text that you read; send the whole document, with only your change"
+	errRearranged  Refusal = "it rearranges too much; keep the entries and headings in their order"
+	errNotIntegers Refusal = "it changes more than integers; keep every other member as it is"
+	errOverdrawn   Refusal = "a number that it changes has moved; fetch the document again"
+	errNotAdded    Refusal = "it changes or leaves out lines of a log; only add lines, in one place"
+	errEarlierText Refusal = "it seems to have been made from an earlier text than the last that you fetched; make it from the last"
+	errTwoValues   Refusal = "you have seen two values of a number that it changes; fetch the document again"
+)
+
+// Merge makes on the current text the change from base to sent. Own are the entries that the session has written.
+// It fails with a Refusal. The caller has still to check the session's other reads of the shard, as a Claim does.
+func Merge(base, sent, current *Text, own []Entry) (*Text, error) {
+	if base.Kind == Log && base.ID == nil && sent.extends(base) && current.extends(base) {
+		return appendTo(current, sent.content[len(base.content):]), nil
+	}
+	if !sent.sameFormat(base) {
+		return nil, errFormat
+	}
+	change := Between(base, sent)
+	if moved(base, current, slices.Concat(own, change.Removed, change.Added)) {
+		return nil, ErrMoved
+	}
+	p := newPlan(current)
+	var err error
+	switch base.Kind {
+	case Log:
+		err = p.addRun(base, sent)
+	case Numbers:
+		err = p.addDifferences(base, sent, change)
+	default:
+		if n := change.dropped(own); n > base.Drops {
+			return nil, Refusal(fmt.Sprintf("it leaves out %d of the entries that you read; send every one, and no note in their place", n))
+		}
+		p.rearrange(base, sent)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.restamp(base, sent)
+	made := p.render()
+	// An entry can take another meaning from its new neighbours, as under another heading or inside a code fence.
+	if !made.sameFormat(current) || !Between(current, made).same(change) {
+		return nil, errRearranged
+	}
+	return made, nil
+}
+
+// Relay returns a text with the entries of another, and as much of a base's layout as it can have.
+func Relay(base, sent *Text) (*Text, error) {
+	return Merge(base, sent, base, Between(base, sent).Removed)
+}
+
+// moved reports whether the current text differs from a read one in its frame, or in anything that concerns some entries.
+func moved(read, current *Text, held []Entry) bool {
+	if read.Kind == Log && read.ID == nil && current.extends(read) {
+		return false
+	}
+	if !current.sameFormat(read) {
+		return true
+	}
+	change := Between(read, current)
+	switch {
+	case read.Kind == Numbers:
+		return !change.Empty() || !read.allNear(current)
+	case read.Kind == Log && len(change.Removed) > 0:
+		return true
+	}
+	keys, ids := map[uint64]bool{}, idsOf(held)
+	for _, e := range held {
+		keys[e.Key] = read.Kind != Log // which keeps identical lines
+	}
+	return slices.ContainsFunc(slices.Concat(change.Removed, change.Added), func(e Entry) bool {
+		return e.Frame || keys[e.Key] || slices.ContainsFunc(e.IDs, func(id uint64) bool { return ids[id] })
+	})
+}
+
+// Shape returns the kind of document under which a PUT could be merged, if there is one. It is the evidence for advising a declaration.
+func Shape(base, sent []byte) Kind {
+	for _, kind := range []Kind{Numbers, Log, List, Sections} {
+		d := &Declaration{Kind: kind}
+		b, s := d.Parse(base), d.Parse(sent)
+		if _, err := Merge(b, s, b, nil); err == nil && distance(b, s) > 0 && !Between(b, s).touches(true) {
+			return kind
+		}
+	}
+	return 0
+}

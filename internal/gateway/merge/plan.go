@@ -1,0 +1,97 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A plan is the changes that a merge makes to the current text, by the indexes of its spans.
+type plan struct {
+	current   *Text
+	cut       map[int]bool
+	inserted  map[int][]piece // before a span, or at the end
+	rewritten map[int][]byte  // in place of a span's text
+	leads     map[int][]byte  // in place of its lead
+}
+
+// A piece is a span to insert.
+type piece struct {
+	lead, text []byte
+	*span
+}
+
+func newPlan(current *Text) *plan {
+	return &plan{current.parsed(), map[int]bool{}, map[int][]piece{}, map[int][]byte{}, map[int][]byte{}}
+}
+
+// respace gives the span that follows a change the lead that the PUT has for it, if that has other blank lines than the base.
+// So the gap beneath a heading stays there when the first item goes, or gets another before it.
+func (p *plan) respace(at int, base *Text, was *span, sent *Text, is *span) {
+	if lead := sent.leadOf(is); bytes.Count(lead, []byte("\n")) != bytes.Count(base.leadOf(was), []byte("\n")) {
+		p.leads[at] = lead
+	}
+}
+
+// restamp takes the stamps that the PUT has changed.
+func (p *plan) restamp(base, sent *Text) {
+	if base.Stamp == "" {
+		return
+	}
+	inBase, inCurrent := sent.matches(base), sent.matches(p.current)
+	for i := range sent.spans {
+		if s := &sent.spans[i]; s.stamp && inBase[i] >= 0 && inCurrent[i] >= 0 &&
+			!bytes.Equal(bytes.TrimSpace(sent.textOf(s)), bytes.TrimSpace(base.textOf(&base.spans[inBase[i]]))) {
+			p.rewritten[inCurrent[i]] = sent.textOf(s)
+		}
+	}
+}
+
+func (p *plan) render() *Text {
+	t := p.current
+	w := newWriter(t)
+	w.keep(0, t.top)
+	end, first := t.top, true // first: no comma may come next
+	// separate ends the span before, and returns a lead with the comma that its span now needs.
+	separate := func(lead []byte, s *span) []byte {
+		if t.format == lines {
+			w.endLine()
+			return lead
+		}
+		needsComma, hasComma := !first && !s.closes, bytes.IndexByte(lead, ',') >= 0
+		switch first = s.opens; {
+		case needsComma && !hasComma:
+			return slices.Concat([]byte(","), lead)
+		case hasComma && !needsComma:
+			return bytes.Replace(lead, []byte(","), nil, 1)
+		}
+		return lead
+	}
+	for i := 0; ; i++ {
+		for _, piece := range p.inserted[i] {
+			w.insert(separate(piece.lead, piece.span))
+			w.insert(piece.text)
+		}
+		if i == len(t.spans) {
+			break
+		}
+		s := &t.spans[i]
+		if end = s.end; p.cut[i] {
+			continue
+		}
+		lead, respaced := p.leads[i]
+		if !respaced {
+			lead = t.leadOf(s)
+		}
+		w.put(s.lead, s.start, separate(lead, s))
+		if text, ok := p.rewritten[i]; ok {
+			w.insert(text)
+		} else {
+			w.keep(s.start, s.end)
+		}
+	}
+	if end < len(t.content) && t.format == lines {
+		w.endLine()
+	}
+	w.keep(end, len(t.content))
+	return w.finish()
+}
