@@ -58,3 +58,24 @@ A second sample of 30 then found 22 whole, and eight that had lost a clause. Non
 Those were put back too, and a last pass that looked only for limits, safety steps and upgrade steps added about 20 more. No sample was drawn after it, so expect that up to a quarter of the rewritten lines still lack some detail. The old pages are in the parent of the commit "Rewrite the manual on fourteen pages".
 
 The lesson is to draw the sample before landing. What a rewrite drops is the last clause of a sentence, and that is where the exceptions were.
+
+## A full reading by another model
+
+A model that had written neither manual then read the old README and 27 of the old pages against the new ones and `docs/design`. It left out the pages on figures, the swarm, the checker, layout and architecture.
+It made about 120 edits, of about 1,900 words in all. The five promises and the twelve rules had survived. These changes mattered most:
+
+| the new manual | the old one, which still holds |
+|---|---|
+| said that any fetch counts as delivered if its client leaves the socket open. | Only a fetch that needs no proof does. The row contradicted the rule on its own page, and gave up the promise that an unread answer clears no stale read. |
+| let a replaced read go once *a* rejection had named it. | It must be the session's latest rejection. |
+| asked for proof only of a fetch that replaces another version. | After a take-back, every fetch needs it. |
+| excused a lost cancellation at any "slow" node, and a commit 30 ms before a fetch. | The node must take over 150 ms, and the fetch must be on another connection. A stall can make that window longer than 30 ms. |
+| kept in quarantine every session that the new cluster had answered. | A 429 or a 503 does not count. An operator who relied on the new sentence could lift the quarantine too early. |
+| promised rising versions across a restore. | That holds if the time is right. |
+| let a killed cluster serve once a majority is back. | A pair needs both its members. |
+| did not say that going back after `finalize` ends in a quarantine, or that observe mode can overwrite the work of agents that are not observed. | Both hold. |
+
+Four rows made a promise weaker or wider by dropping a qualifier, and three made one stronger than the product. A count of lost facts finds neither kind, since the sentence is still there.
+
+One sentence was left out on purpose. It told a holder over its rate to keep each agent on one node, but nodes now tell each other of such a refused first copy.
+The facts were restored from the old pages. Only the second row and that sentence were checked against the code.
