@@ -159,10 +159,10 @@ func (a *Arrival) Await(ctx context.Context) error {
 func (k *keyed) beforeWaiting() {
 	switch {
 	case k.span.Closed() || k.barrier != nil:
-	case k.untilSparedRound() > 0:
-		k.barrier = k.Arrive(k.firstByte(&k.span))
+	case k.g.untilSparedRound() > 0:
+		k.barrier = k.g.Arrive(k.g.firstByte(&k.span))
 	default:
-		k.barrier = newArrival(k.Gateway, k.firstByte(&k.span))
+		k.barrier = newArrival(k.g, k.g.firstByte(&k.span))
 		k.barrier.askForBarrier()
 	}
 }
@@ -177,14 +177,14 @@ func (k *keyed) dropBarrier() {
 
 // beforeAsking is beforeWaiting for a question to a replica, which may be on another node.
 func (k *keyed) beforeAsking() {
-	if !k.Partitions.HoldsAll() {
+	if !k.g.Partitions.HoldsAll() {
 		k.beforeWaiting()
 	}
 }
 
 // dateArrival moves the start of the request's span as late as is now known.
 func (k *keyed) dateArrival() {
-	if k.date(&k.span); k.barrier.known() {
+	if k.g.date(&k.span); k.barrier.known() {
 		k.span.StartWithin(&k.barrier.span)
 	}
 }
@@ -192,7 +192,7 @@ func (k *keyed) dateArrival() {
 // forgettable reports whether replicas may have forgotten the session, with all that it had read, since the
 // commit arrived. They would then take it for one that had never read.
 func (k *keyed) forgettable() bool {
-	return k.view.Cutoff > k.span.From() && k.age(&k.span) > timing.CommitLifetime
+	return k.view.Cutoff > k.span.From() && k.g.age(&k.span) > timing.CommitLifetime
 }
 
 // awaitHangUp fails if the request's client turns out to have hung up. The network may hold a request back until its
@@ -202,7 +202,7 @@ func (k *keyed) awaitHangUp(ctx context.Context) error {
 	if k.quiet == nil || k.hasOutcome() {
 		return nil
 	}
-	quietFrom := k.Sequencer.ReachedBy(k.quiet.QuietSince())
+	quietFrom := k.g.Sequencer.ReachedBy(k.quiet.QuietSince())
 	if !slices.ContainsFunc(k.view.Reads, func(r session.Counted) bool { return r.AsOf > quietFrom }) {
 		return nil
 	}
@@ -232,7 +232,7 @@ func (k *keyed) boundSpan(barrier readgate.Position) {
 	if k.barrier.known() {
 		k.span.Bound(barrier, k.barrier.span.Vague())
 	} else {
-		k.span.Bound(barrier, k.isVague(&k.span, barrier))
+		k.span.Bound(barrier, k.g.isVague(&k.span, barrier))
 	}
 }
 

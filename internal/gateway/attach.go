@@ -33,13 +33,13 @@ func nameBytes(o *event.Outcome) (bytes int) {
 // attachIfLong stages the lists of an outcome on the replicas of its session, if they are too long for the log.
 func (o *orderer) attachIfLong(ctx context.Context, outcome *event.Outcome) error {
 	w := o.request
-	if nameBytes(outcome) <= cmp.Or(w.MaxLoggedNameBytes, maxLoggedNameBytes) {
+	if nameBytes(outcome) <= cmp.Or(w.g.MaxLoggedNameBytes, maxLoggedNameBytes) {
 		return nil
 	}
 	lists := wire.Marshal(&event.Outcome{Stale: outcome.Stale, Shards: outcome.Shards, Versions: outcome.Versions})
 	o.stored.Attached = event.Attachment{Blob: event.BlobID{Shard: w.session, Born: w.born, Nonce: event.NewNonce(rand.Uint64(), false)}, Bytes: int64(len(lists))}
 	w.beforeWaiting()
-	incarnations, err := w.Partitions.Stage(ctx, o.stored.Attached.Blob, lists)
+	incarnations, err := w.g.Partitions.Stage(ctx, o.stored.Attached.Blob, lists)
 	o.stored.Staged = append(o.stored.Staged, sequencer.Staged{Shard: w.session, Incarnations: incarnations})
 	return err
 }

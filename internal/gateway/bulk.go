@@ -18,14 +18,14 @@ const (
 
 // awaitReplicas holds a bulk commit back while most replicas of some partition lag.
 func (k *keyed) awaitReplicas(ctx context.Context) {
-	if !k.Partitions.Peer.ReplicasLag() {
+	if !k.g.Partitions.Peer.ReplicasLag() {
 		return
 	}
 	//sim:probe bulk commit held back
 	k.bill.pass.Rest()
 	k.beforeWaiting()
 	k.barrier.Hold(k.name) // its wait may outlast the replicas' memory of its arrival
-	for began := time.Now(); k.Partitions.Peer.ReplicasLag() && time.Since(began) < maxBulkWait && ctx.Err() == nil; {
+	for began := time.Now(); k.g.Partitions.Peer.ReplicasLag() && time.Since(began) < maxBulkWait && ctx.Err() == nil; {
 		wait.For(ctx, timing.RaftTick)
 	}
 }

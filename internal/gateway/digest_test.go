@@ -47,7 +47,7 @@ func BenchmarkDigest(b *testing.B) {
 	for _, kind := range []event.Hash{event.SHA256, event.Highway} {
 		b.Run(fmt.Sprint(kind), func(b *testing.B) {
 			for b.Loop() {
-				c.digestBy(hasher{kind, c.seed})
+				c.digestBy(hasher{kind, c.g.seed})
 			}
 		})
 	}

@@ -60,9 +60,9 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		}
 	}
 	w.asked = time.Now()
-	q := rollcall.Inquiry{Session: w.session, FirstByte: w.firstByte(&w.span), Tags: w.tags(nil, true), Brief: !w.isSuspect() && !w.view.Cancellable}
+	q := rollcall.Inquiry{Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.tags(nil, true), Brief: !w.isSuspect() && !w.view.Cancellable}
 	for {
-		if w.found, err = w.roll.AskFor(ctx, q); err != nil {
+		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
 		if !w.doubtsForgiven() || !w.found.Missing || w.found.Silent || time.Since(w.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
@@ -72,7 +72,7 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		}
 	}
 	if w.found.Slow && !w.hasOutcome() {
-		if err := w.roll.Trace(ctx, q, w.asked, w.restsOn(), &w.found); err != nil {
+		if err := w.g.roll.Trace(ctx, q, w.asked, w.restsOn(), &w.found); err != nil {
 			return err
 		}
 	}
@@ -87,11 +87,11 @@ func (w *witness) ask(ctx context.Context) (err error) {
 
 // awaitsLateAnswer is awaitsAnswer for a fetch that is recent only by its second record.
 func (w *witness) awaitsLateAnswer() bool {
-	firstByte := w.firstByte(&w.span)
+	firstByte := w.g.firstByte(&w.span)
 	if len(w.view.Late) == 0 || w.asked.IsZero() || w.hasOutcome() || w.asked.Sub(firstByte) > timing.UnwrittenFor {
 		return false
 	}
-	recent := w.Sequencer.ReachedBy(firstByte.Add(-timing.UnwrittenFor))
+	recent := w.g.Sequencer.ReachedBy(firstByte.Add(-timing.UnwrittenFor))
 	return slices.ContainsFunc(w.view.Late, func(f session.LateFetch) bool {
 		return f.Last > recent && !w.found.Names(f.First) && hasFetch(w.restsOn(), f.First)
 	})
@@ -108,7 +108,7 @@ func (w *witness) mayOvertake() bool {
 	if len(w.view.Reads) == 0 && w.scope() != readgate.ScopeCommit { // it has written only blindly since its last reset
 		changed = w.view.Reset
 	}
-	return w.view.Cancellable || changed != 0 && w.hasCopies() && w.arrivals.HasForgotten() || changed > w.Sequencer.ReachedBy(w.firstByte(&w.span).Add(-timing.NewsWithin)) ||
+	return w.view.Cancellable || changed != 0 && w.hasCopies() && w.g.arrivals.HasForgotten() || changed > w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.NewsWithin)) ||
 		slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return w.permits(&r) }) || len(w.grounds()) > 0 // a download can be dropped much later
 }
 
@@ -130,9 +130,9 @@ func (w *witness) tags(tags []arrival.Tag, bySender bool) []arrival.Tag {
 
 func (w *witness) hasHeardDoubts() bool {
 	var room [4]arrival.Tag
-	bySession, bySender := w.arrivals.MayHaveHeard(w.span.FirstByte())
+	bySession, bySender := w.g.arrivals.MayHaveHeard(w.span.FirstByte())
 	return (bySession || bySender) &&
-		slices.ContainsFunc(w.arrivals.Heard(time.Now(), w.tags(room[:0], bySender)), func(d arrival.Doubt) bool { return !d.Logged })
+		slices.ContainsFunc(w.g.arrivals.Heard(time.Now(), w.tags(room[:0], bySender)), func(d arrival.Doubt) bool { return !d.Logged })
 }
 
 // dateBy has the commit judged from the arrival of a copy at another node, if that may make a difference.
@@ -141,7 +141,7 @@ func (w *witness) dateBy(ctx context.Context, first *arrival.Doubt) error {
 		if first.Placed || !first.Dated {
 			return first.From
 		}
-		return max(first.From, w.Sequencer.ReachedBy(w.arrivals.Time(first.FirstByte)))
+		return max(first.From, w.g.Sequencer.ReachedBy(w.g.arrivals.Time(first.FirstByte)))
 	}
 	if max(w.view.Changed, w.view.Cutoff) <= from() || first.Digest != (arrival.Digest{}) && !w.matches(&event.Outcome{Digest: first.Digest, Hash: event.Highway}) {
 		return nil
@@ -184,7 +184,7 @@ func (w *witness) logNotices(ctx context.Context) error {
 		switch {
 		case n.Call == 0, slices.ContainsFunc(w.found.Doubts, ends), slices.ContainsFunc(notices, ends):
 		case w.view.HasNotice(n.Call, n.After):
-			w.withdrawNotice(n)
+			w.g.withdrawNotice(n)
 		default:
 			n.Logged = true
 			notices = append(notices, n)
@@ -198,7 +198,7 @@ func (w *witness) logNotices(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
-	if err := w.Sequencer.SubmitAll(ctx, &ops, false); err != nil {
+	if err := w.g.Sequencer.SubmitAll(ctx, &ops, false); err != nil {
 		return err
 	}
 	var last readgate.Position
@@ -209,7 +209,7 @@ func (w *witness) logNotices(ctx context.Context) error {
 		last = max(last, ops.Answer(i).Position)
 	}
 	for _, n := range notices {
-		w.withdrawNotice(n)
+		w.g.withdrawNotice(n)
 	}
 	if err := w.closeSpan(ctx); err != nil { // or the new view would have reads from after the commit's arrival
 		return err

@@ -32,7 +32,7 @@ func (w *witness) lacksWitness() bool {
 
 // noteWitnesses says in the commit's decision what becomes of the session's forgiven reads.
 func (w *witness) noteWitnesses(d *event.Decision) {
-	if d.Version = w.decisionVersion(); d.Effect != event.Accepted || w.view.Forgiven == nil {
+	if d.Version = w.g.decisionVersion(); d.Effect != event.Accepted || w.view.Forgiven == nil {
 		return
 	}
 	//sim:plant accept-forgets-other-copy false
@@ -52,7 +52,7 @@ func (g *Gateway) decisionVersion() cluster.Version {
 // doubtRest is for content that may be only the rest of a stream. If every node that knew of the broken upload has restarted
 // since, none can tell. So a fetch from before this node's start permits no such write. A library that retries fetches nothing.
 func (w *witness) doubtRest() {
-	since := w.roll.KnowsUploadsSince()
+	since := w.g.roll.KnowsUploadsSince()
 	for i := range w.view.Reads {
 		//sim:plant restart-ends-doubt-of-stream false
 		if r := &w.view.Reads[i]; r.AsOf < since && r.AsOf != r.Version {

@@ -32,7 +32,7 @@ func (g *gatherer) Begin(ctx context.Context) {
 
 // Meet implements commit.Gatherer.
 func (g *gatherer) Meet(ctx context.Context, j *judge.Judgement) error {
-	//sim:plant own-read-of-source-counts insert for i, w := range g.request.intent.Writes { if w.From != "" && g.chooser == nil && j.Need == judge.NeedBases && !g.facts.Subjects[g.facts.Targets[i].Source].Counted() { if _, r, err := g.request.Read(context.Background(), ReadRequest{Session: g.request.name, Named: g.request.named, Shard: w.From}); err == nil { g.request.Announce(r); g.request.Settle(r, true) } } }
+	//sim:plant own-read-of-source-counts insert for i, w := range g.request.intent.Writes { if w.From != "" && g.chooser == nil && j.Need == judge.NeedBases && !g.facts.Subjects[g.facts.Targets[i].Source].Counted() { if _, r, err := g.request.g.Read(context.Background(), ReadRequest{Session: g.request.name, Named: g.request.named, Shard: w.From}); err == nil { g.request.g.Announce(r); g.request.g.Settle(r, true) } } }
 	switch {
 	case j.Need&maker.Needs != 0:
 		return g.maker.Meet(ctx, j)

@@ -11,7 +11,7 @@ import (
 // restsOn returns the fetches that help the commit, and whose nodes may know that they must not.
 func (w *witness) restsOn() []event.Served {
 	fetches := append(answeredAmong(w.view.Reads, w.permits), w.grounds()...)
-	if renewed := &w.view.Renewed; renewed.Position != 0 && (w.view.Cancellable || w.BehindHTTPProxy()) { // any other has had proof
+	if renewed := &w.view.Renewed; renewed.Position != 0 && (w.view.Cancellable || w.g.BehindHTTPProxy()) { // any other has had proof
 		fetches = append(fetches, event.Served{At: renewed.Position, By: renewed.Server})
 	}
 	return fetches
@@ -41,7 +41,7 @@ func groundsOf(view *session.View, wanted func(shard string) bool) (fetches []ev
 func (w *witness) grounds() []event.Served {
 	return groundsOf(&w.view.View, func(shard string) bool {
 		return slices.ContainsFunc(w.intent.Writes, func(write readgate.Write) bool {
-			return (write.Shard == shard || write.From == shard) && !w.intent.NeedsNoRead(&write, w.rules())
+			return (write.Shard == shard || write.From == shard) && !w.intent.NeedsNoRead(&write, w.g.rules())
 		})
 	})
 }

@@ -49,15 +49,15 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 	}
 	if h.source == nil {
 		k.beforeWaiting()
-		request := replica.ViewRequest{Session: h.from, ToCopy: k.Directory.Version() >= 9}
-		if h.source, err = k.viewNow(ctx, request); err == nil && h.source.Quarantined { // the answer will say that it is pruned
-			err = k.store(ctx, h.from)
+		request := replica.ViewRequest{Session: h.from, ToCopy: k.g.Directory.Version() >= 9}
+		if h.source, err = k.g.viewNow(ctx, request); err == nil && h.source.Quarantined { // the answer will say that it is pruned
+			err = k.g.store(ctx, h.from)
 		}
 		if err != nil {
 			return r, err
 		}
 	}
-	if r = h.copyInto(&k.view.View, k.Directory.Map().Settings.MaxReads); r.objection != nil {
+	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads); r.objection != nil {
 		return r, nil
 	}
 	var listings []readgate.Read

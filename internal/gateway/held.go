@@ -120,7 +120,7 @@ func (a *Arrival) heldView(ctx context.Context) *session.View {
 func (k *keyed) lookAtHeldReads(ctx context.Context, atLeast readgate.Position) (*replica.View, error) {
 	held, request := k.barrier.heldView(ctx), k.viewRequest(atLeast)
 	request.OrPartial = true
-	view, err := k.Partitions.View(ctx, request)
+	view, err := k.g.Partitions.View(ctx, request)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}

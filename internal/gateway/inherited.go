@@ -35,7 +35,7 @@ func (k *keyed) findInherited(ctx context.Context, listings []readgate.Read, atL
 			l.head = &replica.Head{Version: atLeast, By: k.name}
 			return nil
 		}
-		l.head, err = k.Partitions.Head(ctx, l.Subject, stranger, atLeast)
+		l.head, err = k.g.Partitions.Head(ctx, l.Subject, stranger, atLeast)
 		return err
 	})
 	if err != nil {
@@ -46,7 +46,7 @@ func (k *keyed) findInherited(ctx context.Context, listings []readgate.Read, atL
 	if len(changed) == 0 {
 		return 0, nil
 	}
-	view, err := k.latestView(ctx, k.session) // only a replica knows the cutoff
+	view, err := k.g.latestView(ctx, k.session) // only a replica knows the cutoff
 	if err != nil {
 		return 0, err
 	}

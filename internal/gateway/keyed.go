@@ -17,7 +17,7 @@ import (
 // keyed is what a commit has in common with a reset, a fork and a join. Each of those is judged by a view of its
 // session as that was when the request arrived, and gets a position and an outcome under a key.
 type keyed struct {
-	*Gateway
+	g *Gateway
 	// These are as the request has them.
 	name       string
 	named      Named
@@ -51,7 +51,7 @@ type keyed struct {
 // newKeyed leaves the digest to its caller.
 func (g *Gateway) newKeyed(r *ResetRequest, room *replica.ViewRoom) keyed {
 	k := keyed{
-		Gateway: g, name: r.Session, named: r.Named, askedScope: r.Scope, arrival: r.Arrival, hungUp: r.HungUp, quiet: r.Quiet, right: r.Right,
+		g: g, name: r.Session, named: r.Named, askedScope: r.Scope, arrival: r.Arrival, hungUp: r.HungUp, quiet: r.Quiet, right: r.Right,
 		session: readgate.SessionID(r.Session), requestID: newRequestID(), viewRoom: room,
 	}
 	k.span = arrival.Since(g.arrivals.Since(orNow(r.Arrived)))
@@ -76,17 +76,17 @@ func (k *keyed) enter(ctx context.Context, writes []readgate.Write) (readgate.Po
 	if err := k.admit(ctx, writes); err != nil {
 		return 0, err
 	}
-	if _, alive := k.Directory.Leader(); !alive {
+	if _, alive := k.g.Directory.Leader(); !alive {
 		k.beforeWaiting()
 	}
-	if _, err := k.Directory.Serving(ctx); err != nil {
+	if _, err := k.g.Directory.Serving(ctx); err != nil {
 		return 0, err
 	}
 	if err := k.arrival.Await(ctx); err != nil {
 		return 0, err
 	}
-	err := k.open(ctx, k.name)
-	now := k.Directory.Stamp()
+	err := k.g.open(ctx, k.name)
+	now := k.g.Directory.Stamp()
 	k.born = now.Time
 	return now.Position, err
 }

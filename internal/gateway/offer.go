@@ -78,7 +78,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 		return 0
 	}
 	o := &offering{witness: c, stale: outcome.Stale, dealt: request.Dealt, offer: event.Offer{Rejection: outcome.Position}}
-	if !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
+	if !o.findReads() || request.Unasked && !c.g.unechoed.allows(c.allowedBy) {
 		return 0
 	}
 	if !o.awaitTurn(ctx, request.Render) {
@@ -107,7 +107,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 // lookAgain takes a newer view of the session, as after a long wait for a turn. It reports whether
 // the offer can still be made: the session has had no reset, and the stale reads still count.
 func (o *offering) lookAgain(ctx context.Context, atLeast readgate.Position) bool {
-	view, err := o.Partitions.View(ctx, replica.ViewRequest{Session: o.session, AtLeast: atLeast})
+	view, err := o.g.Partitions.View(ctx, replica.ViewRequest{Session: o.session, AtLeast: atLeast})
 	if err != nil || view.Reset != o.view.Reset {
 		return false
 	}
@@ -132,7 +132,7 @@ func (u *unechoed) noteEcho(token sequencer.Right) { u[token.Subject[0]].Store(0
 // agent that echoes would otherwise never get a turn, and would spoil those of others. It reports false if the agent had
 // better fetch for itself: the queue is so long that the rejection has used up its time, or there is too much to show.
 func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bool {
-	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.ShownRead) bool { return !s.Whole() || !o.Turns.MayHold(s.Name) })
+	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.ShownRead) bool { return !s.Whole() || !o.g.Turns.MayHold(s.Name) })
 	if len(hot) == 0 || !o.takesTurns() {
 		return true
 	}
@@ -143,7 +143,7 @@ func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bo
 	o.bill.pass.Rest()
 	o.changes, o.work = nil, 0
 	return !slices.ContainsFunc(hot, func(s readgate.ShownRead) bool {
-		return o.Turns.AwaitRead(ctx, o.name, s.Name, 0).Abandoned
+		return o.g.Turns.AwaitRead(ctx, o.name, s.Name, 0).Abandoned
 	})
 }
 
@@ -153,7 +153,7 @@ func (o *offering) findReads() bool {
 	o.oldest = nil
 	for _, s := range o.stale {
 		i := slices.IndexFunc(o.view.Reads, func(r session.Counted) bool { // see shownReads
-			return r.Subject == s.Subject && (o.shown(r.Version) == s.Version || readgate.Shown(r.Version) == s.Version)
+			return r.Subject == s.Subject && (o.g.shown(r.Version) == s.Version || readgate.Shown(r.Version) == s.Version)
 		})
 		if i < 0 || s.Listing || o.view.Reads[i].Fact {
 			return false
@@ -173,7 +173,7 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 	for i, read := range o.oldest {
 		if i == 0 || o.oldest[i-1].Name != read.Name { // the parts of a shard come together
 			var err error
-			if head, err = o.Partitions.Head(ctx, readgate.Subject{Name: read.Name}, stranger, atLeast); err != nil {
+			if head, err = o.g.Partitions.Head(ctx, readgate.Subject{Name: read.Name}, stranger, atLeast); err != nil {
 				return err
 			}
 			if now, err = o.version(ctx, read.ID(), head.Version); err != nil {
@@ -181,14 +181,14 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 			}
 			o.claims.Checks = append(o.claims.Checks, sequencer.Check{Subject: read.ID(), AsOf: head.AsOf})
 		}
-		change, shown := Change{Now: o.shownDocument(now)}, event.Fact{Subject: read.Subject, Version: head.Version}
+		change, shown := Change{Now: o.g.shownDocument(now)}, event.Fact{Subject: read.Subject, Version: head.Version}
 		switch {
 		case read.Whole() && read.Holding != nil: // its next PUT is compared with this text, so it had better have all of it
-			if o.dealt && o.rules().Merges.Deal(read.Name) {
-				change.Now.Content = o.dealing.show(ctx, o.rules(), read.Name, o.session, &now)
+			if o.dealt && o.g.rules().Merges.Deal(read.Name) {
+				change.Now.Content = o.g.dealing.show(ctx, o.g.rules(), read.Name, o.session, &now)
 			}
 		case read.Whole():
-			change.Held = o.shownDocument(o.held(ctx, read))
+			change.Held = o.g.shownDocument(o.held(ctx, read))
 		default:
 			var answer part.Answer
 			o.work += part.WorkOn(now.Content, read.Question)
@@ -209,7 +209,7 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 
 // version returns a version of a shard, once the request may do the work of comparing it.
 func (o *offering) version(ctx context.Context, shard readgate.ID, version readgate.Position) (readgate.Document, error) {
-	doc, err := o.cache.Version(ctx, shard, version, MaxComparedBytes)
+	doc, err := o.g.cache.Version(ctx, shard, version, MaxComparedBytes)
 	if err != nil {
 		return readgate.Document{}, err
 	}
@@ -254,7 +254,7 @@ func (o *offering) op() *sequencer.Op {
 		o.offer.ID = event.OfferID(binary.LittleEndian.Uint64(secret[:]) | 1)
 	}
 	claims := o.claims
-	claims.Began, claims.Session, claims.Fenced = o.Directory.Stamp().Time, sequencer.Check{Subject: o.session}, true
+	claims.Began, claims.Session, claims.Fenced = o.g.Directory.Stamp().Time, sequencer.Check{Subject: o.session}, true
 	// With a key of its own it is not placed twice.
 	claims.Key.AsOf = o.view.KeyAt
 	rand.Read(claims.Key.Subject[:])

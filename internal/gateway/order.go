@@ -85,7 +85,7 @@ func (b *obeying) begin(ctx context.Context) error {
 		b.beforeWaiting()
 	}
 	now, err := b.enter(ctx, nil)
-	if b.born -= b.age(&b.span); err == nil { // see forgettable: it must be refused before then
+	if b.born -= b.g.age(&b.span); err == nil { // see forgettable: it must be refused before then
 		err = b.takeLatestView(ctx, now)
 	}
 	if err == nil && !b.hasOutcome() && !b.viewFitsSpan() {
@@ -109,7 +109,7 @@ func (b *obeying) fenceAt(ctx context.Context, barrier, atLeast readgate.Positio
 func (b *obeying) submit(ctx context.Context, r *ruling) (submit.Answer, error) {
 	op := sequencer.Op{Commit: new(b.claims())}
 	if r.objection == nil {
-		decision := event.Decision{Effect: r.effect, Handoff: r.handoff, View: b.judgedFrom(), Key: b.key, Remembered: true, Version: b.decisionVersion()}
+		decision := event.Decision{Effect: r.effect, Handoff: r.handoff, View: b.judgedFrom(), Key: b.key, Remembered: true, Version: b.g.decisionVersion()}
 		if r.effect != event.Copied {
 			decision.Dated, decision.View = true, b.resetsThrough()
 		}
@@ -125,7 +125,7 @@ func (b *obeying) submit(ctx context.Context, r *ruling) (submit.Answer, error) 
 			return submit.Answer{}, err
 		}
 	}
-	answer, err := b.Sequencer.Submit(ctx, &op, b.hungUp)
+	answer, err := b.g.Sequencer.Submit(ctx, &op, b.hungUp)
 	if err == nil && answer.Status == sequencer.Placed && op.Events != nil {
 		b.bill.pass.Logged(len(op.Events[0].Body))
 	}

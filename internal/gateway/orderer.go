@@ -67,9 +67,9 @@ func (o *orderer) join(round *Round) {
 	switch w := o.request; {
 	case o.rides():
 	case !w.endsWithClient():
-		round.add(w.Gateway, o, &o.operation.Op)
+		round.add(w.g, o, &o.operation.Op)
 	case w.barrier == nil:
-		round.add(w.Gateway, (*roundBarrier)(o), &sequencer.Op{})
+		round.add(w.g, (*roundBarrier)(o), &sequencer.Op{})
 	}
 }
 
@@ -82,7 +82,7 @@ type roundBarrier orderer
 
 func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
 	w := b.request
-	w.barrier, b.err = w.arrivedBy(w.span.FirstByte(), answer.Barrier), err
+	w.barrier, b.err = w.g.arrivedBy(w.span.FirstByte(), answer.Barrier), err
 }
 
 // Submit implements commit.Orderer.

@@ -10,7 +10,7 @@ import (
 // checkRoom refuses an agent's commit while a disk that the cluster needs is about to fill. A delete too takes room at first.
 // So does a barrier, so a refused commit must not ask for one. A reset goes on, as the reads do that it ends.
 func (k *keyed) checkRoom() error {
-	node, out := k.Partitions.OutOfRoom()
+	node, out := k.g.Partitions.OutOfRoom()
 	if !out || readgate.IsSystemSession(k.name) {
 		return nil
 	}

@@ -26,7 +26,7 @@ func (w *witness) hasCopies() bool {
 // recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
 // It is called again when the span is fixed.
 func (w *witness) recallFirstCopy() {
-	if w.hasCopies() && w.arrivals.Date(w.keyHash, w.digest, &w.span) {
+	if w.hasCopies() && w.g.arrivals.Date(w.keyHash, w.digest, &w.span) {
 		w.dropBarrier() // that barrier, and any reads that it holds, are for this copy's later arrival
 	}
 	if w.unparsed != nil {
@@ -42,9 +42,9 @@ func (w *witness) noteEnd(err error) (pursue bool) {
 	switch {
 	case !w.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError):
-		return w.arrivals.Refuse(w.session, w.keyHash, w.digest, w.span, r.Code == readgate.Unavailable && w.checkRoom() == nil)
+		return w.g.arrivals.Refuse(w.session, w.keyHash, w.digest, w.span, r.Code == readgate.Unavailable && w.checkRoom() == nil)
 	default:
-		w.arrivals.Decide(w.keyHash)
+		w.g.arrivals.Decide(w.keyHash)
 	}
 	return false
 }

@@ -33,14 +33,14 @@ func (w *witness) dateByRenewal(ctx context.Context) error {
 	if renewed.Position == 0 || w.hasOutcome() {
 		return nil
 	}
-	term, earliest, _ := w.Sequencer.LogTime(w.firstByte(&w.span))
+	term, earliest, _ := w.g.Sequencer.LogTime(w.g.firstByte(&w.span))
 	if term > renewed.Term || term == renewed.Term && earliest >= renewed.Written {
 		return nil
 	}
 	if err := w.closeSpan(ctx); err != nil { // its barrier measures the leader's clock afresh
 		return err
 	}
-	term, _, latest := w.Sequencer.LogTime(w.firstByte(&w.span))
+	term, _, latest := w.g.Sequencer.LogTime(w.g.firstByte(&w.span))
 	if renewed = w.view.Renewed; term != renewed.Term || latest >= renewed.Written {
 		return nil
 	}
@@ -72,10 +72,10 @@ func (w *witness) permits(r *session.Counted) bool {
 
 // awaitsAnswer reports whether the commit rests on a fetch whose answer no node had written at the last roll call, and may yet.
 func (w *witness) awaitsAnswer() bool {
-	if w.asked.IsZero() || w.hasOutcome() || w.asked.Sub(w.firstByte(&w.span)) > timing.UnwrittenFor {
+	if w.asked.IsZero() || w.hasOutcome() || w.asked.Sub(w.g.firstByte(&w.span)) > timing.UnwrittenFor {
 		return false
 	}
-	recent := w.Sequencer.ReachedBy(w.firstByte(&w.span).Add(-timing.UnwrittenFor))
+	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
 	unwritten := func(at readgate.Position) bool {
 		return at > recent && !slices.ContainsFunc(w.found.Answers, func(a rollcall.Answer) bool { return a.First == at || a.Last == at })
 	}
@@ -102,7 +102,7 @@ func (w *witness) isHelpedBy(a *rollcall.Answer) bool {
 // awaitsAcknowledgement reports whether the commit rests on an answer that its client's host had not acknowledged at the last
 // roll call. If the agent had that answer before it committed, only a delay of the acknowledgement can be the cause.
 func (w *witness) awaitsAcknowledgement() bool {
-	return len(w.found.Unacknowledged) > 0 && !w.hasOutcome() && w.asked.Sub(w.firstByte(&w.span)) < timing.SettleWait &&
+	return len(w.found.Unacknowledged) > 0 && !w.hasOutcome() && w.asked.Sub(w.g.firstByte(&w.span)) < timing.SettleWait &&
 		slices.ContainsFunc(w.found.Unacknowledged, func(a rollcall.Answer) bool { return w.isHelpedBy(&a) })
 }
 

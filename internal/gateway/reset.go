@@ -74,7 +74,7 @@ func (b *obeying) checkMended(ctx context.Context, at readgate.Position) (err er
 		if b.previous != nil && *b.previous <= view.KeyAt {
 			return nil // the session had no event in between
 		}
-		view, err = b.Partitions.View(ctx, replica.ViewRequest{Session: b.session, AtLeast: at})
+		view, err = b.g.Partitions.View(ctx, replica.ViewRequest{Session: b.session, AtLeast: at})
 	}
 	if err == nil && view.Unmended {
 		return errNotMended

@@ -62,9 +62,9 @@ func (g *Gateway) open(ctx context.Context, session string) error {
 // step of a restore changes the rules' version, so the sequencer then sends the commit back.
 func (w *witness) checkRestore(ctx context.Context) (*objection, error) {
 	switch {
-	case w.name == RestoreSession && w.Directory.Map().Settings.Awaits == 0:
+	case w.name == RestoreSession && w.g.Directory.Map().Settings.Awaits == 0:
 		return &objection{ErrRestored}, nil
-	case w.restoreFloor != 0 && w.restoreFloor < w.Directory.Map().Settings.Floor:
+	case w.restoreFloor != 0 && w.restoreFloor < w.g.Directory.Map().Settings.Floor:
 		return &objection{ErrBegunAgain}, nil
 	case w.intent.Policy == judge.Force:
 		return nil, nil
@@ -88,12 +88,12 @@ func (k *keyed) checkQuarantine(ctx context.Context, look func(context.Context, 
 }
 
 // quarantined reports whether the session may be pruned for no other reason than that the cluster was restored.
-func (k *keyed) quarantined() bool { return k.view.Pruned && k.Directory.Map().Settings.Restored }
+func (k *keyed) quarantined() bool { return k.view.Pruned && k.g.Directory.Map().Settings.Restored }
 
 // keepPruned has a session that the quarantine refuses stay pruned once that is lifted.
 func (k *keyed) keepPruned(ctx context.Context) error {
 	k.beforeWaiting()
-	return k.store(ctx, k.session)
+	return k.g.store(ctx, k.session)
 }
 
 // store has replicas store a session, which they do at its first event. A receipt for no read is one that changes nothing else.

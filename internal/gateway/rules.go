@@ -61,7 +61,7 @@ type objection struct {
 
 // adoptRules has the request judged by the latest rules that the gateway knows. It returns any objection that those make to its sender.
 func (k *keyed) adoptRules(ctx context.Context) (*objection, error) {
-	k.judgedBy = k.rules()
+	k.judgedBy = k.g.rules()
 	if k.right != nil {
 		var err error
 		k.allowedBy, err = k.right.Claim()
@@ -69,7 +69,7 @@ func (k *keyed) adoptRules(ctx context.Context) (*objection, error) {
 			return &objection{refusal}, nil
 		}
 	}
-	if k.held.Load() {
+	if k.g.held.Load() {
 		if k.span.Closed() {
 			wait.For(ctx, rulesInterval)
 		}
@@ -83,7 +83,7 @@ func (k *keyed) adoptRules(ctx context.Context) (*objection, error) {
 
 // awaitRules gives the map a moment to bring rules that the sequencer already has.
 func (k *keyed) awaitRules(ctx context.Context) error {
-	if k.rules().Version == k.judgedBy.Version {
+	if k.g.rules().Version == k.judgedBy.Version {
 		wait.For(ctx, rulesInterval)
 	}
 	return ctx.Err()
@@ -95,7 +95,7 @@ func (k *keyed) scope() readgate.Scope {
 	case k.askedScope != readgate.ScopeOfCluster:
 		return k.askedScope
 	case k.judgedBy == nil: // it is a replay
-		return k.rules().Scope
+		return k.g.rules().Scope
 	}
 	return k.judgedBy.Scope
 }

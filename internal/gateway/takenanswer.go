@@ -37,7 +37,7 @@ func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *rea
 func (t *teller) mayBeEarlierAgents(ctx context.Context, answer *Receipt, decided readgate.Position) bool {
 	arrived := t.request.judgedFrom()
 	if t.request.hasOutcome() { // a replay is not judged, and so has no span
-		arrived = max(t.request.span.From(), t.g.Sequencer.ReachedBy(t.request.firstByte(&t.request.span)))
+		arrived = max(t.request.span.From(), t.g.Sequencer.ReachedBy(t.request.g.firstByte(&t.request.span)))
 	}
 	if answer.decided == decided { // any reset came before the take was decided, and so is in its view
 		return arrived < t.request.view.Reset

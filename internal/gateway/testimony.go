@@ -44,7 +44,7 @@ func (w *witness) Testify(ctx context.Context, f *judge.Facts) (err error) {
 func (w *witness) describe(f *judge.Facts) {
 	accepted := event.Decision{Effect: event.Accepted}
 	w.noteWitnesses(&accepted)
-	f.Floor, f.Testimony = readgate.Position(w.shown(0)), w.testimony()
+	f.Floor, f.Testimony = readgate.Position(w.g.shown(0)), w.testimony()
 	f.Unheard, f.SparesForgiven, f.BesideCopy, f.Version = w.unheard, accepted.SparesForgiven, accepted.BesideCopy, accepted.Version
 	w.setAsideChosen(f)
 }

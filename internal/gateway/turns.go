@@ -82,7 +82,7 @@ func (t *turnTaker) await(ctx context.Context) error {
 	w.beforeAsking()
 	w.bill.pass.Rest()
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
-	age, fixed := w.Directory.Stamp().Time-w.born, w.span.Closed()
+	age, fixed := w.g.Directory.Stamp().Time-w.born, w.span.Closed()
 	answer := t.turns.AwaitCommit(ctx, w.name, w.intent.Writes, t, age, fixed)
 	if answer.Abandoned {
 		return errUnavailable
@@ -129,8 +129,8 @@ func (t *turnTaker) Thought() time.Duration {
 	for i := range t.request.view.Reads {
 		latest = max(latest, t.request.view.Reads[i].AsOf)
 	}
-	arrived := t.request.firstByte(&t.request.span)
+	arrived := t.request.g.firstByte(&t.request.span)
 	return step * time.Duration(sort.Search(steps, func(i int) bool {
-		return latest == 0 || t.request.Sequencer.ReachedBy(arrived.Add(-step*time.Duration(i+1))) < latest
+		return latest == 0 || t.request.g.Sequencer.ReachedBy(arrived.Add(-step*time.Duration(i+1))) < latest
 	}))
 }

@@ -32,7 +32,7 @@ func (k *keyed) viewFitsSpan() bool {
 
 // takeLatestView uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
 func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) error {
-	if k.view = k.views.View(k.viewRoom, k.session, k.key, k.keyHash != readgate.ID{}, k.Sequencer.SessionHorizon()); k.view != nil {
+	if k.view = k.g.views.View(k.viewRoom, k.session, k.key, k.keyHash != readgate.ID{}, k.g.Sequencer.SessionHorizon()); k.view != nil {
 		//sim:probe commit judged by a kept view
 		return k.awaitHangUp(ctx)
 	}
@@ -44,7 +44,7 @@ func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) e
 func (k *keyed) takeView(ctx context.Context, atLeast readgate.Position) (err error) {
 	request := k.viewRequest(atLeast)
 	request.Room = k.viewRoom
-	k.view, err = k.Gateway.view(ctx, request, k.beforeWaiting)
+	k.view, err = k.g.view(ctx, request, k.beforeWaiting)
 	if errors.Is(err, replica.ErrGone) || err == nil && k.span.Closed() && k.forgettable() {
 		k.view, err = k.lookAtHeldReads(ctx, atLeast)
 	}
@@ -64,7 +64,7 @@ func (w *witness) look(ctx context.Context, atLeast readgate.Position) error {
 
 // adoptView leaves in a new view the reads that count for the commit.
 func (w *witness) adoptView(ctx context.Context) error {
-	if err := w.givers.weigh(ctx, w.Gateway, &w.view.View, w.beforeWaiting); err != nil {
+	if err := w.givers.weigh(ctx, w.g, &w.view.View, w.beforeWaiting); err != nil {
 		return err
 	}
 	if w.doubtsForgiven() {

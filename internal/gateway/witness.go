@@ -131,9 +131,9 @@ func (w *witness) followAnswer(ctx context.Context, answer *submit.Answer, fetch
 // awaitSentSets gives the gateways of some of the fetches a little longer to account for them, and then counts them as failed.
 func (w *witness) awaitSentSets(ctx context.Context, fetches []sequencer.Fetch, missing []int) error {
 	if w.forSentSets == (timeout{}) {
-		w.forSentSets = w.newTimeout()
+		w.forSentSets = w.g.newTimeout()
 	}
-	if w.lasts(w.forSentSets) {
+	if w.g.lasts(w.forSentSets) {
 		return pause(ctx)
 	}
 	for _, i := range missing {
