@@ -43,11 +43,14 @@ The node panics if the two differ in the verdict, the refusal's text, what it re
 
     go run ./internal/verify/sim -seeds 60
 
-| on seeds 1 to 60 | accepts | riders' accepts | rejections | refusals | rides | fences | a take's next choice | differences |
+| seeds | accepts | riders' accepts | rejections | refusals | rides | fences | a take's next choice | differences |
 |---|---|---|---|---|---|---|---|---|
-| compared | 74,683 | 7,168 | 75,311 | 35,449 | 3,791 | 146 | 1 | 0 |
+| 1 to 60 | 74,683 | 7,168 | 75,311 | 35,449 | 3,791 | 146 | 1 | 0 |
+| 100,000 to 101,999 | 2,697,827 | 320,281 | 2,832,090 | 1,068,420 | 156,066 | 5,939 | 346 | 0 |
 
-The simulation has no observe mode, quotas or tokens, and its takes seldom lose a race. The scripts in `internal/gateway/testdata` and the short tests of `node` and `httpapi` do, and passed with the comparison on.
+Three of those 2,000 seeds failed for other reasons: replicas differed in two, and in one the simulated operator vouched wrongly.
+
+The simulation has no observe mode, quotas or tokens, and its takes seldom lose a race. The scripts in `internal/gateway/testdata` and the short tests of `node` and `httpapi` have those, and passed with the comparison on.
 
 The first 60 seeds failed 11 times, and neither cause was a difference in the rules. Six were the harness: the simulation hides the floor by editing `Gateway.shown`, and the new facts had read it from the map.
 Five were a panic in the replay of a rejection, from a change of the same day.
@@ -59,6 +62,23 @@ The comparison allows three differences, none of which a client can see:
 - A commit that has had its 503 and cannot be rejected now ends with a refusal. It used to end with an error that took no round.
 
 The comparison covers `Decide`, and not the new loop or its gathering, which came after it. For those there are the scripts, the checker and the planted bugs, which moved with their statements.
+All 26 plants in the judge and its gathering are still found.
+
+## What it costs
+`bench/compare --quick`, with three nodes, in turn with release 8. The new builds also have the other changes of version 9.
+
+| machine | µs for each accept, release 8 | new |
+|---|---|---|
+| six cores of a busy host, right after the switch | 1,173, 1,192, 1,131 | 1,253, 1,223, 1,208 |
+| the same, once a barrier needed no goroutine | 1,307, 1,037, 1,177, 1,047, 1,128 | 1,198, 1,283, 1,034, 1,050, 1,033 |
+| an idle 32-core EPYC, with `--loads 2`, before that change | 873, 873, 827, 809 | 874, 853, 802, 819 |
+
+The first row looked like a loss of 5%. Profiles showed much less: `Decide` was 0.5% of the servers' CPU, and the whole commit had grown by about that share. That is about three times what `BenchmarkDecide` suggests, probably because its code is cold.
+They also showed that most commits start a goroutine only to ask for a barrier, and grow its stack. Asking with a callback took that from 0.58% to 0.11%. A commit's steps are now 9.7% of the profile in both builds.
+The server's own calls of `Arrive` keep a goroutine, since one is made with the admission's queue locked.
+
+In `BenchmarkCycle` the loop, the judge and the maker allocate nothing. What a plain commit still allocates is for its roll call, its barrier and its view.
+The code has not shrunk: a fact that crosses a package's border has to be named and described.
 
 ## Wrong guesses
 - The first table tests hung. Their model gave the newest base for an older head, and a need for a base is the one that is inferred and not marked.
