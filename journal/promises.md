@@ -110,3 +110,16 @@ These ran again at `6ca79162`. **The first two did not pass.**
 | Directories and backups of all four releases, and 20 restores of a continuous backup across the upgrade | 20,233 checks, and no flag |
 
 Another model read the code against the sources of Pebble and the S3 client, and against raft's contract as it remembered that. It found no mismatch with raft or Pebble. It did not check the swap of two voters in one entry, which lies outside raft's rule.
+
+## On version 9
+
+A model that had written none of version 9 listed the promises from the manual, and ran [the tightened check](checks-that-fail.md#the-independent-check-of-clients-records) on six cores of its own.
+It fixed these limits before the first run.
+
+| promise | limit |
+|---|---|
+| The five promises and the twelve rules, as the check models them | No violation. |
+| Every answer comes within 4 s. | 4.0 s, at any node that is not paused and whose answers the network delivers. The check itself allows 4.25 s. |
+| Accepts stop for at most 0.7 s when the leader is lost. | 0.7 s on each other node, when one is killed, paused or cut off. The check itself allows 0.9 s. |
+| With a server down, agents on the others keep their p99. | 100 ms for reads and 250 ms for commits, from each such fault until it is lifted. Requests that pause or wait on purpose are left out. |
+| A stale accept that the check only counts is a listed limit. | Each must meet the conditions of a row in `docs/guarantees.md` or `docs/known-issues.md`. |
