@@ -55,9 +55,9 @@ type Chooser struct {
 	lost    bool
 	blocked string
 	// reached is how far the order is known to have come.
-	reached readgate.Position
-	turn    *waiter // while its queue may be waiting for it; see queue.go
-	passing passing
+	reached   readgate.Position
+	leaveLine func()
+	passing   passing
 }
 
 // Needs are those that Meet meets.
@@ -155,16 +155,14 @@ func (c *Chooser) search(ctx context.Context) (string, error) {
 			return name, err
 		}
 		if fresh && c.next == "" {
-			c.EndTry()
 			return "", nil
 		} else if !fresh {
-			again := c.listed != 0
-			c.listed, c.next, c.blocked, c.passing.listed = max(c.reached, c.Folders.Directory.Stamp().Position), "", "", nil
-			if shared, err := c.shareListing(ctx, again); err != nil {
-				return "", err
-			} else if fresh = shared; fresh {
-				continue
+			if c.listed != 0 {
+				if err := c.awaitLine(ctx); err != nil {
+					return "", err
+				}
 			}
+			c.listed, c.next, c.blocked, c.passing.listed = max(c.reached, c.Folders.Directory.Stamp().Position), "", "", nil
 		}
 		err := c.listCandidates(ctx)
 		if fresh = err == nil; errors.Is(err, replica.ErrGone) {
