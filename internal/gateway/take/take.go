@@ -38,7 +38,7 @@ type Caller interface {
 	Adopt(ctx context.Context, writes []readgate.Write, asOf readgate.Position) error
 }
 
-// A Chooser is one take's search for a shard. Set its exported fields before its first use, and call EndTry at its end.
+// A Chooser is one take's search for a shard. Set its exported fields before its first use.
 type Chooser struct {
 	Folders *Folders
 	Caller  Caller
@@ -55,9 +55,8 @@ type Chooser struct {
 	lost    bool
 	blocked string
 	// reached is how far the order is known to have come.
-	reached   readgate.Position
-	leaveLine func()
-	passing   passing
+	reached readgate.Position
+	passing passing
 }
 
 // Needs are those that Meet meets.
@@ -157,12 +156,13 @@ func (c *Chooser) search(ctx context.Context) (string, error) {
 		if fresh && c.next == "" {
 			return "", nil
 		} else if !fresh {
-			if c.listed != 0 {
-				if err := c.awaitLine(ctx); err != nil {
-					return "", err
-				}
-			}
+			again := c.listed != 0
 			c.listed, c.next, c.blocked, c.passing.listed = max(c.reached, c.Folders.Directory.Stamp().Position), "", "", nil
+			if shared, err := c.shareListing(ctx, again); err != nil {
+				return "", err
+			} else if fresh = shared; fresh {
+				continue
+			}
 		}
 		err := c.listCandidates(ctx)
 		if fresh = err == nil; errors.Is(err, replica.ErrGone) {
