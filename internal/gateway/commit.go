@@ -97,7 +97,9 @@ func (g *Gateway) newCommit(request *CommitRequest) *commitParts {
 // run runs the loop, and then gives up whatever other commits may be waiting for.
 func (c *commitParts) run(ctx context.Context) (readgate.Outcome, error) {
 	defer func() {
-		c.rider.Leave()
+		if c.rider.Leave(); c.gatherer.chooser != nil {
+			c.gatherer.chooser.EndTry()
+		}
 		c.witness.dropBarrier()
 		c.maker.Drop()
 	}()

@@ -38,7 +38,7 @@ type Caller interface {
 	Adopt(ctx context.Context, writes []readgate.Write, asOf readgate.Position) error
 }
 
-// A Chooser is one take's search for a shard. Set its exported fields before its first use.
+// A Chooser is one take's search for a shard. Set its exported fields before its first use, and call EndTry at its end.
 type Chooser struct {
 	Folders *Folders
 	Caller  Caller
@@ -56,6 +56,7 @@ type Chooser struct {
 	blocked string
 	// reached is how far the order is known to have come.
 	reached readgate.Position
+	turn    *waiter // while its queue may be waiting for it; see queue.go
 	passing passing
 }
 
@@ -154,6 +155,7 @@ func (c *Chooser) search(ctx context.Context) (string, error) {
 			return name, err
 		}
 		if fresh && c.next == "" {
+			c.EndTry()
 			return "", nil
 		} else if !fresh {
 			again := c.listed != 0
