@@ -102,6 +102,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
 | | [few-servers](few-servers.md), [many-servers](many-servers.md) | How few separate servers carry the peak, and does the rate grow with their number? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
+| | [compose](compose.md) | How were content, takes and convoys taken out of the commit, and can one queue order all writers? |
 | | [one-judge](one-judge.md) | How is deciding a commit kept apart from waiting for it? |
 | | [manual](manual.md), [earlier-figures](earlier-figures.md) | How does a manual get short without losing a promise, and which figures did it once hold? |
 | Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |

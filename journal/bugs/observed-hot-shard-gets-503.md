@@ -21,7 +21,7 @@ On five nodes of one busy machine, 200 writers sent whole writes, appends and ed
 **A bug in the fix.** Its independent test, by a model, found `observed-riders-pass-quota`: a folder with a quota of 100 KiB held 5.2 MiB after 8 s. A whole write was charged for what it added to the version on which it was judged, and then made on a shorter one. Under a folder's quota such a write now takes a round of its own again. `TestObservedWritersOfABusyShardKeepToItsQuota` shows it.
 
 **Narrowed again.** A convoy now calls the judge on each rider's real base, and holds each to the bytes that its quota was charged. So `If-Match: *`, patches, inserts, writes of up to 256 KiB and whole writes under a quota ride too.
-Their rates are two to seven times as high. Of 150 writers with `If-Match: *`, 69 to 74 were refused in simulated time, and now none is.
+[The rates that were measured](../compose.md#more-writes-ride) are two to seven times as high. Of 150 writers with `If-Match: *`, 69 to 74 were refused in simulated time, and now none is.
 
 **What is left.** Writes that take a round of their own can still get 503: larger ones, deletes, copies, those that name a version, and those of a session that has searched.
 `TestObservedWritersWithAConditionAreAllAnsweredInTime` in `internal/node` is marked as expected to fail for its writers with `If-None-Match`.
