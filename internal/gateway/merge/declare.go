@@ -33,7 +33,7 @@ func (d *Declaration) isList() bool { return d.Kind == List || d.Kind == Section
 const (
 	maxKeptBytes  = 16 << 20
 	bytesOverhead = 256
-	maxCompiled   = 1024
+	maxCompiled   = 256
 )
 
 // Texts has the declarations in force, and the versions that were last compared, so that requests parse each once. The zero value is ready.

@@ -21,15 +21,16 @@ type lineParser struct {
 	above   [7]uint64 // the key of the heading in force at each level
 	open    bool      // the last span is an entry that may go on
 	fence   []byte    // that has opened a block of code
+	plain   bool      // no line has any layout to leave out
 	scratch []byte
 }
 
 func (t *Text) parseLines() {
-	p := lineParser{Text: t}
+	p := lineParser{Text: t, plain: !hasLayout(t.content)}
 	t.spans = make([]span, 0, bytes.Count(t.content, []byte("\n"))+1)
 	lead, at := t.top, t.top
 	for line := range bytes.Lines(t.content[t.top:]) {
-		if at += len(line); len(bytes.Trim(line, " \t\r\n")) > 0 {
+		if at += len(line); len(trim(line)) > 0 {
 			p.add(span{lead: lead, start: at - len(line), end: at}, line)
 			lead = at
 		}
@@ -88,8 +89,7 @@ func (p *lineParser) inCode(line []byte) bool {
 
 // digest hashes a line without its layout: the length of runs of white space, any beside a table's bars, and the length of its rules.
 func (p *lineParser) digest(seed uint64, line []byte) uint64 {
-	line = bytes.Trim(line, " \t\r\n")
-	if !bytes.ContainsAny(line, "|\t\r") && !bytes.Contains(line, []byte("  ")) {
+	if line = trim(line); p.plain || !hasLayout(line) {
 		return xxh3.HashSeed(line, seed)
 	}
 	out, space, rule := p.scratch[:0], false, isTableRule(line)
@@ -114,22 +114,40 @@ func isTableRule(line []byte) bool {
 
 // markerLength returns that of a list item's bullet or number, with the blank after it, or 0.
 func markerLength(line []byte) int {
-	digits := len(line) - len(bytes.TrimLeft(line, "0123456789"))
-	signs := ".)"
-	if digits == 0 {
-		signs = "-*+"
+	digits := 0
+	for digits < len(line) && '0' <= line[digits] && line[digits] <= '9' {
+		digits++
 	}
-	if digits+1 < len(line) && bytes.IndexByte([]byte(signs), line[digits]) >= 0 && isBlank(line[digits+1]) {
-		return digits + 2
+	if digits+1 < len(line) && isBlank(line[digits+1]) {
+		if c := line[digits]; digits == 0 && (c == '-' || c == '*' || c == '+') || digits > 0 && (c == '.' || c == ')') {
+			return digits + 2
+		}
 	}
 	return 0
 }
 
 func headingLevel(line []byte) int {
-	if level := len(line) - len(bytes.TrimLeft(line, "#")); level <= 6 && level < len(line) && isBlank(line[level]) {
+	if line[0] != '#' {
+		return 0
+	} else if level := len(line) - len(bytes.TrimLeft(line, "#")); level <= 6 && level < len(line) && isBlank(line[level]) {
 		return level
 	}
 	return 0
 }
 
 func isBlank(c byte) bool { return c == ' ' || c == '\t' }
+
+// trim is bytes.Trim for white space, which would build its set of bytes anew for each line.
+func trim(line []byte) []byte {
+	for n := len(line); n > 0 && (isBlank(line[n-1]) || line[n-1] == '\n' || line[n-1] == '\r'); n-- {
+		line = line[:n-1]
+	}
+	for len(line) > 0 && (isBlank(line[0]) || line[0] == '\r') {
+		line = line[1:]
+	}
+	return line
+}
+
+func hasLayout(text []byte) bool {
+	return bytes.IndexByte(text, '|') >= 0 || bytes.IndexByte(text, '\t') >= 0 || bytes.IndexByte(text, '\r') >= 0 || bytes.Contains(text, []byte("  "))
+}

@@ -2,28 +2,6 @@ package merge
 
 import "slices"
 
-// A place names a span by its key, and by how many with that key come before it.
-type place struct {
-	key uint64
-	nth int
-}
-
-// matches returns, for each span of the text, the index of the span with its place in another, or -1.
-func (t *Text) matches(other *Text) []int {
-	index, seen := make(map[place]int, len(other.spans)), make(map[uint64]int, len(other.spans))
-	for i, s := range other.spans {
-		index[place{s.key, seen[s.key]}] = i + 1
-		seen[s.key]++
-	}
-	clear(seen)
-	found := make([]int, len(t.spans))
-	for i, s := range t.spans {
-		found[i] = index[place{s.key, seen[s.key]}] - 1
-		seen[s.key]++
-	}
-	return found
-}
-
 // longestRise returns the indexes of a longest rising series among the numbers that are not negative.
 func longestRise(numbers []int) []int {
 	var ends []int // of the best series of each length

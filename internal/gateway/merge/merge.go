@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync/atomic"
 )
 
 // A Kind is a kind of document.
@@ -40,7 +41,8 @@ type Declaration struct {
 	// Deal, unless it is nil, has the open entries of a list dealt to its readers.
 	Deal *Deal
 
-	digest uint64 // of all that an entry's key and ids depend on
+	digest    uint64 // of all that an entry's key and ids depend on
+	mentioned [4096]atomic.Pointer[mentions]
 }
 
 // A Refusal says why a PUT is not merged, as a clause that tells a model what to do.
@@ -112,20 +114,29 @@ func moved(read, current *Text, held []Entry) bool {
 	if !current.sameFormat(read) {
 		return true
 	}
-	change := Between(read, current)
-	switch {
-	case read.Kind == Numbers:
-		return !change.Empty() || !read.allNear(current)
-	case read.Kind == Log && len(change.Removed) > 0:
-		return true
+	if read.Kind == Numbers {
+		return !Between(read, current).Empty() || !read.allNear(current)
 	}
-	keys, ids := map[uint64]bool{}, idsOf(held)
+	ids := idsOf(held)
 	for _, e := range held {
-		keys[e.Key] = read.Kind != Log // which keeps identical lines
+		if read.Kind != Log && read.times(e.Key) != current.times(e.Key) { // a log keeps identical lines
+			return true
+		}
 	}
-	return slices.ContainsFunc(slices.Concat(change.Removed, change.Added), func(e Entry) bool {
-		return e.Frame || keys[e.Key] || slices.ContainsFunc(e.IDs, func(id uint64) bool { return ids[id] })
-	})
+	concerns := func(t *Text, s *span) bool {
+		return s.frame || len(ids) > 0 && slices.ContainsFunc(t.entryOf(s).IDs, func(id uint64) bool { return ids[id] })
+	}
+	for s := range read.beyond(current) {
+		if read.Kind == Log || concerns(read, s) {
+			return true
+		}
+	}
+	for s := range current.beyond(read) {
+		if concerns(current, s) {
+			return true
+		}
+	}
+	return false
 }
 
 // Shape returns the kind of document under which a PUT could be merged, if there is one. It is the evidence for advising a declaration.

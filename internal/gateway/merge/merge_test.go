@@ -25,9 +25,8 @@ var (
 	numbers  = &Declaration{Kind: Numbers, Slack: 0.01}
 )
 
-func stamped(d Declaration) *Declaration {
-	d.Stamp = "updated"
-	return &d
+func stamped(d *Declaration) *Declaration {
+	return &Declaration{Kind: d.Kind, Slack: d.Slack, Stamp: "updated"}
 }
 
 func (d *Declaration) text(s string) *Text { return d.Parse([]byte(s)) }
@@ -52,7 +51,7 @@ func TestMerges(t *testing.T) {
 		"an empty log":             {log, "", "bob\n", "ann\n", "ann\nbob\n"},
 		"as Windows saves it":      {log, "\ufeff- a\r\n", "* a \n\n* bob\n", "\ufeff- a\r\n- ann\r\n", "\ufeff- a\r\n- ann\r\n\r\n* bob\r\n"},
 		"entries at the top":       {log, "# L\n## Mon\nold\n", "# L\n## Mon\nbob\n## Mon\nold\n", "# L\n## Tue\nann\n## Mon\nold\n", "# L\n## Mon\nbob\n## Tue\nann\n## Mon\nold\n"},
-		"a log's stamp":            {stamped(*log), "updated 0\na\n", "updated 2\na\nbob\n", "updated 1\na\nann\n", "updated 2\na\nann\nbob\n"},
+		"a log's stamp":            {stamped(log), "updated 0\na\n", "updated 2\na\nbob\n", "updated 1\na\nann\n", "updated 2\na\nann\nbob\n"},
 		"a corrected line":         {log, "a\nb\n", "a\nc\n", "a\nb\nann\n", "refused: it changes or leaves out"},
 		"a continued line":         {log, "a", "a, bob", "a\nann", "refused: it changes or leaves out"},
 		"two runs":                 {log, "a\nb\n", "x\na\nb\ny\n", "a\nb\nann\n", "refused: it changes or leaves out"},
@@ -75,12 +74,12 @@ func TestMerges(t *testing.T) {
 		"rest unchanged":      {ids, "- T1\n- T2\n- T3\n", "- T1\n- x T2\n- (rest unchanged)\n", "- x T1\n- T2\n- T3\n", "refused: it leaves out 1"},
 		"an allowed drop":     {&Declaration{Kind: List, Drops: 1}, "\n- a\n- b\n", "\n- b\n", "\n- a\n- B\n", "- B\n"},
 		"one new id":          {ids, "- T1\n", "- T1\n- T2 band\n", "- T1\n- T2 hall\n", "refused: another"},
-		"a stamp":             {stamped(*list), "updated 0\n- a\n- b\n", "updated 2\n- a\n- B\n", "updated 1\n- A\n- b\n", "updated 2\n- A\n- B\n"},
+		"a stamp":             {stamped(list), "updated 0\n- a\n- b\n", "updated 2\n- a\n- B\n", "updated 1\n- A\n- b\n", "updated 2\n- A\n- B\n"},
 		"JSON Lines":          {list, "{\"a\":0}\n{\"b\":0}", "{\"a\":0}\n{\"b\":1}", "{\"a\":1}\n{\"b\":0}", "{\"a\":1}\n{\"b\":1}"},
 		"sections":            {sections, "# T\n## A\no\n\n## B\no\n", "# T\n## A\no\n\n## B\nbob\n", "# T\n## A\nann\n\n## B\no\n", "# T\n## A\nann\n\n## B\nbob\n"},
 		"one section":         {sections, "## A\no\n", "## A\no\nbob\n", "## A\nann\n", "refused: another"},
 		"a comment in code":   {sections, "## A\n```\n## x\no\n```\n", "## A\n```\n## x\nbob\n```\n", "## A\nann\n```\n## x\no\n```\n", "refused: another"},
-		"a section's stamp":   {stamped(*sections), "## A\no\nupdated 0\np\n", "## A\no\nupdated 0\nbob\n", "## A\nann\nupdated 1\np\n", "refused: another"},
+		"a section's stamp":   {stamped(sections), "## A\no\nupdated 0\np\n", "## A\no\nupdated 0\nbob\n", "## A\nann\nupdated 1\np\n", "refused: another"},
 		"a JSON array":        {list, `[1, 2]`, `[0,1,2,3]`, `[ 1, 4 ]`, `[0, 1, 4,3 ]`},
 		"an empty one":        {list, `{"t": []}`, `{"t":[2]}`, `{"t": [1]}`, `{"t": [1,2]}`},
 		"reordered members":   {list, `[{"a":1,"b":2},7]`, `[{"b":2,"\u0061":1},8]`, `[{"a":1,"b":3},7]`, `[{"a":1,"b":3},8]`},
@@ -94,7 +93,7 @@ func TestMerges(t *testing.T) {
 		"an overdraft":    {numbers, `{"a":1000}`, `{"a":0}`, `{"a":995}`, "refused: a number"},
 		"a fraction":      {numbers, `{"a":1000}`, `{"a":999.5}`, `{"a":995}`, "refused: it changes more"},
 		"a repeated name": {numbers, `{"a":1000}`, `{"a":999,"a":998}`, `{"a":995}`, "refused: it is not in the format"},
-		"numbers' stamp":  {stamped(*numbers), `{"a":1000,"updated":1}`, `{"a":999,"updated":3}`, `{"a":998,"updated":2}`, `{"a":997,"updated":3}`},
+		"numbers' stamp":  {stamped(numbers), `{"a":1000,"updated":1}`, `{"a":999,"updated":3}`, `{"a":998,"updated":2}`, `{"a":997,"updated":3}`},
 	} {
 		if got := merged(c.Declaration, c.base, c.sent, c.current); got != c.want && (!strings.HasPrefix(c.want, "refused") || !strings.HasPrefix(got, c.want)) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)

@@ -18,7 +18,7 @@ type Text struct {
 	format  format
 	spans   []span // which follow each other from top without a gap
 	top     int
-	count   map[uint64]int // of the spans with each key
+	table   []int32 // see index
 }
 
 type format uint8
@@ -35,6 +35,7 @@ type span struct {
 	lead, start, end int
 	// key stands for its text, less the layout, and for the headings or the member that it lies under.
 	key          uint64
+	nth, repeats int32 // see place; the first with a key counts the others
 	frame, stamp bool
 
 	// The rest is for JSON.
@@ -63,10 +64,7 @@ func (t *Text) parsed() *Text {
 			t.format = lines
 			t.parseLines()
 		}
-		t.count = make(map[uint64]int, len(t.spans))
-		for _, s := range t.spans {
-			t.count[s.key]++
-		}
+		t.index()
 	})
 	return t
 }
@@ -99,44 +97,52 @@ type Entry struct {
 
 func (t *Text) entryOf(s *span) Entry {
 	e := Entry{Key: s.key, Frame: s.frame}
-	if s.member != 0 {
-		e.IDs = append(e.IDs, s.member)
-	}
 	if t.ID != nil && !s.stamp {
-		for _, id := range t.ID.FindAll(t.textOf(s), -1) {
-			e.IDs = append(e.IDs, xxh3.Hash(id))
-		}
+		e.IDs = t.idsIn(t.textOf(s))
+	}
+	if s.member != 0 {
+		e.IDs = append([]uint64{s.member}, e.IDs...)
 	}
 	return e
 }
+
+// mentions are the ids in the text with some hash.
+type mentions struct {
+	hash uint64
+	ids  []uint64
+}
+
+// idsIn returns the ids that a text mentions. It remembers them, since each merge looks at all the entries that others have lately changed.
+func (d *Declaration) idsIn(text []byte) []uint64 {
+	hash := xxh3.Hash(text)
+	slot := &d.mentioned[hash%uint64(len(d.mentioned))]
+	found := slot.Load()
+	if found == nil || found.hash != hash {
+		found = &mentions{hash: hash}
+		for _, id := range d.ID.FindAll(text, -1) {
+			found.ids = append(found.ids, xxh3.Hash(id))
+		}
+		if found.ids = slices.Clip(found.ids); len(found.ids) <= maxRemembered {
+			slot.Store(found)
+		}
+	}
+	return found.ids
+}
+
+const maxRemembered = 16
 
 // A Change is the entries by which two texts differ. Their order is no part of it, and nor are the values under Numbers.
 type Change struct{ Removed, Added []Entry }
 
 // Between returns the change from one text to another. A nil text is a shard that does not exist.
-func Between(from, to *Text) Change { return Change{from.beyond(to), to.beyond(from)} }
-
-// beyond returns the entries that the text has more often than another.
-func (t *Text) beyond(other *Text) (more []Entry) {
-	if t == nil {
-		return nil
+func Between(from, to *Text) (c Change) {
+	for s := range from.beyond(to) {
+		c.Removed = append(c.Removed, from.entryOf(s))
 	}
-	taken := map[uint64]int{}
-	for i := range t.parsed().spans {
-		s := &t.spans[i]
-		if extra := t.count[s.key] - other.times(s.key); extra > 0 && taken[s.key] < extra {
-			taken[s.key]++
-			more = append(more, t.entryOf(s))
-		}
+	for s := range to.beyond(from) {
+		c.Added = append(c.Added, to.entryOf(s))
 	}
-	return more
-}
-
-func (t *Text) times(key uint64) int {
-	if t == nil {
-		return 0
-	}
-	return t.parsed().count[key]
+	return c
 }
 
 // Empty reports whether the two texts have the same entries and frame.
@@ -189,8 +195,13 @@ func (c Change) dropped(own []Entry) (n int) {
 
 // distance counts the entries in which two texts differ.
 func distance(a, b *Text) int {
-	change := Between(a, b)
-	n := len(change.Removed) + len(change.Added)
+	n := 0
+	for range a.beyond(b) {
+		n++
+	}
+	for range b.beyond(a) {
+		n++
+	}
 	if a.Kind == Numbers {
 		theirs := b.integers()
 		for key, value := range a.integers() {
