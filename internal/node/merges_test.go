@@ -399,3 +399,39 @@ func TestAnOfferEndsWithAWriteOrItsLease(t *testing.T) {
 		}
 	})
 }
+
+// Commits to other shards ride too, since the list keeps moving beneath them.
+func TestNoWorkIsAcceptedAfterItsClaimIsCancelled(t *testing.T) {
+	playDeclared(t, 3, func(s *stage) {
+		const workers = 12
+		list := numberedList(2 * workers)
+		s.plainAgent("creator", 0).mustPut("ids/a", list, readgate.Accepted)
+		var all sync.WaitGroup
+		var lastWork, cancelled [workers]readgate.Position
+		for i := range workers {
+			worker, boss := s.plainAgent(fmt.Sprint("worker", i), i), s.plainAgent(fmt.Sprint("boss", i), i)
+			entry, other := fmt.Sprintf("T%d is", i), fmt.Sprintf("T%d is", workers+i)
+			worker.mustPut("ids/a", strings.Replace(worker.get("ids/a"), entry, entry+" claimed", 1), readgate.Accepted)
+			all.Go(func() {
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+				for o := worker.put(worker.name, "work"); o.Verdict == readgate.Accepted; o = worker.put(worker.name, "work") {
+					lastWork[i] = o.Position
+				}
+			})
+			all.Go(func() {
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+				boss.get("ids/a")
+				for range 3 + i {
+					boss.mustPut("ids/a", strings.Replace(boss.copies["ids/a"], other, other+" busy", 1), readgate.Accepted)
+				}
+				cancelled[i] = boss.mustPut("ids/a", strings.Replace(boss.copies["ids/a"], entry+" claimed", entry+" cancelled", 1), readgate.Accepted).Position
+			})
+		}
+		all.Wait()
+		for i := range workers {
+			if lastWork[i] == 0 || lastWork[i] > cancelled[i] {
+				s.t.Errorf("claim %d was cancelled at %d, and its last work is at %d", i, cancelled[i], lastWork[i])
+			}
+		}
+	})
+}

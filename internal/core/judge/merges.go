@@ -38,6 +38,7 @@ func (t *trial) isComparable(subject int) bool {
 // That is not so if the session has written or fetched the shard since the commit arrived. Two copies of one PUT would otherwise both be merged.
 func (t *trial) mayMerge(w *readgate.Write, s *Subject) bool {
 	base := s.MergeBase()
+	//sim:plant parallel-merges-repeat false
 	overtaken := slices.ContainsFunc(s.Reads, func(r session.Counted) bool { return r.Until != 0 || r.Holding.Wrote > t.JudgedFrom() })
 	if w.Kind != readgate.Put || w.From != "" || w.Trash != readgate.NoTrash || base == nil || overtaken {
 		return false
@@ -96,6 +97,7 @@ func (t *trial) noteMerges() {
 		case t.j.Kind == Accept:
 			t.j.Claims.Exclusive = t.j.Claims.Exclusive || s.Counted() // see mayMerge
 			if s.Holds {
+				//sim:probe PUT merged
 				o.Merged = append(o.Merged, shard)
 			}
 			if left := t.Targets[i].Left; left != nil && t.Met&NeedHoldings != 0 {

@@ -140,6 +140,7 @@ func (s *Sequencer) check(c *evidence) Result {
 	if !complete || p.failed > c.key.asOf || !s.keys.proves(check{shared(c.key.tag), c.key.asOf}) || s.missesSetback(c, &p) {
 		return Result{Status: Behind}
 	}
+	//sim:plant parallel-merges-repeat false
 	if c.exclusive && !s.keys.proves(check{exclusiveTag(c.session.tag), c.key.asOf}) {
 		return Result{Status: Behind}
 	}

@@ -90,6 +90,7 @@ func (a *annex) holdWritten(r *record, shard string, d *event.Decision) {
 	}
 	w := &d.Declared[i]
 	h := w.Holding
+	//sim:plant merged-text-is-the-base insert h.Merged = false
 	if h.Wrote = r.last; h.Merged {
 		r.version, r.first, r.late, r.server = h.Version, w.AsOf, r.last, w.Server
 	} else {

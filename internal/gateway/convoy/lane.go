@@ -130,6 +130,7 @@ func (l *lane) bears(of *leg) bool {
 	} else if !l.tip.Exists {
 		return false
 	}
+	//sim:probe rider's declared shard compared again
 	var err error
 	return pure.Do(func() { _, err = of.merge.On(l.draft.Declared(of.merge.Declaration())) }) == nil && err == nil
 }

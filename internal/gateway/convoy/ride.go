@@ -113,6 +113,7 @@ func (r *ride) judge(ctx context.Context, lanes map[readgate.ID]*lane, seat int)
 	if r.intent == nil || slices.ContainsFunc(r.legs, func(l leg) bool { return !lanes[l.id].hasPartsOf(&f.Subjects[l.subject]) }) {
 		return false
 	}
+	//sim:plant rider-trusts-its-comparison false
 	if slices.ContainsFunc(r.legs, func(l leg) bool { return !lanes[l.id].bears(&l) }) {
 		return false
 	}

@@ -218,6 +218,11 @@ var plants = map[string]int{
 	"note-outlives-deputy": 1, // a node that has named a deputy can still run without it
 	"trusted-stop-note":    1, // a stop note counts on no word at all
 
+	// Merges.
+	"merged-text-is-the-base":     1, // a session is taken to know the text that its PUT was merged into
+	"parallel-merges-repeat":      2, // two copies of one PUT are both merged
+	"rider-trusts-its-comparison": 1, // a convoy does not compare a declared shard that its rider has only read
+
 	// The arena.
 	"released-before-the-answer": 1, // a read lets go of its content before that has been written
 	"freed-under-a-reader":       1, // a body that leaves the table is overwritten, whoever reads it

@@ -80,6 +80,8 @@ var probes = []string{
 	"take chose again",
 	"commit placed behind another of its convoy",
 	"rider's parts asked again",
+	"rider's declared shard compared again",
+	"PUT merged",
 	"part asked of an old version",
 	"commit gave way to a ticket",
 	"entry merged from parts",

@@ -15,6 +15,8 @@ var scripted = map[string]string{
 	"denied-body-given-up":                "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
 	"absent-holder-given-up":              "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
 	"custody-ends-at-once":                "node TestAnAbsentNodeKeepsTheOldVersionsThatTheOthersDoWithout",
+	"rider-trusts-its-comparison":         "node TestNoWorkIsAcceptedAfterItsClaimIsCancelled",
+	"parallel-merges-repeat":              "node TestCopiesOfAPutThatAreSentTogetherAreMergedOnce",
 	"empty-part":                          "consensus/holder TestAMergedFeedHasTheEventsOfALogThatCarriesThem",
 	"entry-applied-in-part":               "consensus/holder TestAMergedFeedHasTheEventsOfALogThatCarriesThem",
 	"bundle-deleted-before-its-time":      "consensus/holder TestBundlesStayUntilTheCutHasPassedTheirLifetime",

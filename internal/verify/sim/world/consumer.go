@@ -151,7 +151,7 @@ func (c *consumer) checkReadsWereCurrent(commit *record.Commit) {
 		return
 	}
 	for _, r := range commit.ReadSet.Reads {
-		if now, known := c.latest[r.Name]; known && r.Whole() && now.session != commit.Session && now.at != r.Version {
+		if now, known := c.latest[r.Name]; known && r.Whole() && !strings.HasPrefix(r.Name, declaredPrefix) && now.session != commit.Session && now.at != r.Version {
 			c.failf("the record says that commit %d rested on %+v, whose version was %d", commit.Position, r, now.at)
 		}
 	}

@@ -45,6 +45,9 @@ func (w *world) exchanges() (all []*exchange) {
 // historyOf returns the ops of some exchanges. It gives a 5xx to those that are to count as having failed.
 func (w *world) historyOf(exchanges []*exchange, failed func(*exchange) bool) (ops []history.Op) {
 	for _, x := range exchanges {
+		if isMergers(x) {
+			continue
+		}
 		for _, glance := range x.glances {
 			glance.Session, glance.StartNanos, glance.EndNanos = x.Session, x.StartNanos, x.EndNanos
 			ops = append(ops, glance)

@@ -66,6 +66,7 @@ type world struct {
 	background sync.WaitGroup
 	keyed      []plan // to send again, much later
 	discarded  []discarded
+	merges     *merges // nil unless some agents merge
 	names      int
 	sharedPool *pool
 	gone       []*host // for good
@@ -121,6 +122,7 @@ func run(seed uint64, trace bool) {
 	w.background.Go(w.runCrossing)
 	w.background.Go(w.runLaunchers)
 	w.background.Go(w.runDiscarder)
+	w.background.Go(w.runMergers)
 	for range w.agents {
 		w.background.Go(w.runAgent)
 	}
@@ -168,6 +170,7 @@ func run(seed uint64, trace bool) {
 func (w *world) found() {
 	w.config.Rules[cluster.Parts] = partsPrefix
 	w.config.Rules[cluster.Valid] = filesPrefix + "=json"
+	w.declareShards()
 	w.settings = must(w.settings.With(groupsOf(w.groups)))
 	w.net.SetConditions(w.network)
 	var founders []cluster.Node

@@ -1,0 +1,220 @@
+package world
+
+// Some agents only GET and PUT a declared log, list and budget. The checker's rules do not hold for those shards,
+// so it is not shown these agents' requests. auditMerges holds the shards to what the agents were told.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
+	"readgate/internal/verify/history"
+)
+
+const (
+	mergerPrefix   = "merger"
+	declaredPrefix = "with/"
+	declaredLog    = declaredPrefix + "log"
+	declaredList   = declaredPrefix + "list"
+	declaredBudget = declaredPrefix + "budget"
+	firstBalance   = 1_000_000
+)
+
+// A fate is what an agent knows of its PUT.
+type fate uint8
+
+const (
+	inDoubt fate = iota
+	applied
+	notApplied
+)
+
+// merges are the fates of the changes that those agents have sent.
+type merges struct {
+	// lines are the log's, and entries the list's new ones. claims and finishes are by a line of the list.
+	lines, entries, claims, finishes map[string]fate
+	spends                           map[fate]int
+}
+
+func (w *world) declareShards() {
+	if w.version >= 9 {
+		w.config.Rules[cluster.Merge] = declaredLog + "=log\n" + declaredList + "=list\n" + declaredBudget + "=numbers:1%"
+		w.config.Rules[cluster.MergeID] = declaredList + "=T[0-9]+"
+		w.config.Rules[cluster.Deal] = pick("", declaredList+"=[ ]=>[offered *]")
+	}
+}
+
+func (w *world) runMergers() {
+	if w.version < 9 || chance(0.3) {
+		return
+	}
+	filler := strings.Repeat("# A note that makes the shard large enough for deltas\n", pick(0, 30))
+	for _, first := range [][2]string{
+		{declaredLog, filler + "# Log\n"}, {declaredList, filler + "- [ ] T01\n- [ ] T02\n- [ ] T03\n"}, {declaredBudget, budgetOf(firstBalance)},
+	} {
+		c := client{world: w, session: w.unique("declarer")}
+		p := putOf(&c, first[0], first[1])
+		op := c.commit(p)
+		for ; op.Unknown() && !w.stopping; op = c.commit(p) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if op.Status != http.StatusOK {
+			return
+		}
+	}
+	w.merges = &merges{map[string]fate{}, map[string]fate{}, map[string]fate{}, map[string]fate{}, map[fate]int{}}
+	for range pick(2, 4) {
+		w.background.Go(func() {
+			for !w.stopping {
+				m := merger{client{world: w, session: w.unique(mergerPrefix), flakiness: pick(0, 0, 0.1)}, map[string]string{}}
+				m.work()
+				time.Sleep(spread(time.Millisecond, 2*w.pace))
+			}
+		})
+	}
+}
+
+func budgetOf(balance int) string { return fmt.Sprintf(`{"balance": %d}`, balance) }
+
+func putOf(c *client, shard, content string) plan {
+	return plan{
+		session: c.session, key: c.unique("key"), writes: []readgate.Write{{Shard: shard, Content: []byte(content)}},
+		expected: []history.Write{{Shard: shard, After: history.Sum([]byte(content))}},
+	}
+}
+
+// A merger does one task. It stops at the first answer that is no success, so it always writes from its session's latest text.
+type merger struct {
+	client
+	copies map[string]string
+}
+
+var openTask = regexp.MustCompile(`- \[ \] (T\d+)\n`)
+
+func (m *merger) work() {
+	if !m.fetch(declaredList) || !m.fetch(declaredLog) || !m.fetch(declaredBudget) {
+		return
+	}
+	claim, added := "", "- [ ] "+m.unique("T")
+	claimed := m.change(declaredList, func(text string) string {
+		if task := openTask.FindStringSubmatch(text); task != nil {
+			claim = fmt.Sprintf("- [%s] %s", m.session, task[1])
+			text = strings.Replace(text, task[0], claim+"\n", 1)
+		}
+		return text + added + "\n"
+	}, 1)
+	if m.merges.entries[added] = claimed; claim != "" {
+		m.merges.claims[claim] = claimed
+	}
+	if claimed != applied || !m.spend() || !m.spend() || !m.log(1) {
+		return
+	}
+	if claim != "" {
+		m.merges.finishes[claim] = m.change(declaredList, func(text string) string { return strings.Replace(text, claim+"\n", claim+" done\n", 1) }, 1)
+	}
+	m.log(pick(1, 2))
+}
+
+func (m *merger) spend() bool {
+	spent := m.change(declaredBudget, func(text string) string {
+		var balance int
+		must(fmt.Sscanf(text, `{"balance": %d}`, &balance))
+		return budgetOf(balance - 1)
+	}, 1)
+	m.merges.spends[spent]++
+	return spent == applied
+}
+
+func (m *merger) log(copies int) bool {
+	line := m.unique("line ")
+	logged := m.change(declaredLog, func(text string) string { return text + line + "\n" }, copies)
+	m.merges.lines[line] = logged
+	return logged == applied
+}
+
+func (m *merger) fetch(shard string) bool {
+	op, content := m.read(history.Get, shard)
+	m.copies[shard] = string(content)
+	return op.Status == http.StatusOK
+}
+
+// change sends so many copies of a PUT at once, each with a key of its own.
+func (m *merger) change(shard string, edit func(string) string, copies int) fate {
+	if (m.scope == readgate.ScopeCommit || chance(0.1)) && !m.fetch(shard) {
+		return notApplied
+	}
+	time.Sleep(spread(time.Millisecond, m.pace))
+	m.copies[shard] = edit(m.copies[shard])
+	fates := make([]fate, copies)
+	var all sync.WaitGroup
+	for i := range fates {
+		p := putOf(&m.client, shard, m.copies[shard])
+		all.Go(func() {
+			for try := 0; try < 3 && fates[i] == inDoubt; try++ {
+				fates[i] = map[int]fate{http.StatusOK: applied, http.StatusConflict: notApplied}[m.commit(p).Status]
+			}
+		})
+	}
+	if all.Wait(); slices.Contains(fates, applied) {
+		return applied
+	}
+	return slices.Min(fates)
+}
+
+// isMergers reports whether the checker is not to see an exchange.
+func isMergers(x *exchange) bool { return strings.HasPrefix(x.Session, mergerPrefix) }
+
+// auditMerges checks that the declared shards have each acknowledged change once, and none that was rejected.
+func (w *world) auditMerges() {
+	m := w.merges
+	if m == nil {
+		return
+	}
+	log, list, budget := w.latest(declaredLog), w.latest(declaredList), w.latest(declaredBudget)
+	check := func(changes map[string]fate, times func(string) int) {
+		for _, change := range slices.Sorted(maps.Keys(changes)) {
+			if n, fate := times(change), changes[change]; n > 1 || n == 0 && fate == applied || n == 1 && fate == notApplied {
+				w.failf("%q has the fate %d, and is stored %d times:\n%s\n%s", change, fate, n, log, list)
+			}
+		}
+	}
+	check(m.lines, func(line string) int { return strings.Count(log, "\n"+line+"\n") })
+	check(m.entries, func(entry string) int {
+		id := strings.TrimPrefix(entry, "- [ ]")
+		return strings.Count(list, "]"+id+"\n") + strings.Count(list, "]"+id+" done\n")
+	})
+	check(m.claims, func(claim string) int { return strings.Count(list, claim+"\n") + strings.Count(list, claim+" done\n") })
+	check(m.finishes, func(claim string) int { return strings.Count(list, claim+" done\n") })
+	var balance int
+	must(fmt.Sscanf(budget, `{"balance": %d}`, &balance))
+	if spent := firstBalance - balance; spent < m.spends[applied] || spent > m.spends[applied]+m.spends[inDoubt] {
+		w.failf("%d have been spent, and the fates of the spends are %v", spent, m.spends)
+	}
+	if strings.Contains(list, "offered") {
+		w.failf("the mark of an offer is stored:\n%s", list)
+	}
+	w.reach("merges audited")
+}
+
+func (w *world) latest(shard string) string {
+	var content []byte
+	w.await(shard, func() bool {
+		var err error
+		return pick(w.hosts...).call(serverDeadline, func(ctx context.Context, n *node.Node) {
+			var doc readgate.Document
+			doc, _, err = n.Gateway().Latest(ctx, shard)
+			content = bytes.Clone(doc.Content)
+		}) && err == nil
+	})
+	return string(content)
+}
