@@ -62,6 +62,9 @@ func (m *Maker) composeAll(ctx context.Context, permits []judge.Permit) (*readga
 			target.Made = w.finding(readgate.OutOfBounds, (&part.Answer{Status: part.OutOfBounds}).Digest())
 		case errors.Is(w.made.Mismatch, compose.ErrNoLine):
 			target.Made = w.finding(readgate.NothingToTake, readgate.NoLineToTake)
+		case w.made.Mismatch != nil && m.comparer.refuse(target.Subject, w.made.Mismatch): // the commit is judged again, and is stale
+			m.Facts.Met &^= judge.NeedContent
+			return nil, nil
 		case w.made.Mismatch != nil:
 			return nil, w.made.Mismatch
 		}

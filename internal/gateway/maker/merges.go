@@ -41,16 +41,23 @@ type comparer struct {
 func (c *comparer) compare(ctx context.Context, subjects []int) error {
 	c.claims, c.heads, c.bytes = map[int]*merge.Claim{}, map[int]*merge.Text{}, 0
 	for _, i := range subjects {
-		s, write := &c.Facts.Subjects[i], c.Facts.WriteOf(i)
-		err := c.compareOne(ctx, i, write)
-		refusal, refused := errors.AsType[merge.Refusal](err)
-		if err != nil && !refused {
+		c.Facts.Subjects[i].Holds = true
+		if err := c.compareOne(ctx, i, c.Facts.WriteOf(i)); err != nil && !c.refuse(i, err) {
 			return err
-		} else if s.Holds = !refused; refused && write >= 0 {
-			s.NotMerged, s.Refused = string(refusal), xxh3.Hash(c.writes[write].asked.Content)
 		}
 	}
 	return nil
+}
+
+// refuse makes a subject's reads stale if an error is a merge.Refusal, and reports whether it is.
+func (c *comparer) refuse(subject int, err error) bool {
+	refusal, is := errors.AsType[merge.Refusal](err)
+	if s, write := &c.Facts.Subjects[subject], c.Facts.WriteOf(subject); is {
+		if s.Holds = false; write >= 0 {
+			s.NotMerged, s.Refused = string(refusal), xxh3.Hash(c.writes[write].asked.Content)
+		}
+	}
+	return is
 }
 
 // claimOf returns that of a subject whose reads hold, or nil.
@@ -81,7 +88,7 @@ func (c *comparer) compareOne(ctx context.Context, subject, write int) error {
 	}
 	if pure.Do(func() {
 		if err = claim.Check(); err == nil {
-			_, err = claim.On(head)
+			err = claim.Holds(head)
 		}
 	}) != nil {
 		return merge.ErrMoved
@@ -158,7 +165,9 @@ func (w *write) parse(d *merge.Declaration, base *merge.Text) error {
 	if w.sent.text != nil && w.sent.text.Declaration == d && w.sent.imitation == nil {
 		return nil
 	}
-	return pure.Do(func() { w.sent.text, w.sent.imitation = d.Parse(bytes.Clone(w.asked.Content)).Unmarked(base) })
+	return pure.Do(func() {
+		w.sent.text, w.sent.imitation = d.Parse(bytes.Clone(w.asked.Content)).Following(base).Unmarked(base)
+	})
 }
 
 // unmark takes the marks of offers out of the Puts that are no merges, and refuses any Put that imitates one.
@@ -221,7 +230,7 @@ func (c *comparer) text(ctx context.Context, d *merge.Declaration, shard readgat
 	if delta.Apply(edited, text.Content(), []byte(name.Edits)) != nil {
 		return nil, errGone
 	}
-	return d.Parse(edited), nil
+	return d.Parse(edited).Following(text), nil
 }
 
 // findHoldings meets judge.NeedHoldings.
@@ -283,6 +292,6 @@ func (c *comparer) ownAfter(ctx context.Context, d *merge.Declaration, w *write)
 	if err != nil {
 		return "", err
 	}
-	err = pure.Do(func() { own = claim.Own.Wrote(base, d.Parse(w.made.Content)) })
+	err = pure.Do(func() { own = claim.Own.Wrote(base, d.Parse(w.made.Content).Following(base)) })
 	return own, err
 }

@@ -92,5 +92,5 @@ func (p *plan) rewrite() *Text {
 		w.content, kept = append(w.content, p.rewritten[i]...), t.spans[i].end
 	}
 	w.keep(kept, len(t.content))
-	return w.finish()
+	return w.finish().Following(t)
 }

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -25,16 +26,87 @@ type lineParser struct {
 	scratch []byte
 }
 
+// A heading has the keys of the headings that are in force from an offset on.
+type heading struct {
+	at    int
+	above [7]uint64
+}
+
+// aboveAt returns the headings before an offset, and the keys that are in force there.
+func (t *Text) aboveAt(at int) (before []heading, above [7]uint64) {
+	n, _ := slices.BinarySearchFunc(t.headings, at, func(h heading, at int) int { return h.at - at })
+	if n > 0 {
+		above = t.headings[n-1].above
+	}
+	return slices.Clip(t.headings[:n]), above
+}
+
+// parseLines takes from a like text, if it has one, the entries before and after the bytes in which they differ.
+// An entry is outside any code, and nothing that follows its first line can change what comes before it.
 func (t *Text) parseLines() {
-	p := lineParser{Text: t, plain: !hasLayout(t.content)}
+	p, like, lead, at := lineParser{Text: t}, t.like, t.top, t.top
 	t.spans = make([]span, 0, bytes.Count(t.content, []byte("\n"))+1)
-	lead, at := t.top, t.top
-	for line := range bytes.Lines(t.content[t.top:]) {
-		if at += len(line); len(trim(line)) > 0 {
-			p.add(span{lead: lead, start: at - len(line), end: at}, line)
-			lead = at
+	head, tail := 0, 0
+	if like != nil && like.parsed().format == lines {
+		head, tail = commonEnds(like.content, t.content)
+		n, _ := slices.BinarySearchFunc(like.spans, head, func(s span, head int) int { return s.end - head })
+		for n--; n > 0 && like.spans[n].frame; {
+			n--
+		}
+		if n > 0 {
+			t.spans, lead, at = append(t.spans, like.spans[:n]...), like.spans[n].lead, like.spans[n].start
+			t.headings, p.above = like.aboveAt(at)
 		}
 	}
+	p.plain = like == nil && !hasLayout(t.content)
+	for line := range bytes.Lines(t.content[at:]) {
+		if at += len(line); len(trim(line)) == 0 {
+			continue
+		}
+		s := span{lead: lead, start: at - len(line), end: at}
+		if len(t.content)-s.start <= tail && p.resume(like, s, line) {
+			return
+		}
+		p.add(s, line)
+		lead = at
+	}
+}
+
+// resume takes all the remaining spans from a like text, if that had an entry at the next line, under the same headings.
+func (p *lineParser) resume(like *Text, next span, line []byte) bool {
+	shift := len(p.content) - len(like.content)
+	i, found := slices.BinarySearchFunc(like.spans, next.start-shift, func(s span, start int) int { return s.start - start })
+	if !found || like.spans[i].frame || p.fence != nil || p.open && isBlank(line[0]) {
+		return false
+	}
+	before, above := like.aboveAt(next.start - shift)
+	if above != p.above {
+		return false
+	}
+	first := len(p.spans)
+	p.spans = append(p.spans, like.spans[i:]...)
+	for i := first; i < len(p.spans); i++ {
+		s := &p.spans[i]
+		s.lead, s.start, s.end = s.lead+shift, s.start+shift, s.end+shift
+	}
+	p.spans[first].lead = next.lead
+	for _, h := range like.headings[len(before):] {
+		p.headings = append(p.headings, heading{h.at + shift, h.above})
+	}
+	return true
+}
+
+// commonEnds returns how many bytes two texts share at their start, and how many at their end. It may give less.
+func commonEnds(a, b []byte) (head, tail int) {
+	const step = 64
+	most := min(len(a), len(b))
+	for head+step <= most && bytes.Equal(a[head:head+step], b[head:head+step]) {
+		head += step
+	}
+	for tail+step <= most && bytes.Equal(a[len(a)-tail-step:len(a)-tail], b[len(b)-tail-step:len(b)-tail]) {
+		tail += step
+	}
+	return head, tail
 }
 
 func (p *lineParser) add(s span, line []byte) {
@@ -52,7 +124,7 @@ func (p *lineParser) add(s span, line []byte) {
 		for i := level; i < len(p.above); i++ {
 			p.above[i] = s.key
 		}
-		p.open = !s.frame
+		p.open, p.headings = !s.frame, append(p.headings, heading{s.start, p.above})
 	case goesOn:
 		last := &p.spans[len(p.spans)-1]
 		if last.end, p.open = s.end, true; !p.stamped(line) { // an entry's own stamp is written with the entry

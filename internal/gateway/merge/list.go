@@ -25,53 +25,74 @@ func longestRise(numbers []int) []int {
 	return ends
 }
 
-// rearrange makes the PUT's removals, additions and moves.
+// A script is a PUT's removals, additions and moves.
 //
 // The most spans that the PUT has left in their order stay where the current text has them. What it has put between
 // two of those takes the places of what the base had there, or else goes before the next that stays.
-func (p *plan) rearrange(base, sent *Text) {
-	sentInBase, baseInCurrent := sent.matches(base), base.matches(p.current)
-	stay := longestRise(sentInBase)
-	sentEnd, baseEnd, next := len(sent.spans), len(base.spans), len(p.current.spans)
-	for k := len(stay) - 1; k >= -1; k-- { // backward, to know the next
+type script struct {
+	base, sent *Text
+	sentInBase []int
+	stay       []int // by their indexes in sent
+	gaps       []gap // last first
+}
+
+// A gap is the ranges of spans between two that stay, if either has any. next is the index in stay of the one after it.
+type gap struct{ baseFrom, baseEnd, sentFrom, sentEnd, next int }
+
+func scriptOf(base, sent *Text) *script {
+	s := &script{base: base, sent: sent, sentInBase: sent.matches(base)}
+	s.stay = longestRise(s.sentInBase)
+	sentEnd, baseEnd := len(sent.spans), len(base.spans)
+	for k := len(s.stay) - 1; k >= -1; k-- {
 		sentFrom, baseFrom := 0, 0
 		if k >= 0 {
-			sentFrom, baseFrom = stay[k]+1, sentInBase[stay[k]]+1
+			sentFrom, baseFrom = s.stay[k]+1, s.sentInBase[s.stay[k]]+1
 		}
+		if sentFrom < sentEnd || baseFrom < baseEnd {
+			s.gaps = append(s.gaps, gap{baseFrom, baseEnd, sentFrom, sentEnd, k + 1})
+		}
+		sentEnd, baseEnd = sentFrom-1, baseFrom-1
+	}
+	return s
+}
+
+// rearrange follows a script. Its time is that of the gaps.
+func (p *plan) rearrange(s *script) {
+	base, sent := s.base, s.sent
+	inCurrent := func(inBase int) int { return p.current.find(base.spans[inBase].place()) }
+	next, searched := len(p.current.spans), len(s.stay) // the first in the current text of those that stay from searched on
+	for _, g := range s.gaps {
+		if i := slices.IndexFunc(s.stay[g.next:searched], func(i int) bool { return inCurrent(s.sentInBase[i]) >= 0 }); i >= 0 {
+			next = inCurrent(s.sentInBase[s.stay[g.next+i]])
+		}
+		searched = g.next
 		var freed []int
-		for _, at := range baseInCurrent[baseFrom:baseEnd] {
-			if at >= 0 {
+		for i := g.baseFrom; i < g.baseEnd; i++ {
+			if at := inCurrent(i); at >= 0 {
 				p.cut[at], freed = true, append(freed, at)
 			}
 		}
 		var ahead []piece // of those that later gaps have put before next
-		for i, placed := sentFrom, 0; i < sentEnd; i++ {
-			switch old := sentInBase[i]; {
-			case old >= 0 && baseInCurrent[old] < 0: // it is only moved, and another has changed it
-			case len(freed) > 0:
+		for i, placed := g.sentFrom, 0; i < g.sentEnd; i++ {
+			span := &sent.spans[i]
+			added := piece{sent.leadOf(span), sent.textOf(span), span}
+			if old := s.sentInBase[i]; old >= 0 && inCurrent(old) < 0 { // it is only moved, and another has changed it
+				continue
+			} else if old >= 0 && !span.stamp { // one that is only moved keeps the bytes that it has now
+				added.text = p.current.textOf(&p.current.spans[inCurrent(old)])
+			}
+			if len(freed) > 0 {
 				at := freed[min(placed, len(freed)-1)]
-				p.inserted[at], placed = append(p.inserted[at], p.pieceFor(sent, i, old, baseInCurrent)), placed+1
-			default:
-				ahead = append(ahead, p.pieceFor(sent, i, old, baseInCurrent))
+				p.inserted[at], placed = append(p.inserted[at], added), placed+1
+			} else {
+				ahead = append(ahead, added)
 			}
 		}
 		if len(ahead) > 0 {
 			p.inserted[next] = append(ahead, p.inserted[next]...)
 		}
-		if changed := sentFrom < sentEnd || baseFrom < baseEnd; changed && baseEnd < len(base.spans) && baseInCurrent[baseEnd] >= 0 {
-			p.respace(baseInCurrent[baseEnd], base, &base.spans[baseEnd], sent, &sent.spans[sentEnd])
-		}
-		if sentEnd, baseEnd = sentFrom-1, baseFrom-1; k >= 0 && baseInCurrent[baseEnd] >= 0 {
-			next = baseInCurrent[baseEnd]
+		if g.baseEnd < len(base.spans) && inCurrent(g.baseEnd) >= 0 {
+			p.respace(inCurrent(g.baseEnd), base, &base.spans[g.baseEnd], sent, &sent.spans[g.sentEnd])
 		}
 	}
-}
-
-// pieceFor returns what stands for a span of the PUT. One that is only moved keeps the bytes that it has now.
-func (p *plan) pieceFor(sent *Text, i, inBase int, baseInCurrent []int) piece {
-	s := &sent.spans[i]
-	if inBase < 0 || s.stamp {
-		return piece{sent.leadOf(s), sent.textOf(s), s}
-	}
-	return piece{sent.leadOf(s), p.current.textOf(&p.current.spans[baseInCurrent[inBase]]), s}
 }

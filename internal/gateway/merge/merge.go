@@ -6,7 +6,6 @@
 package merge
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -63,42 +62,9 @@ const (
 	errTwoValues   Refusal = "you have seen two values of a number that it changes; fetch the document again"
 )
 
-// Merge makes on the current text the change from base to sent. Own are the entries that the session has written.
-// It fails with a Refusal. The caller has still to check the session's other reads of the shard, as a Claim does.
+// Merge makes on the current text the change from base to sent. Own are the entries that the session has written. It fails with a Refusal.
 func Merge(base, sent, current *Text, own []Entry) (*Text, error) {
-	if base.Kind == Log && base.ID == nil && sent.extends(base) && current.extends(base) {
-		return appendTo(current, sent.content[len(base.content):]), nil
-	}
-	if !sent.sameFormat(base) {
-		return nil, errFormat
-	}
-	change := Between(base, sent)
-	if moved(base, current, slices.Concat(own, change.Removed, change.Added)) {
-		return nil, ErrMoved
-	}
-	p := newPlan(current)
-	var err error
-	switch base.Kind {
-	case Log:
-		err = p.addRun(base, sent)
-	case Numbers:
-		err = p.addDifferences(base, sent, change)
-	default:
-		if n := change.dropped(own); n > base.Drops {
-			return nil, Refusal(fmt.Sprintf("it leaves out %d of the entries that you read; send every one, and no note in their place", n))
-		}
-		p.rearrange(base, sent)
-	}
-	if err != nil {
-		return nil, err
-	}
-	p.restamp(base, sent)
-	made := p.render()
-	// An entry can take another meaning from its new neighbours, as under another heading or inside a code fence.
-	if !made.sameFormat(current) || !Between(current, made).same(change) {
-		return nil, errRearranged
-	}
-	return made, nil
+	return (&Claim{Reads: []*Text{base}, Own: Own{entries: own}, Base: base, Sent: sent}).On(current)
 }
 
 // Relay returns a text with the entries of another, and as much of a base's layout as it can have.
@@ -117,14 +83,20 @@ func moved(read, current *Text, held []Entry) bool {
 	if read.Kind == Numbers {
 		return !Between(read, current).Empty() || !read.allNear(current)
 	}
-	ids := idsOf(held)
+	if read.frame != current.frame && read.Kind != Log {
+		return true
+	}
 	for _, e := range held {
 		if read.Kind != Log && read.times(e.Key) != current.times(e.Key) { // a log keeps identical lines
 			return true
 		}
 	}
+	ids := idsOf(held)
+	if len(ids) == 0 && read.Kind != Log {
+		return false
+	}
 	concerns := func(t *Text, s *span) bool {
-		return s.frame || len(ids) > 0 && slices.ContainsFunc(t.entryOf(s).IDs, func(id uint64) bool { return ids[id] })
+		return s.frame || slices.ContainsFunc(t.entryOf(s).IDs, func(id uint64) bool { return ids[id] })
 	}
 	for s := range read.beyond(current) {
 		if read.Kind == Log || concerns(read, s) {

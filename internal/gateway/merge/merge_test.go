@@ -321,3 +321,24 @@ func BenchmarkMerge(b *testing.B) {
 		}
 	}
 }
+
+func TestATextIsParsedTheSameWithOrWithoutALikeOne(t *testing.T) {
+	line := rapid.SampledFrom([]string{
+		"- an item that is long enough to fill a good part of a step\n", "* another\n", "  indented\n", "\n", " \t\r\n", "# One\n", "## Two\n", "## Other\n", "### Three\n",
+		"```\n", "~~~\n", "| a | b |\n", "|---|---|\n", "{\"a\": 1}\n", "some prose that is long enough to fill a good part of a step\n", "updated\n", "- no break", "\ufeff",
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		d := &Declaration{Kind: rapid.SampledFrom([]Kind{Log, List, Sections}).Draw(t, "kind"), Stamp: "updated"}
+		lines := rapid.SliceOfN(line, 20, 60).Draw(t, "lines")
+		like := d.text(strings.Join(lines, ""))
+		for range 30 {
+			from := rapid.IntRange(0, len(lines)).Draw(t, "from")
+			lines = slices.Replace(lines, from, min(len(lines), from+rapid.IntRange(0, 2).Draw(t, "cut")), rapid.SliceOfN(line, 0, 2).Draw(t, "new")...)
+			alone, following := d.text(strings.Join(lines, "")).parsed(), d.text(strings.Join(lines, "")).Following(like).parsed()
+			if !slices.Equal(alone.spans, following.spans) || !slices.Equal(alone.headings, following.headings) {
+				t.Fatalf("%q after %q has\n%+v, and alone\n%+v", alone.content, like.content, following.spans, alone.spans)
+			}
+			like = following
+		}
+	})
+}

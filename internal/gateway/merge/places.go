@@ -15,11 +15,17 @@ func (t *Text) index() {
 	t.table = make([]int32, 1<<bits.Len(uint(2*len(t.spans))))
 	for i := range t.spans {
 		s := &t.spans[i]
-		if first := t.find(s.key); first >= 0 {
-			t.spans[first].repeats++
-			s.nth = t.spans[first].repeats
+		s.nth, s.repeats = 0, 0
+		slot := t.slot(s.key)
+		if *slot != 0 {
+			first := &t.spans[*slot-1]
+			first.repeats++
+			s.nth = first.repeats
+			slot = t.slot(s.place())
 		}
-		*t.slot(s.place()) = int32(i + 1)
+		if *slot = int32(i + 1); s.frame {
+			t.frame += s.place()
+		}
 	}
 }
 
@@ -35,6 +41,17 @@ func (t *Text) slot(place uint64) *int32 {
 // find returns the index of the span at a place of a parsed text, or -1.
 func (t *Text) find(place uint64) int { return int(*t.slot(place)) - 1 }
 
+// findAt is find, but first tries where the place is likely to be. It returns where the next is.
+func (t *Text) findAt(place uint64, likely int) (found, next int) {
+	if found = likely; likely >= len(t.spans) || t.spans[likely].place() != place {
+		found = t.find(place)
+	}
+	if found < 0 {
+		return found, likely + 1
+	}
+	return found, found + 1
+}
+
 // times counts the spans with some key in a text, which may be nil.
 func (t *Text) times(key uint64) int {
 	if t == nil {
@@ -48,8 +65,8 @@ func (t *Text) times(key uint64) int {
 // matches returns, for each span of the text, the index of the span with its place in another, or -1.
 func (t *Text) matches(other *Text) []int {
 	found := make([]int, len(t.spans))
-	for i := range t.spans {
-		found[i] = other.find(t.spans[i].place())
+	for i, likely := 0, 0; i < len(t.spans); i++ {
+		found[i], likely = other.findAt(t.spans[i].place(), likely)
 	}
 	return found
 }
@@ -59,11 +76,14 @@ func (t *Text) beyond(other *Text) iter.Seq[*span] {
 	return func(yield func(*span) bool) {
 		if t == nil {
 			return
-		} else if other != nil {
+		} else if t.parsed(); other != nil {
 			other.parsed()
 		}
-		for i := range t.parsed().spans {
-			if s := &t.spans[i]; (other == nil || other.find(s.place()) < 0) && !yield(s) {
+		for i, found, likely := 0, -1, 0; i < len(t.spans); i++ {
+			if other != nil {
+				found, likely = other.findAt(t.spans[i].place(), likely)
+			}
+			if found < 0 && !yield(&t.spans[i]) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 )
 
@@ -66,6 +67,8 @@ func (p *plan) render() *Text {
 		}
 		return lead
 	}
+	touched := slices.Concat(slices.Collect(maps.Keys(p.cut)), slices.Collect(maps.Keys(p.inserted)), slices.Collect(maps.Keys(p.rewritten)), slices.Collect(maps.Keys(p.leads)))
+	slices.Sort(touched)
 	for i := 0; ; i++ {
 		for _, piece := range p.inserted[i] {
 			w.insert(separate(piece.lead, piece.span))
@@ -85,9 +88,15 @@ func (p *plan) render() *Text {
 		w.put(s.lead, s.start, separate(lead, s))
 		if text, ok := p.rewritten[i]; ok {
 			w.insert(text)
-		} else {
-			w.keep(s.start, s.end)
+			continue
 		}
+		// Nothing changes up to the next span that the plan touches.
+		until := len(t.spans)
+		if at, _ := slices.BinarySearch(touched, i+1); at < len(touched) {
+			until = touched[at]
+		}
+		i, end, first = until-1, t.spans[until-1].end, t.spans[until-1].opens
+		w.keep(s.start, end)
 	}
 	if end < len(t.content) && t.format == lines {
 		w.endLine()

@@ -14,11 +14,14 @@ type Text struct {
 	*Declaration
 	content []byte
 
-	parsing sync.Once
-	format  format
-	spans   []span // which follow each other from top without a gap
-	top     int
-	table   []int32 // see index
+	parsing  sync.Once
+	format   format
+	spans    []span // which follow each other from top without a gap
+	top      int
+	table    []int32   // see index
+	frame    uint64    // the sum of the frame's places
+	headings []heading // of lines
+	like     *Text     // see Following
 }
 
 type format uint8
@@ -50,6 +53,12 @@ const byteOrderMark = "\ufeff"
 // Parse returns the text of some content, which must not change afterwards.
 func (d *Declaration) Parse(content []byte) *Text { return &Text{Declaration: d, content: content} }
 
+// Following tells a text that has yet to be used of another from which it differs little, so that it is parsed sooner. It returns the first.
+func (t *Text) Following(like *Text) *Text {
+	t.like = like
+	return t
+}
+
 // Content returns the text's bytes.
 func (t *Text) Content() []byte { return t.content }
 
@@ -65,6 +74,7 @@ func (t *Text) parsed() *Text {
 			t.parseLines()
 		}
 		t.index()
+		t.like = nil
 	})
 	return t
 }

@@ -1,0 +1,124 @@
+package merge
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A Claim is what one commit needs of a declared shard that has moved on: that its session's
+// reads still hold, and that its PUT of the shard, if it has one, can be merged.
+//
+// A convoy tries it on one text after another, so it keeps all that does not depend on the current one.
+type Claim struct {
+	// Reads are the texts that count.
+	Reads []*Text
+	Own   Own
+
+	// Sent is the PUT, or nil. Base, which is among the reads, is the latest text that the session has been sent or has written.
+	// Before is the one that it had until a fetch showed it something new, or nil.
+	Sent, Base, Before *Text
+
+	change *Change // from Base to Sent
+	script *script // the same, for a list
+	// The result is remembered for one current text.
+	current, result *Text
+	err             error
+}
+
+// Declaration returns that of its texts.
+func (c *Claim) Declaration() *Declaration { return c.Reads[0].Declaration }
+
+// Check fails with a Refusal if the PUT may not have been made from Base.
+func (c *Claim) Check() error {
+	if c.Sent == nil {
+		return nil
+	}
+	for _, other := range append(slices.Clip(c.Reads), c.Before) {
+		if other == c.Base || !ShowsNews(other, c.Base) {
+			continue
+		} else if n := distance(c.Base, c.Sent); n == 0 || distance(other, c.Sent) <= n {
+			return errEarlierText
+		} else if other != c.Before && c.Base.Kind == Numbers && changesUnsettled(c.Base, c.Sent, other) {
+			return errTwoValues
+		}
+	}
+	return nil
+}
+
+// ShowsNews reports whether two texts differ in more than their layout. Either may be nil.
+func ShowsNews(held, fetched *Text) bool {
+	return held != nil && fetched != nil && distance(held, fetched) > 0
+}
+
+// appends reports whether the PUT only adds to the very bytes of a log that has no ids. Then no text need be parsed.
+func (c *Claim) appends() bool {
+	return c.Base.Kind == Log && c.Base.ID == nil && c.Sent.extends(c.Base)
+}
+
+func (c *Claim) changed() *Change {
+	if c.change == nil {
+		c.change = new(Between(c.Base, c.Sent))
+	}
+	return c.change
+}
+
+// Holds fails with a Refusal if the reads are stale at a current text. It is the quick part of On.
+func (c *Claim) Holds(current *Text) error {
+	held := c.Own.entries
+	switch {
+	case c.Own.lost, c.Sent == nil && current.isList() && !c.Own.narrow:
+		return ErrMoved
+	case c.Sent == nil || c.appends():
+	case !c.Sent.sameFormat(c.Base):
+		return errFormat
+	default:
+		held = slices.Concat(held, c.changed().Removed, c.changed().Added)
+	}
+	if slices.ContainsFunc(c.Reads, func(read *Text) bool { return moved(read, current, held) }) {
+		return ErrMoved
+	}
+	return nil
+}
+
+// On returns what the commit leaves in place of a current text: that text itself if it has no PUT. It fails with a Refusal.
+func (c *Claim) On(current *Text) (*Text, error) {
+	if current != c.current {
+		c.result, c.err = current, c.Holds(current)
+		if c.err == nil && c.Sent != nil {
+			c.result, c.err = c.merge(current)
+		}
+		c.current = current
+	}
+	return c.result, c.err
+}
+
+func (c *Claim) merge(current *Text) (_ *Text, err error) {
+	base, sent := c.Base, c.Sent
+	if c.appends() && current.extends(base) {
+		return appendTo(current, sent.content[len(base.content):]), nil
+	}
+	change, p := *c.changed(), newPlan(current)
+	switch base.Kind {
+	case Log:
+		err = p.addRun(base, sent)
+	case Numbers:
+		err = p.addDifferences(base, sent, change)
+	default:
+		if n := change.dropped(c.Own.entries); n > base.Drops {
+			return nil, Refusal(fmt.Sprintf("it leaves out %d of the entries that you read; send every one, and no note in their place", n))
+		} else if c.script == nil {
+			c.script = scriptOf(base, sent)
+		}
+		p.rearrange(c.script)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.restamp(base, sent)
+	// An entry can take another meaning from its new neighbours, as under another heading or inside a code fence.
+	made := p.render().Following(current)
+	if !made.sameFormat(current) || !Between(current, made).same(change) {
+		return nil, errRearranged
+	}
+	return made, nil
+}
