@@ -47,10 +47,13 @@ func (v *surveyor) checkPartsOf(ctx context.Context, in *inquiry, subject int, w
 	if errors.Is(err, replica.ErrGone) {
 		return v.overtake(ctx, subject)
 	}
-	if s.Parts.Checked, s.Parts.Version = checked, s.Head.Version; err != nil || !s.Head.Own || s.Replaced {
-		return err
+	if s.Parts.Checked, s.Parts.Version = checked, s.Head.Version; err == nil && s.Head.Own && !s.Replaced {
+		err = in.excuseParallel(ctx, s, text, w, v.f.At)
 	}
-	return in.excuseParallel(ctx, s, text, w, v.f.At)
+	if err == nil {
+		traceParts(ctx, v.g, s.Parts.Checked, s.Head.Version)
+	}
+	return err
 }
 
 // checkNamed finds out whether the parts that permit some writes are as they were in the versions that those name.

@@ -6,7 +6,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"readgate"
@@ -219,8 +218,14 @@ func (g *Gateway) spareUnchangedParts(ctx context.Context, parts []session.Count
 		} else if err != nil {
 			return err
 		}
-		for _, p := range slices.DeleteFunc(checked, func(p judge.Part) bool { return p.Changed != nil }) {
-			delete(moved, p.Reads[0].Subject)
+		traceParts(ctx, g, checked, version)
+		for _, p := range checked {
+			if head := moved[p.Reads[0].Subject]; p.Changed == nil {
+				delete(moved, p.Reads[0].Subject)
+			} else if !p.Changed.Fact {
+				head.By = p.By
+				moved[p.Reads[0].Subject] = head
+			}
 		}
 	}
 	return nil

@@ -34,6 +34,15 @@ func (t *trial) testReads() bool {
 // The same goes for a shard that the session has merged into, whose read is of an older version.
 func (t *trial) needsHeads() bool {
 	arrived := t.JudgedFrom()
+	var named map[int]bool // the subjects of which a write names another version
+	for i, target := range t.Targets {
+		if version := t.in.Writes[i].RestsOn; version != nil && *version != t.SubjectOf(i).Head.Version {
+			if named == nil {
+				named = map[int]bool{}
+			}
+			named[target.Subject] = true
+		}
+	}
 	return t.needsOf(NeedHeads, len(t.Subjects), func(i int) bool {
 		s := &t.Subjects[i]
 		if s.Counted() && (s.Reads[0].FirstHand || s.Reads[0].IsMerged() && !s.Moved()) && !s.Listing && s.Head.AsOf < t.View.Progress {
@@ -41,7 +50,7 @@ func (t *trial) needsHeads() bool {
 			return true
 		}
 		// A target that was not read may have been created by a parallel commit.
-		return !s.Known || s.Head.By == "" && (s.Moved() || s.PartsMoved() || s.Head.Version > arrived)
+		return !s.Known || s.Head.By == "" && (s.Moved() || s.PartsMoved() || s.Head.Version > arrived || s.Head.Version != 0 && named[i])
 	})
 }
 
@@ -74,7 +83,11 @@ func (t *trial) staleReads() (stale []readgate.Stale) {
 		}
 		for _, p := range s.CheckedParts() {
 			if s.PartIsStale(&p) {
-				stale = append(stale, s.staleRead(p.Changed.Read))
+				read := s.staleRead(p.Changed.Read)
+				if !p.Changed.Fact {
+					read.By = p.By
+				}
+				stale = append(stale, read)
 			}
 		}
 	}

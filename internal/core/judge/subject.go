@@ -70,6 +70,8 @@ type Part struct {
 	SearchedBytes int
 	// Changed is the oldest read that had another answer, unless only the session's parallel commits have changed that.
 	Changed *session.Counted
+	// By is a session that has changed the answer since, or empty if none is known.
+	By string
 }
 
 // Question returns the part's.

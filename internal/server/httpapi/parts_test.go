@@ -58,6 +58,32 @@ func TestARejectionLinksToThePartThatChanged(t *testing.T) {
 	s.do("POST", "/s/bob/v1/commits", edit).ok()
 }
 
+func TestARejectionNamesWhoChangedWhatWasRead(t *testing.T) {
+	for elsewhere := range 4 {
+		s := serveBoard(t)
+		s.do("GET", bobsParts+"section=Open", "").ok()
+		first := s.do("GET", "/s/eve/v1/shards/team/board", "").ok().header.Get("Shard-Version")
+		edit := func(session, old, new string) {
+			text := s.do("GET", "/s/"+session+"/v1/shards/team/board", "").ok().body
+			s.do("PUT", "/s/"+session+"/v1/shards/team/board", strings.Replace(text, old, new, 1)).ok()
+		}
+		for i := range 2*elsewhere + 1 {
+			if i == elsewhere {
+				edit("cat", "[ ] T1", "[x] T1")
+			} else {
+				edit(fmt.Sprint("dan", i), "secret", "more secret")
+			}
+		}
+		equal(t, "who the session's status names", decode[api.Memory](s.do("GET", "/s/bob/v1/session", "")).Reads[0].By, "cat")
+		equal(t, "who changed the section", decode[api.Problem](s.do("PUT", "/s/bob/v1/shards/plan", "x").want(409, api.StaleRead)).Stale[0].By, "cat")
+
+		edit("fay", "secret", "open secret")
+		s.do("GET", "/s/gus/v1/shards/team/board", "").ok()
+		older := `{"writes": [{"shard": "team/board", "content": "x", "version": ` + first + `}]}`
+		equal(t, "who wrote since a named version", decode[api.Problem](s.do("POST", "/s/gus/v1/commits", older).want(409, api.StaleRead)).Stale[0].By, "fay")
+	}
+}
+
 func TestABareReadOverMCPGivesTheOutline(t *testing.T) {
 	s := serveBoard(t)
 	tools := s.postMCP(`{"jsonrpc": "2.0", "id": 1, "method": "tools/list"}`).body

@@ -144,8 +144,8 @@ function cause(c) {
   if (c.current === 0) {
     return parts(subjectLink(c)); // no stale read, so there is only a name
   }
-  const moved = el("span", "muted", `read ${c.read}, but `, commitLink(c.current), " was current, written by");
-  return parts(subjectLink(c), moved, sessionLink(c.by), c.carried ? carriedTag() : "", diffOf(c));
+  const moved = el("span", "muted", `read ${c.read}, but `, commitLink(c.current), c.by ? " was current, after a change by" : " was current");
+  return parts(subjectLink(c), moved, c.by ? sessionLink(c.by) : "", c.carried ? carriedTag() : "", diffOf(c));
 }
 
 /** @param {Cause} c */
