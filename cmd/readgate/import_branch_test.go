@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"readgate/internal/verify/knownbug"
 )
 
 func TestAnImportUndoesOnlyItsOwnChanges(t *testing.T) {
@@ -39,4 +41,13 @@ func TestAnImportNamesTheShardsWhoseFilesHaveGone(t *testing.T) {
 	if said := typeIn(t, "", "d/gone: its file has gone", "import", dir, "--prefix", "d", "--exclude", "excluded"); strings.Count(said, "has gone") != 1 {
 		t.Errorf("it said: %s", said)
 	}
+}
+
+func TestAnImportNamesNoShardThatHasItsFileUnderAnotherPrefix(t *testing.T) {
+	upAlone(t)
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "plan"), []byte("fly"), 0o600))
+	typeIn(t, "", "1 shard new", "import", dir, "--prefix", "trial")
+	said := typeIn(t, "", "1 shard new", "import", dir)
+	knownbug.Open(t, "import-names-other-prefix", !strings.Contains(said, "has gone"), "it said: %s", said)
 }
