@@ -45,7 +45,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), sessionCommand(), epochCommand(), quotasCommand())
 	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), trashCommand(), lsCommand(), historyCommand(), diffCommand(), changesCommand(), whyCommand(), outdatedCommand(), observedCommand(), demoCommand())
-	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
+	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(syncCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
 	root.InitDefaultCompletionCmd()
 	refuseMisreadings(root)
 	return root

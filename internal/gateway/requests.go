@@ -86,7 +86,7 @@ type CommitRequest struct {
 	// AskForVersions is set if the client is a model, which can be asked to name the version that a write rests on.
 	AskForVersions bool
 	// Forced marks an operator's commit, which rests on no reads, waits for no
-	// turn and may replace any shard. Session must be a system session that never reads.
+	// turn and may replace any shard. Session must be one that never reads. Unless it is the system's, quotas hold.
 	Forced bool
 	// OverDamage is set if what its Puts replace may be unreadable, so that it is not to be fetched for a delta.
 	OverDamage bool

@@ -69,6 +69,14 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 	})
 }
 
+// EachVersion is EachShard with only the versions.
+func (s *Snapshot) EachVersion(ctx context.Context, match func(shard string) bool, visit func(shard string, version readgate.Position)) error {
+	return s.eachEntry(ctx, match, func(_ context.Context, e replica.Entry) error {
+		visit(e.Shard, e.Version)
+		return nil
+	})
+}
+
 // EachDescribed is EachShard without the content, and without the shards that had been deleted.
 func (s *Snapshot) EachDescribed(ctx context.Context, match func(shard string) bool, visit func(shard, contentType string, bytes int) error) error {
 	return s.eachEntry(ctx, match, func(ctx context.Context, e replica.Entry) error {

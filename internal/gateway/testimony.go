@@ -20,7 +20,7 @@ func (w *witness) Testify(ctx context.Context, f *judge.Facts) (err error) {
 	if err != nil || w.hasOutcome() {
 		return err
 	}
-	if err := w.checkRoom(); err != nil && w.intent.Policy != judge.Force {
+	if err := w.checkRoom(); err != nil {
 		return err
 	}
 	if err := w.consult(ctx); err != nil || w.hasOutcome() {

@@ -155,3 +155,6 @@ func (n *Node) hasLeft() bool {
 		return false
 	}
 }
+
+// ClusterID tells a node's cluster from others.
+func ClusterID(n *Node) string { return n.cfg.ClusterID }

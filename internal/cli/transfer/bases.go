@@ -15,9 +15,12 @@ import (
 // BasesFile is the name of the file in which a directory keeps its Bases. No file of this name is imported.
 const BasesFile = ".readgate-versions"
 
-// isBasesFile also knows the draft of one, which a command that is killed may leave.
-func isBasesFile(name string) bool {
-	return name == BasesFile || strings.TrimRight(name, "0123456789") == "."+BasesFile
+// SyncFolder is the name of the folder in which readgate sync keeps what it knows of a directory. It is never imported either.
+const SyncFolder = ".readgate-sync"
+
+// isRecord reports whether a name is one of those, or the draft of a BasesFile, which a command that is killed may leave.
+func isRecord(name string) bool {
+	return name == BasesFile || name == SyncFolder || strings.TrimRight(name, "0123456789") == "."+BasesFile
 }
 
 // Bases says which version of each shard a directory's file was made from: the one that was

@@ -18,7 +18,7 @@ func TestADraftOfTheVersionsIsNoShardAndAUsersFileIs(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, want := range map[string]bool{BasesFile: true, draft: true, BasesFile + "2": false} {
-		if isBasesFile(name) != want {
+		if isRecord(name) != want {
 			t.Errorf("%s is passed over: %t, want %t", name, !want, want)
 		}
 	}

@@ -51,7 +51,7 @@ func Export(ctx context.Context, client *admin.Client, dir, prefix string, progr
 }
 
 func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progress Progress) (skips []Skip, err error) {
-	if err := makeDir(dir); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(dir) // refuses any path or link that leads out of dir
@@ -77,7 +77,7 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 			progress.Add(1, int64(len(shard.Content)))
 			mu.Lock()
 			defer mu.Unlock()
-			if reason := misfit(err); reason != "" {
+			if reason := Misfit(err); reason != "" {
 				skips = append(skips, Skip{shard.Name, reason})
 				return nil
 			}
@@ -106,7 +106,7 @@ var errReservedName = errors.New("an export keeps its record of versions under t
 
 // create never replaces a file: two names may be one to the file system.
 func create(root *os.Root, name string, content []byte) error {
-	if slices.ContainsFunc(strings.Split(name, "/"), isBasesFile) {
+	if slices.ContainsFunc(strings.Split(name, "/"), isRecord) {
 		return errReservedName
 	}
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
@@ -134,14 +134,14 @@ func syncOpened(f *os.File, err error) error {
 	return errors.Join(syncFile(f), f.Close())
 }
 
-// makeDir is os.MkdirAll, and syncs the names that it makes.
-func makeDir(dir string) error {
+// MakeDir is os.MkdirAll, and syncs the names that it makes.
+func MakeDir(dir string) error {
 	dir = filepath.Clean(dir)
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := makeDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o777); err != nil {
@@ -150,8 +150,8 @@ func makeDir(dir string) error {
 	return syncOpened(os.Open(parent))
 }
 
-// misfit returns why a name cannot be a file's, or nothing if err is of another kind.
-func misfit(err error) string {
+// Misfit returns why a name cannot be a file's, or nothing if err is of another kind.
+func Misfit(err error) string {
 	switch {
 	case errors.Is(err, errReservedName):
 		return err.Error()

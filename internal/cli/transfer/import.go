@@ -45,55 +45,22 @@ type file struct {
 
 // Scan lists the files under dir, which are to be shards under prefix. It leaves
 // out files and directories whose last name matches one of the patterns.
-func Scan(ctx context.Context, dir, prefix string, exclude []string) (*Tree, error) {
-	for _, pattern := range exclude {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return nil, fmt.Errorf("%q: %w", pattern, err)
-		}
-		if strings.Contains(pattern, "/") {
-			return nil, fmt.Errorf("%q would exclude nothing: a pattern matches the last name in a path, so give it without a slash", pattern)
-		}
+func Scan(ctx context.Context, dir, prefix string, exclude Patterns) (*Tree, error) {
+	if err := exclude.Check(); err != nil {
+		return nil, err
 	}
 	t := &Tree{dir: dir, prefix: prefix}
-	return t, t.scan(ctx, "", exclude)
-}
-
-// scan walks by hand, since io/fs cannot name what is not UTF-8.
-func (t *Tree) scan(ctx context.Context, folder string, exclude []string) error {
-	entries, err := os.ReadDir(filepath.Join(t.dir, folder))
-	for _, entry := range entries {
-		excluded := slices.ContainsFunc(exclude, func(pattern string) bool {
-			matched, _ := path.Match(pattern, entry.Name()) // Scan has checked it
-			return matched
-		})
-		switch {
-		case err != nil || ctx.Err() != nil:
-			return cmp.Or(err, ctx.Err())
-		case excluded, isBasesFile(entry.Name()):
-		case entry.IsDir():
-			err = t.scan(ctx, folder+entry.Name()+"/", exclude)
-		default:
-			err = t.add(folder+entry.Name(), entry)
+	return t, Walk(ctx, dir, "", exclude.Match, func(name string, info fs.FileInfo, err error) error {
+		if err != nil || info.IsDir() {
+			return err
 		}
-	}
-	return err
-}
-
-func (t *Tree) add(name string, entry fs.DirEntry) error {
-	info, err := entry.Info()
-	switch {
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular():
-		t.Skips = append(t.Skips, Skip{name, "it is a link or a special file"})
-	case !readgate.ValidShard(t.prefix + name):
-		t.Skips = append(t.Skips, Skip{name, fmt.Sprintf("a shard's name is at most %d bytes of UTF-8", readgate.MaxNameBytes)})
-	case info.Size() > readgate.MaxShardBytes:
-		t.Skips = append(t.Skips, Skip{name, fmt.Sprintf("a shard is at most %d MiB", readgate.MaxShardBytes>>20)})
-	default:
-		t.files, t.Shards, t.Bytes = append(t.files, file{name, info.Size()}), t.Shards+1, t.Bytes+info.Size()
-	}
-	return nil
+		if reason := Unfit(prefix+name, info); reason != "" {
+			t.Skips = append(t.Skips, Skip{name, reason})
+		} else {
+			t.files, t.Shards, t.Bytes = append(t.files, file{name, info.Size()}), t.Shards+1, t.Bytes+info.Size()
+		}
+		return nil
+	})
 }
 
 // Import makes each file a shard. It returns how many it wrote, and which it left because
@@ -194,11 +161,16 @@ func (t *Tree) read(root *os.Root, files []file, bases Bases) (*batch, Bases, er
 		}
 		name := t.prefix + f.name
 		b.records = append(b.records, &archive.Shard{
-			Name: name, ContentType: charset.Guess(ContentType(f.name, content), content), Content: content, Base: bases[name],
+			Name: name, ContentType: TypeOfNew(f.name, content), Content: content, Base: bases[name],
 		})
 		b.bytes, next[name] = b.bytes+int64(len(content)), baseOf(content)
 	}
 	return b, next, nil
+}
+
+// TypeOfNew returns the type of a shard that is made from a file.
+func TypeOfNew(name string, content []byte) string {
+	return charset.Guess(ContentType(name, content), content)
 }
 
 // ContentType returns the type of a file, by its extension or else by its content.

@@ -192,7 +192,7 @@ func (t *trial) testTurn() bool {
 
 // testRoom refuses a commit that is over a quota, changes too many folders, or puts too much in the trash. None tells of a shard. An operator has no quota.
 func (t *trial) testRoom() bool {
-	if t.Rules.Quotas != "" && t.policy != Force && t.needs(NeedRoom) {
+	if t.Rules.Quotas != "" && (t.policy != Force || !readgate.IsSystemSession(t.in.Session)) && t.needs(NeedRoom) {
 		return true
 	}
 	refusal := t.NoRoom

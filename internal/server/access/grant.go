@@ -125,6 +125,9 @@ func (g *Grant) Describe(qualified string) string {
 	return g.hide(holder) + "/*"
 }
 
+// SyncSession is each holder's session for what readgate sync writes. It never reads, so no request may name it.
+const SyncSession = "(sync)"
+
 // ValidSession reports whether agents may use name for a session. Names with
 // control characters are left to the system's own sessions.
 func ValidSession(name string) bool {

@@ -36,6 +36,7 @@ type Router struct {
 	mux    *http.ServeMux
 
 	forLaunchers []string    // patterns of mux
+	forPeople    []string    // the same
 	caughtUp     atomic.Bool // since the node started
 }
 
@@ -83,7 +84,11 @@ func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
 		return api.Problemf(api.NoRoute, "Nothing answers %.20s at this path: shards are under /v1/shards/, and /v1/openapi.json describes the rest.", r.Method)
 	}
 	asLauncher := x.Caller.Grant.Reset && slices.Contains(s.forLaunchers, pattern)
-	if !mayOperate(x) && !asLauncher {
+	if slices.Contains(s.forPeople, pattern) {
+		if p := checkPerson(x); p != nil {
+			return p
+		}
+	} else if !mayOperate(x) && !asLauncher {
 		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
 	}
 	x.Req.Conn().SetUnhurried(mayOperate(x)) // a restore sends several batches at once, over any link
@@ -163,6 +168,25 @@ func serveStandard(x *edge.Exchange, h http.Handler, r *http.Request, onBroken f
 func (s *Router) MountForLaunchers(pattern string, timeout time.Duration, f func(*http.Request, *access.Grant) (any, error)) {
 	s.forLaunchers = append(s.forLaunchers, pattern)
 	s.MountJSONWithin(pattern, timeout, func(r *http.Request) (any, error) { return f(r, access.GrantOf(r.Context())) })
+}
+
+// MountForPeople is MountJSONWithin for a route that reads or writes outside any session. f must keep a caller to its token's folders.
+func (s *Router) MountForPeople(pattern string, timeout time.Duration, f func(*http.Request, *access.Grant) (any, error)) {
+	s.forPeople = append(s.forPeople, pattern)
+	s.MountJSONWithin(pattern, timeout, func(r *http.Request) (any, error) { return f(r, access.GrantOf(r.Context())) })
+}
+
+// checkPerson refuses a caller that its URL, token, proxy or connection ties to a session, unless it may reset that.
+// Any other could take a new session for each request, so it gets past no rule that would have held it.
+func checkPerson(x *edge.Exchange) *api.Problem {
+	grant := x.Caller.Grant
+	if !grant.HasSessions() || (x.Caller.Session != "" || x.Target.Authority != "") && !grant.MayReset() {
+		return api.Problemf(api.Forbidden, "This path is for readgate sync, which needs a token for the folder and a request with no session. An agent keeps to /v1/shards/ and /v1/commits.")
+	}
+	if within := x.Server().Config().WithinRate; within != nil && !grant.Admin && !within(grant.Holder) {
+		return api.Problemf(readgate.Overloaded, "Your holder has used up its quota of requests: send the same request again in a second.")
+	}
+	return nil
 }
 
 // MetricsPath is the only path that a token for metrics may use.

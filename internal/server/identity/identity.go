@@ -121,6 +121,8 @@ func (r *Resolver) nameSession(h *Head, caller *api.Caller, c *claims, grant *ac
 	case !access.ValidSession(session.value):
 		return api.Problemf(api.BadName, "The session's name in %s must be at most %d bytes of UTF-8 without control characters: use an ASCII name, or percent-encode it in /s/{session}.",
 			session.source, readgate.MaxNameBytes)
+	case session.value == access.SyncSession:
+		return api.Problemf(api.BadName, "The session's name in %s is kept for readgate sync: use another.", session.source)
 	default:
 		caller.Session = grant.Qualify(session.value)
 	}

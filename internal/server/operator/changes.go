@@ -150,7 +150,7 @@ func (o *routes) queryOf(r *http.Request) (q record.Query, err error) {
 // commandSessions has the sessions of the operator's commands, by the names that they are shown with.
 var commandSessions = func() map[string]string {
 	sessions := map[string]string{}
-	for _, command := range []string{"put", "rm", "revert", "import", "restore"} {
+	for _, command := range []string{"put", "rm", "revert", "import", "restore", "sync"} {
 		session := readgate.SystemSession(command)
 		sessions[readgate.ShowSession(session)] = session
 	}

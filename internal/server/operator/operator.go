@@ -1,5 +1,5 @@
 // Package operator serves the admin routes behind the commands that look at and
-// move data: get, put, rm, revert, trash, ls, history, changes, why, outdated, import, export, backup and restore.
+// move data: get, put, rm, revert, trash, ls, history, changes, why, outdated, import, export, sync, backup and restore.
 //
 // Nothing here is recorded as a read, and nothing written here rests on one. To
 // agents an operator's write is like any other: it makes their reads stale.
@@ -57,6 +57,7 @@ func Mount(server *adminapi.Router, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
 	server.ShareTokens(n)
 	o.mountBackups()
+	syncRoutes{o}.mount()
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
 	server.MountForLaunchers("DELETE "+SessionPath, timeout, o.resetSession)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })

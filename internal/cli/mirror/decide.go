@@ -1,0 +1,124 @@
+package mirror
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/epiclabs-io/diff3"
+)
+
+// A sum is the SHA-256 of some content. The zero one stands for a file or a shard that does not exist.
+type sum [sha256.Size]byte
+
+var absent sum
+
+// A text is what a file or a shard holds.
+type text struct {
+	sum   sum
+	bytes []byte
+}
+
+func textOf(content []byte) text { return text{sha256.Sum256(content), content} }
+
+// A cause is why a file and its shard are in conflict.
+type cause uint8
+
+// The state stores these numbers.
+const (
+	noCause      cause = iota
+	bothChanged        // in ways that cannot be merged
+	neverSynced        // so neither is known to be made from the other
+	fileDeleted        // and the shard changed
+	shardDeleted       // and the file changed
+	wentBack           // to content from before a change in the cluster
+	tookBack           // the folder's own changes, and no other
+	switched           // by git, to another branch's
+	emptied            // with every other file
+)
+
+var causes = [...]string{
+	bothChanged:  "it has changed here and in the cluster, in ways that cannot be merged",
+	neverSynced:  "it differs from the shard, and nothing says which was made from which",
+	fileDeleted:  "it was deleted here, and changed in the cluster",
+	shardDeleted: "it was changed here, and deleted in the cluster",
+	wentBack:     "it has gone back to older content, which would undo a change in the cluster",
+	tookBack:     "it has gone back to older content",
+	switched:     "git has put another branch's version in its place",
+	emptied:      "it has gone with every other file, and an empty folder deletes nothing",
+}
+
+// facts is all that the decision for one file rests on.
+type facts struct {
+	file, shard text
+	// base is what the two last had in common. Its bytes may be unknown.
+	base     text
+	hasBytes bool
+	// open is the cause of a conflict that nobody has settled.
+	open cause
+	// doubt is why the file, if it differs from the base, may not have been made from it.
+	doubt cause
+}
+
+// A decision says what the file and the shard are both to hold, unless it has a conflict.
+type decision struct {
+	conflict cause
+	want     text
+}
+
+// decide is the whole rule for one file. It never drops a change that either side has made since the base.
+func decide(f facts) decision {
+	switch {
+	case f.file.sum == f.shard.sum, f.file.sum == f.base.sum:
+		return decision{want: f.shard}
+	case f.open != noCause && f.open != tookBack: // an edit on top of older content still undoes what came since
+		return decision{conflict: f.open}
+	case f.doubt != noCause:
+		return decision{conflict: f.doubt}
+	case f.shard.sum == f.base.sum:
+		return decision{want: f.file}
+	case f.file.sum == absent:
+		return decision{conflict: fileDeleted}
+	case f.shard.sum == absent:
+		return decision{conflict: shardDeleted}
+	case f.base.sum == absent:
+		return decision{conflict: neverSynced}
+	}
+	if f.hasBytes {
+		if merged, ok := mergeLines(f.base.bytes, f.file.bytes, f.shard.bytes); ok {
+			return decision{want: textOf(merged)}
+		}
+	}
+	return decision{conflict: bothChanged}
+}
+
+// includes reports whether a text already has every change from base to next.
+func includes(t, base, next text) bool {
+	d := decide(facts{file: next, shard: t, base: base, hasBytes: true})
+	return d.conflict == noCause && d.want.sum == t.sum
+}
+
+// maxMergedLines bounds the time of a merge, which can grow with the square of the lines.
+const maxMergedLines = 50_000
+
+// mergeLines fails, as git does, if the changes overlap or touch, or a text has a zero byte.
+func mergeLines(base, ours, theirs []byte) (merged []byte, ok bool) {
+	var lines [3][]string
+	for i, content := range [][]byte{ours, base, theirs} {
+		if slices.Contains(content, 0) || bytes.Count(content, []byte("\n")) > maxMergedLines {
+			return nil, false
+		}
+		for line := range bytes.Lines(content) {
+			lines[i] = append(lines[i], string(line))
+		}
+	}
+	for _, run := range diff3.Diff3MergeWithOptions(lines[0], lines[1], lines[2], diff3.MergeOptions{Algorithm: diff3.DiffAlgorithmMyers, ExcludeFalseConflicts: true}) {
+		if run.Conflict != nil {
+			return nil, false
+		}
+		for _, line := range run.Ok {
+			merged = append(merged, line...)
+		}
+	}
+	return merged, true
+}

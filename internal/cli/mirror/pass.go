@@ -1,0 +1,284 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/cli/transfer"
+	"readgate/internal/server/operator"
+)
+
+const (
+	batchFiles = 400 // each may be two writes, with its entry in the trash
+	batchBytes = 4 << 20
+	workers    = 4
+	// rounds bounds the tries of one pass at a file that keeps changing.
+	rounds = 5
+)
+
+// work is what may have changed since the last pass.
+type work struct {
+	files   map[string]bool
+	folders map[string]bool // each is empty or ends in a slash, and stands for all beneath it
+	// versions has the shards that have changed in the cluster of that origin through a position, by their files' names.
+	versions map[string]readgate.Position
+	origin   string
+	through  readgate.Position
+}
+
+func (m *Mirror) newWork() *work {
+	w := &work{map[string]bool{}, map[string]bool{}, map[string]readgate.Position{}, m.state.Origin, m.state.Since}
+	if !slices.Equal(m.state.Exclude, m.Exclude) { // changes that were passed over may count now
+		w.through, w.origin = 0, ""
+	}
+	return w
+}
+
+// note adds a page of the cluster's changes.
+func (m *Mirror) note(w *work, page operator.Versions) {
+	if page.Origin != w.origin {
+		clear(w.versions)
+	}
+	w.origin, w.through = page.Origin, page.Next
+	for shard, version := range page.Shards {
+		if name, ok := strings.CutPrefix(shard, m.Prefix); ok && readgate.ValidShard(shard) && m.covers(name) {
+			w.versions[name] = version
+		}
+	}
+}
+
+// A gitAtWork puts off a pass.
+type gitAtWork string
+
+func (g gitAtWork) Error() string { return "git is in the middle of " + string(g) }
+
+// A pass does some work.
+type pass struct {
+	*Mirror
+	*work
+	checkout checkout
+	head     head
+	// switched is set if git has changed the branch since the last pass.
+	switched func(name string) bool
+	// empty is set if the directory had no files when the pass began.
+	empty bool
+	// exported has the bases of an export or an import, which serve for files that have no entry.
+	exported transfer.Bases
+
+	mu     sync.Mutex
+	failed map[string]error
+}
+
+// pass returns the files that kept changing. If it fails, the work is still to be done.
+func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) {
+	p := &pass{Mirror: m, work: w, checkout: findCheckout(m.disk.dir), failed: map[string]error{}}
+	if err := p.begin(ctx); err != nil {
+		return nil, err
+	}
+	names, err := p.candidates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.Progress.Begin("Syncing", len(names), 0)
+	for round := 0; round < rounds && len(names) > 0; round++ {
+		if err := p.runAll(ctx, names); err != nil {
+			return nil, err
+		}
+		// Any failure gets a second try, since another batch may have been in its way.
+		names = slices.DeleteFunc(slices.Sorted(maps.Keys(p.failed)), func(name string) bool { return round > 0 && !errors.Is(p.failed[name], errMoved) })
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.failed)) {
+		if failure := p.failed[name]; !errors.Is(failure, errMoved) || p.watch == nil {
+			m.setTrouble(Event{Kind: LeftOut, Name: name, Why: strings.TrimSuffix(reasonOf(failure), ".")})
+		}
+	}
+	if err := p.checkFiles(); err != nil {
+		return nil, err
+	}
+	reached := bookmark{Prefix: m.Prefix, Origin: w.origin, Since: w.through, Exclude: m.Exclude, Head: p.head}
+	if p.switched != nil && slices.ContainsFunc(names, p.switched) { // the next pass must still know that git changed those
+		reached.Head = m.state.Head
+	}
+	return names, m.state.mark(reached, false)
+}
+
+func reasonOf(err error) string {
+	if reason := transfer.Misfit(err); reason != "" {
+		return reason
+	}
+	return err.Error()
+}
+
+func (p *pass) begin(ctx context.Context) (err error) {
+	p.head = p.checkout.head()
+	if err := p.checkFiles(); err != nil {
+		return err
+	}
+	if p.origin != p.state.Origin { // nothing that is recorded is true of this cluster
+		if p.state.Origin != "" {
+			p.report(Event{Kind: Notice, Why: "This is another cluster, or it has been restored. Nothing will be deleted, and each file that differs from its shard is a conflict."})
+		}
+		first := p.state.Origin == ""
+		if err := p.state.mark(bookmark{Prefix: p.Prefix, Origin: p.origin, Exclude: p.Exclude, Head: p.head}, true); err != nil {
+			return err
+		}
+		if p.folders[""] = true; first {
+			p.exported, _ = transfer.ReadBases(p.disk.path(transfer.BasesFile)) // without them more files are in conflict
+		}
+	}
+	if earlier := p.state.Head; p.head != earlier {
+		if p.folders[""] = true; earlier.Branch != "" && p.head.Branch != "" {
+			p.switched = p.checkout.switchedSince(ctx, earlier, p.head)
+		}
+	}
+	p.empty = p.isEmpty(ctx)
+	return nil
+}
+
+// checkFiles fails if the files are not to be trusted: the directory has gone, or git is changing them.
+func (p *pass) checkFiles() error {
+	if err := p.disk.check(); err != nil {
+		return err
+	}
+	if what := p.checkout.busy(); what != "" {
+		return gitAtWork(what)
+	}
+	if p.checkout.head() != p.head {
+		return gitAtWork("a change of branch")
+	}
+	return nil
+}
+
+// isEmpty takes no notice of hidden files, which rm * leaves.
+func (p *pass) isEmpty(ctx context.Context) bool {
+	if info, err := os.Lstat(p.disk.path(p.someFile)); err == nil && info.Mode().IsRegular() {
+		return false
+	}
+	hidden := func(name string) bool { return name[0] == '.' || p.leftOut(name) }
+	return transfer.Walk(ctx, p.disk.dir, "", hidden, func(name string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			p.someFile = name
+			return fs.SkipAll
+		}
+		return nil
+	}) == nil
+}
+
+// candidates returns the files that may be out of step. Those that have gone come last, so that a rename's new name is there before its old one goes.
+func (p *pass) candidates(ctx context.Context) ([]string, error) {
+	found := maps.Clone(p.files)
+	for name, version := range p.versions {
+		if version > p.state.entry(name).version {
+			found[name] = true
+		}
+	}
+	if p.folders[""] {
+		p.folders = map[string]bool{"": true}
+	}
+	seen := map[string]bool{}
+	for folder := range p.folders {
+		if err := p.scan(ctx, folder, seen, found); err != nil {
+			return nil, err
+		}
+	}
+	if len(p.folders) > 0 {
+		unseen := p.state.names(func(name string, e *entry) bool {
+			return (e.unfinished || e.conflict != noCause || e.base != absent && !seen[name]) && p.scanned(name)
+		})
+		for _, name := range append(unseen, p.troubled(p.scanned)...) {
+			found[name] = true
+		}
+	}
+	var here, gone []string
+	for _, name := range slices.Sorted(maps.Keys(found)) {
+		switch {
+		case !p.covers(name) || strings.HasSuffix(name, "/"):
+		case seen[name] || p.state.entry(name).base == absent:
+			here = append(here, name)
+		default:
+			gone = append(gone, name)
+		}
+	}
+	return append(here, gone...), nil
+}
+
+// scanned reports whether a name is beneath one of the work's folders.
+func (p *pass) scanned(name string) bool {
+	for end := 0; !p.folders[name[:end]]; {
+		next := strings.IndexByte(name[end:], '/')
+		if next < 0 {
+			return false
+		}
+		end += next + 1
+	}
+	return true
+}
+
+// scan adds the files beneath a folder to seen, and to changed if their stamps are not those recorded.
+func (p *pass) scan(ctx context.Context, folder string, seen, changed map[string]bool) error {
+	if opened, err := p.disk.folder(folder+".", false); err != nil {
+		return nil // if it has files, reading them will say why
+	} else if err := errors.Join(opened.Close(), p.watch.add(folder)); err != nil {
+		return err
+	}
+	return transfer.Walk(ctx, p.disk.dir, folder, p.leftOut, func(name string, info fs.FileInfo, err error) error {
+		if err == nil && info.IsDir() && deviceOf(info) != p.disk.device {
+			err = errMounted
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			if wrapped, ok := errors.AsType[*fs.PathError](err); ok {
+				err = wrapped.Err
+			}
+			p.setTrouble(Event{Kind: LeftOut, Name: name + "/", Why: err.Error()})
+			if info != nil {
+				return fs.SkipDir
+			}
+		case info.IsDir():
+			p.endTrouble(name + "/")
+			return p.watch.add(name + "/")
+		default:
+			if seen[name] = true; stampOf(info) != p.state.entry(name).stamp {
+				changed[name] = true
+			}
+		}
+		return nil
+	})
+}
+
+func (p *pass) runAll(ctx context.Context, names []string) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for some := range slices.Chunk(names, batchFiles) {
+		group.Go(func() error { return p.run(running, some) })
+	}
+	return group.Wait()
+}
+
+// ended is told how each job has ended.
+func (p *pass) ended(j *job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, again := p.failed[j.name]; !again {
+		p.Progress.Add(1, int64(len(j.want.bytes)))
+	}
+	delete(p.failed, j.name)
+	switch {
+	case j.failure != nil:
+		p.failed[j.name] = j.failure
+	case j.conflict != noCause:
+		p.setTrouble(Event{Kind: Conflict, Name: j.name, Why: causes[j.conflict], Copy: p.disk.path(copyOf(j.name))})
+	default:
+		p.endTrouble(j.name)
+	}
+}
