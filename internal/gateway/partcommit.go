@@ -51,7 +51,7 @@ func (v *surveyor) checkPartsOf(ctx context.Context, in *inquiry, subject int, w
 		err = in.excuseParallel(ctx, s, text, w, v.f.At)
 	}
 	if err == nil {
-		traceParts(ctx, v.g, s.Parts.Checked, s.Head.Version)
+		traceParts(v.g, s.Parts.Checked, s.Head.Version)
 	}
 	return err
 }

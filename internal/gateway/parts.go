@@ -218,7 +218,7 @@ func (g *Gateway) spareUnchangedParts(ctx context.Context, parts []session.Count
 		} else if err != nil {
 			return err
 		}
-		traceParts(ctx, g, checked, version)
+		traceParts(g, checked, version)
 		for _, p := range checked {
 			if head := moved[p.Reads[0].Subject]; p.Changed == nil {
 				delete(moved, p.Reads[0].Subject)

@@ -19,12 +19,12 @@ const (
 )
 
 // traceParts sets By in those of a shard's parts that have changed by some version, where it can find out.
-func traceParts(ctx context.Context, g *Gateway, parts []judge.Part, version readgate.Position) {
+func traceParts(g *Gateway, parts []judge.Part, version readgate.Position) {
 	isChanged := func(p judge.Part) bool { return p.Changed != nil && !p.Changed.Fact }
 	if !slices.ContainsFunc(parts, isChanged) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, traceWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), traceWithin) // a request's context may have no child with a timer
 	defer cancel()
 	shard := parts[0].Reads[0].ID()
 	history, _ := g.Partitions.History(ctx, shard, version, tracedChanges) // without it nobody is named
