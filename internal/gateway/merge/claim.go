@@ -111,10 +111,12 @@ func (c *Claim) merge(current *Text) (_ *Text, err error) {
 		}
 		p.rearrange(c.script)
 	}
+	if err == nil {
+		err = p.restamp(base, sent)
+	}
 	if err != nil {
 		return nil, err
 	}
-	p.restamp(base, sent)
 	// An entry can take another meaning from its new neighbours, as under another heading or inside a code fence.
 	made := p.render().Following(current)
 	if !made.sameFormat(current) || !Between(current, made).same(change) {

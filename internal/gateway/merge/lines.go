@@ -19,21 +19,25 @@ const (
 // What it misreads becomes frame, or a larger entry, and so can only cause a rejection.
 type lineParser struct {
 	*Text
-	above   [7]uint64 // the key of the heading in force at each level
-	open    bool      // the last span is an entry that may go on
-	fence   []byte    // that has opened a block of code
-	plain   bool      // no line has any layout to leave out
+	above   labels
+	open    bool   // the last span is an entry that may go on
+	fence   []byte // that has opened a block of code
+	plain   bool   // no line has any layout to leave out
 	scratch []byte
 }
 
-// A heading has the keys of the headings that are in force from an offset on.
+// labels are what an entry lies under: the key of the heading in force at each level, and last
+// one for all the frame since the nearest. People also group entries by lines such as "Done:", or in several tables.
+type labels [8]uint64
+
+// A heading has the labels that are in force from an offset on.
 type heading struct {
 	at    int
-	above [7]uint64
+	above labels
 }
 
 // aboveAt returns the headings before an offset, and the keys that are in force there.
-func (t *Text) aboveAt(at int) (before []heading, above [7]uint64) {
+func (t *Text) aboveAt(at int) (before []heading, above labels) {
 	n, _ := slices.BinarySearchFunc(t.headings, at, func(h heading, at int) int { return h.at - at })
 	if n > 0 {
 		above = t.headings[n-1].above
@@ -133,14 +137,23 @@ func (p *lineParser) add(s span, line []byte) {
 		return
 	case p.Kind == List && !code && isTableRule(line):
 		if s.key, s.frame = p.digest(under, line), true; len(p.spans) > 0 && p.content[p.spans[len(p.spans)-1].start] == '|' {
-			p.spans[len(p.spans)-1].frame = true // the table's header
+			header := &p.spans[len(p.spans)-1]
+			header.frame, p.above[7] = true, mix(p.above[7], header.key)
 		}
+		p.label(s)
 	case p.Kind == List && !code && (marker > 0 || line[0] == '|' || line[0] == '{'):
-		s.key, p.open = p.digest(under, line[marker:]), true
+		s.key, p.open = p.digest(p.above[7], line[marker:]), true
 	default:
 		s.key, s.frame = p.digest(under+frameSeed, line), true
+		p.label(s)
 	}
 	p.spans = append(p.spans, s)
+}
+
+// label has the entries that follow lie under a line of the frame.
+func (p *lineParser) label(s span) {
+	p.above[7] = mix(p.above[7], s.key)
+	p.headings = append(p.headings, heading{s.start, p.above})
 }
 
 // inCode reports whether a line is in a fenced block of code that begins at the margin, or is one of its fences.

@@ -8,20 +8,19 @@ import (
 // addRun adds the one run of lines that the PUT has added. One at the end goes to the current end, and any other keeps its distance from the top.
 func (p *plan) addRun(base, sent *Text) error {
 	b, s, c := base.spans, sent.spans, p.current.spans
-	same := func(x, y span) bool { return x.key == y.key }
-	added := len(s) - len(b)
-	if added < 0 {
-		return errNotAdded
+	sameKey := func(x, y span) bool { return x.key == y.key }
+	// A new line may differ from an old one only in its marker, as "2. ran" and "1. ran" do.
+	from, found := findRun(b, s, func(x, y span) bool {
+		return sameKey(x, y) && (x.stamp || bytes.Equal(trim(base.textOf(&x)), trim(sent.textOf(&y))))
+	})
+	if !found {
+		from, found = findRun(b, s, sameKey)
 	}
-	from, at := len(b), len(c)
-	if !slices.EqualFunc(b, s[:len(b)], same) {
-		// Of the places that fit, the earliest splits no entry of several lines.
-		for from > 0 && same(b[from-1], s[from-1+added]) {
-			from--
-		}
-		if at = from; !slices.EqualFunc(b[:from], s[:from], same) {
-			return errNotAdded
-		} else if !slices.EqualFunc(b[:from], c[:from], same) {
+	at, added := len(c), len(s)-len(b)
+	if !found {
+		return errNotAdded
+	} else if from < len(b) {
+		if at = from; !slices.EqualFunc(b[:from], c[:from], sameKey) {
 			return ErrMoved
 		}
 	}
@@ -32,6 +31,18 @@ func (p *plan) addRun(base, sent *Text) error {
 		p.respace(at, base, &b[from], sent, &s[from+added])
 	}
 	return nil
+}
+
+// findRun returns where some lines have been added to others. That is the end if it fits, and else the earliest place, which splits no entry of several lines.
+func findRun(base, sent []span, same func(x, y span) bool) (from int, found bool) {
+	added, from := len(sent)-len(base), len(base)
+	if added < 0 || slices.EqualFunc(base, sent[:from], same) {
+		return from, added >= 0
+	}
+	for from > 0 && same(base[from-1], sent[from-1+added]) {
+		from--
+	}
+	return from, slices.EqualFunc(base[:from], sent[:from], same)
 }
 
 // appendTo adds some lines at the end of a text, and parses neither.

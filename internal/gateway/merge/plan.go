@@ -33,18 +33,37 @@ func (p *plan) respace(at int, base *Text, was *span, sent *Text, is *span) {
 	}
 }
 
-// restamp takes the stamps that the PUT has changed.
-func (p *plan) restamp(base, sent *Text) {
+// restamp takes the stamps that the PUT has changed, also inside entries that it has otherwise left alone.
+func (p *plan) restamp(base, sent *Text) error {
 	if base.Stamp == "" {
-		return
+		return nil
 	}
 	inBase, inCurrent := sent.matches(base), sent.matches(p.current)
 	for i := range sent.spans {
-		if s := &sent.spans[i]; s.stamp && inBase[i] >= 0 && inCurrent[i] >= 0 &&
-			!bytes.Equal(bytes.TrimSpace(sent.textOf(s)), bytes.TrimSpace(base.textOf(&base.spans[inBase[i]]))) {
+		switch s := &sent.spans[i]; {
+		case inBase[i] < 0 || bytes.Equal(sent.stampsOf(s), base.stampsOf(&base.spans[inBase[i]])):
+		case inCurrent[i] >= 0 && !p.cut[inCurrent[i]]:
 			p.rewritten[inCurrent[i]] = sent.textOf(s)
+		case !s.stamp:
+			return ErrMoved
 		}
 	}
+	return nil
+}
+
+// stampsOf returns the lines of a span that are never compared.
+func (t *Text) stampsOf(s *span) (stamps []byte) {
+	if s.stamp {
+		return trim(t.textOf(s))
+	} else if t.format != lines || !t.stamped(t.textOf(s)) {
+		return nil
+	}
+	for line := range bytes.Lines(t.textOf(s)) {
+		if t.stamped(line) {
+			stamps = append(stamps, trim(line)...)
+		}
+	}
+	return stamps
 }
 
 func (p *plan) render() *Text {
