@@ -123,3 +123,58 @@ It fixed these limits before the first run.
 | Accepts stop for at most 0.7 s when the leader is lost. | 0.7 s on each other node, when one is killed, paused or cut off. The check itself allows 0.9 s. |
 | With a server down, agents on the others keep their p99. | 100 ms for reads and 250 ms for commits, from each such fault until it is lifted. Requests that pause or wait on purpose are left out. |
 | A stale accept that the check only counts is a listed limit. | Each must meet the conditions of a row in `docs/guarantees.md` or `docs/known-issues.md`. |
+
+Three nodes served a mix of all kinds of agents, with tokens, by HTTP, MCP and S3. One run killed, paused, cut off, emptied and restarted them. The other upgraded them from `7a78ec15` under such faults, took one back, upgraded all and finalized.
+Each ran once, on the commit "Restore the conditions that the manual's rewrite dropped", while other work loaded the machine and its disk. **Neither met every limit.**
+
+| | faults | upgrade |
+|---|---|---|
+| requests | 424,785 | 405,384 |
+| losses, and violations of the five promises | 0 | 0 |
+| other flags | 0 | **2** |
+| slowest answer, s | 3.88 | 3.92 |
+| longest gap in accepts when the leader was lost, s | 0.32 | 0.31 |
+| worst p99 of reads and commits with the leader killed, ms | 31, 50 | 30, 43 |
+| the same, cut off or paused | **264, 387** | **226, 277** |
+| those again, without the fault's first 0.7 s | **229, 286** | 29, 47 |
+
+The limit on the p99 counted the failover, which takes 0.3 s of a fault of 5 to 7 s. A record of `7a78ec15` misses it too, with 310 and 317 ms. We saw that only after the first run had begun, so the limit stayed, and the last row was added.
+That row's miss is one pause, in whose fourth and fifth seconds both other nodes gave no answers for up to 0.2 s at a time. Their logs put the time in the trip through the disks. That fits the shared disk, or an unpinned process on those cores, but neither was proved.
+
+### The two flags
+
+| flag | cause | what was done |
+|---|---|---|
+| A PUT of 100 kB got `unread_target`, for a shard that it had just fetched. | Its node had started 40 ms after that fetch. [Version 9 rejects that](forgetting.md), since the body may be the rest of a stream. | The check learned that rule alone: one PUT of over 64 KiB, decided by a node of version 9 that had restarted, and had served no read before the fetch. |
+| A whole PUT of 18 kB got the 400 for the rest of a stream, 0.1 s after a cut had healed. | Most likely this: copies of two larger PUTs, both accepted elsewhere, still waited at the node that had been cut off. Its news of them can come before it answers roll calls again. | A script drew that 400 in 15 of 72 sessions on `7a78ec15`, and in 12 of 72 on version 9. So it is not new, and may be the untraced one of version 8. The design's page now has it. The check still flags it. |
+
+That script's first run had 0 of 12 against 12 of 12, which looked like a regression. But all twelve sessions shared one race.
+
+### The excuses
+
+The faults' victims and times are drawn at random, so small differences mean nothing. The earlier upgrade was to a build from early in version 9.
+
+| the check only counts | faults: `7a78ec15` | version 9 | upgrade: earlier | version 9 |
+|---|---|---|---|---|
+| a late parallel create in scope `commit` | 76 | 97 | 114 | 109 |
+| a stale retry after a failed first copy | 12 | 9 | 31 | 48 |
+| *of those, a copy that was written to a connection* | 6 | 3 | 0 | 7 |
+| a retried PUT over its sibling | 2 | 5 | 17 | 22 |
+| *of those, a first copy that was written* | 1 | 0 | 0 | 0 |
+| an accept after a failed cancellation | 0 | 0 | 12 | 15 |
+| *of those, a notice that was written* | 0 | 0 | 0 | 0 |
+| a rejection for a replaced read | 21 | 21 | 36 | 31 |
+| a rejection after a failed fetch, or a lost report of one | 42 | 43 | 5 | 19 |
+| another needless rejection of a planning agent near a fault | 9 | 11 | 4 | 8 |
+
+**The counts did not fall.** Every stale accept but the late creates was sorted by its history. Most had a refused connection in place of a first copy or a notice, so no node could have known.
+
+| history, on version 9 | cases | is it listed? |
+|---|---|---|
+| Another commit had been rejected for that read, and the first copy went to a node that was then killed or cut off. | 4 | Yes, as [kb7](bugs/kb7-retry-after-503.md). |
+| The first copy's connection was refused. | 47 | Only in general: a fetch can replace a read that the plan rests on. The limits now name it. |
+| The first copy went to an idle connection that a draining node had closed. No commit had been rejected. | 6 | It was not. It is now, under [commit-delayed-in-network](bugs/commit-delayed-in-network.md). |
+| A PUT's connection was refused, and it first arrived after its sibling's accept. | 27 | Yes. Rule 12 says that it is not parallel. |
+| A cancellation's connection was refused. | 15 | [kb11](bugs/kb11-lost-cancellation.md) named only nodes that are slow or away, and 14 of these came in a rolling restart. It now says so. |
+
+No stale retry passed whose first copy a node had read, unless another commit had been rejected for that read.
