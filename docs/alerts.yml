@@ -104,7 +104,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
-          action: Add disk or nodes, or lower the budgets for history, sessions and the log.
+          action: Add disk or nodes, purge the trash, or lower the budgets for history, sessions and the log.
 
       - alert: ReadgateRequestsFailing
         expr: |

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -151,6 +152,29 @@ func TestAnOperatorRemovesAShardThatEveryNodeHasLost(t *testing.T) {
 	})
 }
 
+func TestTheLogSaysToPurgeAnEntryThatEveryNodeHasLost(t *testing.T) {
+	var advice atomic.Value
+	logger := slog.New(slog.NewTextHandler(lineWatcher(func(line string) {
+		if strings.Contains(line, "no replica has") {
+			advice.Store(line)
+		}
+	}), nil))
+	play(t, nodetest.Options{Configure: func(cfg *node.Config) { cfg.Logger = logger }}, func(s *stage) {
+		s.Run("agent put plan " + marked("only") + " => accepted v1")
+		s.must(s.force(0, removal("plan", readgate.TrashUntilPurged)))
+		ids, _ := s.trash(0)
+		s.Stop(0)
+		s.rot(0, "only")
+		s.Restart(0)
+		time.Sleep(time.Minute)
+		if line, _ := advice.Load().(string); !strings.Contains(line, "readgate trash purge") || !strings.Contains(line, "shard=plan") {
+			s.t.Fatalf("the log says %q", line)
+		}
+		s.must(s.force(0, trashcan.Purges(ids)...))
+		s.AwaitReady()
+	})
+}
+
 func TestNoBodyIsTakenForLostWhileANodeIsDown(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run("agent put plan " + marked("only") + " => accepted v1 \n sleep 1s")
@@ -190,5 +214,26 @@ func TestTheTrashGetsWhatANodeOfVersion8Deletes(t *testing.T) {
 		s.Restart(1)
 		time.Sleep(10 * time.Second)
 		s.wantTrash(2, "c=3")
+	})
+}
+
+func TestTheTrashGetsWhatANodeOfVersion8DeletesWhileAnUpgradedNodeIsDown(t *testing.T) {
+	const old = 0
+	play(t, nodetest.Options{Nodes: 3, Version: 8, Configure: func(cfg *node.Config) {
+		if cfg.ID == old {
+			cfg.Version = 8
+		}
+	}}, func(s *stage) {
+		s.on(old, "ann put a 1 => accepted v1", "ann put b 2 => accepted v2")
+		s.Crash(1)
+		time.Sleep(time.Second)
+		s.on(old, "ann delete a => accepted v3")
+		time.Sleep(10 * time.Second)
+		s.wantTrash(2, "a=1")
+
+		s.restart(1)
+		s.on(old, "ann delete b => accepted v4")
+		time.Sleep(5 * time.Second)
+		s.wantTrash(2, "a=1 b=2")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/trash"
 )
 
 const (
@@ -247,14 +249,22 @@ func (r *replica) failed(id blob.ID, denied, byAll bool) (lostTo cluster.Stamp) 
 	b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)
 	var rev Revision
 	if lost && b.ended == 0 && !b.reported && r.revision(id.Shard, r.head(id.Shard), b.version, &rev) {
-		advice := "delete the shard with `readgate rm`, and then write it anew"
-		if readgate.IsSystemShard(rev.Shard) { // of which only the tokens and their signers have bodies
-			advice = "a node that has its current version in a file writes it anew, so start any node that is down, and if requests that need the shard still get 503, restore a backup"
-		}
-		r.store.Env.Logger.Error("no replica has this shard's content; "+advice, "shard", rev.Shard)
+		reportLost(r.store.Env.Logger, rev.Shard)
 		b.reported = true
 	}
 	b.due, b.denied, b.deniedByAll = time.Now().Add(b.pause), denied, byAll
 	m.listed[id] = b
 	return lostTo
+}
+
+// reportLost tells an operator what to do about a shard whose current content no node has.
+func reportLost(logger *slog.Logger, shard string) {
+	advice, names := "delete the shard with `readgate rm`, and then write it anew", []any{"shard", shard}
+	if entry, inTrash := trash.ParseName(shard); inTrash {
+		advice = "only its version in the trash is lost, so save any others that you need from `readgate trash list SHARD`, and run `readgate trash purge SHARD`"
+		names = []any{"shard", entry.Shard, "version", entry.Version}
+	} else if readgate.IsSystemShard(shard) { // the tokens, or their signers
+		advice = "a node that has its current version in a file writes it anew, so start any node that is down, and if requests that need the shard still get 503, restore a backup"
+	}
+	logger.Error("no replica has this shard's content; "+advice, names...)
 }

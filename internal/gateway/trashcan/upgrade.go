@@ -20,12 +20,13 @@ import (
 // lookBack covers the time in which one upgraded node takes over from another, or restarts.
 const lookBack = 10 * time.Minute
 
-// CoverOldNodes does that whenever this is the upgraded node with the lowest ID, until the upgrade is finalized or ctx ends.
-func (c Can) CoverOldNodes(ctx context.Context, self cluster.NodeID, logger *slog.Logger) {
+// CoverOldNodes does that whenever this node has the lowest ID of the upgraded ones that are not silent, until the upgrade
+// is finalized or ctx ends. If two do it at once, each entry is still written only once.
+func (c Can) CoverOldNodes(ctx context.Context, self cluster.NodeID, silent func() []cluster.NodeID, logger *slog.Logger) {
 	var after readgate.Position // the commits up to this have been covered
 	for following := false; (following || c.Gateway.Directory.Version() < 9) && wait.For(ctx, lookEvery); {
 		nodes := c.Gateway.Directory.Map().AllNodes()
-		first := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Version >= 9 })
+		first := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Version >= 9 && !slices.Contains(silent(), n.ID) })
 		due := first >= 0 && nodes[first].ID == self && slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Version == 8 })
 		if !due && !following {
 			continue
