@@ -248,12 +248,18 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 		}
 		w.moves++
 	}
-	lacks := func(id cluster.NodeID) bool { return !w.hosts[id].report.Whole.Has(i) && !w.hosts[id].report.Full }
+	// A replica's word counts only if it is live, and has heard of the last change of holders.
+	vouches := func(id cluster.NodeID) bool {
+		return placement.Live(w.health()[id]) && w.hosts[id].report.Whole.Has(i) && w.hosts[id].report.Epoch >= old.Since
+	}
+	lacks := func(id cluster.NodeID) bool {
+		return !vouches(id) && (!placement.Live(w.health()[id]) || !w.hosts[id].report.Full)
+	}
 	if id, only := w.lastHolder[i]; only && !p.Holds(id) && !slices.Contains(next.Custodians(i), id) {
 		w.t.Fatalf("node %d will erase the last copy of an old version of partition %d", id, i)
 	}
 	for _, id := range w.m.Custodians(i) {
-		if !slices.Contains(next.Custodians(i), id) && slices.ContainsFunc(p.Replicas, lacks) {
+		if !slices.Contains(next.Custodians(i), id) && (slices.ContainsFunc(p.Replicas, lacks) || !slices.ContainsFunc(p.Replicas, vouches)) {
 			w.t.Fatalf("node %d lost custody of partition %d, which is not whole", id, i)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
 	"readgate"
@@ -81,19 +82,27 @@ func (w *world) auditDisks() {
 	defer func() { w.idle = false }()
 	time.Sleep(2*timing.CommitLifetime + 15*time.Second)
 	var liveBytes int64
-	latest := map[string]int{}
+	latest, deletes := map[string]int{}, map[string]int{}
 	for _, conn := range w.dialed {
 		for _, x := range conn.exchanges {
 			for _, write := range x.Writes {
 				latest[write.Shard] = max(latest[write.Shard], write.After.Bytes, 1)
+				if write.Delete && (x.s3 || w.version < 9) { // the deletes of version 8 are all kept
+					deletes[write.Shard]++
+				}
 			}
 		}
 	}
 	for _, size := range latest {
 		liveBytes += int64(size) + 2<<10
 	}
-	for _, size := range trashed {
-		liveBytes += int64(size)
+	for id, size := range trashed { // which gets room only for what clients have deleted
+		if deletes[id.Shard]--; deletes[id.Shard] < 0 {
+			w.failf("the trash has more entries for %s than S3 deletes were sent", id.Shard)
+		}
+		if !slices.ContainsFunc(w.discarded, func(d discarded) bool { return d.ID == id }) { // or it has just been counted
+			liveBytes += int64(min(size, latest[id.Shard]))
+		}
 	}
 	historyBytes := w.config.HistoryBytes
 	if w.config.HistoryRetention > 0 { // which has passed
