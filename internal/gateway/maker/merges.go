@@ -170,11 +170,11 @@ func (w *write) parse(d *merge.Declaration, base *merge.Text) error {
 	})
 }
 
-// unmark takes the marks of offers out of the Puts that are no merges, and refuses any Put that imitates one.
+// unmark takes the marks of offers out of the Puts that are no merges, and refuses any write that would store one.
 func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
 	for i := range c.writes {
 		w := &c.writes[i]
-		if w.Kind != readgate.Put || w.From != "" || c.forced() || !c.Facts.Rules.Merges.Deal(w.Shard) {
+		if w.From != "" || c.forced() || !c.Facts.Rules.Merges.Deal(w.Shard) {
 			continue
 		}
 		s, d := c.subject(w), c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard)
@@ -183,13 +183,11 @@ func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
 		} else if !s.Holds {
 			base, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
 			if _, refused := errors.AsType[merge.Refusal](err); err == nil || refused {
-				err = w.parse(d, base)
+				err = w.unmark(d, base)
 			}
 			if err != nil {
 				return nil, err
 			}
-			w.Write = new(*w.asked)
-			w.Content = w.sent.text.Content()
 		}
 		if w.sent.imitation != nil {
 			c.Facts.Blamed = w.asked
@@ -197,6 +195,22 @@ func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
 		}
 	}
 	return nil, nil
+}
+
+// unmark takes the marks out of a Put, and checks any other write for them. base may be nil.
+func (w *write) unmark(d *merge.Declaration, base *merge.Text) error {
+	if w.Kind != readgate.Put {
+		return pure.Do(func() {
+			if w.sent.imitation = nil; base != nil {
+				w.sent.imitation = base.CheckUnmarked(w.asked.Content)
+			}
+		})
+	} else if err := w.parse(d, base); err != nil {
+		return err
+	}
+	w.Write = new(*w.asked)
+	w.Content = w.sent.text.Content()
+	return nil
 }
 
 // text returns one that a session has had, or nil if the shard did not exist.

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
+	"sync"
 
 	"readgate/internal/core/cluster"
 )
@@ -13,17 +15,45 @@ import (
 // A Deal says how a list's open entries are marked, and how one is shown while it is on offer to another session.
 type Deal struct {
 	open, before, after string // the last two are around the entry's tag
-	offered             *regexp.Regexp
+	// offered matches a mark, however it is spaced, and captures what stands for its tag. Every match has longest in it.
+	offered *regexp.Regexp
+	longest []byte
 }
+
+// token matches a word or a sign of a mark. Tools that lay out JSON or a table change the white space between those.
+var token = regexp.MustCompile(`[\pL\pN_]+|\S`)
 
 func newDeal(spelled string) *Deal {
-	open, before, after, _ := cluster.CutDeal(spelled)
-	return &Deal{open, before, after, regexp.MustCompile(regexp.QuoteMeta(before) + `[^\n]{0,32}?` + regexp.QuoteMeta(after))}
+	d := &Deal{}
+	d.open, d.before, d.after, _ = cluster.CutDeal(spelled)
+	pattern := func(text string) string {
+		tokens := token.FindAllString(text, -1)
+		for i, word := range tokens {
+			if tokens[i] = regexp.QuoteMeta(word); len(word) > len(d.longest) {
+				d.longest = []byte(word)
+			}
+		}
+		from, to := len(text)-len(strings.TrimLeft(text, " ")), len(strings.TrimRight(text, " "))
+		return text[:from] + strings.Join(tokens, `\s*`) + text[max(from, to):]
+	}
+	d.offered = regexp.MustCompile(pattern(d.before) + `([^\n]{0,32}?)` + pattern(d.after))
+	return d
 }
 
-// mark returns the text of an open entry as it is shown while on offer. The tag ties the mark to the entry.
+// tagOf returns the tag that ties a mark to its entry.
+func tagOf(key uint64) string { return fmt.Sprintf("%04x", key&0xffff) }
+
+// mark returns the text of an open entry as it is shown while on offer.
 func (d *Deal) mark(text []byte, key uint64) []byte {
-	return bytes.Replace(text, []byte(d.open), fmt.Appendf(nil, "%s%04x%s", d.before, key&0xffff, d.after), 1)
+	return bytes.Replace(text, []byte(d.open), []byte(d.before+tagOf(key)+d.after), 1)
+}
+
+// tags returns those of the marks in some text.
+func (d *Deal) tags(text []byte) (tags []string) {
+	for _, found := range d.offered.FindAllSubmatch(text, -1) {
+		tags = append(tags, string(bytes.TrimSpace(found[1])))
+	}
+	return tags
 }
 
 func (t *Text) isOpen(s *span) bool {
@@ -51,32 +81,73 @@ func (t *Text) Marked(offered map[uint64]bool) []byte {
 	return p.rewrite().content
 }
 
-// HasMarks reports whether some content may have the marks of offers.
+// HasMarks reports whether some content has what looks like the mark of an offer.
 func (d *Declaration) HasMarks(content []byte) bool {
-	return d.Deal != nil && bytes.Contains(content, []byte(d.Deal.before))
+	return d.Deal != nil && bytes.Contains(content, d.Deal.longest) && d.Deal.offered.Match(content)
+}
+
+// openTexts has the texts of a list's open entries by their tags, without their layout.
+type openTexts map[string][]string
+
+func unspaced(text []byte) string { return string(bytes.Join(bytes.Fields(text), []byte(" "))) }
+
+// openTexts may be called on nil.
+func (t *Text) openTexts() openTexts {
+	open := openTexts{}
+	for i := 0; t != nil && i < len(t.parsed().spans); i++ {
+		if s := &t.spans[i]; t.isOpen(s) {
+			open[tagOf(s.key)] = append(open[tagOf(s.key)], unspaced(t.textOf(s)))
+		}
+	}
+	return open
+}
+
+func (o openTexts) hasAny(tags []string) bool {
+	return slices.ContainsFunc(tags, func(tag string) bool { return o[tag] != nil })
+}
+
+// CheckUnmarked returns a Refusal if a write that is no PUT has the mark of one of the text's open entries.
+func (t *Text) CheckUnmarked(written []byte) error {
+	if t.openTexts().hasAny(t.Deal.tags(written)) {
+		return t.Deal.refusal()
+	}
+	return nil
+}
+
+func (d *Deal) refusal() Refusal {
+	return Refusal(fmt.Sprintf("%s*%s marks an entry that is on offer to another, and cannot be stored; write %s in place of each such mark that you were shown, and claim your own entry with some other mark",
+		d.before, d.after, d.open))
 }
 
 // Unmarked takes the marks of offers out of a PUT. It leaves the frame, and the entries that its base, which may be nil, has just so.
-// It also returns a Refusal if a mark is on another entry than its own, as when a model imitates one.
+// It also returns a Refusal if a mark is on another entry than its own, as when a model imitates one, or has come to lie in the frame.
 func (t *Text) Unmarked(base *Text) (*Text, error) {
 	if !t.HasMarks(t.content) {
 		return t, nil
 	}
-	p := newPlan(t)
+	p, tags, open := newPlan(t), map[int]string{}, sync.OnceValue(base.openTexts)
 	for i := range t.spans {
-		if s := &t.spans[i]; !s.frame && t.HasMarks(t.textOf(s)) && base.times(s.key) == 0 {
-			if at := t.Deal.offered.FindIndex(t.textOf(s)); at != nil {
-				p.rewritten[i] = slices.Concat(t.textOf(s)[:at[0]], []byte(t.Deal.open), t.textOf(s)[at[1]:])
-			}
+		s := &t.spans[i]
+		text := t.textOf(s)
+		if !t.HasMarks(text) || base.times(s.key) > 0 {
+			continue
+		} else if !s.frame {
+			at := t.Deal.offered.FindIndex(text)
+			tags[i], text = t.Deal.tags(text)[0], slices.Concat(text[:at[0]], []byte(t.Deal.open), text[at[1]:])
+			p.rewritten[i] = text
+		}
+		if left := t.Deal.tags(text); left != nil && open().hasAny(left) {
+			return t, t.Deal.refusal()
 		}
 	}
 	plain := p.rewrite()
 	fits := plain.sameFormat(t) && len(plain.spans) == len(t.spans)
 	for i, text := range p.rewritten {
-		fits = fits && bytes.Equal(t.textOf(&t.spans[i]), t.Deal.mark(text, plain.spans[i].key))
+		// An entry has another key if the PUT has changed what it lies under.
+		fits = fits && (tags[i] == tagOf(plain.spans[i].key) || slices.Contains(open()[tags[i]], unspaced(text)))
 	}
 	if !fits {
-		return plain, Refusal(fmt.Sprintf("entries marked %s*%s are on offer to others; leave them as they are, and put that mark on no other", t.Deal.before, t.Deal.after))
+		return plain, t.Deal.refusal()
 	}
 	return plain, nil
 }

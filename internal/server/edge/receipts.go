@@ -66,7 +66,7 @@ func (x *Exchange) noteReceipt(intent *Intent) *api.Problem {
 	}
 	var otherwise api.Wish
 	if c.Receipt != "" || !intent.Mute && x.server.cfg.Gateway.ShowsChanges() {
-		otherwise.Bytes = api.DefaultChangeBytes
+		otherwise = api.Wish{Bytes: api.DefaultChangeBytes, Unasked: c.Receipt == ""}
 	}
 	c.Wish = x.Wish(otherwise)
 	return nil

@@ -1,0 +1,39 @@
+package merge
+
+import (
+	"strings"
+	"testing"
+
+	"readgate/internal/core/cluster"
+)
+
+// Each agent is shown a list whose first entry is on offer, and lays it out in its own way.
+func TestAMarkIsTakenOutOrRefusedInAnyLayout(t *testing.T) {
+	const (
+		ticks, board   = "[ ]=>[offered *]", "# Open\n- [ ] a\n- [ ] b\n"
+		spaced, tasks  = `"is": "open"=>"is": "offered *"`, `[{"id": 1, "is": "open"}, {"id": 2}]`
+		compact, tight = `"is":"open"=>"is":"offered *"`, `[{"id":1,"is":"open"},{"id":2}]`
+		refused        = "refused"
+	)
+	for name, c := range map[string]struct{ deal, stored, old, new, want string }{
+		"JSON made compact":  {spaced, tasks, ": ", ":", `[{"id":1, "is": "open"}, {"id":2}]`},
+		"JSON given spaces":  {compact, tight, ":", ": ", `[{"id": 1,"is":"open"},{"id": 2}]`},
+		"a padded table":     {"| open |=>| offered * |", "| a | open |\n", " |", "   |", "| a   | open |\n"},
+		"a renamed heading":  {ticks, board, "Open", "Open (2)", "# Open (2)\n- [ ] a\n- [ ] b\n"},
+		"a reworded entry":   {ticks, board, "] a", "] c", refused},
+		"in a fence":         {ticks, board, "# Open", "```\n# Open", refused},
+		"indented as a text": {ticks, board, "\n- ", "\n  - ", refused},
+	} {
+		d := Declare(cluster.Declaration{Kind: "list", Deal: c.deal})
+		base := d.Parse([]byte(c.stored))
+		shown := string(base.Marked(map[uint64]bool{base.Open()[0]: true}))
+		plain, err := d.Parse([]byte(strings.ReplaceAll(shown, c.old, c.new))).Unmarked(base)
+		got := string(plain.Content())
+		if err != nil {
+			got = refused
+		}
+		if got != c.want {
+			t.Errorf("%s: %q gave %q", name, shown, got)
+		}
+	}
+}
