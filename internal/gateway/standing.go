@@ -56,7 +56,10 @@ func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
 	state := g.stateOf(view)
 	moved, err := g.moved(ctx, name, state, view.At)
 	if err == nil && len(moved) > 0 {
-		state, err = g.Session(ctx, name)
+		var later *replica.View
+		if later, err = g.countingView(ctx, name); err == nil {
+			state, err = g.stateOf(later), g.makers.SpareDeclared(ctx, charge, g.rules(), &later.View, moved)
+		}
 	}
 	if err != nil {
 		return Standing{}, refusal(err)

@@ -80,6 +80,13 @@ func (c *Claim) Holds(current *Text) error {
 	return nil
 }
 
+// MayHold reports whether some commit could pass at a current text. That of a session which has only read a list would be a merge into it.
+func (c *Claim) MayHold(current *Text) bool {
+	lenient := Claim{Reads: c.Reads, Own: c.Own}
+	lenient.Own.narrow = true
+	return lenient.Holds(current) == nil
+}
+
 // On returns what the commit leaves in place of a current text: that text itself if it has no PUT. It fails with a Refusal.
 func (c *Claim) On(current *Text) (*Text, error) {
 	if current != c.current {

@@ -9,6 +9,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
 
@@ -52,4 +53,22 @@ func TestAPatchDoesNotStoreTheMarkOfAnOffer(t *testing.T) {
 	s.do("PATCH", bobs, claim, "Content-Type: application/merge-patch+json").want(422, readgate.EditMismatch)
 	s.do("PUT", bobs, claim).ok()
 	equal(t, "board", s.do("GET", annsShards+"team/board", "").ok().body, `{"tasks": [{"id": 1, "is": "open"}, {"id": 2, "is": "bob"}]}`)
+}
+
+func TestALauncherIsToldOfADeclaredReadOnlyOnceNoCommitCanPass(t *testing.T) {
+	s := serveWith(t, cluster.Choices{cluster.Merge: "team/=list"})
+	const anns, bobs = annsShards + "team/board", "/s/bob/v1/shards/team/board"
+	isStale := func() bool { return decode[api.Memory](s.do("GET", "/s/bob/v1/session", "").ok()).Stale }
+	s.do("PUT", anns, "- a\n- b\n").ok()
+	s.do("GET", bobs, "").ok()
+	s.do("PUT", anns, "- ann\n- b\n").ok()
+	equal(t, "stale before his merge", isStale(), false)
+	s.do("PUT", bobs, "- a\n- bob\n").ok()
+	equal(t, "stale after it", isStale(), false)
+	s.do("GET", anns, "").ok()
+	s.do("PUT", anns, "- ann\n- cancelled\n").ok()
+	equal(t, "stale once his entry has changed", isStale(), true)
+	s.do("PUT", "/s/bob/v1/shards/plan", "go").want(409, api.StaleRead)
+	s.do("PUT", anns, "- ann\n- bob\n").ok()
+	equal(t, "stale once a rejection has named it", isStale(), true)
 }
