@@ -58,3 +58,15 @@ It may thus wait, unready, for what its peers have trimmed while a third node is
 | 72 seeds, whose audit now reads every version back to the horizon from every replica | None failed. Seed 1 finds a replica that trims without the log |
 
 Seeds seldom have a last holder, so scripted tests look for the three plants that need one.
+
+## An independent test
+
+A model that had written none of this then ran each of these once, on real processes. None lost a version.
+
+| run | result |
+|---|---|
+| Seven nodes, 10,000 old versions, and two last holders down. The third replica was drained and removed meanwhile, and then one holder returned | All were ready 2 s later. Three removals ended, and every version was read back |
+| Custody made before `finalize`, every live node taken back to the old build, one holder started, all upgraded again, and `finalize` | All 600 old versions were read back |
+| Three disks of 600 MiB filled until writes were refused, and two nodes added | Writes passed after 11 s, and the full nodes were ready after 47 s |
+| No leader for 55 s, with nine times the budget of history | The disk did not grow. It was trimmed 10 s after the log was back |
+| Before `finalize`, an idle cluster with a budget of 2 MiB: one node returned after a trim, while another was down | It served, but was still unready after 100 s, for 20 trimmed blobs. The old build was ready in 3 s. That is the price named above |
