@@ -138,6 +138,7 @@ Each ran once, on the commit "Restore the conditions that the manual's rewrite d
 | the same, cut off or paused | **264, 387** | **226, 277** |
 | those again, without the fault's first 0.7 s | **229, 286** | 29, 47 |
 
+All 48 forgeries of the first run's record were caught. Five more need faults that it lacks.
 The limit on the p99 counted the failover, which takes 0.3 s of a fault of 5 to 7 s. A record of `7a78ec15` misses it too, with 310 and 317 ms. We saw that only after the first run had begun, so the limit stayed, and the last row was added.
 That row's miss is one pause, in whose fourth and fifth seconds both other nodes gave no answers for up to 0.2 s at a time. Their logs put the time in the trip through the disks. That fits the shared disk, or an unpinned process on those cores, but neither was proved.
 
@@ -145,7 +146,7 @@ That row's miss is one pause, in whose fourth and fifth seconds both other nodes
 
 | flag | cause | what was done |
 |---|---|---|
-| A PUT of 100 kB got `unread_target`, for a shard that it had just fetched. | Its node had started 40 ms after that fetch. [Version 9 rejects that](forgetting.md), since the body may be the rest of a stream. | The check learned that rule alone: one PUT of over 64 KiB, decided by a node of version 9 that had restarted, and had served no read before the fetch. |
+| A PUT of 100 kB got `unread_target`, for a shard that it had just fetched. | Its node had started 40 ms after that fetch. [Version 9 rejects that](forgetting.md), since the body may be the rest of a stream. | The check learned that rule alone: one PUT of over 64 KiB, decided by a node of version 9 that had restarted, and had served no read before the fetch. A second model read that change. |
 | A whole PUT of 18 kB got the 400 for the rest of a stream, 0.1 s after a cut had healed. | Most likely this: copies of two larger PUTs, both accepted elsewhere, still waited at the node that had been cut off. Its news of them can come before it answers roll calls again. | A script drew that 400 in 15 of 72 sessions on `7a78ec15`, and in 12 of 72 on version 9. So it is not new, and may be the untraced one of version 8. The design's page now has it. The check still flags it. |
 
 That script's first run had 0 of 12 against 12 of 12, which looked like a regression. But all twelve sessions shared one race.
@@ -172,8 +173,8 @@ The faults' victims and times are drawn at random, so small differences mean not
 | history, on version 9 | cases | is it listed? |
 |---|---|---|
 | Another commit had been rejected for that read, and the first copy went to a node that was then killed or cut off. | 4 | Yes, as [kb7](bugs/kb7-retry-after-503.md). |
-| The first copy's connection was refused. | 47 | Only in general: a fetch can replace a read that the plan rests on. The limits now name it. |
-| The first copy went to an idle connection that a draining node had closed. No commit had been rejected. | 6 | It was not. It is now, under [commit-delayed-in-network](bugs/commit-delayed-in-network.md). |
+| The first copy's connection was refused. | 47 | Only in general: a fetch can replace a read that the plan rests on. The limits now name it. In 37 no commit had been rejected, and the node was stopping, which is the next row's bug. |
+| The first copy went to an idle connection that a draining node had closed. No commit had been rejected. | 6 | It was not. It is now [an open bug](bugs/draining-node-counts-as-witness.md). |
 | A PUT's connection was refused, and it first arrived after its sibling's accept. | 27 | Yes. Rule 12 says that it is not parallel. |
 | A cancellation's connection was refused. | 15 | [kb11](bugs/kb11-lost-cancellation.md) named only nodes that are slow or away, and 14 of these came in a rolling restart. It now says so. |
 

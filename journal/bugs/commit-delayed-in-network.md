@@ -20,8 +20,7 @@ The first must be accepted, since that agent's next attempt looks the same. A ro
 TCP's timestamps do not tell the two apart either. A segment that is sent again carries the time of that sending, so after a drop it looks new.
 They would show a packet that waited in a queue, but only if the client sends them and no relay ends the connection, and a node would have to capture packets to read them.
 
-A first copy that reaches no node comes to the same, as when its connection is refused, or a stopping node has just closed it. That node still answers roll calls while it drains, so the session's replaced reads do not count once more, as they do once it has gone.
-[The independent check](../promises.md#on-version-9) had six such retries accepted in one rolling restart. A node could count itself as left out while it drains. That was not built, since the checker would have to learn the rejections.
+A first copy that reaches no node comes to the same. [One such case](draining-node-counts-as-witness.md) could be stopped.
 
 **Cost.** That wait, for the commits of agents that spread slow work over several connections.
 

@@ -1,0 +1,17 @@
+# draining-node-counts-as-witness
+
+Status: open.
+
+**Found by** [the independent check of clients' records](../promises.md#on-version-9), by a model, in a rolling restart.
+
+**How it shows.** An agent has read a shard, which then changes. It sends a commit with a key to a node that has had SIGTERM. The connection is refused, or is an idle one that the node has just closed.
+The agent fetches the shard at another node, and sends the same commit again. That is accepted, though no commit had been rejected. A cancellation that the node refuses is lost in the same way.
+Once the node has exited, the same retry is rejected. Six retries on closed connections passed in one restart, and 37 after refused ones in two runs. Release 8 does the same.
+
+**Cause.** A stale read that a fetch has replaced counts once more while a node is left out of the roll call. A draining node still answers it, though agents can no longer reach that node.
+
+**What is left to try.** Count a node as left out from the moment that it begins to stop. It could say so in its answer to a roll call, as it does while a removed node may still run. The map's `Stopping` would do too, but comes a heartbeat late. With that one condition in `lacksWitness`, the test's retry was rejected. Nothing else was run with it.
+That costs an honest agent the attempt that it loses anyway once the node is down, but for the whole of `--drain`. It was not kept, since the roll call was being changed at the time.
+A retry that follows another commit's rejection would still pass, as in [kb7](kb7-retry-after-503.md).
+
+**Test.** `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeDrains` in `internal/node`, expected to fail.
