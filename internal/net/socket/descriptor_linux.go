@@ -212,6 +212,13 @@ func (d *descriptor) park(owner any) {
 // HasInput implements Conn.
 func (d *descriptor) HasInput() bool { return !d.in.exhausted || d.in.state.Load() == changed }
 
+// Poll implements Conn.
+func (d *descriptor) Poll() {
+	if !d.poller.busy.Load() {
+		d.poller.refresh(0)
+	}
+}
+
 // SetNonBlocking implements Conn.
 func (d *descriptor) SetNonBlocking(nonBlocking bool) { d.nonBlocking = nonBlocking }
 

@@ -25,6 +25,22 @@ func TestJoinedPacketsAreDatedByThePollThatSawTheFirst(t *testing.T) {
 	}
 }
 
+func TestNothingIsDatedBeforeAPollThatWasAskedFor(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	settle(t, client, server)
+	asked := time.Now()
+	server.Poll()
+	server.poller.mu.Lock() // a stall
+	say(t, client)
+	time.Sleep(2 * timing.MaxJoinedGap)
+	say(t, client)
+	server.in.exhausted = false
+	early := asked.Sub(arrivalOn(t, server))
+	if server.poller.mu.Unlock(); early > 0 {
+		t.Errorf("two packets are dated %v before it", early)
+	}
+}
+
 // The node sees the socket empty, and two packets come before its next look. The kernel gives the stamp of the second.
 func TestPacketsThatCameBeforeOneLookAreDatedByTheFirstOfThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

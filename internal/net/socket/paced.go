@@ -54,6 +54,9 @@ type Conn interface {
 	CloseWrite() error
 	// HasInput reports whether anything had come, at the last poll, that has not been read.
 	HasInput() bool
+	// Poll looks at all the listener's sockets, unless it is busy and so does that at every beat.
+	// Whatever comes afterwards is dated after the call, even if the process then stalls.
+	Poll()
 	// Arrived returns when the bytes of the last read began to reach this host. If the
 	// process has stalled, it is the earliest time that cannot be ruled out.
 	Arrived() time.Time

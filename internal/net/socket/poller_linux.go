@@ -23,6 +23,8 @@ type poller struct {
 	closed chan struct{}
 	began  time.Time
 	polled atomic.Int64 // the start of the last finished poll, since began
+	// busy is set while there is a pause between beats.
+	busy atomic.Bool
 
 	mu       sync.Mutex // held for a poll
 	events   [512]kernel.Event
@@ -57,7 +59,8 @@ func (p *poller) run() {
 	defer p.sockets.Close()
 	defer close(p.closed)
 	for err := error(nil); err == nil; {
-		if pause := p.Pause(); p.beat(pause > 0) {
+		pause := p.Pause()
+		if p.busy.Store(pause > 0); p.beat(pause > 0) {
 			err = p.sockets.Sleep(untilBeat(time.Now(), pause))
 		} else {
 			err = p.sockets.Await()

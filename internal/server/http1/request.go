@@ -121,6 +121,9 @@ func (r *Request) LookBehind() {
 		return
 	}
 	r.returnInput()
+	if r.conn.paced != nil {
+		r.conn.paced.Poll() // so that what follows this answer is not dated before it
+	}
 	r.conn.lookForRequest()
 	if r.long {
 		r.conn.countPackets()
