@@ -83,7 +83,8 @@ func (r *Rider) rideable(untied []int) (ridden []*judge.Subject) {
 		if s, write := &f.Subjects[i], f.WriteOf(i); r.isQuick(s, write) {
 			// Commits that made small changes to a large shard side by side would take all the cores, and all but one in vain.
 			large := write >= 0 && f.Targets[write].Base.Size > admission.SmallBytes && r.Intent.Writes[write].Bytes() <= maker.MaxDeltaBytes
-			ridden, wanted = append(ridden, s), wanted || s.SentBack || large || r.Station.hasConvoy(s.ID)
+			merges := write >= 0 && s.Holds // which shows that its shard is busy
+			ridden, wanted = append(ridden, s), wanted || s.SentBack || large || merges || r.Station.hasConvoy(s.ID)
 		}
 		if len(ridden) > maxRiddenShards {
 			return nil
