@@ -49,7 +49,10 @@ such commit after any change of the cluster's settings.`,
 		if err := printObserved(cmd.OutOrStdout(), &report.Report, int(min(*top, uint(len(report.Sessions))))); err != nil {
 			return err
 		}
-		return printWaste(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Waste.Shards)))))
+		if err := printWaste(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Waste.Shards))))); err != nil {
+			return err
+		}
+		return printDeclarations(cmd.OutOrStdout(), report.Declared, report.Waste.Shards)
 	})
 }
 
@@ -159,4 +162,29 @@ func printObserving(ctx context.Context, out io.Writer, client *admin.Client, s 
 	if len(holders) > 0 {
 		fmt.Fprintf(out, "OBSERVE MODE for the tokens of %s: their stale commits are applied, not rejected. See readgate observed.\n\n", strings.Join(holders, ", "))
 	}
+}
+
+// printDeclarations prints the command that adds the advised declarations to those that the cluster has, which it would otherwise replace.
+func printDeclarations(out io.Writer, declared []string, shards []waste.Shard) error {
+	all := slices.Clone(declared)
+	for _, s := range shards {
+		covers := func(declaration string) bool {
+			prefix, _, _ := strings.Cut(declaration, "=")
+			return cluster.Prefixes(prefix).Match(s.Name)
+		}
+		for _, a := range s.Advice {
+			if a.Kind != "" && !slices.ContainsFunc(declared, covers) && !strings.ContainsAny(s.Name, "=*") {
+				all = append(all, s.Name+"="+a.Kind)
+			}
+		}
+	}
+	if len(all) == len(declared) {
+		return nil
+	}
+	command := "readgate cluster set"
+	for _, declaration := range all {
+		command += " --merge '" + strings.ReplaceAll(plain(declaration), "'", `'\''`) + "'"
+	}
+	_, err := fmt.Fprintf(out, "\nTo declare them, and any shard whose name begins like theirs:\n  %s\n", command)
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -54,6 +55,8 @@ type Observed struct {
 	// Waste ranks the shards. Unlike the rest, it is kept by the nodes that served the commits, and lacks the Silent ones' share.
 	Waste  waste.Report     `json:"waste"`
 	Silent []cluster.NodeID `json:"silent,omitempty"`
+	// Declared are the values of --merge.
+	Declared []string `json:"declared,omitempty"`
 }
 
 func (o *routes) observed(r *http.Request) (any, error) {
@@ -62,6 +65,9 @@ func (o *routes) observed(r *http.Request) (any, error) {
 		return nil, err
 	}
 	answer := Observed{Report: report}
+	if declared := o.node.Map().Settings.Stored()[cluster.Merge]; declared != "" {
+		answer.Declared = strings.Split(declared, "\n")
+	}
 	answer.Waste, answer.Silent = monitor.ObservedWaste(r.Context(), o.node, report.Version)
 	return answer, nil
 }

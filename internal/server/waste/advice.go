@@ -1,6 +1,10 @@
 package waste
 
-import "fmt"
+import (
+	"fmt"
+
+	"readgate/internal/gateway/merge"
+)
 
 // A Remedy is a kind of change that saves attempts.
 type Remedy string
@@ -11,6 +15,7 @@ const (
 	Add      Remedy = "add"
 	Take     Remedy = "take"
 	Parts    Remedy = "parts"
+	Declare  Remedy = "merge"
 	Patience Remedy = "patience"
 	Sessions Remedy = "sessions"
 	Split    Remedy = "split"
@@ -27,6 +32,8 @@ func (r Remedy) Step() string {
 		return "If the folder is a queue, have agents take from it and not list it. Otherwise have them list a smaller folder."
 	case Parts:
 		return "Name it in readgate cluster set --parts, and have agents read only the section, value or lines that they need, or take a line."
+	case Declare:
+		return "If the agents cannot be changed, declare all such shards at once: readgate observed prints the command. docs/merges.md says what that gives up."
 	case Patience:
 		return "If the agents' clients wait longer, say how long with readgate cluster set --patience, and leave turns on. Agents need no change, but tasks may take longer."
 	case Sessions:
@@ -44,6 +51,8 @@ type Advice struct {
 	Share    float64 `json:"share"`
 	Evidence string  `json:"evidence"`
 	Step     string  `json:"step"`
+	// Kind is what to give --merge, for that remedy.
+	Kind string `json:"kind,omitzero"`
 }
 
 // A remedy is advised if this many losses speak for it, and they are this share of those that were looked at.
@@ -54,7 +63,7 @@ func advise(s *Shard) []Advice {
 	advice := []Advice{}
 	consider := func(remedy Remedy, count, of int, what string) {
 		if share := float64(count) / float64(of); count >= minEvidence && share >= minShare {
-			advice = append(advice, Advice{remedy, share, fmt.Sprintf("%d of %d %s", count, of, what), remedy.Step()})
+			advice = append(advice, Advice{remedy, share, fmt.Sprintf("%d of %d %s", count, of, what), remedy.Step(), ""})
 		}
 	}
 	consider(Sessions, s.Carried, s.Wasted, "losers had read it before their session's last accepted commit")
@@ -72,7 +81,27 @@ func advise(s *Shard) []Advice {
 	default:
 		consider(Parts, s.Apart+s.Slight, s.Sampled, "sampled losers changed other lines than the winners, or only read it and little had changed")
 	}
+	if kind, fitting := s.likeliestKind(); kind != "" && fitting >= minEvidence {
+		evidence := fmt.Sprintf("%d of %d sampled PUTs fit the kind %s", fitting, s.Puts, kind)
+		advice = append(advice, Advice{Declare, float64(fitting) / float64(s.Puts), evidence, Declare.Step(), kind})
+	}
 	consider(Patience, s.NoTurn, s.Wasted, "losers could not be held until their turn")
 	consider(Split, s.Overlapped, s.Sampled, "sampled losers needed the very text that had changed, or much of it had")
 	return advice
+}
+
+// likeliestKind returns the narrowest declaration that four in five of the sampled PUTs fit, or "". A list or its sections may be appended to.
+func (c *Counts) likeliestKind() (kind string, fitting int) {
+	appends := c.Shapes[merge.Log]
+	for _, k := range []struct {
+		kind    string
+		fitting int
+	}{
+		{"numbers:1%", c.Shapes[merge.Numbers]}, {"log", appends}, {"list", appends + c.Shapes[merge.List]}, {"sections", appends + c.Shapes[merge.Sections]},
+	} {
+		if 5*k.fitting >= 4*c.Puts {
+			return k.kind, k.fitting
+		}
+	}
+	return "", 0
 }

@@ -13,6 +13,7 @@ import (
 	"readgate"
 	"readgate/internal/base/pure"
 	"readgate/internal/gateway/edit"
+	"readgate/internal/gateway/merge"
 	"readgate/internal/gateway/patch"
 	"readgate/internal/gateway/syntax"
 )
@@ -71,6 +72,10 @@ func (s *sample) compare(ctx context.Context, versions Versions) (found Counts, 
 	_ = pure.Do(func() {
 		if wanted, ok := s.wanted(ctx, read.Content); ok {
 			found = s.judge(read.Content, wanted, current.Content)
+		}
+		// A PUT is compared with its own base, since in observe mode others have overwritten the current text.
+		if w := s.write; w != nil && w.Kind == readgate.Put && len(w.Content) > 0 && !bytes.Equal(w.Content, read.Content) {
+			found.Puts, found.Shapes[merge.Shape(read.Content, w.Content)] = 1, 1
 		}
 	})
 	return found, size

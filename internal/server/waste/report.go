@@ -3,6 +3,8 @@ package waste
 import (
 	"cmp"
 	"slices"
+
+	"readgate/internal/gateway/merge"
 )
 
 // maxReported bounds one node's report.
@@ -36,12 +38,20 @@ type Counts struct {
 	Apart      int `json:"apart"`      // it changed other lines than the winners
 	Slight     int `json:"slight"`     // it only read the shard, and the winners changed little of it
 	Overlapped int `json:"overlapped"` // the winners changed what it changed, the part that it read, or much of what it only read
+
+	// Puts counts those that were whole PUTs, and changed something. Shapes has how many of them each merge.Kind could have merged.
+	Puts   int                    `json:"puts"`
+	Shapes [merge.Numbers + 1]int `json:"shapes"`
 }
 
 func (c *Counts) add(o *Counts) {
 	*c = Counts{
 		c.Wasted + o.Wasted, c.Alone + o.Alone, c.Carried + o.Carried, c.NoTurn + o.NoTurn,
 		c.Sampled + o.Sampled, c.Appended + o.Appended, c.Added + o.Added, c.Apart + o.Apart, c.Slight + o.Slight, c.Overlapped + o.Overlapped,
+		c.Puts + o.Puts, c.Shapes,
+	}
+	for kind, n := range o.Shapes {
+		c.Shapes[kind] += n
 	}
 }
 

@@ -52,11 +52,11 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 		want     string
 	}{
 		"an append":                {texts{plan, plan + "a\n"}, &readgate.Write{Kind: readgate.Append}, nil, "append"},
-		"a PUT that only appends":  {texts{plan, plan + "a\n"}, put(plan + "b\n"), nil, "append"},
+		"a PUT that only appends":  {texts{plan, plan + "a\n"}, put(plan + "b\n"), nil, "append merge"},
 		"the same number":          {texts{budget, spent}, replace("900", "-80"), nil, "add"},
-		"another number, by PUT":   {texts{budget, spent}, put(strings.Replace(budget, "1200", "12000", 1)), nil, "add"},
+		"another number, by PUT":   {texts{budget, spent}, put(strings.Replace(budget, "1200", "12000", 1)), nil, "add merge"},
 		"digits in a string":       {texts{budget, spent}, replace("17", "18"), nil, "parts"},
-		"two numbers":              {texts{budget, spent}, put(`{"hall": 800, "food": 1300, "code": "A 17"}`), nil, "split"},
+		"two numbers":              {texts{budget, spent}, put(`{"hall": 800, "food": 1300, "code": "A 17"}`), nil, "merge split"},
 		"another section":          {texts{plan, booked}, replace("Order it", "Ordered"), nil, "parts"},
 		"the same line":            {texts{plan, booked}, replace("Book it", "Drop it"), nil, "split"},
 		"a rewrite":                {texts{plan, booked}, put("Book it.\n"), nil, "split"},
@@ -87,6 +87,32 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 				if got := strings.Join(remedies(waste.Merge(1, l.Recent()).Shards[0]), " "); got != want {
 					t.Errorf("%s, %d times: got %q, want %q", name, losses+1, got, want)
 				}
+			}
+		})
+	}
+}
+
+func TestWholePutsAreAdvisedTheKindThatFitsThem(t *testing.T) {
+	for want, c := range map[string]struct {
+		base string
+		puts []string
+	}{
+		"log": {"a\n", []string{"a\nb\n"}}, "numbers:1%": {`{"a": 900}`, []string{`{"a": 890}`}},
+		"list": {"- a\n", []string{"- A\n", "- a\n- b\n"}}, "sections": {"## A\na\n", []string{"## A\nb\n"}}, "": {"a\n", []string{"a\nb\n", "c\n"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := waste.New(texts{c.base, "overwritten"})
+			go l.Run(t.Context())
+			for i := range 10 {
+				l.Add(&waste.Loss{Stale: stale("plan"), Writes: []readgate.Write{{Shard: "plan", Content: []byte(c.puts[i%len(c.puts)])}}})
+				time.Sleep(time.Second)
+			}
+			got := ""
+			for _, a := range waste.Merge(1, l.Recent()).Shards[0].Advice {
+				got += a.Kind
+			}
+			if got != want {
+				t.Errorf("%q got the kind %q, want %q", c.puts, got, want)
 			}
 		})
 	}

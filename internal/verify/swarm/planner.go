@@ -72,6 +72,9 @@ func (p *planner) claim() (line string, ok bool) {
 		open := slices.DeleteFunc(strings.Split(seen.text, "\n"), func(line string) bool { return !strings.Contains(line, openMark) })
 		if len(open) > 0 {
 			old := open[p.rng.IntN(len(open))]
+			if o.Plain {
+				old = open[0]
+			}
 			line = strings.Replace(old, openMark, p.signed, 1)
 			pl.rewrite(premise{passage{o.board, taskOf(line)}, seen.version}, editing(o.board, old, line))
 		}

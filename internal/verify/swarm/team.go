@@ -28,6 +28,8 @@ type Team struct {
 	Parts  bool `toml:"parts"`
 	// Queue replaces the board by a folder with a shard for each task, from which the agents take.
 	Queue bool `toml:"queue"`
+	// Plain is set if the agents only GET and PUT, one whole document at a time, and all choose the first open task.
+	Plain bool `toml:"plain"`
 	// Slips is the chance that a step reads a whole shard in place of using one of them.
 	Slips float64 `toml:"slips"`
 	// Delegate, if set, has a sub-agent with a session of its own write each plan. It is told the decision that the plan rests on.
@@ -81,6 +83,9 @@ func newOffice(root string, team Team) *office {
 // openOffice creates a team's documents. Each run has its own, since the checker must know their text.
 func (s *Swarm) openOffice(name string, team Team) (*office, error) {
 	o := newOffice(s.Workload.Prefix+name+"/"+s.id+"/", team)
+	if run := "/" + name + "." + s.id; team.Plain { // so that prefixes can declare them
+		o.board, o.log, o.budget = s.Workload.Prefix+"board"+run+".md", s.Workload.Prefix+"log"+run+".md", s.Workload.Prefix+"budget"+run+".json"
+	}
 	c := s.choreClient(0, choreGiveUp)
 	defer c.close()
 	batch := 0

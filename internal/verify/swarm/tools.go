@@ -113,6 +113,9 @@ func (p *planner) propose(r *request) bool {
 // untilAccepted thinks and commits until a plan is accepted. Each rejection costs a model call to plan again,
 // and unless the agent echoes its receipt, one before that to read again what it names. Any other refusal ends the task.
 func (p *planner) untilAccepted(think func() bool, draft func() plan) bool {
+	if p.office.Plain {
+		return p.putEach(think, draft)
+	}
 	for receipt := ""; think(); {
 		pl := draft()
 		if len(pl.writes) == 0 {

@@ -107,6 +107,17 @@ type Group struct {
 }
 
 func (g *Group) scales() bool { return g.Scales || g.Rate > 0 }
+
+// Merges reports whether the workload is meant for declared shards, whose rules the checker does not know.
+func (w *Workload) Merges() bool {
+	for _, g := range w.Groups {
+		if g.Team.Plain && g.Agents > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *Group) isTeam() bool { return g.Team != Team{} }
 
 // The values of Group.Write.
