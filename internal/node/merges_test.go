@@ -435,3 +435,24 @@ func TestNoWorkIsAcceptedAfterItsClaimIsCancelled(t *testing.T) {
 		}
 	})
 }
+
+func TestNoMarkIsStoredAfterDealingHasChanged(t *testing.T) {
+	t.Parallel()
+	for _, change := range []cluster.Choices{{cluster.Deal: ""}, {cluster.Deal: "deal/=[ ]=>[held *]"}, {cluster.Merge: ""}} {
+		t.Run(fmt.Sprint(change), func(t *testing.T) {
+			playDeclared(t, 1, func(s *stage) {
+				ann, bob, request := s.plainAgent("ann", 0), s.plainAgent("bob", 0), gateway.ReadRequest{Shard: "deal/a", Dealt: true}
+				ann.mustPut("deal/a", board, readgate.Accepted)
+				ann.read(request)
+				claim := strings.Replace(bob.read(request), "[ ]", "[x]", 1)
+				_, err := s.Nodes[0].Choose(s.t.Context(), change)
+				s.must(err)
+				_, err = bob.gateway().Commit(s.t.Context(), gateway.CommitRequest{Session: "bob", Writes: []readgate.Write{{Shard: "deal/a", Content: []byte(claim)}}})
+				if err == nil || !strings.Contains(err.Error(), "on offer") || s.stored("deal/a") != board {
+					s.t.Errorf("the PUT got %v", err)
+				}
+				bob.mustPut("deal/a", strings.Replace(bob.read(request), "[ ]", "[x]", 1), readgate.Accepted)
+			})
+		})
+	}
+}

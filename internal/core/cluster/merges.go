@@ -24,10 +24,14 @@ const (
 
 // Merges are those rules.
 type Merges struct {
-	kinds, ids, stamps, drops, deals assignments
+	declarations
+	// former are those from before dealing was last changed. Agents may still hold texts with their marks.
+	former declarations
 	// ShowChanges has every rejection show what has changed, and lets a receipt come as the first line of a body.
 	ShowChanges bool
 }
+
+type declarations struct{ kinds, ids, stamps, drops, deals assignments }
 
 // A Declaration is what an operator has said of one shard, spelled as in the flags. Each part comes from its own longest prefix.
 type Declaration struct{ Kind, ID, Stamp, Drops, Deal string }
@@ -46,14 +50,32 @@ func (m *Merges) Deal(shard string) bool {
 }
 
 // Of returns the declaration of a shard that has one.
-func (m *Merges) Of(shard string) Declaration {
+func (m *declarations) Of(shard string) Declaration {
 	return Declaration{m.kinds.of(shard), m.ids.of(shard), m.stamps.of(shard), m.drops.of(shard), m.deals.of(shard)}
+}
+
+// EverDealt reports whether any agent may hold a text with the marks of offers.
+func (m *Merges) EverDealt() bool { return m.deals != "" || m.former.deals != "" }
+
+// FormerDeal returns the declaration under which a shard was dealt, if it no longer is so with the same marks.
+func (m *Merges) FormerDeal(shard string) (_ Declaration, was bool) {
+	d := m.former.Of(shard)
+	return d, d.Kind != "" && d.Deal != "" && (!m.Deal(shard) || m.deals.of(shard) != d.Deal)
+}
+
+// follow notes the rules that these take the place of.
+func (m *Merges) follow(before *Merges) {
+	if before.deals != "" && before.Any() && (m.deals != before.deals || m.kinds != before.kinds) {
+		m.former = before.declarations
+	}
 }
 
 // Fields implements wire.Message.
 func (m *Merges) Fields(c *wire.Codec) {
-	for _, a := range []*assignments{&m.kinds, &m.ids, &m.stamps, &m.drops, &m.deals} {
-		c.String((*string)(a))
+	for _, d := range []*declarations{&m.declarations, &m.former} {
+		for _, a := range []*assignments{&d.kinds, &d.ids, &d.stamps, &d.drops, &d.deals} {
+			c.String((*string)(a))
+		}
 	}
 	c.Bool(&m.ShowChanges)
 }

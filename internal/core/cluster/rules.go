@@ -210,6 +210,7 @@ func (s Settings) With(choices Choices) (Settings, error) {
 		}
 		next.Rules.stored |= 1 << i
 	}
+	next.Rules.Merges.follow(&s.Rules.Merges)
 	if next.Rules.Naming != s.Rules.Naming {
 		next.Rules.Naming.Changes++
 	}

@@ -23,7 +23,7 @@ func (m *Maker) makeContent(ctx context.Context, permits []judge.Permit) (err er
 	if err = m.describeBases(ctx); err == nil { // the facts may have gone back to version 0, for which they need no base
 		f.Unfit, err = m.loadSources(ctx)
 	}
-	if f.Unfit == nil && err == nil && f.Rules.Merges.Any() {
+	if f.Unfit == nil && err == nil && f.Rules.Merges.EverDealt() {
 		f.Unfit, err = m.comparer.unmark(ctx)
 	}
 	if f.Unfit == nil && err == nil {

@@ -4,6 +4,7 @@ package maker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -174,7 +175,11 @@ func (w *write) parse(d *merge.Declaration, base *merge.Text) error {
 func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
 	for i := range c.writes {
 		w := &c.writes[i]
-		if w.From != "" || c.forced() || !c.Facts.Rules.Merges.Deal(w.Shard) {
+		if w.From != "" || c.forced() {
+			continue
+		} else if err := c.checkFormerMarks(ctx, w); err != nil {
+			return c.blame(w, err)
+		} else if !c.Facts.Rules.Merges.Deal(w.Shard) {
 			continue
 		}
 		s, d := c.subject(w), c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard)
@@ -190,11 +195,37 @@ func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
 			}
 		}
 		if w.sent.imitation != nil {
-			c.Facts.Blamed = w.asked
-			return &readgate.Refusal{Code: readgate.EditMismatch, Detail: "Nothing was written, because " + w.sent.imitation.Error() + "."}, nil
+			return c.blame(w, w.sent.imitation)
 		}
 	}
 	return nil, nil
+}
+
+// blame refuses a write if an error is a merge.Refusal.
+func (c *comparer) blame(w *write, err error) (*readgate.Refusal, error) {
+	if _, refused := errors.AsType[merge.Refusal](err); !refused {
+		return nil, err
+	}
+	c.Facts.Blamed = w.asked
+	return &readgate.Refusal{Code: readgate.EditMismatch, Detail: "Nothing was written, because " + err.Error() + "."}, nil
+}
+
+// checkFormerMarks fails with a merge.Refusal if a write has marks from before the operator changed how its shard is dealt.
+func (c *comparer) checkFormerMarks(ctx context.Context, w *write) error {
+	former, was := c.Facts.Rules.Merges.FormerDeal(w.Shard)
+	if !was {
+		return nil
+	}
+	s, d := c.subject(w), c.node.Merges.Compiled(former)
+	if !d.HasMarks(w.asked.Content) {
+		return nil
+	}
+	head, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
+	if head == nil || err != nil {
+		return err
+	}
+	panicked := pure.Do(func() { err = head.CheckUnmarked(w.asked.Content) })
+	return cmp.Or(panicked, err)
 }
 
 // unmark takes the marks out of a Put, and checks any other write for them. base may be nil.

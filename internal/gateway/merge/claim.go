@@ -71,6 +71,8 @@ func (c *Claim) Holds(current *Text) error {
 	case c.Sent == nil || c.appends():
 	case !c.Sent.sameFormat(c.Base):
 		return errFormat
+	case c.change == nil && distance(c.Base, c.Sent) > maxChanged:
+		return errTooMany
 	default:
 		held = slices.Concat(held, c.changed().Removed, c.changed().Added)
 	}

@@ -106,7 +106,7 @@ func (o openTexts) hasAny(tags []string) bool {
 	return slices.ContainsFunc(tags, func(tag string) bool { return o[tag] != nil })
 }
 
-// CheckUnmarked returns a Refusal if a write that is no PUT has the mark of one of the text's open entries.
+// CheckUnmarked returns a Refusal if a write whose marks are not taken out has that of one of the text's open entries.
 func (t *Text) CheckUnmarked(written []byte) error {
 	if t.openTexts().hasAny(t.Deal.tags(written)) {
 		return t.Deal.refusal()

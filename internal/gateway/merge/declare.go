@@ -53,7 +53,11 @@ type textKey struct {
 
 // DeclarationOf returns that of a shard which some rules declare.
 func (ts *Texts) DeclarationOf(rules *cluster.Rules, shard string) *Declaration {
-	spelled := rules.Merges.Of(shard)
+	return ts.Compiled(rules.Merges.Of(shard))
+}
+
+// Compiled is Declare, but gives all its callers the same result.
+func (ts *Texts) Compiled(spelled cluster.Declaration) *Declaration {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.compiled == nil || len(ts.compiled) > maxCompiled {

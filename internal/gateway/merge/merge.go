@@ -49,6 +49,9 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
+// maxChanged bounds the entries whose ids one comparison looks for.
+const maxChanged = 20_000
+
 // ErrMoved is the refusal for a conflict.
 const ErrMoved Refusal = "another has changed what it changes or rests on; fetch the document again"
 
@@ -58,6 +61,7 @@ const (
 	errNotIntegers Refusal = "it changes more than integers; keep every other member as it is"
 	errOverdrawn   Refusal = "a number that it changes has moved; fetch the document again"
 	errNotAdded    Refusal = "it changes or leaves out lines of a log; only add lines, in one place"
+	errTooMany     Refusal = "it changes too many entries at once; fetch the document again, and change fewer"
 	errEarlierText Refusal = "it seems to have been made from an earlier text than the last that you fetched; make it from the last"
 	errTwoValues   Refusal = "you have seen two values of a number that it changes; fetch the document again"
 )
@@ -95,8 +99,10 @@ func moved(read, current *Text, held []Entry) bool {
 	if len(ids) == 0 && read.Kind != Log {
 		return false
 	}
+	looked := 0
 	concerns := func(t *Text, s *span) bool {
-		return s.frame || slices.ContainsFunc(t.entryOf(s).IDs, func(id uint64) bool { return ids[id] })
+		looked++
+		return s.frame || len(ids) > 0 && looked > maxChanged || len(ids) > 0 && slices.ContainsFunc(t.entryOf(s).IDs, func(id uint64) bool { return ids[id] })
 	}
 	for s := range read.beyond(current) {
 		if read.Kind == Log || concerns(read, s) {

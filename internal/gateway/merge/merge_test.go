@@ -349,3 +349,13 @@ func TestATextIsParsedTheSameWithOrWithoutALikeOne(t *testing.T) {
 		}
 	})
 }
+
+func TestTooLargeAChangeIsNotLookedInto(t *testing.T) {
+	many := strings.Repeat("- T1\n", maxChanged+1)
+	if got := merged(ids, "- T2\n", "- T2\n"+many, "- T2\n- T3\n"); got != "refused: "+string(errTooMany) {
+		t.Errorf("its merge gave %.80q", got)
+	}
+	if got := merged(ids, "- T2\n", "- x T2\n", "- T2\n"+many); got != "refused: "+string(ErrMoved) {
+		t.Errorf("a merge after it gave %.80q", got)
+	}
+}

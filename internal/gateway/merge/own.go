@@ -50,6 +50,9 @@ func Lost() string { return string(wire.Marshal(&Own{lost: true})) }
 
 // Wrote returns the encoding of o after an accepted write, merged or not. A nil base is a shard that did not exist.
 func (o Own) Wrote(base, sent *Text) string {
+	if distance(sent, base) > maxChanged {
+		return Lost()
+	}
 	change := Between(base, sent)
 	mentioned := idsOf(change.Added)
 	isCovered := func(e Entry) bool { return !slices.ContainsFunc(e.IDs, func(id uint64) bool { return !mentioned[id] }) }
