@@ -71,6 +71,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [feed](feed.md) | How does a page of changes count as a read, and how is a session undone? |
 | | [moves](moves.md) | How does an undo know that text has moved? |
 | | [trash](trash.md) | How is nothing lost to a tool's delete or an undo, with no guess at what was meant? It replaces most of the one above. |
+| | [sync](sync.md) | How do people go on working in an editor and in git, beside agents? |
 | | [backup-health](backup-health.md) | Who may say that a backup can be restored? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |

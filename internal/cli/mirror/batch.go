@@ -153,7 +153,7 @@ func (b *batch) plan(j *job) (err error) {
 		}
 	}
 	j.decision = decide(f)
-	if f.file.sum != f.base.sum && f.file.sum != f.shard.sum && len(f.file.bytes) == 0 && b.watch.isSaving(j.name) {
+	if f.doubt == noCause && f.file.sum != f.base.sum && f.file.sum != f.shard.sum && len(f.file.bytes) == 0 && b.watch.isSaving(j.name) {
 		j.decision, j.failure = decision{want: j.shard}, errMoved
 		return err
 	}

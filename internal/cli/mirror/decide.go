@@ -48,6 +48,11 @@ var causes = [...]string{
 	emptied:      "it has gone with every other file, and an empty folder deletes nothing",
 }
 
+// lasts reports whether a conflict outlasts a change of its file. Most do: an edit on top of older content still undoes what came since.
+func (c cause) lasts(file text) bool {
+	return c != noCause && c != tookBack && (c != emptied || file.sum == absent)
+}
+
 // facts is all that the decision for one file rests on.
 type facts struct {
 	file, shard text
@@ -71,7 +76,7 @@ func decide(f facts) decision {
 	switch {
 	case f.file.sum == f.shard.sum, f.file.sum == f.base.sum:
 		return decision{want: f.shard}
-	case f.open != noCause && f.open != tookBack: // an edit on top of older content still undoes what came since
+	case f.open.lasts(f.file):
 		return decision{conflict: f.open}
 	case f.doubt != noCause:
 		return decision{conflict: f.doubt}
@@ -99,7 +104,7 @@ func includes(t, base, next text) bool {
 }
 
 // maxMergedLines bounds the time of a merge, which can grow with the square of the lines.
-const maxMergedLines = 50_000
+const maxMergedLines = 20_000
 
 // mergeLines fails, as git does, if the changes overlap or touch, or a text has a zero byte.
 func mergeLines(base, ours, theirs []byte) (merged []byte, ok bool) {

@@ -47,6 +47,8 @@ func TestTheDecisionForOneFile(t *testing.T) {
 		{base: base, file: top, shard: end, doubt: switched, conflict: switched},
 		{base: base, file: "-", shard: base, doubt: emptied, conflict: emptied},
 		{base: base, file: top, shard: base, open: wentBack, conflict: wentBack},
+		{base: base, file: "-", shard: base, open: emptied, conflict: emptied},
+		{base: base, file: top, shard: base, open: emptied, want: top},
 		{base: base, file: top, shard: base, open: tookBack, want: top},
 		{base: base, file: base, shard: end, open: switched, want: end},
 		{base: base, file: end, shard: end, open: bothChanged, doubt: wentBack, want: end},

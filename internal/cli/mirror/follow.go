@@ -27,7 +27,8 @@ type news struct {
 func (m *Mirror) Follow(ctx context.Context, ready func()) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if m.watch, err = newWatch(m.disk.dir, m.covers); err != nil {
+	isSynced := func(name string) bool { return m.state.entry(name).base != absent }
+	if m.watch, err = newWatch(m.disk.dir, m.covers, isSynced); err != nil {
 		return err
 	}
 	defer m.watch.watcher.Close()
@@ -109,7 +110,7 @@ func (f *follower) step(ctx context.Context) error {
 		}
 		f.checked = time.Now()
 	}
-	if f.heard.IsZero() || now.Before(f.retryAt) {
+	if f.heard.IsZero() || now.Before(f.retryAt) || f.watch.isRemoving() {
 		return nil
 	}
 	oldest := f.watch.take(w)

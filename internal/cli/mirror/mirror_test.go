@@ -19,6 +19,8 @@ import (
 	"readgate"
 	"readgate/internal/cli/mirror"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
@@ -176,7 +178,9 @@ func TestAnEmptyOrUnmountedFolderDeletesNothing(t *testing.T) {
 	s.sync()
 	s.save("a", none)
 	s.save("sub/b", none)
+	s.put("new", "4")
 	s.sync("conflict a", "conflict sub/b")
+	s.sync("conflict a", "conflict sub/b") // though it is no longer empty
 	s.want("a", none, "1")
 	s.save(conflicts+"a", none)
 	s.sync("conflict sub/b")
@@ -240,6 +244,26 @@ func TestItGoesOnFromAnExport(t *testing.T) {
 	s.want(transfer.BasesFile, s.file(transfer.BasesFile), none)
 }
 
+func TestAnotherClusterDeletesNothing(t *testing.T) {
+	s := newSite(t)
+	s.save("mine", "1")
+	s.save("both", "2")
+	s.sync()
+	s.put("both", "3")
+	s.save("theirs", "4")
+	s.sync()
+
+	other := startSite(t, nodetest.Options{Nodes: 1, ClusterID: "other"})
+	other.dir = s.dir
+	other.put("both", "2")
+	other.put("theirs", "4")
+	other.save("theirs", none)
+	other.sync("conflict both")
+	other.both("mine", "1")
+	other.both("theirs", "4")
+	other.want("both", "3", "2")
+}
+
 func TestItIsNoWayAroundTheRules(t *testing.T) {
 	s := newSite(t)
 	s.put("budget", "1")
@@ -266,6 +290,13 @@ func TestItIsNoWayAroundTheRules(t *testing.T) {
 		refused(what, api.Forbidden, call(t.Context(), http.MethodPost, operator.SyncCommitPath, []operator.Copy{{Shard: "docs/x", WasAbsent: true}}, nil))
 	}
 	refused("the session of sync", api.BadName, s.alice.Call(t.Context(), http.MethodGet, "/s/(sync)/v1/shards/docs/budget", nil, nil))
+
+	s.must(s.admin.Call(t.Context(), http.MethodPatch, operator.SettingsPath, cluster.Choices{"quota": "docs/few/=1KiB"}, nil))
+	s.save("few/b", strings.Repeat("x", 2000))
+	s.save("beside", "5")
+	s.sync("left_out few/b")
+	s.both("beside", "5")
+	s.save("few/b", none)
 
 	s.save("budget", "3")
 	s.put("news", "4")

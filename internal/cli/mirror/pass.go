@@ -76,6 +76,8 @@ type pass struct {
 
 	mu     sync.Mutex
 	failed map[string]error
+	// unrecorded is set if a conflict has been found, and its copy could not be made.
+	unrecorded bool
 }
 
 // pass returns the files that kept changing. If it fails, the work is still to be done.
@@ -84,11 +86,18 @@ func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) 
 	if err := p.begin(ctx); err != nil {
 		return nil, err
 	}
-	names, err := p.candidates(ctx)
+	here, gone, err := p.candidates(ctx)
 	if err != nil {
 		return nil, err
 	}
-	m.Progress.Begin("Syncing", len(names), 0)
+	m.Progress.Begin("Syncing", len(here)+len(gone), 0)
+	if p.empty { // those conflicts must be on record before a new file hides that it was
+		if err := p.runAll(ctx, gone); err != nil {
+			return nil, err
+		}
+		gone = nil
+	}
+	names := append(here, gone...) // a rename's new name comes before its old one goes
 	for round := 0; round < rounds && len(names) > 0; round++ {
 		if err := p.runAll(ctx, names); err != nil {
 			return nil, err
@@ -105,7 +114,7 @@ func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) 
 		return nil, err
 	}
 	reached := bookmark{Prefix: m.Prefix, Origin: w.origin, Since: w.through, Exclude: m.Exclude, Head: p.head}
-	if p.switched != nil && slices.ContainsFunc(names, p.switched) { // the next pass must still know that git changed those
+	if p.switched != nil && (p.unrecorded || slices.ContainsFunc(names, p.switched)) { // the next pass must still know that git changed those
 		reached.Head = m.state.Head
 	}
 	return names, m.state.mark(reached, false)
@@ -140,7 +149,9 @@ func (p *pass) begin(ctx context.Context) (err error) {
 			p.switched = p.checkout.switchedSince(ctx, earlier, p.head)
 		}
 	}
-	p.empty = p.isEmpty(ctx)
+	if p.empty = p.isEmpty(ctx); p.empty {
+		p.folders[""] = true
+	}
 	return nil
 }
 
@@ -173,8 +184,8 @@ func (p *pass) isEmpty(ctx context.Context) bool {
 	}) == nil
 }
 
-// candidates returns the files that may be out of step. Those that have gone come last, so that a rename's new name is there before its old one goes.
-func (p *pass) candidates(ctx context.Context) ([]string, error) {
+// candidates returns the files that may be out of step. Those of gone have a base, and no scan has seen them.
+func (p *pass) candidates(ctx context.Context) (here, gone []string, _ error) {
 	found := maps.Clone(p.files)
 	for name, version := range p.versions {
 		if version > p.state.entry(name).version {
@@ -187,7 +198,7 @@ func (p *pass) candidates(ctx context.Context) ([]string, error) {
 	seen := map[string]bool{}
 	for folder := range p.folders {
 		if err := p.scan(ctx, folder, seen, found); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if len(p.folders) > 0 {
@@ -198,7 +209,6 @@ func (p *pass) candidates(ctx context.Context) ([]string, error) {
 			found[name] = true
 		}
 	}
-	var here, gone []string
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		switch {
 		case !p.covers(name) || strings.HasSuffix(name, "/"):
@@ -208,7 +218,7 @@ func (p *pass) candidates(ctx context.Context) ([]string, error) {
 			gone = append(gone, name)
 		}
 	}
-	return append(here, gone...), nil
+	return here, gone, nil
 }
 
 // scanned reports whether a name is beneath one of the work's folders.
@@ -275,7 +285,7 @@ func (p *pass) ended(j *job) {
 	delete(p.failed, j.name)
 	switch {
 	case j.failure != nil:
-		p.failed[j.name] = j.failure
+		p.failed[j.name], p.unrecorded = j.failure, p.unrecorded || j.conflict != noCause
 	case j.conflict != noCause:
 		p.setTrouble(Event{Kind: Conflict, Name: j.name, Why: causes[j.conflict], Copy: p.disk.path(copyOf(j.name))})
 	default:

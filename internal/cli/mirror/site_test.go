@@ -40,7 +40,11 @@ type site struct {
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	n := nodetest.Start(t, nodetest.Options{Nodes: 1}).Nodes[0]
+	return startSite(t, nodetest.Options{Nodes: 1})
+}
+
+func startSite(t *testing.T, options nodetest.Options) *site {
+	n := nodetest.Start(t, options).Nodes[0]
 	server := httpapi.New(httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
 		Tokens: edge.TokensRequired, AdminToken: "let-me-in", Timeout: time.Minute,

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,28 +24,26 @@ const (
 
 // A watch collects the names under which something has happened. It goes on during a pass.
 type watch struct {
-	dir     string
-	watcher *fsnotify.Watcher
+	dir      string
+	watcher  *fsnotify.Watcher
+	isSynced func(name string) bool
 
 	mu      sync.Mutex
 	folders map[string]bool // that are watched
 	events  map[string]burst
-	// removed is when a file last went. None is taken for gone until that has stopped, since all may be going.
-	removed time.Time
+	// removals are those of synced files, with no pause between them.
+	removals burst
 }
 
 // A burst is the events under one name. A folder's is empty or ends in a slash.
-type burst struct {
-	first, last time.Time
-	gone        bool
-}
+type burst struct{ first, last time.Time }
 
-func newWatch(dir string, covers func(name string) bool) (*watch, error) {
+func newWatch(dir string, covers, isSynced func(name string) bool) (*watch, error) {
 	watcher, err := fsnotify.NewBufferedWatcher(4096)
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be watched: %w", dir, err)
 	}
-	w := &watch{dir: dir, watcher: watcher, folders: map[string]bool{}, events: map[string]burst{}}
+	w := &watch{dir: dir, watcher: watcher, isSynced: isSynced, folders: map[string]bool{}, events: map[string]burst{}}
 	go func() {
 		for event := range watcher.Events {
 			if name, err := filepath.Rel(dir, event.Name); err == nil && covers(name) {
@@ -55,7 +54,7 @@ func newWatch(dir string, covers func(name string) bool) (*watch, error) {
 	go func() {
 		for range watcher.Errors { // events have been lost
 			w.mu.Lock()
-			w.touch("", true)
+			w.touch("")
 			w.mu.Unlock()
 		}
 	}()
@@ -82,12 +81,18 @@ func (w *watch) heard(name string, event fsnotify.Event) {
 	info, err := os.Lstat(event.Name)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if now := time.Now(); gone && err != nil && (w.folders[name+"/"] || w.isSynced(name)) {
+		if now.Sub(w.removals.last) > quietFor {
+			w.removals.first = now
+		}
+		w.removals.last = now
+	}
 	if name == "." {
-		w.touch("", gone)
+		w.touch("")
 		return
 	}
-	if w.touch(name, gone); w.folders[name+"/"] || err == nil && info.IsDir() {
-		w.touch(name+"/", gone)
+	if w.touch(name); w.folders[name+"/"] || err == nil && info.IsDir() {
+		w.touch(name + "/")
 	}
 	if gone && w.folders[name+"/"] {
 		for folder := range w.folders { // the watches beneath one that has moved would go on under their old names
@@ -99,15 +104,17 @@ func (w *watch) heard(name string, event fsnotify.Event) {
 	}
 }
 
-func (w *watch) touch(name string, gone bool) {
-	b, now := w.events[name], time.Now()
-	if b.first.IsZero() {
-		b.first = now
-	}
-	if b.last, b.gone = now, gone; gone {
-		w.removed = now
-	}
-	w.events[name] = b
+func (w *watch) touch(name string) {
+	now := time.Now()
+	w.events[name] = burst{cmp.Or(w.events[name].first, now), now}
+}
+
+// isRemoving reports whether files are going one after the other. All may go, so a pass waits to see.
+func (w *watch) isRemoving() bool {
+	const longestRemoval = time.Minute
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.removals.last) < quietFor && time.Since(w.removals.first) < longestRemoval
 }
 
 // take moves the names that have settled into some work. It returns when the oldest of the others was first heard of, or else now.
@@ -118,7 +125,7 @@ func (w *watch) take(into *work) (oldest time.Time) {
 	oldest = now
 	for name, b := range w.events {
 		switch {
-		case b.isBusy(now) || b.gone && now.Sub(w.removed) < quietFor && now.Sub(b.first) < longestRemoval:
+		case now.Sub(b.last) < quietFor && now.Sub(b.first) < longestWrite:
 			if b.first.Before(oldest) {
 				oldest = b.first
 			}
@@ -131,13 +138,6 @@ func (w *watch) take(into *work) (oldest time.Time) {
 		delete(w.events, name)
 	}
 	return oldest
-}
-
-// longestRemoval is how long the removal of other files can put off a deletion.
-const longestRemoval = time.Minute
-
-func (b burst) isBusy(now time.Time) bool {
-	return now.Sub(b.last) < quietFor && now.Sub(b.first) < longestWrite
 }
 
 // isSaving reports whether a file that was found empty or gone may have been in the middle of a save, or of a removal of many.

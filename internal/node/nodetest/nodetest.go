@@ -24,6 +24,9 @@ import (
 
 // Options describes a cluster. The zero value is one node.
 type Options struct {
+	// ClusterID is "test" if it is empty.
+	ClusterID string
+
 	Nodes, Replicas int // Replicas defaults to 3, or to Nodes if that is less
 	MaxReads        int
 	// Version is the one that the cluster speaks, as before an upgrade is finalized. The default is the newest.
@@ -52,6 +55,7 @@ func Address(i int) string { return fmt.Sprintf("n%d", i) }
 // Start founds a cluster and waits until it is ready. It is stopped with the test.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	options.ClusterID = cmp.Or(options.ClusterID, "test")
 	options.Nodes = max(1, options.Nodes)
 	if options.Replicas == 0 {
 		options.Replicas = min(3, options.Nodes)
@@ -83,7 +87,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	genesis.Version = cmp.Or(options.Version, genesis.Version)
 	for i, founder := range founders {
 		c.Disks, c.notes = append(c.Disks, vfs.NewCrashableMem()), append(c.notes, make([]byte, raftlog.NoteBytes))
-		if err := node.Format(c.Disks[i], "/data", "test", founder.ID, genesis); err != nil {
+		if err := node.Format(c.Disks[i], "/data", c.options.ClusterID, founder.ID, genesis); err != nil {
 			t.Fatal(err)
 		}
 		c.Restart(i)
@@ -107,7 +111,7 @@ func (c *Cluster) TryRestart(i int) (err error) {
 		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", i)
 	}
 	cfg := node.Config{
-		ClusterID: "test", ID: cluster.NodeID(i), Address: Address(i),
+		ClusterID: c.options.ClusterID, ID: cluster.NodeID(i), Address: Address(i),
 		FS: c.Disks[i], Dir: "/data", Note: func() []byte { return c.notes[i] }, Network: c.Net.Attach(Address(i)), Logger: logger, MemoryBytes: 64 << 20, PoisonsBodies: true,
 	}
 	for j := range c.options.Nodes {
