@@ -36,6 +36,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [blind-operations](blind-operations.md) | How can an append, an add or a take need no read, and stay safe? |
 | | [convoys](convoys.md) | How does one shard take thousands of those a second? |
 | | [parts](parts.md) | How can a read go stale only when what it showed has changed? |
+| | [merges](merges.md) | How can agents that only GET and PUT share a board, a log and a budget? |
 | | [search](search.md) | How can a grep be one read, which only a changed answer makes stale? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
 | | [vote-requests](vote-requests.md) | When may a candidate ask for votes? |

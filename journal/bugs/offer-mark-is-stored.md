@@ -14,5 +14,6 @@ An agent that padded a table afresh, or renamed the heading above a marked entry
 since it is in the frame or the write is no PUT, is refused. The refusal says what to write in its place.
 
 **Siblings.** An edit's old passage cannot match a mark. A marked text that is written to a shard which is not dealt keeps its marks.
+Marks were also stored if the operator changed `--deal` between a GET and its PUT. The rules now keep the former declarations, and such a write is refused: see `TestNoMarkIsStoredAfterDealingHasChanged` in `internal/node`.
 
 **Tests.** `TestAMarkIsTakenOutOrRefusedInAnyLayout` in `internal/gateway/merge`, and `TestAPatchDoesNotStoreTheMarkOfAnOffer` in `internal/server/httpapi`.
