@@ -63,9 +63,9 @@ func TestARejectionNamesWhoChangedWhatWasRead(t *testing.T) {
 		s := serveBoard(t)
 		s.do("GET", bobsParts+"section=Open", "").ok()
 		first := s.do("GET", "/s/eve/v1/shards/team/board", "").ok().header.Get("Shard-Version")
-		edit := func(session, old, new string) {
+		edit := func(session, from, to string) {
 			text := s.do("GET", "/s/"+session+"/v1/shards/team/board", "").ok().body
-			s.do("PUT", "/s/"+session+"/v1/shards/team/board", strings.Replace(text, old, new, 1)).ok()
+			s.do("PUT", "/s/"+session+"/v1/shards/team/board", strings.Replace(text, from, to, 1)).ok()
 		}
 		for i := range 2*elsewhere + 1 {
 			if i == elsewhere {
