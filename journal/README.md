@@ -39,6 +39,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [merges](merges.md) | How can agents that only GET and PUT share a board, a log and a budget? |
 | | [search](search.md) | How can a grep be one read, which only a changed answer makes stale? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
+| | [no-witness](no-witness.md) | Should a service outside the cluster keep the members' notes? |
 | | [vote-requests](vote-requests.md) | When may a candidate ask for votes? |
 | | [version 9](version-9.md) | How does a build stop speaking the oldest version, and still serve beside the last release? |
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
