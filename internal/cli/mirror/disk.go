@@ -241,6 +241,9 @@ func (d *disk) writer() *writer { return &writer{d, map[string]bool{}} }
 // replace gives a name other content, or none. It fails with errMoved unless the name holds old.
 // Whatever was there is moved to the trash in one step, and compared afterwards, so no save can come between the two.
 func (w *writer) replace(name string, old file, next text) error {
+	if isGitsHead(name, next.bytes) {
+		return errors.New("git would take its folder for a repository")
+	}
 	folder, err := w.folder(path.Dir(name), next.sum != absent)
 	if err != nil {
 		return err

@@ -7,26 +7,36 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
 )
 
-// isGits reports whether some file system would take a name for .git.
-func isGits(name string) bool {
+// mayPassFor reports whether some file system would take a name for another.
+func mayPassFor(name, other string) bool {
 	visible := strings.Map(func(r rune) rune {
 		if unicode.Is(unicode.Cf, r) {
 			return -1
 		}
 		return r
 	}, name)
-	visible = strings.TrimRight(visible, ". ")
-	return strings.EqualFold(visible, ".git") || strings.EqualFold(visible, "git~1")
+	return strings.EqualFold(strings.TrimRight(visible, ". "), other)
+}
+
+func isGits(name string) bool { return mayPassFor(name, ".git") || mayPassFor(name, "git~1") }
+
+var headContent = regexp.MustCompile(`^(ref:\s*refs/|[[:xdigit:]]{40})`)
+
+// isGitsHead reports whether a file could make git take its folder for a repository, and run the commands in that folder's config.
+func isGitsHead(name string, content []byte) bool {
+	return mayPassFor(path.Base(name), "HEAD") && headContent.Match(content)
 }
 
 // A checkout is the git work tree that a directory is in, if any. It is only ever read.
-type checkout struct{ dir, gitDir string }
+type checkout struct{ dir, top, gitDir string }
 
 func findCheckout(dir string) checkout {
 	for top := dir; ; top = filepath.Dir(top) {
@@ -38,12 +48,20 @@ func findCheckout(dir string) checkout {
 					gitDir = filepath.Join(top, other)
 				}
 			}
-			return checkout{dir, gitDir}
+			return checkout{dir, top, gitDir}
 		}
 		if top == filepath.Dir(top) {
 			return checkout{}
 		}
 	}
+}
+
+// within returns the name of the repository's folder, if that is in the directory.
+func (c checkout) within() (name string, ok bool) {
+	dir, _ := filepath.EvalSymlinks(c.dir)
+	gitDir, _ := filepath.EvalSymlinks(c.gitDir)
+	name, err := filepath.Rel(dir, gitDir)
+	return name, c.gitDir != "" && err == nil && filepath.IsLocal(name)
 }
 
 // A head says where a checkout stands.
@@ -114,7 +132,7 @@ func (c checkout) switchedSince(ctx context.Context, earlier, now head) func(nam
 	differs, unknown := map[string]bool{}, false
 	compare := func(args ...string) {
 		diff := exec.CommandContext(ctx, "git", append([]string{"diff-tree", "-r", "-z", "--name-only", "--relative"}, args...)...)
-		diff.Dir = c.dir
+		diff.Dir, diff.Env = c.dir, append(os.Environ(), "GIT_DIR="+c.gitDir, "GIT_WORK_TREE="+c.top) // or git would look for a repository among the shards
 		names, err := diff.Output()
 		unknown = unknown || err != nil
 		for name := range bytes.SplitSeq(names, []byte{0}) {

@@ -85,6 +85,9 @@ func Open(cfg Config) (_ *Mirror, err error) {
 	if slices.ContainsFunc(strings.Split(dir, "/"), isGits) {
 		return nil, fmt.Errorf("%s is git's own: sync the work tree", cfg.Dir)
 	}
+	if name, ok := findCheckout(dir).within(); ok && m.covers(name) {
+		return nil, fmt.Errorf("%s is git's own: give --exclude %s", filepath.Join(cfg.Dir, name), filepath.Base(name))
+	}
 	if m.disk, err = openDisk(dir); err != nil {
 		return nil, err
 	}
