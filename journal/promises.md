@@ -179,3 +179,14 @@ The faults' victims and times are drawn at random, so small differences mean not
 | A cancellation's connection was refused. | 15 | [kb11](bugs/kb11-lost-cancellation.md) named only nodes that are slow or away, and 14 of these came in a rolling restart. It now says so. |
 
 No stale retry passed whose first copy a node had read, unless another commit had been rejected for that read.
+
+### With the marks
+
+Both runs were repeated, once each, on a build in which marks spare most commits the roll call. A probe on the same disk saw no sync of over 40 ms.
+There was no loss and no wrong accept of a new kind, in 423,165 and 384,798 requests. The slowest answer took 3.91 s, and the longest gap in accepts 0.34 s.
+The worst p99s were 306 and 325 ms with the failover, which misses the limit again, and 32 and 56 ms after it. Each run had one flag.
+
+| flag | cause | what was done |
+|---|---|---|
+| A read outlived a reset, and rejected a commit. | The reset came 4 ms after the read, and waited 0.6 s at a leader that was paused and replaced. That fits [reset-in-any-slow-moment](bugs/reset-in-any-slow-moment.md), though it came in one packet. | Nothing. The check allows that only after a wait of 1 s, and still flags it. |
+| A commit was accepted, though a shard that an `unread_target` had named was gone. All nodes still ran `7a78ec15`. | The refused commit swapped two shards, so that shard was also a copy's source. By hand, both builds give the same answer whether or not a source exists. So it told nothing, and the check was wrong. | The check now takes no read from the naming of a source, and the design's page says so. |
