@@ -28,6 +28,7 @@ type conn struct {
 	pipelined []readgate.ID   // and these; see pipelines
 	hidden    *arrival.Hidden // see filing.go
 	busy      *arrival.Busy   // see pipelined.go
+	endHold   func()          // is set while a head that came in parts holds back the node's mark
 
 	peer   identity.Peer
 	client Client
@@ -56,6 +57,9 @@ func (c *conn) BeginWait() {
 	x := c.exchange
 	c.server.admission.BeginStall(&c.stall, &x.pass, c.Conn)
 	if x.Event.Status == 0 { // it is the request that is slow, and not the answer
+		if c.endHold == nil && x.Event.Kind == KindOther { // it has no route yet, and may turn out to be a first copy
+			c.endHold = c.server.arrivals.HoldMark(c.Arrived())
+		}
 		x.Arrive()
 	} else {
 		c.markBusy(x)
@@ -70,5 +74,9 @@ func (c *conn) Idle() {
 	c.server.arrivals.Abandon(c.hidden)
 	c.hidden = nil
 	c.unmarkBusy()
+	if c.endHold != nil {
+		c.endHold()
+		c.endHold = nil
+	}
 	c.noteCut()
 }
