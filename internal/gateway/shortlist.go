@@ -15,7 +15,8 @@ import (
 
 // A node's mark stands for its answer to a roll call, as far as copies go; see rollcall/marks.go. It cannot for what a client may do
 // just before it commits: cancel a call, or drop an answer. So a commit asks all nodes if a notice could bear on it, and else at least
-// those that served the fetches whose take-back would.
+// those that served the fetches whose take-back would. Nor does a mark show that its node is still there, which decides whether
+// forgiven reads count.
 
 // chooseShortlist returns the nodes that the commit's first roll call is to ask.
 func (w *witness) chooseShortlist(tags []arrival.Tag) rollcall.Shortlist {
@@ -29,11 +30,17 @@ func (w *witness) chooseShortlist(tags []arrival.Tag) rollcall.Shortlist {
 	return w.g.roll.Shortlist(tags, w.lastChange(), servers)
 }
 
-// needsAll reports whether the commit could meet a notice, or an answer that some node is only now writing.
+// needsAll reports whether the commit could meet a notice, a node that has just been lost, or an answer that some node is only now writing.
 func (w *witness) needsAll() bool {
 	//sim:plant marks-stand-for-notices false 1 2
-	return w.view.Cancellable || w.intent.Call.ID != 0 || w.view.Unsettled ||
+	return w.view.Cancellable || w.intent.Call.ID != 0 || w.mayLackWitness() || w.view.Unsettled ||
 		w.lastChange() > w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+}
+
+// mayLackWitness reports whether it matters to the commit that every node answers; see lacksWitness.
+func (w *witness) mayLackWitness() bool {
+	//sim:plant marks-stand-for-witnesses false
+	return w.view.Forgiven != nil
 }
 
 // lastChange returns a position from which no copy would date the commit; see dateBy.

@@ -145,7 +145,7 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 		}
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
-	found.Since = max(q.Shortlist.since, r.knowsSince())
+	found.Since = r.knowsSince()
 	for _, c := range calls {
 		c.mu.Lock()
 		found.Missing, found.Silent = found.Missing || len(c.answered) < c.nodes, found.Silent || c.silent > 0
@@ -283,7 +283,6 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			if term, _, by := r.sequencer.LogTime(asked); term != 0 && term == answer.term {
 				earliest += min(took, max(0, answer.came-by))
 			}
-			p.lost.Store(false)
 			p.slow.Store(took > timing.BriefRollCall)
 			c.take(p.node, &answer, earliest, latest, expected)
 		case expected >= absent:

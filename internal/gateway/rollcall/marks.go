@@ -28,7 +28,7 @@ import (
 
 const (
 	markEvery = 25 * time.Millisecond
-	// markLasts is how long the leader uses a mark, and a node a tally. A node that is lost is then asked, and found missing.
+	// markLasts is how long the leader uses a mark, and a node a tally. An older one would still be true, but of little use.
 	markLasts = 3 * markEvery
 	// marksWantedFor is how long the nodes go on after the last commit that could have used their marks.
 	marksWantedFor = 2 * time.Second
@@ -40,14 +40,12 @@ const (
 type reach struct {
 	node cluster.NodeID
 	// Whatever came to the node before the order had reached upTo is decided or flagged.
-	upTo  readgate.Position
-	since readgate.Position // as in Findings
+	upTo readgate.Position
 }
 
 func (r *reach) Fields(c *wire.Codec) {
 	wire.Int(c, &r.node)
 	wire.Int(c, &r.upTo)
-	wire.Int(c, &r.since)
 }
 
 type mark struct {
@@ -156,8 +154,6 @@ func (r *Roll) mark(noted time.Time, reached readgate.Position) *mark {
 	if flags = slices.Compact(flags); len(flags) <= maxFlags {
 		m.upTo, m.flags, m.leftTo = reached, flags, leftTo
 		//sim:plant mark-has-no-flags insert m.flags = nil
-		//sim:plant mark-hides-restart skip
-		m.since = r.knowsSince()
 		r.marking.markedAt.Store(int64(r.table.Since(at)))
 	}
 	return m
@@ -250,8 +246,7 @@ func count(m *cluster.Map, marks map[cluster.NodeID]*mark, now time.Time) *tally
 type Shortlist struct {
 	Nodes []event.Server
 	// UpTo is the lowest of those marks.
-	UpTo  readgate.Position
-	since readgate.Position
+	UpTo readgate.Position
 }
 
 // Shortlist returns that of a commit with some tags, whose session last changed at a position. It has some servers in any case.
@@ -262,19 +257,12 @@ func (r *Roll) Shortlist(tags []arrival.Tag, changed readgate.Position, servers 
 	if t == nil || t.epoch != m.Epoch || time.Since(t.asked) > markLasts || slices.ContainsFunc(tags, t.hasFlag) {
 		return Shortlist{}
 	}
-	r.mu.Lock()
-	for _, p := range r.others() {
-		if p.absent || p.silent || p.lost.Load() { // whatever the leader has heard of it
-			servers = append(servers, event.ServerOf(p.node))
-		}
-	}
-	r.mu.Unlock()
 	var list Shortlist
 	for _, own := range t.reaches {
 		//sim:plant late-mark-passes false 1
 		if server := event.ServerOf(own.node); own.upTo < max(1, changed) || slices.Contains(servers, server) {
 			list.Nodes = append(list.Nodes, server)
-		} else if list.since = max(list.since, own.since); list.UpTo == 0 || own.upTo < list.UpTo {
+		} else if list.UpTo == 0 || own.upTo < list.UpTo {
 			list.UpTo = own.upTo
 		}
 	}
@@ -282,17 +270,6 @@ func (r *Roll) Shortlist(tags []arrival.Tag, changed readgate.Position, servers 
 		return Shortlist{}
 	}
 	return list
-}
-
-// distrustMark has a node that may have just died asked, though its last mark is still true. It is then found missing, as in a call to all.
-func (r *Roll) distrustMark(address string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, p := range r.others() {
-		if p.address == address {
-			p.lost.Store(true)
-		}
-	}
 }
 
 func (t *tally) hasFlag(tag arrival.Tag) bool {

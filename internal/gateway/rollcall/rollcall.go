@@ -67,7 +67,6 @@ type peer struct {
 	telling bool // a goroutine is in tell
 
 	slow atomic.Bool // its last answer took over timing.BriefRollCall
-	lost atomic.Bool // a connection to it has broken since its last answer
 }
 
 // A pace says which commits wait for a peer.
@@ -99,7 +98,6 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	r.since.Store(math.MaxInt64)
 	r.callsTo, r.counter.marks, r.marking.woken = map[event.Server]*queue{}, map[cluster.NodeID]*mark{}, make(chan struct{}, 1)
 	rpc.OnCall(endpoint, rpc.Tally, r.takeMark)
-	endpoint.OnLost(r.distrustMark)
 	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
 	go r.spread()
