@@ -333,7 +333,7 @@ func (a *agent) startAgain() {
 
 // reuseKey sends another request under a key that has an outcome.
 func (a *agent) reuseKey(used plan, outcome history.Op) {
-	if outcome.Status > http.StatusConflict {
+	if outcome.Status != http.StatusOK && outcome.Status != http.StatusConflict { // any other answer leaves the key free
 		return
 	}
 	p := plan{session: used.session, key: used.key}
