@@ -74,7 +74,7 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
-		if !q.Shortlist.IsAll() && len(w.found.Doubts) > 0 { // their witnesses may know better
+		if !q.Shortlist.IsAll() && (len(w.found.Doubts) > 0 || w.found.Missing) { // a witness may know better, and others may have heard from a missing node
 			q.Shortlist = rollcall.Shortlist{}
 			continue
 		}

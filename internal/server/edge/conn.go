@@ -57,12 +57,19 @@ func (c *conn) BeginWait() {
 	x := c.exchange
 	c.server.admission.BeginStall(&c.stall, &x.pass, c.Conn)
 	if x.Event.Status == 0 { // it is the request that is slow, and not the answer
-		if c.endHold == nil && x.Event.Kind == KindOther { // it has no route yet, and may turn out to be a first copy
-			c.endHold = c.server.arrivals.HoldMark(c.Arrived())
+		if x.Event.Kind == KindOther { // it has no route yet, and may turn out to be a first copy
+			c.holdMark()
 		}
 		x.Arrive()
 	} else {
 		c.markBusy(x)
+	}
+}
+
+// holdMark keeps the node's mark before the present request, until the connection is idle.
+func (c *conn) holdMark() {
+	if c.endHold == nil {
+		c.endHold = c.server.arrivals.HoldMark(c.Arrived())
 	}
 }
 
