@@ -26,7 +26,7 @@ func (w *witness) consult(ctx context.Context) error {
 	if w.intent.Policy == judge.Force {
 		return nil
 	}
-	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
+	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
 		if w.awaitsAcknowledgement() && !wait.For(ctx, timing.MaxDatingError/2) {
 			return ctx.Err()
 		}
@@ -54,29 +54,16 @@ func (w *witness) consult(ctx context.Context) error {
 }
 
 func (w *witness) ask(ctx context.Context) (err error) {
-	first := w.asked.IsZero()
-	if !first {
-		w.beforeWaiting()
+	if w.beforeWaiting(); !w.asked.IsZero() {
 		if err := pause(ctx); err != nil {
 			return err
 		}
 	}
 	w.asked = time.Now()
 	q := rollcall.Inquiry{Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.tags(nil, true), Brief: !w.isSuspect() && !w.view.Cancellable}
-	if first {
-		q.Shortlist = w.chooseShortlist(q.Tags)
-	}
 	for {
-		if w.shortlist, w.shortlistFits = q.Shortlist, true; q.Shortlist.IsAll() || len(q.Shortlist.Nodes) > 0 {
-			w.beforeWaiting()
-		}
-		w.g.askCounts.add(&q.Shortlist, event.ServerOf(w.g.Self))
 		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
 			return err
-		}
-		if !q.Shortlist.IsAll() && (len(w.found.Doubts) > 0 || w.found.Missing) { // a witness may know better, and others may have heard from a missing node
-			q.Shortlist = rollcall.Shortlist{}
-			continue
 		}
 		if !w.doubtsForgiven() || !w.found.Missing || w.found.Silent || time.Since(w.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
 			break

@@ -60,7 +60,6 @@ type Gateway struct {
 
 	arrivals      *arrival.Table
 	roll          *rollcall.Roll
-	askCounts     askCounts
 	seed          seed
 	cache         *content.Cache
 	forecast      content.Forecast

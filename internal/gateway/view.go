@@ -85,7 +85,7 @@ func (w *witness) adoptView(ctx context.Context) error {
 	if err := w.payForReads(ctx); err != nil {
 		return err
 	}
-	w.newView, w.shortlistFits = true, false
+	w.newView = true
 	return nil
 }
 

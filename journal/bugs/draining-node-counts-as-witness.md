@@ -11,7 +11,7 @@ Once the node has exited, the same retry is rejected. Six retries on closed conn
 **Cause.** A stale read that a fetch has replaced counts once more while a node is left out of the roll call. A draining node still answers it, though agents can no longer reach that node.
 
 **What is left to try.** Count a node as left out from the moment that it begins to stop. It could say so in its answer to a roll call, as it does while a removed node may still run. The map's `Stopping` would do too, but comes a heartbeat late. With that one condition in `lacksWitness`, the test's retry was rejected. Nothing else was run with it.
-That costs an honest agent the attempt that it loses anyway once the node is down, but for the whole of `--drain`. It was not kept, since the roll call was being changed at the time.
+That costs an honest agent the attempt that it loses anyway once the node is down, but for the whole of `--drain`. It has not been run in the simulation, whose checker does not know those rejections.
 A retry that follows another commit's rejection would still pass, as in [kb7](kb7-retry-after-503.md).
 
 **Test.** `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeDrains` in `internal/node`, expected to fail.

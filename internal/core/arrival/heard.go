@@ -68,9 +68,6 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if d.Call == 0 {
-		t.flagging.noteHeard(&d, now, until)
-	}
 	all := h.under(d.Tag, now)
 	if slices.ContainsFunc(all, func(old heardDoubt) bool { return old.Ends(&d) }) {
 		return

@@ -53,8 +53,6 @@ type Table struct {
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
 	forgetting            forgetting
-	flagging              flagging
-	backlog               atomic.Pointer[func(time.Time) time.Time]
 	news                  News
 	newsCame              chan struct{}
 	reader                atomic.Pointer[Reader]
@@ -77,7 +75,6 @@ func NewTable(epoch time.Time) *Table {
 	return &Table{
 		epoch: epoch, hidden: map[uint64][]*Hidden{}, busy: map[uint64][]*Busy{},
 		keysOf: map[readgate.ID]map[readgate.ID]struct{}{}, newsCame: make(chan struct{}, 1),
-		flagging: flagging{heard: map[uint64]*heardFlags{}, holds: map[*time.Time]struct{}{}},
 	}
 }
 

@@ -20,13 +20,9 @@ import (
 // a second, in a cluster of any size. The commits that come meanwhile share the next call.
 const callGap = 250 * time.Microsecond
 
-// everyNode stands for all, this one included.
-const everyNode = event.UnnamedServer
-
-// A call is one question to one node, or to everyNode.
+// A call is one question to every node, this one included.
 type call struct {
 	question
-	to     event.Server
 	oldest time.Time     // the earliest first byte of its commits
 	done   chan struct{} // closed once the fields below are final
 	// prompt ends once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
@@ -70,8 +66,7 @@ type Inquiry struct {
 	FirstByte time.Time
 	Tags      []arrival.Tag
 	// Brief leaves out a node that takes over timing.BriefRollCall, or did so the last time.
-	Brief     bool
-	Shortlist Shortlist
+	Brief bool
 }
 
 // Findings are what the nodes know of one commit.
@@ -111,7 +106,7 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 	if err != nil || !found.Slow {
 		return found.Doubts, err
 	}
-	c := r.join(q, everyNode, true, nil)
+	c := r.join(q, true, nil)
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -125,34 +120,23 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 
 // AskFor is Ask for a session's commit.
 func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
-	nodes := q.Shortlist.Nodes
-	if q.Shortlist.IsAll() {
-		nodes = []event.Server{everyNode}
+	c := r.join(q, false, nil)
+	var done <-chan struct{} = c.done
+	if q.Brief {
+		done = c.prompt.Done()
 	}
-	calls := make([]*call, 0, 4)
-	for _, to := range nodes {
-		calls = append(calls, r.join(q, to, false, nil))
-	}
-	for _, c := range calls {
-		var done <-chan struct{} = c.done
-		if q.Brief {
-			done = c.prompt.Done()
-		}
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return found, ctx.Err()
-		}
+	select {
+	case <-done:
+	case <-ctx.Done():
+		return found, ctx.Err()
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
-	found.Since = r.knowsSince()
-	for _, c := range calls {
-		c.mu.Lock()
-		found.Missing, found.Silent = found.Missing || len(c.answered) < c.nodes, found.Silent || c.silent > 0
-		found.Slow, found.Since = found.Slow || len(c.answered)+c.silent < c.nodes, max(found.Since, c.since)
-		c.addTo(&found, q)
-		c.mu.Unlock()
-	}
+	since := r.knowsSince()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, max(c.since, since)
+	found.Slow = len(c.answered)+c.silent < c.nodes
+	c.addTo(&found, q)
 	return found, nil
 }
 
@@ -168,11 +152,7 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	found.Doubts = slices.DeleteFunc(found.Doubts, func(d arrival.Doubt) bool {
 		return d.Call == 0 && !d.Dated && slices.Contains(c.answered, d.Witness)
 	})
-	if c.to == everyNode {
-		found.Servers = slices.Clip(c.servers) // which only grows
-	} else {
-		found.Servers = append(found.Servers, c.servers...)
-	}
+	found.Servers = slices.Clip(c.servers) // which only grows
 	for _, t := range c.takeBacks {
 		if t.Session == q.Session {
 			found.TakeBacks = append(found.TakeBacks, t)
@@ -195,23 +175,16 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	}
 }
 
-func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
+func (r *Roll) join(q Inquiry, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	calls, gap := &r.calls, time.Duration(len(r.others()))*callGap
 	if patient {
 		calls, gap = &r.traces, gap+traceGap
-	} else if to != everyNode {
-		if r.callsTo[to] == nil {
-			r.callsTo[to] = new(queue)
-		}
-		if calls = r.callsTo[to]; to == event.ServerOf(r.self) {
-			gap = min(gap, 2*callGap) // which sends no message
-		}
 	}
 	c := calls.next
 	if c == nil {
-		c = &call{to: to, oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		c = &call{oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.prompt, c.endPrompt = context.WithCancel(context.Background())
 		calls.next = c
 		go r.start(calls, c, calls.last.Add(gap))
@@ -230,10 +203,6 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	r.mu.Lock()
 	calls.next, calls.last = nil, time.Now()
 	peers := r.others()
-	if c.to != everyNode {
-		peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return event.ServerOf(p.node) != c.to })
-	}
-	asksSelf := c.to == everyNode || c.to == event.ServerOf(r.self)
 	expected := make([]pace, len(peers))
 	c.awaited[prompt] = 1
 	for i, p := range peers {
@@ -242,9 +211,7 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 		}
 		c.awaited[expected[i]]++
 	}
-	if c.nodes, c.silent = len(peers), c.awaited[silent]; asksSelf {
-		c.nodes++
-	}
+	c.nodes, c.silent = 1+len(peers), c.awaited[silent]
 	r.mu.Unlock()
 	began := time.Now()
 	brief := time.AfterFunc(timing.BriefRollCall, func() {
@@ -254,17 +221,13 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	})
 	defer brief.Stop()
 	c.age = time.Since(c.oldest) + timing.UnwrittenFor + timing.PromptAnswer // a witness counts it from when the question comes
-	c.wantsMarks = r.isBefore(&r.marking.wantedUntil)
 	for i, p := range peers {
 		r.put(c, p, expected[i])
 	}
 	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
 	defer cancel()
-	came, own := time.Now(), &testimony{}
-	if asksSelf {
-		own = r.testify(ctx, &c.question, came)
-	}
-	c.take(r.self, own, r.table.Since(came), r.table.Since(came), prompt)
+	came := time.Now()
+	c.take(r.self, r.testify(ctx, &c.question, came), r.table.Since(came), r.table.Since(came), prompt)
 	<-c.prompt.Done()
 }
 
@@ -341,9 +304,6 @@ func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest tim
 // answer passes on what the node has heard too, since the asker may be cut off from the witness, or have restarted since that died.
 func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 	came := time.Now()
-	if q.wantsMarks {
-		r.keepMarking()
-	}
 	t := r.testify(ctx, q, came)
 	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came).doubts...)
 	t.since = r.knowsSince()

@@ -101,8 +101,6 @@ const (
 	Deal   // an open entry of a list for one of its readers, from the leader
 	Undeal // the news that the reader has written that list
 
-	Tally // a node's mark, to the leader, which answers with those of all
-
 	kinds
 )
 
@@ -128,7 +126,7 @@ func (k Kind) lane() transport.Lane {
 
 // haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
 func (k Kind) haste() transport.Haste {
-	if k&^reply == Contents || k&^reply == Search || k&^reply == RollCall || k&^reply == Tally || k == Doubts || k == Stage {
+	if k&^reply == Contents || k&^reply == Search || k&^reply == RollCall || k == Doubts || k == Stage {
 		return transport.Now
 	}
 	return transport.Gathered

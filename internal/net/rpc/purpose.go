@@ -81,7 +81,6 @@ var kindNames = map[Kind]string{
 	Bundles:        "bundles",
 	Doubts:         "doubts",
 	RollCall:       "roll_call",
-	Tally:          "tally",
 	Plea:           "plea",
 	Tokens:         "tokens",
 	Consult:        "consult",

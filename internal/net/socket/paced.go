@@ -37,8 +37,6 @@ type Listener interface {
 	// CatchUp is Flush, but leaves what has come to the next beat if one is due, and so splits no batch.
 	// It waits only a moment for connections to be accepted.
 	CatchUp()
-	// ReadUpTo returns the earlier of a time and the start of any input that lies unread on a connection which is not parked.
-	ReadUpTo(t time.Time) time.Time
 }
 
 // A Conn is a paced connection. One goroutine at a time may use it, and any may close it.

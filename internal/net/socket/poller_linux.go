@@ -30,8 +30,6 @@ type poller struct {
 	events   [512]kernel.Event
 	watched  []*descriptor // by their numbers, with gaps
 	watching int
-	// behind has the numbers of those that had input while they were being served, and may not have read it yet.
-	behind   map[int]struct{}
 	unparked []any
 	earliest int64 // the poll after which their input came
 	pausing  bool  // the alarm is set, so the next beat will hand those over
@@ -160,8 +158,6 @@ func (p *poller) poll() (events int) {
 			}
 			if d != nil && d.notify(e.Events, p.polled.Load()) {
 				p.unpark(d.owner, p.polled.Load())
-			} else if d != nil && e.Events&kernel.Input != 0 && d != &p.listener.descriptor {
-				p.behind[int(e.Fd)] = struct{}{}
 			}
 		}
 	}
@@ -170,22 +166,6 @@ func (p *poller) poll() (events int) {
 	}
 	p.polled.Store(max(1, int64(now))) // 0 stands for no poll
 	return events
-}
-
-// ReadUpTo implements Listener.
-func (l *pacedListener) ReadUpTo(t time.Time) time.Time {
-	p := l.poller
-	p.refresh(0)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for fd := range p.behind {
-		if d := p.watched[fd]; d.unread.notified.Load() == 0 || d.in.state.Load() == parked {
-			delete(p.behind, fd)
-		} else if since := d.unread.notified.Load(); since != 0 && p.timeOf(since).Before(t) {
-			t = p.timeOf(since)
-		}
-	}
-	return t
 }
 
 func (p *poller) unpark(owner any, since int64) {
@@ -215,9 +195,7 @@ func (p *poller) watch(d *descriptor, fd int) error {
 	p.mu.Lock()
 	p.watched = append(p.watched, make([]*descriptor, max(0, fd+1-len(p.watched)))...)
 	p.watched[fd] = d
-	if p.watching++; p.behind == nil {
-		p.behind = map[int]struct{}{}
-	}
+	p.watching++
 	p.mu.Unlock()
 	err := p.sockets.Add(fd)
 	if err != nil {
@@ -231,7 +209,6 @@ func (p *poller) forget(fd int) error {
 	p.mu.Lock()
 	p.sockets.Remove(fd)
 	p.watched[fd] = nil
-	delete(p.behind, fd)
 	p.watching--
 	if p.watching == 0 {
 		p.handOver()

@@ -28,7 +28,6 @@ type conn struct {
 	pipelined []readgate.ID   // and these; see pipelines
 	hidden    *arrival.Hidden // see filing.go
 	busy      *arrival.Busy   // see pipelined.go
-	endHold   func()          // is set while a head that came in parts holds back the node's mark
 
 	peer   identity.Peer
 	client Client
@@ -57,19 +56,9 @@ func (c *conn) BeginWait() {
 	x := c.exchange
 	c.server.admission.BeginStall(&c.stall, &x.pass, c.Conn)
 	if x.Event.Status == 0 { // it is the request that is slow, and not the answer
-		if x.Event.Kind == KindOther { // it has no route yet, and may turn out to be a first copy
-			c.holdMark()
-		}
 		x.Arrive()
 	} else {
 		c.markBusy(x)
-	}
-}
-
-// holdMark keeps the node's mark before the present request, until the connection is idle.
-func (c *conn) holdMark() {
-	if c.endHold == nil {
-		c.endHold = c.server.arrivals.HoldMark(c.Arrived())
 	}
 }
 
@@ -81,9 +70,5 @@ func (c *conn) Idle() {
 	c.server.arrivals.Abandon(c.hidden)
 	c.hidden = nil
 	c.unmarkBusy()
-	if c.endHold != nil {
-		c.endHold()
-		c.endHold = nil
-	}
 	c.noteCut()
 }

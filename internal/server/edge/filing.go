@@ -33,9 +33,6 @@ func (f *filing) noteHead(x *Exchange) {
 		fileFollowers(x)
 	}
 	x.conn.unmarkBusy()
-	if !x.needsSession() && x.Req.Buffered() > 0 { // half a head may follow, and no hidden entry stands for it
-		x.conn.holdMark()
-	}
 	if !x.Event.Kind.mayCommit() {
 		f.complete(x)
 	}

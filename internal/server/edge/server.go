@@ -156,7 +156,6 @@ func New(cfg Config) *Server {
 	s.streams = s.http1.Running()
 	s.unwatched.current.Store(newCohort())
 	s.arrivals.SetReader(s.testify)
-	s.arrivals.SetBacklog(s.http1.ReadUpTo)
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.IsNamed}
 	s.denials.lines.Interval = denialGap
 	return s

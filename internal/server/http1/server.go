@@ -211,19 +211,6 @@ func (s *Server) CatchUp() {
 	s.checks.look()
 }
 
-// ReadUpTo is socket.Listener.ReadUpTo for every listener.
-func (s *Server) ReadUpTo(t time.Time) time.Time {
-	s.mu.Lock()
-	listeners := s.listeners
-	s.mu.Unlock()
-	for _, ln := range listeners {
-		if paced, ok := ln.(socket.Listener); ok {
-			t = paced.ReadUpTo(t)
-		}
-	}
-	return t
-}
-
 // Running returns a context that ends when Shutdown begins.
 func (s *Server) Running() context.Context { return s.running }
 

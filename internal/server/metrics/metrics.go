@@ -55,7 +55,6 @@ func Handler(cfg Config) http.Handler {
 				s.hotShards(cfg.Node.Gateway())
 			}
 			s.quotas(cfg.Node.Gateway())
-			s.rollCalls(gateway.RollCallsOf(cfg.Node.Gateway()))
 			s.versions(&status)
 			s.holdings(&status)
 			s.peers(cfg.Traffic)

@@ -47,13 +47,6 @@ var plants = map[string]int{
 	"listed-object-unread":          1, // an S3 listing shows a size, and records no read of it
 	"glance-permits":                1, // a read that showed no content lets its session write
 
-	// Marks; see skips.go.
-	"mark-has-no-flags":          1, // a mark passes its node's first copies, and does not flag them
-	"marks-stand-for-witnesses":  1, // a commit with forgiven reads takes a mark for proof that its node is there
-	"late-mark-passes":           1, // a mark stands for its node though it is behind the session's last change
-	"marks-stand-for-notices":    1, // a commit that a notice could bear on asks only some nodes
-	"marks-stand-for-take-backs": 1, // a commit does not ask the nodes that served its fetches
-
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.
 	"pipelined-during-download":                2, // a node looks for a pipelined request before an answer waits, and not after
 	"blank-line-hides-pipelining":              1, // it does not look behind a blank line

@@ -11,7 +11,6 @@ import (
 
 // scripted names the ordinary tests that fail under some plants. Unlike a seed, such a test stays the same run when the product changes.
 var scripted = map[string]string{
-	"marks-stand-for-witnesses":           "node TestMarkDoesNotHideThatItsNodeIsLost",
 	"holder-whole-at-once":                "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
 	"denied-body-given-up":                "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
 	"absent-holder-given-up":              "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
