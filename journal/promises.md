@@ -191,7 +191,7 @@ The worst p99s were 306 and 325 ms with the failover, which misses the limit aga
 | A read outlived a reset, and rejected a commit. | The reset came 4 ms after the read, and waited 0.6 s at a leader that was paused and replaced. That fits [reset-in-any-slow-moment](bugs/reset-in-any-slow-moment.md), though it came in one packet. | Nothing. The check allows that only after a wait of 1 s, and still flags it. |
 | A commit was accepted, though a shard that an `unread_target` had named was gone. All nodes still ran `7a78ec15`. | The refused commit swapped two shards, so that shard was also a copy's source. By hand, both builds give the same answer whether or not a source exists. So it told nothing, and the check was wrong. | The check now takes no read from the naming of a source, and the design's page says so. |
 
-### After the last fix
+### Once more, still with the marks
 
 Both ran once more, on the commit "Reuse in the simulation only a key that has an outcome". The check flagged nothing, in 430,461 and 394,442 requests. The slowest answer took 3.98 s, and the longest gap in accepts 0.36 s.
 **The p99 missed its limit again** with the leader cut off or paused, at 312 ms for reads and 307 ms for commits. After each fault's first 0.7 s it was at most 38 and 83 ms.
@@ -208,3 +208,5 @@ Both ran once more, on the commit "Reuse in the simulation only a key that has a
 
 Three runs of version 9 differ as much from each other, so no count is shown to have fallen. Each stale accept was of a kind in the table above. Thirty came while a node drained, which is [the open bug](bugs/draining-node-counts-as-witness.md).
 This load says little about marks. Its agents mostly think for too short a time, and in the first 12 s only 5% of the roll calls asked fewer than all nodes.
+
+[The marks](marks.md) were taken out after those runs.

@@ -192,9 +192,6 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 	if _, err := fmt.Sscanf(o.part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Parts < 1 {
 		return c, fmt.Errorf("--part %s: give i/n, such as 0/4", o.part)
 	}
-	if o.check && c.Workload.Merges() {
-		return c, errors.New("the checker does not know the rules of declared shards; leave out --check, and see the report's unsound accepts")
-	}
 	if o.check && c.Parts > 1 {
 		return c, errors.New("one part cannot be checked alone; use --history and --read-back, then readgate check on all parts' files")
 	}
@@ -203,6 +200,9 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 	}
 	if c.Workload, err = swarm.Load(o.workload, o.settings...); err != nil {
 		return c, err
+	}
+	if o.check && c.Workload.Merges() {
+		return c, errors.New("the checker does not know the rules of declared shards; leave out --check, and see the report's unsound accepts")
 	}
 	c.Workload.Scale(o.scale)
 	if o.agents != 0 {
