@@ -83,3 +83,15 @@ The code has not shrunk: a fact that crosses a package's border has to be named 
 ## Wrong guesses
 - The first table tests hung. Their model gave the newest base for an older head, and a need for a base is the one that is inferred and not marked.
 - I expected the comparison to find slips in the rewritten rules. It found none. Both of its failures were outside the judge.
+
+## With all of release 9's changes so far
+
+`bench/compare --quick --warmup 4s --duration 7s --loads 1,2,3.2`, three times in turn, with merges, the trash and the stricter rules in the build. These are µs of CPU for each accept.
+
+| load | release 8 | now |
+|---|---|---|
+| 1 | 1,034, 934, 993 | 935, 985, 1,082 |
+| 2 | 940, 863, 855 | 860, 932, 876 |
+| 3.2 | 944, 817, 815 | 909, 890, 863 |
+
+The ranges overlap at each load. At the highest the median is 9% worse, and three runs cannot tell that from the host's noise.

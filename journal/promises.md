@@ -210,3 +210,11 @@ Three runs of version 9 differ as much from each other, so no count is shown to 
 This load says little about marks. Its agents mostly think for too short a time, and in the first 12 s only 5% of the roll calls asked fewer than all nodes.
 
 [The marks](marks.md) were taken out after those runs.
+
+### Without the marks
+
+Both ran once on the commit "Load the swarm's workload before asking whether it can be checked", with 468,493 and 392,593 requests. There was no loss, and no wrong accept outside the kinds above.
+The slowest answer took 3.94 s, and the longest gap in accepts 0.38 s. **The p99 missed its limit again** with the leader cut off or paused, at 249 ms for reads and 299 ms for commits. After each fault's first 0.7 s it was at most 24 and 50 ms.
+
+The first run has one flag, for a needless rejection. A session was told by `unread_target` that a shard exists, and was forked. The shard was then deleted, and both sessions were rejected for it, as rule 1 says.
+The check flagged only the fork, so it seems not to carry such a read through one. It was not changed.
