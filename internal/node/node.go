@@ -264,8 +264,11 @@ func (n *Node) Advance(ctx context.Context, step consensus.RestoreStep) error {
 // receiptsTimeout is how long a node that is about to stop tries to settle its reads.
 const receiptsTimeout = 250 * time.Millisecond
 
-// BeginStop tells the node's peers that it is about to stop. It goes on serving.
-func (n *Node) BeginStop() { n.peer.BeginStop() }
+// BeginStop tells the node's peers that it is about to stop. It goes on serving, but is no longer a witness. Call it before the listener closes.
+func (n *Node) BeginStop() {
+	n.Gateway().Arrivals().BeginStop()
+	n.peer.BeginStop()
+}
 
 // HandOver prepares the node to stop. It sees its last receipts into the log, for
 // want of which commits would be rejected, and passes on the sequencer's lead.

@@ -20,7 +20,7 @@ The first must be accepted, since that agent's next attempt looks the same. A ro
 TCP's timestamps do not tell the two apart either. A segment that is sent again carries the time of that sending, so after a drop it looks new.
 They would show a packet that waited in a queue, but only if the client sends them and no relay ends the connection, and a node would have to capture packets to read them.
 
-A first copy that reaches no node comes to the same. [One such case](draining-node-counts-as-witness.md) could be stopped.
+A first copy that reaches no node comes to the same. [One such case](draining-node-counts-as-witness.md) has been stopped.
 
 **Cost.** That wait, for the commits of agents that spread slow work over several connections.
 

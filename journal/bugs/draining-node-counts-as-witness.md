@@ -1,6 +1,6 @@
 # draining-node-counts-as-witness
 
-Status: open.
+Status: fixed.
 
 **Found by** [the independent check of clients' records](../promises.md#on-version-9), by a model, in a rolling restart.
 
@@ -10,8 +10,10 @@ Once the node has exited, the same retry is rejected. Six retries on closed conn
 
 **Cause.** A stale read that a fetch has replaced counts once more while a node is left out of the roll call. A draining node still answers it, though agents can no longer reach that node.
 
-**What is left to try.** Count a node as left out from the moment that it begins to stop. It could say so in its answer to a roll call, as it does while a removed node may still run. The map's `Stopping` would do too, but comes a heartbeat late. With that one condition in `lacksWitness`, the test's retry was rejected. Nothing else was run with it.
-That costs an honest agent the attempt that it loses anyway once the node is down, but for the whole of `--drain`. It has not been run in the simulation, whose checker does not know those rejections.
-A retry that follows another commit's rejection would still pass, as in [kb7](kb7-retry-after-503.md).
+**Fix.** A node is left out from the moment that it begins to stop, which is before it closes its listener. It says so in its answer to a roll call, as it does while a removed node may still run. The map's `Stopping` would do too, but comes a heartbeat late.
+The simulation's nodes now begin their stop as the command's do. Its checker needed no new excuse, since a stop is a fault and has the one for a node that is left out.
 
-**Test.** `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeDrains` in `internal/node`, expected to fail.
+**Cost.** An honest agent loses the attempt that it loses anyway once the node is down, but for the whole of `--drain`.
+A retry that follows another commit's rejection still passes, as in [kb7](kb7-retry-after-503.md).
+
+**Test.** `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeDrains` in `internal/node`, and the plant `stopping-node-is-a-witness`.

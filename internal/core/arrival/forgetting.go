@@ -11,7 +11,7 @@ import (
 // forgetting is what a table knows of the copies and notices that it has had no room to keep. A missing entry
 // would pass for a new commit. So up to then the node counts as no witness, like one that has restarted.
 type forgetting struct {
-	ever atomic.Bool
+	ever, stopping atomic.Bool
 	// The rest need the table's lock. The latest loss is first unseen, then unplaced, and then placed at through.
 	unseen, unplaced bool
 	seen             time.Time
@@ -29,6 +29,12 @@ func (t *Table) Forget() {
 	defer t.mu.Unlock()
 	t.forgetting.note()
 }
+
+// BeginStop says that the node is about to turn connections away. It will never know what those would have brought.
+func (t *Table) BeginStop() { t.forgetting.stopping.Store(true) }
+
+// IsStopping reports whether BeginStop has been called.
+func (t *Table) IsStopping() bool { return t.forgetting.stopping.Load() }
 
 // HasForgotten reports whether the table has ever dropped a copy or a notice for want of room. It takes no lock.
 func (t *Table) HasForgotten() bool { return t.forgetting.ever.Load() }

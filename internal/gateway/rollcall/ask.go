@@ -84,7 +84,7 @@ type Findings struct {
 	// Slow is set if one that has not answered is not silent; see Trace.
 	Slow bool
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
-	// It is also past all that they have had no room to keep, and past everything while a removed node may still run.
+	// It is also past all that they have had no room to keep, and past everything while one is stopping, or a removed node may still run.
 	Since readgate.Position
 	// Undecided has the keys of its session's first copies.
 	Undecided []readgate.ID

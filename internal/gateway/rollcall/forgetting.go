@@ -1,6 +1,7 @@
 package rollcall
 
-// A node can vouch only for what it was sent since it started, and has had room to keep. Nobody can vouch for a node that has been removed.
+// A node can vouch only for what it was sent since it started, and has had room to keep. It vouches for nothing once it begins to stop.
+// Nobody can vouch for a node that has been removed.
 
 import (
 	"math"
@@ -78,7 +79,8 @@ func (r *Roll) KnowsUploadsSince() readgate.Position {
 // knowsSince returns a position from which the node has every copy and notice that it was sent, and no removed
 // node has any. Call it after the look at the table that it is to vouch for.
 func (r *Roll) knowsSince() readgate.Position {
-	if r.stray.Load() {
+	//sim:plant stopping-node-is-a-witness false 2
+	if r.stray.Load() || r.table.IsStopping() {
 		return math.MaxInt64
 	}
 	return max(readgate.Position(r.since.Load()), r.tableSince())

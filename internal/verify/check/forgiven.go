@@ -6,8 +6,8 @@ import "readgate/internal/verify/history"
 const fullList = 32
 
 // mayBeForgiven reports whether a rejection can name a read that a fetch had replaced, though the session has since written its shard.
-// While a node is left out, such a read outlasts the accepts that were not judged by it, until a stale_read and then a fetch.
-// A refusal's read outlasts a write of its shard only in a full list.
+// While a node is left out, as it is from the moment that it begins to stop, such a read outlasts the accepts that were not judged by it,
+// until a stale_read and then a fetch. A refusal's read outlasts a write of its shard only in a full list.
 func (m *memory) mayBeForgiven(sub *subject, cm *commit, isNamed func(*read) bool) bool {
 	if m.Strict {
 		return false

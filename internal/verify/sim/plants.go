@@ -74,6 +74,7 @@ var plants = map[string]int{
 	"accept-forgets-other-copy":      1, // an accept ends the forgiven reads though a node has another commit's first copy
 	"input-behind-a-wait-is-no-copy": 1, // a request that lies unread behind a slow one is taken for no first copy
 	"unread-key-is-no-copy":          1, // a request whose key never came is taken for no first copy
+	"stopping-node-is-a-witness":     1, // a node that turns connections away still vouches for what it was sent
 	"restart-forgets-stray":          1, // a node that starts knows nothing of one that was removed and may still run
 	"flood-ends-doubt-of-stream":     1, // a broken upload that is pushed out of the table leaves nothing
 	"restart-ends-doubt-of-stream":   1, // a fetch from before a node's start permits what may be the rest of a stream

@@ -84,6 +84,7 @@ var scripted = map[string]string{
 	"accept-forgets-other-copy":           "node TestAcceptSparesForgivenReadsWhileANodeHasAFirstCopy",
 	"input-behind-a-wait-is-no-copy":      "server/httpapi TestRetryGainsNothingFromACopyThatLiesUnreadBehindADownload",
 	"unread-key-is-no-copy":               "server/httpapi TestRetryGainsNothingFromAPostThatNeverShowedItsKey",
+	"stopping-node-is-a-witness":          "node TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeDrains",
 	"restart-forgets-stray":               "node TestRemovedNodeThatStillRunsIsMissedByNodesThatHaveStartedSince",
 	"flood-ends-doubt-of-stream":          "server/httpapi TestTheDoubtOfAStreamOutlastsAFloodOfBrokenUploads",
 	"restart-ends-doubt-of-stream":        "server/httpapi TestTheRestOfAStreamIsRejectedThoughEveryNodeHasRestarted",

@@ -34,6 +34,7 @@ func (h *host) serveAgents(l *incarnation, n *node.Node) {
 
 // leave is what a node's process does on a signal, before it closes the node.
 func (l *incarnation) leave(n *node.Node) {
+	n.BeginStop()
 	n.Gateway().Turns.Release()
 	draining, cancel := context.WithTimeout(context.Background(), edge.DefaultDrain+serverDeadline+time.Second)
 	defer cancel()
