@@ -355,10 +355,8 @@ func (s *Store) answersFor(partition int) bool {
 	return s.live.Load()[partition] != nil && !s.lagging()
 }
 
-// Stage puts a blob on the disks of a majority of its shard's replicas; see staging.Stager.Stage.
-func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
-	return s.stager.Stage(ctx, id, data)
-}
+// Stager returns what puts blobs on their shards' replicas.
+func (s *Store) Stager() *staging.Stager { return s.stager }
 
 // LowDisk reports whether the disk is so full that the node takes no more bodies.
 func (s *Store) LowDisk() bool { return s.stager.LowDisk() }

@@ -101,7 +101,7 @@ func (n *Node) Stage(ctx context.Context, unstaged []*Version) error {
 }
 
 func (n *Node) stage(ctx context.Context, v *Version) (err error) {
-	v.incarnations, err = n.Partitions.Stage(ctx, v.Revision.Blob, v.Content)
+	v.incarnations, err = n.Partitions.Stager().Stage(ctx, v.Revision.Blob, v.Content)
 	return err
 }
 

@@ -58,7 +58,7 @@ type call struct {
 	to      string
 	replies chan<- Reply
 	then    func(Reply) // in place of replies
-	timer   *time.Timer // with then
+	timer   *time.Timer // of Ask
 	lane    transport.Lane
 
 	watched      bool
@@ -68,7 +68,9 @@ type call struct {
 // end hands over the reply of a call that has been taken out of the table. It must not be called under e.mu.
 func (c *call) end(r Reply) {
 	if c.then != nil {
-		c.timer.Stop()
+		if c.timer != nil {
+			c.timer.Stop()
+		}
 		c.then(r)
 		return
 	}
@@ -179,12 +181,17 @@ func (e *Endpoint) Ask(timeout time.Duration, to string, kind Kind, request wire
 	e.begin(call{to: to, then: then}, kind, request, timeout)
 }
 
+// Then is Ask with no timeout, so it calls then at most once. Pass the result to Forget when the reply is no longer awaited.
+func (e *Endpoint) Then(to string, kind Kind, request wire.Message, then func(Reply)) (id uint64) {
+	return e.begin(call{to: to, then: then}, kind, request, 0)
+}
+
 func (e *Endpoint) begin(c call, kind Kind, request wire.Message, timeout time.Duration) uint64 {
 	unreachable := Reply{From: c.to, err: ErrUnreachable}
 	e.mu.Lock()
 	e.nextID++
 	id := e.nextID
-	if c.lane = kind.lane(); c.then != nil {
+	if c.lane = kind.lane(); timeout != 0 {
 		c.timer = time.AfterFunc(timeout, func() { e.finish(id, unreachable) })
 	}
 	e.calls[id] = c

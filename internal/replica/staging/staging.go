@@ -28,13 +28,6 @@
 package staging
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"time"
-
-	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -49,19 +42,6 @@ const (
 	errLowDisk   rpc.Error = "the disk is nearly full"
 	errNotStaged rpc.Error = "the blob has not come"
 )
-
-// A NoRoomError says that a blob has no majority without some nodes, whose disks are nearly full.
-type NoRoomError struct{ Nodes []cluster.NodeID }
-
-func (e *NoRoomError) Error() string {
-	return fmt.Sprintf("the disks of the nodes %v are nearly full", e.Nodes)
-}
-
-// awaitRoomFor is how long a blob waits for such nodes, since a compaction can fill a disk for a moment.
-const awaitRoomFor = 2 * time.Second
-
-// stageTimeout is how long the holders have before they are asked whether a blob has reached them.
-const stageTimeout = 8 * timing.MinHedge
 
 // Config is what a Stager needs.
 type Config struct {
@@ -134,134 +114,4 @@ func (s *Stager) put(b *Blob, done func(error)) {
 		}
 		done(err)
 	})
-}
-
-// Stage puts a blob on the disks of a majority of its shard's replicas, and
-// returns the incarnations in which they acknowledged it. The rest get it too, unless
-// they are down; they fetch it when they find it missing.
-//
-// A holder that is slow to answer is most likely busy, and sending it the blob again would
-// make it busier. So it is only asked whether it has the blob. That question follows the blob
-// on the same lane, and the blob is sent again only if the answer is no.
-func (s *Stager) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
-	st := &upload{
-		Stager: s, partition: s.Directory.Map().PartitionOf(id.Shard), blob: &Blob{id, data},
-		replies: make(chan rpc.Reply, maxStageCalls),
-	}
-	defer func() { s.RPC.Forget(st.calls...) }()
-	review := time.NewTicker(timing.MinHedge)
-	defer review.Stop()
-	began := time.Now()
-	for st.askHolders(); ; {
-		select {
-		case reply := <-st.replies:
-			st.hear(reply)
-		case <-review.C:
-			if err := st.lacksRoom(); err != nil && time.Since(began) >= awaitRoomFor {
-				return nil, err
-			}
-			st.askHolders()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if incarnations := st.incarnations(); s.Directory.Map().Quorum(st.partition, incarnations) {
-			return incarnations, nil
-		}
-	}
-}
-
-// maxStageCalls bounds the calls that one blob has unanswered.
-const maxStageCalls = 32
-
-// An upload is one blob on its way to its holders.
-type upload struct {
-	*Stager
-	partition int
-	blob      *Blob
-	holders   []stagedAt
-	replies   chan rpc.Reply
-	calls     []uint64
-}
-
-// stagedAt is how far one holder has come.
-type stagedAt struct {
-	address     string
-	sent        bool      // the blob may be on its way there, or there
-	full        bool      // its last answer was that it has no room
-	due         time.Time // for the next call
-	incarnation uint64    // in which the holder acknowledged it, or 0
-}
-
-func (st *upload) holder(address string) *stagedAt {
-	i := slices.IndexFunc(st.holders, func(h stagedAt) bool { return h.address == address })
-	if i < 0 {
-		i, st.holders = len(st.holders), append(st.holders, stagedAt{address: address})
-	}
-	return &st.holders[i]
-}
-
-// askHolders sends the blob to those that lack it, and asks those that have long been silent.
-func (st *upload) askHolders() {
-	m := st.Directory.Map()
-	for _, id := range m.Partitions[st.partition].Holders() {
-		node := m.Node(id)
-		switch h := st.holder(node.Address); {
-		case h.incarnation != 0 && h.incarnation == node.Incarnation, time.Now().Before(h.due):
-		case h.sent:
-			st.call(h, rpc.Staged, &st.blob.id)
-		default:
-			st.call(h, rpc.Stage, st.blob)
-		}
-	}
-}
-
-func (st *upload) call(h *stagedAt, kind rpc.Kind, request wire.Message) {
-	// Every call must have room for its reply, so a full list starts afresh.
-	if len(st.calls) == maxStageCalls {
-		st.RPC.Forget(st.calls...)
-		st.calls, st.replies = nil, make(chan rpc.Reply, maxStageCalls)
-	}
-	h.sent, h.due = true, time.Now().Add(stageTimeout)
-	st.calls = append(st.calls, st.RPC.Go(h.address, kind, request, st.replies))
-}
-
-func (st *upload) hear(reply rpc.Reply) {
-	var a ack
-	h, err := st.holder(reply.From), reply.Into(&a)
-	switch h.full = errors.Is(err, errLowDisk); {
-	case err == nil:
-		h.incarnation = a.incarnation
-	case errors.Is(err, rpc.ErrUnreachable), errors.Is(err, errNotStaged):
-		h.sent, h.due = false, time.Time{}
-	default: // it has refused the blob, and is left in peace for a while
-		h.sent = false
-	}
-}
-
-// lacksRoom fails if the holders that have not refused the blob for want of room are too few.
-func (st *upload) lacksRoom() error {
-	m := st.Directory.Map()
-	var full []cluster.NodeID
-	var others []uint64
-	for _, id := range m.Partitions[st.partition].Holders() {
-		if node := m.Node(id); st.holder(node.Address).full {
-			full = append(full, id)
-		} else {
-			others = append(others, node.Incarnation)
-		}
-	}
-	if full == nil || m.Quorum(st.partition, others) {
-		return nil
-	}
-	slices.Sort(full)
-	return &NoRoomError{full}
-}
-
-func (st *upload) incarnations() (incarnations []uint64) {
-	for _, h := range st.holders {
-		if h.incarnation != 0 {
-			incarnations = append(incarnations, h.incarnation)
-		}
-	}
-	return incarnations
 }

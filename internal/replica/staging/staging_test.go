@@ -1,6 +1,8 @@
 package staging
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -71,6 +73,35 @@ func TestOnlyAHolderThatWasOutOfReachIsSoonSentABlobAgain(t *testing.T) {
 			slices.Sort(incarnations)
 			if took := time.Since(began); err != nil || !slices.Equal(incarnations, []uint64{2, 3}) || took < want || took > want+timing.MinHedge {
 				t.Errorf("%v: %v, %v, after %v", failure, incarnations, err, took)
+			}
+		})
+	}
+}
+
+func TestAnUploadEndsOnceThoughNobodyWaitsForIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		patience time.Duration
+		want     error
+	}{
+		"a majority in time": {time.Minute, nil},
+		"given up":           {routetest.Recovery / 2, context.DeadlineExceeded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			router := routetest.AmongReplicas[Blob](t, 3, rpc.Stage, rpc.ErrUnreachable, func(incarnation uint64) wire.Message { return &ack{incarnation} })
+			s := &Stager{Config: Config{RPC: router.RPC, Directory: router.Directory}}
+			ctx, cancel := context.WithTimeout(t.Context(), test.patience)
+			defer cancel()
+			ends := make(chan error, 2)
+			s.Start(ctx, blob.ID{}, []byte("plan"), func(_ []uint64, err error) { ends <- err })
+			if len(ends) != 0 {
+				t.Fatalf("%s: it ended without a majority: %v", name, <-ends)
+			}
+			time.Sleep(2 * time.Minute)
+			if len(ends) != 1 {
+				t.Fatalf("%s: it ended %d times", name, len(ends))
+			}
+			if err := <-ends; !errors.Is(err, test.want) {
+				t.Errorf("%s: got %v", name, err)
 			}
 		})
 	}
