@@ -155,8 +155,14 @@ func (a *Arrival) Await(ctx context.Context) error {
 	}
 }
 
-// beforeWaiting asks for the barrier that ends the request's span, unless the span is closed or one has been asked for.
+// beforeWaiting comes before anything that blocks.
 func (k *keyed) beforeWaiting() {
+	k.endSpanSoon()
+	k.goAlone()
+}
+
+// endSpanSoon asks for the barrier that ends the request's span, unless the span is closed or one has been asked for.
+func (k *keyed) endSpanSoon() {
 	switch {
 	case k.span.Closed() || k.barrier != nil:
 	case k.g.untilSparedRound() > 0:
@@ -178,8 +184,9 @@ func (k *keyed) dropBarrier() {
 // beforeAsking is beforeWaiting for a question to a replica, which may be on another node.
 func (k *keyed) beforeAsking() {
 	if !k.g.Partitions.HoldsAll() {
-		k.beforeWaiting()
+		k.endSpanSoon()
 	}
+	k.goAlone()
 }
 
 // dateArrival moves the start of the request's span as late as is now known.

@@ -78,6 +78,9 @@ func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
 	b := &k.bill
 	b.pass, b.writes = admission.From(ctx), WorkOf(writes)
 	b.pass.Committing()
+	if b.pass.Reads() > 0 || b.pass.Owes() || !b.mayStay(b.writes) {
+		k.goAlone()
+	}
 	if err := b.pass.Reserve(ctx, b.pass.Reads()*admission.ReadBytes); err != nil {
 		return err
 	}
@@ -98,8 +101,19 @@ func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
 // pay returns when the request may do all the work on its bill.
 func (k *keyed) pay(ctx context.Context) error {
 	b := &k.bill
-	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.search+b.made, k.beforeWaiting))
+	work := b.writes + b.reads + b.parts + b.search + b.made
+	if b.mayStay(work) {
+		return nil
+	}
+	k.goAlone()
+	return b.refusal(b.pass.Work(ctx, work, k.beforeWaiting))
 }
+
+// quickWork is the most that a commit does on a goroutine that it shares. It is enough to change a small shard.
+const quickWork = admission.CommitWork + 2*admission.SmallBytes
+
+// mayStay reports whether some work is quick, and has been admitted at once.
+func (b *bill) mayStay(work int) bool { return work <= quickWork && b.pass.TryWork(work) }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.
 func (w *witness) payForReads(ctx context.Context) error {

@@ -61,6 +61,7 @@ type Gateway struct {
 	arrivals      *arrival.Table
 	roll          *rollcall.Roll
 	seed          seed
+	atHand        replica.AtHand
 	cache         *content.Cache
 	forecast      content.Forecast
 	views         *views.Table
@@ -91,7 +92,7 @@ func New(cfg Config) *Gateway {
 	g.dealing = dealing{deal.New(cfg.RPC, cfg.Directory), g.makers.Merges}
 	g.convoys = convoy.Station{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
-	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
+	g.holding, g.seed, g.atHand = newHolding(cfg.ViewBytes), newSeed(), replica.AtHandIn(cfg.Partitions)
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)

@@ -16,6 +16,7 @@ import (
 // A gatherer passes each need of a judgement to the part that can meet it, and lets those parts call on each other.
 type gatherer struct {
 	request  *witness
+	parking  *parking
 	facts    *judge.Facts
 	surveyor *surveyor
 	maker    *maker.Maker
@@ -33,6 +34,9 @@ func (g *gatherer) Begin(ctx context.Context) {
 // Meet implements commit.Gatherer.
 func (g *gatherer) Meet(ctx context.Context, j *judge.Judgement) error {
 	//sim:plant own-read-of-source-counts insert for i, w := range g.request.intent.Writes { if w.From != "" && g.chooser == nil && j.Need == judge.NeedBases && !g.facts.Subjects[g.facts.Targets[i].Source].Counted() { if _, r, err := g.request.g.Read(context.Background(), ReadRequest{Session: g.request.name, Named: g.request.named, Shard: w.From}); err == nil { g.request.g.Announce(r); g.request.g.Settle(r, true) } } }
+	if g.mayBlock(j.Need) {
+		g.request.goAlone()
+	}
 	switch {
 	case j.Need&maker.Needs != 0:
 		return g.maker.Meet(ctx, j)
@@ -42,8 +46,7 @@ func (g *gatherer) Meet(ctx context.Context, j *judge.Judgement) error {
 	g.facts.Met |= j.Need
 	switch j.Need {
 	case judge.NeedHeads:
-		g.request.beforeAsking()
-		return g.surveyor.refresh(ctx, j.Of, j.AsOf)
+		return g.surveyor.findHeads(ctx, j.Of, j.AsOf)
 	case judge.NeedParts:
 		return g.surveyor.checkParts(ctx)
 	case judge.NeedStreaks:
@@ -63,6 +66,19 @@ func (g *gatherer) Meet(ctx context.Context, j *judge.Judgement) error {
 	return g.turn.await(ctx)
 }
 
+// mayBlock reports whether meeting a need may block, or take long, with no call of BeforeAsking, BeforeWaiting or Pay first.
+func (g *gatherer) mayBlock(need judge.Need) bool {
+	switch need {
+	case judge.NeedHeads, judge.NeedBases, judge.NeedRoom:
+		return false
+	case judge.NeedContent:
+		return g.facts.Rules.Merges.EverDealt()
+	case judge.NeedRiders:
+		return g.facts.Checked // it may then stand in a line
+	}
+	return true
+}
+
 // Follow implements commit.Gatherer.
 func (g *gatherer) Follow(ctx context.Context, a *commit.Attempt) error {
 	if g.chooser != nil {
@@ -78,6 +94,18 @@ func (g *gatherer) Follow(ctx context.Context, a *commit.Attempt) error {
 
 // BeforeWaiting implements the Caller of packages maker, convoy and take.
 func (g *gatherer) BeforeWaiting() { g.request.beforeWaiting() }
+
+// BeforeAsking implements maker.Caller.
+func (g *gatherer) BeforeAsking() { g.request.beforeAsking() }
+
+// Park implements maker.Caller.
+func (g *gatherer) Park() (wake func()) {
+	g.request.endSpanSoon()
+	if waker := g.parking.untilWoken(); waker != nil {
+		return waker.Wake
+	}
+	return nil
+}
 
 // Pay implements maker.Caller.
 func (g *gatherer) Pay(ctx context.Context, work int) error {

@@ -26,6 +26,7 @@ type keyed struct {
 	hungUp     func() bool
 	quiet      Connection
 	right      submit.Right
+	sharer     Sharer // nil unless it is a commit
 
 	session, key readgate.ID
 	// keyHash is the client's key before it is put in an epoch, or zero. A retry finds its first arrival by this.
@@ -76,14 +77,17 @@ func (k *keyed) enter(ctx context.Context, writes []readgate.Write) (readgate.Po
 	if err := k.admit(ctx, writes); err != nil {
 		return 0, err
 	}
-	if _, alive := k.g.Directory.Leader(); !alive {
+	if !k.g.Serving() {
 		k.beforeWaiting()
+		if _, err := k.g.Directory.Serving(ctx); err != nil {
+			return 0, err
+		}
 	}
-	if _, err := k.g.Directory.Serving(ctx); err != nil {
-		return 0, err
-	}
-	if err := k.arrival.Await(ctx); err != nil {
-		return 0, err
+	if k.arrival != nil && !k.arrival.known() {
+		k.goAlone()
+		if err := k.arrival.Await(ctx); err != nil {
+			return 0, err
+		}
 	}
 	err := k.g.open(ctx, k.name)
 	now := k.g.Directory.Stamp()

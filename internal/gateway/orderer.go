@@ -20,6 +20,8 @@ import (
 type orderer struct {
 	sequencer *submit.Client
 	request   *witness
+	parking   *parking
+	room      *room
 	teller    *teller
 	facts     *judge.Facts
 	maker     *maker.Maker
@@ -30,6 +32,7 @@ type orderer struct {
 	stored    *maker.Stored
 	operation maker.Operation
 	heard     bool
+	sentAlone bool // it is in room.alone
 	err       error
 }
 
@@ -62,15 +65,30 @@ func (o *orderer) Stage(ctx context.Context, j *judge.Judgement) (err error) {
 
 func (o *orderer) rides() bool { return o.attempt.Judgement.Need == judge.NeedConvoy }
 
-// join adds to a round what can go with it: the operation that has been staged, or the barrier that must come before that.
-func (o *orderer) join(round *Round) {
-	switch w := o.request; {
-	case o.rides():
+// park has the commit wait without a goroutine, if it can: for the operation that has been staged, or for the barrier that must come before that.
+func (o *orderer) park(ctx context.Context) bool {
+	switch w, p := o.request, o.parking; {
+	case p.round == nil || o.rides():
+		return false
 	case !w.endsWithClient():
-		round.add(w.g, o, &o.operation.Op)
+		p.round.add(w.g, o, &o.operation.Op)
 	case w.barrier == nil:
-		round.add(w.g, (*roundBarrier)(o), &sequencer.Op{})
+		p.round.add(w.g, (*roundBarrier)(o), &sequencer.Op{})
+	default:
+		return w.barrier.known() && o.startAlone(ctx)
 	}
+	o.parking.waits = ForRound
+	return true
+}
+
+// startAlone is send without the wait. A round cannot be withheld for one of its clients.
+func (o *orderer) startAlone(ctx context.Context) bool {
+	waker := o.parking.untilWoken()
+	if o.sentAlone = waker != nil; o.sentAlone {
+		o.room.alone.Add(&o.operation.Op).Unless(o.request.hungUp)
+		o.sequencer.Start(ctx, &o.room.alone, false, waker.Wake)
+	}
+	return o.sentAlone
 }
 
 func (o *orderer) hear(answer submit.Answer, err error, _ time.Time) {
@@ -88,7 +106,15 @@ func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
 // Submit implements commit.Orderer.
 func (o *orderer) Submit(ctx context.Context) (*commit.Attempt, error) {
 	w, a := o.request, &o.attempt
-	if !o.heard && o.err == nil {
+	switch ops := &o.room.alone; {
+	case o.sentAlone:
+		a.Answer, o.err, o.heard, o.sentAlone = ops.Answer(0), ops.Err(), true, false
+		ops.Reset()
+	case o.heard || o.err != nil:
+	case o.park(ctx):
+		return nil, commit.ErrParked
+	default:
+		w.goAlone()
 		o.err = o.send(ctx)
 	}
 	if w.bill.resent = w.bill.resent || a.Resent; o.err != nil || !o.heard {
@@ -102,6 +128,7 @@ func (o *orderer) Submit(ctx context.Context) (*commit.Attempt, error) {
 	case sequencer.Restage:
 		//sim:probe blob staged again
 		o.maker.Restage()
+		w.goAlone()
 		return a, pause(ctx)
 	case sequencer.Expired, sequencer.Shed:
 		return nil, errShed

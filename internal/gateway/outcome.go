@@ -33,6 +33,9 @@ type teller struct {
 // Tell implements commit.Teller.
 func (t *teller) Tell(ctx context.Context, a *commit.Attempt) (readgate.Outcome, error) {
 	j, at := a.Judgement, a.Position
+	if len(a.Rejection) == 0 && t.tellsOfShards(j) {
+		t.request.goAlone()
+	}
 	if t.permits = j.Permits; len(a.Rejection) > 0 {
 		return t.tellRejection(a.Rejection, at)
 	} else if j.Kind == judge.Refuse {
@@ -50,6 +53,12 @@ func (t *teller) Tell(ctx context.Context, a *commit.Attempt) (readgate.Outcome,
 		return readgate.Outcome{}, err
 	}
 	return t.outcome(&j.Outcome, at, absent), nil
+}
+
+// tellsOfShards reports whether the answer from a judgement may have to be recorded first.
+func (t *teller) tellsOfShards(j *judge.Judgement) bool {
+	o := &j.Outcome
+	return j.Reveals != nil || j.Kind == judge.Reject && (o.Verdict == readgate.UnreadTarget || o.Fact != nil || judge.ToldVersions(t.in, o) != nil)
 }
 
 // tellRejection answers with the decision that the sequencer has placed instead of the judgement's.
@@ -120,7 +129,7 @@ var (
 // Replay implements commit.Teller. The outcome may be this very request's: an earlier round whose result was lost.
 func (t *teller) Replay(ctx context.Context) (readgate.Outcome, error) {
 	w := t.request
-	if w.view.Expired && t.in.Policy != judge.Force && w.quarantined() {
+	if w.goAlone(); w.view.Expired && t.in.Policy != judge.Force && w.quarantined() {
 		if err := w.keepPruned(ctx); err != nil {
 			return readgate.Outcome{}, err
 		}

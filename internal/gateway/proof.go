@@ -31,7 +31,7 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
 	request := replica.StakeRequest{Session: r.session, Subject: r.read.Subject, RequestID: r.read.RequestID, At: r.again.First, Decided: r.decided}
 	if stake, known = r.g.views.Stake(&request); !known {
-		stake, known = r.g.Partitions.LocalStake(&request)
+		stake, known = r.g.atHand.Stake(&request)
 	}
 	if known || !needed {
 		return stake, known

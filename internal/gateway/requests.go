@@ -113,6 +113,9 @@ type CommitRequest struct {
 	Right submit.Right
 	// Revokes are the tokens that the writes withdraw. No change that one of them allows is placed afterwards.
 	Revokes []sequencer.Token
+	// Sharer is as in a ReadRequest. Without a Waker the commit is parked only in rounds.
+	Sharer Sharer
+	Waker  Waker
 }
 
 // A Connection is one on which the network may have held a request back.

@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"readgate/internal/consensus/submit"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
 
-// A room is the memory of a witness, which later commits use again.
+// A room is the memory of a commit, which later commits use again.
 type room struct {
 	view replica.ViewRoom
 	// scratch is where a request is encoded for its digest.
 	scratch wire.Codec
+	// alone has the operation of a commit that is parked outside a round.
+	alone submit.Ops
 }
 
 // spare returns empty memory to append to.

@@ -110,6 +110,23 @@ func (v *surveyor) listAsOf(ctx context.Context, atLeast readgate.Position) erro
 	return v.refresh(ctx, behind, atLeast)
 }
 
+// findHeads is refresh, but asks only for those heads that this node does not have at hand.
+func (v *surveyor) findHeads(ctx context.Context, subjects []int, atLeast readgate.Position) error {
+	for ; len(subjects) > 0; subjects = subjects[1:] {
+		s := &v.f.Subjects[subjects[0]]
+		var head *replica.Head
+		if !s.Listing && len(subjects) <= maxCheckedReads {
+			head = v.g.atHand.Head(s.ID, v.request.asker(s.Read), max(atLeast, s.Head.AsOf))
+		}
+		if head == nil {
+			v.request.beforeAsking()
+			return v.refresh(ctx, subjects, atLeast)
+		}
+		s.SetHead(judge.Head(*head), v.f.At)
+	}
+	return nil
+}
+
 // refresh asks the replicas of some subjects for their versions, as of atLeast or later.
 func (v *surveyor) refresh(ctx context.Context, subjects []int, atLeast readgate.Position) error {
 	goroutines := parallel.Max

@@ -54,6 +54,9 @@ func (w *witness) KeyIsUsed() bool { return w.hasOutcome() }
 
 // Follow implements commit.Witness.
 func (w *witness) Follow(ctx context.Context, a *commit.Attempt) error {
+	if !a.IsFinal() { // whatever has been found wanting is looked up again, at a position that replicas have yet to reach
+		w.goAlone()
+	}
 	if err := w.followAnswer(ctx, &a.Answer, a.Judgement.Claims.Fetches); err != nil {
 		return err
 	}

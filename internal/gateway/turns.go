@@ -119,6 +119,9 @@ func (t *turnTaker) reportUndeclared(ctx context.Context, outcome readgate.Outco
 // RestsOn implements turns.Attempt.
 func (t *turnTaker) RestsOn(shard string) bool { return t.facts.RestsOn(&t.request.intent, shard) }
 
+// GoAlone implements turns.Attempt.
+func (t *turnTaker) GoAlone() { t.request.goAlone() }
+
 // Blocks implements turns.Attempt.
 func (t *turnTaker) Blocks() bool { return t.rider.Blocks() }
 

@@ -36,12 +36,18 @@ func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) e
 		//sim:probe commit judged by a kept view
 		return k.awaitHangUp(ctx)
 	}
+	request := k.viewRequest(atLeast)
+	request.Room = k.viewRoom
+	if k.view = k.g.atHand.View(request); k.view != nil && !k.view.Unsettled {
+		return k.awaitHangUp(ctx)
+	}
 	k.beforeAsking()
 	return k.takeView(ctx, atLeast)
 }
 
 // takeView takes the session's reads and the key's outcome from a replica that has applied a position.
 func (k *keyed) takeView(ctx context.Context, atLeast readgate.Position) (err error) {
+	k.goAlone()
 	request := k.viewRequest(atLeast)
 	request.Room = k.viewRoom
 	k.view, err = k.g.view(ctx, request, k.beforeWaiting)

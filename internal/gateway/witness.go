@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"readgate"
@@ -98,7 +99,9 @@ func (w *witness) hasNewView() (is bool) {
 
 // begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
 func (w *witness) begin(ctx context.Context) error {
-	w.recallFirstCopy()
+	if w.recallFirstCopy(); !w.isPlain() {
+		w.goAlone()
+	}
 	now, err := w.enter(ctx, w.intent.Writes)
 	if err == nil {
 		err = w.firstLook(ctx, now)
@@ -107,6 +110,12 @@ func (w *witness) begin(ctx context.Context) error {
 		return err
 	}
 	return w.checkClient()
+}
+
+// isPlain reports whether the commit's writes are few, and are made from nothing but their bases.
+func (w *witness) isPlain() bool {
+	isCopy := func(write readgate.Write) bool { return write.From != "" }
+	return w.intent.Take == nil && len(w.intent.Writes) < minBulkWrites && !slices.ContainsFunc(w.intent.Writes, isCopy)
 }
 
 // followAnswer acts on what the sequencer has said of the session, when it has placed no decision. fetches are those that the attempt claimed.

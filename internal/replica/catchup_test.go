@@ -188,7 +188,7 @@ func TestASessionIsAloneOnlyUntilItsFirstDecision(t *testing.T) {
 	f.fetch(id, "plan")
 	alone := func() bool {
 		at := f.header.Position
-		stake, _ := f.LocalStake(&StakeRequest{Session: id, Subject: readgate.Subject{Name: "plan"}, RequestID: 1 << 60, At: at + 1, Decided: at})
+		stake, _ := AtHandIn(f.Store).Stake(&StakeRequest{Session: id, Subject: readgate.Subject{Name: "plan"}, RequestID: 1 << 60, At: at + 1, Decided: at})
 		return stake.Alone && stake.Untried
 	}
 	if !alone() {

@@ -24,16 +24,6 @@ func (q *StakeRequest) StakeIn(s *session.State) session.Stake {
 	return s.StakeOf(&event.Receipt{Subject: q.Subject, RequestID: q.RequestID}, q.At)
 }
 
-// LocalStake returns a fetch's stake, if this node can tell at once.
-func (s *Store) LocalStake(request *StakeRequest) (stake session.Stake, ok bool) {
-	r := s.local(request.Session, request.Decided)
-	if r == nil {
-		return stake, false
-	}
-	stake, err := r.stake(request)
-	return stake, err == nil
-}
-
 // Stake returns a fetch's stake from any replica.
 func (s *Store) Stake(ctx context.Context, request StakeRequest) (*session.Stake, error) {
 	return ask[session.Stake](ctx, s, rpc.Stake, &stakeQuery{s.target(request.Session, request.Decided), request})

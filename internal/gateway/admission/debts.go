@@ -48,6 +48,15 @@ func (p *Pass) Logged(bytes int) {
 	}
 }
 
+// Owes reports whether AwaitDebt may wait.
+func (p *Pass) Owes() bool {
+	if p.free() {
+		return false
+	}
+	owed := p.controller.debts[p.home()].owed.Load()
+	return owed != nil && owed.debtor == p.hash
+}
+
 // AwaitDebt returns when the session has paid for what it has Logged. It waits as Work does.
 func (p *Pass) AwaitDebt(ctx context.Context, beforeWaiting func()) error {
 	if p.free() {

@@ -1,6 +1,7 @@
 // Package commit is the loop that takes one commit to its answer: it gathers facts, decides, stages and submits.
 //
 // The rules are in package judge, and all that waits is behind the four interfaces here. So this is the whole of a commit's order of events.
+// The loop can stop where an Orderer would wait, and go on later on any goroutine. A commit that waits is then only a state.
 package commit
 
 import (
@@ -8,6 +9,7 @@ import (
 	"errors"
 
 	"readgate"
+	"readgate/internal/base/assert"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
@@ -33,7 +35,8 @@ type Gatherer interface {
 	Follow(context.Context, *Attempt) error
 }
 
-// An Orderer gets a judgement its place in the order.
+// An Orderer gets a judgement its place in the order. In place of waiting, either method
+// may fail with ErrParked. It is then called again, with the same judgement, once that wait is over.
 type Orderer interface {
 	// Stage stores the blobs that a judgement needs, and makes its operation. It may fail with ErrOvertaken.
 	Stage(context.Context, *judge.Judgement) error
@@ -58,6 +61,9 @@ type Attempt struct {
 // ErrOvertaken says that a subject has changed while facts were being gathered, so that the commit has to be judged afresh.
 var ErrOvertaken = errors.New("a subject has changed")
 
+// ErrParked says that a step has begun to wait for something, and needs no goroutine meanwhile.
+var ErrParked = errors.New("the commit is parked")
+
 // A Loop serves one commit at a time. Set its exported fields before its first use.
 type Loop struct {
 	Intent   *judge.Intent
@@ -67,49 +73,62 @@ type Loop struct {
 	Orderer  Orderer
 	Teller   Teller
 
+	next      step
 	judgement judge.Judgement
-	// early is set if Prepare has been called, and err is what came of that.
-	early bool
-	err   error
+	// Once the loop has ended it has an attempt that is final, or an error, or else a key that has been used.
+	attempt *Attempt
+	err     error
 }
 
-// Run returns the commit's outcome. A judgement rests on what the node knows, and the sequencer places it only if
-// that is still true. Mostly it is, and the loop runs once. A rejection is an outcome, and a refusal is an error.
-func (l *Loop) Run(ctx context.Context) (readgate.Outcome, error) {
-	for err := l.prepareFirst(ctx); ; err = l.prepare(ctx) {
-		if err != nil {
-			return readgate.Outcome{}, err
-		} else if l.Witness.KeyIsUsed() {
-			return l.Teller.Replay(ctx)
-		}
-		attempt, err := l.submit(ctx)
-		if err != nil {
-			return readgate.Outcome{}, err
-		} else if attempt.isFinal() {
-			return l.Teller.Tell(ctx, attempt)
-		}
-	}
-}
+// A step is what a loop does next.
+type step uint8
 
-// prepare judges the commit and stages the result, unless its key has been used.
-func (l *Loop) prepare(ctx context.Context) error {
-	if err := l.Witness.Testify(ctx, l.Facts); err != nil || l.Witness.KeyIsUsed() {
-		return err
-	}
-	l.Facts.Forget()
-	l.Gatherer.Begin(ctx)
-	for j := &l.judgement; ; {
-		var err error
-		if judge.Decide(l.Intent, l.Facts, j); j.Kind == judge.Lack && j.Need&metBySubmitting == 0 {
-			err = l.Gatherer.Meet(ctx, j)
-		} else if err = l.Orderer.Stage(ctx, j); err == nil {
-			return nil
-		}
-		if errors.Is(err, ErrOvertaken) {
+const (
+	testifying step = iota
+	deciding
+	staging
+	submitting
+	ended
+)
+
+// Advance takes steps until the commit is parked or lacks only its Answer, and reports which. A judgement rests on what
+// the node knows, and the sequencer places it only if that is still true. Mostly it is, and each step but deciding is taken once.
+func (l *Loop) Advance(ctx context.Context) (parked bool) {
+	for l.next != ended {
+		switch next, err := l.take(ctx, l.next); {
+		case err == nil:
+			l.next = next
+		case errors.Is(err, ErrParked):
+			return true
+		case errors.Is(err, ErrOvertaken):
 			l.Facts.Forget()
-		} else if err != nil {
-			return err
+			l.next = deciding
+		default:
+			l.next, l.err = ended, err
 		}
+	}
+	return false
+}
+
+// take takes one step, and returns the one that follows.
+func (l *Loop) take(ctx context.Context, s step) (step, error) {
+	switch j := &l.judgement; s {
+	case testifying:
+		if err := l.Witness.Testify(ctx, l.Facts); err != nil || l.Witness.KeyIsUsed() {
+			return ended, err
+		}
+		l.Facts.Forget()
+		l.Gatherer.Begin(ctx)
+		return deciding, nil
+	case deciding:
+		if judge.Decide(l.Intent, l.Facts, j); j.Kind == judge.Lack && j.Need&metBySubmitting == 0 {
+			return deciding, l.Gatherer.Meet(ctx, j)
+		}
+		return staging, nil
+	case staging:
+		return submitting, l.Orderer.Stage(ctx, j)
+	default:
+		return l.submit(ctx)
 	}
 }
 
@@ -117,36 +136,39 @@ func (l *Loop) prepare(ctx context.Context) error {
 const metBySubmitting = judge.NeedFence | judge.NeedConvoy
 
 // submit has the sequencer check and place what has been staged, and refreshes any fact that it could not confirm.
-func (l *Loop) submit(ctx context.Context) (*Attempt, error) {
+func (l *Loop) submit(ctx context.Context) (step, error) {
 	attempt, err := l.Orderer.Submit(ctx)
 	if attempt == nil || err != nil {
-		return nil, err
+		return testifying, err
 	} else if err := l.Witness.Follow(ctx, attempt); err != nil {
-		return nil, err
+		return ended, err
+	} else if err := l.Gatherer.Follow(ctx, attempt); err != nil || !attempt.IsFinal() {
+		return testifying, err
 	}
-	return attempt, l.Gatherer.Follow(ctx, attempt)
+	l.attempt = attempt
+	return ended, nil
 }
 
-func (a *Attempt) isFinal() bool {
-	return a != nil && a.Status == sequencer.Placed && a.Judgement.Kind != judge.Lack
+// IsFinal reports whether the commit is answered from this attempt.
+func (a *Attempt) IsFinal() bool {
+	return a.Status == sequencer.Placed && a.Judgement.Kind != judge.Lack
 }
 
-// Prepare takes Run's first step ahead of it, so that the operations of many commits can share a round. It reports whether one has been staged.
-func (l *Loop) Prepare(ctx context.Context) (staged bool) {
-	l.early, l.err = true, l.prepare(ctx)
-	return l.err == nil && !l.Witness.KeyIsUsed()
-}
-
-func (l *Loop) prepareFirst(ctx context.Context) error {
-	if l.early {
-		return l.err
+// Answer returns the outcome of a commit that Advance has not parked. A rejection is an outcome, and a refusal is an error.
+func (l *Loop) Answer(ctx context.Context) (readgate.Outcome, error) {
+	assert.That(l.next == ended, "a commit is answered once its loop has ended")
+	switch {
+	case l.err != nil:
+		return readgate.Outcome{}, l.err
+	case l.attempt == nil:
+		return l.Teller.Replay(ctx)
 	}
-	return l.prepare(ctx)
+	return l.Teller.Tell(ctx, l.attempt)
 }
 
 // Reset readies the loop for another commit.
 func (l *Loop) Reset() {
 	l.judgement.Reset()
 	l.Facts.Reset()
-	l.early, l.err = false, nil
+	l.next, l.attempt, l.err = testifying, nil, nil
 }

@@ -24,6 +24,8 @@ type node struct {
 	times  map[string]int
 	staged *judge.Judgement
 	used   bool
+
+	parks, parked bool
 }
 
 var errFailed = errors.New("it has failed")
@@ -58,11 +60,23 @@ func (n *node) Meet(_ context.Context, j *judge.Judgement) error {
 
 func (n *node) Stage(_ context.Context, j *judge.Judgement) error {
 	n.staged = j
+	if n.park() {
+		return commit.ErrParked
+	}
 	_, err := n.step("stage")
 	return err
 }
 
+// park reports whether a step is to wait. If the node parks, each does so once.
+func (n *node) park() bool {
+	n.parked = n.parks && !n.parked
+	return n.parked
+}
+
 func (n *node) Submit(context.Context) (*commit.Attempt, error) {
+	if n.park() {
+		return nil, commit.ErrParked
+	}
 	a := &commit.Attempt{Judgement: n.staged}
 	twist, err := n.step("submit")
 	if twist == "moved" {
@@ -101,14 +115,16 @@ func TestTheOrderOfACommitsSteps(t *testing.T) {
 		{map[string]string{"stage 1": "fails"}, "testify make stage fails"},
 		{map[string]string{"submit 1": "fails"}, "testify make stage submit fails"},
 	} {
-		for _, early := range []bool{false, true} { // preparing before Run changes nothing
-			n := &node{twists: c.twists, times: map[string]int{}}
+		for _, parks := range []bool{false, true} { // which changes nothing
+			n := &node{twists: c.twists, times: map[string]int{}, parks: parks}
 			in := &judge.Intent{Writes: []readgate.Write{{Shard: "plan"}}}
 			n.loop = commit.Loop{Intent: in, Facts: new(judge.Facts), Witness: n, Gatherer: n, Orderer: n, Teller: n}
-			if early {
-				n.loop.Prepare(t.Context())
+			for n.loop.Advance(t.Context()) {
+				if !n.parked {
+					t.Fatalf("with %v it stops for nothing", c.twists)
+				}
 			}
-			if outcome, err := n.loop.Run(t.Context()); errors.Is(err, errFailed) {
+			if outcome, err := n.loop.Answer(t.Context()); errors.Is(err, errFailed) {
 				n.steps = append(n.steps, "fails")
 			} else if err != nil || outcome.Verdict != readgate.Accepted {
 				t.Errorf("with %v it gets %v, %v", c.twists, outcome, err)

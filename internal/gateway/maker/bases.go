@@ -55,7 +55,7 @@ func (m *Maker) describeBases(ctx context.Context) (err error) {
 		}
 	}
 	if missing != nil {
-		m.beforeAsking()
+		m.BeforeAsking()
 		err = parallel.Each(missing, func(w *write) error { return m.loadBase(ctx, w, m.unchargedBytes(w)) })
 	}
 	for i := range m.writes {

@@ -34,6 +34,11 @@ type Node struct {
 type Caller interface {
 	// BeforeWaiting is called before anything that may take long.
 	BeforeWaiting()
+	// BeforeAsking is called in its place before a question to a replica, which may be on another node.
+	BeforeAsking()
+	// Park is BeforeWaiting for a wait that needs no goroutine. Unless it returns nil, the maker
+	// fails with commit.ErrParked in place of waiting, and calls the function when the wait is over.
+	Park() (wake func())
 	// Pay returns when the maker may do so much work in all.
 	Pay(ctx context.Context, work int) error
 	// Overtake is told of a subject, by its index, whose head is no longer kept. It returns an error, and may be called side by side.
@@ -64,7 +69,9 @@ type Maker struct {
 	bill    bill
 	charged map[int]int // see Stored
 	stored  Stored
-	encoder Encoder
+	// unstageable is why the blob for which the commit was last parked has not been stored, or nil.
+	unstageable error
+	encoder     Encoder
 
 	comparer comparer
 }
@@ -170,7 +177,7 @@ func (m *Maker) Release() {
 		m.writes = nil
 	}
 	m.encoder.reset()
-	m.comparer = comparer{}
+	m.comparer, m.unstageable = comparer{}, nil
 	m.Commit, m.QuotaSince, m.bill, m.charged, m.stored = Commit{}, time.Time{}, bill{}, nil, Stored{}
 }
 
@@ -195,13 +202,6 @@ func (m *Maker) forced() bool { return m.Intent.Policy == judge.Force }
 func (m *Maker) pay(ctx context.Context) error {
 	b := &m.bill
 	return m.Pay(ctx, b.bases+b.sources+b.formats+b.advances+b.folders+b.trash+b.compared)
-}
-
-// beforeAsking is BeforeWaiting for a question to a replica, which may be on another node.
-func (m *Maker) beforeAsking() {
-	if !m.node.Partitions.HoldsAll() {
-		m.BeforeWaiting()
-	}
 }
 
 // Terms returns a write as package compose takes it.

@@ -248,7 +248,7 @@ func (w *write) unmark(d *merge.Declaration, base *merge.Text) error {
 func (c *comparer) text(ctx context.Context, d *merge.Declaration, shard readgate.ID, name event.Text) (*merge.Text, error) {
 	text := c.node.Merges.Find(d, shard, name.Version)
 	if text == nil {
-		c.beforeAsking()
+		c.BeforeAsking()
 		doc, err := c.node.Cache.Version(ctx, shard, name.Version, content.AnySize)
 		defer doc.Release()
 		if errors.Is(err, replica.ErrGone) {

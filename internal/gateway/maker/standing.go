@@ -19,6 +19,8 @@ import (
 type onlooker func(ctx context.Context, work int) error
 
 func (onlooker) BeforeWaiting()                            {}
+func (onlooker) BeforeAsking()                             {}
+func (onlooker) Park() func()                              { return nil }
 func (o onlooker) Pay(ctx context.Context, work int) error { return o(ctx, work) }
 func (onlooker) Overtake(context.Context, int) error       { return errGone }
 

@@ -7,6 +7,7 @@ import (
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/commit"
 	"readgate/internal/gateway/merge"
 )
 
@@ -30,7 +31,7 @@ type Stored struct {
 }
 
 // Store stages the blobs of a commit that is accepted, or that lacks only its convoy. For any other judgement it stores nothing.
-// The result is good until the next call.
+// The result is good until the next call. After commit.ErrParked that goes on where this one has stopped.
 func (m *Maker) Store(ctx context.Context, j *judge.Judgement) (*Stored, error) {
 	s := &m.stored
 	if *s = (Stored{}); m.Facts.Met&judge.NeedRoom != 0 {
@@ -98,11 +99,23 @@ func (m *Maker) stageVersions(ctx context.Context) error {
 			unstaged = append(unstaged, &w.version)
 		}
 	}
-	if unstaged == nil {
-		return nil
+	if unstaged == nil || m.unstageable != nil {
+		return m.unstageable
 	}
-	m.BeforeWaiting()
-	return m.node.Stage(ctx, unstaged)
+	var wake func()
+	if len(unstaged) == 1 {
+		wake = m.Park()
+	}
+	if wake == nil {
+		m.BeforeWaiting()
+		return m.node.Stage(ctx, unstaged)
+	}
+	v := unstaged[0]
+	m.node.Partitions.Stager().Start(ctx, v.Revision.Blob, v.Content, func(incarnations []uint64, err error) {
+		v.incarnations, m.unstageable = incarnations, explainStaging(err)
+		wake()
+	})
+	return commit.ErrParked
 }
 
 // Restage has the next call of Store stage every blob again.

@@ -91,7 +91,11 @@ func (v *Version) Unstaged() bool { return v.Revision.Form == event.Staged && v.
 
 // Stage stores some versions' blobs on their replicas.
 func (n *Node) Stage(ctx context.Context, unstaged []*Version) error {
-	err := parallel.Each(unstaged, func(v *Version) error { return n.stage(ctx, v) })
+	return explainStaging(parallel.Each(unstaged, func(v *Version) error { return n.stage(ctx, v) }))
+}
+
+// explainStaging turns a lack of room into a refusal.
+func explainStaging(err error) error {
 	if full, is := errors.AsType[*staging.NoRoomError](err); is {
 		return &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(
 			"The disks of the nodes %v are nearly full, so this content cannot be stored until an operator makes room; "+

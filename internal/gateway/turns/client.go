@@ -50,6 +50,8 @@ type Attempt interface {
 	Blocks() bool
 	// Thought returns about how long after its session's last read the commit arrived.
 	Thought() time.Duration
+	// GoAlone is called before its rejection is held. It frees the calling goroutine to block.
+	GoAlone()
 }
 
 type hotList struct {
@@ -153,6 +155,7 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 	streak := c.streaks.extend(id, outcome, contested || hot != nil)
 	if streak.repeats > 0 || outcome.Verdict == readgate.UnreadTarget {
 		c.Failed(session, writes)
+		attempt.GoAlone()
 		c.sleep(ctx, min(streak.backoff(), timeout(ctx, answerMargin)))
 		return
 	}
@@ -172,6 +175,7 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 		c.tell(r)
 		return
 	}
+	attempt.GoAlone()
 	c.holdRejection(ctx, r, streak)
 }
 

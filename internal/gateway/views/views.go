@@ -96,7 +96,7 @@ func (t *Table) View(room *replica.ViewRoom, session, key readgate.ID, keyed boo
 	return view
 }
 
-// Stake is replica.Store.LocalStake, from the session's copy.
+// Stake is replica.AtHand.Stake, from the session's copy.
 func (t *Table) Stake(request *replica.StakeRequest) (stake session.Stake, ok bool) {
 	t.withCopy(request.Session, func(c *sessionCopy) {
 		if ok = c.reaches(request.Decided); ok {

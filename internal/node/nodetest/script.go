@@ -54,6 +54,7 @@ import (
 //	min=N max=N      of an add
 //	offer=NAME       of a commit whose rejection should show the changes; unasked=yes if that is only the default
 //	echo=NAME        of a commit that echoes that rejection's receipt
+//	alone=never      of a commit that must need no goroutine of its own
 //	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
@@ -373,10 +374,11 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 			commit.Writes = append(commit.Writes, r.write(strings.Fields(write)))
 		}
 	}
-	var round gateway.Round
-	begun := r.gateway.BeginCommit(ctx, &round, commit)
-	round.Submit(ctx, false)
-	outcome, err := r.gateway.FinishCommit(ctx, begun)
+	served := sharer{t: r.cluster.t}
+	begun, outcome, err := served.commit(ctx, r.gateway, commit)
+	if r.options["alone"] == "never" && served.wentAlone {
+		return []string{"went alone"}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

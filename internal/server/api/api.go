@@ -89,11 +89,12 @@ type Caller struct {
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
-	// Quiet, Unread and Source are as in a gateway.CommitRequest, and Sharer as in a gateway.ReadRequest.
+	// These are as in a gateway.CommitRequest.
 	Quiet  gateway.Connection
 	Unread *arrival.Unread
 	Source arrival.Source
 	Sharer gateway.Sharer
+	Waker  gateway.Waker
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
 	// AskForVersions and MayBeRest are as in a gateway.CommitRequest.

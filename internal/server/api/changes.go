@@ -44,6 +44,7 @@ func (c *Caller) addChanges(ctx context.Context, finished gateway.Committing, p 
 	if c.Wish.Bytes == 0 || p.Code != StaleRead || p.Hidden > 0 {
 		return
 	}
+	c.GoAlone()
 	var changes []Change
 	id := c.Gateway.Offer(ctx, finished, &c.Outcome, gateway.OfferRequest{Unasked: c.Wish.Unasked, Dealt: c.Dealt, Render: func(found []gateway.Change) bool {
 		changes = render(p.Stale, found, c.Wish.Bytes)

@@ -11,7 +11,7 @@ import (
 )
 
 // BeginCommit adds a commit to a round. Its writes are applied together, or none is.
-// Unless it fails, call FinishCommit once the round has been submitted.
+// Unless it fails, call FinishCommit once the commit's wait is over; see gateway.Committing.
 func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key string, writes []readgate.Write) (gateway.Committing, *Problem) {
 	if p := c.checkCommit(key, writes); p != nil {
 		return gateway.Committing{}, p
@@ -29,6 +29,7 @@ func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, wr
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key,
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 		AskForVersions: c.AskForVersions, Take: take, Unread: c.Unread, Source: c.Source, Echo: echo, MayBeRest: c.MayBeRest,
+		Sharer: c.Sharer, Waker: c.Waker,
 	}), nil
 }
 
@@ -45,8 +46,11 @@ func (c *Caller) finish(ctx context.Context, committing gateway.Committing) (rea
 	}
 	c.Outcome = outcome
 	if outcome.Verdict != readgate.Accepted {
-		if err := c.Grant.Check(ctx); err != nil { // a rejection may have been held, and tells of others' commits
-			return 0, ProblemOf(err)
+		if !c.Grant.Holds() { // a rejection may have been held, and tells of others' commits
+			c.GoAlone()
+			if err := c.Grant.Check(ctx); err != nil {
+				return 0, ProblemOf(err)
+			}
 		}
 		p := c.rejection(outcome)
 		c.addChanges(ctx, committing, p)

@@ -85,6 +85,7 @@ func (c *Caller) checkFolder(member, prefix string) *Problem {
 // FinishTake returns what a take has taken. The answer is a fetch, and must be delivered like one.
 func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) (Taken, *Problem) {
 	defer committing.Release()
+	c.GoAlone()
 	if _, p := c.finish(ctx, committing); p != nil {
 		return Taken{}, p
 	}
