@@ -132,7 +132,7 @@ func (u *unechoed) noteEcho(token sequencer.Right) { u[token.Subject[0]].Store(0
 // agent that echoes would otherwise never get a turn, and would spoil those of others. It reports false if the agent had
 // better fetch for itself: the queue is so long that the rejection has used up its time, or there is too much to show.
 func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bool {
-	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.ShownRead) bool { return !s.Whole() || !o.g.Turns.MayHold(s.Name) })
+	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.ShownRead) bool { return !s.Whole() || !o.g.Turns.MayHold(o.name, s.Name) })
 	if len(hot) == 0 || !o.takesTurns() {
 		return true
 	}

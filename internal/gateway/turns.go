@@ -30,7 +30,7 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 // awaitTurnToRead holds a fetch by a session that keeps losing on the shard. It fails if the
 // client leaves meanwhile: a read that nobody takes would count, and spoil the session's turn.
 func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *ReadRequest) error {
-	if g.rules().NoTurns || request.Head || request.Question != "" || !g.Turns.MayHold(request.Shard) {
+	if g.rules().NoTurns || request.Head || request.Question != "" || !g.Turns.MayHold(request.Session, request.Shard) {
 		return nil
 	}
 	GoAlone(request.Sharer)

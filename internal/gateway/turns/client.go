@@ -37,6 +37,7 @@ type Client struct {
 	directory *cluster.Directory
 	hot       atomic.Pointer[hotList] // nil if no shard is hot
 	streaks   streaks
+	losers    losers
 	release   func()
 	released  chan struct{}
 }
@@ -74,6 +75,7 @@ func NewClient(endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
 		}
 		c.hot.Store(list)
 	})
+	rpc.OnNotice(endpoint, rpc.Losers, func(_ string, sessions *tags) { c.losers.add(time.Now(), *sessions) })
 	return c
 }
 
@@ -95,8 +97,15 @@ func (c *Client) hotAmong(writes []readgate.Write) (hot []string) {
 	return hot
 }
 
-// MayHold reports whether AwaitRead would do anything about a shard.
-func (c *Client) MayHold(shard string) bool { return c.isHot(shard) }
+// MayHold reports whether AwaitRead would do anything about a session's read of a shard.
+// It would not unless the session has lost: here, or as the keeper has said. One of version 8 says nothing of that.
+func (c *Client) MayHold(session, shard string) bool {
+	if !c.isHot(shard) {
+		return false
+	}
+	id := readgate.SessionID(session)
+	return c.streaks.reported(id) || c.losers.has(id) || c.directory.Version() < 9
+}
 
 // MayHoldCommit reports whether AwaitCommit would do anything about some writes.
 func (c *Client) MayHoldCommit(writes []readgate.Write) bool {
@@ -105,7 +114,7 @@ func (c *Client) MayHoldCommit(writes []readgate.Write) bool {
 
 // AwaitRead returns when a session should read a shard. call is the ID by which its client can cancel that, or 0.
 func (c *Client) AwaitRead(ctx context.Context, session, shard string, call uint64) Answer {
-	if !c.isHot(shard) {
+	if !c.MayHold(session, shard) {
 		return Answer{}
 	}
 	r := Request{Step: Reading, Session: session, Reads: []string{shard}, Timeout: timeout(ctx, timing.WorkMargin), ID: call}

@@ -103,10 +103,10 @@ func (s *shard) width(timeout time.Duration) int {
 	return max(1, maxLanes-max(0, holds-freeHolds))
 }
 
-// joins reports whether a heat that is being filled takes the waiter's read, which has so long left to wait.
-func (w *waiter) joins(left time.Duration) bool {
+// joins reports whether a heat that is being filled takes the waiter's read.
+func (w *waiter) joins(now time.Time, h *hold) bool {
 	s := w.busiest()
-	return s.filling && (s.lanes > 0 || left < s.pace()) &&
+	return s != nil && s.filling && (s.lanes > 0 || h.deadline().Sub(now) < s.pace()) && w.races(now, h.Timeout) &&
 		!slices.ContainsFunc(w.writes, func(s *shard) bool { return s.reserved() || s.guards > 0 })
 }
 

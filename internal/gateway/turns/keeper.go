@@ -87,14 +87,21 @@ func (k *Keeper) review() {
 	defer k.schedule()
 	now := time.Now()
 	hot := k.queues.Review(now)
+	if newcomers := tags(k.queues.Newcomers()); len(newcomers) > 0 && k.directory.Version() >= 9 {
+		k.tellAll(rpc.Losers, &newcomers)
+	}
 	if slices.Equal(hot, k.hot) && (len(hot) == 0 || now.Sub(k.announced) < announceEvery) ||
 		now.Sub(k.announced) < announceAfter(hot, len(k.directory.Map().AllNodes())) {
 		return
 	}
 	k.hot, k.announced = hot, now
+	k.tellAll(rpc.HotShards, &k.hot)
+}
+
+func (k *Keeper) tellAll(kind rpc.Kind, m wire.Message) {
 	if leader, _ := k.directory.Leader(); leader.Node == k.self {
 		for _, n := range k.directory.Map().AllNodes() {
-			k.rpc.Notify(n.Address, rpc.HotShards, &k.hot)
+			k.rpc.Notify(n.Address, kind, m)
 		}
 	}
 }

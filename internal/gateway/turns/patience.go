@@ -3,6 +3,7 @@ package turns
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -33,18 +34,32 @@ func impatientOf(r *Request) impatient {
 
 // left ends the hold of a request whose client has hung up or cancelled it.
 func (q *Queues) left(now time.Time, r Request) {
-	q.release(func(h *hold) (Answer, bool) {
-		if h.Session != r.Session || h.ID != r.ID {
-			return Answer{}, false
+	holds := q.commits
+	if w := q.waiters[r.Session]; w != nil {
+		holds = slices.Concat(holds, w.holds)
+	}
+	for _, h := range holds {
+		if h.Session != r.Session {
+			continue
 		}
-		if h.Extra > 0 && len(q.shortened) < maxWaiters {
-			extra := min(h.Extra, max(0, now.Sub(h.began)-hangUpMargin-timing.AnswerWithin))
-			q.shortened[impatientOf(&h.Request)] = shortening{extra, now.Add(shortenedFor)}
+		if q.woken = append(q.woken, h); h.ID == r.ID {
+			q.wake(h.wants)
+			q.release(h, Answer{Abandoned: true})
+			q.noteHangUp(now, h)
 		}
-		return Answer{Abandoned: true}, true
-	})
-	for _, h := range q.holds {
+	}
+	for _, h := range q.woken {
 		q.shorten(h)
+	}
+}
+
+func (q *Queues) noteHangUp(now time.Time, h *hold) {
+	if h.Extra == 0 || len(q.shortened) >= maxWaiters {
+		return
+	}
+	extra := min(h.Extra, max(0, now.Sub(h.began)-hangUpMargin-timing.AnswerWithin))
+	if q.shortened[impatientOf(&h.Request)] = (shortening{extra, now.Add(shortenedFor)}); h.Token != "" && extra < h.Extra {
+		q.wakeAll()
 	}
 }
 

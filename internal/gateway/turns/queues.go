@@ -2,17 +2,16 @@ package turns
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 )
 
 // Bounds. Past them a session, a claim or a shard is left to race.
 const (
-	maxWaiters = 1 << 14
-	maxHolds   = 1 << 14
+	maxWaiters = 1 << 16
+	maxHolds   = 1 << 16
 	maxClaims  = 16 // of each kind, for one waiter
-	maxHot     = 1 << 10
+	maxHot     = 1 << 12
 	maxFrugal  = maxHot / 4
 	// maxShown is the most waiters of one shard in a snapshot.
 	maxShown = 50
@@ -30,26 +29,21 @@ const (
 type Queues struct {
 	waiters   map[string]*waiter
 	shards    map[string]*shard
-	holds     []*hold // commits first, and then by their waiters' places
-	places    uint64
+	commits   line // that are held
+	held      int  // the holds of all kinds
 	shortened map[impatient]shortening
-}
 
-// A hold is a request that has not been answered.
-type hold struct {
-	Request
-	waiter *waiter // nil for a commit
-	began  time.Time
-	answer func(Answer)
-}
+	places, serials, dispatches uint64
 
-func (h *hold) deadline() time.Time { return h.began.Add(h.Timeout + h.Extra) }
+	// What a review visits, and what it has found.
+	present   []*waiter // by their places
+	absent    []absence // the longest away first, roughly
+	live      []*shard
+	newcomers []tag
 
-func (h *hold) place() uint64 {
-	if h.waiter == nil {
-		return 0
-	}
-	return h.waiter.place
+	// What the next dispatch looks at, and what it sweeps up.
+	woken, spare, released []*hold
+	filling                []*shard
 }
 
 // NewQueues returns queues in which nobody waits.
@@ -69,7 +63,7 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 	switch r.Step {
 	case Reading:
 		if waits = q.reading(h.waiter, r.Reads); !waits {
-			answer(Answer{}) // a watcher changes nothing, so it costs no pass over the holds
+			answer(Answer{}) // a watcher changes nothing
 			return
 		}
 	case Committing:
@@ -88,16 +82,19 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 			q.waste(now, w)
 		}
 	}
-	if waits && len(q.holds) < maxHolds {
-		i, _ := slices.BinarySearchFunc(q.holds, h.place()+1, func(h *hold, place uint64) int { return cmp.Compare(h.place(), place) })
-		q.holds = slices.Insert(q.holds, i, h)
+	if w := q.waiters[r.Session]; w != nil {
+		q.attend(w)
+		q.woken = append(q.woken, w.holds...)
+	}
+	if waits && q.held < maxHolds {
+		q.keep(h)
 	} else {
 		answer(Answer{})
+		h.answer = nil
 	}
-	q.dispatch(now)
-	if h.Extra > 0 && !h.Resumed {
-		pending := Answer{Pending: true, Ticket: h.waiter.ticket()}
-		q.release(func(other *hold) (Answer, bool) { return pending, other == h })
+	if q.dispatch(now); h.Extra > 0 && !h.Resumed {
+		q.release(h, Answer{Pending: true, Ticket: h.waiter.ticket()})
+		q.sweep()
 	}
 }
 
@@ -144,7 +141,7 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 		w.committed(now)
 		// A turn is not wasted if it promised nothing about what the commit lost on.
 		if unguarded := len(r.Reads) > 0 && len(w.guards) == 0; w.shared || unguarded {
-			w.end(now)
+			q.end(now, w)
 		} else if w.phase == holding {
 			w = q.waste(now, w)
 		}
@@ -163,9 +160,12 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 		reads = append(reads, s.name)
 	}
 	passed := w.passed()
-	q.unclaim(w)
-	w.writes = q.claim(r.Writes, nil)
-	w.reads = q.claim(reads, w.writes)
+	q.unclaim(w.claims())
+	w.writes = q.claim(r.Writes, nil, maxClaims)
+	w.reads = q.claim(reads, w.writes, maxClaims)
+	for _, h := range w.holds {
+		h.file(w.writes)
+	}
 	if w.inputLosses++; len(r.Reads) == 0 {
 		w.inputLosses = 0
 	}
@@ -188,18 +188,27 @@ func (q *Queues) won(now time.Time, w *waiter, writes []string) {
 		if s := q.shards[name]; s != nil {
 			s.noteCrossing()
 			for s.accepts++; len(s.writers) > 0; {
-				s.writers[0].end(now)
+				q.end(now, s.writers[0])
+			}
+			for _, h := range s.commits {
+				q.release(h, Answer{})
 			}
 		}
 	}
-	q.release(func(h *hold) (Answer, bool) {
-		return Answer{}, h.Step == Committing && slices.ContainsFunc(h.Writes, func(name string) bool { return slices.Contains(writes, name) })
-	})
+}
+
+// end frees what a waiter holds, for those who wait for it.
+func (q *Queues) end(now time.Time, w *waiter) {
+	if w.phase == holding {
+		q.wake(w.writes)
+		q.wake(w.guards)
+		w.end(now)
+	}
 }
 
 // waste ends a turn that brought no accept. It returns nil if that cost the waiter its place.
 func (q *Queues) waste(now time.Time, w *waiter) *waiter {
-	w.end(now)
+	q.end(now, w)
 	if w.wasted++; w.wasted < maxWasted {
 		return w
 	}
@@ -208,24 +217,29 @@ func (q *Queues) waste(now time.Time, w *waiter) *waiter {
 }
 
 func (q *Queues) remove(now time.Time, w *waiter) {
-	w.end(now)
+	q.end(now, w)
 	for _, s := range w.writes {
 		if s.awaited == w {
 			s.awaited = nil
+			q.wake(w.writes)
 		}
 		if s.nextGuarded == w {
 			s.nextGuarded = nil
 		}
 	}
-	w.phase = thinking // so that whatever it has on hold goes free
-	q.unclaim(w)
+	for _, h := range w.holds {
+		q.wake(h.wants)
+		q.release(h, Answer{})
+	}
+	q.unclaim(w.claims())
+	w.phase, w.gone, w.writes, w.reads = thinking, true, nil, nil
 	delete(q.waiters, w.session)
 }
 
-// claim returns the named shards, each once, leaving out those in except.
-func (q *Queues) claim(names []string, except []*shard) (claimed []*shard) {
+// claim returns the named shards, each once and up to a limit, leaving out those in except.
+func (q *Queues) claim(names []string, except []*shard, limit int) (claimed []*shard) {
 	for _, name := range names {
-		if len(claimed) == maxClaims {
+		if len(claimed) == limit {
 			break
 		}
 		s := q.shards[name]
@@ -241,135 +255,16 @@ func (q *Queues) claim(names []string, except []*shard) (claimed []*shard) {
 	return claimed
 }
 
-func (q *Queues) unclaim(w *waiter) {
-	for _, s := range w.claims() {
-		s.claims--
-	}
-	w.writes, w.reads = nil, nil
-}
-
-// Review does what is due by the clock alone, and returns the hot shards in order:
-// those whose reads and commits the queues need to hear of. Call it often, for as
-// long as the queues are not Idle.
-func (q *Queues) Review(now time.Time) (hot []string) {
-	for _, h := range q.holds {
-		if h.waiter != nil {
-			h.waiter.seen = now
-		}
-	}
-	for _, s := range q.shards {
-		s.announced, s.patient = s.hot, false
-		s.queue, s.crowd, s.due, s.hot, s.awaited, s.nextGuarded = 0, 0, 0, false, nil, nil
-	}
-	q.forgetHangUps(now)
-	// Sessions that gave up, or won unnoticed, must not fill the queues.
-	memory := forgetAfter * time.Duration(maxWaiters-len(q.waiters)) / maxWaiters
-	for _, w := range q.waiters {
-		switch {
-		case w.phase == holding && !now.Before(w.until):
-			for _, s := range slices.Concat(w.writes, w.guards) {
-				s.lapses++
-			}
-			q.waste(now, w)
-		case w.present(now):
-			w.count(now)
-		case now.Sub(w.seen) > max(memory, minActive):
-			q.remove(now, w)
-		}
-	}
-	q.reviewFrugal(now)
-	for name, s := range q.shards {
-		s.crowded = s.crowd >= crowdOn || s.crowded && s.crowd >= crowdOff
-		if s.awaited != nil && (!s.queued() || !s.awaited.overdue() || s.awaited.recovering(now)) {
-			s.awaited = nil
-		}
-		if s.hot = s.hot || s.queued() || s.taken(); s.hot {
-			hot = append(hot, name)
-		} else if s.claims == 0 && !now.Before(s.restsTil) && !now.Before(s.recoversTil) && !now.Before(s.yieldsTil) {
-			delete(q.shards, name)
-		}
-	}
-	q.dispatch(now)
-	slices.SortFunc(hot, func(a, b string) int { return cmp.Or(q.shards[b].queue-q.shards[a].queue, cmp.Compare(a, b)) })
-	hot = append(hot, q.hotInputs(now)...)
-	hot = hot[:min(len(hot), maxHot)]
-	slices.Sort(hot)
-	return hot
-}
-
-// reviewFrugal decides which shards are frugal: there, saving attempts matters more than quick accepts.
-// Every node is told of those, so only maxFrugal of them may have fewer than crowdOn waiters.
-func (q *Queues) reviewFrugal(now time.Time) {
-	room := maxFrugal
-	for _, s := range q.shards {
-		if s.frugal = now.Before(s.frugalTil); s.frugal {
-			room--
-		}
-	}
-	for _, s := range q.shards {
-		if s.costly() && (s.frugal || room > 0 || s.queue >= crowdOn) {
-			if !s.frugal {
-				room--
-			}
-			s.frugal, s.frugalTil = true, now.Add(min(max(frugalTurns*s.pace(), minActive), forgetAfter))
-		}
-	}
-}
-
-// hotInputs returns, in order, the inputs on which writers of hot shards have just lost, leaving
-// out those that are hot themselves. A writer must be held at whichever of its shards it reads
-// first, because an input that it read before a hold would go stale during it.
-func (q *Queues) hotInputs(now time.Time) (inputs []string) {
-	for _, w := range q.waiters {
-		if w.inputLosses == 0 || !w.present(now) || !slices.ContainsFunc(w.writes, func(s *shard) bool { return s.hot }) {
-			continue
-		}
-		for _, s := range w.reads {
-			if !s.hot {
-				inputs = append(inputs, s.name)
-			}
-		}
-	}
-	slices.Sort(inputs)
-	return slices.Compact(inputs)
-}
-
-// count adds a waiter that is present to what a review learns of its shards.
-func (w *waiter) count(now time.Time) {
-	for _, s := range w.writes {
-		s.queue++
-		s.patient = s.patient || w.patient
-		if w.phase == rejected && w.away {
-			s.due++
-		}
-	}
-	if !w.returned {
-		return
-	}
-	for _, s := range w.writes {
-		s.crowd++
-	}
-	if w.awaitable(now) {
-		if s := w.writes[0]; s.awaited == nil || w.place < s.awaited.place {
-			s.awaited = w
-		}
-	}
-	if w.needsGuard() {
-		for _, s := range w.writes {
-			if s.nextGuarded == nil || w.place < s.nextGuarded.place {
-				s.nextGuarded = w
-			}
-		}
-	}
-	if w.starving(now) {
-		for _, s := range w.claims() {
-			s.hot = true
+func (q *Queues) unclaim(shards []*shard) {
+	for _, s := range shards {
+		if s.claims--; s.claims == 0 {
+			q.enliven(s)
 		}
 	}
 }
 
 // Idle reports whether the queues remember nothing.
-func (q *Queues) Idle() bool { return len(q.waiters)+len(q.shards)+len(q.holds)+len(q.shortened) == 0 }
+func (q *Queues) Idle() bool { return len(q.waiters)+len(q.shards)+q.held+len(q.shortened) == 0 }
 
 // Describe returns the queues of the given shards, longest first.
 func (q *Queues) Describe(now time.Time, shards []string) []HotShard {
@@ -381,15 +276,14 @@ func (q *Queues) Describe(now time.Time, shards []string) []HotShard {
 			described = append(described, HotShard{Shard: name, ThinkMillis: s.think.Milliseconds(), Turns: s.turns, Lapses: s.lapses})
 		}
 	}
-	states := map[*waiter]string{}
-	for _, h := range q.holds {
-		states[h.waiter] = "held"
-	}
-	for _, w := range slices.SortedFunc(maps.Values(q.waiters), func(a, b *waiter) int { return cmp.Compare(a.place, b.place) }) {
-		state := cmp.Or(states[w], "away")
-		if w.phase == holding {
+	for _, w := range q.present {
+		state := "away"
+		switch {
+		case w.phase == holding:
 			state = "turn"
-		} else if state == "away" && !w.active(now) {
+		case len(w.holds) > 0:
+			state = "held"
+		case !w.active(now):
 			continue
 		}
 		for _, s := range w.claims() {

@@ -362,7 +362,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(wire.Marshal(&Answer{Reserved: []string{"a"}}))
 	f.Add(wire.Marshal(&snapshot{{Shard: "a", Queue: []Waiter{{Session: "b"}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, m := range []wire.Message{new(Request), new(Answer), new(names), new(snapshot)} {
+		for _, m := range []wire.Message{new(Request), new(Answer), new(names), new(tags), new(snapshot)} {
 			if wire.Unmarshal(data, m) != nil {
 				continue
 			}

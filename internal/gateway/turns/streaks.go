@@ -46,6 +46,12 @@ func (t *streaks) slot(session readgate.ID) *atomic.Pointer[streak] {
 	return &t[binary.LittleEndian.Uint16(session[:])]
 }
 
+// reported reports whether the keeper has heard from this gateway of a session's streak.
+func (t *streaks) reported(session readgate.ID) bool {
+	s := t.slot(session).Load()
+	return s != nil && s.session == session && s.reported
+}
+
 // end forgets a session's streak, and reports whether the keeper had heard of it.
 func (t *streaks) end(session readgate.ID) (reported bool) {
 	s := t.slot(session).Load()

@@ -15,7 +15,8 @@
 // There are three parts. Queues has the rules, and no network or clock. A Keeper
 // runs them on the node that leads the sequencer, so that a session's turns on all
 // of its shards are granted in one step. A Client is a gateway's end; for a shard
-// that the keeper has not announced as hot it sends nothing and takes no lock.
+// that the keeper has not announced as hot it sends nothing and takes no lock. Nor does it
+// send anything for the read of a session that has not lost.
 package turns
 
 import (

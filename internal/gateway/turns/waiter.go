@@ -58,6 +58,11 @@ type waiter struct {
 	place   uint64 // lower is older; never 0
 	// writes and reads are its claims: what a turn would reserve for it, and guard.
 	writes, reads []*shard
+	holds         line
+
+	listed bool      // in Queues.present
+	gone   bool      // it has been removed
+	told   time.Time // when the gateways were last told of it
 
 	phase          phase
 	losses, wasted int
@@ -120,12 +125,24 @@ type shard struct {
 
 	turns, lapses, accepts int
 
-	// Scratch for one pass over the waiters or the holds.
-	crowd, ahead   int
-	hot            bool
-	wanted, spared bool
-	filling        bool // a heat began in this pass
-	lanes          int  // that are left in it
+	commits line // that would write it
+	held    line // of the waiters that write it
+	wanting line // the reads that need it for their turns, and are blocked
+
+	// What the last review found.
+	crowd        int
+	hot, counted bool
+	live         bool // it is in Queues.live
+
+	// Of the dispatch that is under way.
+	wokenFor uint64
+	filling  bool // a heat has begun
+	lanes    int  // that are left in it
+}
+
+// resting reports whether the shard has to make up for some turn.
+func (s *shard) resting(now time.Time) bool {
+	return now.Before(s.restsTil) || now.Before(s.recoversTil) || now.Before(s.yieldsTil)
 }
 
 func (w *waiter) claims() []*shard { return slices.Concat(w.writes, w.reads) }
@@ -205,7 +222,7 @@ func (w *waiter) lease() time.Duration {
 
 // present reports whether the waiter was seen lately.
 func (w *waiter) present(now time.Time) bool {
-	return w.phase == holding || now.Sub(w.seen) < max(minActive, w.lease())
+	return w.phase == holding || now.Sub(w.seen) < minActive || now.Sub(w.seen) < w.lease()
 }
 
 // active reports whether the waiter is likely to try again.
@@ -270,11 +287,8 @@ func (w *waiter) begin(now time.Time, guards []*shard, shared bool) {
 	}
 }
 
-// end frees what the waiter holds.
+// end ends the turn that the waiter has.
 func (w *waiter) end(now time.Time) {
-	if w.phase != holding {
-		return
-	}
 	w.lapsed = !w.shared && !now.Before(w.until)
 	satOn := w.lapsed && w.outlastsHolds(now)
 	for _, s := range w.writes {

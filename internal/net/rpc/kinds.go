@@ -101,6 +101,8 @@ const (
 	Deal   // an open entry of a list for one of its readers, from the leader
 	Undeal // the news that the reader has written that list
 
+	Losers // the sessions that have begun to wait for turns, from the leader
+
 	kinds
 )
 

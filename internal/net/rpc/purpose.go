@@ -47,6 +47,7 @@ var kindNames = map[Kind]string{
 	Turn:           "turn",
 	TurnNews:       "turn_news",
 	HotShards:      "hot_shards",
+	Losers:         "losers",
 	Queues:         "queues",
 	Attachment:     "attachment",
 	Hold:           "hold",
