@@ -34,6 +34,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [receipts](receipts.md) | How can a rejection spare the fetch, and still stop a blind retry? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
 | | [patience](patience.md) | How do slow writers get turns, and how long may they be held? |
+| | [turns-by-shard](turns-by-shard.md) | How does the keeper carry a thousand hot shards? |
 | | [blind-operations](blind-operations.md) | How can an append, an add or a take need no read, and stay safe? |
 | | [convoys](convoys.md) | How does one shard take thousands of those a second? |
 | | [parts](parts.md) | How can a read go stale only when what it showed has changed? |

@@ -95,3 +95,4 @@ The code has not shrunk: a fact that crosses a package's border has to be named 
 | 3.2 | 944, 817, 815 | 909, 890, 863 |
 
 The ranges overlap at each load. At the highest the median is 9% worse, and three runs cannot tell that from the host's noise.
+Six more pairs at load 3.2 settled that: release 8 took 900, 854, 867, 884, 816 and 815, and this build 900, 849, 848, 843, 839 and 808.

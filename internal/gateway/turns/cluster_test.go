@@ -149,6 +149,11 @@ func TestThreeHundredWriters(t *testing.T) {
 					w.Errorf("a watcher waited %v", took)
 				}
 			}
+			for _, g := range w.gateways {
+				if g.Turns.MayHold("watcher", "plan") {
+					w.Error("the keeper is asked about a session that has never lost")
+				}
+			}
 			if hot, err := w.gateways[0].HotShards(w.Context()); err != nil || len(hot) != 1 || hot[0].Shard != "plan" || hot[0].Waiting < 250 {
 				w.Errorf("hot shards: %+v, %v", hot, err)
 			}

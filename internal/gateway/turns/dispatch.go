@@ -18,6 +18,9 @@ func (q *Queues) dispatch(now time.Time) {
 			if h.answer != nil {
 				q.consider(now, h)
 			}
+			if h.answer != nil && !h.pressing && (h.deadline().Before(q.nextCensus) || h.awaitsNews(now)) {
+				q.pressing, h.pressing = append(q.pressing, h), true
+			}
 		}
 		clear(woken)
 		q.spare = woken
@@ -56,7 +59,7 @@ func (q *Queues) consider(now time.Time, h *hold) {
 		// A turn is given to a read. So the rejection goes out once the read that
 		// follows it can be held for the rest of the wait. That may be much longer
 		// than expected, as the oldest do not win every heat.
-		if w.away = late || h.expectedWait() < min(h.Timeout+h.Extra, timing.MaxCallHold)/4 && !w.unannounced(now, now.Sub(h.began)); !w.away {
+		if w.away = late || h.expectedWait() < min(h.Timeout+h.Extra, timing.MaxCallHold)/4 && !h.awaitsNews(now); !w.away {
 			return
 		}
 	}
@@ -134,9 +137,12 @@ func (h *hold) expectedWait() (wait time.Duration) {
 	return wait
 }
 
-// unannounced reports whether the waiter's next read would miss the queue, since the gateways
-// are yet to hear of it or its shard. Its rejection, which has been held for some time, then waits for that.
-func (w *waiter) unannounced(now time.Time, held time.Duration) bool {
-	s := w.busiest()
-	return held < 2*reviewEvery && s != nil && (!s.announced || w.told.IsZero() || w.told.Equal(now)) && (w.patient || s.pace() >= costlyThink)
+// awaitsNews reports whether a rejection waits for the gateways to hear of its session and its shard.
+// The session's next read would otherwise miss the queue.
+func (h *hold) awaitsNews(now time.Time) bool {
+	if h.Step != Lost || now.Sub(h.began) >= 2*reviewEvery {
+		return false
+	}
+	w, s := h.waiter, h.waiter.busiest()
+	return s != nil && (!s.announced || w.told.IsZero() || w.told.Equal(now)) && (w.patient || s.pace() >= costlyThink)
 }

@@ -10,9 +10,10 @@ import (
 // so a step visits only the holds of the shards that it touches.
 type hold struct {
 	Request
-	waiter *waiter // nil for a commit
-	began  time.Time
-	answer func(Answer) // nil once it has been called
+	waiter   *waiter // nil for a commit
+	began    time.Time
+	answer   func(Answer) // nil once it has been called
+	pressing bool         // it is in Queues.pressing
 
 	place, serial uint64   // its order in every line. A commit has place 0
 	writes, wants []*shard // where it stands; see file and want

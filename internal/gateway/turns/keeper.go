@@ -87,8 +87,8 @@ func (k *Keeper) review() {
 	defer k.schedule()
 	now := time.Now()
 	hot := k.queues.Review(now)
-	if newcomers := tags(k.queues.Newcomers()); len(newcomers) > 0 && k.directory.Version() >= 9 {
-		k.tellAll(rpc.Losers, &newcomers)
+	if len(k.queues.newcomers) > 0 && k.directory.Version() >= 9 {
+		k.tellAll(rpc.Losers, &k.queues.newcomers)
 	}
 	if slices.Equal(hot, k.hot) && (len(hot) == 0 || now.Sub(k.announced) < announceEvery) ||
 		now.Sub(k.announced) < announceAfter(hot, len(k.directory.Map().AllNodes())) {

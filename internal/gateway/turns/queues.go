@@ -35,11 +35,15 @@ type Queues struct {
 
 	places, serials, dispatches uint64
 
-	// What a review visits, and what it has found.
-	present   []*waiter // by their places
-	absent    []absence // the longest away first, roughly
-	live      []*shard
-	newcomers []tag
+	// What a census visits, and what it has found.
+	present    []*waiter // by their places
+	absent     []absence // the longest away first, roughly
+	live       []*shard
+	hot        []string
+	nextCensus time.Time
+
+	pressing  []*hold // those that the next review must look at
+	newcomers tags    // the waiters of which the gateways are to be told after this review
 
 	// What the next dispatch looks at, and what it sweeps up.
 	woken, spare, released []*hold

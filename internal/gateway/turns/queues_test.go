@@ -127,6 +127,26 @@ func TestPassersByLeaveRoomForACrowd(t *testing.T) {
 	}
 }
 
+func TestAmongThousandsOfHotShardsEachHoldEndsInTime(t *testing.T) {
+	const shards = 3000
+	s := newScript(t)
+	for range 2 {
+		for i := range shards * crowdOn {
+			s.lose(fmt.Sprint("w", i), fmt.Sprint("plan", i%shards))
+		}
+	}
+	if s.pass(think); len(s.hot) != shards {
+		t.Fatalf("%d hot shards", len(s.hot))
+	}
+	s.timeout = reviewEvery
+	for i := range 20 { // so at every moment between one census and the next
+		holder, next := s.read(fmt.Sprint("w", i), fmt.Sprint("plan", i)), s.read(fmt.Sprint("w", shards+i), fmt.Sprint("plan", i))
+		s.want("+-", holder, next)
+		s.pass(s.timeout)
+		s.want("+", next)
+	}
+}
+
 func TestAStarvingWriterGetsATurnAmongFew(t *testing.T) {
 	s := newScript(t)
 	for range starvingLosses {

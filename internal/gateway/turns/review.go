@@ -8,8 +8,12 @@ import (
 	"readgate"
 )
 
-// retellAfter is how often the gateways are told again of a waiter, in case one has restarted or missed that.
-const retellAfter = 10 * time.Second
+const (
+	// retellAfter is how often the gateways are told again of a waiter, in case one has restarted or missed that.
+	retellAfter = 10 * time.Second
+	// A census takes about a twentieth of censusGap for each waiter that is present. So from 5,000 on, not every review has one.
+	censusGap = 10 * time.Microsecond
+)
 
 // An absence is a waiter that was last seen at some time, unless it has been back since.
 type absence struct {
@@ -18,9 +22,26 @@ type absence struct {
 }
 
 // Review does what is due by the clock alone, and returns the hot shards in order:
-// those whose reads and commits the queues need to hear of. Call it often, for as
-// long as the queues are not Idle. It visits no session that has been away for long, and no shard of such a one.
+// those whose reads and commits the queues need to hear of. Call it often, for as long as the queues are not Idle.
 func (q *Queues) Review(now time.Time) (hot []string) {
+	q.newcomers = nil
+	q.woken, q.pressing = q.pressing, q.woken
+	for _, h := range q.woken {
+		if h.pressing = false; h.waiter != nil {
+			q.tell(now, h.waiter)
+		}
+	}
+	if !now.Before(q.nextCensus) {
+		q.hot = q.census(now)
+		q.nextCensus = now.Add(time.Duration(len(q.present)) * censusGap)
+		q.wakeAll()
+	}
+	q.dispatch(now)
+	return q.hot
+}
+
+// census counts each shard's queue, and returns the hot shards. It visits no session that has been away for long, and no shard of such a one.
+func (q *Queues) census(now time.Time) (hot []string) {
 	for _, s := range q.live {
 		s.announced, s.patient, s.counted = s.hot, false, false
 		s.queue, s.crowd, s.due, s.hot, s.awaited, s.nextGuarded = 0, 0, 0, false, nil, nil
@@ -47,8 +68,6 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		return !s.live
 	})
 	inputs := q.reviewWaiters(now)
-	q.wakeAll()
-	q.dispatch(now)
 	if len(hottest) > maxHot {
 		slices.SortFunc(hottest, func(a, b *shard) int { return cmp.Or(b.queue-a.queue, cmp.Compare(a.name, b.name)) })
 	}
@@ -61,7 +80,7 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 	return hot
 }
 
-// attend has the reviews visit a waiter, for as long as it is present.
+// attend has each census visit a waiter, for as long as it is present.
 func (q *Queues) attend(w *waiter) {
 	if !w.listed {
 		i, _ := slices.BinarySearchFunc(q.present, w.place, func(w *waiter, place uint64) int { return cmp.Compare(w.place, place) })
@@ -69,14 +88,14 @@ func (q *Queues) attend(w *waiter) {
 	}
 }
 
-// enliven has the next review visit a shard.
+// enliven has the next census visit a shard.
 func (q *Queues) enliven(s *shard) {
 	if !s.live {
 		q.live, s.live = append(q.live, s), true
 	}
 }
 
-// count adds a waiter to what a review learns of its shards, and reports whether it is still present.
+// count adds a waiter to what a census learns of its shards, and reports whether it is still present.
 func (q *Queues) count(now time.Time, w *waiter) bool {
 	if len(w.holds) > 0 {
 		w.seen = now
@@ -136,19 +155,14 @@ func (q *Queues) reviewFrugal(now time.Time) {
 	}
 }
 
-// reviewWaiters notes the waiters of hot shards for Newcomers. It returns, in order, the inputs on which their writers
+// reviewWaiters finds the newcomers. It returns, in order, the inputs on which their writers
 // have just lost, leaving out those that are hot themselves. A writer must be held at whichever of its
 // shards it reads first, because an input that it read before a hold would go stale during it.
 func (q *Queues) reviewWaiters(now time.Time) (inputs []string) {
-	hot, retell := func(s *shard) bool { return s.hot }, now.Add(-retellAfter)
-	q.newcomers = nil
 	for _, w := range q.present {
-		writesHot := slices.ContainsFunc(w.writes, hot)
-		if w.told.Before(retell) && (writesHot || slices.ContainsFunc(w.reads, hot)) {
-			w.told, q.newcomers = now, append(q.newcomers, tagOf(readgate.SessionID(w.session)))
-		}
+		q.tell(now, w)
 		for _, s := range w.reads {
-			if writesHot && w.inputLosses > 0 && !s.hot {
+			if w.inputLosses > 0 && !s.hot && anyHot(w.writes) {
 				inputs = append(inputs, s.name)
 			}
 		}
@@ -157,10 +171,18 @@ func (q *Queues) reviewWaiters(now time.Time) (inputs []string) {
 	return slices.Compact(inputs)
 }
 
-// Newcomers returns the waiters of which the gateways should be told after a review. They ask about no other's reads.
-func (q *Queues) Newcomers() []tag { return q.newcomers }
+func anyHot(shards []*shard) bool {
+	return slices.ContainsFunc(shards, func(s *shard) bool { return s.hot })
+}
 
-// count adds a waiter that is present to what a review learns of its shards.
+// tell makes a waiter a newcomer, if the gateways need to hear of it.
+func (q *Queues) tell(now time.Time, w *waiter) {
+	if now.Sub(w.told) > retellAfter && (anyHot(w.writes) || anyHot(w.reads)) {
+		w.told, q.newcomers = now, append(q.newcomers, tagOf(readgate.SessionID(w.session)))
+	}
+}
+
+// count adds a waiter that is present to what a census learns of its shards.
 func (w *waiter) count(now time.Time) {
 	for _, s := range w.writes {
 		s.queue++

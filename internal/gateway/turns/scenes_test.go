@@ -69,6 +69,8 @@ type scene struct {
 	once bool
 	// failover crashes the leader halfway.
 	failover bool
+	// roam sends each request to another node than the last.
+	roam bool
 }
 
 // A score is what was done after the warm-up. longest counts unfinished tasks too.
@@ -82,7 +84,7 @@ type agent struct {
 	*testing.T
 	*rand.Rand
 	*score
-	gateway    *gateway.Gateway
+	gateways   []*gateway.Gateway
 	session    string
 	givesUp    time.Duration
 	patience   time.Duration
@@ -102,8 +104,11 @@ func (s scene) run(t *testing.T) *score {
 		var agents sync.WaitGroup
 		for i := range s.agents {
 			a := &agent{
-				T: t, Rand: rand.New(rand.NewPCG(3, uint64(i))), score: total, gateway: c.Nodes[(leader+1+i%2)%3].Gateway(),
+				T: t, Rand: rand.New(rand.NewPCG(3, uint64(i))), score: total, gateways: []*gateway.Gateway{c.Nodes[(leader+1+i%2)%3].Gateway()},
 				patience: max(s.patience, timing.AnswerWithin), from: from, till: from.Add(s.length),
+			}
+			if s.roam {
+				a.gateways = []*gateway.Gateway{c.Nodes[(leader+1)%3].Gateway(), c.Nodes[(leader+2)%3].Gateway()}
 			}
 			if i%5 == 0 {
 				a.givesUp = s.givesUp
@@ -134,6 +139,11 @@ func (a *agent) work(i int, s scene) {
 		a.longest = max(a.longest, min(time.Since(began), a.till.Sub(began)))
 		a.mu.Unlock()
 	}
+}
+
+func (a *agent) next() *gateway.Gateway {
+	a.gateways = append(a.gateways[1:], a.gateways[0])
+	return a.gateways[0]
 }
 
 func (a *agent) over() bool { return !time.Now().Before(a.till) || a.Failed() }
@@ -174,11 +184,12 @@ func (a *agent) send(f func(context.Context) error) bool {
 func (a *agent) read(shards ...string) {
 	var reads sync.WaitGroup
 	for _, shard := range shards {
+		g := a.next()
 		fetch := func(ctx context.Context) error {
-			_, receipt, err := a.gateway.Read(ctx, gateway.ReadRequest{Session: a.session, Shard: shard})
+			_, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: a.session, Shard: shard})
 			if err == nil {
-				a.gateway.Announce(receipt)
-				a.gateway.Settle(receipt, true)
+				g.Announce(receipt)
+				g.Settle(receipt, true)
 			}
 			return err
 		}
@@ -201,7 +212,7 @@ func (a *agent) land(think, consider func(), shards ...string) {
 		var outcome readgate.Outcome
 		a.count(&a.attempts)
 		a.send(func(ctx context.Context) (err error) { // one who hangs up gets the outcome again by its key
-			outcome, err = a.gateway.Commit(ctx, commit)
+			outcome, err = a.next().Commit(ctx, commit)
 			return err
 		})
 		if outcome.Verdict == readgate.Accepted {

@@ -42,6 +42,7 @@ func TestPatientSlowThinkers(t *testing.T) {
 		attempts float64
 	}{
 		"wait as long as it takes, through a failover": {scene{agents: 20, task: board, patience: time.Hour, failover: true}, 2.2},
+		"read at one node, and lose at another":        {scene{agents: 20, task: board, patience: time.Hour, roam: true}, 2.2},
 		"wait for 30 s, or hang up after 10":           {scene{agents: 20, task: board, patience: 30 * time.Second, givesUp: 10 * time.Second}, 5},
 		"are few, and rest between tasks":              {scene{agents: 8, task: logEvery(25), patience: 30 * time.Second}, 2.1},
 	} {

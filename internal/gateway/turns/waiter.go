@@ -92,7 +92,7 @@ type waiter struct {
 type shard struct {
 	name    string
 	claims  int
-	queue   int // the waiters that write it and were seen lately, as of the last review
+	queue   int // the waiters that write it and were seen lately, as of the last census
 	crowded bool
 	think   time.Duration // a moving average
 	timed   int           // the attempts in it, up to paceWeight
@@ -101,7 +101,7 @@ type shard struct {
 	// A frugal shard has turns however few its losers are, and spends no attempt on a quicker accept.
 	frugal    bool
 	frugalTil time.Time
-	patient   bool // one of its waiters is patient, as of the last review
+	patient   bool // one of its waiters is patient, as of the last census
 	due       int  // the waiters that have had their rejections, and are yet to read
 	announced bool // the gateways have had time to hear that it is hot
 
@@ -129,7 +129,7 @@ type shard struct {
 	held    line // of the waiters that write it
 	wanting line // the reads that need it for their turns, and are blocked
 
-	// What the last review found.
+	// What the last census found.
 	crowd        int
 	hot, counted bool
 	live         bool // it is in Queues.live
