@@ -21,12 +21,15 @@ func TestFetchThatAnIdleNodeHoldsReplacesWhatWasRejectedJustBefore(t *testing.T)
 			do("loser get plan")
 			do("owner put plan 1")
 			do("loser put plan 2")
-			if time.Sleep(200 * time.Millisecond); s.Nodes[idle].Gateway().Turns.MayHold("plan") {
+			if time.Sleep(200 * time.Millisecond); s.Nodes[idle].Gateway().Turns.MayHold("loser", "plan") {
 				break
 			}
 		}
 		s.lose(rpc.Turn, idle, anyNode) // so that the hold lasts as long as it can
-		s.on(busy, "agent put notes x => "+fmt.Sprint("stale_read plan:v1>", do("auditor head plan")))
+		s.on(busy, "agent put plan x => "+fmt.Sprint("stale_read plan:v1>", do("auditor head plan")))
+		for !s.Nodes[idle].Gateway().Turns.MayHold("agent", "plan") { // the keeper tells of it at its next review
+			time.Sleep(time.Millisecond)
+		}
 		began, fetched := time.Now(), s.Go(fmt.Sprint("agent get plan node=", idle))
 		for i := 0; time.Since(began) < 2*time.Second; i++ {
 			do(fmt.Sprintf("reader%d get other", i))
