@@ -142,7 +142,7 @@ func (r *relay) hear(all []protocol.Verdicts) error {
 	r.sent, r.tally.waits = r.sent[1:], append(r.tally.waits, time.Since(sent.due))
 	for i, s := range sent.submissions {
 		v := &all[i]
-		results, err := sequencer.DecodeResults(v.Results)
+		results, err := sequencer.DecodeResults(v.Results, nil)
 		if err != nil || v.Stream != s.Stream || len(results) != len(s.agents) {
 			return fmt.Errorf("submission %v got %d results as %v: %w", s.Stream, len(results), v.Stream, err)
 		}

@@ -25,6 +25,9 @@ const (
 	maxCutPoints = 256
 )
 
+// maxUnobserved bounds the entries that a follower keeps for its windows.
+const maxUnobserved = 64
+
 // applied is what a member derives from the committed log.
 type applied struct {
 	state
@@ -39,8 +42,9 @@ type applied struct {
 	// resumed is the index of the quarantine that ended the latest give-up. No snapshot has it, as it matters only until the log is cut there.
 	resumed uint64
 
-	// windows have observed every committed entry. They are nil while the leaderState has them.
+	// windows have observed every committed entry but the unobserved. They are nil while the leaderState has them.
 	windows    *sequencer.Windows
+	unobserved []*bundle.Entry
 	windowSize int
 	overheard  overheard
 
@@ -95,9 +99,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 			a.reclaimWindows()
 		}
 	}
-	if err := a.observe(batch); err != nil {
-		return err
-	}
+	a.take(batch)
 	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= a.maxPointBytes {
 		a.addCutPoint()
 		a.pointTime, a.pointBytes = a.stamp.Time, 0
@@ -105,15 +107,26 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 	return nil
 }
 
-// observe takes from an entry what a sequencer needs to go on after it.
-func (a *applied) observe(e *bundle.Entry) error {
+// take keeps from an entry what a sequencer needs to go on after it.
+func (a *applied) take(e *bundle.Entry) {
 	for _, l := range e.SentSets {
 		a.sentSets.Add(l)
 	}
-	if a.windows == nil {
-		return nil
+	if a.windows != nil {
+		a.unobserved = append(a.unobserved, e)
 	}
-	return a.windows.Observe(e, a.overheard.claims)
+}
+
+// observe brings the windows up to date. They matter only to an election, and the verdicts on an entry come
+// right behind the news that it has committed. So a follower leaves this to its next tick.
+func (a *applied) observe() (err error) {
+	for _, e := range a.unobserved {
+		if err = a.windows.Observe(e, a.overheard.claims); err != nil {
+			break
+		}
+	}
+	a.unobserved = slices.Delete(a.unobserved, 0, len(a.unobserved))
+	return err
 }
 
 // addCutPoint makes room, if need be, by dropping the point whose neighbours are
@@ -137,6 +150,7 @@ func (a *applied) addCutPoint() {
 
 // lendWindows gives the windows to a sequencer, which runs ahead of the log.
 func (a *applied) lendWindows() *sequencer.Windows {
+	assert.That(len(a.unobserved) == 0, "a sequencer's windows have observed every committed entry")
 	windows := a.windows
 	a.windows = nil
 	return windows
@@ -144,7 +158,9 @@ func (a *applied) lendWindows() *sequencer.Windows {
 
 // reclaimWindows starts new windows once the sequencer has stopped.
 // The old ones may hold writes that never commit.
-func (a *applied) reclaimWindows() { a.windows = sequencer.NewWindows(a.windowSize, a.stamp.Position) }
+func (a *applied) reclaimWindows() {
+	a.windows, a.unobserved = sequencer.NewWindows(a.windowSize, a.stamp.Position), nil
+}
 
 // cutPoint returns the latest new snapshot at which the leader lets the log start, if any.
 func (a *applied) cutPoint() *pb.Snapshot {

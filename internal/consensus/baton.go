@@ -110,6 +110,11 @@ func (p *Peer) serve(ticked bool) {
 	if p.member != nil {
 		p.member.advance()
 	}
+	if m := p.member; ticked && m != nil {
+		if err := m.applied.observe(); err != nil {
+			m.fail(err)
+		}
+	}
 	if p.intake.setFull(p.leaderState() != nil && p.leaderState().full()) {
 		p.baton.pass()
 	}

@@ -167,8 +167,8 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.bring(func() { p.onHeartbeat(m) }) })
 	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.bring(func() { p.onHeartbeatReply(from, m) }) })
 	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })
-	rpc.OnNotice(p.RPC, rpc.Submission, p.onSubmission)
-	rpc.OnNotice(p.RPC, rpc.Parcel, p.onParcel)
+	p.RPC.OnFrame(rpc.Submission, p.onSubmission)
+	p.RPC.OnFrame(rpc.Parcel, p.onParcel)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	onChange(p, rpc.Command, (*leaderState).onCommand)
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)
@@ -198,7 +198,7 @@ func (p *Peer) Start() {
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop, p.offer = stop, cluster.NewMemberID(p.Self.ID, rand.Uint64())
 	p.beginSearch()
-	p.answerer = &answerer{rpc: p.RPC, batches: make(chan []answer, maxBatchesUnanswered), stopped: ctx.Done()}
+	p.answerer = &answerer{rpc: p.RPC, batches: make(chan []*parcel, maxBatchesUnanswered), stopped: ctx.Done()}
 	p.goroutines.Go(func() { p.answerer.run(ctx) })
 	p.goroutines.Go(func() { p.run(ctx) })
 }

@@ -1,13 +1,16 @@
 package consensus
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"readgate"
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
 )
 
 // An intake holds what gateways have sent until the peer's next step takes it. It is apart
@@ -24,34 +27,61 @@ type intake struct {
 }
 
 // A parcel is what has reached this node in one message: a gateway's submission with its payload, or a relay's several without.
+// It goes from the intake into a batch, and then carries its own verdicts back. Parcels are used again, so that makes no garbage.
 type parcel struct {
 	protocol.Parcel
-	stored   bool // it is a relay's
+	frame    []byte // which that points into
+	stored   bool   // it is a relay's
 	from     string
 	received time.Time
-	bytes    int
 	// admitted says which of its submissions are to be ordered.
 	admitted []bool
-	decoded  []*sequencer.Decoded
+	decoded  []*sequencer.Decoded // there may be more than it has submissions
+
+	answer protocol.Returned
+	dated  []readgate.Position // for each of its verdicts; see protocol.Submission
 }
 
-var decodedOps = sync.Pool{New: func() any { return new(sequencer.Decoded) }}
+var spareParcels = sync.Pool{New: func() any { return new(parcel) }}
 
-// release lets its decoded operations' memory be used again.
-func (p *parcel) release() {
-	for _, ops := range p.decoded {
-		decodedOps.Put(ops)
+// newParcel returns a parcel with a copy of a message, which has yet to be decoded.
+func newParcel(from string, message []byte, stored bool) *parcel {
+	p := spareParcels.Get().(*parcel)
+	*p = parcel{
+		Parcel: protocol.Parcel{Submissions: p.Submissions[:0]}, frame: append(p.frame[:0], message...), stored: stored, from: from, received: time.Now(),
+		admitted: p.admitted[:0], decoded: p.decoded, answer: protocol.Returned{Verdicts: p.answer.Verdicts[:0]}, dated: p.dated[:0],
 	}
-	p.decoded = nil
+	return p
 }
 
-func (p *Peer) onSubmission(from string, s *protocol.Submission) {
-	p.submit(&parcel{Parcel: protocol.Parcel{Submissions: []protocol.Submission{*s}}, from: from})
+// release lets its memory be used again.
+func (p *parcel) release() { spareParcels.Put(p) }
+
+// claims returns the decoded operations of each of its submissions.
+func (p *parcel) claims() []*sequencer.Decoded { return p.decoded[:len(p.Submissions)] }
+
+// addVerdicts starts those of one of its submissions.
+func (p *parcel) addVerdicts(s *protocol.Submission) *protocol.Verdicts {
+	n := len(p.answer.Verdicts)
+	p.answer.Verdicts, p.dated = slices.Grow(p.answer.Verdicts, 1)[:n+1], append(p.dated, s.Dated)
+	v := &p.answer.Verdicts[n]
+	*v = protocol.Verdicts{Stream: s.Stream, Timeline: v.Timeline[:0]}
+	return v
 }
 
-func (p *Peer) onParcel(from string, m *protocol.Parcel) {
-	p.intake.addSentSets(m.SentSets)
-	p.submit(&parcel{Parcel: *m, stored: true, from: from})
+func (p *Peer) onSubmission(from string, message []byte) {
+	next := newParcel(from, message, false)
+	if next.Submissions = append(next.Submissions, protocol.Submission{}); wire.Unmarshal(next.frame, &next.Submissions[0]) == nil {
+		p.submit(next)
+	}
+}
+
+func (p *Peer) onParcel(from string, message []byte) {
+	if next := newParcel(from, message, true); wire.Unmarshal(next.frame, &next.Parcel) == nil {
+		next.answer.Group, next.answer.Number = next.Bundle.Group, next.Bundle.Number
+		p.intake.addSentSets(next.SentSets)
+		p.submit(next)
+	}
 }
 
 func (p *Peer) submit(next *parcel) {
@@ -63,17 +93,18 @@ func (p *Peer) submit(next *parcel) {
 // add reports whether the parcel could be ordered now. It runs on the goroutine
 // of the sender's connection, so decoding uses every core.
 func (in *intake) add(p *parcel) bool {
-	p.received, p.admitted, p.decoded = time.Now(), make([]bool, len(p.Submissions)), make([]*sequencer.Decoded, len(p.Submissions))
 	for i := range p.Submissions {
-		ops := &p.Submissions[i].Ops
-		p.bytes, p.decoded[i] = p.bytes+ops.Bytes(), decodedOps.Get().(*sequencer.Decoded).Decode(ops)
+		if i == len(p.decoded) {
+			p.decoded = append(p.decoded, new(sequencer.Decoded))
+		}
+		p.decoded[i].Decode(&p.Submissions[i].Ops)
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.bytes > maxWaitingBytes {
 		return false
 	}
-	in.parcels, in.bytes = append(in.parcels, p), in.bytes+p.bytes
+	in.parcels, in.bytes = append(in.parcels, p), in.bytes+len(p.frame)
 	return !in.full
 }
 

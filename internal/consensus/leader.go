@@ -63,10 +63,10 @@ type admitted struct {
 	at     time.Time
 }
 
-// A flight is a proposed batch, and what to tell its clients when it commits.
+// A flight is a proposed batch, and the parcels to answer when it commits.
 type flight struct {
 	index   uint64
-	answers []answer
+	parcels []*parcel
 }
 
 func openLeaderState(m *member) *leaderState {
@@ -93,7 +93,7 @@ func (o *leaderState) admit(p *parcel) {
 	}
 	now := time.Now()
 	for i := range p.Submissions {
-		p.admitted[i] = o.follows(p.Submissions[i].Stream, now)
+		p.admitted = append(p.admitted, o.follows(p.Submissions[i].Stream, now))
 	}
 	switch {
 	case !slices.Contains(p.admitted, true):
@@ -104,7 +104,7 @@ func (o *leaderState) admit(p *parcel) {
 		s := &p.Submissions[0]
 		o.gathering.Add(s.Client, s.Ticking, now)
 	}
-	o.waiting, o.waitingBytes = append(o.waiting, p), o.waitingBytes+p.bytes
+	o.waiting, o.waitingBytes = append(o.waiting, p), o.waitingBytes+len(p.frame)
 }
 
 // follows reports whether a submission is for this term and later than its client's last, which it then becomes.
@@ -179,18 +179,18 @@ func (o *leaderState) propose() {
 	}
 	o.sequencer.Open(header, o.current)
 	first, began := o.sequencer.Position(), time.Now()
-	answers := o.order()
+	parcels := o.order()
 	o.notBefore = began.Add(cluster.TimeOwed(first, o.sequencer.Position(), header.WallMillis))
 	o.proposed = time.Now()
-	for _, a := range answers {
-		for i := range a.Verdicts {
-			v := &a.Verdicts[i]
+	for _, p := range parcels {
+		for i := range p.answer.Verdicts {
+			v := &p.answer.Verdicts[i]
 			v.Stamp, v.Barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
 			v.Horizon, v.SessionHorizon, v.MaxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
 		}
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
-	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})
+	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, parcels})
 	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
 		// The sequencer has run ahead of a log that will not follow.
 		o.vacate("a batch was dropped: " + err.Error())
@@ -198,47 +198,41 @@ func (o *leaderState) propose() {
 	}
 }
 
-// order puts waiting parcels through the sequencer until the batch is full.
-func (o *leaderState) order() (answers []answer) {
+// order puts waiting parcels through the sequencer until the batch is full, and returns them.
+func (o *leaderState) order() (parcels []*parcel) {
 	shed := o.Sheds()
 	taken, bytes, ordered := 0, 0, 0
 	for ; taken < len(o.waiting) && bytes < maxBatchBytes; taken++ {
 		p := o.waiting[taken]
-		if bytes += p.bytes; p.stored && !o.sequencer.Name(&p.Bundle, p.Incarnations) {
+		if bytes += len(p.frame); p.stored && !o.sequencer.Name(&p.Bundle, p.Incarnations) {
 			//sim:probe parcel refused
-			answers = append(answers, answerTo(p))
 			continue
 		}
-		answers = append(answers, o.orderParcel(p, shed))
-		for i := range p.Submissions {
-			ordered += p.Submissions[i].Ops.Count
-		}
+		ordered += o.orderParcel(p, shed)
 	}
+	parcels = slices.Clone(o.waiting[:taken])
 	o.waiting, o.waitingBytes, o.busy = slices.Delete(o.waiting, 0, taken), o.waitingBytes-bytes, ordered >= busyOps
-	return answers
+	return parcels
 }
 
-func (o *leaderState) orderParcel(p *parcel, shed bool) answer {
-	a := answerTo(p)
-	a.Verdicts, a.dated = make([]protocol.Verdicts, 0, len(p.Submissions)), make([]readgate.Position, 0, len(p.Submissions))
+// orderParcel gives a parcel its verdicts, and returns the number of its operations.
+func (o *leaderState) orderParcel(p *parcel, shed bool) (ops int) {
 	pace := o.paces.of(p)
 	for i := range p.Submissions {
 		s := &p.Submissions[i]
-		pace.count(s.Client, p.received)
-		v := protocol.Verdicts{Stream: s.Stream, Tick: pace.tick, Received: o.logTime(p.received) - s.Held}
-		switch {
-		case !p.admitted[i]:
+		ops += s.Ops.Count
+		if pace.count(s.Client, p.received); !p.admitted[i] {
 			o.sequencer.Skip(s.Ops.Count)
 			continue
-		case p.stored:
+		}
+		v := p.addVerdicts(s)
+		if v.Tick, v.Received = pace.tick, o.logTime(p.received)-s.Held; p.stored {
 			v.Results = o.sequencer.OrderStored(p.decoded[i], shed)
-		default:
+		} else {
 			v.Results = o.sequencer.Order(p.decoded[i], shed)
 		}
-		a.Verdicts, a.dated = append(a.Verdicts, v), append(a.dated, s.Dated)
 	}
-	p.release()
-	return a
+	return ops
 }
 
 // release sends the results of the batches that have committed.
@@ -246,16 +240,16 @@ func (o *leaderState) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
-		answers, now := o.flying[0].answers, o.logTime(time.Now())
+		parcels, now := o.flying[0].parcels, o.logTime(time.Now())
 		spared := protocol.MaxExactMarks
-		for _, a := range answers {
-			for i := range a.Verdicts {
-				v := &a.Verdicts[i]
-				v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(a.dated[i], spared)
+		for _, p := range parcels {
+			for i := range p.answer.Verdicts {
+				v := &p.answer.Verdicts[i]
+				v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(p.dated[i], spared, v.Timeline)
 				spared = max(0, spared-len(v.Timeline))
 			}
 		}
-		o.answerer.answer(answers)
+		o.answerer.answer(parcels)
 		o.flying = slices.Delete(o.flying, 0, 1)
 	}
 }

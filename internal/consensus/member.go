@@ -35,7 +35,8 @@ type member struct {
 	unbroken    bool
 	lastAtStart uint64
 	// answered is the tick at which each node last answered a heartbeat.
-	answered map[cluster.NodeID]int
+	answered     map[cluster.NodeID]int
+	acknowledged acknowledgement // the last of new entries
 
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
@@ -164,8 +165,7 @@ func (m *member) advance() {
 		}
 		for m.raft.HasReady() {
 			if err := m.handle(m.raft.Ready()); err != nil {
-				m.Fatal(err)
-				m.vacate(err.Error())
+				m.fail(err)
 				return
 			}
 		}
@@ -180,6 +180,12 @@ func (m *member) advance() {
 			return
 		}
 	}
+}
+
+// fail stops the node, for a log that it cannot follow.
+func (m *member) fail(err error) {
+	m.Fatal(err)
+	m.vacate(err.Error())
 }
 
 func (m *member) handle(ready raft.Ready) error {
@@ -211,6 +217,20 @@ func (m *member) handle(ready raft.Ready) error {
 	return nil
 }
 
+// A promise is a message that may leave, or count here, only once a write is durable.
+type promise struct {
+	message *pb.Message
+	address string
+	haste   transport.Haste
+}
+
+// An acknowledgement is a follower's word that it has an entry. Raft would repeat that for each new commit index.
+// The leader needs it again only if it has been lost, and so it is not repeated within its tick.
+type acknowledgement struct {
+	term, index uint64
+	tick        int
+}
+
 // store appends to the log. Raft may read the entries back at once, and apply
 // those that a majority has; but no vote, request for one or acknowledgement
 // leaves, or counts here, until they are durable.
@@ -219,27 +239,32 @@ func (m *member) store(msg *pb.Message) error {
 	if slices.ContainsFunc(msg.GetEntries(), hasData) || !raft.IsEmptySnap(msg.GetSnapshot()) {
 		m.appended = time.Now()
 	}
-	var visible []*pb.Message
-	var promises []func()
+	var visible *pb.Message
+	var promises []promise
+	news := len(msg.GetEntries()) > 0 || !raft.IsEmptySnap(msg.GetSnapshot())
 	for _, r := range msg.GetResponses() {
-		switch {
+		switch to := cluster.MemberID(r.GetTo()); {
 		case r.GetType() == pb.MsgStorageAppendResp:
-			visible = append(visible, r)
-		case cluster.MemberID(r.GetTo()) == m.memberID:
-			promises = append(promises, func() { m.onDurable(r) })
-		default:
-			address := m.hosts.Address(cluster.MemberID(r.GetTo()).Node())
-			haste := transport.Now
-			if r.GetType() == pb.MsgAppResp && !r.GetReject() && len(msg.GetEntries()) == 0 && raft.IsEmptySnap(msg.GetSnapshot()) {
-				haste = transport.Whenever // it acknowledges nothing new
-			}
-			promises = append(promises, func() { m.transmit(haste, address, r) })
+			visible = r
+		case to == m.memberID:
+			promises = append(promises, promise{message: r})
+		case r.GetType() != pb.MsgAppResp || r.GetReject():
+			promises = append(promises, promise{r, m.hosts.Address(to.Node()), transport.Now})
+		case news:
+			m.acknowledged = acknowledgement{r.GetTerm(), r.GetIndex(), m.ticks}
+			promises = append(promises, promise{r, m.hosts.Address(to.Node()), transport.Now})
+		case m.acknowledged != acknowledgement{r.GetTerm(), r.GetIndex(), m.ticks}:
+			promises = append(promises, promise{r, m.hosts.Address(to.Node()), transport.Whenever})
 		}
 	}
 	hard := &pb.HardState{Term: msg.Term, Vote: msg.Vote, Commit: msg.Commit}
 	m.Log.Append(msg.GetSnapshot(), msg.GetEntries(), hard, func() {
-		for _, keep := range promises {
-			keep()
+		for _, p := range promises {
+			if cluster.MemberID(p.message.GetTo()) == m.memberID {
+				m.onDurable(p.message)
+			} else {
+				m.transmit(p.haste, p.address, p.message)
+			}
 		}
 	})
 	if !raft.IsEmptySnap(msg.GetSnapshot()) {
@@ -248,7 +273,10 @@ func (m *member) store(msg *pb.Message) error {
 			return err
 		}
 	}
-	return m.step(visible)
+	if visible == nil {
+		return nil
+	}
+	return m.raft.Step(visible)
 }
 
 func (m *member) apply(msg *pb.Message) error {
@@ -261,6 +289,12 @@ func (m *member) apply(msg *pb.Message) error {
 	for _, e := range msg.GetEntries() {
 		if err := m.applied.apply(e, m.raft, unanswered); err != nil {
 			return fmt.Errorf("apply log entry %d: %w", e.GetIndex(), err)
+		}
+	}
+	// A member that is catching up keeps no backlog, and one that has been elected is about to lend its windows.
+	if n := len(m.applied.unobserved); n > maxUnobserved || n > 0 && m.raft.BasicStatus().RaftState == raft.StateLeader {
+		if err := m.applied.observe(); err != nil {
+			return err
 		}
 	}
 	m.Directory.Learn(m.applied.stamp, m.applied.cluster)

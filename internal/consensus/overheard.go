@@ -19,7 +19,7 @@ type overheard struct {
 }
 
 func (h *overheard) add(p *parcel) {
-	h.parcels, h.bytes = append(h.parcels, p), h.bytes+p.bytes
+	h.parcels, h.bytes = append(h.parcels, p), h.bytes+len(p.frame)
 	for len(h.parcels) > maxOverheard || h.bytes > maxOverheardBytes {
 		h.release(h.parcels[0])
 		h.parcels = slices.Delete(h.parcels, 0, 1)
@@ -30,7 +30,7 @@ func (h *overheard) add(p *parcel) {
 func (h *overheard) claims(name *bundle.Name) (found []*sequencer.Decoded) {
 	h.parcels = slices.DeleteFunc(h.parcels, func(p *parcel) bool {
 		if p.Bundle == *name {
-			found = p.decoded
+			found = p.claims()
 		}
 		earlier := p.Bundle.Relay == name.Relay && p.Bundle.Group == name.Group && p.Bundle.Number < name.Number
 		if earlier {
@@ -42,6 +42,6 @@ func (h *overheard) claims(name *bundle.Name) (found []*sequencer.Decoded) {
 }
 
 func (h *overheard) release(p *parcel) {
-	h.bytes -= p.bytes
+	h.bytes -= len(p.frame)
 	p.release()
 }

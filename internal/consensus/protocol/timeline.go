@@ -62,14 +62,25 @@ func (l Timeline) ReachedBy(t time.Duration) readgate.Position {
 }
 
 func (l Timeline) until(t time.Duration) Timeline {
-	return l[:sort.Search(len(l), func(i int) bool { return l[i].Time > t })]
+	return l[:l.search(func(mark cluster.Stamp) bool { return mark.Time > t })]
+}
+
+// search returns the index of the first mark that is later than something. That is mostly one of
+// the last few, and a binary search of all would wait for memory a dozen times.
+func (l Timeline) search(later func(cluster.Stamp) bool) int {
+	from, to := len(l), len(l)
+	for step := 1; from > 0 && later(l[from-1]); step *= 4 {
+		from, to = max(0, from-step), from-1
+	}
+	return from + sort.Search(to-from, func(i int) bool { return later(l[from+i]) })
 }
 
 // After returns a copy of what follows a position, short enough for a message. It spares up to some number of recent marks.
-func (l Timeline) After(p readgate.Position, spared int) Timeline {
-	later := l[sort.Search(len(l), func(i int) bool { return l[i].Position > p }):]
+// The copy may take the memory of room.
+func (l Timeline) After(p readgate.Position, spared int, room Timeline) Timeline {
+	later := l[l.search(func(mark cluster.Stamp) bool { return mark.Position > p }):]
 	if len(later) <= maxUnthinnedMarks {
-		return slices.Clone(later)
+		return append(room[:0], later...)
 	}
 	old := max(1, len(later)-spared, len(later.until(later[len(later)-1].Time-exactFor)))
 	return append(later[:old].thinned(), later[old:]...)

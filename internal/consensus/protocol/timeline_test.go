@@ -18,7 +18,7 @@ func TestTimelineNeverNamesALaterPositionAndIsExactForRecentTimes(t *testing.T) 
 		l.Add(cluster.Stamp{Position: p, Time: at(p)})
 	}
 	var sent Verdicts
-	if err := wire.Unmarshal(wire.Marshal(&Verdicts{Timeline: l.After(0, 0)}), &sent); err != nil {
+	if err := wire.Unmarshal(wire.Marshal(&Verdicts{Timeline: l.After(0, 0, nil)}), &sent); err != nil {
 		t.Fatal(err)
 	}
 	if len(l) > maxMarks || len(sent.Timeline) > 500 {
@@ -40,7 +40,7 @@ func TestANodeThatHasStalledBrieflyLosesNoMark(t *testing.T) {
 	for p := readgate.Position(1); p <= 1000; p++ {
 		l.Add(cluster.Stamp{Position: p, Time: time.Duration(p) * time.Millisecond})
 	}
-	if got := len(l.After(600, 0)); got != 400 {
+	if got := len(l.After(600, 0, nil)); got != 400 {
 		t.Errorf("it is sent %d of the 400 marks that it has missed", got)
 	}
 }
@@ -51,7 +51,7 @@ func TestAMessageSparesOnlySoManyMarks(t *testing.T) {
 		for p := readgate.Position(1); p <= maxMarks; p++ {
 			l.Add(cluster.Stamp{Position: p, Time: time.Duration(p) * every})
 		}
-		sent := l.After(0, MaxExactMarks)
+		sent := l.After(0, MaxExactMarks, nil)
 		if len(sent) > int(exact)+maxUnthinnedMarks {
 			t.Errorf("with a mark every %v, %d are sent", every, len(sent))
 		}

@@ -94,12 +94,20 @@ type Client struct {
 	via        way // that it is to go
 }
 
+// A sent is a submission that awaits its verdicts.
 type sent struct {
 	protocol.Stream
-	at      time.Time
-	waiters []*Ops // nil where one has expired
-	counts  []int  // of each one's operations
+	at     time.Time
+	shares []share
 }
+
+// A share is the operations that one waiter has in a submission.
+type share struct {
+	waiter *Ops // nil once it has expired
+	count  int
+}
+
+func (s share) awaited() bool { return s.waiter != nil }
 
 // NewClient registers the client's handlers and starts it.
 func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
@@ -110,7 +118,7 @@ func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	}
 	c.waiters.New = func() any { return new(Ops) }
 	c.Relay = c.relaySentSets
-	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
+	endpoint.OnFrame(rpc.Verdicts, c.onVerdicts)
 	rpc.OnNotice(endpoint, rpc.Relayed, c.onRelayed)
 	endpoint.OnLost(func(peer string) {
 		if leader, _ := directory.Leader(); leader.Address == peer {
@@ -158,7 +166,7 @@ func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
 		w.finish(ErrFull)
 	}
 	<-w.done
-	return w.err
+	return w.Err()
 }
 
 // Retract posts an operation which says that a fetch has failed, and accounts
@@ -318,13 +326,13 @@ func (c *Client) expire(ended func(context.Context) error) {
 	}
 	c.queue = slices.DeleteFunc(c.queue, expired)
 	for _, s := range c.sent {
-		for i, w := range s.waiters {
-			if expired(w) {
-				s.waiters[i] = nil
+		for i := range s.shares {
+			if expired(s.shares[i].waiter) {
+				s.shares[i].waiter = nil
 			}
 		}
 	}
-	c.sent = slices.DeleteFunc(c.sent, func(s sent) bool { return !slices.ContainsFunc(s.waiters, func(w *Ops) bool { return w != nil }) })
+	c.sent = slices.DeleteFunc(c.sent, func(s sent) bool { return !slices.ContainsFunc(s.shares, share.awaited) })
 }
 
 func (c *Client) shut() {
@@ -365,19 +373,19 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 	}
 	s.Ops.Reset()
 	taken := 0
-	waiters, counts := make([]*Ops, 0, len(c.queue)), make([]int, 0, len(c.queue))
+	shares := make([]share, 0, len(c.queue))
 	for ; taken < len(c.queue) && s.Ops.Bytes() < maxSubmissionBytes; taken++ {
 		if w := c.queue[taken]; w.unwanted != nil && w.unwanted() {
 			w.finish(ErrUnwanted)
 		} else {
 			s.Ops.Append(&w.split)
-			waiters, counts = append(waiters, w), append(counts, w.split.Count)
+			shares = append(shares, share{w, w.split.Count})
 		}
 	}
 	if c.queue = slices.Delete(c.queue, 0, taken); len(c.queue) > 0 {
 		signal(c.wake)
 	}
-	if len(waiters) == 0 {
+	if len(shares) == 0 {
 		return false
 	}
 	c.number++
@@ -387,7 +395,7 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 	s.Stream = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}
 	s.Dated = c.dating.end()
 	s.Ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < timing.TickSlack
-	c.sent = append(c.sent, sent{s.Stream, c.lastSent, waiters, counts})
+	c.sent = append(c.sent, sent{s.Stream, c.lastSent, shares})
 	return true
 }
 
@@ -404,62 +412,12 @@ func (c *Client) requeue(n int) {
 	}
 	var again []*Ops
 	for _, s := range c.sent[:n] {
-		again = append(again, slices.DeleteFunc(s.waiters, func(w *Ops) bool { return w == nil })...)
-	}
-	for _, w := range again {
-		w.resent = true
+		for _, part := range s.shares {
+			if part.awaited() {
+				again, part.waiter.resent = append(again, part.waiter), true
+			}
+		}
 	}
 	c.queue, c.sent = append(again, c.queue...), slices.Delete(c.sent, 0, n)
 	signal(c.wake)
-}
-
-// Answered returns the position of the leader's latest answer.
-func (c *Client) Answered() readgate.Position { return readgate.Position(c.answered.Load()) }
-
-func (c *Client) onVerdicts(from string, v *protocol.Verdicts) {
-	if v.Client == c.trialID() {
-		c.steer(func(r *route) { r.pass(v.Number) })
-		return
-	}
-	c.asked.Store(int64(v.Tick))
-	c.directory.Learn(v.Stamp, nil)
-	c.answered.Store(uint64(v.Stamp.Position))
-	c.horizon.Store(uint64(v.Horizon))
-	c.sessionHorizon.Store(uint64(v.SessionHorizon))
-	all, err := sequencer.DecodeResults(v.Results)
-	c.mu.Lock()
-	c.hearVerdicts(from, v)
-	lost := 0
-	for lost < len(c.sent) && c.sent[lost].Term == v.Term && v.Client == c.id && c.sent[lost].Number < v.Number {
-		lost++
-	}
-	c.requeue(lost) // the leader answers in order
-	if len(c.sent) == 0 || c.sent[0].Stream != v.Stream || err != nil || len(all) != c.sent[0].ops() {
-		c.mu.Unlock()
-		return
-	}
-	answered := c.sent[0]
-	c.sent = slices.Delete(c.sent, 0, 1)
-	c.mu.Unlock()
-	placed := c.dating.hear(v, answered.at)
-	for j, w := range answered.waiters {
-		results := all[:answered.counts[j]]
-		if all = all[len(results):]; w == nil {
-			continue
-		}
-		if w.results, w.barrier = results, v.Barrier; w.failed != 0 {
-			c.Account(w.failed)
-		}
-		if !w.resent {
-			w.placed = placed
-		}
-		w.finish(c.complete(w, v))
-	}
-}
-
-func (s *sent) ops() (n int) {
-	for _, count := range s.counts {
-		n += count
-	}
-	return n
 }

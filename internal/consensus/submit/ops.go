@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 )
@@ -22,8 +21,17 @@ type Ops struct {
 	// failed, unless it is 0, is a fetch to account for once the operation is placed.
 	failed event.RequestID
 
+	outcome
+}
+
+// An outcome is what has become of some operations. The connection's reader leaves their results encoded, and so gets to the
+// next waiter sooner. Whoever asks for an answer decodes them, on the core that will use them.
+type outcome struct {
+	encoded []byte // until then
+	header  event.Header
+	watcher Watcher
+
 	results []sequencer.Result
-	barrier readgate.Position
 	resent  bool
 	placed  time.Time
 	err     error
@@ -40,27 +48,51 @@ func (o *Ops) Unless(unwanted func() bool) { o.unwanted = unwanted }
 
 // Answer returns the answer to the operation that was added after i others.
 func (o *Ops) Answer(i int) Answer {
-	if o.err != nil {
+	if o.Err() != nil {
 		return Answer{}
 	}
-	return Answer{o.results[i], o.barrier, o.resent, o.placed}
+	return Answer{o.results[i], o.header.Barrier, o.resent, o.placed}
+}
+
+// Err returns why the operations have no answers, or nil.
+func (o *Ops) Err() error {
+	if len(o.encoded) > 0 && o.err == nil {
+		o.err = o.complete()
+	}
+	return o.err
+}
+
+// complete decodes the results, and tells the watcher of their events.
+func (o *Ops) complete() (err error) {
+	if o.results, err = sequencer.DecodeResults(o.encoded, o.results); err != nil {
+		return err
+	}
+	o.encoded = o.encoded[:0]
+	watched := o.watcher != nil && o.watcher.Watching()
+	return o.split.Complete(o.results, func(e *event.Event, r *sequencer.Result) {
+		if watched {
+			o.watcher.Placed(&o.header, e, r.Link)
+		}
+	})
 }
 
 // Reset readies o for other operations.
 func (o *Ops) Reset() {
 	const maxKeptBytes = 64 << 10
-	if *o = (Ops{split: o.split, done: o.done}); cap(o.split.Claims)+cap(o.split.Payload) > maxKeptBytes {
-		o.split = sequencer.Split{}
+	*o = Ops{split: o.split, done: o.done, outcome: outcome{encoded: o.encoded[:0], results: o.results[:0]}}
+	if cap(o.split.Claims)+cap(o.split.Payload) > maxKeptBytes {
+		o.split, o.outcome = sequencer.Split{}, outcome{}
 	}
 	o.split.Reset()
 }
 
 func (o *Ops) finish(err error) {
+	if o.err = err; o.ctx == nil {
+		_ = o.Err() // nobody else will tell the watcher
+	}
 	if o.then != nil {
-		o.err = err
 		o.then()
 	} else if o.done != nil {
-		o.err = err
 		o.done <- struct{}{}
 	}
 }
@@ -71,6 +103,3 @@ func (c *Client) Start(ctx context.Context, ops *Ops, urgent bool, then func()) 
 		ops.finish(ErrFull)
 	}
 }
-
-// Err returns why the operations have no answers, or nil.
-func (o *Ops) Err() error { return o.err }

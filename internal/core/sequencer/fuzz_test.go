@@ -21,9 +21,11 @@ func FuzzSubmission(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, claims, payload []byte) {
 		s := openSequencer(64)
-		_, _ = DecodeResults(s.Order(decode(&Split{Count: 3, Claims: claims, Payload: payload}), false))
+		_, _ = DecodeResults(s.Order(decode(&Split{Count: 3, Claims: claims, Payload: payload}), false), nil)
 		_, _ = bundle.Join(s.Close())
-		_, _ = DecodeResults(claims)
+		_, _ = DecodeResults(claims, nil)
+		d := Divide(claims)
+		_, _ = DecodeResults(d.Next(d.Next(nil, 1)[:0], 2), nil)
 	})
 }
 
@@ -41,7 +43,7 @@ func TestOrderingStopsAtAMalformedOperation(t *testing.T) {
 		for _, cut := range cuts {
 			s, ops := openSequencer(64), splitOf(read, &Op{}, read)
 			ops.Append(&cut)
-			if _, err := DecodeResults(s.Order(decode(ops), false)); err == nil || s.Position() != 2 {
+			if _, err := DecodeResults(s.Order(decode(ops), false), nil); err == nil || s.Position() != 2 {
 				t.Fatalf("%+v left position %d: %v", cut, s.Position(), err)
 			}
 			joined(t, s.Close())

@@ -31,7 +31,7 @@ var reused Decoded
 
 func resultsOf(t testing.TB, ops *Split, encoded []byte) []Result {
 	t.Helper()
-	results, err := DecodeResults(encoded)
+	results, err := DecodeResults(encoded, nil)
 	if err = errors.Join(err, ops.Complete(results, func(*event.Event, *Result) {})); err != nil {
 		t.Fatal(err)
 	}
@@ -275,6 +275,30 @@ func TestANewLeaderKnowsEnoughOfSessions(t *testing.T) {
 			if old, now := leader.pastOf(tag), heir.pastOf(tag); now.linked < old.linked || now.decided < old.decided || !misses && now.linked != old.linked {
 				t.Fatalf("seed %d: %+v was %+v", seed, now, old)
 			}
+		}
+	}
+}
+
+func TestDividedResultsAreThoseOfTheWhole(t *testing.T) {
+	all := []Result{
+		{Position: 8, Version: 3, Replaceable: true, Decided: 2}, {Status: Moved, Position: 8, Moved: []int{1, 4}},
+		{Position: 9, Link: Link{Previous: 8, Recent: true}}, {Position: 10, stale: []byte("stale")}, {Status: Behind, Position: 10},
+	}
+	out := resultCodec{count: len(all), position: 7}
+	out.begin()
+	for i := range all {
+		out.result(&all[i])
+	}
+	whole, _ := DecodeResults(out.Buffer(), nil)
+	for first := range len(all) + 1 {
+		d := Divide(out.Buffer())
+		head, err1 := DecodeResults(d.Next(nil, first), nil)
+		if (d.Finish() == nil) != (first == len(all)) {
+			t.Errorf("after %d of %d results, Finish returns %v", first, len(all), d.Finish())
+		}
+		tail, err2 := DecodeResults(d.Next(nil, len(all)-first), nil)
+		if err := errors.Join(err1, err2, d.Finish()); err != nil || len(whole) != len(all) || !reflect.DeepEqual(append(head, tail...), whole) {
+			t.Errorf("divided after %d: %v and %v, %v; want %v", first, head, tail, err, whole)
 		}
 	}
 }

@@ -13,11 +13,12 @@ type Decoded struct {
 	claims  []claims // up to any that are malformed
 	payload []byte
 	codec   claimCodec
+	results []byte
 }
 
 // Decode takes the operations of a Split.
 func (d *Decoded) Decode(ops *Split) *Decoded {
-	*d = Decoded{ops.Count, d.claims[:0], ops.Payload, claimCodec{Codec: wire.Reader(ops.Claims), room: d.codec.room.emptied()}}
+	*d = Decoded{ops.Count, d.claims[:0], ops.Payload, claimCodec{Codec: wire.Reader(ops.Claims), room: d.codec.room.emptied()}, d.results}
 	for in := &d.codec; len(d.claims) < d.count; {
 		if in.claims(&extend(&d.claims, 1)[0]); in.Buffer() == nil {
 			d.claims = d.claims[:len(d.claims)-1]
@@ -28,6 +29,7 @@ func (d *Decoded) Decode(ops *Split) *Decoded {
 }
 
 // Order decides operations whose payloads the entry is to carry, and returns their encoded results; see DecodeResults.
+// They are good until ops is used again.
 // If shed is set, it refuses reads and commits. It stops at an operation that is malformed, and the client then sees too few results.
 func (s *Sequencer) Order(ops *Decoded, shed bool) (results []byte) {
 	s.entry.Begin(nil, s.position)
@@ -62,8 +64,7 @@ func (s *Sequencer) Skip(count int) {
 }
 
 func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
-	const usualResultBytes = 12
-	out := resultCodec{wire.Writer(make([]byte, 0, usualResultBytes*(len(ops.claims)+1))), ops.count, s.position, s.cluster.Settings.Rules.Naming.Changes}
+	out := resultCodec{wire.Writer(ops.results[:0]), ops.count, s.position, s.cluster.Settings.Rules.Naming.Changes}
 	out.begin()
 	var p bundle.Payload
 	payloads := wire.Reader(ops.payload)
@@ -95,7 +96,8 @@ func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 	if !carried {
 		s.Skip(ops.count - len(ops.claims))
 	}
-	return out.Buffer()
+	ops.results = out.Buffer()
+	return ops.results
 }
 
 // expectedOps operations and their slots fit in the processor's nearest cache.
@@ -122,9 +124,5 @@ func (s *Sequencer) expect(all []claims) {
 			words = s.sessions.withSecond(words, shared(o.marks[last].owner))
 		}
 	}
-	var sum uint64
-	for _, word := range words {
-		sum += *word
-	}
-	s.words, s.loaded = words, sum
+	s.load(words)
 }

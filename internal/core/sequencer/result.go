@@ -98,17 +98,47 @@ func (c *resultCodec) earlier(p *readgate.Position) {
 	*p = c.position - distance
 }
 
-// DecodeResults returns what Sequencer.Order has said of some operations. Split.Complete must follow.
-func DecodeResults(encoded []byte) ([]Result, error) {
+// DecodeResults returns what Sequencer.Order has said of some operations, in the memory of room. Split.Complete must follow.
+func DecodeResults(encoded []byte, room []Result) ([]Result, error) {
 	c := resultCodec{Codec: wire.Reader(encoded)}
 	if c.begin(); c.count < 0 || c.count > len(encoded) {
 		return nil, wire.ErrMalformed
 	}
-	results := make([]Result, c.count)
+	results := append(room[:0], make([]Result, c.count)...)
 	for i := range results {
 		c.result(&results[i])
 	}
 	return results, c.Finish()
+}
+
+// A Divider shares out encoded results among the Splits that were appended to each other, so that each can be decoded apart.
+type Divider struct{ in resultCodec }
+
+// Divide returns a divider that stands before the first result.
+func Divide(encoded []byte) Divider {
+	d := Divider{resultCodec{Codec: wire.Reader(encoded)}}
+	d.in.begin()
+	return d
+}
+
+// Next appends the encoding of the next few results to a buffer.
+func (d *Divider) Next(buf []byte, count int) []byte {
+	out, rest := resultCodec{wire.Writer(buf), count, d.in.position, d.in.renamings}, d.in.Buffer()
+	out.begin()
+	var skipped Result
+	for range count {
+		d.in.result(&skipped)
+	}
+	d.in.count -= count
+	return append(out.Buffer(), rest[:len(rest)-len(d.in.Buffer())]...)
+}
+
+// Finish returns an error unless exactly all the results have been taken.
+func (d *Divider) Finish() error {
+	if d.in.count != 0 {
+		return wire.ErrMalformed
+	}
+	return d.in.Finish()
 }
 
 // Fields implements wire.Message, for a result that travels alone.

@@ -45,10 +45,8 @@ type Sequencer struct {
 	entry      bundle.Writer
 
 	// These are memory that is used again.
-	words  []*uint64
-	loaded uint64 // is set so that the compiler keeps the loads
-	moved  []int
-	stale  []byte
+	moved []int
+	stale []byte
 }
 
 // New returns a sequencer that goes on from a position. It takes over windows that have observed every entry up to there.

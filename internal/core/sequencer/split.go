@@ -25,6 +25,7 @@ type splitter struct {
 	codec    claimCodec
 	evidence evidence
 	events   []byte
+	placed   []event.Event // for Complete
 }
 
 // Fields implements wire.Message.
@@ -116,7 +117,12 @@ func markOf(e *event.Event) mark {
 // Complete adds to the operations' results what the sequencer leaves to their payloads. It calls placed for each event of a session.
 func (s *Split) Complete(results []Result, placed func(*event.Event, *Result)) error {
 	var p bundle.Payload
-	events, payloads := make([]event.Event, 0, 2), wire.Reader(s.Payload)
+	var events []event.Event
+	if s.scratch != nil {
+		events = s.scratch.placed
+		defer func() { s.scratch.placed = events }()
+	}
+	payloads := wire.Reader(s.Payload)
 	for i := range results {
 		r := &results[i]
 		if p.Fields(&payloads); r.Status != Placed {

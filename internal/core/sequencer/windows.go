@@ -22,6 +22,18 @@ type Windows struct {
 	// aging is a stamp that has yet to become timing.ActivityKept old, and aged the position of the last that did.
 	aging cluster.Stamp
 	aged  readgate.Position
+
+	// These are memory that is used again.
+	placed []placedMark
+	words  []*uint64
+	loaded uint64 // is set so that the compiler keeps the loads
+}
+
+// A placedMark is a committed event that the windows have yet to take.
+type placedMark struct {
+	mark
+	at        readgate.Position
+	partition int
 }
 
 const (
@@ -45,6 +57,7 @@ func NewWindows(size int, horizon readgate.Position) *Windows {
 func (w *Windows) Observe(e *bundle.Entry, claimsOf func(*bundle.Name) []*Decoded) error {
 	w.age(e.Header.Time)
 	if e.Plain != nil {
+		defer w.takePlaced()
 		batch := event.Open(e.Plain)
 		for batch.Next() {
 			w.observe(&batch.Event)
@@ -60,6 +73,7 @@ func (w *Windows) Observe(e *bundle.Entry, claimsOf func(*bundle.Name) []*Decode
 }
 
 func (w *Windows) observeBundle(r *bundle.Ruled, partitions int, claimsOf func(*bundle.Name) []*Decoded) error {
+	defer w.takePlaced()
 	if r.Name == nil {
 		return r.Join(r.Carried, partitions, w.observe)
 	}
@@ -91,7 +105,7 @@ func (w *Windows) observeClaims(r *bundle.Ruled, partitions int, all []*Decoded)
 				marks = marks[len(marks)-1:]
 			}
 			for j := range marks {
-				w.observeMark(&marks[j], rulings.At, marks[j].owner.Partition(partitions))
+				w.addPlaced(placedMark{marks[j], rulings.At, marks[j].owner.Partition(partitions)})
 			}
 		}
 	}
@@ -99,8 +113,41 @@ func (w *Windows) observeClaims(r *bundle.Ruled, partitions int, all []*Decoded)
 }
 
 func (w *Windows) observe(e *event.Event) {
-	m := markOf(e)
-	w.observeMark(&m, e.Position, e.Partition)
+	w.addPlaced(placedMark{markOf(e), e.Position, e.Partition})
+}
+
+func (w *Windows) addPlaced(m placedMark) {
+	if w.placed = append(w.placed, m); len(w.placed) == expectedOps {
+		w.takePlaced()
+	}
+}
+
+// takePlaced takes some events together, so that their slots come from memory at the same time; see Sequencer.expect.
+func (w *Windows) takePlaced() {
+	words := w.words[:0]
+	for i := range w.placed {
+		if m := &w.placed[i]; m.kind.OfSession() {
+			words = w.sessions.withSecond(words, shared(m.owner))
+		} else if m.kind.Writes() {
+			words = w.writes.withSecond(words, m.owner)
+		}
+	}
+	w.load(words)
+	for i := range w.placed {
+		m := &w.placed[i]
+		w.observeMark(&m.mark, m.at, m.partition)
+	}
+	clear(w.placed)
+	w.placed = w.placed[:0]
+}
+
+// load brings some words into the processor's cache.
+func (w *Windows) load(words []*uint64) {
+	var sum uint64
+	for _, word := range words {
+		sum += *word
+	}
+	w.words, w.loaded = words, sum
 }
 
 // observeMark takes a committed event. The log does not have the claims behind it, so any event of a session but a

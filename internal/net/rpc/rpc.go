@@ -39,6 +39,7 @@ type Endpoint struct {
 	self     string
 	net      transport.Network
 	handlers [kinds]func(from string, id uint64, payload []byte)
+	lent     [kinds]bool // the kind's handler keeps nothing of its frame
 	onLost   []func(peer string)
 	speaker  Speaker
 	muted    atomic.Bool
@@ -244,6 +245,11 @@ func OnNotice[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(from stri
 	}
 }
 
+// OnFrame is OnNotice for a handler that does its own decoding. It is only lent the message's bytes.
+func (e *Endpoint) OnFrame(kind Kind, handle func(from string, message []byte)) {
+	e.handlers[kind], e.lent[kind] = func(from string, _ uint64, payload []byte) { handle(from, payload) }, true
+}
+
 // OnCallAsync registers a handler that must not block, and may answer later.
 func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(request *M, answer func(wire.Message, error))) {
 	onCall[M, P](e, kind, func(_ uint64, request *M, answer func(wire.Message, error)) { handle(request, answer) })
@@ -308,7 +314,7 @@ func (e *Endpoint) Receive(from string, frame []byte) {
 	case h.kind == failure:
 		e.finish(h.id, Reply{From: from, err: Error(payload)})
 	case e.handlers[h.kind] == nil:
-	case h.kind == Stage, h.kind == Raft: // whose handlers make their own copies
+	case e.lent[h.kind], h.kind == Stage, h.kind == Raft: // whose handlers make their own copies
 		e.handlers[h.kind](from, h.id, payload)
 	default:
 		e.handlers[h.kind](from, h.id, transport.Keep(payload))
