@@ -201,9 +201,6 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 	if c.Workload, err = swarm.Load(o.workload, o.settings...); err != nil {
 		return c, err
 	}
-	if o.check && c.Workload.Merges() {
-		return c, errors.New("the checker does not know the rules of declared shards; leave out --check, and see the report's unsound accepts")
-	}
 	c.Workload.Scale(o.scale)
 	if o.agents != 0 {
 		c.Workload.LargestGroup().Agents = o.agents

@@ -65,6 +65,7 @@ func (c *Claim) changed() *Change {
 // Holds fails with a Refusal if the reads are stale at a current text. It is the quick part of On.
 func (c *Claim) Holds(current *Text) error {
 	held := c.Own.entries
+	//sim:plant own-entries-are-forgotten insert held = nil
 	switch {
 	case c.Own.lost, c.Sent == nil && current.isList() && !c.Own.narrow:
 		return ErrMoved
@@ -113,6 +114,7 @@ func (c *Claim) merge(current *Text) (_ *Text, err error) {
 	case Numbers:
 		err = p.addDifferences(base, sent, change)
 	default:
+		//sim:plant merge-drops-entries false
 		if n := change.dropped(c.Own.entries); n > base.Drops {
 			return nil, Refusal(fmt.Sprintf("it leaves out %d of the entries that you read; send every one, and no note in their place", n))
 		} else if c.script == nil {

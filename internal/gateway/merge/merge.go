@@ -85,8 +85,10 @@ func moved(read, current *Text, held []Entry) bool {
 		return true
 	}
 	if read.Kind == Numbers {
+		//sim:plant any-number-is-near false 2
 		return !Between(read, current).Empty() || !read.allNear(current)
 	}
+	//sim:plant frame-is-not-compared insert if read.frame != current.frame { return false }
 	if read.frame != current.frame && read.Kind != Log {
 		return true
 	}
@@ -96,6 +98,7 @@ func moved(read, current *Text, held []Entry) bool {
 		}
 	}
 	ids := idsOf(held)
+	//sim:plant ids-are-not-compared insert ids = nil
 	if len(ids) == 0 && read.Kind != Log {
 		return false
 	}

@@ -134,6 +134,7 @@ func (c *checker) run() *Report {
 	c.placeAccepted()
 	c.placeSightings()
 	c.explainVersions()
+	inParallel(c.sessions, c.gatherHoldings)
 	inParallel(c.shards, c.replay)
 	c.buildFolders()
 	c.handOver()

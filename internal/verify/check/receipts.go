@@ -16,7 +16,7 @@ func (t *table) addShown(commit opID, shown []history.Shown) {
 		of := *t.row(commit)
 		fetch := history.Op{
 			Kind: history.Get, StartNanos: of.start, EndNanos: of.end, Status: http.StatusOK,
-			Shard: s.Shard, Part: s.Part, Version: s.Version, Content: s.Content, Unseen: true,
+			Shard: s.Shard, Part: s.Part, Version: s.Version, Content: s.Content, Text: s.Text, Unseen: true,
 		}
 		if s.Absent {
 			fetch.Status = http.StatusNotFound

@@ -50,6 +50,10 @@ func (r *revision) bytes() []byte {
 
 // replay gives the shard's versions their text, as far as the history spells out their writes.
 func (c *checker) replay(sh *shard) {
+	if sh.declared != nil {
+		c.checkSums(sh)
+		return
+	}
 	var text string
 	// The text is a guess while a commit of unknown outcome may have come between. A matching digest confirms it.
 	var guess *revision

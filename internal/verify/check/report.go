@@ -34,6 +34,7 @@ const (
 	TornListing          Kind = "reads: a page of a listing is not of one position"
 	UnreadAccepted       Kind = "rules: an unread shard was changed"
 	MisfitAccepted       Kind = "rules: a change that does not fit was accepted"
+	WrongMerge           Kind = "rules: a merge loses or repeats an entry"
 	WrongTake            Kind = "rules: a take is wrong about its folders"
 	UnjustifiedRejection Kind = "rules: a rejection has no grounds"
 	IncompleteRejection  Kind = "rules: a rejection is incomplete"

@@ -15,6 +15,7 @@ type session struct {
 	copies   []*commit         // its forks and joins
 	heritage heritage
 	parts    map[nameID]partReads
+	holdings map[nameID][]*holding
 	counts   Counts
 	leanedOn excuse // those whose conditions have held
 	excused  map[string]int

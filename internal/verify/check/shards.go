@@ -18,6 +18,7 @@ type shard struct {
 	// doubtful has the commits that may have made a version which is not in
 	// versions, or one that cannot be pinned on them.
 	doubtful []*commit
+	declared *declaration // or nil
 }
 
 type version struct {
@@ -104,7 +105,7 @@ func (c *checker) placeAccepted() {
 	reads := c.groupRows(len(c.names.text), func(r *row) (nameID, bool) { return r.shard, r.showsVersion() })
 	c.shards = make([]shard, len(reads))
 	for i := range c.shards {
-		c.shards[i] = shard{name: nameID(i), reads: reads[i]}
+		c.shards[i] = shard{name: nameID(i), reads: reads[i], declared: c.declarationOf(c.name(nameID(i)))}
 		c.shards[i].at(0)
 	}
 	for _, cm := range c.order.accepted {

@@ -32,6 +32,9 @@ type table struct {
 	takes    []opID
 	shownBy  map[opID]opID // the commit in whose answer a row was; see receipts.go
 
+	declarations []*declaration
+	texts        map[history.Digest]string // that fetches of declared shards have shown
+
 	names, sessionNames, codes dictionary
 }
 
@@ -191,7 +194,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}, searches: map[opID]*searchPage{}, shownBy: map[opID]opID{}}
+	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}, searches: map[opID]*searchPage{}, shownBy: map[opID]opID{}, texts: map[history.Digest]string{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -200,6 +203,7 @@ func newTable() table {
 
 func (t *table) addSource(h history.Header) uint32 {
 	t.sources = append(t.sources, h)
+	t.declarations = convert(t.sources[0].Declared, declare)
 	return uint32(len(t.sources) - 1)
 }
 
@@ -229,7 +233,8 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	}
 	switch op.Kind {
 	case history.Get, history.Head:
-		r.version, r.hash, r.extra, r.flag = op.Version, op.Content.Hash, uint32(op.Content.Bytes), op.Unseen && op.Kind == history.Get || op.InFeed
+		content := t.keepText(op)
+		r.version, r.hash, r.extra, r.flag = op.Version, content.Hash, uint32(content.Bytes), op.Unseen && op.Kind == history.Get || op.InFeed
 		if op.Part.Kind != "" {
 			r.kind, t.asked[opID(t.rowCount)] = partFetch, asked{op.Part, op.Kind}
 		}
@@ -274,6 +279,9 @@ func (t *table) writeOf(recorded history.Write) write {
 		w.partial, w.state, w.change = recorded.Partial, state{present, recorded.After}, recorded.Change
 		if w.change != nil && w.change.From != "" {
 			t.names.id(w.change.From)
+		}
+		if t.declarationOf(recorded.Shard) != nil {
+			w.content = history.Digest{} // it may be merged
 		}
 		w.blind = w.partial && w.change != nil && len(w.change.Edits) == 0
 	}

@@ -52,6 +52,12 @@ func (m *memory) checkStaleRead(sub *subject, r *read, moves []version) {
 		case cm.start <= r.end, cm.verdict == accepted && cm.position <= at, cm.verdict != accepted && cm.start <= stale.nanos:
 			// The read may have come too late for this commit, or been current.
 		case m.mayBeForgotten(sub, cm):
+		case !sub.id.listing() && m.shards[sub.id.name()].declared != nil && !m.mustCount(sub, r, step{nanos: never, position: beyond}, cm):
+			goneBy = min(goneBy, cm.start) // any accept may have found the read to hold
+		case !sub.id.listing() && m.shards[sub.id.name()].mayMerge(cm):
+			if cm.verdict == accepted {
+				m.checkDeclaredRead(sub, r, cm)
+			}
 		case !m.mustCount(sub, r, stale, cm):
 			goneBy = min(goneBy, cm.start)
 		case cm.verdict == accepted:
@@ -76,6 +82,7 @@ func (m *memory) checkVerdict(cm *commit) {
 		m.counts.Accepted++
 		m.checkTargetsRead(cm)
 		m.checkCopies(cm)
+		m.checkMerges(cm)
 		if m.checkNamedVersions(cm); cm.takesShard() {
 			m.checkMove(cm)
 		}
@@ -128,7 +135,7 @@ func (m *memory) checkTargetsRead(cm *commit) {
 		r, ok := sub.reads.find(counted, permits)
 		if !ok {
 			m.violation(UnreadAccepted, ops(old.witness, cm.op), "a commit changed %q without a counted GET of it", m.name(w.shard))
-		} else if !sub.reads.has(counted, func(r *read) bool { return permits(r) && (!r.sure || r.version >= old.position) }) {
+		} else if !m.shards[w.shard].mayMerge(cm) && !sub.reads.has(counted, func(r *read) bool { return permits(r) && (!r.sure || r.version >= old.position) }) {
 			m.violation(StaleAccepted, ops(r.op, old.witness, cm.op),
 				"a commit overwrote version %d of %q, which its session never read", old.position, m.name(w.shard))
 		}
@@ -151,7 +158,8 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			if r.refusal {
 				return m.mayHaveTold(r, cm, e)
 			}
-			return !r.sure || r.version == e.read || e.read == 0 && m.excuses(takenBack, m.mayBeTakenBack(r))
+			merged := r.write != nil && m.shards[e.subject.name()].declared != nil && e.read < r.version // it leaves a read of its base
+			return !r.sure || r.version == e.read || merged || e.read == 0 && m.excuses(takenBack, m.mayBeTakenBack(r))
 		}
 		isStale := func(r *read) bool { return r.version < e.current }
 		if e.subject.listing() {

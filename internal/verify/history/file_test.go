@@ -14,9 +14,9 @@ import (
 )
 
 var (
-	header = Header{Scope: readgate.ScopeCommit, ClockUncertainty: time.Millisecond}
+	header = Header{Scope: readgate.ScopeCommit, ClockUncertainty: time.Millisecond, Declared: []Declared{{Prefix: "a", Kind: DeclaredList, ID: "T1"}}}
 	sample = []Op{
-		{Kind: Get, Session: "ann", StartNanos: 1, EndNanos: 2, Status: 200, Shard: "a", Version: 7, Content: Sum([]byte("x"))},
+		{Kind: Get, Session: "ann", StartNanos: 1, EndNanos: 2, Status: 200, Shard: "a", Version: 7, Content: Sum([]byte("x")), Text: "x"},
 		{Kind: Head, Session: "ann", StartNanos: 3, EndNanos: 4, Status: 404, Code: "not_found", Shard: "b"},
 		{Kind: List, Session: "ann", Status: 200, Shard: "d/", Cursor: "d/a", More: true, Shards: []string{"d/b"}},
 		{
@@ -25,7 +25,7 @@ var (
 			Stale:  []Stale{{Shard: "d/", Listing: true, Read: 1, Current: 9}},
 		},
 		{Kind: Copy, Session: "kid", Status: 200, Handoff: &Handoff{From: "ann", Names: []string{"a"}, Pruned: true}},
-		{Kind: Commit, Session: "ann", Status: 409, Recovery: Recovery{Asks: true, Echo: "e", Receipt: "r", Shown: []Shown{{Shard: "a", Version: 9, Absent: true}}}},
+		{Kind: Commit, Session: "ann", Status: 409, Recovery: Recovery{Asks: true, Echo: "e", Receipt: "r", Shown: []Shown{{Shard: "a", Version: 9, Absent: true}, {Shard: "b", Text: "y"}}}},
 		{Kind: Reset, Session: "ann", Key: "r", StartNanos: 9, EndNanos: 12, NotBeforeNanos: 5},
 		{Kind: Get, Session: "ann", Status: 200, Shard: "a", Part: Question{Section, "Risks"}, Version: 7, Content: Sum([]byte("x"))},
 		{Kind: Commit, Session: "ann", Status: 200, Take: &Take{From: "d/", To: "e/"}, Taken: "e/b", Content: Sum(nil), Position: 8},
@@ -82,7 +82,7 @@ func readAll(file []byte) (Header, []Op, error) {
 
 func TestRoundTrip(t *testing.T) {
 	h, ops, err := readAll(record(t, 1))
-	if err != nil || h != header || !reflect.DeepEqual(ops, sample) {
+	if err != nil || !reflect.DeepEqual(h, header) || !reflect.DeepEqual(ops, sample) {
 		t.Fatalf("got %+v, %+v, %v", h, ops, err)
 	}
 }

@@ -24,6 +24,8 @@ type Shown struct {
 	Absent  bool
 	// Content is what its reader has once any diff is applied. It is zero if the reader did not work that out.
 	Content Digest
+	// Text is that itself, if it was shown whole. Op.Fields codes it.
+	Text string
 }
 
 // A Handoff is the rest of a Copy, or of a Reset that keeps reads.

@@ -27,6 +27,8 @@ type Header struct {
 	// from the one that all files of the run are compared by. It is 0 if one
 	// clock stamped the whole run.
 	ClockUncertainty time.Duration
+	// Declared is the same in all files of a run.
+	Declared []Declared
 }
 
 // A Kind says what a request asked for.
@@ -73,6 +75,8 @@ type Op struct {
 	Version readgate.Position
 	// Content is the body of a Get that was answered 200, or the content in the answer to a take from a folder.
 	Content Digest
+	// Text is that body itself, if the shard is declared.
+	Text string
 	// Unseen marks a Get that gave its agent no content and proved none held: a 304 to
 	// If-None-Match: *, one whose cancellation was confirmed before any later Commit,
 	// or one that needed proof of its delivery and was given none.
@@ -149,6 +153,9 @@ func (op *Op) Unknown() bool {
 func (h *Header) Fields(c *wire.Codec) {
 	wire.Int(c, &h.Scope)
 	wire.Int(c, &h.ClockUncertainty)
+	if c.Added(1, h.Declared != nil) {
+		wire.Slice(c, &h.Declared)
+	}
 }
 
 // Fields implements wire.Message. It codes only the fields of the op's kind.
@@ -239,6 +246,12 @@ func (op *Op) Fields(c *wire.Codec) {
 	}
 	if vague := c.Added(21, op.Vague); c.Reading() {
 		op.Vague = vague
+	}
+	if c.Added(22, op.Text != "" || slices.ContainsFunc(op.Shown, func(s Shown) bool { return s.Text != "" })) {
+		c.String(&op.Text)
+		for i := range op.Shown {
+			c.String(&op.Shown[i].Text)
+		}
 	}
 	if c.Reading() && op.Kind == Copy && op.Handoff == nil {
 		c.Fail()

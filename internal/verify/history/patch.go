@@ -62,7 +62,7 @@ func (op *Op) NoteChanges(changes []JSONChange, receipt string) {
 			shown.Part = op.Stale[i].Part
 		}
 		if c.Diff == "" && !c.Absent {
-			shown.Content = Sum([]byte(c.Content))
+			shown.Content, shown.Text = Sum([]byte(c.Content)), c.Content
 		}
 		op.Shown = append(op.Shown, shown)
 	}

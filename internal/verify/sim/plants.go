@@ -223,6 +223,11 @@ var plants = map[string]int{
 	"merged-text-is-the-base":     1, // a session is taken to know the text that its PUT was merged into
 	"parallel-merges-repeat":      2, // two copies of one PUT are both merged
 	"rider-trusts-its-comparison": 1, // a convoy does not compare a declared shard that its rider has only read
+	"any-number-is-near":          1, // a read of a budget holds however far its numbers have moved
+	"frame-is-not-compared":       1, // a read of a list holds once its frame has changed
+	"ids-are-not-compared":        1, // or once another entry mentions the session's task
+	"own-entries-are-forgotten":   1, // or once the session's claim has been cancelled
+	"merge-drops-entries":         1, // a merge leaves out others' entries
 
 	// The arena.
 	"released-before-the-answer": 1, // a read lets go of its content before that has been written

@@ -128,6 +128,9 @@ func (c *client) try(n *node, r *request) {
 		Kind: op.Kind, Session: op.Session, Shard: op.Shard, Part: r.part, Key: op.Key, Writes: op.Writes, Take: op.Take, Handoff: op.Handoff,
 		Recovery: history.Recovery{Asks: op.Kind == history.Commit && (r.mcp || r.baseOf != nil), Echo: op.Echo},
 	}
+	if op.Kind == history.Commit && c.history != nil && c.history.Declared != nil { // the cluster may have --show-changes
+		op.Asks = true
+	}
 	c.retryAfter = 0
 	if c.lastErr = c.connect(n); c.lastErr != nil {
 		n.down.Store(true)
@@ -319,7 +322,9 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 		op.Version = version
 		if op.Status == http.StatusOK {
 			if c.history != nil && number("Diff-From") == 0 {
-				op.Content = history.Sum(text)
+				if op.Content = history.Sum(text); c.history.DeclarationOf(op.Shard) >= 0 {
+					op.Text = string(text)
+				}
 			}
 			if r.onContent != nil {
 				r.onContent(text)

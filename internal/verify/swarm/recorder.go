@@ -18,6 +18,7 @@ const (
 // wrote to it themselves, each pause of its compressor would hold all of them
 // up, and would show in the report as the servers' wait.
 type recorder struct {
+	history.Header
 	stripes []opStripe
 	full    chan []history.Op
 	empty   chan []history.Op
@@ -29,8 +30,9 @@ type opStripe struct {
 	ops []history.Op
 }
 
-func newRecorder(w *history.Writer) *recorder {
+func newRecorder(w *history.Writer, header history.Header) *recorder {
 	r := &recorder{
+		Header:  header,
 		stripes: make([]opStripe, 4*runtime.GOMAXPROCS(0)),
 		full:    make(chan []history.Op, queuedBatches), empty: make(chan []history.Op, queuedBatches), done: make(chan error),
 	}

@@ -126,8 +126,9 @@ func Open(ctx context.Context, c Config) (*Swarm, error) {
 	err := s.learnScope()
 	if err == nil && c.History != nil {
 		var w *history.Writer
-		if w, err = history.NewWriter(c.History, history.Header{Scope: s.scope, ClockUncertainty: c.ClockUncertainty}); err == nil {
-			s.history = newRecorder(w)
+		header := history.Header{Scope: s.scope, ClockUncertainty: c.ClockUncertainty, Declared: c.Workload.declared()}
+		if w, err = history.NewWriter(c.History, header); err == nil {
+			s.history = newRecorder(w, header)
 		}
 	}
 	if err != nil {

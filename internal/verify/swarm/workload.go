@@ -18,6 +18,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"readgate"
+	"readgate/internal/verify/history"
 	"readgate/workloads"
 )
 
@@ -108,14 +109,18 @@ type Group struct {
 
 func (g *Group) scales() bool { return g.Scales || g.Rate > 0 }
 
-// Merges reports whether the workload is meant for declared shards, whose rules the checker does not know.
-func (w *Workload) Merges() bool {
+// declared returns the declarations that the workload is meant for. The checker holds a cluster to these, and it may have stricter ones or none.
+func (w *Workload) declared() []history.Declared {
 	for _, g := range w.Groups {
 		if g.Team.Plain && g.Agents > 0 {
-			return true
+			return []history.Declared{
+				{Prefix: w.Prefix + "board/", Kind: history.DeclaredList, ID: "T[0-9]+", Offered: ": offered [0-9a-f]+;", Open: openMark},
+				{Prefix: w.Prefix + "log/", Kind: history.DeclaredLog},
+				{Prefix: w.Prefix + "budget/", Kind: history.DeclaredNumbers, Percent: 1},
+			}
 		}
 	}
-	return false
+	return nil
 }
 
 func (g *Group) isTeam() bool { return g.Team != Team{} }

@@ -41,7 +41,7 @@ func (w *world) countExcuses(report *check.Report, exchanges []*exchange) {
 		}
 		ops := w.historyOf(exact, func(*exchange) bool { return false })
 		w.reached[excusedPrefix+name] = 0
-		for _, n := range check.Ops(history.Header{Scope: w.scope}, ops, w.checkOptions()).Found {
+		for _, n := range check.Ops(w.header(), ops, w.checkOptions()).Found {
 			w.reached[excusedPrefix+name] += n
 		}
 	}

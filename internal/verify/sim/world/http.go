@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -116,7 +117,9 @@ func (w *world) decode(op *history.Op, r *request, response *http.Response, body
 		a.feed = w.decodeFeed(op, body)
 		return a
 	case op.Kind == history.Get && op.Status == http.StatusOK:
-		a.content, op.Content = body, history.Sum(body)
+		if a.content, op.Content = body, history.Sum(body); strings.HasPrefix(op.Shard, declaredPrefix) {
+			op.Text = string(body)
+		}
 		return a
 	case op.Kind == history.Head || len(body) == 0:
 		return a

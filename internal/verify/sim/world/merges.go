@@ -1,7 +1,7 @@
 package world
 
-// Some agents only GET and PUT a declared log, list and budget. The checker's rules do not hold for those shards,
-// so it is not shown these agents' requests. auditMerges holds the shards to what the agents were told.
+// Some agents only GET and PUT a declared log, list and budget. The checker holds their requests to the rules of merges.
+// auditMerges knows nothing of those, and holds the shards to what the agents meant and were told.
 
 import (
 	"bytes"
@@ -54,13 +54,23 @@ func (w *world) declareShards() {
 	}
 }
 
+// header tells the checker of those declarations. Before version 9 nobody uses the shards.
+func (w *world) header() history.Header {
+	return history.Header{Scope: w.scope, Declared: []history.Declared{
+		{Prefix: declaredLog, Kind: history.DeclaredLog},
+		{Prefix: declaredList, Kind: history.DeclaredList, ID: "T[0-9]+", Offered: `\[offered [0-9a-f]+\]`, Open: "[ ]"},
+		{Prefix: declaredBudget, Kind: history.DeclaredNumbers, Percent: 1},
+	}}
+}
+
 func (w *world) runMergers() {
 	if w.version < 9 || chance(0.3) {
 		return
 	}
 	filler := strings.Repeat("# A note that makes the shard large enough for deltas\n", pick(0, 30))
 	for _, first := range [][2]string{
-		{declaredLog, filler + "# Log\n"}, {declaredList, filler + "- [ ] T01\n- [ ] T02\n- [ ] T03\n"}, {declaredBudget, budgetOf(firstBalance)},
+		{declaredLog, filler + "# Log\n"}, {declaredBudget, budgetOf(firstBalance, firstBalance)},
+		{declaredList, filler + "- T04 is spare\n- T05 is spare\n- T06 is spare\n- [ ] T01\n- [ ] T02\n- [ ] T03\n"},
 	} {
 		c := client{world: w, session: w.unique("declarer")}
 		p := putOf(&c, first[0], first[1])
@@ -76,7 +86,7 @@ func (w *world) runMergers() {
 	for range pick(2, 4) {
 		w.background.Go(func() {
 			for !w.stopping {
-				m := merger{client{world: w, session: w.unique(mergerPrefix), flakiness: pick(0, 0, 0.1)}, map[string]string{}}
+				m := merger{client: client{world: w, session: w.unique(mergerPrefix), flakiness: pick(0, 0, 0.1)}, copies: map[string]string{}}
 				m.work()
 				time.Sleep(spread(time.Millisecond, 2*w.pace))
 			}
@@ -84,29 +94,45 @@ func (w *world) runMergers() {
 	}
 }
 
-func budgetOf(balance int) string { return fmt.Sprintf(`{"balance": %d}`, balance) }
+const budgetFormat = `{"balance": %d, "reserve": %d}`
+
+func budgetOf(balance, reserve int) string { return fmt.Sprintf(budgetFormat, balance, reserve) }
+
+func budgetIn(text string) (balance, reserve int) {
+	must(fmt.Sscanf(text, budgetFormat, &balance, &reserve))
+	return balance, reserve
+}
 
 func putOf(c *client, shard, content string) plan {
 	return plan{
 		session: c.session, key: c.unique("key"), writes: []readgate.Write{{Shard: shard, Content: []byte(content)}},
-		expected: []history.Write{{Shard: shard, After: history.Sum([]byte(content))}},
+		expected: []history.Write{{Shard: shard, After: history.Sum([]byte(content)), Change: &history.Change{Content: content}}},
 	}
 }
 
-// A merger does one task. It stops at the first answer that is no success, so it always writes from its session's latest text.
+// A merger does one task. It stops at the first answer that leaves it in doubt, so it always writes from its session's latest text.
 type merger struct {
 	client
-	copies map[string]string
+	copies  map[string]string
+	receipt string
 }
 
-var openTask = regexp.MustCompile(`- \[ \] (T\d+)\n`)
+var (
+	openTask    = regexp.MustCompile(`- \[ \] (T\d+)\n`)
+	claimedTask = regexp.MustCompile(`- \[` + mergerPrefix + `\S*\] (T\d+)\n`)
+	spareEntry  = regexp.MustCompile(`- T0\d+ is spare\n`)
+)
 
 func (m *merger) work() {
-	if !m.fetch(declaredList) || !m.fetch(declaredLog) || !m.fetch(declaredBudget) {
+	if !m.fetchAll() {
+		return
+	} else if chance(0.25) {
+		m.meddle()
 		return
 	}
 	claim, added := "", "- [ ] "+m.unique("T")
 	claimed := m.change(declaredList, func(text string) string {
+		claim = ""
 		if task := openTask.FindStringSubmatch(text); task != nil {
 			claim = fmt.Sprintf("- [%s] %s", m.session, task[1])
 			text = strings.Replace(text, task[0], claim+"\n", 1)
@@ -119,17 +145,52 @@ func (m *merger) work() {
 	if claimed != applied || !m.spend() || !m.spend() || !m.log(1) {
 		return
 	}
-	if claim != "" {
-		m.merges.finishes[claim] = m.change(declaredList, func(text string) string { return strings.Replace(text, claim+"\n", claim+" done\n", 1) }, 1)
+	finishes := false
+	finished := m.change(declaredList, func(text string) string {
+		if finishes = claim != "" && strings.Contains(text, claim+"\n"); !finishes {
+			return text
+		}
+		return strings.Replace(text, claim+"\n", claim+" done\n", 1)
+	}, 1)
+	if finishes {
+		m.merges.finishes[claim] = finished
 	}
-	m.log(pick(1, 2))
+	if finished != inDoubt {
+		m.log(pick(1, 2))
+	}
+}
+
+// meddle makes a change that must stop others, or a slip that no merge may take.
+func (m *merger) meddle() {
+	onLastClaim := func(edit func(line, id string) string) func(string) string {
+		return func(text string) string {
+			if all := claimedTask.FindAllStringSubmatch(text, -1); all != nil {
+				return strings.Replace(text, all[len(all)-1][0], edit(all[len(all)-1][0], all[len(all)-1][1]), 1)
+			}
+			return text
+		}
+	}
+	switch pick("cancel", "mention", "stop", "drop", "cut") {
+	case "cancel":
+		m.change(declaredList, onLastClaim(func(line, _ string) string { return strings.TrimSuffix(line, "\n") + " cancelled\n" }), 1)
+	case "mention":
+		m.change(declaredList, onLastClaim(func(line, id string) string { return line + "- " + id + " can wait\n" }), 1)
+	case "stop":
+		m.change(declaredList, func(text string) string { return text + "\n" + m.unique("Stop ") + "\n\n" }, 1)
+	case "drop":
+		m.change(declaredList, func(text string) string { return strings.Replace(text, spareEntry.FindString(text), "", 1) }, 1)
+	case "cut":
+		m.change(declaredBudget, func(text string) string {
+			balance, reserve := budgetIn(text)
+			return budgetOf(balance, reserve-reserve/20)
+		}, 1)
+	}
 }
 
 func (m *merger) spend() bool {
 	spent := m.change(declaredBudget, func(text string) string {
-		var balance int
-		must(fmt.Sscanf(text, `{"balance": %d}`, &balance))
-		return budgetOf(balance - 1)
+		balance, reserve := budgetIn(text)
+		return budgetOf(balance-1, reserve)
 	}, 1)
 	m.merges.spends[spent]++
 	return spent == applied
@@ -142,37 +203,58 @@ func (m *merger) log(copies int) bool {
 	return logged == applied
 }
 
+func (m *merger) fetchAll() bool {
+	return m.fetch(declaredList) && m.fetch(declaredLog) && m.fetch(declaredBudget)
+}
+
 func (m *merger) fetch(shard string) bool {
 	op, content := m.read(history.Get, shard)
 	m.copies[shard] = string(content)
 	return op.Status == http.StatusOK
 }
 
-// change sends so many copies of a PUT at once, each with a key of its own.
+// change sends so many copies of a PUT at once, each with a key of its own. It may make a single one again after a rejection.
 func (m *merger) change(shard string, edit func(string) string, copies int) fate {
-	if (m.scope == readgate.ScopeCommit || chance(0.1)) && !m.fetch(shard) {
+	if m.receipt == "" && (m.scope == readgate.ScopeCommit || chance(0.1)) && !m.fetch(shard) {
 		return notApplied
 	}
 	time.Sleep(spread(time.Millisecond, m.pace))
-	m.copies[shard] = edit(m.copies[shard])
-	fates := make([]fate, copies)
+	sent, echo := edit(m.copies[shard]), echoing{asks: chance(0.5), receipt: m.receipt}
+	fates, last := make([]fate, copies), history.Op{}
 	var all sync.WaitGroup
 	for i := range fates {
-		p := putOf(&m.client, shard, m.copies[shard])
+		p := putOf(&m.client, shard, sent)
+		p.echoing = echo
 		all.Go(func() {
 			for try := 0; try < 3 && fates[i] == inDoubt; try++ {
-				fates[i] = map[int]fate{http.StatusOK: applied, http.StatusConflict: notApplied}[m.commit(p).Status]
+				last = m.commit(p)
+				fates[i] = map[int]fate{http.StatusOK: applied, http.StatusConflict: notApplied}[last.Status]
 			}
 		})
 	}
-	if all.Wait(); slices.Contains(fates, applied) {
+	all.Wait()
+	if m.receipt = ""; slices.Contains(fates, applied) {
+		m.copies[shard] = sent
 		return applied
+	} else if copies == 1 && fates[0] == notApplied && chance(0.7) && m.recover(&last) {
+		return m.change(shard, edit, 1)
 	}
 	return slices.Min(fates)
 }
 
-// isMergers reports whether the checker is not to see an exchange.
-func isMergers(x *exchange) bool { return strings.HasPrefix(x.Session, mergerPrefix) }
+// recover takes the texts that a rejection shows, or fetches all.
+func (m *merger) recover(rejection *history.Op) bool {
+	if rejection.Receipt == "" {
+		return m.fetchAll()
+	}
+	for _, shown := range rejection.Shown {
+		if m.copies[shown.Shard] = shown.Text; shown.Text == "" {
+			m.failf("a declared shard is not shown whole: %v", rejection)
+		}
+	}
+	m.receipt = rejection.Receipt
+	return true
+}
 
 // auditMerges checks that the declared shards have each acknowledged change once, and none that was rejected.
 func (w *world) auditMerges() {
@@ -191,12 +273,11 @@ func (w *world) auditMerges() {
 	check(m.lines, func(line string) int { return strings.Count(log, "\n"+line+"\n") })
 	check(m.entries, func(entry string) int {
 		id := strings.TrimPrefix(entry, "- [ ]")
-		return strings.Count(list, "]"+id+"\n") + strings.Count(list, "]"+id+" done\n")
+		return strings.Count(list, "]"+id+"\n") + strings.Count(list, "]"+id+" ")
 	})
-	check(m.claims, func(claim string) int { return strings.Count(list, claim+"\n") + strings.Count(list, claim+" done\n") })
+	check(m.claims, func(claim string) int { return strings.Count(list, claim+"\n") + strings.Count(list, claim+" ") })
 	check(m.finishes, func(claim string) int { return strings.Count(list, claim+" done\n") })
-	var balance int
-	must(fmt.Sscanf(budget, `{"balance": %d}`, &balance))
+	balance, _ := budgetIn(budget)
 	if spent := firstBalance - balance; spent < m.spends[applied] || spent > m.spends[applied]+m.spends[inDoubt] {
 		w.failf("%d have been spent, and the fates of the spends are %v", spent, m.spends)
 	}

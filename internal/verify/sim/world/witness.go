@@ -45,9 +45,6 @@ func (w *world) exchanges() (all []*exchange) {
 // historyOf returns the ops of some exchanges. It gives a 5xx to those that are to count as having failed.
 func (w *world) historyOf(exchanges []*exchange, failed func(*exchange) bool) (ops []history.Op) {
 	for _, x := range exchanges {
-		if isMergers(x) {
-			continue
-		}
 		for _, glance := range x.glances {
 			glance.Session, glance.StartNanos, glance.EndNanos = x.Session, x.StartNanos, x.EndNanos
 			ops = append(ops, glance)
@@ -68,7 +65,7 @@ func (w *world) check() *check.Report {
 	exchanges := w.exchanges()
 	ops := w.historyOf(exchanges, func(*exchange) bool { return false })
 	w.reached["writes predicted afterwards"] = w.contents.predict(ops)
-	report := check.Ops(history.Header{Scope: w.scope}, ops, w.checkOptions())
+	report := check.Ops(w.header(), ops, w.checkOptions())
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)
 	}
@@ -86,7 +83,7 @@ func (w *world) check() *check.Report {
 }
 
 func (w *world) checkAccepts(ops []history.Op, counts func(check.Violation) bool) {
-	for _, v := range check.Ops(history.Header{Scope: w.scope}, ops, w.checkOptions()).Violations {
+	for _, v := range check.Ops(w.header(), ops, w.checkOptions()).Violations {
 		if counts(v) {
 			w.failf("%v", v)
 		}
