@@ -183,7 +183,7 @@ func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
 			continue
 		}
 		s, d := c.subject(w), c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard)
-		if !d.HasMarks(w.asked.Content) {
+		if !d.WritesMarks(w.asked) {
 			continue
 		} else if !s.Holds {
 			base, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
@@ -217,23 +217,24 @@ func (c *comparer) checkFormerMarks(ctx context.Context, w *write) error {
 		return nil
 	}
 	s, d := c.subject(w), c.node.Merges.Compiled(former)
-	if !d.HasMarks(w.asked.Content) {
+	if !d.WritesMarks(w.asked) {
 		return nil
 	}
 	head, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
 	if head == nil || err != nil {
 		return err
 	}
-	panicked := pure.Do(func() { err = head.CheckUnmarked(w.asked.Content) })
+	panicked := pure.Do(func() { err = head.CheckUnmarked(w.asked) })
 	return cmp.Or(panicked, err)
 }
 
-// unmark takes the marks out of a Put, and checks any other write for them. base may be nil.
+// unmark takes the marks out of a Put, and those that edits quote, and checks what is left. base may be nil.
 func (w *write) unmark(d *merge.Declaration, base *merge.Text) error {
 	if w.Kind != readgate.Put {
 		return pure.Do(func() {
 			if w.sent.imitation = nil; base != nil {
-				w.sent.imitation = base.CheckUnmarked(w.asked.Content)
+				w.Write = base.UnmarkEdits(w.asked)
+				w.sent.imitation = base.CheckUnmarked(w.Write)
 			}
 		})
 	} else if err := w.parse(d, base); err != nil {

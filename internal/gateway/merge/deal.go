@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 )
 
@@ -106,12 +107,44 @@ func (o openTexts) hasAny(tags []string) bool {
 	return slices.ContainsFunc(tags, func(tag string) bool { return o[tag] != nil })
 }
 
+// WritesMarks is HasMarks for a write's content and its edits.
+func (d *Declaration) WritesMarks(w *readgate.Write) bool {
+	return d.HasMarks(w.Content) || slices.ContainsFunc(w.Edits, func(e readgate.Replacement) bool { return d.HasMarks([]byte(e.Old)) || d.HasMarks([]byte(e.New)) })
+}
+
 // CheckUnmarked returns a Refusal if a write whose marks are not taken out has that of one of the text's open entries.
-func (t *Text) CheckUnmarked(written []byte) error {
-	if t.openTexts().hasAny(t.Deal.tags(written)) {
+func (t *Text) CheckUnmarked(w *readgate.Write) error {
+	tags := t.Deal.tags(w.Content)
+	for _, e := range w.Edits {
+		tags = append(tags, t.Deal.tags([]byte(e.New))...)
+	}
+	if t.openTexts().hasAny(tags) {
 		return t.Deal.refusal()
 	}
 	return nil
+}
+
+// UnmarkEdits returns a write without the marks that its edits quote from what its agent was shown.
+func (t *Text) UnmarkEdits(w *readgate.Write) *readgate.Write {
+	plain, open := new(*w), t.openTexts()
+	plain.Edits = slices.Clone(w.Edits)
+	for i := range plain.Edits {
+		e, quoted := &plain.Edits[i], map[string]int{}
+		e.Old = t.Deal.offered.ReplaceAllStringFunc(e.Old, func(mark string) string {
+			if !open.hasAny(t.Deal.tags([]byte(mark))) {
+				return mark
+			}
+			quoted[mark]++
+			return t.Deal.open
+		})
+		e.New = t.Deal.offered.ReplaceAllStringFunc(e.New, func(mark string) string {
+			if quoted[mark]--; quoted[mark] < 0 {
+				return mark
+			}
+			return t.Deal.open
+		})
+	}
+	return plain
 }
 
 func (d *Deal) refusal() Refusal {

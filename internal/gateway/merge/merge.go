@@ -63,7 +63,7 @@ const (
 	errNotAdded    Refusal = "it changes or leaves out lines of a log; only add lines, in one place"
 	errTooMany     Refusal = "it changes too many entries at once; fetch the document again, and change fewer"
 	errEarlierText Refusal = "it seems to have been made from an earlier text than the last that you fetched; make it from the last"
-	errTwoValues   Refusal = "you have seen two values of a number that it changes; fetch the document again"
+	errTwoValues   Refusal = "you have seen two values of a number that it changes; fetch the document just once more, and write from that"
 )
 
 // Merge makes on the current text the change from base to sent. Own are the entries that the session has written. It fails with a Refusal.

@@ -20,7 +20,7 @@ const (
 
 // read returns the current version of a shard, which may not exist, and records it for the session.
 func (c *Caller) read(ctx context.Context, shard string, diffFrom readgate.Shown) (readgate.ShownDocument, *Problem) {
-	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, DiffFrom: diffFrom, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived})
+	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, DiffFrom: diffFrom, Dealt: c.Dealt, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived})
 	if p := c.took(ctx, receipt, err); p != nil {
 		return readgate.ShownDocument{}, p
 	}
@@ -37,7 +37,7 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 		return p
 	}
 	request.Session, request.Named, request.Call, request.Senders, request.Arrived, request.Sharer = c.Session, c.Named, c.Call, c.Source.Senders(), c.Arrived, c.Sharer
-	request.Dealt = c.Dealt
+	request.Dealt = c.Dealt && request.Question == ""
 	if err := c.Gateway.BeginRead(ctx, round, r, request); err != nil {
 		return ProblemOf(err)
 	}

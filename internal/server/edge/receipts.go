@@ -1,8 +1,8 @@
 package edge
 
 import (
+	"cmp"
 	"regexp"
-	"slices"
 	"strconv"
 
 	"readgate/internal/server/api"
@@ -13,22 +13,12 @@ const receiptHeader = "Rejection-Receipt"
 // prefersDiffs matches that preference in a Prefer header (RFC 7240), and its number of bytes.
 var prefersDiffs = regexp.MustCompile(`(?i)(?:^|,)\s*diffs\s*(?:=\s*"?(\d+)"?\s*)?(?:$|[,;])`)
 
-// receiptLine matches a receipt as the first line of a body, as a model may spell it. A byte-order mark may come before it.
-var receiptLine = regexp.MustCompile(`(?i)^(\x{feff}?)` + api.ReceiptLine + `[ \t]*(\S*)[ \t]*(?:\r?\n|$)`)
-
-// CutReceipt takes such a line out of a commit's body, if the cluster shows changes. It uses the body's memory.
+// CutReceipt takes a receipt's line out of a commit's body, if the cluster shows changes. It uses the body's memory.
 func (x *Exchange) CutReceipt(body []byte) []byte {
-	if x.Caller.ReceiptInBody = x.server.cfg.Gateway.ShowsChanges(); !x.Caller.ReceiptInBody {
-		return body
+	if x.Caller.ReceiptInBody = x.server.cfg.Gateway.ShowsChanges(); x.Caller.ReceiptInBody {
+		body, x.change.receiptLine = api.CutReceipt(body)
 	}
-	found := receiptLine.FindSubmatch(body)
-	if found == nil {
-		return body
-	}
-	x.change.receiptLine = string(found[2])
-	mark, rest := found[1], len(found[0])-len(found[1])
-	copy(body[rest:], mark)
-	return body[rest:]
+	return body
 }
 
 // Wish returns what the request says of changes in a rejection, or else a default.
@@ -54,15 +44,12 @@ func (x *Exchange) noteReceipt(intent *Intent) *api.Problem {
 	c := &x.Caller
 	c.Receipt, c.ReceiptGoes = intent.Receipt, ` (in the body of a POST to /v1/commits, or as the header `+receiptHeader+`)`
 	c.Dealt = !intent.Mute
-	others := x.Req.Header.PeekAll(receiptHeader)
-	if line := x.change.receiptLine; line != "" {
-		others = append(slices.Clip(others), []byte(line))
+	p := c.TakeReceipt(x.change.receiptLine)
+	for _, value := range x.Req.Header.PeekAll(receiptHeader) {
+		p = cmp.Or(p, c.TakeReceipt(string(value)))
 	}
-	for _, value := range others {
-		if c.Receipt != "" && c.Receipt != string(value) {
-			return api.Problemf(api.BadRequest, "Nothing was written, because the request has two receipts: send only that of your last rejection.")
-		}
-		c.Receipt = string(value)
+	if p != nil {
+		return p
 	}
 	var otherwise api.Wish
 	if c.Receipt != "" || !intent.Mute && x.server.cfg.Gateway.ShowsChanges() {

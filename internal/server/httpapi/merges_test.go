@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"encoding/json"
+	"encoding/xml"
 	"fmt"
 	"regexp"
 	"strings"
@@ -121,13 +122,57 @@ func TestEachReaderOfADealtListIsOfferedAnotherEntry(t *testing.T) {
 	equal(t, "board", *p.Changes[0].Content, "- [dan] a\r\n- [bob] b\r\n- [cat] c\r\n")
 }
 
-func TestOnlyPlainHTTPShowsOffers(t *testing.T) {
+const fromSDK = "User-Agent: Boto3/1.43.11 md/Botocore#1.43.11"
+
+func TestOffersAreShownByMCP(t *testing.T) {
 	s := serveDeclared(t)
-	const board = "- [ ] a\n- [ ] b\n"
-	s.do("PUT", annsShards+"team/board", board).ok()
-	s.do("GET", annsShards+"team/board", "").ok()
-	s.call(1, "read", `{"shard": "team/board"}`, "")
+	const anns = annsShards + "team/board"
+	s.do("PUT", anns, "- [ ] a\n- [ ] b\n").ok()
+	s.do("GET", anns, "").ok()
+	mark := ""
+	for i, call := range [][2]string{{"read_many", `{"shards": ["team/board"]}`}, {"read", `{"shard": "team/board", "since": 1}`}, {"read", `{"shard": "team/board"}`}} {
+		mark = regexp.MustCompile(`\[offered \w+\]`).FindString(s.call(i, call[0], call[1], ""))
+		equal(t, call[1]+" shows a mark", mark != "", true)
+	}
+	edit := func(old, updated string) string {
+		return fmt.Sprintf(`{"shard": "team/board", "edits": [{"old": %q, "new": %q}]}`, old, updated)
+	}
+	s.call(3, "edit", edit("[ ] b", mark+" b"), readgate.EditMismatch)
+	s.call(4, "edit", edit(mark+" a\n- [ ] b", mark+" a\n- [bob] b"), "")
+	equal(t, "board", s.do("GET", anns, "").ok().body, "- [ ] a\n- [bob] b\n")
+}
+
+func TestAReceiptMayBeTheFirstLineOfAToolsContent(t *testing.T) {
+	s := serveDeclared(t)
+	s.outdate("travel: 900\n", "travel: 300\n")
+	var p api.Problem
+	equal(t, "error", json.Unmarshal([]byte(s.call(1, "write", `{"shard": "plan", "content": "fly"}`, api.StaleRead)), &p), nil)
+	s.call(2, "write", `{"shard": "plan", "content": "readgate-receipt: `+p.Receipt+`\ntrain", "receipt": "other"}`, api.BadRequest)
+	s.call(3, "write", `{"shard": "plan", "content": "readgate-receipt: `+p.Receipt+`\ntrain"}`, "")
+	equal(t, "plan", s.do("GET", annsShards+"plan", "").ok().body, "train")
+}
+
+func TestAnSDKIsShownOffersAndChangesAndOtherS3ClientsAreNot(t *testing.T) {
+	s := serveDeclared(t)
 	s.check = nil
-	equal(t, "by MCP", strings.Contains(s.postMCP(toolCall(2, "read", `{"shard": "team/board"}`)).ok().body, "offered"), false)
-	equal(t, "by S3", (&s3Site{s}).as("cat", "none").do("GET", "/team/board", "").ok().body, board)
+	const path, board = "/team/board", "- [ ] a\n- [ ] b & c\n- [ ] d\n"
+	as := func(agent string) signer { return (&s3Site{s}).as(agent, "none") }
+	as("ann").do("PUT", path, board, fromSDK).ok()
+	as("ann").do("GET", path, "", fromSDK).ok()
+	for _, headers := range [][]string{{}, {"User-Agent: MinIO (linux; amd64) minio-go/v7"}, {"User-Agent: aws-cli/2.1 md/command#s3.sync"}, {fromSDK, "Range: bytes=0-99"}} {
+		equal(t, fmt.Sprint(headers), as("cat").do("GET", path, "", headers...).body, board)
+	}
+	shown := as("bob").do("GET", path, "", fromSDK).ok().body
+	equal(t, shown, strings.Count(shown, "[offered "), 1)
+	as("ann").do("PUT", path, strings.Replace(board, "[ ] b", "[ann] b", 1), fromSDK).ok()
+
+	as("cat").do("PUT", path, "- [cat] all\n").is(409, "StaleRead")
+	var refusal struct{ Message string }
+	equal(t, "error", xml.Unmarshal([]byte(as("bob").do("PUT", path, strings.Replace(shown, "[ ]", "[bob]", 1), fromSDK).body), &refusal), nil)
+	found := regexp.MustCompile(`(?s)'s3://team/board' is now:\n(.*)\n=== .*(readgate-receipt: \w+)$`).FindStringSubmatch(refusal.Message)
+	if found == nil {
+		t.Fatal(refusal.Message)
+	}
+	as("bob").do("PUT", path, found[2]+"\n"+strings.Replace(found[1], "[ ]", "[bob]", 1), fromSDK).ok()
+	equal(t, "board", as("cat").do("GET", path, "").body, "- [bob] a\n- [ann] b & c\n- [ ] d\n")
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,6 +25,39 @@ type s3Call struct{ Endpoint, Session, Secret, Verb, Key, Text string }
 
 type s3Client func(s3Call) string
 
+var realS3Clients = map[string]func(*testing.T) s3Client{
+	"Go":     goClient,
+	"Python": func(t *testing.T) s3Client { return relayS3(t, s3Python(), "-c", "import boto3", "testdata/s3.py") },
+	"JavaScript": func(t *testing.T) s3Client {
+		return relayS3(t, "node", "-e", `require.resolve("@aws-sdk/client-s3")`, "testdata/s3.cjs")
+	},
+	"rclone": rcloneClient,
+}
+
+func TestRealSDKsAreDealtToAndEchoReceipts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs other programs")
+	}
+	s := serveDeclared(t)
+	for _, name := range []string{"Go", "Python", "JavaScript"} {
+		t.Run(name, func(t *testing.T) {
+			client := realS3Clients[name](t)
+			call := func(agent, verb, text string) string {
+				return client(s3Call{Endpoint: s.url, Session: agent + name, Secret: "none", Verb: verb, Key: "board" + name, Text: text})
+			}
+			call("ann", "put", "- [ ] a\n- [ ] b\n")
+			call("ann", "get", "")
+			shown := call("bob", "get", "")
+			equal(t, shown, strings.Count(shown, "[offered "), 1)
+			call("ann", "put", "- [ ] a\n- [ann] b\n")
+			rejection := call("bob", "put", strings.Replace(shown, "[ ]", "[bob]", 1))
+			equal(t, rejection, strings.Contains(rejection, "- [ ] a\n- [ann] b\n"), true)
+			equal(t, "the echo", call("bob", "put", regexp.MustCompile(`readgate-receipt: \w+`).FindString(rejection)+"\n- [bob] a\n- [ann] b\n"), "")
+			equal(t, "board", call("cat", "get", ""), "- [bob] a\n- [ann] b\n")
+		})
+	}
+}
+
 func TestRealS3Clients(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs other programs")
@@ -37,14 +71,7 @@ func TestRealS3Clients(t *testing.T) {
 		"TLS and tokens": serveS3On(t, httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, TLS: secure}),
 	}
 	secrets := map[bool]string{false: "none", true: sites["tokens"].issue(`"write": ["team/"]`).Secret}
-	for name, start := range map[string]func(*testing.T) s3Client{
-		"Go":     goClient,
-		"Python": func(t *testing.T) s3Client { return relayS3(t, s3Python(), "-c", "import boto3", "testdata/s3.py") },
-		"JavaScript": func(t *testing.T) s3Client {
-			return relayS3(t, "node", "-e", `require.resolve("@aws-sdk/client-s3")`, "testdata/s3.cjs")
-		},
-		"rclone": rcloneClient,
-	} {
+	for name, start := range realS3Clients {
 		t.Run(name, func(t *testing.T) {
 			client := start(t)
 			for kind, s := range sites {

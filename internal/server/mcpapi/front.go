@@ -76,6 +76,7 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 		return p
 	}
 	x.Caller.Wish = x.Wish(api.Wish{Bytes: api.DefaultChangeBytes, Unasked: true}) // a model learns of receipts from the tools' schemas
+	x.Caller.Dealt = true
 	round, reading, committing := x.Post().Operation()
 	answer := Serve(x.Ctx, Post{
 		Caller: &x.Caller, Body: body, Headers: x.Req.Header, Key: key, Client: x.Req.Header.Peek(clientHeader),

@@ -100,16 +100,26 @@ func (in *invocation) commit(args commitArguments, writes []readgate.Write) (out
 	if p != nil {
 		return output{}, p
 	}
+	in.Caller.AskForVersions, in.Caller.Receipt = true, string(args.Receipt)
 	for i := range writes {
-		if p := in.refuseHeading(&writes[i]); p != nil {
+		if p := cmp.Or(in.cutReceipt(&writes[i]), in.refuseHeading(&writes[i])); p != nil {
 			return output{}, p
 		}
 	}
-	in.Caller.AskForVersions, in.Caller.Receipt = true, string(args.Receipt)
 	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, key, writes); p == nil {
 		in.rest = (*invocation).finishCommit
 	}
 	return output{}, p
+}
+
+// cutReceipt takes one that comes as the first line of a whole text, as it may by HTTP.
+func (in *invocation) cutReceipt(w *readgate.Write) *api.Problem {
+	if w.Kind != readgate.Put || w.Literal || !in.Caller.Gateway.ShowsChanges() {
+		return nil
+	}
+	var receipt string
+	w.Content, receipt = api.CutReceipt(w.Content)
+	return in.Caller.TakeReceipt(receipt)
 }
 
 func (in *invocation) finishCommit() (output, *api.Problem) {

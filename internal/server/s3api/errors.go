@@ -94,6 +94,8 @@ func (r *Request) message(p *api.Problem, outcome *readgate.Outcome) string {
 	switch {
 	case p.Code == api.NotFound:
 		return fmt.Sprintf("There is no object %.600q: check the key in a listing, or write to it to create it.", "s3:/"+r.Path())
+	case p.Receipt != "" && !slices.ContainsFunc(p.Changes, func(c api.Change) bool { return c.Part != nil }):
+		return r.withChanges(p)
 	case p.Code == api.StaleRead && p.Hidden == 0:
 		return strings.TrimSpace("Nothing was written, because what you read has changed since: " + r.toReadAgain(p.Stale) + howToRead(outcome) + again + " " + p.NotMerged)
 	case p.Code == api.UnreadTarget && len(outcome.ToRead) > 0 && r.Operation == DeleteObject:

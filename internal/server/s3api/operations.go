@@ -35,6 +35,7 @@ func readObject(x *edge.Exchange) (p *api.Problem) {
 		r.unmodifiedSince, _ = http.ParseTime(string(since)) // RFC 9110 says to ignore a malformed one
 	}
 	r.wantsChecksum = len(h.Peek("X-Amz-Checksum-Mode")) > 0
+	x.Caller.Dealt = r.part == nil && isSDK(h)
 	return x.Read(read)
 }
 
@@ -126,7 +127,8 @@ func writeObject(x *edge.Exchange) *api.Problem {
 	} else if r.setsTime {
 		return skipSettingTime(x)
 	}
-	return x.Commit(edge.Intent{Writes: writes, Mute: true, Show: sendWritten})
+	// Only a PutObject has a first line in which to echo a receipt.
+	return x.Commit(edge.Intent{Writes: writes, Mute: !x.Caller.ReceiptInBody, Show: sendWritten})
 }
 
 func readSource(x *edge.Exchange, w *readgate.Write) *api.Problem {
@@ -172,6 +174,8 @@ func readUpload(x *edge.Exchange, upload *Upload, w *readgate.Write) *api.Proble
 	w.ContentType = string(x.Req.Header.ContentType())
 	if w.Content, p = upload.Content(body, x.Token.Chunks()); p != nil {
 		return p
+	} else if isSDK(x.Req.Header) {
+		w.Content = x.CutReceipt(w.Content)
 	}
 	return frontOf(x).rejected.recall(x, w)
 }
