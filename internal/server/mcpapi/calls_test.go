@@ -26,6 +26,7 @@ type oneShard struct {
 
 func (*oneShard) InParts(string) bool { return false }
 func (*oneShard) HasParts() bool      { return false }
+func (*oneShard) ShowsChanges() bool  { return false }
 
 func (*oneShard) BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error {
 	return nil
