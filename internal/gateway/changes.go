@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/record"
@@ -106,6 +107,10 @@ func (g *Gateway) startOfPage(ctx context.Context, request *ChangesRequest, feed
 
 // glimpsing is a participant in a round that needs no content.
 type glimpsing struct{ *Reading }
+
+func (g *glimpsing) hear(answer submit.Answer, err error, submitted time.Time) {
+	g.take(&answer, err, submitted, time.Since(submitted))
+}
 
 // glimpseOf returns the last version of each shard on a page. They share one event, since a page may have thousands.
 func glimpseOf(page *record.Page) *event.Glimpse {

@@ -15,7 +15,6 @@ import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
-	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
 
@@ -52,12 +51,19 @@ type Reading struct {
 	// These are from its last round of Raft, if it has had one.
 	tried  bool
 	guess  readgate.Position
-	result sequencer.Result
+	result readResult
 	err    error
 	// doubtful is set if it may have an earlier record, of another version, whose result was lost.
 	doubtful bool
 	// charged is set once the request has been given the memory for its content.
 	charged bool
+}
+
+// A readResult is the part of a sequencer.Result that a read can have.
+type readResult struct {
+	Status            sequencer.Status
+	Replaceable       bool
+	Position, Version readgate.Position
 }
 
 // Read records that the session reads a shard, and returns the version recorded. Its caller then writes the answer, and
@@ -223,7 +229,7 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	if r.prefetch.Asked() && r.err == nil && !r.atHand() {
 		r.g.cache.Take(&r.prefetch, &r.doc)
 		if r.result.Status != sequencer.Placed {
-			r.result = sequencer.Result{Status: sequencer.Moved} // so that the prefetched version can serve as the next guess
+			r.result = readResult{Status: sequencer.Moved} // so that the prefetched version can serve as the next guess
 		}
 	}
 	for !r.atHand() {
@@ -307,18 +313,19 @@ func (r *Reading) takeLocal(version readgate.Position) {
 func (r *Reading) record(ctx context.Context, guess *replica.Head) {
 	submitted := time.Now()
 	answer, err := r.g.Sequencer.Submit(ctx, new(readOp).of(r, guess), nil)
-	r.hear(answer, err, submitted)
+	r.take(&answer, err, submitted, time.Since(submitted))
 }
 
-func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
-	r.recorded = r.recorded || !errors.Is(err, submit.ErrFull)
-	r.tried, r.result, r.err = true, answer.Result, err
+// take takes the answer to an operation that was submitted at some time, and how long that took.
+func (r *Reading) take(answer *submit.Answer, err error, submitted time.Time, took time.Duration) {
+	r.recorded = r.recorded || err == nil || !errors.Is(err, submit.ErrFull)
+	r.tried, r.result, r.err = true, readResult{answer.Status, answer.Replaceable, answer.Position, answer.Version}, err
 	r.decided = answer.Decided
 	if !r.doubtful { // or an earlier record may be the one that counts
 		//sim:plant late-verdict-backdates-fetch insert answer.Placed = time.Now()
 		r.placedAt = later(submitted, answer.Placed)
 	}
-	r.round = time.Since(submitted)
+	r.round = took
 	if answer.Status == sequencer.Shed {
 		//sim:probe read shed
 		r.err = errShed
@@ -332,10 +339,8 @@ func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
 
 // A readOp is room to make a read's operation in.
 type readOp struct {
-	op     sequencer.Op
-	check  sequencer.Read
-	events [1]event.Event
-	body   wire.Codec
+	eventOp
+	check sequencer.Read
 }
 
 // of returns the operation, which is good until the next call. A listing has no
@@ -346,7 +351,6 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 		o.op.Read, r.guess = &o.check, guess.Version
 	}
 	if r.read.RequestID != 0 {
-		o.body = wire.Writer(o.body.Buffer()[:0])
 		read := event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call, Held: r.restsOn}
 		if r.call.ID != 0 && r.read.Server != event.UnnamedServer { // which needs version 9 too
 			read.Senders = r.senders
@@ -355,9 +359,8 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 		if r.found != nil {
 			read.FoundAt, read.Version = r.found.AsOf, r.found.Version
 		}
-		read.Fields(&o.body)
-		o.events[0] = event.Event{Kind: event.KindRead, Owner: r.session, Body: o.body.Buffer()}
-		o.op.Events = o.events[:]
+		read.Fields(o.begin())
+		return o.end(event.KindRead, r.session)
 	}
 	return &o.op
 }

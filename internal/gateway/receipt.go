@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"readgate"
@@ -12,6 +13,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/rollcall"
+	"readgate/internal/net/wire"
 )
 
 // A Receipt stands for a recorded read whose answer is still to be written.
@@ -108,17 +110,20 @@ func roundsVaryBy(ctx context.Context, took time.Duration) time.Duration {
 // Announce says that some reads' answers have been written. Only then does a fetch let its
 // session write. It returns once the sequencer would hear of that even if this node were killed.
 func (g *Gateway) Announce(receipts ...Receipt) {
-	fetched := false
+	fetches := make([]event.RequestID, 0, usualFetches)
 	for i := range receipts {
 		if r := &receipts[i]; r.fetch {
-			g.Sequencer.Account(r.read.RequestID)
-			fetched = true
+			fetches = append(fetches, r.read.RequestID)
 		}
 	}
-	if fetched {
+	if len(fetches) > 0 {
+		g.Sequencer.Account(fetches...)
 		g.Sequencer.Announce()
 	}
 }
+
+// usualFetches is how many an announcement has room for on the stack.
+const usualFetches = 128
 
 // AnnounceProof is Announce for a read whose client has proved that it took the answer. It does not
 // wait. That client's next commit may already be waiting for the news, so the sent set leaves
@@ -146,7 +151,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 			receipt.read.Overtaken, receipt.read.Began = true, began
 		}
 		receipt.read.Renewal, receipt.read.Unproved = g.renewal(&receipt), receipt.isUnproved()
-		g.Sequencer.Post(receipt.op(event.KindDelivered))
+		receipt.post(g.Sequencer, event.KindDelivered)
 	}
 }
 
@@ -172,15 +177,48 @@ func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 	case receipt.recorded && receipt.fetch:
 		g.Sequencer.Retract(receipt.op(kind), receipt.read.RequestID, nil)
 	case receipt.recorded:
-		g.Sequencer.Post(receipt.op(kind))
+		receipt.post(g.Sequencer, kind)
 	case receipt.fetch:
 		g.Sequencer.Account(receipt.read.RequestID) // which leaves no gap in the sent set
 	}
 }
 
-func (r Receipt) op(kind event.Kind) *sequencer.Op {
+func (r Receipt) op(kind event.Kind) *sequencer.Op { return new(eventOp).ofReceipt(&r, kind) }
+
+var spareOps = sync.Pool{New: func() any { return new(eventOp) }}
+
+// post logs an event of the read, and makes no garbage.
+func (r *Receipt) post(to *submit.Client, kind event.Kind) {
+	room := spareOps.Get().(*eventOp)
+	defer spareOps.Put(room)
+	to.Post(room.ofReceipt(r, kind))
+}
+
+// An eventOp is room to make an operation of one event in. That is good until the next.
+type eventOp struct {
+	op     sequencer.Op
+	events [1]event.Event
+	body   wire.Codec
+}
+
+// begin returns the codec for the event's body.
+func (o *eventOp) begin() *wire.Codec {
+	o.body = wire.Writer(o.body.Buffer()[:0])
+	return &o.body
+}
+
+// end returns the operation with that body.
+func (o *eventOp) end(kind event.Kind, session readgate.ID) *sequencer.Op {
+	o.events[0] = event.Event{Kind: kind, Owner: session, Body: o.body.Buffer()}
+	o.op.Events = o.events[:]
+	return &o.op
+}
+
+func (o *eventOp) ofReceipt(r *Receipt, kind event.Kind) *sequencer.Op {
 	if r.glimpse != nil { // which is only ever recorded, and recorded again
-		return &sequencer.Op{Events: []event.Event{event.New(event.KindGlimpse, r.session, r.glimpse)}}
+		r.glimpse.Fields(o.begin())
+		return o.end(event.KindGlimpse, r.session)
 	}
-	return &sequencer.Op{Events: []event.Event{event.New(kind, r.session, &r.read)}}
+	r.read.Fields(o.begin())
+	return o.end(kind, r.session)
 }

@@ -28,13 +28,18 @@ type Round struct {
 	fetched chan struct{}       // gets a token when a call for that ends
 }
 
-// A participant is a read or a commit that awaits the answer to its operation.
-type participant interface {
+// A participant awaits the answer to its operation. It is a read, or else a commit.
+type participant struct {
+	reading *Reading
+	commit  hearer
+}
+
+type hearer interface {
 	hear(answer submit.Answer, err error, submitted time.Time)
 }
 
 func (r *Round) addRead(reading *Reading, guess *replica.Head) {
-	r.g, r.participants = reading.g, append(r.participants, reading)
+	r.g, r.participants = reading.g, append(r.participants, participant{reading: reading})
 	r.ops.Add(r.scratch.of(reading, guess))
 }
 
@@ -54,9 +59,9 @@ func (r *Round) lookUp() {
 }
 
 // add puts an operation after all that have been begun.
-func (r *Round) add(g *Gateway, m participant, op *sequencer.Op) {
+func (r *Round) add(g *Gateway, m hearer, op *sequencer.Op) {
 	r.lookUp()
-	r.g, r.participants = g, append(r.participants, m)
+	r.g, r.participants = g, append(r.participants, participant{commit: m})
 	r.ops.Add(op)
 }
 
@@ -99,15 +104,19 @@ func (r *Round) Hear() {
 		r.g.cache.NoteRound(now.Sub(r.asked))
 	}
 	for _, m := range r.participants { // the goroutine has woken on any core
-		if reading, ok := m.(*Reading); ok {
-			prefetch.Object(reading)
+		if m.reading != nil {
+			prefetch.Object(m.reading)
 		}
 	}
+	err, took := r.ops.Err(), now.Sub(r.submitted)
 	for i, m := range r.participants {
-		m.hear(r.ops.Answer(i), r.ops.Err(), r.submitted)
-		reading, ok := m.(*Reading)
-		switch {
-		case !ok || !reading.placed():
+		answer, reading := r.ops.Answer(i), m.reading
+		if reading == nil {
+			m.commit.hear(answer, err, r.submitted)
+			continue
+		}
+		switch reading.take(&answer, err, r.submitted, took); {
+		case !reading.placed():
 		case reading.remote:
 			if reading.takeCached() {
 				r.lacking = append(r.lacking, reading.wanted())

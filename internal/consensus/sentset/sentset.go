@@ -87,11 +87,13 @@ func NewAnnouncer(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluste
 // NewFetch returns the request ID for a fetch. It must end up in Account.
 func (l *Announcer) NewFetch() event.RequestID { return event.RequestID(l.next.Add(1) - 1) }
 
-// Account adds a request ID to the sent set, for whenever that is next sent.
-func (l *Announcer) Account(requestID event.RequestID) {
+// Account adds some request IDs to the sent set, for whenever that is next sent.
+func (l *Announcer) Account(requestIDs ...event.RequestID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.own.Add(requestID)
+	for _, id := range requestIDs {
+		l.own.Add(id)
+	}
 }
 
 // Announce sends the sent set, and returns once it would outlive the process.
