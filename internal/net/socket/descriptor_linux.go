@@ -20,6 +20,7 @@ type descriptor struct {
 	onHangUp    atomic.Pointer[func()]
 	reset       atomic.Bool // the kernel says so only once, and afterwards that the stream has ended
 	nonBlocking bool
+	listens     bool
 	onWait      func() // or nil
 	owner       any    // for the poller's handler
 
@@ -28,6 +29,9 @@ type descriptor struct {
 
 	in, out direction
 	unread  unread
+
+	filing  sync.Mutex // makes one step of telling the reader of an event, and opening the connection
+	backlog *backlog   // while it is open; see filed_linux.go
 
 	endedAfter atomic.Int64 // the last poll before the one that reported the hang-up, or 0
 }
@@ -78,7 +82,15 @@ func (d *descriptor) notify(events uint32, lastPoll int64) (unparked bool) {
 	if events&(kernel.Room|kernel.Ended) != 0 {
 		d.out.change()
 	}
-	return events&(kernel.Input|kernel.Ended) != 0 && d.in.change()
+	if events&(kernel.Input|kernel.Ended) == 0 {
+		return false
+	}
+	d.filing.Lock()
+	defer d.filing.Unlock()
+	if !d.listens {
+		d.poller.open(d, lastPoll)
+	}
+	return d.in.change()
 }
 
 func (w *direction) change() (unparked bool) {
@@ -162,6 +174,11 @@ func (d *descriptor) setTimer(w *direction) {
 
 // Park implements Conn.
 func (d *descriptor) Park(owner any) {
+	d.peekUnlessExhausted()
+	d.park(owner)
+}
+
+func (d *descriptor) peekUnlessExhausted() {
 	if !d.in.exhausted { // the last read filled its buffer
 		_ = d.try(&d.in, func(fd int) syscall.Errno {
 			d.beforeTaking()
@@ -170,7 +187,6 @@ func (d *descriptor) Park(owner any) {
 			return errno
 		})
 	}
-	d.park(owner)
 }
 
 // ParkUntilOver implements Conn.
@@ -185,6 +201,7 @@ func (d *descriptor) ParkUntilOver(owner any) error {
 	if !errors.Is(err, ErrWouldWait) {
 		return err
 	}
+	d.Filed()
 	d.park(owner)
 	return nil
 }
@@ -246,6 +263,9 @@ func (d *descriptor) Close() error {
 	err := d.poller.forget(d.fd)
 	d.fd = -1
 	d.noteHangUp()
+	d.filing.Lock()
+	d.leaveBacklog()
+	d.filing.Unlock()
 	d.alert(&d.in)
 	d.alert(&d.out)
 	for _, timer := range []*time.Timer{d.in.timer, d.out.timer} {

@@ -37,6 +37,9 @@ type Listener interface {
 	// CatchUp is Flush, but leaves what has come to the next beat if one is due, and so splits no batch.
 	// It waits only a moment for connections to be accepted.
 	CatchUp()
+	// FiledThrough returns a time before which all that reached this host, on any connection, has been given to
+	// Conn.Filed. That covers bytes, hang-ups, resets, and connections that are yet to be accepted. It does not wait.
+	FiledThrough() time.Time
 }
 
 // A Conn is a paced connection. One goroutine at a time may use it, and any may close it.
@@ -48,6 +51,9 @@ type Conn interface {
 	// ParkUntilOver is Park for a connection that is to be read no more. Owner is handed over by the time that
 	// it is reset, both sides have ended their streams, or its read deadline has passed. If that is so already, it fails.
 	ParkUntilOver(owner any) error
+	// Filed says that the user has dealt with all that it has read. That counts only if nothing more has come.
+	// ParkUntilOver and Close imply it.
+	Filed()
 	// AwaitRoom waits, as a write would, until a small write would not.
 	AwaitRoom() error
 	// CloseWrite ends this side's stream.

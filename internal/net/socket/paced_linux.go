@@ -28,7 +28,7 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &pacedListener{addr: ln.Addr()}
+	l := &pacedListener{descriptor: descriptor{listens: true}, addr: ln.Addr()}
 	p, err := newPoller(pacing, l)
 	if err != nil {
 		return nil, errors.Join(err, kernel.Close(fd))

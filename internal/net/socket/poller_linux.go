@@ -30,6 +30,7 @@ type poller struct {
 	events   [512]kernel.Event
 	watched  []*descriptor // by their numbers, with gaps
 	watching int
+	backlogs []*backlog
 	unparked []any
 	earliest int64 // the poll after which their input came
 	pausing  bool  // the alarm is set, so the next beat will hand those over
@@ -153,10 +154,13 @@ func (p *poller) poll() (events int) {
 		by := time.Since(p.began)
 		for _, e := range p.events[:n] {
 			d := p.watched[e.Fd]
-			if d != nil && e.Events&kernel.Input != 0 {
+			if d == nil {
+				continue
+			}
+			if e.Events&kernel.Input != 0 {
 				d.unread.see(now, by)
 			}
-			if d != nil && d.notify(e.Events, p.polled.Load()) {
+			if d.notify(e.Events, p.polled.Load()) {
 				p.unpark(d.owner, p.polled.Load())
 			}
 		}
@@ -195,7 +199,9 @@ func (p *poller) watch(d *descriptor, fd int) error {
 	p.mu.Lock()
 	p.watched = append(p.watched, make([]*descriptor, max(0, fd+1-len(p.watched)))...)
 	p.watched[fd] = d
-	p.watching++
+	if p.watching++; d.unread.left { // it has been accepted, and may have input
+		p.open(d, d.unread.since)
+	}
 	p.mu.Unlock()
 	err := p.sockets.Add(fd)
 	if err != nil {

@@ -218,7 +218,7 @@ func (b *batch) advance(x *Exchange, p *api.Problem) {
 		x.filing.noteRefusal(x, p)
 	}
 	if x.filing.complete(x); x.next.state != leaving { // a commit that is leaving is not in the table of arrivals yet
-		x.filing.release()
+		x.filing.release(x)
 	}
 	if p == overloaded || p == overRate {
 		b.turnAway(x)
@@ -304,7 +304,7 @@ func (b *batch) turnFrom(x *Exchange) *Exchange {
 
 // GoAlone implements gateway.Sharer. It leaves the batch nothing to do but this request.
 func (x *Exchange) GoAlone() {
-	x.filing.release()
+	x.filing.release(x)
 	b := x.batch
 	assert.That(b != nil, "a request waits only while it is being served")
 	if b.idle() {

@@ -44,7 +44,9 @@ func (f *filing) noteWait(x *Exchange) {
 		f.add(x, nil)
 		x.conn.hide(x, x.Event.Kind == KindCalls)
 	}
-	f.unread.Read()
+	if f.unread.Read(); x.Event.Kind == KindCommit { // whose only key is in its head
+		x.Req.Filed()
+	}
 }
 
 // complete says that the request has no more keys to show. It may be called again, to enter the
@@ -57,9 +59,10 @@ func (f *filing) complete(x *Exchange) {
 
 // release marks a complete request as read, so that commits stop waiting for it as a possible first copy. It is called
 // when the request leaves its handler or its batch. For a commit the gateway does this, once it has entered the key.
-func (f *filing) release() {
+func (f *filing) release(x *Exchange) {
 	if f.shown {
 		f.unread.Read()
+		x.Req.Filed()
 	}
 }
 

@@ -173,6 +173,11 @@ func (s *Server) Running() context.Context { return s.streams }
 // Full reports whether the node has all the connections that it may have.
 func (s *Server) Full() bool { return s.http1.Full() }
 
+// FiledThrough returns a time before which all that reached this node from its clients has been dealt with: each key and
+// notice is in the table of arrivals, and each answer's fate has been learnt. Input that the node cannot parse yet, such as half
+// a head, holds that time back. It is zero where the node cannot tell. It does not wait.
+func (s *Server) FiledThrough() time.Time { return s.http1.FiledThrough() }
+
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(ln net.Listener) error { return s.http1.Serve(ln) }
 

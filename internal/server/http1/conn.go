@@ -70,6 +70,7 @@ type Conn struct {
 
 	state   atomic.Int32
 	serving bool // from Receive until Next
+	shaking bool // during the handshake of TLS
 	ending  bool // it takes no more requests, and is only being watched
 	watch   watch
 
@@ -174,6 +175,7 @@ func (c *Conn) park() {
 	case !c.rest():
 		c.end()
 	case c.paced != nil:
+		c.filed()
 		c.paced.Park(c.owner)
 	default:
 		go c.awaitRequest()
@@ -265,5 +267,14 @@ func (c *Conn) beginWait() {
 	if c.serving {
 		c.owner.GoAlone()
 		c.owner.BeginWait()
+	} else if c.shaking { // no request can have begun
+		c.filed()
+	}
+}
+
+// filed is for a connection whose owner has taken note of all that it has been given.
+func (c *Conn) filed() {
+	if c.paced != nil && !c.records.mayHoldInput() && !c.records.midRecord() {
+		c.paced.Filed()
 	}
 }

@@ -73,6 +73,9 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	r.last = h.ConnectionClose() || c.surplus
 	r.long = r.unread || len(h.RequestURI())+len(h.RawHeaders()) > maxShortHeadBytes
 	r.awaitsContinue = r.unread && r.IsHTTP11 && bytes.EqualFold(h.Peek("Expect"), []byte("100-continue"))
+	if c.records != nil && c.paced != nil && !r.unread {
+		c.LookAhead() // for Filed
+	}
 	return nil
 }
 
@@ -113,6 +116,14 @@ func (r *Request) returnInput() {
 
 // Buffered returns how many bytes have been taken from the socket, and not yet used.
 func (r *Request) Buffered() int { return len(r.buffered()) + len(r.conn.pending) }
+
+// Filed says that the owner has taken note of all that it has read of the request. That counts
+// for Server.FiledThrough if the connection holds nothing else: in the parser, in TLS or in its socket.
+func (r *Request) Filed() {
+	if r.Buffered() == 0 {
+		r.conn.filed()
+	}
+}
 
 // LookBehind notes whether another request has begun to arrive behind this one. Call it just before the
 // answer's last write. If the body is still to be skipped it does nothing, and Answer.Finish looks instead.

@@ -211,6 +211,23 @@ func (s *Server) CatchUp() {
 	s.checks.look()
 }
 
+// FiledThrough is the earliest socket.Listener.FiledThrough; see Request.Filed. It is zero if there is no listener, or one that cannot tell.
+func (s *Server) FiledThrough() (through time.Time) {
+	s.mu.Lock()
+	listeners := s.listeners
+	s.mu.Unlock()
+	for _, ln := range listeners {
+		paced, ok := ln.(socket.Listener)
+		if !ok {
+			return time.Time{}
+		}
+		if t := paced.FiledThrough(); through.IsZero() || t.Before(through) {
+			through = t
+		}
+	}
+	return through
+}
+
 // Running returns a context that ends when Shutdown begins.
 func (s *Server) Running() context.Context { return s.running }
 

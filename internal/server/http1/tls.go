@@ -14,7 +14,9 @@ import (
 )
 
 func (c *Conn) handshake() bool {
+	c.shaking = true
 	err := c.stream.(*tls.Conn).Handshake()
+	c.shaking = false
 	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
 		_, _ = c.socket.Write(c.server.cfg.NotTLS)
 	}
@@ -57,6 +59,7 @@ func (r *records) Read(p []byte) (n int, err error) {
 	if n = copy(p, r.ahead); n > 0 {
 		r.ahead = r.ahead[n:]
 	} else {
+		r.drained = true // or it would not ask for more
 		n, err = r.Conn.Read(p)
 	}
 	r.drained = r.drained && n == 0
