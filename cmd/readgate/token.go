@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -25,13 +27,12 @@ const tokensPath = "/v1/admin/tokens"
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens"}
 	connect := clientFlags(cmd)
-	cmd.AddCommand(tokenIssueCommand(connect), tokenListCommand(connect), tokenRevokeCommand(connect), tokenResumeCommand(connect), tokenRetireCommand(connect))
+	cmd.AddCommand(tokenIssueCommand(connect), tokenTrustCommand(connect), tokenListCommand(connect), tokenRevokeCommand(connect), tokenResumeCommand(connect), tokenRetireCommand(connect))
 	return cmd
 }
 
 func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	var grant access.Grant
-	var expires string
+	var granted func(holder string) (access.Grant, error)
 	cmd := &cobra.Command{
 		Use:   "issue HOLDER",
 		Short: "Issue a token and print its secret, which is shown only this once",
@@ -45,25 +46,9 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			grant.Holder = args[0]
-			for _, name := range []string{"session", "read-scope"} {
-				if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" { // as an unset variable gives
-					return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
-				}
-			}
-			if cmd.Flags().Changed("expires") {
-				if grant.Expires, err = parseExpiry(expires, time.Now()); err != nil {
-					return err
-				}
-			}
-			for _, folders := range [][]string{grant.Read, grant.Write} {
-				for i, folder := range folders {
-					// Not "" for everything: that is what an unset variable gives.
-					if folder == "" {
-						return errors.New("a folder is empty; write / for every shard")
-					}
-					folders[i] = strings.TrimPrefix(folder, "/")
-				}
+			grant, err := granted(args[0])
+			if err != nil {
+				return err
 			}
 			var issued adminapi.IssuedToken
 			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, grant, &issued); err != nil {
@@ -74,6 +59,14 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			return err
 		},
 	}
+	granted = grantFlags(cmd)
+	return cmd
+}
+
+// grantFlags adds the flags that say what a token allows.
+func grantFlags(cmd *cobra.Command) func(holder string) (access.Grant, error) {
+	var grant access.Grant
+	var expires string
 	f := cmd.Flags()
 	f.StringArrayVar(&grant.Read, "read", nil, "a `folder` that it may read, such as plans/, or / for all; repeatable")
 	f.StringArrayVar(&grant.Write, "write", nil, "a `folder` that it may read and write; repeatable")
@@ -85,7 +78,29 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	f.BoolVar(&grant.Metrics, "metrics", false, "let it read /metrics")
 	f.StringVar(&expires, "expires", "", "`when` it stops working: after 90m, 12h or 30d, or at 2030-01-31 or an RFC 3339 time (default: never)")
 	f.BoolVar(&grant.Admin, "admin", false, "give it every right, over tokens and the cluster too")
-	return cmd
+	return func(holder string) (_ access.Grant, err error) {
+		grant.Holder = holder
+		for _, name := range []string{"session", "read-scope"} {
+			if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" { // as an unset variable gives
+				return grant, fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
+			}
+		}
+		if cmd.Flags().Changed("expires") {
+			if grant.Expires, err = parseExpiry(expires, time.Now()); err != nil {
+				return grant, err
+			}
+		}
+		for _, folders := range [][]string{grant.Read, grant.Write} {
+			for i, folder := range folders {
+				// Not "" for everything: that is what an unset variable gives.
+				if folder == "" {
+					return grant, errors.New("a folder is empty; write / for every shard")
+				}
+				folders[i] = strings.TrimPrefix(folder, "/")
+			}
+		}
+		return grant, nil
+	}
 }
 
 // parseExpiry reads a length of time from now, or a moment. A date is its first moment in UTC.
@@ -223,6 +238,12 @@ func rights(g *access.Token) string {
 	add := func(has bool, format string, args ...any) {
 		if has {
 			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	if t := g.Trust; t != nil {
+		add(true, "for JWTs from %q to %q", t.Issuer, t.Audience)
+		for _, name := range slices.Sorted(maps.Keys(t.Claims)) {
+			add(true, "with %q", name+"="+t.Claims[name])
 		}
 	}
 	add(g.Admin, "admin")

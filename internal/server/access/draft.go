@@ -72,12 +72,12 @@ func (d *draft) find(id string) int {
 	return slices.IndexFunc(d.Entries, func(e entry) bool { return e.ID == id })
 }
 
-func (d *draft) issue(e entry, signer *Signer) error {
+func (d *draft) issue(e entry, signers ...*Signer) error {
 	err := d.makeRoomFor(e)
 	if err != nil {
 		return err
 	}
-	d.Entries, d.signers = append(d.Entries, e), append(d.signers, signer)
+	d.Entries, d.signers = append(d.Entries, e), append(d.signers, signers...)
 	if d.Register != nil && e.Epoch == d.Epochs.Common {
 		d.Register.add(e.Holder)
 	}

@@ -55,6 +55,9 @@ func (g *Grant) endedIn(table *snapshot, now time.Time) error {
 	if g.IsFirst() && !table.retired[g.source.sum] {
 		return nil
 	}
+	if g.Expired(now) { // a JWT may end before its trust
+		return ErrExpiredToken
+	}
 	_, err := table.lookUp(g.source.sum, now)
 	return err
 }

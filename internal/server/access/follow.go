@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"readgate"
@@ -31,7 +32,9 @@ func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*G
 }
 
 // WasIssued reports whether a secret is in the last copy, however old. That allows nothing.
-func (s *Store) WasIssued(secret string) bool { return s.lastCopy().grants[digestOf(secret)] != nil }
+func (s *Store) WasIssued(secret string) bool {
+	return s.lastCopy().grants[digestOf(secret)] != nil || s.checked.get(secret) != nil
+}
 
 // lastCopy returns the table as last fetched, or as last saved if it has not been fetched since the start.
 func (s *Store) lastCopy() *snapshot {
@@ -44,6 +47,9 @@ func (s *Store) lastCopy() *snapshot {
 
 // Follow keeps the copy of the table fresh until ctx ends, even if no request uses it.
 func (s *Store) Follow(ctx context.Context) {
+	var issuers sync.WaitGroup
+	defer issuers.Wait()
+	issuers.Go(func() { s.followIssuers(ctx) })
 	var traded readgate.Position // a version of the table whose signers the node has the key for
 	for {
 		began := time.Now()

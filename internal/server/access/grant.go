@@ -50,6 +50,7 @@ type Grant struct {
 	Expires time.Time `json:"expires,omitzero"`
 
 	source source
+	bearer string // set if the token is a JWT
 }
 
 // Expired reports whether the token's time has run out.

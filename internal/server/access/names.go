@@ -17,7 +17,7 @@ const secretBytes = len(SecretPrefix) + 26
 // Betrays reports whether a name has a token in it that the node's copy of the table lists, or is the
 // node's first admin token, which an operator may have given any form. Settle makes the copy new enough.
 func (s *Store) Betrays(name string) bool {
-	if int64(len(name)) == s.firstBytes.Load() && s.firstOf(digestOf(name)) != nil {
+	if s.isFirst(name) {
 		return true
 	}
 	return slices.ContainsFunc(lookalikes(name), func(sum digest) bool {

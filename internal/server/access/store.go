@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -50,6 +51,8 @@ type Shards interface {
 // A Store issues, revokes and recognises tokens. Its copy of the table is refreshed
 // by the requests that use it, or by Follow, so a tokenless node pays nothing.
 type Store struct {
+	Logger *slog.Logger // may be replaced before the first call
+
 	shards Shards
 	first  atomic.Pointer[Grant] // of the node's first admin token, if it has one; see first.go
 	// firstBytes is that token's length, so that few names need a hash to be told from it.
@@ -66,11 +69,13 @@ type Store struct {
 
 	heardEnded sync.Map // the token and edition of each question that a peer has answered with its end
 
-	signers signers
-	keyring keyring
-	settled settled
-	changes changes
-	peers   Peers // nil for a store that is alone
+	checked  checkedJWTs
+	renewals renewals
+	signers  signers
+	keyring  keyring
+	settled  settled
+	changes  changes
+	peers    Peers // nil for a store that is alone
 }
 
 // A snapshot has every change to the table that was acknowledged before asOf, and every one up to a position.
@@ -90,7 +95,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
-	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
+	s := &Store{Logger: slog.New(slog.DiscardHandler), shards: shards, fetching: make(chan struct{}, 1)}
 	s.signers.searching, s.signers.senders.open = make(chan struct{}, 1), map[string]*list.List{}
 	s.signers.list.Store(new(signerList))
 	if adminSecret != "" {
@@ -101,7 +106,22 @@ func NewStore(shards Shards, adminSecret string) *Store {
 }
 
 // Known returns what a secret allows, or nil unless that can be told at once.
-func (s *Store) Known(secret string, now time.Time) *Grant { return s.known(digestOf(secret), now) }
+func (s *Store) Known(secret string, now time.Time) *Grant {
+	if !s.takesAsJWT(secret) {
+		return s.known(digestOf(secret), now)
+	}
+	if cached := s.cache.Load(); cached.age(now) < refreshAge {
+		return s.grantFor(secret, cached, now)
+	}
+	return nil
+}
+
+// takesAsJWT leaves out the first admin token, to which an operator may have given any form.
+func (s *Store) takesAsJWT(secret string) bool { return isJWT(secret) && !s.isFirst(secret) }
+
+func (s *Store) isFirst(secret string) bool {
+	return int64(len(secret)) == s.firstBytes.Load() && s.firstOf(digestOf(secret)) != nil
+}
 
 func (s *Store) known(sum digest, now time.Time) *Grant {
 	cached := s.cache.Load()
@@ -123,6 +143,9 @@ func digestOf(secret string) digest {
 // Authenticate returns what a secret allows. It says ErrUnknownToken only from
 // a table fetched after now, so a new token works on every node at once.
 func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) (*Grant, error) {
+	if s.takesAsJWT(secret) {
+		return s.authenticateJWT(ctx, secret, now)
+	}
 	return s.authenticate(ctx, digestOf(secret), now)
 }
 
@@ -145,7 +168,7 @@ func (s *Store) authenticate(ctx context.Context, sum digest, now time.Time) (*G
 
 // Resembles reports whether a secret is meant for us, be it in force or not.
 func (s *Store) Resembles(secret string) bool {
-	return strings.HasPrefix(secret, SecretPrefix) || s.firstOf(digestOf(secret)) != nil
+	return strings.HasPrefix(secret, SecretPrefix) || s.isFirst(secret)
 }
 
 // tryRefresh makes one request fetch the table while the others carry on.

@@ -21,9 +21,11 @@ const SecretPrefix = "rg_"
 // secretForm matches what newEntry makes, and a first admin token that a command has made.
 var secretForm = regexp.MustCompile(SecretPrefix + "[A-Z2-7]{26,}")
 
+var jwtForm = regexp.MustCompile(`eyJ[\w-]{8,}\.eyJ[\w-]{8,}\.[\w-]+`)
+
 // Redact hides the secrets in a text for a log. People put them where a name or an ID belongs.
 func Redact(text string) string {
-	return secretForm.ReplaceAllLiteralString(text, SecretPrefix+"[hidden]")
+	return jwtForm.ReplaceAllLiteralString(secretForm.ReplaceAllLiteralString(text, SecretPrefix+"[hidden]"), "ey[hidden]")
 }
 
 // HasSecret reports whether a name has a token's form in it. Store.Betrays says whether that is one.
@@ -38,6 +40,8 @@ type Token struct {
 	// Suspended is set from a restore until an operator resumes the token, since it may have been revoked after the backup.
 	Suspended bool `json:"suspended,omitempty"`
 	Grant
+	// Trust is set if the token stands for another issuer's JWTs.
+	Trust *Trust `json:"trust,omitempty"`
 }
 
 // A digest stands for a secret. Secrets are 130 random bits, so a plain hash
@@ -47,6 +51,8 @@ type digest = [sha256.Size]byte
 type entry struct {
 	Token
 	SHA256 []byte `json:"sha256"`
+	// Keys is the JWKS of a trusted issuer.
+	Keys json.RawMessage `json:"keys,omitempty"`
 }
 
 func newEntry(grant Grant) (e entry, secret string) {
@@ -125,6 +131,8 @@ type index struct {
 	suspended, retired map[digest]bool
 	epochs             epochs
 	edition            readgate.Position
+	trusts             []*trusted // oldest first
+	trustsSum          digest     // changes with any of them
 }
 
 func (s *Store) indexOf(doc readgate.Document) (index, error) {
@@ -132,8 +140,15 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 	if err != nil {
 		return index{}, err
 	}
-	x := index{make(map[digest]*Grant, len(t.Entries)), map[digest]bool{}, map[digest]bool{}, t.Epochs, t.Edition}
+	x := index{grants: make(map[digest]*Grant, len(t.Entries)), suspended: map[digest]bool{}, retired: map[digest]bool{}, epochs: t.Epochs, edition: t.Edition}
 	for _, e := range t.Entries {
+		if e.Trust != nil {
+			t := &trusted{entry: e}
+			if err := json.Unmarshal(e.Keys, &t.keys); err != nil {
+				return index{}, fmt.Errorf("token %q has malformed keys: %w", e.ID, err)
+			}
+			x.trusts, x.trustsSum = append(x.trusts, t), sha256.Sum256(fmt.Append(x.trustsSum[:], e.ID, e.Suspended, string(e.Keys)))
+		}
 		if e.Suspended {
 			x.suspended[digest(e.SHA256)] = true
 		} else {

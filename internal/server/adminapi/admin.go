@@ -102,7 +102,10 @@ func (s *Router) removeNode(r *http.Request) (any, error) {
 }
 
 // ShareTokens has revocations reach the other nodes before they are acknowledged. Call it before Serve.
-func (s *Router) ShareTokens(peers access.Peers) { s.tokens.Join(peers) }
+func (s *Router) ShareTokens(peers access.Peers) {
+	s.tokens.Logger = s.server.Config().Logger
+	s.tokens.Join(peers)
+}
 
 // ReplaceAdminToken puts another token in the place of Config.AdminToken.
 func (s *Router) ReplaceAdminToken(secret string) { s.tokens.ReplaceFirst(secret) }
@@ -115,7 +118,8 @@ func (s *Router) listTokens(r *http.Request) (any, error) {
 func (s *Router) issueToken(r *http.Request) (any, error) {
 	var asked struct {
 		access.Grant
-		Session *string `json:"session"`
+		Session *string       `json:"session"`
+		Trust   *access.Trust `json:"trust"`
 	}
 	dec := json.NewDecoder(r.Body)
 	dec.DisallowUnknownFields()
@@ -132,10 +136,19 @@ func (s *Router) issueToken(r *http.Request) (any, error) {
 	if err == nil {
 		err = grant.Validate()
 	}
+	if err == nil && asked.Trust != nil {
+		err = asked.Trust.Validate()
+	}
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "No token was issued: %v.", err)
 	}
-	token, secret, err := s.tokens.Issue(r.Context(), grant)
+	var token access.Token
+	var secret string
+	if asked.Trust != nil {
+		token, err = s.tokens.Trust(r.Context(), grant, *asked.Trust)
+	} else {
+		token, secret, err = s.tokens.Issue(r.Context(), grant)
+	}
 	Note(r, "token", token.ID, "for", grant.Holder, "admin", grant.Admin)
 	if err != nil {
 		return nil, err

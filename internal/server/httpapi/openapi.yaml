@@ -455,7 +455,7 @@ paths:
     post:
       operationId: issueToken
       tags: *operators
-      summary: Issue a token.
+      summary: Issue a token, or trust an issuer's JWTs.
       requestBody:
         required: true
         content:
@@ -463,7 +463,7 @@ paths:
             schema: {$ref: "#/components/schemas/Grant"}
       responses:
         "200":
-          description: The token, with the secret that is shown only this once.
+          description: The token, with the secret that is shown only this once. That of a trust is empty.
           content:
             application/json:
               schema:
@@ -1054,6 +1054,15 @@ components:
         metrics: {type: boolean}
         expires: {type: string, format: date-time}
         admin: {type: boolean}
+        trust:
+          type: object
+          description: Gives these rights to the JWTs of an issuer, in place of a secret.
+          required: [issuer, audience, claims]
+          properties:
+            issuer: {type: string}
+            audience: {type: string}
+            claims: {type: object, additionalProperties: {type: string}, description: All must match. A value that ends in * matches by its beginning.}
+            ca: {type: string, description: "The authorities of the issuer's certificate, in PEM."}
     Token:
       allOf:
         - $ref: "#/components/schemas/Grant"

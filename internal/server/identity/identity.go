@@ -90,7 +90,7 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p != nil {
 		return token, p
 	}
-	sender := c.sender(h, &naming, signs)
+	sender := c.sender(h, &naming, signs, grant.Bearer(c.secret.value))
 	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
 		return token, p
 	}
@@ -174,14 +174,14 @@ func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
 	var c claims
 	signs := h.signs()
 	_ = r.readClaims(h, &c, &naming, r.requiresToken(h, signs)) // each copy fails alike
-	return c.sender(h, &naming, signs)
+	return c.sender(h, &naming, signs, r.Tokens.Bearer(c.secret.value))
 }
 
 // sender leaves the claims as they are.
-func (c *claims) sender(h *Head, naming *cluster.Naming, s signs) uint64 {
+func (c *claims) sender(h *Head, naming *cluster.Naming, s signs, bearer string) uint64 {
 	settled := *c
 	settled.settleName(h, naming, s)
-	return xxh3.HashStringSeed(settled.session.value, xxh3.HashString(c.secret.value))
+	return xxh3.HashStringSeed(settled.session.value, xxh3.HashString(bearer))
 }
 
 // namingInterval is how often a request looks whether its node has heard how sessions are named.

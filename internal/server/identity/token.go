@@ -81,9 +81,12 @@ func (r *Resolver) lookUpHere(ctx context.Context, t Token, route Route, w Waite
 	w.BeforeWait()
 	restoring := r.Cluster.Restoring()
 	grant, err := t.authenticate(ctx, r.Tokens, route, now)
+	bad, isBad := errors.AsType[access.BadJWT](err)
 	switch unknown, suspended := errors.Is(err, access.ErrUnknownToken), errors.Is(err, access.ErrSuspendedToken); {
-	case (unknown || suspended) && restoring != nil && !route.isOperators():
+	case (unknown || suspended || isBad) && restoring != nil && !route.isOperators():
 		return nil, api.ProblemOf(restoring) // the restore may bring the token
+	case isBad:
+		return nil, api.Problemf(api.Unauthorized, "The JWT in %s %s: send a new one, or stop and ask your operator.", t.source, bad)
 	case unknown:
 		return nil, t.unknown()
 	case suspended:

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/access"
+)
+
+func tokenTrustCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	var granted func(holder string) (access.Grant, error)
+	var claims []string
+	var caFile string
+	trust := access.Trust{Claims: map[string]string{}}
+	cmd := &cobra.Command{
+		Use:   "trust HOLDER",
+		Short: "Accept an OIDC issuer's JWTs as a holder's tokens",
+		Long: "Accept an OIDC issuer's JWTs as a holder's tokens.\n\n" +
+			"The nodes fetch the issuer's keys. The trust is listed and revoked like a token.",
+		Example: "  readgate token trust planners --issuer https://login.example --audience readgate --claim groups=planners --write plans/",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			grant, err := granted(args[0])
+			if err != nil {
+				return err
+			}
+			for _, claim := range claims {
+				name, value, _ := strings.Cut(claim, "=")
+				if _, twice := trust.Claims[name]; twice {
+					return fmt.Errorf("--claim names %q twice: run this once for each value", name)
+				}
+				trust.Claims[name] = value
+			}
+			if cmd.Flags().Changed("issuer-ca") {
+				ca, err := os.ReadFile(caFile)
+				if err != nil {
+					return err
+				}
+				trust.CA = string(ca)
+			}
+			asked := struct {
+				access.Grant
+				Trust access.Trust `json:"trust"`
+			}{grant, trust}
+			var token access.Token
+			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, asked, &token); err != nil {
+				return err
+			}
+			cmd.PrintErrf("Issued token %s to %s: %s.\n", token.ID, token.Holder, rights(&token))
+			return nil
+		},
+	}
+	granted = grantFlags(cmd)
+	f := cmd.Flags()
+	f.StringVar(&trust.Issuer, "issuer", "", "the issuer's `URL`, exactly as its JWTs have it in iss")
+	f.StringVar(&trust.Audience, "audience", "", "what the JWTs must have in aud")
+	f.StringArrayVar(&claims, "claim", nil, "a `name=value` that they must have, where a last * matches any ending; repeatable")
+	f.StringVar(&caFile, "issuer-ca", "", "the PEM `file` of the authority that signed the issuer's certificate (default: the nodes' hosts' authorities)")
+	_ = cmd.MarkFlagRequired("issuer")
+	_ = cmd.MarkFlagRequired("audience")
+	return cmd
+}

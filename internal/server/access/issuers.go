@@ -1,0 +1,144 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/sync/singleflight"
+
+	"readgate/internal/base/wait"
+)
+
+// An issuer's public keys are kept in the table, beside each trust in it. So a node needs no issuer for a
+// key that any node has seen, even after a restart. A node that finds other keys there writes them to the table.
+
+const (
+	// renewKeysEvery bounds how long a key is honoured once its issuer has withdrawn it.
+	renewKeysEvery = 5 * time.Minute
+	// minRenewalGap bounds the load that JWTs with unknown keys can put on an issuer.
+	minRenewalGap = time.Second
+	issuerTimeout = 2 * time.Second
+	maxKeysBytes  = 256 << 10
+)
+
+// fetchKeys returns an issuer's public keys for signatures as a JWKS, in an order of its own.
+func fetchKeys(ctx context.Context, issuer, ca string) (json.RawMessage, error) {
+	ctx, cancel := briefly(ctx, issuerTimeout)
+	defer cancel()
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	if ca != "" {
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(ca))
+	}
+	client := &http.Client{Transport: transport, CheckRedirect: func(r *http.Request, _ []*http.Request) error { return checkSecure(r.URL.String()) }}
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, client), issuer)
+	if err != nil {
+		return nil, err
+	}
+	var found struct {
+		URL string `json:"jwks_uri"`
+	}
+	if err := errors.Join(provider.Claims(&found), checkSecure(found.URL)); err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, found.URL, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var listed struct{ Keys []json.RawMessage }
+	if json.NewDecoder(io.LimitReader(response.Body, maxKeysBytes)).Decode(&listed) != nil || response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s, with no set of keys", found.URL, response.Status)
+	}
+	var set jose.JSONWebKeySet
+	for _, text := range listed.Keys { // RFC 7517 has keys of unknown kinds passed over
+		if key := (jose.JSONWebKey{}); key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" {
+			set.Keys = append(set.Keys, jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID})
+		}
+	}
+	if len(set.Keys) == 0 {
+		return nil, fmt.Errorf("%s has no public key for signatures", found.URL)
+	}
+	slices.SortStableFunc(set.Keys, func(a, b jose.JSONWebKey) int { return strings.Compare(a.KeyID, b.KeyID) })
+	return json.Marshal(set)
+}
+
+// renewals has one fetch of each issuer's keys under way at a time.
+type renewals struct {
+	flights singleflight.Group
+	began   sync.Map // when the last one did, by the trust's ID
+}
+
+// renewKeys returns once the table has the keys that a trust's issuer has had since a time.
+func (s *Store) renewKeys(ctx context.Context, t *trusted, since time.Time) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case r := <-s.renewals.flights.DoChan(t.ID, func() (any, error) { return s.renewNow(t) }):
+			if !r.Val.(time.Time).Before(since) {
+				return r.Err
+			}
+		}
+	}
+}
+
+func (s *Store) renewNow(t *trusted) (began time.Time, _ error) {
+	if last, ok := s.renewals.began.Load(t.ID); ok {
+		time.Sleep(time.Until(last.(time.Time).Add(minRenewalGap)))
+	}
+	began = time.Now()
+	s.renewals.began.Store(t.ID, began)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*issuerTimeout)
+	defer cancel()
+	keys, err := fetchKeys(ctx, t.Trust.Issuer, t.Trust.CA)
+	if err != nil || bytes.Equal(keys, t.Keys) {
+		return began, err
+	}
+	return began, s.update(ctx, func(d *draft) error { return d.setKeys(t.ID, keys) })
+}
+
+func (d *draft) setKeys(id string, keys json.RawMessage) error {
+	i := d.find(id)
+	if i < 0 {
+		return ErrUnknownToken
+	}
+	if d.roomBytes += len(d.Entries[i].Keys); d.roomBytes < len(keys) {
+		d.roomBytes -= len(d.Entries[i].Keys)
+		return errTableFull
+	}
+	d.Entries[i].Keys, d.roomBytes = keys, d.roomBytes-len(keys)
+	return nil
+}
+
+// followIssuers renews the keys of every trust that is in force, until ctx ends.
+func (s *Store) followIssuers(ctx context.Context) {
+	for wait.For(ctx, renewKeysEvery) {
+		cached, now := s.cache.Load(), time.Now()
+		for _, t := range cached.trusts {
+			if _, err := cached.lookUp(digest(t.SHA256), now); err != nil {
+				continue
+			}
+			if err := s.renewKeys(ctx, t, now); err != nil && ctx.Err() == nil {
+				s.Logger.Warn("cannot renew an issuer's keys; those that are known still work", "issuer", t.Trust.Issuer, "error", err)
+			}
+		}
+	}
+}

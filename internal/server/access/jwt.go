@@ -1,0 +1,223 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+
+	"readgate"
+	"readgate/internal/base/recent"
+)
+
+// A BadJWT says in a clause why a JWT is refused.
+type BadJWT string
+
+func (b BadJWT) Error() string { return string(b) }
+
+// isJWT reports whether a secret has the form of one. Every JSON object with a name first begins so in base64.
+func isJWT(secret string) bool {
+	return strings.HasPrefix(secret, "ey") && strings.Count(secret, ".") == 2
+}
+
+// claimsOf returns what a JWT says, which may be forged, or nil if that is no JSON object.
+func claimsOf(jwt string) (claims map[string]any) {
+	d := json.NewDecoder(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(strings.Split(jwt, ".")[1])))
+	if d.UseNumber(); d.Decode(&claims) != nil {
+		return nil
+	}
+	return claims
+}
+
+func bearerIn(claims map[string]any) string {
+	return fmt.Sprintf("%q %q", claims["iss"], claims["sub"])
+}
+
+// Bearer returns a text that is the same for all of one client's tokens, as far as that can be told without checking them.
+// A JWT is replaced every few minutes, so a commit and its retry may have different ones.
+func (s *Store) Bearer(secret string) string {
+	if !s.takesAsJWT(secret) {
+		return secret
+	}
+	if c := s.checked.get(secret); c != nil {
+		return c.grant.bearer
+	}
+	return bearerIn(claimsOf(secret))
+}
+
+// Bearer is Store.Bearer for the secret that has the grant.
+func (g *Grant) Bearer(secret string) string { return cmp.Or(g.bearer, secret) }
+
+// A trusted is an entry that has a Trust, ready for use.
+type trusted struct {
+	entry
+	keys jose.JSONWebKeySet
+}
+
+var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA}
+
+var errUnknownKey = BadJWT("is not signed by a key of its issuer")
+
+// signedBy is an oidc.KeySet that notes whether it has failed.
+type signedBy struct {
+	oidc.StaticKeySet
+	failed bool
+}
+
+func (s *signedBy) VerifySignature(ctx context.Context, jwt string) (payload []byte, err error) {
+	payload, err = s.StaticKeySet.VerifySignature(ctx, jwt)
+	s.failed = err != nil
+	return payload, err
+}
+
+// verify checks a JWT's signature and times, and returns when it expires.
+func (t *trusted) verify(ctx context.Context, jwt string, now time.Time) (time.Time, error) {
+	var keys signedBy
+	for _, key := range t.keys.Keys {
+		keys.PublicKeys = append(keys.PublicKeys, key.Key)
+	}
+	config := oidc.Config{ClientID: t.Trust.Audience, SupportedSigningAlgs: algorithms, Now: func() time.Time { return now }}
+	token, err := oidc.NewVerifier(t.Trust.Issuer, &keys, &config).Verify(ctx, jwt)
+	switch expired, is := errors.AsType[*oidc.TokenExpiredError](err); {
+	case keys.failed:
+		return time.Time{}, errUnknownKey
+	case is && expired.Expiry.IsZero():
+		return time.Time{}, BadJWT("has no expiry")
+	case is:
+		return time.Time{}, BadJWT("has expired")
+	case err != nil:
+		return time.Time{}, BadJWT(fmt.Sprintf("cannot be used (%.200s)", strings.TrimPrefix(err.Error(), "oidc: ")))
+	}
+	return token.Expiry, nil
+}
+
+// trustFor returns the latest trust that is for some claims, preferring one that is in force.
+func (x *index) trustFor(claims map[string]any, now time.Time) (*trusted, error) {
+	matching := slices.DeleteFunc(slices.Clone(x.trusts), func(t *trusted) bool { return !t.Trust.matches(claims) })
+	if len(matching) == 0 {
+		return nil, BadJWT(fmt.Sprintf("has an issuer, an audience or claims that are not trusted (iss %.200q, aud %.200q, sub %.200q)", claims["iss"], claims["aud"], claims["sub"]))
+	}
+	found := matching[0]
+	for _, t := range matching {
+		if t.Holder != found.Holder { // to choose would move a session, without its reads, when the chosen trust ends
+			return nil, BadJWT("is trusted for two holders")
+		}
+		if _, err := x.lookUp(digest(t.SHA256), now); err == nil {
+			found = t
+		}
+	}
+	return found, nil
+}
+
+// A checked is what has been found of a JWT, and holds while the trusts stay the same.
+type checked struct {
+	grant  Grant // that of its trust, until the JWT expires
+	trusts digest
+}
+
+// checkedJWTs spares a JWT's later requests its signature's check.
+type checkedJWTs struct {
+	mu   sync.RWMutex
+	seen recent.Map[jwtKey, *checked]
+}
+
+// A jwtKey is quicker to make than a digest of the whole. Nobody can guess the end of a signature, and the rest only has to be intact.
+type jwtKey struct {
+	end   [32]byte
+	whole uint64
+}
+
+var jwtSeed = maphash.MakeSeed()
+
+func keyOf(jwt string) jwtKey {
+	key := jwtKey{whole: maphash.String(jwtSeed, jwt)}
+	copy(key.end[:], jwt[max(0, len(jwt)-len(key.end)):])
+	return key
+}
+
+func (c *checkedJWTs) get(jwt string) *checked {
+	key := keyOf(jwt)
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	found, _ := c.seen.Get(key)
+	return found
+}
+
+// grantFor returns what a JWT allows by a copy of the table, or nil unless it has been checked against that copy's trusts.
+func (s *Store) grantFor(jwt string, table *snapshot, now time.Time) *Grant {
+	if c := s.checked.get(jwt); c != nil && c.trusts == table.trustsSum && c.grant.endedIn(table, now) == nil {
+		return &c.grant
+	}
+	return nil
+}
+
+// check returns what a JWT allows by a copy of the table. With errUnknownKey it returns the trust whose keys were tried.
+func (s *Store) check(ctx context.Context, jwt string, table *snapshot, now time.Time) (*Grant, *trusted, error) {
+	if grant := s.grantFor(jwt, table, now); grant != nil {
+		return grant, nil, nil
+	}
+	claims := claimsOf(jwt)
+	if claims == nil {
+		return nil, nil, ErrUnknownToken
+	}
+	t, err := table.trustFor(claims, now)
+	if err != nil {
+		return nil, nil, err
+	}
+	expires, err := t.verify(ctx, jwt, now)
+	if err != nil {
+		return nil, t, err
+	}
+	grant, err := table.lookUp(digest(t.SHA256), now)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &checked{*grant, table.trustsSum}
+	c.grant.bearer = bearerIn(claims)
+	if !c.grant.Expired(expires) {
+		c.grant.Expires = expires
+	}
+	s.checked.mu.Lock()
+	defer s.checked.mu.Unlock()
+	s.checked.seen.Put(keyOf(jwt), c)
+	return &c.grant, nil, nil
+}
+
+// authenticateJWT refuses only by a table from after now, and for its key only once it has asked the issuer.
+func (s *Store) authenticateJWT(ctx context.Context, jwt string, now time.Time) (*Grant, error) {
+	if age := s.cache.Load().age(now); age >= refreshAge && age < MaxTableAge {
+		s.tryRefresh(ctx)
+	}
+	if cached := s.cache.Load(); cached.age(now) < MaxTableAge {
+		if grant, _, err := s.check(ctx, jwt, cached, now); err == nil {
+			return grant, nil
+		}
+	}
+	if err := s.refreshAtOnce(ctx, now); err != nil {
+		return nil, err
+	}
+	grant, t, err := s.check(ctx, jwt, s.cache.Load(), now)
+	if !errors.Is(err, errUnknownKey) {
+		return grant, err
+	}
+	if s.renewKeys(ctx, t, now) != nil {
+		return nil, errIssuerSilent
+	}
+	grant, _, err = s.check(ctx, jwt, s.cache.Load(), now)
+	return grant, err
+}
+
+var errIssuerSilent = &readgate.Refusal{
+	Code:   readgate.Unavailable,
+	Detail: "Your JWT is signed by no key that the cluster knows, and its issuer could not be asked for new ones: send the same request again, with the same Idempotency-Key if it had one.",
+}

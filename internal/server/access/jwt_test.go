@@ -1,0 +1,199 @@
+package access_test
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"readgate/internal/server/access"
+)
+
+// An issuer publishes one key, under TLS with an authority of its own.
+type issuer struct {
+	*httptest.Server
+	key       crypto.PrivateKey
+	published atomic.Pointer[oidctest.Server]
+}
+
+func newIssuer(tb testing.TB) *issuer {
+	i := new(issuer)
+	i.Server = httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { i.published.Load().ServeHTTP(w, r) }))
+	tb.Cleanup(i.Close)
+	i.rotate()
+	return i
+}
+
+func (i *issuer) rotate() {
+	public, private, _ := ed25519.GenerateKey(nil)
+	s := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: public, KeyID: "k", Algorithm: oidc.EdDSA}}}
+	s.SetIssuer(i.URL)
+	i.key = private
+	i.published.Store(s)
+}
+
+type claims = map[string]any
+
+func (i *issuer) sign(changes claims) string {
+	all := claims{"iss": i.URL, "aud": []string{"other", "gate"}, "sub": "team:ann", "exp": time.Now().Add(time.Hour).Unix()}
+	maps.Copy(all, changes)
+	maps.DeleteFunc(all, func(_ string, value any) bool { return value == nil })
+	text, _ := json.Marshal(all)
+	return oidctest.SignIDToken(i.key, "k", oidc.EdDSA, string(text))
+}
+
+func (i *issuer) trust(tb testing.TB, s *access.Store, grant access.Grant, name, value string) access.Token {
+	tb.Helper()
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.Certificate().Raw})
+	token, err := s.Trust(tb.Context(), grant, access.Trust{Issuer: i.URL, Audience: "gate", Claims: map[string]string{name: value}, CA: string(ca)})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return token
+}
+
+var planners = access.Grant{Holder: "planners", Write: []string{"plans/"}}
+
+// wantJWT checks a JWT's holder, or else a part of the reason for its refusal.
+func wantJWT(t *testing.T, s *access.Store, jwt, want string) *access.Grant {
+	t.Helper()
+	grant, err := s.Authenticate(t.Context(), jwt, time.Now())
+	if err == nil && grant.Holder != want || err != nil && !strings.Contains(err.Error(), want) {
+		t.Errorf("got %+v and %v, want %s", grant, err, want)
+	}
+	return grant
+}
+
+func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
+	t.Parallel()
+	i, stranger, c := newIssuer(t), newIssuer(t), new(cluster)
+	s := access.NewStore(c, "")
+	i.trust(t, s, planners, "sub", "team:*")
+	i.trust(t, s, access.Grant{Holder: "auditors", Read: []string{""}}, "example.org.roles", "audit")
+	auditing := claims{"roles": []string{"cook", "audit"}}
+	good, table := i.sign(nil), c.doc.Version
+	if g := wantJWT(t, s, good, "planners"); !g.MayWrite("plans/a") || g.MayRead("budget") {
+		t.Errorf("got %+v", g)
+	}
+	parts, forged := strings.Split(good, "."), strings.Split(i.sign(claims{"sub": "team:bob"}), ".")
+	for name, c := range map[string]struct{ jwt, want string }{
+		"a nested list":      {i.sign(claims{"sub": "x", "example.org": auditing}), "auditors"},
+		"one audience":       {i.sign(claims{"aud": "gate"}), "planners"},
+		"two holders":        {i.sign(claims{"example.org": auditing}), "two holders"},
+		"another subject":    {i.sign(claims{"sub": "teams"}), "not trusted"},
+		"no subject":         {i.sign(claims{"sub": nil}), "not trusted"},
+		"another audience":   {i.sign(claims{"aud": "other"}), "not trusted"},
+		"another issuer":     {stranger.sign(nil), "not trusted"},
+		"an issuer's list":   {i.sign(claims{"iss": []string{i.URL}}), "not trusted"},
+		"another's key":      {stranger.sign(claims{"iss": i.URL}), "not signed"},
+		"a used signature":   {forged[0] + "." + forged[1] + "." + parts[2], "not signed"},
+		"no signature":       {base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".", "cannot be used"},
+		"expired":            {i.sign(claims{"exp": 1}), "has expired"},
+		"for ever":           {i.sign(claims{"exp": nil}), "no expiry"},
+		"not yet":            {i.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}), "not before"},
+		"only the same form": {"ey.a.b", "no such token"},
+	} {
+		t.Run(name, func(t *testing.T) { wantJWT(t, s, c.jwt, c.want) })
+	}
+	if c.doc.Version != table {
+		t.Error("using JWTs changed the table")
+	}
+}
+
+func TestAJWTEndsWithItsExpiryOrItsTrust(t *testing.T) {
+	t.Parallel()
+	i, s := newIssuer(t), access.NewStore(new(cluster), "")
+	token, expires := i.trust(t, s, planners, "sub", "*"), time.Now().Add(time.Hour).Truncate(time.Second)
+	jwt := i.sign(claims{"exp": expires.Unix()})
+	grant := wantJWT(t, s, jwt, "planners")
+	if claim, err := grant.Claim(); err != nil || claim.ExpiresMillis != expires.UnixMilli() {
+		t.Errorf("the leader is to check %+v, %v", claim, err)
+	}
+	if s.Known(jwt, expires) != nil {
+		t.Error("it is known after its expiry")
+	}
+	wider := i.trust(t, s, access.Grant{Holder: "planners", Write: []string{""}}, "sub", "*")
+	if !wantJWT(t, s, jwt, "planners").MayWrite("budget") {
+		t.Error("the later trust is not used")
+	}
+	if err := errors.Join(s.Revoke(t.Context(), token.ID), s.Revoke(t.Context(), wider.ID)); err != nil {
+		t.Fatal(err)
+	}
+	if wantJWT(t, s, jwt, "not trusted"); grant.Check(t.Context()) == nil {
+		t.Error("a request that is under way goes on")
+	}
+}
+
+func TestKeysRotateAndOutlastTheirIssuerAndANodesRestart(t *testing.T) {
+	t.Parallel()
+	i, c := newIssuer(t), new(cluster)
+	s := access.NewStore(c, "")
+	i.trust(t, s, planners, "sub", "*")
+	old := i.sign(nil)
+	wantJWT(t, s, old, "planners")
+	i.rotate()
+	wantJWT(t, s, i.sign(nil), "planners")
+	wantJWT(t, s, old, "not signed")
+	i.Close()
+	restarted := access.NewStore(c, "")
+	wantJWT(t, restarted, i.sign(claims{"sub": "bob"}), "planners")
+	i.rotate()
+	wantJWT(t, restarted, i.sign(nil), "could not be asked")
+}
+
+func TestARetryWithANewJWTHasTheSameBearer(t *testing.T) {
+	t.Parallel()
+	i, s := newIssuer(t), access.NewStore(new(cluster), "")
+	i.trust(t, s, planners, "sub", "*")
+	first := i.sign(nil)
+	if wantJWT(t, s, first, "planners").Bearer(first) != s.Bearer(first) || s.Bearer(first) != s.Bearer(i.sign(claims{"jti": "2"})) || s.Bearer(first) == s.Bearer(i.sign(claims{"sub": "bob"})) {
+		t.Error("the bearer does not go by the subject")
+	}
+	if logged := access.Redact("GET /t/" + first + "/v1"); logged != "GET /t/ey[hidden]/v1" {
+		t.Errorf("a log has %s", logged)
+	}
+}
+
+func TestATrustThatWouldLetStrangersInIsRefused(t *testing.T) {
+	some := map[string]string{"sub": "a"}
+	for want, trust := range map[string]access.Trust{
+		"https://": {Issuer: "http://login.example", Audience: "a", Claims: some},
+		"audience": {Issuer: "https://login.example", Claims: some},
+		"no claim": {Issuer: "https://login.example", Audience: "a"},
+		"a value":  {Issuer: "https://login.example", Audience: "a", Claims: map[string]string{"sub": ""}},
+	} {
+		if err := trust.Validate(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: %v", trust, err)
+		}
+	}
+}
+
+// BenchmarkKnown is what a request pays for a token that has been checked.
+func BenchmarkKnown(b *testing.B) {
+	i, s := newIssuer(b), access.NewStore(new(cluster), "")
+	i.trust(b, s, planners, "sub", "*")
+	_, issued, _ := s.Issue(b.Context(), planners)
+	for name, secret := range map[string]string{"issued": issued, "jwt": i.sign(claims{"more": strings.Repeat("x", 600)})} {
+		b.Run(name, func(b *testing.B) {
+			now := time.Now()
+			_, _ = s.Authenticate(b.Context(), secret, now)
+			for b.Loop() {
+				if s.Known(secret, now).Bearer(secret) == "" {
+					b.Fatal("unknown")
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package access
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// A Trust makes an entry of the table stand for the JWTs of another issuer, in place of a secret of its own.
+// So those are revoked, suspended, put in epochs and checked by the leader as any token is, and nothing is stored for each.
+type Trust struct {
+	Issuer   string `json:"issuer"`
+	Audience string `json:"audience"`
+	// Claims must all match. A value that ends in * matches by its beginning.
+	Claims map[string]string `json:"claims"`
+	// CA, if set, has in PEM the authorities of the issuer's certificate, in place of the host's.
+	CA string `json:"ca,omitempty"`
+}
+
+// Validate says what, if anything, is wrong with the trust.
+func (t *Trust) Validate() error {
+	switch {
+	case t.Audience == "":
+		return errors.New("the audience is empty: name the one that the issuer puts into this cluster's tokens")
+	case len(t.Claims) == 0:
+		return errors.New("no claim is named, and many issuers give anybody a token for any audience: name one, or sub=* for all of the issuer's subjects")
+	case t.CA != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(t.CA)):
+		return errors.New("the issuer's authority is not a certificate in PEM")
+	}
+	for name, value := range t.Claims {
+		if name == "" || value == "" || strings.Contains(strings.TrimSuffix(value, "*"), "*") {
+			return fmt.Errorf("the claim %q needs a name and a value, in which * can only be last", name+"="+value)
+		}
+	}
+	return checkSecure(t.Issuer)
+}
+
+// checkSecure refuses a URL whose answers others could change on their way.
+func checkSecure(address string) error {
+	u, err := url.Parse(address)
+	if err != nil || u.Scheme != "https" && (u.Scheme != "http" || u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()) {
+		return fmt.Errorf("the issuer's URL %q must begin with https://, unless it is on loopback", address)
+	}
+	return nil
+}
+
+// matches reports whether the trust is for a JWT that has these claims, going by all but the signature and the times.
+func (t *Trust) matches(claims map[string]any) bool {
+	if claims["iss"] != t.Issuer || !hasValue(claims["aud"], func(v string) bool { return v == t.Audience }) {
+		return false
+	}
+	for name, want := range t.Claims {
+		prefix, open := strings.CutSuffix(want, "*")
+		if !hasValue(claimAt(claims, name), func(v string) bool { return v == want || open && strings.HasPrefix(v, prefix) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// claimAt finds a claim by its name, or by the names that lead to it with dots between them. A name may have dots too.
+func claimAt(claims map[string]any, name string) any {
+	if value, ok := claims[name]; ok {
+		return value
+	}
+	for i := range name {
+		if inner, ok := claims[name[:i]].(map[string]any); ok && name[i] == '.' {
+			return claimAt(inner, name[i+1:])
+		}
+	}
+	return nil
+}
+
+func hasValue(claim any, wanted func(string) bool) bool {
+	switch claim := claim.(type) {
+	case nil, map[string]any:
+		return false
+	case []any:
+		return slices.ContainsFunc(claim, func(item any) bool { return hasValue(item, wanted) })
+	}
+	return wanted(fmt.Sprint(claim))
+}
+
+// Trust gives a valid grant to the JWTs that a valid trust is for. The issuer must answer now.
+func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, error) {
+	if s.peers != nil && s.peers.Speaks() < 9 { // release 8 would drop the trust when it next wrote the table
+		return Token{}, cannot("The cluster can trust no issuer until its upgrade is finished: run readgate cluster upgrade finalize.")
+	}
+	keys, err := fetchKeys(ctx, trust.Issuer, trust.CA)
+	if err != nil {
+		return Token{}, cannot("The issuer's keys could not be fetched, so nothing was changed: %.500s.", err)
+	}
+	e, _ := newEntry(grant) // nobody learns its secret
+	e.Trust, e.Keys = &trust, keys
+	if err := s.update(ctx, func(d *draft) error {
+		e.Epoch = d.Epochs.of(e.Holder)
+		return d.issue(e)
+	}); err != nil {
+		return Token{}, err
+	}
+	s.outlastNoTable(ctx)
+	return e.Token, s.spread(ctx) // a node may have given some of its JWTs to an earlier trust
+}
