@@ -92,6 +92,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [tool-runs](tool-runs.md) | When may a request that a command-line tool sends by itself replace a stale read? |
 | | [s3](s3.md), [s3-tokens](s3-tokens.md) | What do S3's requests count as, and how is a signature checked with no secret in a backup? |
 | | [trusts](trusts.md) | How are another issuer's JWTs accepted, with nothing stored for each? |
+| | [checkpoints](checkpoints.md) | How does an agent resume from a checkpoint without two memories in one session? |
 | | [patches](patches.md) | Why is JSON Patch our own, how is a shard copied, and what does it cost to keep one valid? |
 | | [meaning](meaning.md) | Which headers and bodies ask for something other than a write? |
 | | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |

@@ -6,8 +6,10 @@ import {createServer} from 'node:http';
 import {json} from 'node:stream/consumers';
 import {after, describe, test} from 'node:test';
 import {createOpenAI} from '@ai-sdk/openai';
+import {MemorySaver} from '@langchain/langgraph';
 import {ChatOpenAI} from '@langchain/openai';
 import {OpenAIProvider, setTracingDisabled} from '@openai/agents';
+import * as resumable from './checkpoints.mjs';
 import {Session} from './session.mjs';
 
 setTracingDisabled(true);
@@ -125,3 +127,59 @@ for (const [framework, model] of Object.entries(models)) {
     }));
   });
 }
+
+describe('checkpoints', () => {
+  // Runs a script to its end, and then resumes the agent from its first checkpoint whose last message passes a test.
+  async function replay(script, isWanted, resumed) {
+    const session = new Session(url), saver = new MemorySaver(), shards = {budget: `${session.name}/budget`, plan: `${session.name}/plan`};
+    await asOperator(shards.budget, 'left=900');
+    const prompt = promptFor(async function* () {
+      yield* script(shards);
+      return 'ok';
+    });
+    assert.equal(await resumable.runAgent(session, models.deepagents, saver, {prompt}), 'ok');
+    let checkpoint;
+    for await (const saved of saver.list({configurable: {thread_id: session.name}})) { // the latest first
+      const last = saved.checkpoint.channel_values.messages?.at(-1);
+      if (last && isWanted(last)) checkpoint = saved.checkpoint.id;
+    }
+    agents.set(prompt, (async function* () {
+      yield* resumed(shards, yield);
+      return 'ok';
+    })());
+    await agents.get(prompt).next(); // so that it is given the results that the model sees first
+    assert.equal(await resumable.runAgent(session, models.deepagents, saver, {checkpoint}), 'ok');
+    return asOperator(shards.plan);
+  }
+  const callsAWriter = message => /write|append/.test(message.tool_calls?.[0]?.name);
+  async function* replan({budget, plan}) {
+    yield [['read', {shard: budget}]];
+    await asOperator(budget, 'left=300');
+    assert.match((yield [['write', {shard: plan, content: 'fly'}]])[0], /stale_read/);
+    yield [['read', {shard: budget}]];
+    assert.match((yield [['write', {shard: plan, content: 'walk'}]])[0], /position/);
+  }
+
+  test('a rejected call that is made again is rejected again', async () => {
+    assert.equal(await replay(replan, callsAWriter, function* (_, [result]) {
+      assert.match(result, /stale_read/);
+    }), 'walk');
+  });
+
+  test('a new call is held to what the checkpoint remembers, and the agent recovers', async () => {
+    assert.equal(await replay(replan, message => message.type === 'tool', function* ({budget, plan}, [remembered]) {
+      assert.match(remembered, /left=900/);
+      assert.match((yield [['write', {shard: plan, content: 'sail'}]])[0], /stale_read/);
+      yield [['read', {shard: budget}], ['read', {shard: plan}]];
+      assert.match((yield [['write', {shard: plan, content: 'run'}]])[0], /position/);
+    }), 'run');
+  });
+
+  test('an accepted call is not applied twice', async () => {
+    assert.equal(await replay(function* ({plan}) {
+      yield [['append', {shard: plan, append: 'walk'}]];
+    }, callsAWriter, function* (_, [result]) {
+      assert.match(result, /replayed/);
+    }), 'walk');
+  });
+});

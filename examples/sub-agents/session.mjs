@@ -29,6 +29,17 @@ export class Session {
     return this.#post('reset', {keep: names});
   }
 
+  /** Adds the session's reads to those that are kept for a checkpoint. */
+  save(checkpoint) {
+    return new Session(this.url, {name: `${this.name}@${checkpoint}`, token: this.token}).#post('fork', {from: this.name});
+  }
+
+  /** Gives the session a checkpoint's reads in place of its own. Its keys stay used. */
+  async restore(checkpoint) {
+    await this.keep([]);
+    await this.#post('fork', {from: `${this.name}@${checkpoint}`});
+  }
+
   async #post(route, body) {
     const request = {method: 'POST', headers: {...this.headers, 'Idempotency-Key': randomUUID()}, body: JSON.stringify(body)};
     for (let n = 1; ; n++) {
