@@ -181,6 +181,14 @@ groups:
           summary: "The continuous backup lacks the last {{ $value | humanizeDuration }}."
           action: Start readgate backup --follow again, or mend what its log names.
 
+      - alert: ReadgateMarkBehind
+        expr: readgate_mark_lag_seconds > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Commits at all nodes have to ask this one about retries, which slows them. Their verdicts are the same.
+          action: Look for a client that leaves requests unfinished.
+
       - alert: ReadgateBackupGap
         expr: time() - max by (job) (readgate_backup_gap_timestamp_seconds) < 3600
         labels: {severity: warning}

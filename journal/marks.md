@@ -1,8 +1,6 @@
 # Marks
 
-**Built, and taken out again**, since a tester found [two histories that it accepted](#what-a-tester-found) and the build before it rejects. Reverting the commit "Take the marks out until they accept nothing new" brings it back, with both cures and its docs.
-
-The design: each node keeps telling the leader how far it has no doubts but those that it flags, and a commit asks only the nodes for which that is not enough.
+Chosen: **each node keeps telling the leader how far it has no doubts but those that it flags, and a commit asks only the nodes for which that is not enough.**
 The code is `internal/gateway/rollcall/marks.go`, `gateway/shortlist.go` and `core/arrival/flags.go`.
 
 ## The problem
@@ -86,22 +84,7 @@ It was silent on 110 seeds with 12,054 such calls, and after the last fix on 100
 - A node that was asked started its marks, also for an asker that had no use for them. The question now says whether they are wanted.
 - Half a head was meant to hold the mark back, and did not: the test for "no head yet" was never true. 110 audited seeds did not show that, and a test on real sockets did.
 
-## What a tester found
-A model that had not written it had a quarter of an hour, on three real nodes. The table counts the stale retries that were accepted.
-
-| history | before | with marks | with the cures |
-|---|---|---|---|
-| Half a commit's head is pipelined behind a waiting request that has no session. The session writes or fetches elsewhere, the head is completed, and the retry reaches another node 4 ms later. | 0 of 16 | 16 of 16 | 0 of 16 |
-| A first copy lies at a paused node. The retry comes elsewhere 30 ms after that node resumes. | 16 of 80 | 39 of 80 | 7 of 40 |
-
-Nothing held the mark in the first. The second is [kb7](bugs/kb7-retry-after-503.md) made wider: an absent node is not waited for, so a call to it alone ends at once, while a call to all often hears it.
-Half-sent, broken and pipelined copies, dropped fetches, lost nodes and an overflow of flags had the same verdicts in all three builds.
-
-The cures are the commit "Try: close two holes in the marks". They have no Go test and no run of the gate, and with the second a commit asks all nodes while one is away.
-The first hole may also remain if the request with no session exactly fills the read buffer. The gate had missed all three holes that were found, and two of its five plants. So it is not yet a gate.
-
 ## What is left
-- Hold the mark for all unparsed input by one rule, and not for each place where it can lie. Give the simulation's agents those histories, until the gate finds every plant.
 - The median commit is still over 6 ms slower than a read, and the aim was 3. Nearly every commit still asks its own node, which served its fetches. We think that this waits for the node's next tick, but have not measured it. A node that knew that a session has no answer in watch could spare that.
 - A commit by MCP, a 304 and a diff still ask all nodes.
 - The effect beside a stuttering node, and at 48 nodes, has not been measured.

@@ -36,6 +36,7 @@ type DeliveryLog interface {
 type Delivery struct {
 	answer   delivery.Answer
 	receipts []Receipt // the first was placed first, and so tells whether the answer is overdue
+	watched  bool      // see beginWatch
 }
 
 // Add says that the answer shows a read.
@@ -76,6 +77,7 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 	for i := range d.receipts {
 		d.receipts[i].beginWrite()
 	}
+	d.beginWatch()
 	//sim:plant kb10-node-dies-answering insert log.Announce(d.receipts...)
 	if d.answer.Wrote(write()) == delivery.Stalled {
 		//sim:probe last write held up
@@ -88,9 +90,28 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 	return nil
 }
 
+// beginWatch has the session's commits at this node ask it for take-backs, until endWatch for each read.
+func (d *Delivery) beginWatch() {
+	for i := range d.receipts {
+		if r := &d.receipts[i]; r.again.Fetch && !d.watched {
+			r.roll.BeginWatch(r.session)
+		}
+	}
+	d.watched = true
+}
+
+func (r *Receipt) endWatch() {
+	if r.again.Fetch {
+		r.roll.EndWatch(r.session)
+	}
+}
+
 func (d *Delivery) fail(log DeliveryLog) {
-	for _, r := range d.receipts {
-		log.Settle(r, false)
+	for i := range d.receipts {
+		log.Settle(d.receipts[i], false)
+		if d.watched {
+			d.receipts[i].endWatch()
+		}
 	}
 	d.clear()
 }
@@ -190,6 +211,7 @@ type watchedRead struct {
 	Receipt
 	answer  delivery.Answer
 	written time.Time
+	watched bool   // as in its Delivery
 	forget  func() // is set by Unacknowledged
 }
 
@@ -203,7 +225,7 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 	}
 	for _, r := range d.receipts {
 		r.provable = r.provable || d.answer.NeedsProof()
-		w.reads = append(w.reads, watchedRead{r, d.answer, written, nil})
+		w.reads = append(w.reads, watchedRead{r, d.answer, written, d.watched, nil})
 	}
 }
 
@@ -245,6 +267,9 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate, earliest time
 		}
 		if forget := reads[i].forget; forget != nil {
 			forget()
+		}
+		if reads[i].watched {
+			reads[i].endWatch()
 		}
 	}
 }

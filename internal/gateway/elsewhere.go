@@ -26,7 +26,7 @@ func (w *witness) consult(ctx context.Context) error {
 	if w.intent.Policy == judge.Force {
 		return nil
 	}
-	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
+	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
 		if w.awaitsAcknowledgement() && !wait.For(ctx, timing.MaxDatingError/2) {
 			return ctx.Err()
 		}
@@ -54,27 +54,21 @@ func (w *witness) consult(ctx context.Context) error {
 }
 
 func (w *witness) ask(ctx context.Context) (err error) {
-	if w.beforeWaiting(); !w.asked.IsZero() {
+	w.shortlist, w.shortlistFits = rollcall.Shortlist{}, true
+	if w.asked.IsZero() {
+		w.shortlist = w.chooseShortlist()
+	} else {
+		w.beforeWaiting()
 		if err := pause(ctx); err != nil {
 			return err
 		}
 	}
 	w.asked = time.Now()
-	q := rollcall.Inquiry{Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.tags(nil, true), Brief: !w.isSuspect() && !w.view.Cancellable}
-	for {
-		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
-			return err
-		}
-		if !w.doubtsForgiven() || !w.found.Missing || w.found.Silent || time.Since(w.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
-			break
-		} else if !wait.For(ctx, timing.MaxDatingError) {
-			return ctx.Err()
-		}
-	}
-	if w.found.Slow && !w.hasOutcome() {
-		if err := w.g.roll.Trace(ctx, q, w.asked, w.restsOn(), &w.found); err != nil {
-			return err
-		}
+	if w.g.askCounts.add(&w.shortlist, event.ServerOf(w.g.Self)); w.shortlist.IsEmpty() {
+		//sim:probe commit asked nobody
+		w.found = w.g.roll.Skip(&w.shortlist)
+	} else if err := w.askShortlist(ctx); err != nil {
+		return err
 	}
 	if err := w.logNotices(ctx); err != nil || !w.doubtsForgiven() {
 		return err
@@ -83,6 +77,35 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		return err
 	}
 	return w.look(ctx, max(w.span.To(), w.view.KeyAt))
+}
+
+func (w *witness) inquiry() rollcall.Inquiry {
+	return rollcall.Inquiry{
+		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.tags(nil, true), Brief: !w.isSuspect() && !w.view.Cancellable, Shortlist: w.shortlist,
+	}
+}
+
+func (w *witness) askShortlist(ctx context.Context) (err error) {
+	w.beforeWaiting()
+	q := w.inquiry()
+	for {
+		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
+			return err
+		}
+		if !q.Shortlist.IsAll() && len(w.found.Doubts) > 0 { // their witnesses may know better
+			w.shortlist, q.Shortlist = rollcall.Shortlist{}, rollcall.Shortlist{}
+			continue
+		}
+		if !w.doubtsForgiven() || !w.found.Missing || w.found.Silent || time.Since(w.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
+			break
+		} else if !wait.For(ctx, timing.MaxDatingError) {
+			return ctx.Err()
+		}
+	}
+	if w.found.Slow && !w.hasOutcome() {
+		return w.g.roll.Trace(ctx, q, w.asked, w.restsOn(), &w.found)
+	}
+	return nil
 }
 
 // awaitsLateAnswer is awaitsAnswer for a fetch that is recent only by its second record.

@@ -60,6 +60,7 @@ type Gateway struct {
 
 	arrivals      *arrival.Table
 	roll          *rollcall.Roll
+	askCounts     askCounts
 	seed          seed
 	atHand        replica.AtHand
 	cache         *content.Cache

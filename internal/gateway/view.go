@@ -91,7 +91,7 @@ func (w *witness) adoptView(ctx context.Context) error {
 	if err := w.payForReads(ctx); err != nil {
 		return err
 	}
-	w.newView = true
+	w.newView, w.shortlistFits = true, false
 	return nil
 }
 

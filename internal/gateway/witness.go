@@ -36,6 +36,9 @@ type witness struct {
 	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
 	asked time.Time
 	found rollcall.Findings
+	// shortlist has those that it asked, and shortlistFits is set until its next view; see shortlist.go.
+	shortlist     rollcall.Shortlist
+	shortlistFits bool
 	// givers are the sessions whose reads it holds in reserve; see reserves.go.
 	givers givers
 

@@ -18,18 +18,23 @@ func (m *Map[K, V]) Get(key K) (value V, ok bool) {
 	return value, ok
 }
 
-// Values yields each key's value, in no fixed order.
-func (m *Map[K, V]) Values(yield func(V) bool) {
+// All yields each key and its value, in no fixed order.
+func (m *Map[K, V]) All(yield func(K, V) bool) {
 	for key, value := range m.old {
-		if _, replaced := m.young[key]; !replaced && !yield(value) {
+		if _, replaced := m.young[key]; !replaced && !yield(key, value) {
 			return
 		}
 	}
-	for _, value := range m.young {
-		if !yield(value) {
+	for key, value := range m.young {
+		if !yield(key, value) {
 			return
 		}
 	}
+}
+
+// Values is All without the keys.
+func (m *Map[K, V]) Values(yield func(V) bool) {
+	m.All(func(_ K, value V) bool { return yield(value) })
 }
 
 // Put gives a key a value. It is for maps in which a missing entry does no harm.

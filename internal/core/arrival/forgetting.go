@@ -67,6 +67,7 @@ func (t *Table) putNamed(key readgate.ID, entry firstCopy) {
 		t.dropUndecided(old.session, old.key)
 		return false
 	})
+	t.list(Tag{ID: key}, entry.span.firstByte)
 }
 
 func (t *Table) putClue(c Tag, span Span) {
@@ -76,6 +77,7 @@ func (t *Table) putClue(c Tag, span Span) {
 		}
 		return false
 	})
+	t.list(c, span.firstByte)
 }
 
 func (t *Table) putHeard(h *hearsay, s slot, d heardDoubt, now time.Duration) {

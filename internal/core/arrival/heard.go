@@ -32,6 +32,8 @@ type heardDoubt struct {
 	until time.Duration
 }
 
+func (d heardDoubt) isCopy() bool { return d.Call == 0 }
+
 // hearsayOf keeps the two sorts of tag apart, so that requests with made-up tokens cannot push out those of sessions.
 func (t *Table) hearsayOf(tag Tag) *hearsay {
 	if tag.BySender {
@@ -83,7 +85,9 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 		t.putHeard(h, slot{d.Tag, number}, all[number], now)
 	}
 	h.doubts.Delete(slot{d.Tag, len(all)})
-	h.until.Store(max(h.until.Load(), int64(until)))
+	if h.until.Store(max(h.until.Load(), int64(until))); d.Call == 0 {
+		t.list(d.Tag, now)
+	}
 }
 
 // MayHaveHeard reports whether Heard could find anything by either sort of tag. It takes no lock.

@@ -53,6 +53,8 @@ type Table struct {
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
 	forgetting            forgetting
+	flagging              flagging
+	filed                 atomic.Pointer[func() time.Time]
 	news                  News
 	newsCame              chan struct{}
 	reader                atomic.Pointer[Reader]

@@ -83,6 +83,38 @@ func (all *answers) writtenAfter(since time.Duration, sessions map[readgate.ID]b
 	return found
 }
 
+// watched counts each session's answers from before their last write until they have met their fate. Only those can be taken back.
+type watched [64]struct {
+	mu      sync.Mutex
+	answers map[readgate.ID]int
+}
+
+func (w *watched) add(session readgate.ID, change int) (answers int) {
+	stripe := &w[int(session[len(session)/2])%len(w)]
+	stripe.mu.Lock()
+	defer stripe.mu.Unlock()
+	if answers = stripe.answers[session] + change; answers == 0 {
+		delete(stripe.answers, session)
+	} else if stripe.answers == nil {
+		stripe.answers = map[readgate.ID]int{session: answers}
+	} else {
+		stripe.answers[session] = answers
+	}
+	return answers
+}
+
+// BeginWatch comes before the last write of an answer to a session.
+func (r *Roll) BeginWatch(session readgate.ID) { r.watched.add(session, 1) }
+
+// EndWatch comes once that answer can no longer be taken back, or after NoteTakeBack.
+func (r *Roll) EndWatch(session readgate.ID) { r.watched.add(session, -1) }
+
+// mayTakeBack reports whether the node has a take-back for a session that may not be in the log, or may come to have one.
+func (r *Roll) mayTakeBack(session readgate.ID) bool {
+	//sim:plant own-watch-is-not-asked false 1
+	return r.watched.add(session, 0) > 0 || len(r.takeBacks.appendOf(nil, session)) > 0
+}
+
 // A TakeBack is the body of a KindBroken that a node has yet to see in the log. It does no harm to log it twice.
 type TakeBack struct {
 	Session readgate.ID

@@ -20,9 +20,13 @@ import (
 // a second, in a cluster of any size. The commits that come meanwhile share the next call.
 const callGap = 250 * time.Microsecond
 
-// A call is one question to every node, this one included.
+// everyNode stands for all, this one included.
+const everyNode = event.UnnamedServer
+
+// A call is one question to one node, or to everyNode.
 type call struct {
 	question
+	to     event.Server
 	oldest time.Time     // the earliest first byte of its commits
 	done   chan struct{} // closed once the fields below are final
 	// prompt ends once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
@@ -40,7 +44,7 @@ type call struct {
 	answers        []Answer
 	unacknowledged []Answer
 	undecided      []sessionKey
-	// These are for a call that waits for slow nodes. heard is closed and replaced whenever a node has answered, or failed to.
+	// These are for a call that waits for slow nodes, or asks one. heard is closed and replaced whenever a node has answered, or failed to.
 	patient   bool
 	heard     chan struct{}
 	forgotten readgate.Position
@@ -66,7 +70,8 @@ type Inquiry struct {
 	FirstByte time.Time
 	Tags      []arrival.Tag
 	// Brief leaves out a node that takes over timing.BriefRollCall, or did so the last time.
-	Brief bool
+	Brief     bool
+	Shortlist Shortlist
 }
 
 // Findings are what the nodes know of one commit.
@@ -106,7 +111,7 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 	if err != nil || !found.Slow {
 		return found.Doubts, err
 	}
-	c := r.join(q, true, nil)
+	c := r.join(q, everyNode, true, nil)
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -120,23 +125,37 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 
 // AskFor is Ask for a session's commit.
 func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
-	c := r.join(q, false, nil)
-	var done <-chan struct{} = c.done
-	if q.Brief {
-		done = c.prompt.Done()
+	nodes := q.Shortlist.Nodes
+	if q.Shortlist.IsAll() {
+		nodes = []event.Server{everyNode}
 	}
-	select {
-	case <-done:
-	case <-ctx.Done():
-		return found, ctx.Err()
+	calls := make([]*call, 0, 4)
+	for _, to := range nodes {
+		calls = append(calls, r.join(q, to, false, nil))
+	}
+	for _, c := range calls {
+		var done <-chan struct{} = c.done
+		if q.Brief {
+			done = c.prompt.Done()
+		}
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return found, ctx.Err()
+		}
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
-	since := r.knowsSince()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	found.Missing, found.Silent, found.Since = len(c.answered) < c.nodes, c.silent > 0, max(c.since, since)
-	found.Slow = len(c.answered)+c.silent < c.nodes
-	c.addTo(&found, q)
+	found.Since = max(q.Shortlist.since, r.knowsSince())
+	if self := event.ServerOf(r.self); !q.Shortlist.IsAll() && !slices.Contains(nodes, self) {
+		found.Servers = append(found.Servers, self) // which has nothing to take back
+	}
+	for _, c := range calls {
+		c.mu.Lock()
+		found.Missing, found.Silent = found.Missing || len(c.answered) < c.nodes, found.Silent || c.silent > 0
+		found.Slow, found.Since = found.Slow || len(c.answered)+c.silent < c.nodes, max(found.Since, c.since)
+		c.addTo(&found, q)
+		c.mu.Unlock()
+	}
 	return found, nil
 }
 
@@ -152,7 +171,11 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	found.Doubts = slices.DeleteFunc(found.Doubts, func(d arrival.Doubt) bool {
 		return d.Call == 0 && !d.Dated && slices.Contains(c.answered, d.Witness)
 	})
-	found.Servers = slices.Clip(c.servers) // which only grows
+	if c.to == everyNode {
+		found.Servers = slices.Clip(c.servers) // which only grows
+	} else {
+		found.Servers = append(found.Servers, c.servers...)
+	}
 	for _, t := range c.takeBacks {
 		if t.Session == q.Session {
 			found.TakeBacks = append(found.TakeBacks, t)
@@ -175,19 +198,29 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	}
 }
 
-func (r *Roll) join(q Inquiry, patient bool, fetches []readgate.Position) *call {
+func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	calls, gap := &r.calls, time.Duration(len(r.others()))*callGap
 	if patient {
 		calls, gap = &r.traces, gap+traceGap
+	} else if to != everyNode {
+		if r.callsTo[to] == nil {
+			r.callsTo[to] = new(queue)
+		}
+		calls = r.callsTo[to]
 	}
 	c := calls.next
 	if c == nil {
-		c = &call{oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		c = &call{to: to, oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.prompt, c.endPrompt = context.WithCancel(context.Background())
 		calls.next = c
-		go r.start(calls, c, calls.last.Add(gap))
+		at := calls.last.Add(gap)
+		if to != everyNode { // these take turns
+			at = time.Now().Add(max(0, time.Until(r.nextSingle)))
+			r.nextSingle = at.Add(callGap)
+		}
+		go r.start(calls, c, at)
 	}
 	c.tags, c.sessions, c.fetches = append(c.tags, q.Tags...), append(c.sessions, q.Session), append(c.fetches, fetches...)
 	if q.FirstByte.Before(c.oldest) {
@@ -203,6 +236,10 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	r.mu.Lock()
 	calls.next, calls.last = nil, time.Now()
 	peers := r.others()
+	if c.to != everyNode {
+		peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return event.ServerOf(p.node) != c.to })
+	}
+	asksSelf := c.to == everyNode || c.to == event.ServerOf(r.self)
 	expected := make([]pace, len(peers))
 	c.awaited[prompt] = 1
 	for i, p := range peers {
@@ -211,7 +248,9 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 		}
 		c.awaited[expected[i]]++
 	}
-	c.nodes, c.silent = 1+len(peers), c.awaited[silent]
+	if c.nodes, c.silent = len(peers), c.awaited[silent]; asksSelf {
+		c.nodes++
+	}
 	r.mu.Unlock()
 	began := time.Now()
 	brief := time.AfterFunc(timing.BriefRollCall, func() {
@@ -221,14 +260,34 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	})
 	defer brief.Stop()
 	c.age = time.Since(c.oldest) + timing.UnwrittenFor + timing.PromptAnswer // a witness counts it from when the question comes
+	c.wantsMarks = r.isBefore(&r.marking.wantedUntil)
+	heard := c.heard
 	for i, p := range peers {
 		r.put(c, p, expected[i])
 	}
 	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
 	defer cancel()
-	came := time.Now()
-	c.take(r.self, r.testify(ctx, &c.question, came), r.table.Since(came), r.table.Since(came), prompt)
+	came, own := time.Now(), &testimony{}
+	if asksSelf {
+		own = r.testify(ctx, &c.question, came)
+	} else if len(expected) == 1 && expected[0] != prompt {
+		//sim:plant lone-absent-node-gets-no-time skip
+		awaitGrace(heard)
+	}
+	c.take(r.self, own, r.table.Since(came), r.table.Since(came), prompt)
 	<-c.prompt.Done()
+}
+
+// grace is how long a call to one node lasts if that is not waited for. A call to all lasts up to so long anyway, and hears a node that is just back.
+const grace = 10 * time.Millisecond
+
+func awaitGrace(heard <-chan struct{}) {
+	over := time.NewTimer(grace)
+	defer over.Stop()
+	select {
+	case <-heard:
+	case <-over.C:
+	}
 }
 
 // put asks one peer.
@@ -249,6 +308,9 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			p.slow.Store(took > timing.BriefRollCall)
 			c.take(p.node, &answer, earliest, latest, expected)
 		case expected >= absent:
+			c.mu.Lock()
+			c.noteHeard()
+			c.mu.Unlock()
 		case took > c.patience()+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
 			go r.put(c, p, expected)
 		default:
@@ -267,6 +329,14 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 	})
 }
 
+// noteHeard requires c.mu.
+func (c *call) noteHeard() {
+	if c.patient || c.to != everyNode {
+		close(c.heard)
+		c.heard = make(chan struct{})
+	}
+}
+
 // take adds the answer to a question that came between two times, unless the call is over.
 func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest time.Duration, expected pace) {
 	c.mu.Lock()
@@ -274,10 +344,8 @@ func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest tim
 	if c.awaited[prompt]+c.awaited[slow] == 0 {
 		return
 	}
-	if c.patient {
-		close(c.heard)
-		c.heard, c.forgotten = make(chan struct{}), max(c.forgotten, answer.forgotten)
-	}
+	c.noteHeard()
+	c.forgotten = max(c.forgotten, answer.forgotten)
 	if answer.witness != 0 {
 		c.answered, c.takeBacks = append(c.answered, answer.witness), append(c.takeBacks, answer.takeBacks...)
 		c.servers, c.unacknowledged = append(c.servers, event.ServerOf(node)), append(c.unacknowledged, answer.unacknowledged...)
@@ -304,6 +372,9 @@ func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest tim
 // answer passes on what the node has heard too, since the asker may be cut off from the witness, or have restarted since that died.
 func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 	came := time.Now()
+	if q.wantsMarks {
+		r.keepMarking()
+	}
 	t := r.testify(ctx, q, came)
 	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came).doubts...)
 	t.since = r.knowsSince()

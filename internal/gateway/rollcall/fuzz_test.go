@@ -6,4 +6,4 @@ import (
 	"readgate/internal/net/wire/wiretest"
 )
 
-func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(question), new(report)) }
+func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(question), new(report), new(mark), new(tally)) }

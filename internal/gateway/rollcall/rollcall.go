@@ -2,9 +2,9 @@
 //
 // A node tells every other of each doubt, and goes on trying until they have it. That costs nothing while there is none, but
 // news takes time. So a commit that could overtake such news also asks every node, and waits for all that answer. They tell it of
-// their answers to its session too; see answers.go.
+// their answers to its session too; see answers.go. Mostly the nodes' marks show that only a few need be asked; see marks.go.
 //
-// Nothing here needs a leader, since most doubts arise for want of one.
+// Only marks need a leader, since most doubts arise for want of one.
 // journal/roll-call.md has the options that lost.
 package rollcall
 
@@ -20,6 +20,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -41,12 +42,18 @@ type Roll struct {
 	answers   answers
 	takeBacks bySession[TakeBack]
 	inFlight  bySession[inFlight]
+	watched   watched
+	marking   marking
+	counter   counter
+	losses    losses
 
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
 	peers []*peer
 	outbox
 	calls, traces queue
+	callsTo       map[event.Server]*queue // each to one node
+	nextSingle    time.Time               // when the next of those may start
 }
 
 // A peer is one incarnation of another node. The roll's lock guards the fields that change.
@@ -92,9 +99,15 @@ func (p *peer) pace() pace {
 func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table, heard func(arrival.Doubt)) *Roll {
 	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
 	r.since.Store(math.MaxInt64)
+	r.callsTo, r.counter.marks, r.marking.woken = map[event.Server]*queue{}, map[cluster.NodeID]*mark{}, make(chan struct{}, 1)
+	r.losses.at = map[string]time.Time{}
+	r.marking.tally.Store(new(tally))
+	rpc.OnCall(endpoint, rpc.Tally, r.takeMark)
+	endpoint.OnLost(r.noteLoss)
 	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
 	go r.spread()
+	go r.sendMarks(self.Incarnation)
 	go r.followMaps(self.Incarnation)
 	return r
 }
@@ -140,6 +153,8 @@ type question struct {
 	sessions []readgate.ID
 	age      time.Duration
 	fetches  []readgate.Position
+	// wantsMarks is set if the asker has use for them, which is never before version 9.
+	wantsMarks bool
 }
 
 func (q *question) Fields(c *wire.Codec) {
@@ -150,6 +165,9 @@ func (q *question) Fields(c *wire.Codec) {
 	wire.Int(c, &q.age)
 	for i := range wire.Len(c, &q.fetches) {
 		wire.Int(c, &q.fetches[i])
+	}
+	if c.Added(1, q.wantsMarks) {
+		c.Bool(&q.wantsMarks)
 	}
 }
 

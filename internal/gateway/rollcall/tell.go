@@ -19,6 +19,8 @@ const (
 	tellGap = 2 * time.Millisecond
 	// lingering is how long a copy may wait in a node before the others are told. It may take twice as long.
 	lingering = 250 * time.Millisecond
+	// unmarkedLingering takes its place at a node whose marks do not get through. Its peers' marks must then flag its copies, and that takes time.
+	unmarkedLingering = 50 * time.Millisecond
 )
 
 // An outbox has the node's latest doubts, which are numbered in order.
@@ -59,10 +61,17 @@ func (r *Roll) spread() {
 		r.placeLoss()
 		news := r.table.TakeNews(waiting == nil)
 		if news.Waiting != nil {
-			waiting, due = news.Waiting, time.After(lingering)
+			waiting, due = news.Waiting, time.After(r.lingering())
 		}
 		r.post(append(news.Notices, r.copies(append(news.Refused, lingered...))...))
 	}
+}
+
+func (r *Roll) lingering() time.Duration {
+	if r.isBefore(&r.marking.sendUntil) && time.Since(r.marking.tally.Load().asked) > tallyLasts {
+		return unmarkedLingering
+	}
+	return lingering
 }
 
 func (r *Roll) post(doubts []arrival.Doubt) {

@@ -30,7 +30,7 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 			unnamed = append(unnamed, f.At)
 		}
 	}
-	c := r.join(q, true, unnamed)
+	c := r.join(q, everyNode, true, unnamed)
 	usual := time.NewTimer(time.Until(began.Add(timing.RollCallWait)))
 	defer usual.Stop()
 	for overdue, over := false, false; !over; {

@@ -103,6 +103,8 @@ const (
 
 	Losers // the sessions that have begun to wait for turns, from the leader
 
+	Tally // a node's mark, to the leader, which answers with those of all
+
 	kinds
 )
 
@@ -128,7 +130,7 @@ func (k Kind) lane() transport.Lane {
 
 // haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
 func (k Kind) haste() transport.Haste {
-	if k&^reply == Contents || k&^reply == Search || k&^reply == RollCall || k == Doubts || k == Stage {
+	if k&^reply == Contents || k&^reply == Search || k&^reply == RollCall || k&^reply == Tally || k == Doubts || k == Stage {
 		return transport.Now
 	}
 	return transport.Gathered

@@ -82,6 +82,7 @@ var kindNames = map[Kind]string{
 	Bundles:        "bundles",
 	Doubts:         "doubts",
 	RollCall:       "roll_call",
+	Tally:          "tally",
 	Plea:           "plea",
 	Tokens:         "tokens",
 	Consult:        "consult",

@@ -55,6 +55,7 @@ func Handler(cfg Config) http.Handler {
 				s.hotShards(cfg.Node.Gateway())
 			}
 			s.quotas(cfg.Node.Gateway())
+			s.rollCalls(gateway.RollCallsOf(cfg.Node.Gateway()))
 			s.versions(&status)
 			s.holdings(&status)
 			s.peers(cfg.Traffic)

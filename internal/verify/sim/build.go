@@ -51,6 +51,11 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 	if err := sources.hideFloor(); err != nil {
 		return "", err
 	}
+	if slices.Contains(names, auditSkips) {
+		if err := sources.auditSkips(); err != nil {
+			return "", err
+		}
+	}
 	for pkg, text := range map[string]string{"runtime": runtimeFile, worldPackage: hooksFile} {
 		if err := sources.add(pkg, text); err != nil {
 			return "", err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,7 +22,7 @@ type campaign struct {
 	from            uint64
 	seeds, parallel int
 	keepDir         string
-	trace           bool
+	trace, audit    bool
 	out             io.Writer
 }
 
@@ -42,6 +43,9 @@ func (c *campaign) run(ctx context.Context, names []string) iter.Seq2[result, er
 			return
 		}
 		defer os.RemoveAll(dir)
+		if c.audit || slices.Contains(auditedPlants, names[0]) {
+			names = append(slices.Clip(names), auditSkips)
+		}
 		binary, err := build(ctx, dir, names)
 		if err != nil {
 			yield(result{}, err)

@@ -26,6 +26,8 @@ var probes = []string{
 	"retry dated by its first copy",
 	"commit waited for earlier copies",
 	"commit asked the other nodes",
+	"commit asked nobody",
+	"flags archived",
 	"retry dated by a copy at another node",
 	"fetch not yet in a sent set",
 	"sent set told to witnesses",

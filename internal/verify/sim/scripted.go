@@ -11,6 +11,10 @@ import (
 
 // scripted names the ordinary tests that fail under some plants. Unlike a seed, such a test stays the same run when the product changes.
 var scripted = map[string]string{
+	"mark-hides-restart":                  "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
+	"old-mark-stands":                     "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
+	"broken-connection-keeps-mark":        "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
+	"lone-absent-node-gets-no-time":       "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
 	"holder-whole-at-once":                "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
 	"denied-body-given-up":                "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
 	"absent-holder-given-up":              "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",

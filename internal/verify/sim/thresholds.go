@@ -48,6 +48,9 @@ var thresholdEdits = []edit{
 	{routePackage, "MinStrideBytes = 256 << 10", "MinStrideBytes = 4 << 10"},
 	{blobPackage, "const maxOpenFiles = 512", "const maxOpenFiles = 2"},
 
+	// Half of the processes put every flag in an archive.
+	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
+
 	// Any commit waits for replicas that lag.
 	{"readgate/internal/gateway", "minBulkWrites = 16", "minBulkWrites = 1"},
 }

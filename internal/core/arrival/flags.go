@@ -1,0 +1,149 @@
+package arrival
+
+// A node's mark says that it has flagged every doubt from before some position; see rollcall/marks.go. This file finds those in the table.
+//
+// A table is mostly near empty, but overload can leave it full for good. So flags come in two parts. An archive has all that
+// there were at one time. The rest are found through a list of the tags that have been entered since.
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"readgate"
+)
+
+// maxListed bounds that list.
+const maxListed = 1 << 12
+
+// A Flag says that some node has a doubt with one of the tags that share it.
+type Flag uint32
+
+// Flag returns that of the copies with the tag. It does not depend on a sender, which a node may yet learn to name differently.
+func (t Tag) Flag() Flag { return Flag(binary.LittleEndian.Uint32(t.ID[8:])) }
+
+// UndecidedFlag returns that of a session for which Table.Undecided has keys.
+func UndecidedFlag(session readgate.ID) Flag { return ^Tag{ID: session}.Flag() }
+
+// UnreadFlag returns that of a sender for which Table.Unread may have requests, unless they hold back the mark.
+func UnreadFlag(sender uint64) Flag { return Flag(sender) }
+
+// flagging is the part of a Table that only marks need. It requires the table's lock.
+type flagging struct {
+	listed     []Tag // a sender's requests are under NoticesFrom
+	overflowed bool  // some are missing
+}
+
+// list is called after a tag has been entered. now may be too early.
+func (t *Table) list(tag Tag, now time.Duration) {
+	f := &t.flagging
+	if f.overflowed {
+		return
+	}
+	if f.listed = append(f.listed, tag); len(f.listed) == maxListed { // as when no marks are being made
+		t.flagListed(now, Span{})
+		f.overflowed = len(f.listed) > maxListed/2
+	}
+}
+
+// SetFiled gives the table its server's word on input: all that reached the host before the time that it returns has been parsed, and entered here.
+func (t *Table) SetFiled(through func() time.Time) { t.filed.Store(&through) }
+
+// FiledThrough returns the earlier of that time and another.
+func (t *Table) FiledThrough(limit time.Time) time.Time {
+	if through := t.filed.Load(); through != nil {
+		//sim:plant mark-passes-unparsed-input false
+		if at := (*through)(); at.Before(limit) {
+			return at
+		}
+	}
+	return limit
+}
+
+// Flags returns those that the last archive may lack, in order. It leaves out the keys of the commits that came after
+// both a time and a position. It fails if there are too many for anything but a new archive.
+//
+// Notices have no flags, since a commit that one could bear on asks all nodes.
+func (t *Table) Flags(now, before time.Time, upTo readgate.Position) (flags []Flag, ok bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.flagging.overflowed {
+		return nil, false
+	}
+	return sorted(t.flagListed(t.Since(now), Span{firstByte: t.Since(before), from: upTo})), true
+}
+
+// flagListed returns the flags of the listed tags, and leaves in the list one of each that still has an entry.
+func (t *Table) flagListed(now time.Duration, mark Span) (flags []Flag) {
+	kept := map[Tag]bool{}
+	t.flagging.listed = slices.DeleteFunc(t.flagging.listed, func(tag Tag) bool {
+		var has bool
+		if !kept[tag] {
+			flags, has = t.appendFlags(flags, tag, now, mark)
+		}
+		if has {
+			kept[tag] = true
+		}
+		return !has
+	})
+	return flags
+}
+
+// appendFlags adds those of one tag, and reports whether it has an entry.
+func (t *Table) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Span) (_ []Flag, has bool) {
+	if sender, ok := tag.SenderOfNotices(); ok {
+		if _, lost := t.lost.Get(sender); lost || len(t.busy[sender]) > 0 {
+			return append(flags, UnreadFlag(sender)), true
+		}
+		return flags, false
+	}
+	_, hasClue := t.clues.Get(tag)
+	first, isNamed := t.named.Get(tag.ID)
+	isEarly := isNamed && (first.span.firstByte < mark.firstByte || first.span.from < mark.from)
+	//sim:plant heard-copy-has-no-flag false
+	isHeard := slices.ContainsFunc(t.hearsayOf(tag).under(tag, now), heardDoubt.isCopy)
+	if hasClue || isEarly || isHeard {
+		flags = append(flags, tag.Flag())
+	}
+	if first.session != (readgate.ID{}) {
+		flags = append(flags, UndecidedFlag(first.session))
+	}
+	return flags, hasClue || isNamed || isHeard
+}
+
+// ArchiveFlags returns all the table's flags, in order. Flags leaves them out from now on.
+func (t *Table) ArchiveFlags(now time.Time) []Flag { return sorted(t.allFlags(t.Since(now))) }
+
+func (t *Table) allFlags(now time.Duration) (flags []Flag) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.flagging = flagging{}
+	for key := range t.named.All {
+		flags = append(flags, Tag{ID: key}.Flag())
+	}
+	for session := range t.keysOf {
+		flags = append(flags, UndecidedFlag(session))
+	}
+	for tag := range t.clues.All {
+		flags = append(flags, tag.Flag())
+	}
+	for sender := range t.lost.All {
+		flags = append(flags, UnreadFlag(sender))
+	}
+	for sender := range t.busy {
+		flags = append(flags, UnreadFlag(sender))
+	}
+	for _, h := range []*hearsay{&t.ofSessions, &t.ofSenders} {
+		for d := range h.doubts.Values {
+			if d.isCopy() && now < d.until {
+				flags = append(flags, d.Tag.Flag())
+			}
+		}
+	}
+	return flags
+}
+
+func sorted(flags []Flag) []Flag {
+	slices.Sort(flags)
+	return slices.Compact(flags)
+}

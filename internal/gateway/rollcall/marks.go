@@ -1,0 +1,241 @@
+package rollcall
+
+// Doubts are rare, so most commits need not ask for them. While commits are being made, each node keeps sending the leader a mark:
+// a position, and a flag for each doubt that it has from before then. The leader answers with a tally of all the latest marks.
+// A copy bears on a commit only if it came before the session's last change. So a node whose mark has passed that change, and
+// has no flag for the commit, has already given its answer.
+//
+// A mark has all its flags, and stays true. So it may be lost, repeated or sent to any node, and a flag is cleared
+// by a later mark's lack of it. A mark that is late or missing costs a question to its node. See journal/marks.md.
+//
+// This file has a node's own marks, tally.go the leader's part, and shortlist.go what a commit makes of them.
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+const (
+	markEvery = 25 * time.Millisecond
+	// markBehind is how far in the past a mark lies at least, so that the commits which are served promptly need no flags.
+	markBehind = 15 * time.Millisecond
+	// marksWantedFor is how long the nodes go on after the last commit that could have used their marks.
+	marksWantedFor = 2 * time.Second
+	// The nodes share maxFlags for their marks, though each may have minFlags. The rest go into archives.
+	maxFlags, minFlags = 1 << 11, 1 << 5
+	// archiveGap, times the flags in a node's archive, lies before its next. One that has any is renewed after archiveLasts.
+	archiveGap   = 50 * time.Microsecond
+	archiveLasts = time.Minute
+)
+
+// An archive has flags that are too many to send each time, in order. A message leaves them out if its receiver has the ID.
+type archive struct {
+	id    uint64 // 0 if there are none
+	flags []arrival.Flag
+}
+
+func (a *archive) Fields(c *wire.Codec) {
+	wire.Int(c, &a.id)
+	wire.Ints(c, &a.flags)
+}
+
+func archiveOf(flags []arrival.Flag) archive {
+	if len(flags) == 0 {
+		return archive{}
+	}
+	bytes := make([]byte, 0, 4*len(flags))
+	for _, flag := range flags {
+		bytes = binary.LittleEndian.AppendUint32(bytes, uint32(flag))
+	}
+	return archive{xxh3.Hash(bytes) | 1, flags}
+}
+
+// sentTo returns the archive for a receiver that has the one with some ID.
+func (a archive) sentTo(has uint64) archive {
+	if has == a.id {
+		a.flags = nil
+	}
+	return a
+}
+
+// fill undoes sentTo, and reports false if the flags are not to be had.
+func (a *archive) fill(has archive) bool {
+	if a.id == has.id {
+		a.flags = has.flags
+	}
+	return a.id == 0 || len(a.flags) > 0
+}
+
+// A reach is what one node's mark vouches for.
+type reach struct {
+	node cluster.NodeID
+	// Whatever came to the node before the order had reached upTo is decided or flagged.
+	upTo readgate.Position
+}
+
+func (r *reach) Fields(c *wire.Codec) {
+	wire.Int(c, &r.node)
+	wire.Int(c, &r.upTo)
+}
+
+type mark struct {
+	reach
+	incarnation uint64
+	since       readgate.Position // as in Findings
+	flags       []arrival.Flag
+	archive     archive
+	has         uint64 // the ID of the archive in the node's tally
+	wanted      bool   // the node has lately had use for a tally
+
+	came time.Time // to the leader
+}
+
+func (m *mark) Fields(c *wire.Codec) {
+	m.reach.Fields(c)
+	wire.Int(c, &m.incarnation)
+	wire.Int(c, &m.since)
+	wire.Ints(c, &m.flags)
+	m.archive.Fields(c)
+	wire.Int(c, &m.has)
+	c.Bool(&m.wanted)
+}
+
+// marking is a node's part in all that. Its times count as the table's do.
+type marking struct {
+	tally atomic.Pointer[tally] // never nil
+	// The node itself has use for marks until wantedUntil, and some node may until sendUntil.
+	wantedUntil, sendUntil atomic.Int64
+	woken                  chan struct{}
+	markedAt               atomic.Int64 // the time that its latest mark stands for, or 0 while none is wanted
+
+	// Only sendMarks uses these.
+	archive  archive
+	archived time.Time
+}
+
+// wantMarks says that a commit has use for them.
+func (r *Roll) wantMarks(now time.Time) {
+	if until := r.table.Since(now) + marksWantedFor; until-time.Duration(r.marking.wantedUntil.Load()) > markEvery {
+		r.marking.wantedUntil.Store(int64(until))
+		r.keepMarking()
+	}
+}
+
+// keepMarking has the node send marks for a while.
+func (r *Roll) keepMarking() {
+	now := r.table.Since(time.Now())
+	if until := r.marking.sendUntil.Swap(int64(now + marksWantedFor)); time.Duration(until) <= now {
+		select {
+		case r.marking.woken <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// sendMarks makes no traffic in an idle cluster. A node that has stopped is asked, and that starts it again.
+func (r *Roll) sendMarks(incarnation uint64) {
+	for {
+		select {
+		case <-r.marking.woken:
+		case <-r.running.Done():
+			return
+		}
+		r.marking.markedAt.Store(int64(r.table.Since(time.Now())))
+		for r.directory.Version() >= 9 && r.isBefore(&r.marking.sendUntil) {
+			began := time.Now()
+			m := r.mark(began)
+			m.incarnation, m.wanted = incarnation, r.isBefore(&r.marking.wantedUntil)
+			if r.send(m); !wait.For(r.running, max(markEvery/5, markEvery-time.Since(began))) {
+				return
+			}
+		}
+		r.marking.markedAt.Store(0)
+	}
+}
+
+func (r *Roll) isBefore(until *atomic.Int64) bool {
+	return r.table.Since(time.Now()) < time.Duration(until.Load())
+}
+
+// mark vouches for what the node has filed. It looks at the table after that time is known, so a request is in one or behind the other.
+func (r *Roll) mark(now time.Time) *mark {
+	m, own := &mark{reach: reach{node: r.self}}, &r.marking
+	at := r.table.FiledThrough(now.Add(-markBehind))
+	if at.IsZero() {
+		return m
+	}
+	reached := r.sequencer.ReachedBy(at)
+	flags, fits := r.table.Flags(now, at, reached)
+	fits = fits && len(flags) <= max(minFlags, maxFlags/r.nodes())
+	if age := now.Sub(own.archived); !fits && age >= archiveGap*time.Duration(len(own.archive.flags)) || own.archive.id != 0 && age >= archiveLasts {
+		//sim:probe flags archived
+		own.archive, own.archived = archiveOf(r.table.ArchiveFlags(now)), now
+		//sim:plant archive-has-no-flags insert own.archive = archive{}
+		flags, fits = nil, true
+	}
+	m.archive = own.archive
+	if flags = r.takeBacks.appendFlags(r.inFlight.appendFlags(flags)); fits && len(flags) <= maxFlags {
+		//sim:plant mark-has-no-flags insert flags = nil
+		slices.Sort(flags)
+		m.upTo, m.flags = reached, flags
+		//sim:plant mark-hides-restart skip
+		m.since = r.knowsSince()
+		own.markedAt.Store(int64(r.table.Since(at)))
+	}
+	return m
+}
+
+func (r *Roll) nodes() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return 1 + len(r.others())
+}
+
+// send waits for the answer, so that at most one archive is on its way in each direction.
+func (r *Roll) send(m *mark) {
+	leader, alive := r.directory.Leader()
+	if !alive {
+		return
+	}
+	last, t := r.marking.tally.Load(), &tally{asked: time.Now()}
+	m.archive, m.has = m.archive.sentTo(last.taken), last.archive.id
+	if r.endpoint.Call(r.running, timing.AskTimeout, leader.Address, rpc.Tally, m, t) != nil || !t.archive.fill(last.archive) {
+		return
+	}
+	if t.wanted {
+		r.keepMarking()
+	}
+	r.losses.mu.Lock()
+	defer r.losses.mu.Unlock()
+	r.marking.tally.Store(r.withoutLost(t))
+}
+
+// MarkLag returns how far in the past the node's latest mark lies, or 0 while no commit wants one.
+func (r *Roll) MarkLag() time.Duration {
+	if at := r.marking.markedAt.Load(); at != 0 {
+		return r.table.Since(time.Now()) - time.Duration(at)
+	}
+	return 0
+}
+
+// appendFlags adds those of the sessions that have any item.
+func (b *bySession[T]) appendFlags(flags []arrival.Flag) []arrival.Flag {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for session := range b.all {
+		flags = append(flags, arrival.Tag{ID: session}.Flag())
+	}
+	return flags
+}

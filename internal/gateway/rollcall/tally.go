@@ -1,0 +1,182 @@
+package rollcall
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire"
+)
+
+const (
+	// markLasts is how long the leader uses a mark, and tallyLasts how long a node uses a tally. An older one would
+	// still be true. But its node may be lost, and a commit that may rest on forgiven reads is to find that out.
+	markLasts  = timing.RollCallWait
+	tallyLasts = 3 * markEvery
+	// recountEvery spares the leader of many nodes a count for each mark.
+	recountEvery = markEvery / 5
+	// mergeGap, times the flags in all archives, lies between two merges of those. So large ones are seldom sent round.
+	mergeGap = time.Microsecond
+)
+
+// A tally has a reach for every node of one map, and all their flags in order. It is never changed.
+type tally struct {
+	epoch   uint64
+	reaches []reach
+	since   readgate.Position // the latest of the marks'
+	flags   []arrival.Flag
+	archive archive
+	wanted  bool
+	taken   uint64 // the ID of the archive that the leader has of the node that asked
+
+	asked time.Time // for it, by this node
+}
+
+func (t *tally) Fields(c *wire.Codec) {
+	wire.Int(c, &t.epoch)
+	wire.Slice(c, &t.reaches)
+	wire.Int(c, &t.since)
+	wire.Ints(c, &t.flags)
+	t.archive.Fields(c)
+	c.Bool(&t.wanted)
+	wire.Int(c, &t.taken)
+}
+
+func (t *tally) has(flag arrival.Flag) bool {
+	_, isRecent := slices.BinarySearch(t.flags, flag)
+	_, isArchived := slices.BinarySearch(t.archive.flags, flag)
+	return isRecent || isArchived
+}
+
+// A counter is the leader's part.
+type counter struct {
+	mu     sync.Mutex
+	marks  map[cluster.NodeID]*mark
+	latest *tally
+	made   time.Time
+	// merged has the flags of the archives whose IDs are in sources.
+	merged    archive
+	sources   map[uint64]bool
+	nextMerge time.Time
+}
+
+func (r *Roll) takeMark(_ context.Context, m *mark) (*tally, error) {
+	t := r.counter.take(r.directory.Map(), m, time.Now())
+	r.losses.mu.Lock()
+	defer r.losses.mu.Unlock()
+	return r.withoutLost(t), nil
+}
+
+func (c *counter) take(nodes *cluster.Map, m *mark, now time.Time) *tally {
+	if nodes == nil {
+		return &tally{}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var had archive
+	if last := c.marks[m.node]; last != nil {
+		had = last.archive
+	}
+	if !m.archive.fill(had) {
+		m.upTo, m.archive = 0, archive{}
+	}
+	if m.came, c.marks[m.node] = now, m; c.latest == nil || now.Sub(c.made) >= recountEvery {
+		c.merge(nodes, now)
+		c.latest, c.made = c.count(nodes, now), now
+	}
+	t := *c.latest
+	t.archive, t.taken = t.archive.sentTo(m.has), m.archive.id
+	return &t
+}
+
+// merge drops the marks of processes that are not in the map, and brings c.merged up to date if that is due.
+func (c *counter) merge(nodes *cluster.Map, now time.Time) {
+	archives := map[uint64][]arrival.Flag{}
+	for id, m := range c.marks {
+		if n := nodes.Node(id); n == nil || n.Incarnation != m.incarnation {
+			delete(c.marks, id)
+		} else if m.archive.id != 0 {
+			archives[m.archive.id] = m.archive.flags
+		}
+	}
+	if now.Before(c.nextMerge) || maps.EqualFunc(c.sources, archives, func(bool, []arrival.Flag) bool { return true }) {
+		return
+	}
+	var all []arrival.Flag
+	c.sources = map[uint64]bool{}
+	for id, flags := range archives {
+		c.sources[id], all = true, union(all, flags)
+	}
+	c.merged, c.nextMerge = archiveOf(all), now.Add(mergeGap*time.Duration(len(all)*len(nodes.Nodes)))
+}
+
+// count tallies the marks that are fresh, and whose archives have been merged.
+func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
+	t := &tally{epoch: nodes.Epoch, archive: c.merged, reaches: make([]reach, len(nodes.Nodes))}
+	for i := range nodes.Nodes {
+		t.reaches[i].node = nodes.Nodes[i].ID
+		m := c.marks[nodes.Nodes[i].ID]
+		//sim:plant old-mark-stands false 2
+		if m == nil || now.Sub(m.came) > markLasts {
+			continue
+		}
+		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || c.sources[m.archive.id] {
+			t.reaches[i], t.since, t.flags = m.reach, max(t.since, m.since), append(t.flags, m.flags...)
+		}
+	}
+	slices.Sort(t.flags)
+	t.flags = slices.Compact(t.flags)
+	return t
+}
+
+// union takes and returns flags in order. It needs one pass, where a sort of many nodes' archives would hold up their marks.
+func union(a, b []arrival.Flag) []arrival.Flag {
+	both := make([]arrival.Flag, 0, max(len(a), len(b)))
+	for len(a) > 0 && len(b) > 0 {
+		least := min(a[0], b[0])
+		if both = append(both, least); a[0] == least {
+			a = a[1:]
+		}
+		if b[0] == least {
+			b = b[1:]
+		}
+	}
+	return append(append(both, a...), b...)
+}
+
+// losses has the times at which connections to other nodes have lately broken. Such a node is asked at once, and not only when its mark has grown old.
+type losses struct {
+	mu sync.Mutex // also held to replace the node's tally
+	at map[string]time.Time
+}
+
+func (r *Roll) noteLoss(address string) {
+	r.losses.mu.Lock()
+	defer r.losses.mu.Unlock()
+	r.losses.at[address] = time.Now()
+	r.marking.tally.Store(r.withoutLost(r.marking.tally.Load()))
+}
+
+// withoutLost returns a tally in which those nodes have no marks. It requires r.losses.mu.
+func (r *Roll) withoutLost(t *tally) *tally {
+	maps.DeleteFunc(r.losses.at, func(_ string, at time.Time) bool { return time.Since(at) > markLasts })
+	m := r.directory.Map()
+	if len(r.losses.at) == 0 || m == nil {
+		return t
+	}
+	rest := *t
+	rest.reaches = slices.Clone(t.reaches)
+	for i, own := range rest.reaches {
+		if n := m.Node(own.node); n != nil && !r.losses.at[n.Address].IsZero() {
+			//sim:plant broken-connection-keeps-mark skip
+			rest.reaches[i].upTo = 0
+		}
+	}
+	return &rest
+}

@@ -1,0 +1,244 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node/nodetest"
+)
+
+// wantMarks has another session's commits start the nodes' marks, and leaves time for those to pass all that has happened.
+func (s *stage) wantMarks(node int) {
+	for range 3 {
+		s.begin(node, "busy get scratch")()
+		time.Sleep(150 * time.Millisecond)
+		s.begin(node, "busy put scratch x")()
+		time.Sleep(150 * time.Millisecond)
+	}
+}
+
+// questions returns how many a commit at some node sends, once the marks have passed its session's last change.
+func (s *stage) questions(node int, commit string) int {
+	s.wantMarks(node)
+	return s.measure(func() { s.on(node, commit) })[rpc.RollCall].frames
+}
+
+func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
+	const nodes = 6
+	for _, c := range []struct {
+		name          string
+		version       cluster.Version
+		roams, isLate bool
+		want          int
+	}{
+		{"at one node", cluster.NewestVersion, false, false, 0},
+		{"after a fetch at another", cluster.NewestVersion, true, false, 1},
+		{"beside a node whose marks are lost", cluster.NewestVersion, false, true, 1},
+		{"before finalize", cluster.OldestVersion, false, false, nodes - 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: nodes, Version: c.version}, func(s *stage) {
+				_, other, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				fetchAt := next
+				if c.roams {
+					fetchAt = other
+				}
+				if s.on(fetchAt, "agent get plan => v1 1"); c.isLate {
+					s.lose(rpc.Tally, other, anyNode)
+				}
+				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != c.want {
+					s.t.Errorf("the commit sent %d questions, want %d", got, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestCommitAsksOnlyANodeThatIsAway(t *testing.T) {
+	for name, lose := range map[string]func(s *stage, node int){
+		"killed":  func(s *stage, node int) { s.Kill(node) },
+		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				_, away, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				lose(s, away)
+				s.Run("sleep 3s")
+				s.on(next, "agent get plan => v1 1")
+				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != 1 {
+					s.t.Errorf("the commit sent %d questions", got)
+				}
+				s.Net.Resume(nodetest.Address(away))
+			})
+		})
+	}
+}
+
+func TestUsualCommitAndOneWithForgivenReadsAskNobody(t *testing.T) {
+	for name, before := range map[string]string{"usual": "owner put plan 1 => accepted v1", "forgiven": readAndDecided} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				_, _, next := s.roles()
+				s.Run(before)
+				s.begin(next, "agent get plan")()
+				s.wantMarks(next)
+				want := gateway.RollCallsOf(s.Nodes[next].Gateway()).Nobody + 1
+				if got := s.begin(next, "agent put plan 3 key=k")(); !strings.HasPrefix(got, "accepted") {
+					s.t.Errorf("the commit got %s", got)
+				}
+				if got := gateway.RollCallsOf(s.Nodes[next].Gateway()); got.Nobody != want {
+					s.t.Errorf("the roll calls are %+v, want %d that asked nobody", got, want)
+				}
+			})
+		})
+	}
+}
+
+// refuseMany leaves a node with the first copies of so many other sessions.
+func (s *stage) refuseMany(node, sessions int) {
+	g := s.Nodes[node].Gateway()
+	for i := range sessions {
+		e := arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID(fmt.Sprint("other", i))}
+		g.Arrivals().Add(e, "k")
+		g.Arrivals().TurnAway(e, "k")
+	}
+}
+
+func TestFlagBringsAFirstCopyWhoseNewsIsLost(t *testing.T) {
+	for _, others := range []int{0, 300, 10000} {
+		t.Run(fmt.Sprint("beside ", others), func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				_, first, next := s.roles()
+				s.Run(readAndDecided)
+				s.lose(rpc.Doubts, first, anyNode)
+				s.turnAway(first)
+				s.refuseMany(first, others)
+				s.on(next, "agent get plan => v3 2")
+				s.questions(next, "agent put plan old key=k => stale_read plan:v1>v3")
+			})
+		})
+	}
+}
+
+func TestFlagBringsAFirstCopyThatOnlyAThirdNodeHasHeardOf(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.lose(rpc.Doubts, first, next)
+		s.turnAway(first)
+		s.Run("sleep 100ms")
+		s.Kill(first)
+		s.Run("sleep 3s")
+		s.on(next, "agent get plan => v1 1")
+		s.questions(next, "agent put plan blind key=k => unread_target plan")
+	})
+}
+
+func TestCommitsSkipAgainOnceAnOverloadIsOver(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, _, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		for node := range s.Nodes {
+			s.refuseMany(node, 10000)
+		}
+		s.Run("sleep 5s")
+		s.on(next, "agent get plan => v1 1")
+		if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != 0 {
+			s.t.Errorf("the commit sent %d questions", got)
+		}
+	})
+}
+
+func TestFlagEndsWithItsCopy(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.lose(rpc.Doubts, first, anyNode)
+		s.on(next, "agent get plan => v1 1")
+		copied := s.turnAway(first)
+		s.wantMarks(next)
+		s.Nodes[first].Gateway().Arrivals().Withdraw(copied, "k")
+		if got := s.questions(next, "agent put plan 2 key=k => accepted v8"); got != 0 {
+			s.t.Errorf("the commit still sent %d questions", got)
+		}
+	})
+}
+
+func TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.lose(rpc.Tally, first, anyNode)
+		s.lose(rpc.Doubts, anyNode, anyNode) // so it still counts as absent afterwards
+		mend := s.lose(rpc.RollCall, anyNode, first)
+		s.turnAway(first)
+		s.on(next, "agent get plan => v1 1")
+		s.wantMarks(next)
+		mend()
+		s.on(next, "agent put plan blind key=k => unread_target plan")
+	})
+}
+
+func TestIdleNodesSendNoMarks(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		if s.measure(func() { s.wantMarks(0) })[rpc.Tally].frames == 0 {
+			s.t.Error("no marks were sent beside commits")
+		}
+		s.Run("sleep 5s")
+		if sent := s.measure(func() { s.Run("sleep 5s") })[rpc.Tally]; sent.frames > 0 {
+			s.t.Errorf("idle nodes sent %+v", sent)
+		}
+	})
+}
+
+func TestMarkDoesNotHideThatItsNodeIsNoWitness(t *testing.T) {
+	cut := func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) }
+	for name, c := range map[string]struct{ beforeFetch, beforeCommit func(s *stage, node int) }{
+		"it is cut off before the fetch": {beforeFetch: cut},
+		"it has restarted":               {beforeFetch: func(s *stage, node int) { s.Kill(node); s.Restart(node); s.AwaitReady() }},
+		"it has begun to stop":           {beforeFetch: func(s *stage, node int) { s.Nodes[node].BeginStop() }},
+		"its connections have broken":    {beforeCommit: func(s *stage, node int) { s.Kill(node); time.Sleep(2 * hop) }},
+		"its mark has grown old":         {beforeCommit: func(s *stage, node int) { cut(s, node); time.Sleep(250 * time.Millisecond) }},
+		"it has failed to answer this node": {beforeFetch: func(s *stage, node int) {
+			s.lose(rpc.RollCall, anyNode, node)
+			s.lose(rpc.Doubts, anyNode, node)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				_, lost, next := s.roles()
+				if s.Run(readAndDecided); c.beforeFetch != nil {
+					c.beforeFetch(s, lost)
+				}
+				s.on(next, "agent get plan => v3 2")
+				if s.wantMarks(next); c.beforeCommit != nil {
+					c.beforeCommit(s, lost)
+				}
+				s.on(next, "agent put plan old key=k => stale_read plan:v1>v3")
+				s.Net.Resume(nodetest.Address(lost))
+			})
+		})
+	}
+}
+
+func TestMarkDoesNotHideTheCopyOfAnotherCommit(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run(readAndDecided)
+		s.lose(rpc.Doubts, first, anyNode)
+		s.turnAway(first)
+		s.on(next, "agent get plan => v3 2")
+		s.questions(next, "agent put notes y key=other => accepted v7")
+		s.Kill(first)
+		s.on(next, "agent put plan old key=k => stale_read plan:v1>v3")
+	})
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	_ "embed"
+	"errors"
+	"path/filepath"
+)
+
+// auditSkips, among the names of a build's markers, has it hold every roll call that marks have spared; see README.md.
+const auditSkips = "audit of skips"
+
+// auditedPlants are looked for with that audit.
+var auditedPlants = []string{
+	"mark-has-no-flags", "heard-copy-has-no-flag", "archive-has-no-flags", "mark-passes-unparsed-input", "mark-hides-other-copy", "late-mark-passes",
+	"marks-stand-for-notices", "marks-stand-for-take-backs", "own-watch-is-not-asked", "new-view-keeps-shortlist",
+}
+
+//go:embed testdata/audit.go.txt
+var auditFile string
+
+const (
+	arrivalPackage  = "readgate/internal/core/arrival"
+	rollcallPackage = "readgate/internal/gateway/rollcall"
+)
+
+// auditEdits call the audit, and note for it when any node came to know of a copy, and whose a witness is.
+var auditEdits = []edit{
+	{gatewayPackage, "for i := range w.found.Doubts {", "w.auditSkip(ctx); for i := range w.found.Doubts {"},
+	{arrivalPackage, "all := h.under(d.Tag, now)", "SimLastHeard[d.Tag] = t.Time(now); all := h.under(d.Tag, now)"},
+	{arrivalPackage, "t.keysOf[session][key] = struct{}{}", "t.keysOf[session][key], SimLastUndecided[key] = struct{}{}, time.Now()"},
+	{arrivalPackage, "import \"readgate\"\n\n// noteUndecided", "import (\"readgate\"; \"time\")\n\n// noteUndecided"},
+	{arrivalPackage, "func NewTable(", "var SimLastHeard, SimLastUndecided = map[Tag]time.Time{}, map[readgate.ID]time.Time{}; func NewTable("},
+	{rollcallPackage, "r.since.Store(math.MaxInt64)", "r.since.Store(math.MaxInt64); SimServers[r.witness] = event.ServerOf(r.self)"},
+	{rollcallPackage, "func (r *Roll) others()", "var SimServers = map[uint64]event.Server{}; func (r *Roll) others()"},
+}
+
+func (s *sources) auditSkips() error {
+	var err error
+	for _, e := range auditEdits {
+		err = errors.Join(err, s.apply(e))
+	}
+	paths, loadErr := s.load(gatewayPackage)
+	if loadErr == nil {
+		path := filepath.Join(filepath.Dir(paths[0]), "audit_simulated.go")
+		s.text[path], s.edited[path] = auditFile, true
+	}
+	return errors.Join(err, loadErr)
+}
