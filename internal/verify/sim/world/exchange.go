@@ -94,7 +94,9 @@ func (c *client) write(conn *connection, r request) *exchange {
 		conn.Send(text[:first])
 		time.Sleep(r.upload)
 		if text = text[first:]; r.breaksOff {
-			c.reach("upload broken off")
+			if c.reach("upload broken off"); r.meanwhile != nil {
+				r.meanwhile(text)
+			}
 			return x
 		}
 		c.reach("slow upload")

@@ -33,6 +33,8 @@ type request struct {
 	breaksOff bool
 	// headFirst is set if the whole head comes at once all the same.
 	headFirst bool
+	// meanwhile, if set, is called with the rest of one that breaks off, before it does.
+	meanwhile func(rest []byte)
 	// blankLine is set if a CRLF comes after it, and followed if another request will.
 	blankLine, followed bool
 }

@@ -27,8 +27,12 @@ const notice = history.Copy + 1
 
 // cancel sends a notice, and reports whether that was confirmed.
 func (c *client) cancel(id string) bool {
+	return c.send(noticeRequest(id)).Status == http.StatusAccepted
+}
+
+func noticeRequest(id string) request {
 	body := marshal(object{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": object{"requestId": id}})
-	return c.send(request{op: history.Op{Kind: notice}, method: http.MethodPost, target: "/mcp", body: body}).Status == http.StatusAccepted
+	return request{op: history.Op{Kind: notice}, method: http.MethodPost, target: "/mcp", body: body}
 }
 
 // unwrapResult gives an op the status and version that a tool's result stands for, and returns the body that a plain answer would have.

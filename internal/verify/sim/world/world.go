@@ -119,6 +119,7 @@ func run(seed uint64, trace bool) {
 	}
 	w.startConsumers()
 	w.background.Go(w.runUnseeing)
+	w.background.Go(w.runOutrunning)
 	w.background.Go(w.runCrossing)
 	w.background.Go(w.runLaunchers)
 	w.background.Go(w.runDiscarder)
