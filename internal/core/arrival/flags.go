@@ -8,6 +8,7 @@ package arrival
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"readgate"
@@ -28,30 +29,32 @@ func UndecidedFlag(session readgate.ID) Flag { return ^Tag{ID: session}.Flag() }
 // UnreadFlag returns that of a sender for which Table.Unread may have requests, unless they hold back the mark.
 func UnreadFlag(sender uint64) Flag { return Flag(sender) }
 
-// flagging is the part of a Table that only marks need. It requires the table's lock.
-type flagging struct {
+// A Flagger is the part of a Table that only marks need. It is safe for concurrent use.
+type Flagger struct {
+	table *Table
+	filed atomic.Pointer[func() time.Time]
+	// These require the table's lock.
 	listed     []Tag // a sender's requests are under NoticesFrom
 	overflowed bool  // some are missing
 }
 
 // list is called after a tag has been entered. now may be too early.
-func (t *Table) list(tag Tag, now time.Duration) {
-	f := &t.flagging
+func (f *Flagger) list(tag Tag, now time.Duration) {
 	if f.overflowed {
 		return
 	}
 	if f.listed = append(f.listed, tag); len(f.listed) == maxListed { // as when no marks are being made
-		t.flagListed(now, Span{})
+		f.flagListed(now, Span{})
 		f.overflowed = len(f.listed) > maxListed/2
 	}
 }
 
-// SetFiled gives the table its server's word on input: all that reached the host before the time that it returns has been parsed, and entered here.
-func (t *Table) SetFiled(through func() time.Time) { t.filed.Store(&through) }
+// SetFiled gives it the server's word on input: all that reached the host before the time that it returns has been parsed, and entered in the table.
+func (f *Flagger) SetFiled(through func() time.Time) { f.filed.Store(&through) }
 
 // FiledThrough returns the earlier of that time and another.
-func (t *Table) FiledThrough(limit time.Time) time.Time {
-	if through := t.filed.Load(); through != nil {
+func (f *Flagger) FiledThrough(limit time.Time) time.Time {
+	if through := f.filed.Load(); through != nil {
 		//sim:plant mark-passes-unparsed-input false
 		if at := (*through)(); at.Before(limit) {
 			return at
@@ -64,22 +67,23 @@ func (t *Table) FiledThrough(limit time.Time) time.Time {
 // both a time and a position. It fails if there are too many for anything but a new archive.
 //
 // Notices have no flags, since a commit that one could bear on asks all nodes.
-func (t *Table) Flags(now, before time.Time, upTo readgate.Position) (flags []Flag, ok bool) {
+func (f *Flagger) Flags(now, before time.Time, upTo readgate.Position) (flags []Flag, ok bool) {
+	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.flagging.overflowed {
+	if f.overflowed {
 		return nil, false
 	}
-	return sorted(t.flagListed(t.Since(now), Span{firstByte: t.Since(before), from: upTo})), true
+	return sorted(f.flagListed(t.Since(now), Span{firstByte: t.Since(before), from: upTo})), true
 }
 
 // flagListed returns the flags of the listed tags, and leaves in the list one of each that still has an entry.
-func (t *Table) flagListed(now time.Duration, mark Span) (flags []Flag) {
+func (f *Flagger) flagListed(now time.Duration, mark Span) (flags []Flag) {
 	kept := map[Tag]bool{}
-	t.flagging.listed = slices.DeleteFunc(t.flagging.listed, func(tag Tag) bool {
+	f.listed = slices.DeleteFunc(f.listed, func(tag Tag) bool {
 		var has bool
 		if !kept[tag] {
-			flags, has = t.appendFlags(flags, tag, now, mark)
+			flags, has = f.appendFlags(flags, tag, now, mark)
 		}
 		if has {
 			kept[tag] = true
@@ -90,7 +94,8 @@ func (t *Table) flagListed(now time.Duration, mark Span) (flags []Flag) {
 }
 
 // appendFlags adds those of one tag, and reports whether it has an entry.
-func (t *Table) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Span) (_ []Flag, has bool) {
+func (f *Flagger) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Span) (_ []Flag, has bool) {
+	t := f.table
 	if sender, ok := tag.SenderOfNotices(); ok {
 		if _, lost := t.lost.Get(sender); lost || len(t.busy[sender]) > 0 {
 			return append(flags, UnreadFlag(sender)), true
@@ -111,13 +116,14 @@ func (t *Table) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Span)
 	return flags, hasClue || isNamed || isHeard
 }
 
-// ArchiveFlags returns all the table's flags, in order. Flags leaves them out from now on.
-func (t *Table) ArchiveFlags(now time.Time) []Flag { return sorted(t.allFlags(t.Since(now))) }
+// Archive returns all the table's flags, in order. Flags leaves them out from now on.
+func (f *Flagger) Archive(now time.Time) []Flag { return sorted(f.allFlags(f.table.Since(now))) }
 
-func (t *Table) allFlags(now time.Duration) (flags []Flag) {
+func (f *Flagger) allFlags(now time.Duration) (flags []Flag) {
+	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.flagging = flagging{}
+	f.listed, f.overflowed = nil, false
 	for key := range t.named.All {
 		flags = append(flags, Tag{ID: key}.Flag())
 	}

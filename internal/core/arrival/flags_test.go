@@ -33,9 +33,9 @@ func TestEachDoubtIsFlaggedOrArchivedUntilItEnds(t *testing.T) {
 	} {
 		slices.Sort(c.want)
 		for how, flagsOf := range map[string]func(*arrival.Table, time.Time) []arrival.Flag{
-			"archived": (*arrival.Table).ArchiveFlags,
+			"archived": func(table *arrival.Table, now time.Time) []arrival.Flag { return table.Flagger.Archive(now) },
 			"flagged": func(table *arrival.Table, now time.Time) []arrival.Flag {
-				flags, _ := table.Flags(now, now, 1)
+				flags, _ := table.Flagger.Flags(now, now, 1)
 				return flags
 			},
 		} {
@@ -59,7 +59,7 @@ func TestCommitIsFlaggedOnceAMarkPassesIt(t *testing.T) {
 	table, now := arrival.NewTable(epoch), epoch.Add(time.Minute)
 	table.Date(readgate.ID{8: 1}, arrival.Digest{}, new(arrival.Since(time.Second)))
 	for want, before := range []time.Time{epoch, now} {
-		if flags, ok := table.Flags(now, before, 0); !ok || len(flags) != want {
+		if flags, ok := table.Flagger.Flags(now, before, 0); !ok || len(flags) != want {
 			t.Errorf("a mark from %v has the flags %v", before.Sub(epoch), flags)
 		}
 	}
@@ -76,13 +76,13 @@ func TestOnlyDoubtsThatLastCallForAnArchive(t *testing.T) {
 				table.Decide(key)
 			}
 		}
-		if _, ok := table.Flags(epoch, epoch, 1); ok != decided {
+		if _, ok := table.Flagger.Flags(epoch, epoch, 1); ok != decided {
 			t.Errorf("with commits that are decided (%v), the flags fit: %v", decided, ok)
 		}
-		if archived := len(table.ArchiveFlags(epoch)); !decided && archived < many-2 {
+		if archived := len(table.Flagger.Archive(epoch)); !decided && archived < many-2 {
 			t.Errorf("%d of %d are archived", archived, many)
 		}
-		if flags, ok := table.Flags(epoch, epoch, 1); !ok || len(flags) > 0 {
+		if flags, ok := table.Flagger.Flags(epoch, epoch, 1); !ok || len(flags) > 0 {
 			t.Errorf("beside the archive there are %d flags", len(flags))
 		}
 	}

@@ -86,7 +86,7 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 	}
 	h.doubts.Delete(slot{d.Tag, len(all)})
 	if h.until.Store(max(h.until.Load(), int64(until))); d.Call == 0 {
-		t.list(d.Tag, now)
+		t.Flagger.list(d.Tag, now)
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 //
 // The table also has each [Doubt] that other nodes have told of, and what they have yet to be told. It is safe for concurrent use.
 type Table struct {
+	Flagger Flagger
+
 	epoch time.Time
 	// These let a request skip steps 1 and 2 without the lock.
 	anyHidden, anyClue, anyLost, anyBusy atomic.Bool
@@ -53,8 +55,6 @@ type Table struct {
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
 	forgetting            forgetting
-	flagging              flagging
-	filed                 atomic.Pointer[func() time.Time]
 	news                  News
 	newsCame              chan struct{}
 	reader                atomic.Pointer[Reader]
@@ -74,10 +74,12 @@ type Digest = [16]byte
 
 // NewTable returns an empty table, whose times count from epoch.
 func NewTable(epoch time.Time) *Table {
-	return &Table{
+	t := &Table{
 		epoch: epoch, hidden: map[uint64][]*Hidden{}, busy: map[uint64][]*Busy{},
 		keysOf: map[readgate.ID]map[readgate.ID]struct{}{}, newsCame: make(chan struct{}, 1),
 	}
+	t.Flagger.table = t
+	return t
 }
 
 // Since returns a time as the table and its spans count it.

@@ -22,7 +22,7 @@ func (t *Table) AddBusy(b *Busy) {
 	defer t.mu.Unlock()
 	t.busy[b.Sender] = append(t.busy[b.Sender], b)
 	t.anyBusy.Store(true)
-	t.list(NoticesFrom(b.Sender), b.Span.firstByte)
+	t.Flagger.list(NoticesFrom(b.Sender), b.Span.firstByte)
 }
 
 // RemoveBusy undoes AddBusy.
@@ -67,7 +67,7 @@ func (t *Table) addLost(e *Entry) {
 		return false
 	})
 	t.anyLost.Store(true)
-	t.list(NoticesFrom(e.Sender), e.Span.firstByte)
+	t.Flagger.list(NoticesFrom(e.Sender), e.Span.firstByte)
 }
 
 // Unread returns such requests of each sender whose notices some tags ask for. Their tag is UnreadFrom. The

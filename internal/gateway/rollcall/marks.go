@@ -172,16 +172,16 @@ func (r *Roll) isBefore(until *atomic.Int64) bool {
 // mark vouches for what the node has filed. It looks at the table after that time is known, so a request is in one or behind the other.
 func (r *Roll) mark(now time.Time) *mark {
 	m, own := &mark{reach: reach{node: r.self}}, &r.marking
-	at := r.table.FiledThrough(now.Add(-markBehind))
+	at := r.table.Flagger.FiledThrough(now.Add(-markBehind))
 	if at.IsZero() {
 		return m
 	}
 	reached := r.sequencer.ReachedBy(at)
-	flags, fits := r.table.Flags(now, at, reached)
+	flags, fits := r.table.Flagger.Flags(now, at, reached)
 	fits = fits && len(flags) <= max(minFlags, maxFlags/r.nodes())
 	if age := now.Sub(own.archived); !fits && age >= archiveGap*time.Duration(len(own.archive.flags)) || own.archive.id != 0 && age >= archiveLasts {
 		//sim:probe flags archived
-		own.archive, own.archived = archiveOf(r.table.ArchiveFlags(now)), now
+		own.archive, own.archived = archiveOf(r.table.Flagger.Archive(now)), now
 		//sim:plant archive-has-no-flags insert own.archive = archive{}
 		flags, fits = nil, true
 	}

@@ -156,7 +156,7 @@ func New(cfg Config) *Server {
 	s.streams = s.http1.Running()
 	s.unwatched.current.Store(newCohort())
 	s.arrivals.SetReader(s.testify)
-	s.arrivals.SetFiled(s.FiledThrough)
+	s.arrivals.Flagger.SetFiled(s.FiledThrough)
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.IsNamed}
 	s.denials.lines.Interval = denialGap
 	return s
