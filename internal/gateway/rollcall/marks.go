@@ -123,6 +123,9 @@ type marking struct {
 	// Only sendMarks uses these.
 	archive  archive
 	archived time.Time
+	// The order had reached known by knownAt. A node that serves nobody has no other way to place its mark.
+	known   readgate.Position
+	knownAt time.Time
 }
 
 // wantMarks says that a commit has use for them.
@@ -177,6 +180,9 @@ func (r *Roll) mark(now time.Time) *mark {
 		return m
 	}
 	reached := r.sequencer.ReachedBy(at)
+	if !own.knownAt.After(at) {
+		reached = max(reached, own.known)
+	}
 	flags, fits := r.table.Flagger.Flags(now, at, reached)
 	fits = fits && len(flags) <= max(minFlags, maxFlags/r.nodes())
 	if age := now.Sub(own.archived); !fits && age >= archiveGap*time.Duration(len(own.archive.flags)) || own.archive.id != 0 && age >= archiveLasts {
@@ -214,7 +220,7 @@ func (r *Roll) send(m *mark) {
 	if r.endpoint.Call(r.running, timing.AskTimeout, leader.Address, rpc.Tally, m, t) != nil || !t.archive.fill(last.archive) {
 		return
 	}
-	if t.wanted {
+	if r.marking.known, r.marking.knownAt = t.position, time.Now(); t.wanted {
 		r.keepMarking()
 	}
 	r.losses.mu.Lock()

@@ -27,13 +27,14 @@ const (
 
 // A tally has a reach for every node of one map, and all their flags in order. It is never changed.
 type tally struct {
-	epoch   uint64
-	reaches []reach
-	since   readgate.Position // the latest of the marks'
-	flags   []arrival.Flag
-	archive archive
-	wanted  bool
-	taken   uint64 // the ID of the archive that the leader has of the node that asked
+	epoch    uint64
+	reaches  []reach
+	since    readgate.Position // the latest of the marks'
+	flags    []arrival.Flag
+	archive  archive
+	wanted   bool
+	position readgate.Position // which the order had reached when the leader answered
+	taken    uint64            // the ID of the archive that the leader has of the node that asked
 
 	asked time.Time // for it, by this node
 }
@@ -45,6 +46,7 @@ func (t *tally) Fields(c *wire.Codec) {
 	wire.Ints(c, &t.flags)
 	t.archive.Fields(c)
 	c.Bool(&t.wanted)
+	wire.Int(c, &t.position)
 	wire.Int(c, &t.taken)
 }
 
@@ -68,6 +70,7 @@ type counter struct {
 
 func (r *Roll) takeMark(_ context.Context, m *mark) (*tally, error) {
 	t := r.counter.take(r.directory.Map(), m, time.Now())
+	t.position = r.directory.Stamp().Position
 	r.losses.mu.Lock()
 	defer r.losses.mu.Unlock()
 	return r.withoutLost(t), nil
