@@ -31,7 +31,6 @@ type Gateway interface {
 	Copy(context.Context, gateway.CopyRequest) (readgate.Outcome, error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
 	FinishRead(context.Context, *gateway.Reading) (readgate.ShownDocument, error)
-	PrefetchCommit(session, key string)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
 	Offer(context.Context, gateway.Committing, *readgate.Outcome, gateway.OfferRequest) event.OfferID

@@ -16,17 +16,16 @@ import (
 const maxBatch = 64
 
 // A batch serves the connections that one poll found ready. It takes all their requests through
-// one step before any takes the next, and their reads share one round of Raft. Between two steps a
+// one step before any takes the next, and their reads and commits share one round of Raft. Between two steps a
 // request waits in a state; see step.go. While the round is in Raft, the batch has no goroutine.
 //
-// Every request takes this path, whatever it asks for. A request may block only when it is alone in its
-// batch. So a commit gets a batch of its own, once it has been parsed and admitted. Any other request
-// that has to wait for something of its own (the rest of its head or body, a token, a turn, another
+// Every request takes this path, whatever it asks for. A request may block only when it is alone in its batch.
+// So one that has to wait for something of its own (the rest of its head or body, a token, a turn, another
 // node, a full socket) calls GoAlone first. The rest of the batch then moves to a new goroutine.
 //
 // The invariants are:
 //
-//  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is asleep or being served.
+//  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is parked, asleep or being served.
 //  2. A batch that has other requests waits only for what they share: their round, the calls for
 //     their content, their second records, and their announcement. So one slow client holds up no other.
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
@@ -36,6 +35,7 @@ type batch struct {
 	parser   *http1.Parser
 	ordering bool     // its round has been started, and not yet heard
 	parts    [][]byte // of one write
+	wake     func()   // serves it again, and is bound once
 
 	work
 	announcement gateway.Announcement
@@ -43,8 +43,9 @@ type batch struct {
 
 // work is what a batch has left to do. Each request is in one queue, but for the one being served.
 type work struct {
-	round    gateway.Round
-	deadline context.Context // of the first request in the round
+	making   gateway.Round   // has the operations of the requests that have joined
+	round    gateway.Round   // is in Raft, or has been heard
+	deadline context.Context // of the first request that has joined
 	polled   bool            // the requests have waited for the tick
 	// When the last first bytes were taken, and when the round began and ended.
 	receivedAt, submittedAt, orderedAt time.Time
@@ -53,6 +54,12 @@ type work struct {
 	received queue[readyConn] // its first bytes are in the inbox
 	inbox    http1.Inbox
 	in       [batchStates]queue[*Exchange]
+}
+
+func (s *Server) newBatch() any {
+	b := &batch{server: s, parser: http1.NewParser()}
+	b.wake = func() { s.workers.Run(b) }
+	return b
 }
 
 // A readyConn has a request that the node has yet to read.
@@ -83,19 +90,23 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 func (b *batch) Serve() {
 	if b.ordering {
 		b.round.Hear()
-		b.ordering, b.orderedAt = false, time.Now()
-	} else if b.begin(); b.order() { // which puts the requests on a majority of disks, and then has Serve called again
-		return
+		b.ordering, b.polled, b.orderedAt = false, false, time.Now()
 	}
-	for b.answer(); !b.idle(); b.answer() {
-		if b.in[overdue].empty() {
-			b.round.AwaitFetch()
-			b.in[begun], b.in[fetching] = b.in[fetching], b.in[begun]
-		} else {
+	for b.begin(); !b.idle(); {
+		switch {
+		case b.answer():
+		case !b.in[joined].empty():
+			if b.order() { // which puts the requests on a majority of disks, and then has Serve called again
+				return
+			}
+		case !b.in[overdue].empty():
 			b.recordAgain()
+		default:
+			assert.That(!b.in[fetching].empty(), "what is left of a batch waits for content")
+			b.round.AwaitFetch()
+			b.in[heard], b.in[fetching] = b.in[fetching], b.in[heard]
 		}
 	}
-	b.deadline = nil
 	b.server.batches.Put(b)
 }
 
@@ -112,39 +123,37 @@ func (b *batch) begin() {
 	b.each(returning, (*batch).resume)
 }
 
-// order starts the round, and reports whether there is one. If so, the batch may already be another
-// goroutine's. Each commit then starts in a batch of its own, so that it is judged while the reads are in Raft.
+// order starts the round of the requests that have joined, and reports whether the batch is now waiting
+// for that. If so, it may already be another goroutine's.
 func (b *batch) order() bool {
-	var room [maxBatch]*batch
-	others, s := room[:0], b.server
-	for x := range b.in[leaving].drain() {
-		own := s.batches.Get().(*batch)
-		own.polled = b.polled && b.idle() // or else it goes to the leader with the next tick's reads
-		own.in[returning].push(x)
-		others = append(others, own)
+	if !b.in[fetching].empty() || !b.in[overdue].empty() { // those must not wait for a commit's second round
+		own := b.server.batches.Get().(*batch)
+		own.making, b.making, own.in[joined], b.in[joined] = b.making, own.making, b.in[joined], own.in[joined]
+		own.polled, own.deadline, b.deadline = false, b.deadline, nil
+		b.server.workers.Run(own)
+		return false
 	}
-	earlier := b.submittedAt // requests that GoAlone moved here may have had their round already
+	deadline := b.deadline
+	b.round, b.making, b.in[heard], b.in[joined], b.deadline = b.making, b.round, b.in[joined], b.in[heard], nil
 	b.ordering, b.submittedAt = true, time.Now()
-	started := b.round.Start(b.deadline, b.polled, b.wake)
-	if !started {
-		b.ordering, b.submittedAt = false, earlier
+	if b.round.Start(deadline, b.polled, b.wake) {
+		return true
 	}
-	for _, own := range others {
-		s.workers.Run(own)
-	}
-	return started
+	b.ordering, b.orderedAt = false, b.submittedAt
+	return false
 }
 
-func (b *batch) wake() { b.server.workers.Run(b) }
-
-// answer takes to their ends the requests that lack nothing.
-func (b *batch) answer() {
-	b.each(begun, (*batch).finish) // compose the answer
+// answer takes to their ends the requests that lack nothing, and reports whether there were any.
+func (b *batch) answer() bool {
+	if !slices.ContainsFunc([]state{heard, composed, recorded, written, answered}, func(s state) bool { return !b.in[s].empty() }) {
+		return false
+	}
+	b.each(heard, (*batch).finish) // compose the answer
 	b.each(recorded, (*batch).deliver)
 	b.each(composed, (*batch).deliverIfPrompt)
 	b.announce()
 	b.each(answered, (*batch).conclude)
-	assert.That(b.idle() || !b.in[overdue].empty() || !b.in[fetching].empty(), "what is left of a batch waits for a record or for content")
+	return true
 }
 
 // each takes a step for every request that is in a state. It keeps the next ones on their way into the processor's cache.
@@ -194,9 +203,15 @@ func (b *batch) resume(x *Exchange) {
 	if x.next.state == queued {
 		x.mark(admitted, time.Now())
 		b.advance(x, x.afterQueue(x.pass.Woken()))
-	} else {
-		b.advance(x, x.next.take()(x))
+		return
 	}
+	if c := x.change.committing; c.Waits() != gateway.ForNothing {
+		if c.Resume(x.Ctx, &b.making); c.Waits() != gateway.ForNothing {
+			b.advance(x, nil)
+			return
+		}
+	}
+	b.advance(x, x.next.take()(x))
 }
 
 // finish takes a request on from the sequencer's answer.
@@ -217,9 +232,8 @@ func (b *batch) advance(x *Exchange, p *api.Problem) {
 		x.change.upload.end(x, p)
 		x.filing.noteRefusal(x, p)
 	}
-	if x.filing.complete(x); x.next.state != leaving { // a commit that is leaving is not in the table of arrivals yet
-		x.filing.release(x)
-	}
+	x.filing.complete(x)
+	x.filing.release(x)
 	if p == overloaded || p == overRate {
 		b.turnAway(x)
 		return
@@ -233,15 +247,28 @@ func (b *batch) advance(x *Exchange, p *api.Problem) {
 		b.queueForWork(x)
 	case next == sleeping:
 		b.turnFrom(x).next.asleep()
-	case next != running:
-		if b.deadline == nil && next == begun {
-			b.deadline = x.budget.bare()
-		}
-		b.setAside(x, next)
+	case next == joined:
+		b.await(x)
 	case x.Caller.Delivery.Pending():
 		b.setAside(x, composed)
 	default:
 		b.conclude(x)
+	}
+}
+
+// await sets aside a request that the gateway has begun to work on.
+func (b *batch) await(x *Exchange) {
+	switch c := x.change.committing; {
+	case c.Waits() == gateway.ForWake:
+		//sim:probe commit was parked
+		waker{b.turnFrom(x)}.Wake()
+	case c.Waits() == gateway.ForNothing && c != gateway.Committing{}:
+		b.setAside(x, heard)
+	default:
+		if b.deadline == nil {
+			b.deadline = x.budget.bare()
+		}
+		b.setAside(x, joined)
 	}
 }
 
@@ -304,9 +331,13 @@ func (b *batch) turnFrom(x *Exchange) *Exchange {
 
 // GoAlone implements gateway.Sharer. It leaves the batch nothing to do but this request.
 func (x *Exchange) GoAlone() {
+	assert.That(x.batch != nil, "a request waits only while it is being served")
 	x.filing.release(x)
-	b := x.batch
-	assert.That(b != nil, "a request waits only while it is being served")
+	x.batch.handOn()
+}
+
+// handOn moves all but the request that is being served to another goroutine.
+func (b *batch) handOn() {
 	if b.idle() {
 		return
 	}

@@ -2,6 +2,8 @@ package edge
 
 import (
 	"cmp"
+	"sync"
+	"sync/atomic"
 
 	"readgate"
 	"readgate/internal/gateway"
@@ -31,12 +33,13 @@ type change struct {
 	committing  gateway.Committing
 	mayBeRepeat bool // see warnOfRepeat
 	upload      upload
+	wakes       atomic.Uint32 // see waker
 }
 
 // OneWrite returns room for the writes of a request that has only one.
 func (x *Exchange) OneWrite() []readgate.Write { return x.change.write[:] }
 
-// Commit serves a request as a commit. That is judged in a batch of its own once the node has room, and is answered after its round.
+// Commit serves a request as a commit. That is judged once the node has room, joins its batch's round, and is answered after the round.
 func (x *Exchange) Commit(intent Intent) *api.Problem {
 	p := x.noteReceipt(&intent)
 	if p != nil {
@@ -50,27 +53,58 @@ func (x *Exchange) Commit(intent Intent) *api.Problem {
 	}
 	x.change.Intent, x.change.mayBeRepeat = intent, x.change.key == "" && x.proxyMayRepeat()
 	x.pass.Committing()
-	return x.inTurn(gateway.WorkOf(intent.Writes)+x.pass.Reads()*admission.ItemWork, leaveToCommit)
-}
-
-// leaveToCommit takes a commit out of its batch. Judging it takes as long as dozens of reads, and may wait at many places.
-func leaveToCommit(x *Exchange) *api.Problem {
-	x.server.cfg.Gateway.PrefetchCommit(x.Caller.Session, x.change.key) // the disk works while the batch's other requests are parsed
-	return x.leave(beginCommit)
+	return x.inTurn(gateway.WorkOf(intent.Writes)+x.pass.Reads()*admission.ItemWork, beginCommit)
 }
 
 func beginCommit(x *Exchange) (p *api.Problem) {
 	c, answer := &x.change, answerCommit
+	if len(x.body.bytes()) > admission.SmallBytes { // judging it would hold up the others
+		x.batch.handOn()
+	}
+	x.Caller.Waker = waker{x}
 	if c.Take != nil {
 		answer = answerTake
-		c.committing, p = x.Caller.BeginTake(x.Ctx, &x.batch.round, c.key, c.Take)
+		c.committing, p = x.Caller.BeginTake(x.Ctx, &x.batch.making, c.key, c.Take)
 	} else {
-		c.committing, p = x.Caller.BeginCommit(x.Ctx, &x.batch.round, c.key, c.Writes)
+		c.committing, p = x.Caller.BeginCommit(x.Ctx, &x.batch.making, c.key, c.Writes)
 	}
 	if p == nil {
-		x.next.await(begun, answer)
+		x.next.await(joined, answer)
 	}
 	return p
+}
+
+// A waker is the gateway.Waker of a commit. Its batch calls it too, once it has let go of the request, and whichever call comes second counts.
+type waker struct{ x *Exchange }
+
+func (w waker) Wake() {
+	if w.x.change.wakes.Add(1)%2 == 0 {
+		w.x.server.resumed.enter(w.x)
+	}
+}
+
+// resumed has the commits that have been woken. Those of one burst share a batch.
+type resumed struct {
+	server  *Server
+	mu      sync.Mutex
+	waiting []*Exchange
+}
+
+func (r *resumed) enter(x *Exchange) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiting = append(r.waiting, x); len(r.waiting) == 1 {
+		r.server.workers.Run(r)
+	}
+}
+
+// Serve implements schedule.Task.
+func (r *resumed) Serve() {
+	r.mu.Lock()
+	waiting := r.waiting
+	r.waiting = nil
+	r.mu.Unlock()
+	r.server.serveTogether(waiting, false, (*batch).Serve)
 }
 
 func answerCommit(x *Exchange) *api.Problem {

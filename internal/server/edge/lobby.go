@@ -116,14 +116,23 @@ func sendOverloaded(x *Exchange) *api.Problem {
 
 // serveLobby starts batches in which the requests from a lobby take their next step.
 func (s *Server) serveLobby(waiting []*Exchange) {
+	s.serveTogether(waiting, true, func(b *batch) { s.workers.Run(b) })
+}
+
+// serveTogether starts batches for requests that are in none, and gives the last to a function.
+func (s *Server) serveTogether(waiting []*Exchange, urgent bool, serveLast func(*batch)) {
 	slices.SortFunc(waiting, func(x, y *Exchange) int { return x.budget.deadline().Compare(y.budget.deadline()) })
-	for len(waiting) > 0 {
+	for {
 		b := s.batches.Get().(*batch)
-		b.polled = true
+		b.polled = urgent
 		latest := waiting[0].budget.deadline().Add(maxDeadlineSpread)
 		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].budget.deadline().Before(latest); n++ {
 			b.in[returning].push(waiting[0])
 			waiting = waiting[1:]
+		}
+		if len(waiting) == 0 {
+			serveLast(b)
+			return
 		}
 		s.workers.Run(b)
 	}

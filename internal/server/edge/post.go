@@ -82,14 +82,12 @@ func (p Post) Withdraw() { p.x.filing.withdraw(p.x) }
 
 // Operation returns the round of the request's batch, and room for one read or commit in it.
 func (p Post) Operation() (*gateway.Round, *gateway.Reading, *gateway.Committing) {
-	return &p.x.batch.round, &p.x.fetch.reading, &p.x.change.committing
+	p.x.Caller.Waker = waker{p.x}
+	return &p.x.batch.making, &p.x.fetch.reading, &p.x.change.committing
 }
 
-// Alone goes on to the rest of a handler, which may block and may not use the parser, in a batch that has no other request.
-func (p Post) Alone(rest Handler) *api.Problem { return p.x.leave(rest) }
-
-// AfterRound goes on to the rest of a handler once the round has been ordered.
-func (p Post) AfterRound(rest Handler) { p.x.next.await(begun, rest) }
+// AfterRound goes on to the rest of a handler once that read or commit has only to be finished.
+func (p Post) AfterRound(rest Handler) { p.x.next.await(joined, rest) }
 
 // ObserveCall shows the request's Event to observers as one call, and readies it for the next. Only the first has the sizes of the bodies.
 func (p Post) ObserveCall() {

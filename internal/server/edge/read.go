@@ -38,9 +38,9 @@ func (x *Exchange) Read(r Read) *api.Problem {
 func beginRead(x *Exchange) *api.Problem {
 	f := &x.fetch
 	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Conditional: f.Wanted.NoneMatch != nil}
-	p := x.Caller.BeginRead(x.Ctx, &x.batch.round, &f.reading, request)
+	p := x.Caller.BeginRead(x.Ctx, &x.batch.making, &f.reading, request)
 	if p == nil {
-		x.next.await(begun, answerRead)
+		x.next.await(joined, answerRead)
 	}
 	return p
 }

@@ -107,6 +107,7 @@ type Server struct {
 	workers   schedule.Workers
 	woken     schedule.Lobby[*Exchange]
 	refused   schedule.Lobby[*Exchange]
+	resumed   resumed
 	sleepers  sleepers
 	ticker    schedule.Ticker
 	arrivals  *arrival.Table
@@ -135,8 +136,8 @@ func New(cfg Config) *Server {
 	}
 	s.tokens.HadFirst(cfg.ReplacedTokens)
 	s.tokens.KeepIn(cfg.TokensFile)
-	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
-	s.sleepers.server = s
+	s.batches.New = s.newBatch
+	s.sleepers.server, s.resumed.server = s, s
 	s.woken = schedule.Lobby[*Exchange]{Delay: gatherDelay, Open: s.serveLobby}
 	s.refused = schedule.Lobby[*Exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
 	s.ticker.Idle = cores.Idle

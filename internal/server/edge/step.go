@@ -1,9 +1,6 @@
 package edge
 
-import (
-	"readgate/internal/base/assert"
-	"readgate/internal/server/api"
-)
+import "readgate/internal/base/assert"
 
 // A state says what a request is waiting for. It has no goroutine meanwhile.
 type state uint8
@@ -12,8 +9,8 @@ type state uint8
 const (
 	running   state = iota // nothing: a batch is serving it
 	returning              // a batch, after a lobby
-	leaving                // a batch of its own, in which it may block; it is a commit
-	begun                  // the verdict on its operation, which is in the round
+	joined                 // the start of the round that has its operation
+	heard                  // that round's end, and then its turn to be finished
 	fetching               // its content, from another node
 	composed               // its turn to be written; its answer shows a read
 	overdue                // the second record of that read
@@ -50,14 +47,4 @@ func (s *step) take() Handler {
 	rest := s.resume
 	*s = step{}
 	return rest
-}
-
-// leave goes on to the rest of a handler, which may block and may not use the parser, in a batch that has no other request.
-func (x *Exchange) leave(rest Handler) *api.Problem {
-	if x.batch.idle() {
-		return rest(x)
-	}
-	//sim:probe commit left its batch
-	x.next.await(leaving, rest)
-	return nil
 }

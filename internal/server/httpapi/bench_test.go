@@ -38,7 +38,6 @@ func (instant) Announce(...gateway.Receipt)              {}
 func (instant) Settle(gateway.Receipt, bool)             {}
 func (instant) SetTick(tick time.Duration) time.Duration { return tick }
 func (instant) TakeBack(gateway.Receipt)                 {}
-func (instant) PrefetchCommit(_, _ string)               {}
 func (instant) Expect(int)                               {}
 func (instant) SpanSince(time.Time) arrival.Span         { return arrival.Span{} }
 func (instant) Arrivals() *arrival.Table                 { return arrival.NewTable(time.Now()) }

@@ -36,6 +36,7 @@ func (n *fullNode) Arrive(time.Time) *gateway.Arrival {
 }
 
 func (n *fullNode) BeginCommit(ctx context.Context, _ *gateway.Round, r gateway.CommitRequest) gateway.Committing {
+	r.Sharer.GoAlone()
 	_ = admission.From(ctx).Work(ctx, gateway.WorkOf(r.Writes), nil)
 	return gateway.Committing{}
 }

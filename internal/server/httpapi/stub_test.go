@@ -25,7 +25,7 @@ import (
 // A stub is a gateway that reports what it is asked, for tests of what only
 // the HTTP layer decides. Every shard is at version 7, and commits get 8.
 type stub struct {
-	sharers sync.Map // by *gateway.Reading
+	sharers sync.Map // by *gateway.Reading, or by a commit's context
 	content []byte
 	hold    chan struct{} // if set, requests wait until it is closed
 	err     error
@@ -90,7 +90,8 @@ func (s *stub) Commit(ctx context.Context, r gateway.CommitRequest) (readgate.Ou
 	return s.FinishCommit(ctx, s.BeginCommit(ctx, nil, r))
 }
 
-func (s *stub) BeginCommit(_ context.Context, _ *gateway.Round, r gateway.CommitRequest) gateway.Committing {
+func (s *stub) BeginCommit(ctx context.Context, _ *gateway.Round, r gateway.CommitRequest) gateway.Committing {
+	s.sharers.Store(ctx, r.Sharer)
 	r.Writes = append([]readgate.Write(nil), r.Writes...)
 	for i := range r.Writes {
 		r.Writes[i].Content = []byte(string(r.Writes[i].Content))
@@ -99,8 +100,10 @@ func (s *stub) BeginCommit(_ context.Context, _ *gateway.Round, r gateway.Commit
 	return gateway.Committing{}
 }
 
-func (s *stub) FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error) {
-	s.wait(nil)
+func (s *stub) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
+	stored, _ := s.sharers.Load(ctx)
+	sharer, _ := stored.(gateway.Sharer)
+	s.wait(sharer)
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, s.err
 }
 
@@ -307,7 +310,5 @@ func (*stub) ShowsChanges() bool  { return false }
 func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.ShownDocument, gateway.Receipt, error) {
 	panic("takes are tested on a real node")
 }
-
-func (*stub) PrefetchCommit(_, _ string) {}
 
 func (*stub) DropEpoch(context.Context, readgate.Epoch) error { return nil }

@@ -91,24 +91,10 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 			return f.Serve(x, body)
 		}
 	}
-	if f.answer = answer; answer.AwaitsBegin() {
-		return x.Post().Alone(beginPost)
-	}
-	return awaitPost(x)
-}
-
-func beginPost(x *edge.Exchange) *api.Problem {
-	round, _, _ := x.Post().Operation()
-	frontOf(x).answer.Begin(x.Ctx, round)
-	return awaitPost(x)
-}
-
-// awaitPost answers the post, unless it has put an operation in the round.
-func awaitPost(x *edge.Exchange) *api.Problem {
-	if frontOf(x).answer.Pending() {
+	if f.answer = answer; answer.Pending() {
 		x.Post().AfterRound(finishPost)
 	} else {
-		sendAnswer(x, frontOf(x).answer)
+		sendAnswer(x, answer)
 	}
 	return nil
 }

@@ -23,9 +23,6 @@ func FuzzServe(f *testing.F) {
 	f.Add([]byte(`{"id": 1, "method": "tools/call", "params": {"name": "commit", "arguments": {"writes": "[{\"shard\": \"a\", \"delete\": true}]"}}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		a := mcpapi.Serve(t.Context(), mcpapi.Post{Caller: &api.Caller{Gateway: allInParts{}}, Body: body, Arrive: func() {}, Committing: new(gateway.Committing)})
-		if a.AwaitsBegin() {
-			a.Begin(t.Context(), nil)
-		}
 		defer a.Release()
 		if len(a.Calls) == 0 || (a.Status == 202) != (len(a.Body) == 0) || len(a.Body) > 0 && !jsontext.Value(a.Body).IsValid() {
 			t.Errorf("got %d %q", a.Status, a.Body)

@@ -7,7 +7,6 @@
 package mcpapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -57,7 +56,6 @@ type Answer struct {
 	Calls []Call
 
 	pending *invocation
-	unbegun bool
 	// Room that is used again: for a message that comes alone, and for the call that is being made.
 	message    [1]message
 	invocation invocation
@@ -98,15 +96,6 @@ func (a *Answer) Finish(ctx context.Context) {
 		a.pending = nil
 		in.conclude(out, p)
 	}
-}
-
-// AwaitsBegin reports whether the post is a commit. Beginning that may block, so Serve leaves it to Begin.
-func (a *Answer) AwaitsBegin() bool { return a.unbegun }
-
-// Begin adds that commit to a round. The answer stays Pending unless the commit is refused. The post's Headers need not last until then.
-func (a *Answer) Begin(ctx context.Context, round *gateway.Round) {
-	a.unbegun, a.pending.Round = false, round
-	a.Finish(ctx)
 }
 
 // Release ends the use of the answer.
@@ -169,6 +158,7 @@ func Serve(ctx context.Context, post Post) *Answer {
 // may permit or forgive them (rule 11). JSON-RPC leaves the order to the server.
 func (x *exchange) serveBatch(messages []message) {
 	x.Caller.GoAlone()
+	x.Caller.Waker = nil // its commits wait on this goroutine
 	rank := func(m *message) int {
 		switch {
 		case !m.isRequest():
@@ -201,10 +191,7 @@ func (x *exchange) serveBatch(messages []message) {
 func (x *exchange) serveAlone(m *message) {
 	x.Round, x.Reading, x.Committing = new(gateway.Round), new(gateway.Reading), new(gateway.Committing)
 	defer x.Reading.Release()
-	if x.serve(m); x.answer.AwaitsBegin() {
-		x.answer.Begin(x.ctx, x.Round)
-	}
-	if x.answer.Pending() {
+	if x.serve(m); x.answer.Pending() {
 		x.Round.Submit(x.ctx, false)
 		x.answer.Finish(x.ctx)
 	}
@@ -291,11 +278,8 @@ func (x *exchange) callTool(m *message, call *Call) *failure {
 		in.conclude(output{}, api.Problemf(readgate.Unavailable, "The time for this batch had run out, so this call was not made: send it again."))
 	default:
 		x.Caller.Call = callID(x.Client, m.ID)
-		if in.rest, x.answer.pending = t.run, in; t.action == Commit {
-			in.Headers, in.Client, x.answer.unbegun = nil, bytes.Clone(x.Client), true
-		} else {
-			x.answer.Finish(x.ctx)
-		}
+		in.rest, x.answer.pending = t.run, in
+		x.answer.Finish(x.ctx)
 	}
 	return nil
 }

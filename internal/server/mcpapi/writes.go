@@ -157,6 +157,7 @@ func (in *invocation) refuseHeading(w *readgate.Write) *api.Problem {
 			return nil
 		}
 		in.Arrive()
+		in.Caller.GoAlone()
 		held, err := in.Caller.Gateway.Holds(in.ctx, in.Caller.Session, h.Shard, h.Version)
 		if err != nil {
 			return api.ProblemOf(err)

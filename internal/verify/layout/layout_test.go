@@ -22,7 +22,7 @@ var oversized = map[string]int{
 	"core/session.State":     168,
 	"gateway.Gateway":        144,
 	"consensus.Peer":         118,
-	"server/edge.Exchange":   88,
+	"server/edge.Exchange":   87,
 	"node.Node":              73,
 	"core/judge.trial":       73,
 	"server/operator.routes": 72,

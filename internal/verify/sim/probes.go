@@ -18,7 +18,7 @@ var probes = []string{
 	"blob staged again",
 	"read older than the window",
 	"request left a batch of several",
-	"commit left its batch",
+	"commit was parked",
 	"delivery proved",
 	"answer taken back",
 	"last write held up",
