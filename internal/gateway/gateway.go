@@ -28,8 +28,8 @@ import (
 	"readgate/internal/gateway/part"
 	"readgate/internal/gateway/quota"
 	"readgate/internal/gateway/rollcall"
+	"readgate/internal/gateway/sessioncache"
 	"readgate/internal/gateway/turns"
-	"readgate/internal/gateway/views"
 	"readgate/internal/gateway/watchers"
 	"readgate/internal/net/rpc"
 	"readgate/internal/replica"
@@ -43,7 +43,7 @@ type Config struct {
 	Sequencer  *submit.Client
 	Partitions *replica.Store
 	Turns      *turns.Client
-	// ViewBytes is the memory for copies of sessions. Slow uploads may hold as much again.
+	// ViewBytes is the memory for the cache of sessions. Slow uploads may hold as much again.
 	ViewBytes int64
 	// MaxCheckedReads, unless it is 0, lets a test treat a small read set as a large one.
 	MaxCheckedReads int
@@ -65,7 +65,7 @@ type Gateway struct {
 	atHand        replica.AtHand
 	cache         *content.Cache
 	forecast      content.Forecast
-	views         *views.Table
+	sessions      *sessioncache.Cache
 	pursuedWrites atomic.Int64 // see refused.go
 	holding       *holding
 	held          atomic.Bool // see HoldCommits
@@ -86,7 +86,7 @@ type Gateway struct {
 
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
-	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions)}
 	g.roll = rollcall.New(&cfg.Partitions.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals, g.backUpNotice)
 	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
 	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Merges: new(merge.Texts), Space: &g.Space}
@@ -95,7 +95,8 @@ func New(cfg Config) *Gateway {
 	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.holding, g.seed, g.atHand = newHolding(cfg.ViewBytes), newSeed(), replica.AtHandIn(cfg.Partitions)
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
-	cfg.Sequencer.Watch(g.views)
+	g.sessions = sessioncache.New(cfg.Partitions, g.atHand, cfg.ViewBytes)
+	cfg.Sequencer.Watch(g.sessions)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	go g.retellAfterRestarts()
 	return g

@@ -30,7 +30,7 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 // stake returns what the read would replace. It asks other nodes only if that is needed and this node cannot tell.
 func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
 	request := replica.StakeRequest{Session: r.session, Subject: r.read.Subject, RequestID: r.read.RequestID, At: r.again.First, Decided: r.decided}
-	if stake, known = r.g.views.Stake(&request); !known {
+	if stake, known = r.g.sessions.Stake(&request); !known {
 		stake, known = r.g.atHand.Stake(&request)
 	}
 	if known || !needed {
@@ -45,7 +45,7 @@ func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
 		return session.Stake{}, false
 	}
 	if answer.Untried {
-		r.g.views.NoteUntried(r.session, r.decided)
+		r.g.sessions.NoteUntried(r.session, r.decided)
 	}
 	return *answer, true
 }

@@ -8,8 +8,12 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/judge"
+	"readgate/internal/gateway/sessioncache"
 	"readgate/internal/replica"
 )
+
+// briefThought is less than any model takes between a read and a commit, and more than a replica usually lags.
+const briefThought = 20 * time.Millisecond
 
 // firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
 func (w *witness) firstLook(ctx context.Context, atLeast readgate.Position) error {
@@ -30,13 +34,21 @@ func (k *keyed) viewFitsSpan() bool {
 	return k.view.Changed <= k.span.From() && !k.forgettable()
 }
 
-// takeLatestView uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
+// takeLatestView uses the gateway's cache of sessions if that will do, and otherwise asks a replica.
 func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) error {
-	if k.view = k.g.views.View(k.viewRoom, k.session, k.key, k.keyHash != readgate.ID{}, k.g.Sequencer.SessionHorizon()); k.view != nil {
+	cached := sessioncache.Request{Session: k.session, NotBefore: k.g.Sequencer.SessionHorizon(), FirstByte: k.g.firstByte(&k.span), Room: k.viewRoom}
+	cached.Floor = k.g.Directory.Map().Settings.Floor
+	if k.keyHash != (readgate.ID{}) {
+		cached.Key = k.key
+	}
+	var last readgate.Position
+	if k.view, last = k.g.sessions.View(&cached); k.view != nil {
 		//sim:probe commit judged by a kept view
+		//sim:plant stale-kept-view-believed insert k.view.At, k.view.KeyAt = max(k.view.At, atLeast), max(k.view.At, atLeast)
 		return k.awaitHangUp(ctx)
 	}
-	request := k.viewRequest(atLeast)
+	// A replica that is a moment behind the log is worth a try. It has all that an agent did before it last thought.
+	request := k.viewRequest(min(atLeast, max(last, k.g.Sequencer.ReachedBy(cached.FirstByte.Add(-briefThought)))))
 	request.Room = k.viewRoom
 	if k.view = k.g.atHand.View(request); k.view != nil && !k.view.Unsettled {
 		return k.awaitHangUp(ctx)

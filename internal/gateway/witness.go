@@ -115,10 +115,10 @@ func (w *witness) begin(ctx context.Context) error {
 	return w.checkClient()
 }
 
-// isPlain reports whether the commit's writes are few, and are made from nothing but their bases.
+// isPlain reports whether the commit's writes are made from nothing but their bases.
 func (w *witness) isPlain() bool {
 	isCopy := func(write readgate.Write) bool { return write.From != "" }
-	return w.intent.Take == nil && len(w.intent.Writes) < minBulkWrites && !slices.ContainsFunc(w.intent.Writes, isCopy)
+	return w.intent.Take == nil && !slices.ContainsFunc(w.intent.Writes, isCopy)
 }
 
 // followAnswer acts on what the sequencer has said of the session, when it has placed no decision. fetches are those that the attempt claimed.

@@ -111,7 +111,7 @@ func (r *replica) keysSince(session readgate.ID, k *latestKeys, after readgate.P
 			hashes = append(hashes, event.KeyHash(binary.LittleEndian.Uint32(hash)))
 		}
 	}
-	if !r.allKeysListed {
+	if !r.listsAllKeys(session) {
 		return nil, false
 	}
 	if k.listed > 0 {

@@ -68,9 +68,8 @@ func (o *Ops) complete() (err error) {
 		return err
 	}
 	o.encoded = o.encoded[:0]
-	watched := o.watcher != nil && o.watcher.Watching()
 	return o.split.Complete(o.results, func(e *event.Event, r *sequencer.Result) {
-		if watched {
+		if o.watcher != nil {
 			o.watcher.Placed(&o.header, e, r.Link)
 		}
 	})

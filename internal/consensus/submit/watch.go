@@ -9,8 +9,6 @@ import (
 // A Watcher is told of the sessions' events that a client has put in the log, on the goroutine that first asks for
 // their answers, and so not always in their order. It hears of none whose result was lost. Its methods must not block.
 type Watcher interface {
-	// Watching reports whether it wants to be told at present.
-	Watching() bool
 	// Placed must keep none of its arguments. The header has only what a session's state depends on.
 	Placed(h *event.Header, e *event.Event, link sequencer.Link)
 }

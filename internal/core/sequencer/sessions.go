@@ -60,7 +60,7 @@ func (s *Sequencer) undisturbed(session check) bool {
 }
 
 // A Link ties a session's event to the one before it. A gateway that knows the session up to
-// Previous, and then applies this event, has missed nothing. See package views.
+// Previous, and then applies this event, has missed nothing. See package sessioncache.
 type Link struct {
 	// Previous is a position after which the session had no other event, and was not pruned.
 	Previous readgate.Position

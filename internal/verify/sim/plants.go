@@ -194,6 +194,8 @@ var plants = map[string]int{
 	"kept-view-ignores-keys":      1, // it takes every key for new
 	"kept-view-outlives-prune":    1, // the sequencer does not tell it of a cutoff
 	"kept-view-ignores-tombstone": 1, // it starts from a pruned session as from a new one
+	"stale-kept-view-believed":    1, // a commit claims that a copy which has missed events is current
+	"known-session-taken-for-new": 1, // a replica gives an empty past for a session that it has stored
 	"forgotten-keys":              1, // a checkpoint drops the list of a session's keys
 
 	// Large read sets, and rejections that the leader writes.

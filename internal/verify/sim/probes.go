@@ -11,6 +11,7 @@ var probes = []string{
 	"commit judged by a kept view",
 	"kept view missed an event",
 	"kept views evicted",
+	"finished session dropped from the cache",
 	"commit rejected by the leader",
 	"large read set sifted",
 	"large read set sifted again",

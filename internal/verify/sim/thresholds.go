@@ -1,13 +1,14 @@
 package main
 
 const (
-	clusterPackage   = "readgate/internal/core/cluster"
-	replicaPackage   = "readgate/internal/replica"
-	routePackage     = "readgate/internal/replica/route"
-	blobPackage      = "readgate/internal/storage/blob"
-	schedulePackage  = "readgate/internal/server/schedule"
-	sequencerPackage = "readgate/internal/core/sequencer"
-	tombstonePackage = "readgate/internal/storage/tombstone"
+	clusterPackage      = "readgate/internal/core/cluster"
+	replicaPackage      = "readgate/internal/replica"
+	routePackage        = "readgate/internal/replica/route"
+	blobPackage         = "readgate/internal/storage/blob"
+	schedulePackage     = "readgate/internal/server/schedule"
+	sequencerPackage    = "readgate/internal/core/sequencer"
+	sessionCachePackage = "readgate/internal/gateway/sessioncache"
+	tombstonePackage    = "readgate/internal/storage/tombstone"
 )
 
 // thresholdEdits let a seed reach what otherwise takes more nodes or more load than a run can have.
@@ -50,6 +51,10 @@ var thresholdEdits = []edit{
 
 	// Half of the processes put every flag in an archive.
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
+	// A gateway drops a session as soon as another has ended its first task, and lets few events wait.
+	{sessionCachePackage, "stripes = 64", "stripes = 1"},
+	{sessionCachePackage, "keptWhenDone = 8", "keptWhenDone = 1"},
+	{sessionCachePackage, "maxPending = 128", "maxPending = 6"},
 
 	// Any commit waits for replicas that lag.
 	{"readgate/internal/gateway", "minBulkWrites = 16", "minBulkWrites = 1"},

@@ -1,0 +1,141 @@
+// Package sessioncache keeps the sessions that use one gateway, so that their reads and commits need not ask a replica.
+//
+// An agent mostly stays on one node, whose gateway then makes every event of its session. The
+// gateway can apply those events itself, at the positions that the sequencer gave them.
+//
+// The invariant is that an entry is what a replica would have had at some position. So it can be out of date but never wrong, and the
+// sequencer checks a judgement that rests on it just as it checks one that rests on a replica which is behind. Three things keep the invariant:
+//
+//   - An entry starts from its session's past, which a replica gives. Unless this node can tell at once that there is
+//     none, that is fetched while the agent thinks, in calls that many sessions share.
+//   - With each event the sequencer says where the session's previous one was. An event is
+//     applied only once the entry has come that far. If one stays missing, the past is fetched again.
+//   - An entry has a hash of each key that its session has used. It says that a key is new only
+//     if none matches, and otherwise says nothing.
+//
+// Trusting the gateway's own events alone would be simpler, and wrong. A result can be lost though
+// its event was placed, another node may serve the session, and a cutoff prunes it with no event of
+// its own. None of these needs a case here: each shows as a previous event that the entry lacks.
+package sessioncache
+
+import (
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/replica"
+)
+
+// Replicas is what a Cache needs of a replica.Store.
+type Replicas interface {
+	Pasts(requests []replica.PastRequest, done func(i int, past *replica.Past))
+}
+
+// AtHand is what it needs of a replica.AtHand.
+type AtHand interface {
+	EmptyPast(request replica.PastRequest) (replica.Past, bool)
+}
+
+// A Cache is one gateway's sessions. It is safe for concurrent use, and none of its methods waits.
+type Cache struct {
+	atHand  AtHand
+	table   table
+	fetcher fetcher
+}
+
+// New returns a cache that takes about budgetBytes at most.
+func New(replicas Replicas, atHand AtHand, budgetBytes int64) *Cache {
+	c := &Cache{atHand: atHand}
+	c.table.init(budgetBytes)
+	c.fetcher = fetcher{replicas: replicas, table: &c.table}
+	return c
+}
+
+// Placed implements submit.Watcher.
+func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
+	e := c.table.lock(ev.Owner, true)
+	if e.last == 0 && !link.Recent {
+		if past, ok := c.atHand.EmptyPast(replica.PastRequest{Session: e.id, AtLeast: link.Previous}); ok {
+			e.takePast(&past)
+		}
+	}
+	done := e.add(h, ev, link)
+	wanted := e.wantsPast()
+	c.table.unlock(e)
+	if wanted {
+		c.fetcher.want(e)
+	}
+	if done {
+		c.table.dropSoon(e, ev.Position)
+	}
+}
+
+// A Request asks for a commit's view.
+type Request struct {
+	Session readgate.ID
+	// Key is zero if the gateway has made it up.
+	Key readgate.ID
+	// NotBefore is the oldest position as of which a view is of any use.
+	NotBefore readgate.Position
+	// Floor is the cluster's. No past from before it is good.
+	Floor     readgate.Position
+	FirstByte time.Time
+	Room      *replica.ViewRoom
+}
+
+// View returns a session's latest reads, if they are known and settled and the key is known to be new. Otherwise it
+// returns nil, and a replica has to be asked. last is the position of the latest event that the session has had here.
+func (c *Cache) View(q *Request) (view *replica.View, last readgate.Position) {
+	e := c.table.lock(q.Session, false)
+	if e == nil {
+		return nil, 0
+	}
+	defer c.table.unlock(e)
+	if e.hasPast && e.pastAt < q.Floor {
+		e.hasPast = false
+		e.wantPastIfBehind()
+	}
+	if e.catchUp(); !e.hasPast || e.at < max(e.last, q.NotBefore) || e.mayLackLateFetch(q.FirstByte) {
+		return nil, e.last
+	}
+	//sim:plant kept-view-ignores-keys false
+	if q.Key != (readgate.ID{}) && !e.keys.lack(q.Key) {
+		return nil, e.last
+	}
+	v := q.Room.New()
+	if !e.state.Fill(&v.View, e.at, e.at, q.Room.Reads) || v.Unsettled {
+		return nil, e.last
+	}
+	v.At, v.KeyAt, v.Cutoff, v.Late, e.setbacks = e.at, e.at, e.pastAt, e.state.LateFetches(), 0
+	return v, e.last
+}
+
+// Stake is replica.AtHand.Stake, from the session's entry.
+func (c *Cache) Stake(q *replica.StakeRequest) (stake session.Stake, ok bool) {
+	e := c.table.lock(q.Session, false)
+	if e == nil {
+		return stake, false
+	}
+	defer c.table.unlock(e)
+	if !e.state.Empty() || e.at < q.Decided || q.Subject.IsSearch() { // otherwise the reads since have nothing at stake
+		e.catchUp()
+	}
+	if e.hasPast && e.at >= q.Decided && q.At > e.endedBy {
+		return q.StakeIn(&e.state), true
+	}
+	if q.Decided < e.untriedBefore {
+		return session.Stake{Untried: true, Alone: true}, true
+	}
+	return stake, false
+}
+
+// NoteUntried keeps a replica's word that a session was untried at a position.
+// A new session's reads mostly come before its past has been fetched, and so only the first has to ask.
+func (c *Cache) NoteUntried(session readgate.ID, at readgate.Position) {
+	if e := c.table.lock(session, false); e != nil {
+		e.untriedBefore = max(e.untriedBefore, at+1)
+		c.table.unlock(e)
+	}
+}

@@ -1,0 +1,250 @@
+package sessioncache
+
+import (
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
+	"readgate/internal/replica"
+)
+
+const (
+	// A session that has just been served elsewhere must have eventsToSettle here in a row before its past is
+	// fetched, and twice as many after each fetch that was of no use. An agent that wanders then costs few.
+	eventsToSettle, maxSetbacks = 3, 5
+	// maxPending is the most events that wait to be applied.
+	maxPending = 128
+)
+
+// An entry is what a gateway knows of one session.
+//
+// Its events are applied only when a question needs them. A task's reads then cost one append each, and the memory of the
+// state is touched once. That memory is borrowed: a session that has no reads gives it back, and so takes only its entry.
+type entry struct {
+	mu sync.Mutex
+	id readgate.ID
+	// If hasPast, state and keys are as of at. Every event here up to last has been applied, is pending or has been dropped.
+	at, last readgate.Position
+	pending  *pending // or nil
+	hasPast  bool
+	// isFirstTask is set if the session had no past, and has had no accept.
+	isFirstTask bool
+	// untilFetch is the number of events that must still come before the past is fetched, or 0 if that is not wanted.
+	untilFetch int
+	wanted     bool // it has come to 0
+	fetching   bool
+	setbacks   int // fetches since the last view
+
+	counted counted
+	// The state has no read that had ended by endedBy.
+	endedBy readgate.Position
+	// pastAt is where the state was last taken from a replica, and pastCame when, unless it was empty.
+	pastAt   readgate.Position
+	pastCame time.Time
+	// untriedBefore is a position before which the session is known to be untried; see session.Stake.
+	untriedBefore readgate.Position
+
+	keys       keys
+	memory     *session.Memory // which the state has borrowed, or nil
+	stateBytes int
+	state      session.State
+}
+
+// add takes an event that the gateway has had placed. It reports whether that has ended the session's first task, which is often its last.
+func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done bool) {
+	if ev.Position <= e.at {
+		return false // the past had it
+	}
+	if link.Previous > e.last || !e.hasPast && e.last == 0 {
+		e.noteGap(link)
+	}
+	if e.pending == nil {
+		e.pending = sparePending.Get().(*pending)
+	}
+	e.pending.add(h, ev, link.Previous)
+	if e.last = max(e.last, ev.Position); e.untilFetch > 0 {
+		e.untilFetch--
+		e.wanted = e.untilFetch == 0
+	}
+	if len(e.pending.events) > maxPending {
+		e.catchUp()
+		e.dropPending()
+		e.wantPastIfBehind()
+	} else if ev.Kind == event.KindDecision && e.memory != nil { // its commit has just brought the state into the processor's cache
+		wasFirst := e.isFirstTask
+		e.catchUp()
+		return wasFirst && !e.isFirstTask
+	}
+	return false
+}
+
+// noteGap is for an event whose previous one has not been seen. Results are heard on several goroutines, so that may yet come.
+func (e *entry) noteGap(link sequencer.Link) {
+	if e.untilFetch > 0 && e.pending != nil && len(e.pending.events) > eventsToSettle { // an earlier gap is still open, or has only just closed
+		e.catchUp()
+		e.dropPending()
+	}
+	if e.untilFetch = 1; link.Recent {
+		e.untilFetch = eventsToSettle << e.setbacks
+	}
+}
+
+func (e *entry) wantPastIfBehind() {
+	if e.untilFetch == 0 && (!e.hasPast || e.at < e.last) {
+		e.untilFetch = eventsToSettle << e.setbacks
+	}
+}
+
+// wantsPast reports whether it is time to fetch the past. If so, pastRequest must follow.
+func (e *entry) wantsPast() bool {
+	if !e.wanted || e.fetching {
+		return false
+	}
+	e.wanted, e.fetching = false, true
+	return true
+}
+
+// pastRequest returns what to ask for, unless the missing events have come meanwhile. If so, endFetch must follow.
+func (e *entry) pastRequest() (_ replica.PastRequest, ok bool) {
+	if e.catchUp(); e.hasPast && e.at >= e.last {
+		e.fetching = false
+		return replica.PastRequest{}, false
+	}
+	return replica.PastRequest{Session: e.id, AtLeast: e.pending.lastGap(e.last), KeysAfter: e.at}, true
+}
+
+// endFetch takes a past, which is nil if the fetch has failed.
+func (e *entry) endFetch(past *replica.Past) {
+	if e.fetching, e.setbacks = false, min(e.setbacks+1, maxSetbacks); past != nil && (!e.hasPast || past.At > e.at) {
+		e.takePast(past)
+	}
+	if !e.hasPast || e.pending.lastGap(e.last) > e.at {
+		e.wantPastIfBehind()
+	}
+}
+
+func (e *entry) takePast(past *replica.Past) {
+	var state session.State
+	if !past.Empty() && wire.Unmarshal(past.State, &state) != nil {
+		return
+	}
+	e.giveBack()
+	e.state, e.hasPast, e.isFirstTask = state, true, past.Empty()
+	e.at, e.pastAt, e.last = past.At, past.At, max(e.last, past.At)
+	if e.keys.add(past); !past.Empty() {
+		e.endedBy, e.pastCame, e.stateBytes = past.At, time.Now(), state.MemoryBytes()
+	}
+}
+
+// mayLackLateFetch reports whether a commit may have come before an answer whose second record is in the past. A past does not show those.
+func (e *entry) mayLackLateFetch(firstByte time.Time) bool {
+	return !e.pastCame.IsZero() && firstByte.Sub(e.pastCame) < timing.UnwrittenFor
+}
+
+var (
+	spareEvents   = sync.Pool{New: func() any { return new(session.Event) }}
+	spareMemories = sync.Pool{New: func() any { return new(session.Memory) }}
+)
+
+// catchUp applies the pending events, up to the first whose previous one is missing.
+func (e *entry) catchUp() {
+	if !e.hasPast || e.pending == nil {
+		return
+	}
+	decoded, taken := spareEvents.Get().(*session.Event), 0
+	for i := range e.pending.events {
+		p := &e.pending.events[i]
+		//sim:plant kept-view-ignores-gaps false
+		if p.previous > e.at {
+			//sim:probe kept view missed an event
+			break
+		}
+		if taken++; p.position > e.at {
+			e.apply(p, decoded)
+		}
+	}
+	spareEvents.Put(decoded)
+	if taken == 0 {
+		return
+	} else if e.pending.events = slices.Delete(e.pending.events, 0, taken); len(e.pending.events) == 0 {
+		e.dropPending()
+	}
+	if e.stateBytes = e.state.MemoryBytes(); e.state.Empty() {
+		e.giveBack()
+	}
+}
+
+func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
+	header, encoded := e.pending.open(p)
+	if err := decoded.Decode(&encoded); err != nil {
+		panic(err) // this gateway encoded it
+	}
+	if e.memory == nil {
+		e.memory = spareMemories.Get().(*session.Memory)
+		e.memory.LendTo(&e.state)
+	}
+	e.state.Apply(&header, decoded)
+	if e.at = p.position; p.kind == event.KindDecision {
+		d := &decoded.Decision
+		if e.isFirstTask = e.isFirstTask && d.Effect == event.Rejected; d.Keyed() {
+			e.keys.use(d.Key)
+		}
+	}
+}
+
+// giveBack leaves the state no record, and so is for one that is empty or is not used again.
+func (e *entry) giveBack() {
+	if e.memory != nil {
+		e.memory.TakeFrom(&e.state)
+		spareMemories.Put(e.memory)
+		e.memory, e.endedBy, e.stateBytes = nil, e.at, 0
+	}
+}
+
+func (e *entry) dropPending() {
+	if e.pending != nil {
+		e.pending.release()
+		e.pending = nil
+	}
+}
+
+// bytes returns about the memory that the entry takes, with its place in the table.
+func (e *entry) bytes() int {
+	const placeBytes = 48
+	return placeBytes + int(unsafe.Sizeof(*e)) + e.stateBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
+}
+
+// keys has a sorted hash of each key that a session has used, unless some are unknown.
+type keys struct {
+	hashes  []event.KeyHash
+	unknown bool
+}
+
+func (k *keys) add(past *replica.Past) {
+	if k.unknown = k.unknown || !past.KeysListed; k.unknown {
+		k.hashes = nil
+	} else if len(past.Keys) > 0 {
+		k.hashes = append(k.hashes, past.Keys...)
+		slices.Sort(k.hashes)
+		k.hashes = slices.Compact(k.hashes)
+	}
+}
+
+func (k *keys) use(key readgate.ID) {
+	if i, found := slices.BinarySearch(k.hashes, event.HashOfKey(key)); !found && !k.unknown {
+		k.hashes = slices.Insert(k.hashes, i, event.HashOfKey(key))
+	}
+}
+
+// lack reports whether a key is sure not to have been used.
+func (k *keys) lack(key readgate.ID) bool {
+	_, found := slices.BinarySearch(k.hashes, event.HashOfKey(key))
+	return !found && !k.unknown
+}
