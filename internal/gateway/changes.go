@@ -69,7 +69,7 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 	}
 	if len(glimpse.Shown) > 0 {
 		shards = Reading{g: g, named: request.Named, Receipt: Receipt{session: readgate.SessionID(request.Session), glimpse: glimpse, alone: true}}
-		round.add(g, &glimpsing{&shards}, shards.op(event.KindGlimpse))
+		round.add(g, shards.session, &glimpsing{&shards}, shards.op(event.KindGlimpse))
 	}
 	round.Submit(ctx, false)
 	if err := cmp.Or(shards.err, feed.err); err != nil {

@@ -71,9 +71,9 @@ func (o *orderer) park(ctx context.Context) bool {
 	case p.round == nil || o.rides():
 		return false
 	case !w.endsWithClient():
-		p.round.add(w.g, o, &o.operation.Op)
+		p.round.add(w.g, w.session, o, &o.operation.Op)
 	case w.barrier == nil:
-		p.round.add(w.g, (*roundBarrier)(o), &sequencer.Op{})
+		p.round.add(w.g, w.session, (*roundBarrier)(o), &sequencer.Op{})
 	default:
 		return w.barrier.known() && o.startAlone(ctx)
 	}

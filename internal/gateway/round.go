@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/prefetch"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
@@ -18,6 +19,7 @@ type Round struct {
 	g            *Gateway // nil while it is empty
 	ops          submit.Ops
 	participants []participant
+	sessions     []readgate.ID // of each of those
 	scratch      readOp
 	local        []*Reading // have yet to be looked up, and to become participants
 
@@ -40,6 +42,7 @@ type hearer interface {
 
 func (r *Round) addRead(reading *Reading, guess *replica.Head) {
 	r.g, r.participants = reading.g, append(r.participants, participant{reading: reading})
+	r.sessions = append(r.sessions, reading.session)
 	r.ops.Add(r.scratch.of(reading, guess))
 }
 
@@ -59,9 +62,9 @@ func (r *Round) lookUp() {
 }
 
 // add puts an operation after all that have been begun.
-func (r *Round) add(g *Gateway, m hearer, op *sequencer.Op) {
+func (r *Round) add(g *Gateway, session readgate.ID, m hearer, op *sequencer.Op) {
 	r.lookUp()
-	r.g, r.participants = g, append(r.participants, participant{commit: m})
+	r.g, r.participants, r.sessions = g, append(r.participants, participant{commit: m}), append(r.sessions, session)
 	r.ops.Add(op)
 }
 
@@ -108,6 +111,9 @@ func (r *Round) Hear() {
 			prefetch.Object(m.reading)
 		}
 	}
+	if len(r.sessions) > 1 {
+		r.g.sessions.Expect(r.sessions)
+	}
 	err, took := r.ops.Err(), now.Sub(r.submitted)
 	for i, m := range r.participants {
 		answer, reading := r.ops.Answer(i), m.reading
@@ -127,7 +133,7 @@ func (r *Round) Hear() {
 	}
 	r.prefetch()
 	clear(r.participants)
-	r.participants = r.participants[:0]
+	r.participants, r.sessions = r.participants[:0], r.sessions[:0]
 	r.ops.Reset()
 }
 

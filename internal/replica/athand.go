@@ -39,12 +39,10 @@ func (a AtHand) EmptyPast(request PastRequest) (past Past, ok bool) {
 	if a.store.Directory.Map() == nil { // the leader may answer a new node before it has one
 		return past, false
 	}
-	r := a.current(request.Session, request.AtLeast)
-	var name nameProbe
-	if r == nil || r.with(func() { past, name = r.emptyPast(request) }) != nil {
-		return past, false
+	if r := a.current(request.Session, request.AtLeast); r != nil {
+		return emptyPast(r, request)
 	}
-	return past, (name.known || !name.probe.NeedsDisk()) && r.completePast(&past, &name)
+	return past, false
 }
 
 // Head is Store.HeadOf, or returns nil.

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
-	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -23,12 +21,6 @@ type Past struct {
 	KeysListed bool
 	Keys       []event.KeyHash
 }
-
-// emptyState is that of a session which has had no event.
-var emptyState = wire.Marshal(new(session.State))
-
-// Empty reports whether the session is as if it had had no event.
-func (p *Past) Empty() bool { return bytes.Equal(p.State, emptyState) }
 
 // Fields implements wire.Message.
 func (p *Past) Fields(c *wire.Codec) {
@@ -103,11 +95,13 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 
 // past returns a session's past. It returns nil if a gateway could not judge by that alone: in a
 // quarantine or a restore, or if the name has a tombstone.
-func (r *replica) past(request PastRequest) *Past {
-	var past Past
+func (r *replica) past(request PastRequest) (past *Past) {
+	if empty, ok := emptyPast(r, request); ok {
+		return &empty
+	}
 	var name nameProbe
-	if r.with(func() {
-		if past, name = r.emptyPast(request); past.State != nil || !r.givesPasts() {
+	err := r.with(func() {
+		if !givesPasts(r) {
 			return
 		}
 		at := r.position()
@@ -115,69 +109,26 @@ func (r *replica) past(request PastRequest) *Past {
 		defer r.keepOrUnload(request.Session, s)
 		name = r.probeName(request.Session, s)
 		// In the middle of a batch the state is ahead of the replica's position.
-		past = Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
+		past = &Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
 		past.Keys, past.KeysListed = r.keysSince(request.Session, &s.keys, request.KeysAfter)
-	}) != nil || !r.completePast(&past, &name) {
+	})
+	if err != nil || past == nil {
 		return nil
 	}
-	return &past
-}
-
-func (r *replica) givesPasts() bool {
-	m := r.store.Directory.Map()
-	return !r.inQuarantine(m) && m.Settings.Awaits == 0
-}
-
-// emptyPast returns the past from before a session's first event, if that is late enough and the event is still in the backlog, or has yet to come.
-// Otherwise the past has no State. It applies no event, and so leaves a new session as cheap for this replica as for the others.
-func (r *replica) emptyPast(request PastRequest) (Past, nameProbe) {
-	id, at := request.Session, r.position()
-	r.expectSession(id)
-	//sim:plant known-session-taken-for-new false 2 3
-	if !r.givesPasts() || r.cachedSession(id) != nil || r.mayHaveRecord(id) {
-		return Past{}, nameProbe{}
-	}
-	first, found := r.firstInBacklog(id)
-	if found {
-		at = min(at, first.Position-1)
-	}
-	// A first event that was placed in a quarantine prunes its session, also if that has been lifted since.
-	if at < request.AtLeast || first.restored || !found && r.store.Directory.Map().Settings.Floor != 0 {
-		return Past{}, nameProbe{}
-	}
-	return Past{At: at, State: emptyState, KeysListed: r.listsAllKeys(id)}, r.probeName(id, new(cachedSession))
-}
-
-// firstInBacklog returns a session's oldest event there.
-func (r *replica) firstInBacklog(id readgate.ID) (first deferred, found bool) {
-	r.store.backlogs.Lock()
-	newest, entries := r.backlog.buckets[bucketOf(id)].newest, r.backlog.entries
-	r.store.backlogs.Unlock()
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	w.events = chainOf(w.events[:0], entries, newest)
-	for i := range w.events {
-		if w.events[i].Owner == id {
-			first, found = w.events[i], true
-		}
-	}
-	return first, found
-}
-
-// completePast adds what the tombstones say, and reports whether there is a past to give. The caller does not hold the lock.
-func (r *replica) completePast(past *Past, name *nameProbe) bool {
-	if past.State == nil {
-		return false
-	}
-	standing, err := r.standingOf(name)
+	standing, err := r.standingOf(&name)
 	//sim:plant kept-view-ignores-tombstone false 2
 	if err != nil || standing.pruned {
-		return false
+		return nil
 	}
 	if standing.unlistedKeys {
 		past.Keys, past.KeysListed = nil, false
 	}
-	return true
+	return past
+}
+
+func givesPasts(r *replica) bool {
+	m := r.store.Directory.Map()
+	return !r.inQuarantine(m) && m.Settings.Awaits == 0
 }
 
 type pastRequests []PastRequest

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -53,22 +54,43 @@ func New(replicas Replicas, atHand AtHand, budgetBytes int64) *Cache {
 	return c
 }
 
+// Expect prefetches what the next events of some sessions will touch. Each step needs the memory of the one before.
+func (c *Cache) Expect(sessions []readgate.ID) {
+	for _, id := range sessions {
+		b, _ := c.table.bucketOf(id)
+		prefetch.Object(b)
+	}
+	for _, id := range sessions {
+		c.table.peek(id, func(e *entry) { prefetch.Object(&e.head) })
+	}
+	for _, id := range sessions {
+		c.table.peek(id, func(e *entry) {
+			if e.pending.expect(); e.memory != nil {
+				prefetch.Object(e)
+			}
+		})
+	}
+}
+
 // Placed implements submit.Watcher.
 func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
-	e := c.table.lock(ev.Owner, true)
-	if e.last == 0 && !link.Recent {
-		if past, ok := c.atHand.EmptyPast(replica.PastRequest{Session: e.id, AtLeast: link.Previous}); ok {
-			e.takePast(&past)
+	var done, wanted bool
+	c.table.with(ev.Owner, true, func(e *entry) {
+		if e.last == 0 && !link.Recent {
+			if past, ok := c.atHand.EmptyPast(replica.PastRequest{Session: e.id, AtLeast: link.Previous}); ok {
+				e.takePast(&past)
+			}
 		}
-	}
-	done := e.add(h, ev, link)
-	wanted := e.wantsPast()
-	c.table.unlock(e)
+		if e.memory != nil { // a read of this session has something at stake
+			e.state.Expect()
+		}
+		done, wanted = e.add(h, ev, link), e.wantsPast()
+	})
 	if wanted {
-		c.fetcher.want(e)
+		c.fetcher.want(ev.Owner)
 	}
 	if done {
-		c.table.dropSoon(e, ev.Position)
+		c.table.dropSoon(doneTask{ev.Owner, ev.Position})
 	}
 }
 
@@ -88,54 +110,54 @@ type Request struct {
 // View returns a session's latest reads, if they are known and settled and the key is known to be new. Otherwise it
 // returns nil, and a replica has to be asked. last is the position of the latest event that the session has had here.
 func (c *Cache) View(q *Request) (view *replica.View, last readgate.Position) {
-	e := c.table.lock(q.Session, false)
-	if e == nil {
-		return nil, 0
-	}
-	defer c.table.unlock(e)
+	c.table.with(q.Session, false, func(e *entry) { view, last = e.view(q), e.last })
+	return view, last
+}
+
+func (e *entry) view(q *Request) *replica.View {
+	prefetch.Object(e)
+	prefetch.Room(e.keys.hashes)
 	if e.hasPast && e.pastAt < q.Floor {
 		e.hasPast = false
 		e.wantPastIfBehind()
 	}
 	if e.catchUp(); !e.hasPast || e.at < max(e.last, q.NotBefore) || e.mayLackLateFetch(q.FirstByte) {
-		return nil, e.last
+		return nil
 	}
 	//sim:plant kept-view-ignores-keys false
 	if q.Key != (readgate.ID{}) && !e.keys.lack(q.Key) {
-		return nil, e.last
+		return nil
 	}
 	v := q.Room.New()
 	if !e.state.Fill(&v.View, e.at, e.at, q.Room.Reads) || v.Unsettled {
-		return nil, e.last
+		return nil
 	}
 	v.At, v.KeyAt, v.Cutoff, v.Late, e.setbacks = e.at, e.at, e.pastAt, e.state.LateFetches(), 0
-	return v, e.last
+	return v
 }
 
 // Stake is replica.AtHand.Stake, from the session's entry.
 func (c *Cache) Stake(q *replica.StakeRequest) (stake session.Stake, ok bool) {
-	e := c.table.lock(q.Session, false)
-	if e == nil {
-		return stake, false
+	c.table.with(q.Session, false, func(e *entry) { stake, ok = e.stake(q) })
+	return stake, ok
+}
+
+var untried = session.Stake{Untried: true, Alone: true}
+
+func (e *entry) stake(q *replica.StakeRequest) (session.Stake, bool) {
+	if e.isNew && e.at >= q.Decided && !q.Subject.IsSearch() {
+		return untried, true
 	}
-	defer c.table.unlock(e)
-	if !e.state.Empty() || e.at < q.Decided || q.Subject.IsSearch() { // otherwise the reads since have nothing at stake
-		e.catchUp()
-	}
-	if e.hasPast && e.at >= q.Decided && q.At > e.endedBy {
+	if e.catchUp(); e.hasPast && e.at >= q.Decided && q.At > e.endedBy {
 		return q.StakeIn(&e.state), true
+	} else if q.Decided < e.untriedBefore {
+		return untried, true
 	}
-	if q.Decided < e.untriedBefore {
-		return session.Stake{Untried: true, Alone: true}, true
-	}
-	return stake, false
+	return session.Stake{}, false
 }
 
 // NoteUntried keeps a replica's word that a session was untried at a position.
 // A new session's reads mostly come before its past has been fetched, and so only the first has to ask.
 func (c *Cache) NoteUntried(session readgate.ID, at readgate.Position) {
-	if e := c.table.lock(session, false); e != nil {
-		e.untriedBefore = max(e.untriedBefore, at+1)
-		c.table.unlock(e)
-	}
+	c.table.with(session, false, func(e *entry) { e.untriedBefore = max(e.untriedBefore, at+1) })
 }

@@ -103,8 +103,12 @@ func TestSessionsShareAFetchAndKeepToTheBudget(t *testing.T) {
 }
 
 func entriesOf(c *Cache) (n int) {
-	for i := range c.table.stripes {
-		n += len(c.table.stripes[i].young) + len(c.table.stripes[i].old)
+	for i := range c.table.buckets {
+		for _, e := range c.table.buckets[i].entries {
+			if e != nil {
+				n++
+			}
+		}
 	}
 	return n
 }
@@ -143,7 +147,7 @@ func TestFinishedTasksDoNotCrowdOutAnAgentThatThinks(t *testing.T) {
 		viewOf(c, id, readgate.ID{})
 		placeAccept(c, id, 2*task+3, 2*task+2)
 	}
-	if view := viewOf(c, agent, readgate.ID{}); view == nil || len(view.Reads) != 1 || entriesOf(c) > 1+stripes*keptWhenDone {
+	if view := viewOf(c, agent, readgate.ID{}); view == nil || len(view.Reads) != 1 || entriesOf(c) > 1+keptWhenDone {
 		t.Errorf("it keeps %d sessions, and shows %+v", entriesOf(c), view)
 	}
 }

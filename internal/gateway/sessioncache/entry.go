@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -28,33 +29,34 @@ const (
 // Its events are applied only when a question needs them. A task's reads then cost one append each, and the memory of the
 // state is touched once. That memory is borrowed: a session that has no reads gives it back, and so takes only its entry.
 type entry struct {
-	mu sync.Mutex
-	id readgate.ID
-	// If hasPast, state and keys are as of at. Every event here up to last has been applied, is pending or has been dropped.
-	at, last readgate.Position
-	pending  *pending // or nil
-	hasPast  bool
-	// isFirstTask is set if the session had no past, and has had no accept.
-	isFirstTask bool
-	// untilFetch is the number of events that must still come before the past is fetched, or 0 if that is not wanted.
-	untilFetch int
-	wanted     bool // it has come to 0
-	fetching   bool
-	setbacks   int // fetches since the last view
-
-	counted counted
+	head
 	// The state has no read that had ended by endedBy.
 	endedBy readgate.Position
 	// pastAt is where the state was last taken from a replica, and pastCame when, unless it was empty.
 	pastAt   readgate.Position
 	pastCame time.Time
+	state    session.State
+}
+
+// A head is all of an entry that a read touches, unless that has something at stake.
+type head struct {
+	id readgate.ID
+	// If hasPast, state and keys are as of at. Every event here up to last has been applied, is pending or has been dropped.
+	at, last readgate.Position
+	pending  pending
+	keys     keys
+	memory   *session.Memory // which the state has borrowed, or nil
 	// untriedBefore is a position before which the session is known to be untried; see session.Stake.
 	untriedBefore readgate.Position
 
-	keys       keys
-	memory     *session.Memory // which the state has borrowed, or nil
-	stateBytes int
-	state      session.State
+	stateBytes, countedBytes int
+	// untilFetch is the number of events that must still come before the past is wanted, or 0 if none is missing.
+	untilFetch       int16
+	setbacks         uint8 // fetches since the last view
+	wanted, fetching bool
+	hasPast          bool
+	// isFirstTask is set if the session had no past, and has had no accept. isNew is set while its state is still that empty past.
+	isFirstTask, isNew bool
 }
 
 // add takes an event that the gateway has had placed. It reports whether that has ended the session's first task, which is often its last.
@@ -65,9 +67,6 @@ func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done
 	if link.Previous > e.last || !e.hasPast && e.last == 0 {
 		e.noteGap(link)
 	}
-	if e.pending == nil {
-		e.pending = sparePending.Get().(*pending)
-	}
 	e.pending.add(h, ev, link.Previous)
 	if e.last = max(e.last, ev.Position); e.untilFetch > 0 {
 		e.untilFetch--
@@ -75,7 +74,7 @@ func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done
 	}
 	if len(e.pending.events) > maxPending {
 		e.catchUp()
-		e.dropPending()
+		e.pending.drop()
 		e.wantPastIfBehind()
 	} else if ev.Kind == event.KindDecision && e.memory != nil { // its commit has just brought the state into the processor's cache
 		wasFirst := e.isFirstTask
@@ -87,9 +86,9 @@ func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done
 
 // noteGap is for an event whose previous one has not been seen. Results are heard on several goroutines, so that may yet come.
 func (e *entry) noteGap(link sequencer.Link) {
-	if e.untilFetch > 0 && e.pending != nil && len(e.pending.events) > eventsToSettle { // an earlier gap is still open, or has only just closed
+	if e.untilFetch > 0 && len(e.pending.events) > eventsToSettle { // an earlier gap is still open, or has only just closed
 		e.catchUp()
-		e.dropPending()
+		e.pending.drop()
 	}
 	if e.untilFetch = 1; link.Recent {
 		e.untilFetch = eventsToSettle << e.setbacks
@@ -120,9 +119,10 @@ func (e *entry) pastRequest() (_ replica.PastRequest, ok bool) {
 	return replica.PastRequest{Session: e.id, AtLeast: e.pending.lastGap(e.last), KeysAfter: e.at}, true
 }
 
-// endFetch takes a past, which is nil if the fetch has failed.
-func (e *entry) endFetch(past *replica.Past) {
-	if e.fetching, e.setbacks = false, min(e.setbacks+1, maxSetbacks); past != nil && (!e.hasPast || past.At > e.at) {
+// endFetch takes a past, which is nil if the fetch has failed. The request may be that of an entry which has since been dropped.
+func (e *entry) endFetch(request *replica.PastRequest, past *replica.Past) {
+	e.fetching, e.setbacks = false, min(e.setbacks+1, maxSetbacks)
+	if past != nil && request.KeysAfter <= e.at && (!e.hasPast || past.At > e.at) {
 		e.takePast(past)
 	}
 	if !e.hasPast || e.pending.lastGap(e.last) > e.at {
@@ -131,15 +131,14 @@ func (e *entry) endFetch(past *replica.Past) {
 }
 
 func (e *entry) takePast(past *replica.Past) {
-	var state session.State
-	if !past.Empty() && wire.Unmarshal(past.State, &state) != nil {
+	e.giveBack()
+	e.state, e.isNew = session.State{}, past.Empty()
+	if e.isFirstTask, e.hasPast = e.isNew, e.isNew || wire.Unmarshal(past.State, &e.state) == nil; !e.hasPast {
 		return
 	}
-	e.giveBack()
-	e.state, e.hasPast, e.isFirstTask = state, true, past.Empty()
 	e.at, e.pastAt, e.last = past.At, past.At, max(e.last, past.At)
-	if e.keys.add(past); !past.Empty() {
-		e.endedBy, e.pastCame, e.stateBytes = past.At, time.Now(), state.MemoryBytes()
+	if e.keys.add(past); !e.isNew {
+		e.endedBy, e.pastCame, e.stateBytes = past.At, time.Now(), e.state.MemoryBytes()
 	}
 }
 
@@ -155,9 +154,10 @@ var (
 
 // catchUp applies the pending events, up to the first whose previous one is missing.
 func (e *entry) catchUp() {
-	if !e.hasPast || e.pending == nil {
+	if !e.hasPast || len(e.pending.events) == 0 {
 		return
 	}
+	prefetch.Object(e.pending.room)
 	decoded, taken := spareEvents.Get().(*session.Event), 0
 	for i := range e.pending.events {
 		p := &e.pending.events[i]
@@ -174,7 +174,7 @@ func (e *entry) catchUp() {
 	if taken == 0 {
 		return
 	} else if e.pending.events = slices.Delete(e.pending.events, 0, taken); len(e.pending.events) == 0 {
-		e.dropPending()
+		e.pending.drop()
 	}
 	if e.stateBytes = e.state.MemoryBytes(); e.state.Empty() {
 		e.giveBack()
@@ -191,7 +191,7 @@ func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
 		e.memory.LendTo(&e.state)
 	}
 	e.state.Apply(&header, decoded)
-	if e.at = p.position; p.kind == event.KindDecision {
+	if e.at, e.isNew = p.position, false; p.kind == event.KindDecision {
 		d := &decoded.Decision
 		if e.isFirstTask = e.isFirstTask && d.Effect == event.Rejected; d.Keyed() {
 			e.keys.use(d.Key)
@@ -208,17 +208,9 @@ func (e *entry) giveBack() {
 	}
 }
 
-func (e *entry) dropPending() {
-	if e.pending != nil {
-		e.pending.release()
-		e.pending = nil
-	}
-}
-
-// bytes returns about the memory that the entry takes, with its place in the table.
+// bytes returns about the memory that the entry takes.
 func (e *entry) bytes() int {
-	const placeBytes = 48
-	return placeBytes + int(unsafe.Sizeof(*e)) + e.stateBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
+	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
 }
 
 // keys has a sorted hash of each key that a session has used, unless some are unknown.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate"
 	"readgate/internal/replica"
 )
 
@@ -21,19 +22,19 @@ type fetcher struct {
 	table    *table
 
 	mu     sync.Mutex
-	wanted []*entry
+	wanted []readgate.ID
 	// fetchedBytes is the memory that pasts have taken since a time.
 	since        time.Time
 	fetchedBytes atomic.Int64
 }
 
-func (f *fetcher) want(e *entry) {
+func (f *fetcher) want(session readgate.ID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.wanted) == 0 {
 		time.AfterFunc(fetchEvery, f.fetch)
 	}
-	f.wanted = append(f.wanted, e)
+	f.wanted = append(f.wanted, session)
 }
 
 func (f *fetcher) fetch() {
@@ -45,15 +46,13 @@ func (f *fetcher) fetch() {
 	}
 	f.mu.Unlock()
 
-	var asked []*entry
 	var requests []replica.PastRequest
-	for _, e := range wanted {
-		f.update(e, func() {
-			request, ok := e.pastRequest()
-			if ok && f.fetchedBytes.Load() <= f.table.budgetBytes {
-				asked, requests = append(asked, e), append(requests, request)
+	for _, session := range wanted {
+		f.table.with(session, false, func(e *entry) {
+			if request, ok := e.pastRequest(); ok && f.fetchedBytes.Load() <= f.table.budgetBytes {
+				requests = append(requests, request)
 			} else if ok {
-				e.endFetch(nil)
+				e.endFetch(&request, nil)
 			}
 		})
 	}
@@ -61,20 +60,10 @@ func (f *fetcher) fetch() {
 		return
 	}
 	f.replicas.Pasts(requests, func(i int, past *replica.Past) {
-		e := asked[i]
-		f.update(e, func() {
-			if e.endFetch(past); past != nil && !past.Empty() {
+		f.table.with(requests[i].Session, false, func(e *entry) {
+			if e.endFetch(&requests[i], past); past != nil && !past.Empty() {
 				f.fetchedBytes.Add(int64(e.bytes()))
 			}
 		})
 	})
-}
-
-// update changes an entry, unless that has been dropped. Its past would then only crowd out others.
-func (f *fetcher) update(e *entry, change func()) {
-	if f.table.has(e) {
-		e.mu.Lock()
-		change()
-		f.table.unlock(e)
-	}
 }

@@ -7,17 +7,22 @@ import (
 	"unsafe"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
 
-// pending has those of a session's events that have yet to be applied, in the order of their positions.
+// pending has those of a session's events that have yet to be applied, in the order of their positions. The zero value has none.
 type pending struct {
 	events []pendingEvent
 	bodies []byte
-	// The lists begin in here, which holds a usual task.
-	eventRoom [12]pendingEvent
-	bodyRoom  [512]byte
+	room   *pendingRoom // in which both begin
+}
+
+// A pendingRoom holds a usual task.
+type pendingRoom struct {
+	events [12]pendingEvent
+	bodies [480]byte
 }
 
 // A pendingEvent is an event, what it needs of its batch's header, and its sequencer.Link.Previous.
@@ -29,18 +34,29 @@ type pendingEvent struct {
 	kind                                 event.Kind
 }
 
-var sparePending = sync.Pool{New: func() any {
-	p := new(pending)
-	p.events, p.bodies = p.eventRoom[:0], p.bodyRoom[:0]
-	return p
-}}
+var spareRooms = sync.Pool{New: func() any { return new(pendingRoom) }}
 
-func (p *pending) release() {
-	p.events, p.bodies = p.eventRoom[:0], p.bodyRoom[:0]
-	sparePending.Put(p)
+// drop leaves no event, and gives back their memory.
+func (p *pending) drop() {
+	if p.room != nil {
+		spareRooms.Put(p.room)
+		*p = pending{}
+	}
+}
+
+// expect prefetches what add will write to.
+func (p *pending) expect() {
+	const usualBodyBytes = 48
+	fromLast := p.events[max(0, len(p.events)-1):]
+	prefetch.Room(fromLast[:0:min(2, cap(fromLast))])
+	prefetch.Room(p.bodies[len(p.bodies):][:0:min(usualBodyBytes, cap(p.bodies)-len(p.bodies))])
 }
 
 func (p *pending) add(h *event.Header, e *event.Event, previous readgate.Position) {
+	if p.room == nil {
+		p.room = spareRooms.Get().(*pendingRoom)
+		p.events, p.bodies = p.room.events[:0], p.room.bodies[:0]
+	}
 	place := len(p.events)
 	for place > 0 && p.events[place-1].position > e.Position {
 		place--
@@ -58,29 +74,16 @@ func (p *pending) open(e *pendingEvent) (event.Header, event.Event) {
 		event.Event{Kind: e.kind, Position: e.position, Version: e.version, Body: p.bodies[e.body:][:e.bodyBytes]}
 }
 
-// lastGap returns the earliest position from which the events lead to another without a gap. It may be called on nil.
+// lastGap returns the earliest position from which the events lead to another without a gap.
 func (p *pending) lastGap(to readgate.Position) readgate.Position {
-	if p != nil {
-		for _, e := range slices.Backward(p.events) {
-			if e.position >= to {
-				to = min(to, e.previous)
-			}
+	for _, e := range slices.Backward(p.events) {
+		if e.position >= to {
+			to = min(to, e.previous)
 		}
 	}
 	return to
 }
 
-// bytes may be called on nil.
 func (p *pending) bytes() int {
-	if p == nil {
-		return 0
-	}
-	bytes := int(unsafe.Sizeof(*p))
-	if cap(p.events) > len(p.eventRoom) {
-		bytes += cap(p.events) * int(unsafe.Sizeof(pendingEvent{}))
-	}
-	if cap(p.bodies) > len(p.bodyRoom) {
-		bytes += cap(p.bodies)
-	}
-	return bytes
+	return cap(p.events)*int(unsafe.Sizeof(pendingEvent{})) + cap(p.bodies)
 }

@@ -1,6 +1,8 @@
 package sessioncache
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -8,141 +10,152 @@ import (
 )
 
 const (
-	stripes = 64
-	// keptWhenDone is how many entries stay in each stripe after their first task, for the case that their sessions go on.
-	keptWhenDone = 8
+	// ways makes a bucket one line of the processor's cache.
+	ways = 5
+	// bytesPerBucket is the budget over the number of buckets. It is that of two small entries, so few buckets are ever full.
+	bytesPerBucket = 2 << 10
+	// keptWhenDone is how many entries stay after their first task, for the case that their sessions go on.
+	keptWhenDone = 512
 )
 
-// A table finds entries, and keeps them within a budget. An entry joins the young whenever it is used. Once those have taken half the
-// budget the old are dropped, and the young become the old. An entry that is dropped may still be used, and is then only lost.
+// A table finds entries, and keeps them within a budget. It is flat, so that a round's misses in the processor's cache can overlap.
 type table struct {
+	buckets     []bucket
 	budgetBytes int64
-	generation  atomic.Uint32
-	youngBytes  atomic.Int64
-	aging       sync.Mutex
-	stripes     [stripes]stripe
+	bytes       atomic.Int64
+	// hand goes round the buckets while they are over the budget. It drops the entries that have not been used since it last came by.
+	hand atomic.Uint64
+
+	mu       sync.Mutex
+	done     [keptWhenDone]doneTask // a ring
+	nextDone int
 }
 
-// A stripe has the entries whose IDs end alike. Its mutex is never held while an entry's is taken.
-type stripe struct {
-	mu         sync.Mutex
-	young, old map[readgate.ID]*entry
-	done       [keptWhenDone]doneEntry // a ring
-	nextDone   int
+// A bucket's mutex guards its entries too.
+type bucket struct {
+	sync.Mutex
+	entries [ways]*entry
+	tags    [ways]uint16
+	used    [ways]bool
 }
 
-// A doneEntry had ended its first task at a position.
-type doneEntry struct {
-	*entry
-	ended readgate.Position
+// A doneTask is a session's first, which has ended at a position.
+type doneTask struct {
+	session readgate.ID
+	at      readgate.Position
 }
 
-// counted is what an entry has added to the young of some generation.
-type counted struct {
-	generation uint32
-	bytes      int
-}
+var spareEntries = sync.Pool{New: func() any { return new(entry) }}
 
 func (t *table) init(budgetBytes int64) {
-	t.budgetBytes = budgetBytes
-	for i := range t.stripes {
-		t.stripes[i].young = map[readgate.ID]*entry{}
-	}
+	t.buckets, t.budgetBytes = make([]bucket, max(1, budgetBytes/bytesPerBucket)), budgetBytes
 }
 
-func (t *table) stripeOf(id readgate.ID) *stripe { return &t.stripes[id[len(id)-1]%stripes] }
+// bucketOf returns a session's bucket, and its tag there.
+func (t *table) bucketOf(id readgate.ID) (*bucket, uint16) {
+	hash := binary.LittleEndian.Uint64(id[len(id)-8:])
+	i, _ := bits.Mul64(hash, uint64(len(t.buckets)))
+	return &t.buckets[i], uint16(hash)
+}
 
-// lock returns a session's entry, or nil if it has none and none is to be made. Call unlock next.
-func (t *table) lock(id readgate.ID, create bool) *entry {
-	s := t.stripeOf(id)
-	s.mu.Lock()
-	e := s.young[id]
-	if e == nil {
-		if e = s.old[id]; e != nil {
-			delete(s.old, id)
-		} else if create {
-			e = &entry{id: id}
-		}
-		if e != nil {
-			s.young[id] = e
+// find returns the way of a session's entry, or -1.
+func (b *bucket) find(id readgate.ID, tag uint16) int {
+	for way, e := range b.entries {
+		if b.tags[way] == tag && e != nil && e.id == id {
+			return way
 		}
 	}
-	if s.mu.Unlock(); e != nil {
-		e.mu.Lock()
-	}
-	return e
+	return -1
 }
 
-// unlock counts what the entry takes now.
-func (t *table) unlock(e *entry) {
-	grown := t.recount(e, e.bytes())
-	if e.mu.Unlock(); grown != 0 && t.youngBytes.Add(grown) > t.budgetBytes/2 {
-		t.age()
-	}
-}
-
-func (t *table) recount(e *entry, bytes int) (grown int64) {
-	now := counted{t.generation.Load(), bytes}
-	if grown = int64(bytes); e.counted.generation == now.generation {
-		grown -= int64(e.counted.bytes)
-	}
-	e.counted = now
-	return grown
-}
-
-func (t *table) age() {
-	t.aging.Lock()
-	defer t.aging.Unlock()
-	if t.youngBytes.Load() <= t.budgetBytes/2 {
-		return
-	}
-	//sim:probe kept views evicted
-	t.generation.Add(1)
-	t.youngBytes.Store(0)
-	for i := range t.stripes {
-		s := &t.stripes[i]
-		s.mu.Lock()
-		clear(s.old)
-		if s.old, s.young = s.young, s.old; s.young == nil {
-			s.young = map[readgate.ID]*entry{}
+// peek calls f with what is probably a session's entry, if it has one. It touches only the bucket.
+func (t *table) peek(id readgate.ID, f func(*entry)) {
+	b, tag := t.bucketOf(id)
+	b.Lock()
+	defer b.Unlock()
+	for way, e := range b.entries {
+		if b.tags[way] == tag && e != nil {
+			f(e)
 		}
-		s.mu.Unlock()
 	}
 }
 
-// has reports whether an entry is still in the table.
-func (t *table) has(e *entry) bool {
-	s := t.stripeOf(e.id)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.young[e.id] == e || s.old[e.id] == e
+// with calls f with a session's entry, unless it has none and none is to be made. f may keep no pointer to that.
+func (t *table) with(id readgate.ID, create bool, f func(*entry)) {
+	b, tag := t.bucketOf(id)
+	b.Lock()
+	way := b.find(id, tag)
+	if way < 0 && create {
+		way = t.makeRoom(b, tag)
+		b.entries[way], b.tags[way] = spareEntries.Get().(*entry), tag
+		b.entries[way].id = id
+	}
+	grown := 0
+	if way >= 0 {
+		e := b.entries[way]
+		f(e)
+		grown = e.bytes() - e.countedBytes
+		e.countedBytes, b.used[way] = e.countedBytes+grown, true
+	}
+	if b.Unlock(); grown != 0 && t.bytes.Add(int64(grown)) > t.budgetBytes {
+		t.shrink()
+	}
 }
 
-// dropSoon has an entry dropped unless its session soon goes on. With a name for each
+// makeRoom returns an empty way.
+func (t *table) makeRoom(b *bucket, tag uint16) int {
+	victim := int(tag) % ways
+	for way, e := range b.entries {
+		if e == nil {
+			return way
+		} else if !b.used[way] {
+			victim = way
+		}
+	}
+	b.used = [ways]bool{}
+	t.drop(b, victim)
+	return victim
+}
+
+func (t *table) drop(b *bucket, way int) {
+	e := b.entries[way]
+	t.bytes.Add(-int64(e.countedBytes))
+	e.giveBack()
+	e.pending.drop()
+	*e, b.entries[way] = entry{}, nil
+	spareEntries.Put(e)
+}
+
+func (t *table) shrink() {
+	for range 2 * len(t.buckets) {
+		if t.bytes.Load() <= t.budgetBytes {
+			return
+		}
+		b := &t.buckets[t.hand.Add(1)%uint64(len(t.buckets))]
+		b.Lock()
+		for way, e := range b.entries {
+			if e != nil && !b.used[way] {
+				//sim:probe kept views evicted
+				t.drop(b, way)
+			}
+		}
+		b.used = [ways]bool{}
+		b.Unlock()
+	}
+}
+
+// dropSoon has a session dropped unless it soon goes on. With a name for each
 // task, the sessions that have ended would otherwise crowd out those whose agents are thinking.
-func (t *table) dropSoon(e *entry, at readgate.Position) {
-	s := t.stripeOf(e.id)
-	s.mu.Lock()
-	oldest := s.done[s.nextDone]
-	s.done[s.nextDone], s.nextDone = doneEntry{e, at}, (s.nextDone+1)%len(s.done)
-	s.mu.Unlock()
-	if oldest.entry == nil {
-		return
-	}
-	oldest.mu.Lock()
-	defer oldest.mu.Unlock()
-	if oldest.last != oldest.ended {
-		return
-	}
-	//sim:probe finished session dropped from the cache
-	oldest.giveBack()
-	oldest.hasPast = false // for whoever has just found it
-	t.youngBytes.Add(t.recount(oldest.entry, 0))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.young[oldest.id] == oldest.entry {
-		delete(s.young, oldest.id)
-	} else if s.old[oldest.id] == oldest.entry {
-		delete(s.old, oldest.id)
+func (t *table) dropSoon(task doneTask) {
+	t.mu.Lock()
+	oldest := t.done[t.nextDone]
+	t.done[t.nextDone], t.nextDone = task, (t.nextDone+1)%len(t.done)
+	t.mu.Unlock()
+	b, tag := t.bucketOf(oldest.session)
+	b.Lock()
+	defer b.Unlock()
+	if way := b.find(oldest.session, tag); way >= 0 && b.entries[way].last == oldest.at {
+		//sim:probe finished session dropped from the cache
+		t.drop(b, way)
 	}
 }

@@ -51,9 +51,10 @@ var thresholdEdits = []edit{
 
 	// Half of the processes put every flag in an archive.
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
-	// A gateway drops a session as soon as another has ended its first task, and lets few events wait.
-	{sessionCachePackage, "stripes = 64", "stripes = 1"},
-	{sessionCachePackage, "keptWhenDone = 8", "keptWhenDone = 1"},
+	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
+	{sessionCachePackage, "\t\"math/bits\"\n", "\"math/bits\"; \"math/rand/v2\"\n"},
+	{sessionCachePackage, "init(budgetBytes int64) {", "init(budgetBytes int64) { budgetBytes <<= 3 * rand.N(3);"},
+	{sessionCachePackage, "keptWhenDone = 512", "keptWhenDone = 1"},
 	{sessionCachePackage, "maxPending = 128", "maxPending = 6"},
 
 	// Any commit waits for replicas that lag.
