@@ -21,10 +21,22 @@ const (
 	// On a tight disk a segment is compacted if its size over tightShare is garbage. That is twice the padding of the smallest steps.
 	tightShare = minStepBytes / pageBytes / 2
 
-	maxSpares = 3
-	// SlackSegments are the spares, the active segment, and one that is being emptied.
-	SlackSegments = maxSpares + 2
+	usualSpares = 3
+	// SlackSegments are those spares, the active segment, and one that is being emptied.
+	SlackSegments = usualSpares + 2
 )
+
+// maxSpares returns how many emptied files to keep. A busy log loses about half of its segments at each cut, and needs as many
+// before the next. Spares are used before any new file, so they never take a store past the size that it has had. It requires s.mu.
+func (s *Store) maxSpares() int {
+	switch {
+	case s.tight:
+		return 0
+	case s.opts.Sequential:
+		return max(usualSpares, len(s.segments))
+	}
+	return usualSpares
+}
 
 // due reports whether to compact seg, supposing that it is the sparsest. One that is all garbage costs nothing, and
 // a sequential store waits for that. Another store lets garbage grow to half of its live bytes, and to twice them while there is room.
@@ -103,7 +115,7 @@ func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.err == nil {
-		if s.tight && len(s.spares) > 0 {
+		if len(s.spares) > s.maxSpares() {
 			seg, s.spares = s.spares[0], s.spares[1:]
 			return seg, true
 		}
@@ -204,9 +216,6 @@ func (s *Store) retire(seg *segment) error {
 		return nil
 	}
 	seg.readers.Wait() // no location names seg, so no reader can join
-	if err := s.dir.removeIndex(seg.name); err != nil {
-		return err
-	}
 	s.mu.Lock()
 	delete(s.segments, seg.number)
 	file := s.takeFile(seg)
@@ -215,7 +224,7 @@ func (s *Store) retire(seg *segment) error {
 	_, faulty := s.faulty[seg.number]
 	delete(s.faulty, seg.number)
 	// An oversized file would make its next segment look sparse even when full.
-	reuse := len(s.spares) < maxSpares && !faulty && seg.fileBytes <= ReusableBytes(s.opts.SegmentBytes)
+	reuse := len(s.spares) < s.maxSpares() && !faulty && seg.fileBytes <= ReusableBytes(s.opts.SegmentBytes)
 	if reuse {
 		s.spares = append(s.spares, seg)
 	}

@@ -148,12 +148,17 @@ func secureEnd(f vfs.File, contents []byte, last extent) error {
 	return f.SyncData()
 }
 
-// create starts a segment, in the file of spare unless that is nil.
+// create starts a segment, in the file of spare unless that is nil. A spare has kept its index, which saves a start from scanning it.
 func (d directory) create(number uint32, spare *segment) (*segment, vfs.File, error) {
 	seg := &segment{name: name{number, rand.Uint32()}}
 	path := d.file(seg.name, segmentSuffix)
 	if spare != nil {
+		//sim:probe segment reused
 		seg.fileBytes = spare.fileBytes
+		//sim:plant reused-file-keeps-salt insert seg.salt = spare.salt; path = d.file(seg.name, segmentSuffix)
+		if err := d.removeIndex(spare.name); err != nil {
+			return nil, nil, err
+		}
 		if err := d.fs.Rename(d.file(spare.name, segmentSuffix), path); err != nil { //nolint:forbidigo // one sync below serves this and a new file
 			return nil, nil, err
 		}
@@ -162,13 +167,19 @@ func (d directory) create(number uint32, spare *segment) (*segment, vfs.File, er
 	if err != nil {
 		return nil, nil, err
 	}
+	//sim:plant reused-file-renamed-unsynced skip if spare != nil
 	if err := d.sync(); err != nil {
 		return nil, nil, errors.Join(err, f.Close())
 	}
 	return seg, f, nil
 }
 
-func (d directory) remove(seg *segment) error { return d.fs.Remove(d.file(seg.name, segmentSuffix)) }
+func (d directory) remove(seg *segment) error {
+	if err := d.removeIndex(seg.name); err != nil {
+		return err
+	}
+	return d.fs.Remove(d.file(seg.name, segmentSuffix))
+}
 
 // writeIndex requires that the records it lists are synced. It does not sync
 // the directory: an index that is lost is rebuilt.

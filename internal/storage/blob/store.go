@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -232,14 +233,19 @@ func (s *Store) Delete(id ID) {
 }
 
 // DiskBytes returns the size of the store's files.
-func (s *Store) DiskBytes() (n int64) {
+func (s *Store) DiskBytes() int64 { return s.bytesWithSpares(math.MaxInt) }
+
+// NeededBytes is DiskBytes without the further spares that a sequential store keeps only while it is large.
+func (s *Store) NeededBytes() int64 { return s.bytesWithSpares(usualSpares) }
+
+func (s *Store) bytesWithSpares(spares int) (n int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
 		n += seg.fileBytes + seg.indexBytes
 	}
-	for _, seg := range s.spares {
-		n += seg.fileBytes
+	for _, seg := range s.spares[:min(len(s.spares), spares)] {
+		n += seg.fileBytes + seg.indexBytes
 	}
 	return n
 }

@@ -46,6 +46,7 @@ type writer struct {
 	active     *segment    // nil until there is something to write
 	file       *sharedFile // the active segment's
 	usedBytes  int64       // of the active segment
+	readyBytes int64       // the part of its file that has blocks; see grow.go
 	entries    []entry     // of the active segment
 	buf        []byte
 
@@ -186,6 +187,9 @@ func (w *writer) flush() error {
 	if w.opts.SegmentBytes >= 16*pageBytes {
 		w.buf = append(w.buf, make([]byte, -len(w.buf)&(pageBytes-1))...)
 	}
+	if err := w.grow(int64(len(w.buf))); err != nil {
+		return err
+	}
 	n, err := w.file.Write(w.buf)
 	w.usedBytes, w.buf = w.usedBytes+int64(n), w.buf[:0]
 	return err
@@ -225,7 +229,7 @@ func (w *writer) begin() error {
 	if err != nil {
 		return err
 	}
-	w.active, w.file = seg, share(file)
+	w.active, w.file, w.readyBytes = seg, share(file), seg.fileBytes
 	w.keepOpen(seg, w.file)
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -154,5 +154,5 @@ func (s *Store) Empty() bool {
 	return len(s.ids) == 0
 }
 
-// DiskBytes returns the size of the store's files.
-func (s *Store) DiskBytes() int64 { return s.blobs.DiskBytes() }
+// DiskBytes returns the size of the store's files, without most of those that are kept for reuse.
+func (s *Store) DiskBytes() int64 { return s.blobs.NeededBytes() }

@@ -177,7 +177,7 @@ func (l *Log) drop(from, to int) {
 // DiskBytes is Bytes, or more if the entries are so small that padding takes most of
 // the files. It leaves out the files that are kept for reuse.
 func (l *Log) DiskBytes() int64 {
-	return max(l.Bytes(), withoutSlack(l.records.blobs.DiskBytes(), segmentBytes(l.cacheBytes)))
+	return max(l.Bytes(), withoutSlack(l.records.blobs.NeededBytes(), segmentBytes(l.cacheBytes)))
 }
 
 func withoutSlack(disk, segment int64) int64 {

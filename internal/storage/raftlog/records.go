@@ -57,7 +57,7 @@ func lockDir(env pebbledb.Env) (io.Closer, error) {
 
 // OpenSegments opens a store whose blobs are deleted in about the order in which they were written.
 func OpenSegments(env pebbledb.Env, segmentBytes int64) (*blob.Store, error) {
-	return blob.Open(blob.Options{FS: aheadFS{env.Gentle(), segmentBytes}, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
+	return blob.Open(blob.Options{FS: env.Gentle(), Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
 }
 
 func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {

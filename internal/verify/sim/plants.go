@@ -253,12 +253,14 @@ var plants = map[string]int{
 	"patched-under-a-reader":     1, // a delta is applied to a body that is being read
 
 	// Storage.
-	"skipped-log-sync":      1, // the log acknowledges what it has not synced
-	"s3-delete-skips-trash": 1, // what an S3 delete removes is not kept
-	"skipped-blob-sync":     1, // the blob store does so
-	"one-copy-of-a-blob":    1, // one replica's word is enough
-	"swept-attachment":      1, // a replica that restarts forgets the blobs that hold long rejections
-	"early-sweep":           2, // blobs that a commit may still name are deleted
+	"skipped-log-sync":             1, // the log acknowledges what it has not synced
+	"s3-delete-skips-trash":        1, // what an S3 delete removes is not kept
+	"skipped-blob-sync":            1, // the blob store does so
+	"reused-file-keeps-salt":       1, // a segment's old records pass for new ones
+	"reused-file-renamed-unsynced": 1, // a power loss gives a reused file its old name, under which its new records do not count
+	"one-copy-of-a-blob":           1, // one replica's word is enough
+	"swept-attachment":             1, // a replica that restarts forgets the blobs that hold long rejections
+	"early-sweep":                  2, // blobs that a commit may still name are deleted
 
 	// Holders, and the merged feed.
 	"empty-part":                     1, // a holder that lacks a bundle sends a part with no events

@@ -59,6 +59,7 @@ var probes = []string{
 	"blob repaired",
 	"missing blob left off the list",
 	"blob swept",
+	"segment reused",
 	"attachment replayed",
 	"attachment expired",
 	"history trimmed",

@@ -136,6 +136,7 @@ var scripted = map[string]string{
 	"get-with-body-hides-pipelining":      "server/httpapi TestBodyOfAFetchHidesNoPipelinedCommit",
 	"pipelined-during-download":           "server/httpapi TestBodyOfAFetchHidesNoPipelinedCommit",
 	"invalid-accepted":                    "server/httpapi TestNoWriteLeavesAShardInvalid",
+	"reused-file-keeps-salt":              "storage/blob TestAReusedFileHasOnlyItsNewRecordsAfterAPowerLoss",
 	"skipped-blob-sync":                   "storage/blob TestPowerLossBeforeEveryDiskOperation",
 	"bundle-acknowledged-unsynced":        "storage/bundles TestABundleIsAcknowledgedOnlyAfterItsSync",
 	"skipped-log-sync":                    "storage/raftlog TestAStartBringsTheHighWaterUpToDate",

@@ -12,32 +12,6 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-func TestSegmentGrowsInStepsAndNotPastItsSize(t *testing.T) {
-	const segmentBytes, recordBytes = 8 << 20, 8 << 10
-	f, err := aheadFS{vfs.NewMem(), segmentBytes}.OpenReadWrite("segment", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var want []byte
-	sizes := map[int64]bool{}
-	for i := range segmentBytes / recordBytes {
-		record := bytes.Repeat([]byte{byte(i%255 + 1)}, recordBytes)
-		want = append(want, record...)
-		if _, err := f.Write(record); err != nil {
-			t.Fatal(err)
-		}
-		info, _ := f.Stat()
-		sizes[info.Size()] = true
-	}
-	got := make([]byte, segmentBytes+1)
-	if n, _ := f.ReadAt(got, 0); !bytes.Equal(got[:n], want) {
-		t.Errorf("the file's %d bytes are not its records", n)
-	}
-	if len(sizes) > stepsPerSegment {
-		t.Errorf("it grew %d times", len(sizes))
-	}
-}
-
 // BenchmarkAppend times a record and its sync, in a log that has no file to reuse yet.
 func BenchmarkAppend(b *testing.B) {
 	for _, size := range []int{2 << 10, 14 << 10, 60 << 10} {
