@@ -3,9 +3,6 @@ package blob
 import (
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -233,13 +230,7 @@ func (w *writer) begin() error {
 		return err
 	}
 	w.active, w.file, w.readyBytes = seg, share(file), seg.fileBytes
-	if w.opts.Sequential || file.Fd() == vfs.InvalidFd {
-		w.keepOpen(seg, w.file)
-	} else if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-		return err
-	} else if cap(w.buf) < 8<<20 {
-		w.buf = make([]byte, 0, 8<<20) // which is aligned
-	}
+	w.keepOpen(seg, w.file)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.segments[seg.number] = seg
