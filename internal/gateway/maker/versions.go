@@ -69,10 +69,6 @@ func (e *Encoder) Revise(w *readgate.Write, shard readgate.ID, base *content.Doc
 			return v
 		}
 	}
-	if size <= min(64<<10, maxBytes) {
-		rev.Form, rev.Data, rev.Checksum = event.Inline, made.Content, xxh3.Hash(made.Content)
-		return v
-	}
 	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(made.Content)
 	vital := readgate.IsSystemShard(w.Shard) && !trash.Owns(w.Shard) // which a restore writes
 	rev.Blob = event.BlobID{Shard: shard, Born: by.Born, Nonce: event.NewNonce(rand.Uint64(), vital)}
