@@ -10,12 +10,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // ChecksumOf returns the checksum of some content.
 func ChecksumOf(content []byte) Checksum { return Checksum(crc32.Checksum(content, castagnoli)) }
 
-// minDerivedBytes is the size from which deriving a checksum after an overwrite is quicker than reading the content.
-const minDerivedBytes = 32 << 10
+// minDerivedBytes is the size from which deriving a checksum is quicker than reading content that is not in the processor's cache.
+const minDerivedBytes = 1 << 10
 
-// after returns the checksum of content with a splice, given that of content, or 0. It reads nothing that
-// follows the splice, and what comes before it only if the length changes.
+// after returns the checksum of content with a splice, given that of content, or 0. It reads nothing that comes
+// before the splice, and what follows it only if the length changes. Those bytes then have to be moved anyway.
 func (sum Checksum) after(content []byte, s Splice) Checksum {
+	rest, growth := content[s.To:], len(s.Text)-(s.To-s.From)
 	switch {
 	case sum == 0:
 		return 0
@@ -24,19 +25,46 @@ func (sum Checksum) after(content []byte, s Splice) Checksum {
 	case len(content) < minDerivedBytes:
 		return 0
 	}
-	// A CRC is linear: it changes by the CRC of the change, moved past the bytes that follow.
-	var before uint32
-	if s.To-s.From != len(s.Text) {
-		before = uint32(ChecksumOf(content[:s.From]))
+	// A CRC is linear: that of two texts is the second's, plus the first's moved past the second.
+	dropped, inserted := moved(uint32(ChecksumOf(content[s.From:s.To])), len(rest)), moved(uint32(ChecksumOf(s.Text)), len(rest))
+	var ofRest uint32
+	if growth != 0 { // or it cancels out
+		ofRest = uint32(ChecksumOf(rest))
 	}
-	change := crc32.Update(before, castagnoli, content[s.From:s.To]) ^ crc32.Update(before, castagnoli, s.Text)
-	const xToThe8 = 1 << (31 - 8)
-	for rest, power := len(content)-s.To, uint32(xToThe8); rest > 0; rest, power = rest>>1, multiply(power, power) {
-		if rest&1 != 0 {
-			change = multiply(change, power)
+	return Checksum(moved(uint32(sum)^dropped^ofRest, growth) ^ inserted ^ ofRest)
+}
+
+// moved returns a CRC as it counts with some more bytes after it, or fewer.
+func moved(crc uint32, bytes int) uint32 {
+	table := &forward
+	if bytes < 0 {
+		table, bytes = &backward, -bytes
+	}
+	for digit := 0; bytes > 0; digit, bytes = digit+1, bytes>>8 {
+		crc = multiply(crc, table[digit][byte(bytes)])
+	}
+	return crc
+}
+
+// These are polynomials. x times inverseOfX is the CRC's polynomial plus 1.
+const one, x, inverseOfX = 1 << 31, 1 << 30, (crc32.Castagnoli<<1 | 1) & (1<<32 - 1)
+
+var forward, backward = powersOf(x), powersOf(inverseOfX)
+
+// powersOf returns what moving by a byte multiplies with, to the power of each digit of a number in base 256.
+func powersOf(bit uint32) (table [4][256]uint32) {
+	step := uint32(one)
+	for range 8 {
+		step = multiply(step, bit)
+	}
+	for digit := range table {
+		power := uint32(one)
+		for n := range table[digit] {
+			table[digit][n], power = power, multiply(power, step)
 		}
+		step = power
 	}
-	return sum ^ Checksum(change)
+	return table
 }
 
 // multiply returns the product of two polynomials modulo the CRC's. The highest bit stands for 1.

@@ -19,9 +19,9 @@ func inPlace(base, d []byte, sum Checksum) ([]byte, error) {
 
 func TestAnyChangeCanBeMadeInPlace(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
-	for range 40 {
+	for range 200 {
 		base := prose(rng, rng.IntN(6000))
-		for range 40 {
+		for range 200 {
 			at := rng.IntN(len(base) + 1)
 			want := [][]byte{
 				scatter(rng, base, 1), scatter(rng, base, 20), base, base[:at], base[at:],
@@ -41,10 +41,10 @@ func TestAnyChangeCanBeMadeInPlace(t *testing.T) {
 
 func TestASplicesChecksumIsThatOfItsTargetAndRefusesAnotherBase(t *testing.T) {
 	rng := rand.New(rand.NewPCG(6, 6))
-	for range 40 {
+	for range 200 {
 		base, text := prose(rng, minDerivedBytes+rng.IntN(50_000)), prose(rng, 1+rng.IntN(30))
 		at := 1 + rng.IntN(len(base)-len(text))
-		s := []Splice{{at, at + len(text), text}, {at, at + 1, text}, {len(base), len(base), text}}[rng.IntN(3)]
+		s := []Splice{{at, at + len(text), text}, {at, at + 1, text}, {len(base), len(base), text}, {at, at + rng.IntN(len(base)-at), text}}[rng.IntN(4)]
 		want := slices.Concat(base[:s.From], text, base[s.To:])
 		got, sum, d := s.Apply(slices.Clone(base), ChecksumOf(base))
 		if !bytes.Equal(got, want) || sum != ChecksumOf(want) {
