@@ -20,7 +20,7 @@ import (
 // follow applies the log to the live replicas, until ctx ends.
 func (s *Store) follow(ctx context.Context) {
 	log, at := s.Peer.Feeds().PushedFeed(s.Sequencer.Tick), new(cursor)
-	for s.awaitCheckpoints(ctx) {
+	for log.Decodes(); s.awaitCheckpoints(ctx); {
 		at.point(s.live.Load())
 		if at.index() == 0 {
 			s.bells.follow.await(ctx)
@@ -62,7 +62,7 @@ func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
 			continue
 		}
 		batch := event.Open(entry.Batch)
-		s.applyBatch(at, index, batch)
+		s.applyBatch(at, index, batch, entry.Events)
 		if err := batch.Err(); err != nil {
 			s.Env.Fatal(pebbledb.Damaged(err))
 			return stamp
@@ -90,14 +90,14 @@ type routedEvent struct {
 // eventsAtOnce bounds the events that are prefetched together, and then go into backlogs under one lock.
 const eventsAtOnce = 128
 
-func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
+// applyBatch applies the events of a batch, and then those that follow it in their entry.
+func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader, decoded []event.Event) {
 	// Usually all replicas need the batch, and then none has to be looked at to know that.
 	allNeedIt, bytes := at.progresses[len(at.progresses)-1].index < index, 0
-	for batch.Next() {
-		e := &batch.Event
+	gather := func(e *event.Event) {
 		r := at.replicas[uint(e.Partition)%cluster.MaxPartitions]
 		if r == nil || e.Kind == event.KindSentSet || !allNeedIt && r.progress.Load().index >= index {
-			continue
+			return
 		}
 		// A cutoff must find the sessions' events that came before it.
 		if len(at.events) == eventsAtOnce || e.Kind == event.KindPrune {
@@ -105,6 +105,12 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 		}
 		s.expect(r, e)
 		at.events, bytes = append(at.events, routedEvent{r, *e}), bytes+len(e.Body)
+	}
+	for batch.Next() {
+		gather(&batch.Event)
+	}
+	for i := range decoded {
+		gather(&decoded[i])
 	}
 	s.applyEvents(at, &batch.Header)
 	s.appliedBytes.Add(int64(bytes))

@@ -65,6 +65,9 @@ func (p *Source) PushedFeed(tick func() time.Duration) *Feed {
 	return f
 }
 
+// Decodes lets the feed give the events of the node's own log as Entry.Events, which saves encoding them and decoding them again.
+func (f *Feed) Decodes() { f.log.decoded = new(decoded) }
+
 // Next waits for entries after an index. They hold at least the events of the
 // given partitions, each partition's in order. It fails only with ErrCut, or
 // when ctx ends.

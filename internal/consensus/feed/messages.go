@@ -5,6 +5,7 @@ import (
 
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
@@ -96,6 +97,8 @@ type Entry struct {
 	// Parts come after Batch, in order. A member lists all from the first stored bundle on, and a holder those of
 	// its group. Feed.Next returns none: it has added them to the batch.
 	Parts []Part
+	// Events come after those of Batch, and are never sent. Only a feed that Decodes has any, and they are good until its next call.
+	Events []event.Event
 }
 
 // Fields implements wire.Message.

@@ -75,11 +75,11 @@ func (p *Source) serveFeed(ctx context.Context, r *Request) (*Stretch, error) {
 			return nil, errBusy
 		}
 	}
-	return p.read(ctx, r, false)
+	return p.read(ctx, r, p.fillIn)
 }
 
-// read returns committed entries from this node's log. For its own replicas it may leave batches unfiltered, which saves sorting them.
-func (p *Source) read(ctx context.Context, r *Request, unfiltered bool) (*Stretch, error) {
+// read returns committed entries from this node's log. fillIn gives each the events of the partitions that are asked for.
+func (p *Source) read(ctx context.Context, r *Request, fillIn func(*Entry, []byte, *Request) error) (*Stretch, error) {
 	first := r.After + 1
 	if r.After == 0 {
 		first, _ = p.Log.FirstIndex() // which never fails
@@ -104,7 +104,7 @@ func (p *Source) read(ctx context.Context, r *Request, unfiltered bool) (*Stretc
 		if r.Partitions == (cluster.PartitionSet{}) {
 			err = fillInRulings(&stretch.Entries[i], e.GetData(), r.rulings)
 		} else {
-			err = p.fillIn(&stretch.Entries[i], e.GetData(), r, unfiltered)
+			err = fillIn(&stretch.Entries[i], e.GetData(), r)
 		}
 		if err != nil {
 			return nil, err
@@ -142,19 +142,23 @@ func (p *Source) outlineOf(entry []byte, sorts bool) (o outline, err error) {
 	return o, err
 }
 
-// fillIn gives an entry what a request asks for.
-func (p *Source) fillIn(e *Entry, data []byte, r *Request, unfiltered bool) (err error) {
-	var o outline
-	if unfiltered {
-		o, err = p.outlineOf(data, false)
-	} else if o, err = p.sorted.Get(e.Index, len(data), func() (outline, error) { return p.outlineOf(data, true) }); err == nil {
-		o.batch = o.sorted.Select(&r.Partitions)
-	}
-	if e.Batch = o.batch; err != nil || len(o.rest) == 0 {
+// fillIn gives an entry what another node asks for.
+func (p *Source) fillIn(e *Entry, data []byte, r *Request) error {
+	o, err := p.sorted.Get(e.Index, len(data), func() (outline, error) { return p.outlineOf(data, true) })
+	if err != nil {
 		return err
 	}
-	e.Parts = make([]Part, len(o.rest))
-	for i, j := range o.rest {
+	e.Batch = o.sorted.Select(&r.Partitions)
+	return p.addParts(e, o.rest, r)
+}
+
+// addParts gives an entry the bundles that follow its batch.
+func (p *Source) addParts(e *Entry, rest []Joined, r *Request) error {
+	if len(rest) == 0 {
+		return nil
+	}
+	e.Parts = make([]Part, len(rest))
+	for i, j := range rest {
 		switch {
 		case j.Name == nil:
 			e.Parts[i] = j.Part(&r.Partitions)

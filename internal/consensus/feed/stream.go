@@ -13,8 +13,9 @@ import (
 
 // A stream is the log as one set of sources has it: the members, or the holders of a group.
 type stream struct {
-	local *Source
-	group cluster.GroupID // 0 for the members
+	local   *Source
+	group   cluster.GroupID // 0 for the members
+	decoded *decoded        // nil unless its feed Decodes
 
 	// ahead is what has come in answer to request, and has not been used.
 	request Request
@@ -61,7 +62,8 @@ func (s *stream) fill(ctx context.Context, r Request) error {
 	var ownErr error
 	if p := s.local; s.group == 0 && (p.Voting() || p.Committed.Get() > r.After) {
 		var stretch *Stretch
-		if stretch, ownErr = p.read(ctx, &s.request, true); ownErr == nil {
+		s.decoded.reset()
+		if stretch, ownErr = p.read(ctx, &s.request, s.fillIn); ownErr == nil {
 			s.ahead = *stretch
 			return nil
 		}
@@ -76,6 +78,19 @@ func (s *stream) fill(ctx context.Context, r Request) error {
 		return ErrCut
 	}
 	return err
+}
+
+// fillIn gives an entry of the node's own log the events of all partitions, which saves sorting them.
+func (s *stream) fillIn(e *Entry, data []byte, r *Request) error {
+	if done, err := s.decoded.fillIn(e, data); done {
+		return err
+	}
+	o, err := s.local.outlineOf(data, false)
+	if err != nil {
+		return err
+	}
+	e.Batch = o.batch
+	return s.local.addParts(e, o.rest, r)
 }
 
 // receive takes a stretch from another node.
