@@ -120,7 +120,7 @@ func (s *Store) serveQueries() {
 	serve[stakeQuery, session.Stake](s, rpc.Stake)
 	serve[headQuery, Head](s, rpc.Heads)
 	serve[contentQuery, Content](s, rpc.Revisions)
-	rpc.OnCall(s.RPC, rpc.Contents, s.serveContents)
+	s.serveContents()
 	rpc.OnCall(s.RPC, rpc.News, s.serveNews)
 	rpc.OnCall(s.RPC, rpc.Pasts, s.servePasts)
 	rpc.OnCall(s.RPC, rpc.Versions, s.serveVersions)

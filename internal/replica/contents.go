@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"readgate"
@@ -12,6 +13,7 @@ import (
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/arena"
+	"readgate/internal/storage/blob"
 )
 
 // maxContentsBytes is the size past which an answer leaves out the remaining shards.
@@ -58,22 +60,36 @@ func (t *Content) Detach() {
 	}
 }
 
-func (s *Store) serveContents(_ context.Context, requests *contentRequests) (*lentContents, error) {
+// serveContents answers calls for several shards. Nearly all are answered from memory, and so need no goroutine.
+func (s *Store) serveContents() {
+	atOnce := func(requests *contentRequests) *lentContents {
+		answer, _ := findContents(s, *requests, false) // the patient search meets any error again
+		return answer
+	}
+	rpc.OnCallAtOnce(s.RPC, rpc.Contents, atOnce, func(_ context.Context, requests *contentRequests) (*lentContents, error) {
+		return findContents(s, *requests, true)
+	})
+}
+
+// findContents fails with blob.ErrWouldWait if it is not patient, and would have to wait for the disk or for a replica.
+func findContents(s *Store, requests contentRequests, patient bool) (*lentContents, error) {
 	if s.Directory.Map() == nil || s.lagging() {
 		return nil, route.ErrBehind
 	}
-	for _, request := range *requests {
+	for _, request := range requests {
 		s.Bodies.Expect(request.Shard)
 	}
-	answer, room := lentContents{contents: make(contents, len(*requests))}, maxContentsBytes
-	for i, request := range *requests {
-		if t, err := answer.find(s, request); err == nil {
-			if answer.contents[i], room = t, room-t.bytes(); room < 0 {
-				break
-			}
+	answer, room := &lentContents{contents: make(contents, len(requests))}, maxContentsBytes
+	for i := 0; i < len(requests) && room >= 0; i++ {
+		switch t, err := answer.find(s, requests[i], patient); {
+		case err == nil:
+			answer.contents[i], room = t, room-t.bytes()
+		case errors.Is(err, blob.ErrWouldWait):
+			answer.Release()
+			return nil, err
 		}
 	}
-	return &answer, nil
+	return answer, nil
 }
 
 // lentContents is an answer whose whole bodies are still in the arena.
@@ -83,16 +99,23 @@ type lentContents struct {
 }
 
 // find is LocalContent, but takes the version whole from the arena if the asker has nothing of its chain.
-func (l *lentContents) find(s *Store, request ContentRequest) (*Content, error) {
+func (l *lentContents) find(s *Store, request ContentRequest, patient bool) (*Content, error) {
+	r := s.local(request.Shard, max(request.Want, request.AtLeast))
+	if r == nil {
+		return nil, route.ErrBehind
+	}
+	if !patient {
+		if request.Room = new(Room); !hasHeadAtHand(r, request.Shard) {
+			return nil, blob.ErrWouldWait
+		}
+	}
 	var now Head
 	var needsWhole bool
-	if r := s.local(request.Shard, max(request.Want, request.AtLeast)); r != nil {
-		_ = r.with(func() { // LocalContent will meet the same error
-			h := r.head(request.Shard)
-			now = Head{Version: h.version, AsOf: r.asOf(h.version)}
-			needsWhole = h.staged && request.Have < h.links[0].version && cmp.Or(request.Want, h.version) == h.version
-		})
-	}
+	_ = r.with(func() { // LocalContent will meet the same error
+		h := r.head(request.Shard)
+		now = Head{Version: h.version, AsOf: r.asOf(h.version)}
+		needsWhole = h.staged && request.Have < h.links[0].version && cmp.Or(request.Want, h.version) == h.version
+	})
 	if !needsWhole {
 		return s.LocalContent(request)
 	}
@@ -105,6 +128,15 @@ func (l *lentContents) find(s *Store, request ContentRequest) (*Content, error) 
 	l.bodies = append(l.bodies, b)
 	rev := event.Revision{Form: event.Delta, ContentType: b.ContentType, Bytes: len(b.Content), Depth: b.Depth, DeltaBytes: b.DeltaBytes}
 	return &Content{Version: now.Version, AsOf: now.AsOf, Revision: Revision{Revision: rev}, Whole: true, Base: b.Content}, nil
+}
+
+// hasHeadAtHand reports whether a replica is not busy, and knows a shard's head without the database.
+func hasHeadAtHand(r *replica, shard readgate.ID) bool {
+	if !r.mu.TryLock() {
+		return false
+	}
+	defer r.mu.Unlock()
+	return r.heads.get(shard) != nil || !r.storedHeads.has(shard)
 }
 
 // Release implements rpc.Lent.

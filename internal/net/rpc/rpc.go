@@ -278,7 +278,22 @@ type Lent interface{ Release() }
 
 // OnCall registers a handler that runs in a goroutine of its own.
 func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle func(context.Context, *M) (*A, error)) {
-	onCall[M, P](e, kind, func(id uint64, request *M, answer func(wire.Message, error)) {
+	OnCallAtOnce[M, A, P, Q](e, kind, func(*M) *A { return nil }, handle)
+}
+
+// OnCallAtOnce is OnCall, but first gives each call to atOnce, which must not block. That saves the goroutine, unless it returns nil.
+func OnCallAtOnce[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, atOnce func(*M) *A, handle func(context.Context, *M) (*A, error)) {
+	onCall[M, P](e, kind, func(id uint64, request *M, reply func(wire.Message, error)) {
+		answer := func(a *A, err error) {
+			reply(Q(a), err)
+			if lent, ok := any(a).(Lent); ok && a != nil {
+				lent.Release()
+			}
+		}
+		if a := atOnce(request); a != nil {
+			answer(a, nil)
+			return
+		}
 		if !e.admit(id) {
 			answer(nil, ErrBusy)
 			return
@@ -287,11 +302,7 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 			defer e.release(id)
 			ctx, cancel := context.WithTimeout(e.ctx, timing.ServeTimeout)
 			defer cancel()
-			a, err := handle(ctx, request)
-			answer(Q(a), err)
-			if lent, ok := any(a).(Lent); ok && a != nil {
-				lent.Release()
-			}
+			answer(handle(ctx, request))
 		}()
 	})
 }
