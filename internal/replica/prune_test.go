@@ -14,6 +14,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -41,7 +42,7 @@ func newStoreOf(t rapid.TB, partitions int, budgets Budgets) *loneStore {
 	}
 	cfg := Config{
 		Env:       pebbledb.Env{FS: vfs.NewMem(), Dir: "/", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }},
-		Directory: cluster.NewDirectory(time.Now), RPC: rpc.New("", nil),
+		Directory: cluster.NewDirectory(time.Now), RPC: rpc.New("", nil), Sequencer: new(submit.Client),
 		Budgets: budgets,
 	}
 	cfg.Directory.Learn(cluster.Stamp{}, genesis)

@@ -228,7 +228,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.blobs, err = blob.Open(blob.Options{
 		FS: cfg.Env.FS, Dir: cfg.Env.In(BlobsDir).Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, SegmentBytes: cfg.SegmentBytes,
-		Lost: s.lost, LostUnknown: s.lostUnknown,
+		Lost: s.lost, LostUnknown: s.lostUnknown, Tick: cfg.Sequencer.Tick,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())

@@ -62,6 +62,8 @@ type Options struct {
 	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
 	// The store takes 1.5 times its live bytes, or 3 times while there is room, and up to SlackSegments more.
 	SegmentBytes int64
+	// Tick, if set, returns how long the node lets requests gather. That is longer while CPU is scarce, and so is the wait for a sync.
+	Tick func() time.Duration
 	// Sequential suits a log, whose one writer waits for each Put, and which deletes
 	// its oldest blobs first. A sync is then never put off, a blob is never moved,
 	// Get returns the disk's errors as they are, and IDs needs no disk.

@@ -228,6 +228,25 @@ func TestSyncsAreImmediateWhenIdleAndRationedUnderLoad(t *testing.T) {
 	})
 }
 
+func TestSyncsKeepPaceWithTheNodesTick(t *testing.T) {
+	for tick, want := range map[time.Duration]time.Duration{
+		0: syncInterval, 250 * time.Microsecond: minSyncInterval, 3 * time.Millisecond: 9 * time.Millisecond, 10 * time.Millisecond: maxSyncInterval,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, err := Open(Options{FS: vfs.NewMem(), Dir: testDir, Tick: func() time.Duration { return tick }})
+			check(t, err)
+			for n := range syncBurst {
+				put(t, s, n, n+1)
+			}
+			began := time.Now() // on the bubble's clock
+			if put(t, s, syncBurst, syncBurst+1); time.Since(began) != want {
+				t.Errorf("with a tick of %v a put waited for %v", tick, time.Since(began))
+			}
+			check(t, s.Close())
+		})
+	}
+}
+
 func TestCloseAnswersWaitingPuts(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs, 8<<10)

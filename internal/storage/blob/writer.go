@@ -6,10 +6,12 @@ import (
 )
 
 const (
-	// A sync costs as much CPU as several puts, so syncs are rationed to one per
-	// syncInterval. An idle store saves up syncBurst of them and does not wait.
-	syncInterval = 6 * time.Millisecond
-	syncBurst    = 4
+	// A sync costs as much CPU as several puts, so syncs are rationed to one in ticksPerSync of the node's ticks,
+	// or one per syncInterval if it has none. An idle store saves up syncBurst of them and does not wait.
+	ticksPerSync, syncInterval = 3, 6 * time.Millisecond
+	syncBurst                  = 4
+	// A blob adds at most maxSyncInterval to its commit's wait, and a disk is spared more syncs than one per minSyncInterval.
+	minSyncInterval, maxSyncInterval = 3 * time.Millisecond, 12 * time.Millisecond
 	// A queue of worthASync bytes does not wait either, since writing it costs far more than the sync.
 	worthASync = 1 << 20
 
@@ -99,10 +101,16 @@ func (w *writer) await() bool {
 	if hurry {
 		return queued
 	}
-	if earliest := time.Now().Add(-syncBurst * syncInterval); w.nextSync.Before(earliest) {
+	interval := syncInterval
+	if w.opts.Tick != nil {
+		if tick := w.opts.Tick(); tick > 0 {
+			interval = min(max(ticksPerSync*tick, minSyncInterval), maxSyncInterval)
+		}
+	}
+	if earliest := time.Now().Add(-syncBurst * interval); w.nextSync.Before(earliest) {
 		w.nextSync = earliest
 	}
-	w.nextSync = w.nextSync.Add(syncInterval)
+	w.nextSync = w.nextSync.Add(interval)
 	time.Sleep(time.Until(w.nextSync))
 	return true
 }
