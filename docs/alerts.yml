@@ -59,6 +59,13 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $labels.reason }}."
           action: Take no other node down. Run readgate cluster status, which says more.
 
+      - alert: ReadgateNodeSlow
+        expr: avg_over_time(readgate_unwell{reason="slow"}[2m]) > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other nodes."
+          action: Look for a CPU limit, a busy or swapping host, or lost packets. Drain it until that is mended.
+
       - alert: ReadgateLeaderUnsteady
         expr: max by (job) (changes(readgate_term[15m])) > 5
         labels: {severity: warning}

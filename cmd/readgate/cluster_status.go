@@ -127,6 +127,8 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 			state = "down, stopped cleanly"
 		case !m.Up:
 			state = "down"
+		case m.Slow:
+			state = "slow"
 		}
 		if m.Drained {
 			state += ", drained"

@@ -76,7 +76,7 @@ func (o *leaderState) onCommand(r *command) error {
 		o.amend().Node(r.node).VersionsGivenUp = true
 	case r.verb == drain && r.drains > n.Drains:
 		o.amend().Node(r.node).Drains = r.drains
-	case r.verb == lead && r.term == o.term && n.MemberID != 0 && n.MemberID != o.memberID && o.well(n.MemberID):
+	case r.verb == lead && r.term == o.term && n.MemberID != 0 && o.well(n.MemberID):
 		o.passLead(n.MemberID, "an operator has asked")
 	}
 	return nil

@@ -7,11 +7,12 @@
 //
 //	the peer    consensus.go, heartbeat.go, tenures.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, overheard.go, voters.go, catchup.go
-//	the leader  intake.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
+//	the leader  intake.go, leader.go, answerer.go, pace.go, lead.go, stall.go; controller.go for the map
 //
 // What runs on other goroutines has its own package. Package submit sends operations to the
 // leader, in the messages of package protocol. Package sentset tells the leader which fetches
-// were answered. Package feed follows what has committed. Package hosts decides which process speaks for a node.
+// were answered. Package feed follows what has committed. Package hosts decides which process speaks for a node,
+// and package lateness which nodes are slow.
 //
 // Raft is safe only if members never forget, yet any start may be from an old or
 // empty disk. So a node never votes on the word of its disk alone; see package rejoin and rejoin.go.
@@ -33,6 +34,7 @@ import (
 	"readgate/internal/base/watermark"
 	"readgate/internal/consensus/feed"
 	"readgate/internal/consensus/hosts"
+	"readgate/internal/consensus/lateness"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
@@ -108,6 +110,8 @@ type Peer struct {
 	search   search
 	founder  founderState
 	silences silences
+	meter    lateness.Meter
+	board    lateness.Board
 	vouch    rejoin.Vouch    // the latest that was a loss; see loss.go
 	member   *member         // set while it runs Raft
 	hosts    *hosts.Register // whose roster and bars any goroutine may ask for
@@ -211,6 +215,7 @@ func (p *Peer) Stop() {
 
 func (p *Peer) tick() {
 	if p.ticks%timing.ReportTicks == 0 {
+		p.board.Review()
 		p.sendHeartbeats()
 		p.reviewWait()
 		p.reviewQuarantine()

@@ -29,10 +29,7 @@ type controller struct {
 	// closedBy holds, for each closed group, a log index after which no entry names a bundle of it.
 	closedBy map[cluster.GroupID]uint64
 
-	// outheard is how long another member has heard more nodes. It leaves out a pause of this process.
-	outheard time.Duration
-
-	wish wish
+	succession succession
 
 	// lag is set while most replicas of some partition say that they lag.
 	lag bool
@@ -135,9 +132,9 @@ func (o *leaderState) tick() {
 		return
 	}
 	o.lag = o.majorityLags()
-	o.reviewWish()
+	o.reviewLead()
 	o.callFounder()
-	if o.reviewReach(); o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
+	if o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index

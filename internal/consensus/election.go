@@ -116,11 +116,15 @@ func (m *member) forget(lead cluster.MemberID) int {
 	if known := m.applied.cluster; known != nil {
 		slices.SortStableFunc(others, func(a, b cluster.MemberID) int { return known.LeadRank(a.Node()) - known.LeadRank(b.Node()) })
 	}
-	return timing.StaggerTicks * max(0, slices.Index(others, m.memberID))
+	prompt := slices.DeleteFunc(others, m.slow)
+	if m.slow(m.memberID) {
+		return timing.StaggerTicks * len(prompt)
+	}
+	return timing.StaggerTicks * max(0, slices.Index(prompt, m.memberID))
 }
 
-// handOver asks the voter that is furthest along to lead. It reports whether
-// this member still leads and has anyone to ask.
+// handOver asks the voter that is furthest along to lead, and a slow one only if there is no other.
+// It reports whether this member still leads and has anyone to ask.
 func (m *member) handOver() bool {
 	status := m.raft.Status()
 	if status.RaftState != raft.StateLeader {
@@ -132,7 +136,8 @@ func (m *member) handOver() bool {
 		if memberID := cluster.MemberID(id); memberID == m.memberID || p.IsLearner || !m.applied.grants(memberID) || !m.hosts.Running(memberID) {
 			continue
 		}
-		if heir == raft.None || p.Match > status.Progress[heir].Match {
+		slow, slowHeir := m.slow(cluster.MemberID(id)), m.slow(cluster.MemberID(heir))
+		if heir == raft.None || slowHeir && !slow || slowHeir == slow && p.Match > status.Progress[heir].Match {
 			heir = id
 		}
 	}

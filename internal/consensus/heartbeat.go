@@ -23,6 +23,9 @@ func (p *Peer) sendHeartbeats() {
 	if p.member != nil {
 		m.report.Node.MemberID, m.report.Hears, m.report.WouldLead = p.member.memberID, p.heardWithin(timing.SilentAfter), p.member.wouldLead()
 	}
+	if p.Directory.Version() >= 9 {
+		m.links = p.meter.Links()
+	}
 	known := p.Directory.Map()
 	if known != nil {
 		m.report.Epoch = known.Epoch
@@ -104,6 +107,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 	}
 	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
 	p.hearOfStop(from.ID, from.Stopping)
+	p.board.Post(from.ID, m.links)
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
 	}
@@ -151,7 +155,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
-		e.silences = o.silencesFor(to)
+		e.silences, e.slow = o.silencesFor(to), p.board.Slow()
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
@@ -197,11 +201,15 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		// A deposed leader that wakes from a pause has heard from nobody.
 		if leader, _ := p.Directory.Leader(); leader.Term == e.leads {
 			p.silent.Store(&e.silent)
+			p.Directory.SetSlow(e.slow)
 			p.lag.Store(e.lag)
 			p.silences = silences{e.silences, time.Now()}
 		}
 	}
 	if e.asker == p.Self.Incarnation && e.From != p.Self.ID {
+		if e.member != 0 {
+			p.meter.Replied(e.From, p.RPC.Packets(from))
+		}
 		p.hear(from, e)
 	}
 }

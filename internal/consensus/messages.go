@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"readgate/internal/consensus/lateness"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/rejoin"
@@ -52,7 +53,8 @@ type heartbeat struct {
 	wants      bool // it asks for that tenure to be granted
 	generation raftlog.Generation
 	committed  raftlog.Landmark
-	poll       uint64 // for the reply to repeat
+	poll       uint64          // for the reply to repeat
+	links      []lateness.Link // from version 9 on
 }
 
 func (p *heartbeat) Fields(c *wire.Codec) {
@@ -70,6 +72,9 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	}
 	if c.Added(3, p.report.Shelved != cluster.PartitionSet{}) {
 		c.Array(p.report.Shelved[:])
+	}
+	if c.Added(4, len(p.links) > 0) {
+		wire.Slice(c, &p.links)
 	}
 }
 
@@ -96,7 +101,8 @@ type heartbeatReply struct {
 	unbroken  bool // as in member
 	lag       bool // as in controller, if it leads
 
-	silences []silence // from a leader to a member
+	silences []silence        // from a leader to a member
+	slow     []cluster.NodeID // from a leader; there are none before version 9
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -130,6 +136,9 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 		wire.Slice(c, &e.silences)
 	}
 	e.Copied = c.Added(2, e.Copied) // only a directory of version 8 can tell
+	if c.Added(3, len(e.slow) > 0) {
+		wire.Ints(c, &e.slow)
+	}
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

@@ -46,6 +46,7 @@ const (
 	TombstonesLost ReasonCode = "tombstones_lost"
 	NotVoting      ReasonCode = "not_voting"
 	CatchingUp     ReasonCode = "catching_up"
+	Slow           ReasonCode = "slow"
 	InQuarantine   ReasonCode = "quarantine"
 )
 
@@ -68,7 +69,7 @@ var kinds = map[ReasonCode]struct {
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
-	OutOfRoom: {Notable, true}, InQuarantine: {Notable, false},
+	OutOfRoom: {Notable, true}, Slow: {Notable, true}, InQuarantine: {Notable, false},
 }
 
 // ReasonCodes returns all the codes.
@@ -178,6 +179,7 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	add(!held.Whole && !rs.Has(CatchingUp), CatchingUp, "Node %d is catching up on its groups' bundles, and knows of %d that it lacks.", id, held.Missing)
 	needed, out := n.store.OutOfRoom()
 	add(out, OutOfRoom, "Node %d refuses agents' commits, since the disk of node %d is about to fill: make room there.", id, needed)
+	add(led && n.directory.Slow(id), Slow, "Node %d is much slower than the others: it often stops, is short of CPU, or loses packets.", id)
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
 }
@@ -202,5 +204,5 @@ func describeRebuild(r *replica.Rebuild) string {
 func (n *Node) Spared() bool {
 	m := n.directory.Map()
 	leader, _ := n.directory.Leader()
-	return m != nil && m.Spares(n.self.ID, leader.Node, n.peer.Silent())
+	return m != nil && m.Spares(n.self.ID, leader.Node, n.peer.Silent(), n.directory.Slow)
 }

@@ -54,6 +54,8 @@ type Summary struct {
 	Sequencer bool           `json:"sequencer"`
 	Leaving   bool           `json:"leaving,omitempty"`
 	Drained   bool           `json:"drained,omitempty"`
+	// Slow is set if it is up, but much slower than most.
+	Slow bool `json:"slow,omitempty"`
 	// Stopping is set from the start of a clean stop until the node is back.
 	Stopping   bool `json:"stopping,omitempty"`
 	Partitions int  `json:"partitions"`
@@ -141,7 +143,7 @@ func (n *Node) Status() Status {
 		s.Nodes = append(s.Nodes, Summary{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
 			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
-			Drained: peer.Drained(), Stopping: peer.Stopping, Version: peer.Version, LastHolder: m.LastHolder(peer.ID, n.peer.Silent()),
+			Slow: n.directory.Slow(peer.ID), Drained: peer.Drained(), Stopping: peer.Stopping, Version: peer.Version, LastHolder: m.LastHolder(peer.ID, n.peer.Silent()),
 		})
 	}
 	return s

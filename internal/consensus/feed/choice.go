@@ -18,7 +18,8 @@ func (s *stream) sources() (addresses []string) {
 	if s.group == 0 {
 		nodes = s.local.members()
 	}
-	for _, n := range nodes {
+	slow := func(n *cluster.Node) bool { return n.ID != s.local.Self.ID && s.local.Directory.Slow(n.ID) }
+	for _, n := range putLast(nodes, slow) {
 		addresses = append(addresses, n.Address)
 	}
 	return putLast(addresses, func(address string) bool { return address == s.failed && time.Since(s.failedAt) < feedPenalty })

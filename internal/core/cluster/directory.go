@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ type Leader struct {
 	Term    uint64
 }
 
-// A Directory is one node's latest knowledge of the cluster. All of it is
+// A Directory is one node's latest knowledge of the cluster. Its map and stamp are
 // committed, and any of it may be out of date: the sequencer checks whatever
 // safety depends on.
 type Directory struct {
@@ -41,6 +42,7 @@ type Directory struct {
 	position atomic.Uint64
 	logTime  atomic.Int64
 	version  atomic.Uint32
+	slow     atomic.Pointer[[]NodeID]
 
 	mu      sync.Mutex
 	learned time.Time // when position last rose
@@ -78,6 +80,15 @@ func (d *Directory) Leader() (leader Leader, alive bool) {
 	defer d.mu.Unlock()
 	return d.leader, d.now().Sub(d.heard) < timing.LeaderSilence
 }
+
+// Slow reports whether the leader last said that a node is up, but much slower than most.
+func (d *Directory) Slow(id NodeID) bool {
+	slow := d.slow.Load()
+	return slow != nil && slices.Contains(*slow, id)
+}
+
+// SetSlow records a leader's word on which nodes are slow.
+func (d *Directory) SetSlow(nodes []NodeID) { d.slow.Store(&nodes) }
 
 // Changed returns a channel that is closed at the next change of map or leader.
 func (d *Directory) Changed() <-chan struct{} {

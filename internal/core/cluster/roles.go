@@ -34,27 +34,31 @@ func (m *Map) keepersApart() map[NodeID]bool {
 	return keepers
 }
 
-// Spares reports whether agents should be kept off a node, given the leader and the nodes that are silent. That holds for one that
+// Spares reports whether agents should be kept off a node, given the leader and the nodes that are silent or slow. That holds for one that
 // is drained or set apart, and for the leader of a middling cluster, while most of the other nodes are up.
 // A leader whose machine is full slows every request, and from six nodes on the others can take its agents; see journal/scale.md.
-func (m *Map) Spares(id, leader NodeID, silent []NodeID) bool {
+// It also holds for a slow node, while half of all nodes are left for agents.
+func (m *Map) Spares(id, leader NodeID, silent []NodeID, slow func(NodeID) bool) bool {
 	const middlingNodes = 6
 	large, middling, keepers := m.Large(), m.staying() >= middlingNodes, m.keepersApart()
 	spared := func(n *Node) bool {
 		return n.Drained() || n.MemberID != 0 && (large || middling && n.ID == leader) || keepers[n.ID] || m.HoldsApart(n.ID)
 	}
-	if n := m.Node(id); n == nil || !spared(n) {
+	asked := m.Node(id)
+	if asked == nil || !spared(asked) && !slow(id) {
 		return false
 	}
-	others, up := 0, 0
+	others, up, prompt := 0, 0, 0
 	for _, n := range m.Nodes {
 		if spared(&n) {
 			continue
 		}
 		others++
 		if !slices.Contains(silent, n.ID) {
-			up++
+			if up++; !slow(n.ID) {
+				prompt++
+			}
 		}
 	}
-	return 2*up > others
+	return spared(asked) && 2*up > others || slow(id) && 2*prompt >= len(m.Nodes)
 }

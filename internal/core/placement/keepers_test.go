@@ -27,17 +27,19 @@ func TestNoMoreThan96NodesKeepPartitions(t *testing.T) {
 		}
 		w.choose(cluster.Groups, cluster.AutoGroups)
 		check("with groups", 0)
-		if holder := w.m.Groups[0].Replicas[0]; w.m.Spares(3, 0, nil) || !w.m.Spares(holder, 0, nil) {
+		if holder := w.m.Groups[0].Replicas[0]; w.m.Spares(3, 0, nil, noneSlow) || !w.m.Spares(holder, 0, nil, noneSlow) {
 			t.Error("of 120 nodes, agents should be kept off the holders, and not off the keepers")
 		}
 		for len(w.hosts) < 300 {
 			w.add(zones[len(w.hosts)%len(zones)])
 		}
 		check("grown", 0)
-		if !w.m.Spares(3, 0, nil) || w.m.Spares(200, 0, nil) {
+		if !w.m.Spares(3, 0, nil, noneSlow) || w.m.Spares(200, 0, nil, noneSlow) {
 			t.Error("of 300 nodes, agents should be kept off the keepers too")
 		}
 		w.hosts[10].down = true
 		check("after a loss", 8)
 	}
 }
+
+func noneSlow(cluster.NodeID) bool { return false }

@@ -75,10 +75,16 @@ func TestPreferredMachinesBecomeTheMembers(t *testing.T) {
 
 func TestAgentsAreKeptOffMembersWhileOtherNodesCanTakeThem(t *testing.T) {
 	small, large := newWorld(t, 11, 3, 4).m, newWorld(t, 12, 3, 4).m
-	if small.Spares(0, 1, nil) || !large.Spares(0, 1, nil) || large.Spares(3, 1, nil) {
+	if small.Spares(0, 1, nil, noneSlow) || !large.Spares(0, 1, nil, noneSlow) || large.Spares(3, 1, nil, noneSlow) {
 		t.Error("the members of a large cluster, and no other nodes, should be spared")
 	}
-	if !large.Spares(0, 1, []cluster.NodeID{3, 4, 5, 6}) || large.Spares(0, 1, []cluster.NodeID{3, 4, 5, 6, 7}) {
+	slow := func(nodes ...cluster.NodeID) func(cluster.NodeID) bool {
+		return func(id cluster.NodeID) bool { return slices.Contains(nodes, id) }
+	}
+	if !large.Spares(3, 1, nil, slow(3, 4, 5)) || large.Spares(3, 1, []cluster.NodeID{6}, slow(3, 4, 5)) {
+		t.Error("a slow node should be spared just while half of the nodes are left")
+	}
+	if !large.Spares(0, 1, []cluster.NodeID{3, 4, 5, 6}, noneSlow) || large.Spares(0, 1, []cluster.NodeID{3, 4, 5, 6, 7}, noneSlow) {
 		t.Error("members should take agents once five of the nine other nodes are silent, and no sooner")
 	}
 }

@@ -54,3 +54,12 @@ func FlightOf(c net.Conn) (flight Flight) {
 	})
 	return flight
 }
+
+// PacketsOut counts the packets with data that c has sent, and those of them that repeated another.
+func PacketsOut(c net.Conn) (sent, resent uint32) {
+	_ = control(c, func(fd uintptr) { // a closed connection has no counts
+		info, _ := kernel.InfoOf(int(fd))
+		sent, resent = info.PacketsOut, info.PacketsResent
+	})
+	return sent, resent
+}

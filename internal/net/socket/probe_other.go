@@ -22,3 +22,6 @@ func Ending(net.Conn) (unacknowledged, reset bool) { return false, false }
 
 // FlightOf reports nothing in flight.
 func FlightOf(net.Conn) Flight { return Flight{} }
+
+// PacketsOut counts none.
+func PacketsOut(net.Conn) (sent, resent uint32) { return 0, 0 }

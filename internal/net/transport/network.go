@@ -40,6 +40,8 @@ type Network interface {
 	// Pace sets the least time between writes to a peer's Query lane, so that frames
 	// share packets. Flush overrides it.
 	Pace(gap time.Duration)
+	// Packets returns the count of those on the present connection of a peer's Control lane.
+	Packets(to string) Packets
 	// Close stops delivery and waits for calls to the receiver to return.
 	Close() error
 }

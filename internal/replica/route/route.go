@@ -84,7 +84,8 @@ func (r *Router) HedgeAfter() time.Duration {
 
 // Sources returns the addresses of a partition's other replicas that the leader is
 // hearing from. Those in this node's zone come first, since traffic between zones is slow and is paid for.
-// The leader, which every request waits for, is the last of those or of the others. Last of all are peers that have just been slow, the latest last.
+// The leader, which every request waits for, is the last of those or of the others. After them come the nodes that the leader finds slow.
+// Last of all are peers that have just failed this node, the latest last.
 //
 // Otherwise they are in random order, or, if steady, nearest first. Each node then asks few
 // others, and its calls share packets.
@@ -96,6 +97,9 @@ func (r *Router) Sources(partition int, steady bool) []string {
 		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	}
 	cost := func(id cluster.NodeID) (cost int) {
+		if r.Directory.Slow(id) {
+			cost += 4
+		}
 		if m.Node(id).Zone != r.Self.Zone {
 			cost += 2
 		}

@@ -50,7 +50,7 @@ func (s *Router) freeOf(x *edge.Exchange, effect node.Effect) *api.Problem {
 // Routable answers a load balancer's health check.
 func (s *Router) Routable(x *edge.Exchange) *api.Problem {
 	if spared := s.cfg.Spared; spared != nil && spared() {
-		return api.Problemf(readgate.Unavailable, "This node is drained, or is best left to its work for the cluster: send agents to the other nodes.")
+		return api.Problemf(readgate.Unavailable, "This node is drained, slow, or best left to its work for the cluster: send agents to the other nodes.")
 	}
 	if x.Req.Conn().Surplus() || s.server.Full() {
 		return api.Problemf(readgate.Unavailable, "This node has all the connections that it may have: send agents to the other nodes.")

@@ -61,6 +61,8 @@ type Info struct {
 	// PacketsIn counts the packets with data that have come. BytesIn counts their bytes, and one for the end of the stream.
 	PacketsIn uint32
 	BytesIn   uint64
+	// PacketsOut counts the packets with data that have left, and PacketsResent those of them that repeated another.
+	PacketsOut, PacketsResent uint32
 	// UnsentBytes have been written, and have not left. The last that did left SinceSent ago.
 	UnsentBytes int
 	SinceSent   time.Duration

@@ -26,6 +26,7 @@ type Endpoint struct {
 
 	receiver transport.Receiver
 	inboxes  map[route]*inbox
+	packets  map[string]transport.Packets
 	paused   bool
 	dead     bool
 	silent   bool // it died without closing its connections
@@ -72,7 +73,11 @@ func (e *Endpoint) Send(to string, lane transport.Lane, frame []byte) bool {
 		return false
 	}
 	c, random := n.conditionsOn(r.path), n.stream(r)
-	if random.Float64() < c.Loss {
+	lost := random.Float64() < c.Loss
+	if lane == transport.Control {
+		e.count(to, lost)
+	}
+	if lost {
 		return true
 	}
 	inOrder := in.turn(c.Delay + upTo(random, c.Jitter))
@@ -86,6 +91,21 @@ func (e *Endpoint) Send(to string, lane transport.Lane, frame []byte) bool {
 		in.add(parcel{sender: e, due: inOrder.Add(upTo(random, straggle)), frame: frame})
 	}
 	return true
+}
+
+func (e *Endpoint) count(to string, lost bool) {
+	p := e.packets[to]
+	if p.Sent++; lost {
+		p.Resent++
+	}
+	e.packets[to] = p
+}
+
+// Packets implements transport.Network. Each frame is a packet, and one that is lost counts as sent again.
+func (e *Endpoint) Packets(to string) transport.Packets {
+	e.net.mu.Lock()
+	defer e.net.mu.Unlock()
+	return e.packets[to]
 }
 
 // Flush implements transport.Network. Send keeps nothing back.

@@ -64,7 +64,7 @@ func (n *Net) Attach(address string) *Endpoint {
 	if old := n.endpoints[address]; old != nil {
 		old.stop(true)
 	}
-	e := &Endpoint{net: n, address: address, inboxes: map[route]*inbox{}, stopped: make(chan struct{})}
+	e := &Endpoint{net: n, address: address, inboxes: map[route]*inbox{}, packets: map[string]transport.Packets{}, stopped: make(chan struct{})}
 	n.endpoints[address] = e
 	return e
 }

@@ -28,6 +28,8 @@ var faults = []fault{
 	{"power loss at a write", (*world).tripDisk},
 	{"shutdown", func(w *world) { w.outage([]*host{w.victim()}, (*host).shutDown) }},
 	{"pause", (*world).pause},
+	{"stutter", (*world).stutter},
+	{"lossy node", (*world).losePackets},
 	{"pause or kill at an answer", (*world).tripAnswer},
 	{"clock jump", (*world).jumpClock},
 	{"partition", (*world).partition},

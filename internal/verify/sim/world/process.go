@@ -79,6 +79,8 @@ func (s *socket) Send(to string, lane transport.Lane, frame []byte) bool {
 func (s *socket) Flush(to string, lane transport.Lane) <-chan struct{} { return s.net.Flush(to, lane) }
 func (s *socket) Pace(gap time.Duration)                               { s.net.Pace(gap) }
 
+func (s *socket) Packets(to string) transport.Packets { return s.net.Packets(to) }
+
 func (s *socket) Close() error {
 	defer enter(enter(nil))
 	return s.net.Close()

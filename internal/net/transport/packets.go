@@ -1,0 +1,24 @@
+package transport
+
+import "readgate/internal/net/socket"
+
+// Packets counts those with data that a connection has sent, and those of them that repeated another.
+type Packets struct{ Sent, Resent uint32 }
+
+// Since returns what has been added to an earlier count. If that was higher, it was an earlier connection's.
+func (p Packets) Since(earlier Packets) Packets {
+	if p.Sent < earlier.Sent || p.Resent < earlier.Resent {
+		return Packets{}
+	}
+	return Packets{p.Sent - earlier.Sent, p.Resent - earlier.Resent}
+}
+
+// Packets implements Network.
+func (t *TCP) Packets(to string) (p Packets) {
+	if l := t.link(route{to, Control}); l != nil {
+		if c := l.connection(); c != nil {
+			p.Sent, p.Resent = socket.PacketsOut(c.raw)
+		}
+	}
+	return p
+}
