@@ -16,3 +16,6 @@ func Room[T any](s []T) {
 		lines(unsafe.Pointer(first), min(uintptr(cap(s))*unsafe.Sizeof(*first), mostBytes))
 	}
 }
+
+// Text prefetches the start of a string, as Object does.
+func Text(s string) { lines(unsafe.Pointer(unsafe.StringData(s)), 1) }

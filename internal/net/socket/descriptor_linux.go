@@ -45,6 +45,7 @@ type direction struct {
 	deadline  time.Time
 	timer     *time.Timer
 	timerEnds time.Time
+	rang      atomic.Bool // the timer has run out
 }
 
 // The states of a direction. Anyone may make it changed, and only its user anything else.
@@ -111,12 +112,20 @@ func (d *descriptor) alert(w *direction) {
 // do makes a system call, and waits for as long as that would block.
 func (d *descriptor) do(w *direction, call func(fd int) syscall.Errno) error {
 	for {
+		if w == &d.in && !d.nonBlocking && w.overdue() { // or input that keeps coming would never time out
+			return os.ErrDeadlineExceeded
+		}
 		err := d.try(w, call)
-		if err == nil || d.nonBlocking || !errors.Is(err, ErrWouldWait) {
+		if err == nil || !errors.Is(err, ErrWouldWait) {
 			return err
 		}
-		if d.onWait != nil {
+		if d.onWait != nil && !d.nonBlocking {
 			d.onWait()
+		}
+		if w.overdue() {
+			return os.ErrDeadlineExceeded
+		} else if d.nonBlocking {
+			return err
 		}
 		if w.woken == nil {
 			w.woken = make(chan struct{}, 1)
@@ -127,10 +136,9 @@ func (d *descriptor) do(w *direction, call func(fd int) syscall.Errno) error {
 	}
 }
 
+func (w *direction) overdue() bool { return !w.deadline.IsZero() && time.Until(w.deadline) <= 0 }
+
 func (d *descriptor) try(w *direction, call func(fd int) syscall.Errno) error {
-	if !w.deadline.IsZero() && time.Until(w.deadline) <= 0 {
-		return os.ErrDeadlineExceeded
-	}
 	if w.state.Swap(unchanged) == unchanged && w.exhausted {
 		return ErrWouldWait
 	}
@@ -155,7 +163,7 @@ func (d *descriptor) try(w *direction, call func(fd int) syscall.Errno) error {
 
 // setTimer makes sure of an alert by the deadline. It leaves alone a timer that would only be early.
 func (d *descriptor) setTimer(w *direction) {
-	if w.deadline.IsZero() || !w.deadline.Before(w.timerEnds) && time.Until(w.timerEnds) > 0 {
+	if w.deadline.IsZero() || !w.deadline.Before(w.timerEnds) && w.timer != nil && !w.rang.Load() {
 		return
 	}
 	d.mu.Lock()
@@ -163,9 +171,9 @@ func (d *descriptor) setTimer(w *direction) {
 	if w.timerEnds = w.deadline; w.timer != nil {
 		w.timer.Stop()
 	}
-	if d.fd >= 0 {
+	if w.rang.Store(false); d.fd >= 0 {
 		w.timer = time.AfterFunc(time.Until(w.deadline), func() {
-			if w.change() {
+			if w.rang.Store(true); w.change() {
 				d.poller.readyAtNextBeat(d.owner, d.poller.polled.Load()) // which spares it a batch of its own
 			}
 		})
@@ -191,6 +199,9 @@ func (d *descriptor) peekUnlessExhausted() {
 
 // ParkUntilOver implements Conn.
 func (d *descriptor) ParkUntilOver(owner any) error {
+	if d.in.overdue() {
+		return os.ErrDeadlineExceeded
+	}
 	d.in.exhausted = false
 	err := d.try(&d.in, func(fd int) syscall.Errno {
 		if d.hungUp.Load() && kernel.Over(fd) { // otherwise an event will tell

@@ -78,8 +78,10 @@ type Caller struct {
 	Grant   *access.Grant
 	Session string // qualified by the grant; empty if the request named none
 	Named   gateway.Named
-	Unnamed string // what to tell a request that has no session, if there is more to say than usual
-	Scope   readgate.Scope
+	// NamingChanges is that of the naming under which the session was found.
+	NamingChanges uint64
+	Unnamed       string // what to tell a request that has no session, if there is more to say than usual
+	Scope         readgate.Scope
 	// LinkPrefix and LinkQuery repeat what the request's URL said of its token
 	// and session, so that a link in the answer is followed as the same caller.
 	LinkPrefix, LinkQuery string

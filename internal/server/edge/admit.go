@@ -17,7 +17,10 @@ func (x *Exchange) admit() *api.Problem {
 	if surplus && !x.mayBeNotice() {
 		return overloaded
 	}
-	p := x.identify()
+	var p *api.Problem
+	if x.Caller.Grant == nil { // or else it repeats a precedent
+		p = x.identify()
+	}
 	if p == nil {
 		p = x.remember()
 	}

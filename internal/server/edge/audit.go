@@ -26,7 +26,8 @@ type adminLines struct {
 }
 
 // auditAsAgent logs a request that an admin token makes of an agent's route, before it is served.
-func (x *Exchange) auditAsAgent() {
+// Its path is given in two parts.
+func (x *Exchange) auditAsAgent(route, name string) {
 	grant := x.Caller.Grant
 	if !grant.Admin || grant.Holder == "" || !x.needsSession() {
 		return
@@ -41,8 +42,12 @@ func (x *Exchange) auditAsAgent() {
 		return
 	}
 	// What a URL has percent-encoded would get past the log's hiding of tokens.
-	path, _ := url.PathUnescape(x.Target.Path)
-	x.server.cfg.Logger.Info(OperatorsRequest, "holder", grant.Holder, "from", x.conn.RemoteAddr().String(), "method", string(x.Req.Header.Method()),
+	path, _ := url.PathUnescape(route + name)
+	method := http.MethodGet
+	if !x.Req.IsGet {
+		method = string(x.Req.Header.Method())
+	}
+	x.server.cfg.Logger.Info(OperatorsRequest, "holder", grant.Holder, "from", x.conn.RemoteAddr().String(), "method", method,
 		"path", path[:min(len(path), readgate.MaxNameBytes)], "session", x.Caller.Session, "others_unlogged", lines.unlogged.Swap(0))
 }
 

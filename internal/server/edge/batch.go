@@ -188,6 +188,10 @@ func (b *batch) parse(c readyConn) {
 	x.filing.unread = c.unread
 	x.mark(takenUp, b.receivedAt)
 	x.budget.open(c.Conn)
+	if name, ok := c.precedent.repeats(x); ok {
+		b.advance(x, c.precedent.route(x, name))
+		return
+	}
 	p := x.readHead(b.parser)
 	if !x.suitsRound() {
 		x.GoAlone()

@@ -40,8 +40,9 @@ func (b *budget) pause() { b.paused = time.Now() }
 
 // start sets the deadline after a pause. That was the client's time until its last bytes came, and then the node's:
 // they may have lain in the socket of a stalled process. But no stall takes the last quarter of the time, so that the work can be done.
-func (b *budget) start() {
-	now := time.Now()
+func (b *budget) start() { b.startAt(time.Now()) }
+
+func (b *budget) startAt(now time.Time) {
 	used, lain := b.paused.Sub(b.began), min(now.Sub(b.conn.LastArrived(now)), now.Sub(b.paused))
 	b.began = now.Add(-max(used, min(used+lain, b.clock.Timeout-b.clock.Timeout/4)))
 	b.set(b.clock.At(b.began))

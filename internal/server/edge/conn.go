@@ -29,8 +29,9 @@ type conn struct {
 	hidden    *arrival.Hidden // see filing.go
 	busy      *arrival.Busy   // see pipelined.go
 
-	peer   identity.Peer
-	client Client
+	precedent precedent
+	peer      identity.Peer
+	client    Client
 
 	nextPage      time.Time // see pageGap
 	refusedMidway bool      // see noteCut
@@ -46,6 +47,7 @@ func (c *conn) expect() {
 	c.exchange = exchanges.Get().(*Exchange)
 	prefetch.Object(c.exchange)
 	c.server.admission.Prefetch(c.account)
+	c.precedent.prefetch()
 }
 
 // GoAlone implements http1.Owner.

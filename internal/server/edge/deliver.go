@@ -35,7 +35,7 @@ func (x *Exchange) deliver() {
 func (x *Exchange) writeLast() delivery.Write {
 	// A write to a client that has gone succeeds, so look first. Looking
 	// afterwards would mistake a client that read and left for one that did not.
-	by := time.Now().Add(timing.MaxBlindSpell)
+	within := time.Since(x.conn.Began()) + timing.MaxBlindSpell
 	x.cohort = x.server.unwatched.enter()
 	if x.conn.HasLeft() {
 		x.Answer.Break()
@@ -46,7 +46,7 @@ func (x *Exchange) writeLast() delivery.Write {
 	switch {
 	case x.Answer.Broken():
 		return delivery.Broken
-	case time.Now().After(by) && !x.Answer.SentBy(by): // a stall after the write does no harm
+	case x.conn.Took() > within && !x.Answer.SentBy(x.conn.Began().Add(within)): // a stall after the write does no harm
 		x.Req.LookBehind()
 		return delivery.HeldUp
 	}

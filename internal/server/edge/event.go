@@ -60,7 +60,7 @@ func (x *Exchange) observe() {
 		return
 	}
 	e := &x.Event
-	e.Began, e.Duration = x.conn.Began(), time.Since(x.conn.Began())
+	e.Began, e.Duration = x.conn.Began(), x.conn.Took()
 	e.Session, e.Outcome = x.Caller.Session, x.Caller.Outcome
 	if e.Outcome.Stale != nil || e.Outcome.Shards != nil {
 		e.Writes, e.Patience = x.Caller.Writes, x.Caller.Grant.PatienceOr(0)

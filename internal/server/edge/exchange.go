@@ -38,6 +38,10 @@ type Exchange struct {
 	batch  *batch // nil while it lies in a queue or a lobby
 	next   step
 
+	// These are from shapeOf.
+	shape     shape
+	nameBytes int
+
 	body   buffer // see ReadBody
 	filing filing
 	// namesCame is when the first of its names was checked for tokens. One fetch of their table serves them all.
@@ -65,6 +69,7 @@ func (x *Exchange) init(c *conn) {
 	x.Answer.To(&x.Req)
 	x.Event.Kind, x.Event.ID = KindOther, rand.Uint64()>>11|1<<52 // a JSON number keeps 53 bits
 	x.Caller.Arrived, x.Caller.Unread, x.Caller.Sharer = c.Arrived(), &x.filing.unread, x
+	x.Caller.Gateway, x.Caller.Names, x.Caller.HungUp = c.server.cfg.Gateway, identifying{x}, c.left
 	if quiet := c.QuietSince(); !quiet.IsZero() && c.Arrived().Sub(quiet) > minQuiet {
 		x.Caller.Quiet = c
 	}

@@ -31,7 +31,6 @@ func (x *Exchange) head() identity.Head { return x.conn.headOf(x.Req.Header, &x.
 
 // identify finds out who sent the request, and for which session.
 func (x *Exchange) identify() (p *api.Problem) {
-	x.Caller.Gateway, x.Caller.Names, x.Caller.HungUp = x.server.cfg.Gateway, identifying{x}, x.conn.left
 	x.Token, p = x.server.identity.Identify(x.Ctx, new(x.head()), &x.Caller, identifying{x})
 	if p == nil && !x.server.tokens.IsSettled(x.Caller.Session) {
 		p = x.settleSession()
@@ -43,7 +42,7 @@ func (x *Exchange) identify() (p *api.Problem) {
 	if x.Event.Kind == KindChanges && x.Caller.Session == "" && x.Target.Authority != "" && x.conn.peer.Tunnel == nil && len(new(x.head()).ProxyAuthorization()) == 0 {
 		return x.Caller.HasSession()
 	}
-	x.auditAsAgent()
+	x.auditAsAgent(x.Target.Path, "")
 	return x.Front.Identified(x)
 }
 
@@ -77,7 +76,7 @@ func (x *Exchange) confirmToken() *api.Problem {
 type identifying struct{ x *Exchange }
 
 func (i identifying) BeforeWait() {
-	if i.x.GoAlone(); !i.x.Req.Header.IsGet() {
+	if i.x.GoAlone(); !i.x.Req.IsGet {
 		i.x.Arrive()
 	}
 }

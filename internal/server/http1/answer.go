@@ -167,23 +167,31 @@ func (a *Answer) FinishMute() (keep bool) {
 	return !a.request.last
 }
 
-func (c *Conn) send(parts [][]byte) error {
-	defer c.owner.EndWait()
-	limit := SendTimeout
-	if c.unhurried {
-		limit = unhurriedSendTimeout
-	}
-	if left := time.Until(c.writeDeadline); left < limit/2 || left > limit {
-		c.writeDeadline = time.Now().Add(limit)
-		_ = c.socket.SetWriteDeadline(c.writeDeadline)
-	}
-	if c.paced == nil {
-		c.owner.GoAlone() // such a socket gives no notice of a wait
+func (c *Conn) send(parts [][]byte) (err error) {
+	if c.writeTimed = false; c.paced == nil { // such a socket gives no notice of a wait
+		c.timeWrite()
+		c.owner.GoAlone()
 	}
 	if c.records != nil {
-		return c.records.send(c.stream, parts)
+		err = c.records.send(c.stream, parts)
+	} else {
+		err = socket.WriteAll(c.stream, parts)
 	}
-	return socket.WriteAll(c.stream, parts)
+	c.owner.EndWait()
+	c.took = time.Since(c.began)
+	return err
+}
+
+// timeWrite gives the client its time for the present write.
+func (c *Conn) timeWrite() {
+	if c.writeTimed {
+		return
+	}
+	limit := SendTimeout
+	if c.writeTimed = true; c.unhurried {
+		limit = unhurriedSendTimeout
+	}
+	_ = c.socket.SetWriteDeadline(time.Now().Add(limit))
 }
 
 // provokeReset spares the node the rest of an upload whose client has read its refusal and gone.

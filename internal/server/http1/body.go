@@ -8,6 +8,8 @@ import (
 const (
 	// Chunked is the Length of a chunked body.
 	Chunked = -1
+	// noLength is that of a request which states none.
+	noLength = -2
 	// maxSkippedBytes is the longest unwanted body that is read and dropped,
 	// so that shedding load does not set off a storm of new connections.
 	maxSkippedBytes = 256 << 10

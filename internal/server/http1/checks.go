@@ -1,8 +1,12 @@
 package http1
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
+
+	"readgate/internal/base/prefetch"
 )
 
 // slotLength is how much later than it is due a watched answer may be looked at.
@@ -19,41 +23,50 @@ type checks struct {
 	looking sync.Mutex // is held until the connections that have been taken have been looked at
 
 	mu    sync.Mutex
-	slots map[slot][]*Conn
+	lists []checkList // by their slots
 }
 
-func (k *checks) slotAfter(wait time.Duration) slot {
-	return slot((time.Since(k.began) + wait + slotLength - 1) / slotLength)
+type checkList struct {
+	at    slot
+	conns []*Conn
+}
+
+func (k *checks) slotOf(t time.Time) slot {
+	return slot((t.Sub(k.began) + slotLength - 1) / slotLength)
 }
 
 func (k *checks) add(c *Conn, at slot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.slots[at] == nil {
+	i, found := slices.BinarySearchFunc(k.lists, at, func(l checkList, at slot) int { return cmp.Compare(l.at, at) })
+	if !found {
+		k.lists = slices.Insert(k.lists, i, checkList{at: at})
 		time.AfterFunc(time.Duration(at)*slotLength-time.Since(k.began), k.look)
 	}
-	k.slots[at] = append(k.slots[at], c)
+	k.lists[i].conns = append(k.lists[i].conns, c)
 }
 
 // look looks at the connections that are due. It returns once all have been that were due when it was called.
 func (k *checks) look() {
 	k.looking.Lock()
 	defer k.looking.Unlock()
-	for at, due := k.takeDue(); due != nil; at, due = k.takeDue() {
-		for _, c := range due {
-			c.checkAcknowledged(at)
+	for due := k.takeDue(); due.conns != nil; due = k.takeDue() {
+		for _, c := range due.conns {
+			prefetch.Object(&c.watch)
+		}
+		for _, c := range due.conns {
+			c.checkAcknowledged(due.at)
 		}
 	}
 }
 
-// takeDue returns the earliest slot and its connections, if it is due.
-func (k *checks) takeDue() (at slot, due []*Conn) {
+// takeDue returns the earliest list, if it is due.
+func (k *checks) takeDue() (due checkList) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	at = slot(time.Since(k.began) / slotLength)
-	for listed := range k.slots {
-		at = min(at, listed)
+	if len(k.lists) > 0 && k.lists[0].at <= slot(time.Since(k.began)/slotLength) {
+		due = k.lists[0]
+		k.lists = slices.Delete(k.lists, 0, 1)
 	}
-	defer delete(k.slots, at)
-	return at, k.slots[at]
+	return due
 }

@@ -88,12 +88,13 @@ type Conn struct {
 	requested bool      // it has had a request since
 	arrived   time.Time
 	began     time.Time
+	took      time.Duration // from then until the end of the last write, or 0 if it has read since
 	followed  bool
 
-	unhurried bool
-	// Moving a deadline moves a timer, so those that are set stay for as long
-	// as they are at least half as far off as wanted.
-	readDeadline, writeDeadline time.Time
+	unhurried  bool
+	writeTimed bool // the deadline of the present write has been set
+	// Moving a deadline moves a timer, so that of an idle connection stays while it is at least half as far off as wanted.
+	readDeadline time.Time
 }
 
 // Receive takes the first bytes of a request into an inbox, which must have room: for most, that is all of them.
@@ -120,11 +121,14 @@ func (c *Conn) Receive(in *Inbox) bool {
 			c.noteRequest()
 		}
 		c.dateRequest()
-		c.serving, c.requested, c.began = true, true, time.Now()
+		c.serving, c.requested, c.began, c.took = true, true, time.Now(), 0
 		return true
 	}
 	return false
 }
+
+// Received returns what Receive has taken, until the request is read.
+func (c *Conn) Received() []byte { return c.pending }
 
 // skipBlankLines leaves a request's first bytes pending. Some clients send a blank line after a body.
 func (c *Conn) skipBlankLines(in *Inbox) error {
@@ -168,11 +172,15 @@ func (c *Conn) park() {
 		return
 	}
 	c.owner.Idle()
-	if c.requested || c.parked.IsZero() {
-		c.parked, c.requested = time.Now(), false
+	var now time.Time
+	if c.requested {
+		now = c.began.Add(c.Took())
+		c.parked, c.requested = now, false
+	} else if now = time.Now(); c.parked.IsZero() {
+		c.parked = now
 	}
 	switch {
-	case !c.rest():
+	case !c.rest(now):
 		c.end()
 	case c.paced != nil:
 		c.filed()
@@ -199,7 +207,7 @@ func (c *Conn) awaitRequest() {
 }
 
 // rest makes the connection idle, and reports whether it may have another request.
-func (c *Conn) rest() bool {
+func (c *Conn) rest(now time.Time) bool {
 	// Shutdown sets closing and then looks for idle connections. This does the
 	// reverse, so one of the two sees the other.
 	c.state.Store(idle)
@@ -207,9 +215,9 @@ func (c *Conn) rest() bool {
 		return false
 	}
 	if c.surplus {
-		c.setReadDeadline(time.Now().Add(stallTimeout))
-	} else if time.Until(c.readDeadline) < idleTimeout/2 {
-		c.setReadDeadline(time.Now().Add(idleTimeout))
+		c.setReadDeadline(now.Add(stallTimeout))
+	} else if c.readDeadline.Sub(now) < idleTimeout/2 {
+		c.setReadDeadline(now.Add(idleTimeout))
 	}
 	return true
 }
@@ -265,6 +273,7 @@ func (c *Conn) SetUnhurried(unhurried bool) { c.unhurried = unhurried }
 // beginWait is called when the socket has no bytes to read, or no room to write.
 func (c *Conn) beginWait() {
 	if c.serving {
+		c.timeWrite()
 		c.owner.GoAlone()
 		c.owner.BeginWait()
 	} else if c.shaking { // no request can have begun

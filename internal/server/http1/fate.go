@@ -75,13 +75,13 @@ func (c *Conn) Watch(keep func()) {
 	defer w.mu.Unlock()
 	keep()
 	w.on, w.early, w.flight = true, true, socket.Flight{}
-	c.checkAfter(usuallyAcknowledgedWithin)
+	c.checkAt(c.began.Add(c.Took() + usuallyAcknowledgedWithin))
 }
 
-// checkAfter has checkAcknowledged called. Most answers meet their fate sooner, and touch no list. It requires the watch's lock.
-func (c *Conn) checkAfter(wait time.Duration) {
+// checkAt has checkAcknowledged called. Most answers meet their fate sooner, and touch no list. It requires the watch's lock.
+func (c *Conn) checkAt(t time.Time) {
 	w := &c.watch
-	if w.due = c.server.checks.slotAfter(wait); w.listed == 0 || w.listed > w.due {
+	if w.due = c.server.checks.slotOf(t); w.listed == 0 || w.listed > w.due {
 		c.listCheck()
 	}
 }
@@ -137,12 +137,12 @@ func (c *Conn) checkAcknowledged(now slot) {
 			flight := socket.FlightOf(c.socket)
 			return flight.Unacknowledged && time.Since(looked) >= flight.RoundTrip
 		})
-		c.checkAfter(acknowledgedWithin - usuallyAcknowledgedWithin)
+		c.checkAt(looked.Add(acknowledgedWithin - usuallyAcknowledgedWithin))
 	case flight.BackingOff, flight.Sent && flight == w.flight:
 		c.reportLocked(Lost)
 	default:
 		w.flight = flight
-		c.checkAfter(progressWithin + flight.RoundTrip)
+		c.checkAt(time.Now().Add(progressWithin + flight.RoundTrip))
 	}
 }
 
@@ -195,7 +195,7 @@ func (c *Conn) endAfterWatch(err error) {
 func (c *Conn) endAfterAnswer() {
 	usual := c.paced != nil && c.records == nil && !c.surplus && !c.server.draining.Load()
 	half, ok := c.socket.(interface{ CloseWrite() error })
-	if !ok || !usual && !c.watch.asked || !c.watch.isOn() || !c.rest() {
+	if !ok || !usual && !c.watch.asked || !c.watch.isOn() || !c.rest(time.Now()) {
 		c.end()
 		return
 	}

@@ -25,13 +25,16 @@ func (in *Inbox) Empty() {
 	*in = Inbox{}
 }
 
-// take makes one read. The result has no spare capacity, so that an append cannot reach the next request.
+// take reads what has come. TLS gives one record to each read. The result has no spare capacity, so that an append cannot reach the next request.
 func (in *Inbox) take(from *input) ([]byte, error) {
 	if in.memory == nil {
 		in.memory = spareInboxes.Get().(*[inboxBytes]byte)
 	}
 	room := in.memory[in.takenBytes:][:MaxHeadBytes]
 	n, err := from.Read(room)
+	for more := n; more > 0 && n < len(room) && err == nil && from.records != nil && from.paced != nil; n += more {
+		more, err = from.Read(room[n:])
+	}
 	if in.takenBytes += n; n == 0 {
 		return nil, err
 	}

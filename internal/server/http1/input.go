@@ -31,6 +31,14 @@ func (c *Conn) LastArrived(now time.Time) time.Time {
 // Began returns when the latest request's first bytes were taken from the socket.
 func (c *Conn) Began() time.Time { return c.began }
 
+// Took returns the time from then until the end of the last write. If the request has not written since it last read, it is until now.
+func (c *Conn) Took() time.Duration {
+	if c.took == 0 {
+		return time.Since(c.began)
+	}
+	return c.took
+}
+
 // QuietSince returns when the connection last had nothing to do, or the zero time if its socket does not date requests.
 func (c *Conn) QuietSince() time.Time {
 	if c.paced == nil {
@@ -135,6 +143,7 @@ func (in *input) Read(p []byte) (int, error) {
 		return c.readNow(p)
 	}
 	defer c.owner.EndWait()
+	c.took = 0
 	if c.paced == nil && !socket.Readable(c.socket) {
 		c.beginWait()
 	}

@@ -38,9 +38,9 @@ func NewParser() *Parser { return &Parser{in: bufio.NewReaderSize(nil, MaxHeadBy
 
 // A Request is a connection's present request, and the reader of its body.
 type Request struct {
-	Header           *Header // nil after ReleaseParser
-	Length           int     // of the body; Chunked, or another negative number if none is stated
-	IsHead, IsHTTP11 bool
+	Header                  *Header // nil after ReleaseParser
+	Length                  int     // of the body; Chunked, or another negative number if none is stated
+	IsGet, IsHead, IsHTTP11 bool
 
 	conn   *Conn
 	parser *Parser
@@ -57,7 +57,7 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	*r = Request{Header: h, conn: c, parser: p}
 	p.in.Reset((*input)(c)) // whose first read takes all that is in the Inbox
 	err := h.Read(p.in)
-	r.IsHead, r.IsHTTP11 = h.IsHead(), h.IsHTTP11()
+	r.IsGet, r.IsHead, r.IsHTTP11 = h.IsGet(), h.IsHead(), h.IsHTTP11()
 	if err != nil {
 		r.unread, r.last = true, true
 		if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
@@ -73,10 +73,18 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	r.last = h.ConnectionClose() || c.surplus
 	r.long = r.unread || len(h.RequestURI())+len(h.RawHeaders()) > maxShortHeadBytes
 	r.awaitsContinue = r.unread && r.IsHTTP11 && bytes.EqualFold(h.Peek("Expect"), []byte("100-continue"))
-	if c.records != nil && c.paced != nil && !r.unread {
-		c.LookAhead() // for Filed
-	}
 	return nil
+}
+
+// IsBare reports whether the request is a short GET with no body that keeps its connection, and nothing has come behind it.
+func (r *Request) IsBare() bool {
+	return r.IsGet && r.IsHTTP11 && !r.long && !r.last && r.Buffered() == 0
+}
+
+// SkipHead takes the place of ReadHead, if all that has been received is known to be such a request. It has no Header.
+func (r *Request) SkipHead(c *Conn) {
+	*r = Request{Length: noLength, IsGet: true, IsHTTP11: true, conn: c}
+	c.pending = nil
 }
 
 // Conn returns the request's connection.

@@ -106,7 +106,7 @@ func New(cfg Config) *Server {
 	if cfg.Run == nil {
 		cfg.Run = func(f func()) { go f() }
 	}
-	s := &Server{cfg: cfg, checks: checks{began: time.Now(), slots: map[slot][]*Conn{}}}
+	s := &Server{cfg: cfg, checks: checks{began: time.Now()}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -33,6 +33,7 @@ func TestRequestIsDatedByTheFirstOfTheReadsThatItsRecordTakes(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
 	go func() {
+		defer far.Close()
 		_, _ = tls.Client(far, &tls.Config{InsecureSkipVerify: true}).Write([]byte("PUT /v1/shards/plan"))
 	}()
 	paced := &trickle{pipe: near, arrived: time.Now()}

@@ -94,7 +94,7 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
 		return token, p
 	}
-	caller.Source.Sender = sender
+	caller.Source.Sender, caller.NamingChanges = sender, naming.Changes
 	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)
 	caller.LinkPrefix, caller.LinkQuery = h.URL.Base, c.linkQuery
 	return token, nil

@@ -37,9 +37,20 @@ func Read(x *edge.Exchange) *api.Problem {
 	read := edge.Read{Shard: shard, Glance: edge.IsGlance(x.Req.Header), Show: sendShard}
 	if wanted := edge.ConditionOf(x.Req.Header); wanted != nil {
 		read.Wanted = *wanted
+	} else if !read.Glance && len(x.Req.Header.PeekAll("Prefer")) == 0 {
+		edge.SetPrecedent(x, readPlain)
 	}
 	x.Caller.Dealt = true
 	return x.Read(read)
+}
+
+// readPlain is Read for a GET that has no condition and no preference.
+func readPlain(x *edge.Exchange, name string) (p *api.Problem) {
+	if x.Event.Shard, p = urltext.Unescape(name); p != nil {
+		return p
+	}
+	x.Caller.Dealt = true
+	return x.Read(edge.Read{Shard: x.Event.Shard, Show: sendShard})
 }
 
 func sendShard(x *edge.Exchange, doc readgate.ShownDocument) *api.Problem {

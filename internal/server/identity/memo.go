@@ -1,0 +1,45 @@
+package identity
+
+import (
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// A Memo is what Identify made of an agent's head. It stands for the same head on the same connection, while the token and the naming last.
+type Memo struct {
+	secret, session string
+	grant           *access.Grant
+	sender          uint64
+	namingChanges   uint64
+	named           gateway.Named
+}
+
+// Session returns the name of the head's session.
+func (m *Memo) Session() string { return m.session }
+
+// MemoOf follows Identify. It reports false for a head that rests on more than its token and the naming.
+func (r *Resolver) MemoOf(h *Head, t Token, caller *api.Caller) (Memo, bool) {
+	if t.signature != nil || h.signs().proxied || access.HasSecret(caller.Session) {
+		return Memo{}, false
+	}
+	return Memo{t.Secret, caller.Session, caller.Grant, caller.Source.Sender, caller.NamingChanges, caller.Named}, true
+}
+
+// Recall is Identify for a read, which needs no links. It reports false, and does not wait, if the head has to be identified again.
+func (r *Resolver) Recall(m *Memo, caller *api.Caller, now time.Time) bool {
+	if r.Naming != nil {
+		if naming, known := r.Naming(); !known || naming.Changes != m.namingChanges {
+			return false
+		}
+	}
+	if m.secret != "" && r.Tokens.Known(m.secret, now) != m.grant || r.Tokens.Betrays(m.session) {
+		return false
+	}
+	caller.Session, caller.Named, caller.Source.Sender = m.session, m.named, m.sender
+	caller.Grant, caller.Scope = m.grant, m.grant.ScopeOr(readgate.ScopeOfCluster)
+	return true
+}
