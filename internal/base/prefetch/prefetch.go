@@ -19,3 +19,11 @@ func Room[T any](s []T) {
 
 // Text prefetches the start of a string, as Object does.
 func Text(s string) { lines(unsafe.Pointer(unsafe.StringData(s)), 1) }
+
+// Slice prefetches the elements of a slice, but no more than fit in the processor's nearer caches.
+func Slice[T any](s []T) {
+	const mostBytes = 64 << 10
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), mostBytes))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -60,6 +61,7 @@ func (r *Ruled) Join(bundle []byte, partitions int, visit func(*event.Event)) er
 	var events []event.Event
 	var err error
 	at := r.After
+	prefetch.Slice(bundle) // each payload says where the next begins, so they would come from memory one by one
 	for len(payloads.Buffer()) > 0 {
 		p.Fields(&payloads)
 		if ruling.fields(&rulings, at); !ruling.Placed {

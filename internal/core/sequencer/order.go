@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/bundle"
 	"readgate/internal/net/wire"
@@ -26,6 +27,15 @@ func (d *Decoded) Decode(ops *Split) *Decoded {
 		}
 	}
 	return d
+}
+
+// prefetch begins to load them into the processor's cache, since they were decoded on any core.
+func (d *Decoded) prefetch() {
+	prefetch.Slice(d.claims)
+	prefetch.Slice(d.codec.room.marks)
+	prefetch.Slice(d.payload)
+	prefetch.Slice(d.codec.room.commits)
+	prefetch.Slice(d.codec.room.checks)
 }
 
 // Order decides operations whose payloads the entry is to carry, and returns their encoded results; see DecodeResults.
@@ -66,6 +76,7 @@ func (s *Sequencer) Skip(count int) {
 func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 	out := resultCodec{wire.Writer(ops.results[:0]), ops.count, s.position, s.cluster.Settings.Rules.Naming.Changes}
 	out.begin()
+	ops.prefetch()
 	var p bundle.Payload
 	payloads := wire.Reader(ops.payload)
 	for i := range ops.claims {

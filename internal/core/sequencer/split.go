@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"readgate/internal/base/assert"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -122,6 +123,7 @@ func (s *Split) Complete(results []Result, placed func(*event.Event, *Result)) e
 		events = s.scratch.placed
 		defer func() { s.scratch.placed = events }()
 	}
+	prefetch.Slice(s.Payload)
 	payloads := wire.Reader(s.Payload)
 	for i := range results {
 		r := &results[i]
