@@ -23,7 +23,7 @@ type Wait struct {
 	began     time.Time            // when the first of the waiting submissions came, or zero
 	dueBefore time.Time            // a client is awaited if it last submitted before then
 	awaited   int
-	hurried   bool // a waiting submission is from a client that is not ticking, or is its second
+	hurried   bool // a waiting submission is from a client that is not ticking
 }
 
 // Add notes that a client's submission now waits.
@@ -31,8 +31,7 @@ func (g *Wait) Add(client uint64, ticking bool, now time.Time) {
 	if g.ticked == nil {
 		g.ticked = map[uint64]time.Time{}
 	}
-	first := g.began.IsZero()
-	if first {
+	if g.began.IsZero() {
 		g.began = now
 		maps.DeleteFunc(g.ticked, func(_ uint64, at time.Time) bool { return now.Sub(at) > timing.TickingFor })
 		g.dueBefore = now
@@ -49,11 +48,8 @@ func (g *Wait) Add(client uint64, ticking bool, now time.Time) {
 		g.hurried = true
 		return
 	}
-	switch last, ok := g.ticked[client]; {
-	case ok && last.Before(g.dueBefore):
+	if last, ok := g.ticked[client]; ok && last.Before(g.dueBefore) {
 		g.awaited--
-	case ok && !first && !last.Before(g.began): // a whole tick has passed, and a timer would be far later
-		g.hurried = true
 	}
 	g.ticked[client] = now
 }

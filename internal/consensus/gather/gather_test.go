@@ -26,18 +26,3 @@ func TestAGatewayThatStartsLateJoinsTheOthersRound(t *testing.T) {
 		}
 	}
 }
-
-func TestALateGatewayHoldsTheOthersUpForOneTickAtMost(t *testing.T) {
-	const tick = time.Millisecond
-	var g Wait
-	start := time.Now()
-	g.Add(1, true, start)
-	g.Add(2, true, start)
-	g.End()
-	if g.Add(1, true, start.Add(tick)); g.Left(start.Add(tick)) <= 0 {
-		t.Fatal("the round does not wait for the second gateway")
-	}
-	if g.Add(1, true, start.Add(2*tick)); g.Left(start.Add(2*tick)) > 0 {
-		t.Error("the round still waits when the next tick has come")
-	}
-}

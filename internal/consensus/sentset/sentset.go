@@ -68,11 +68,6 @@ type Announcer struct {
 	announced  uint64      // the request IDs in the last sent set that was
 	owed       atomic.Bool // a timer is going to announce
 
-	// Ticking, if it is set, reports whether the node submits by the tick, and so is about to call Accompany.
-	Ticking func() bool
-	// unheard is set while the last announcement has only gone the quiet way.
-	unheard atomic.Bool
-
 	// Relay, if it is set, sends sent sets by way of the node's relay. It reports false if there is none.
 	Relay func([]event.SentSet) bool
 
@@ -114,33 +109,12 @@ func (l *Announcer) Announce() {
 	}
 	own := l.snapshot()
 	l.announced = own.Len()
-
-	// A busy node's announcements would be a third of its peers' wake-ups. So they wake nobody, and the leader gets a copy with the next submission.
-	lane := transport.Query
-	if l.Ticking != nil && l.Ticking() && l.directory.Version() >= 9 {
-		//sim:probe sent set told quietly
-		lane = transport.Quiet
-		l.unheard.Store(true)
-	}
-	deposit := func(to string, kind rpc.Kind, m wire.Message) bool { return l.rpc.Deposit(lane, to, kind, m) }
-	keepers := l.tellWitnesses(deposit, own)
-	if keepers == nil {
-		keepers = l.tell(deposit, own)
-	} else if lane != transport.Quiet {
+	if witnesses := l.tellWitnesses(own); witnesses != nil {
 		l.urgeByRelay(own)
-	}
-	l.rpc.Flush(lane, tellTimeout, keepers)
-}
-
-// Accompany gives the leader what has only been announced quietly. Call it just before a submission, whose packet that then shares.
-func (l *Announcer) Accompany() {
-	if !l.unheard.Swap(false) {
+		l.rpc.Flush(rpc.Witness, tellTimeout, witnesses)
 		return
 	}
-	own := []event.SentSet{l.snapshot()}
-	if leader, _ := l.directory.Leader(); leader.Address != "" && (l.Relay == nil || !l.Relay(own)) {
-		l.rpc.Urge(leader.Address, rpc.SentSet, &Page{own})
-	}
+	l.rpc.Flush(rpc.SentSet, tellTimeout, l.tell(l.notifyNow, own))
 }
 
 // AnnounceWithin sees to it that the sent set is sent by some time. Mostly another caller has sent it by then.
@@ -161,6 +135,10 @@ func (l *Announcer) snapshot() event.SentSet {
 	return l.own.Clone()
 }
 
+func (l *Announcer) notifyNow(to string, kind rpc.Kind, m wire.Message) bool {
+	return l.rpc.NotifyWith(transport.Now, to, kind, m)
+}
+
 // Greet sends all sent sets to a leader that is new.
 func (l *Announcer) Greet(leader cluster.Leader) {
 	if l.lastTerm.Swap(leader.Term) != leader.Term {
@@ -171,7 +149,6 @@ func (l *Announcer) Greet(leader cluster.Leader) {
 // Retell sends all sent sets from time to time, in case the leader has missed them.
 func (l *Announcer) Retell() {
 	if time.Since(l.lastTold) < timing.RetellEvery {
-		l.Accompany() // in case no submission has followed
 		l.passOn()
 		return
 	}
@@ -205,12 +182,9 @@ func (l *Announcer) urge(sentSets ...event.SentSet) {
 	}
 }
 
-// A sender reports false if it has dropped its message at once.
-type sender func(to string, kind rpc.Kind, m wire.Message) bool
-
 // tell sends sent sets, and returns where they went.
 // The leader is enough, unless it may be lost together with this node.
-func (l *Announcer) tell(send sender, sentSets ...event.SentSet) (addresses []string) {
+func (l *Announcer) tell(send func(string, rpc.Kind, wire.Message) bool, sentSets ...event.SentSet) (addresses []string) {
 	m := l.directory.Map()
 	if m == nil {
 		return nil

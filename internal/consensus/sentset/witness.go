@@ -22,7 +22,7 @@ const maxWitnessed = 8
 
 // tellWitnesses sends a sent set to this node's witnesses, and returns them.
 // It returns nil if the node should have none, or cannot reach enough.
-func (l *Announcer) tellWitnesses(send sender, own event.SentSet) (addresses []string) {
+func (l *Announcer) tellWitnesses(own event.SentSet) (addresses []string) {
 	m := l.directory.Map()
 	if m == nil || !m.Large() {
 		return nil
@@ -35,7 +35,7 @@ func (l *Announcer) tellWitnesses(send sender, own event.SentSet) (addresses []s
 	wanted := max(1, m.Settings.Replicas/2)
 	for step := 1; step < len(m.Nodes); step++ {
 		n := &m.Nodes[(self+step)%len(m.Nodes)]
-		if n.MemberID != 0 || !send(n.Address, rpc.Witness, &own) {
+		if n.MemberID != 0 || !l.notifyNow(n.Address, rpc.Witness, &own) {
 			continue
 		}
 		addresses = append(addresses, n.Address)

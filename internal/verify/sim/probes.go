@@ -32,7 +32,6 @@ var probes = []string{
 	"retry dated by a copy at another node",
 	"fetch not yet in a sent set",
 	"sent set told to witnesses",
-	"sent set told quietly",
 	"read shed",
 	"news asked of other replicas",
 	"watchers missed some news",
