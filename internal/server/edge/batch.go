@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ type batch struct {
 	parser   *http1.Parser
 	ordering bool     // its round has been started, and not yet heard
 	parts    [][]byte // of one write
+	room     []byte   // see Post.Room
 	wake     func()   // serves it again, and is bound once
 
 	work
@@ -145,12 +147,11 @@ func (b *batch) order() bool {
 
 // answer takes to their ends the requests that lack nothing, and reports whether there were any.
 func (b *batch) answer() bool {
-	if !slices.ContainsFunc([]state{heard, composed, recorded, written, answered}, func(s state) bool { return !b.in[s].empty() }) {
+	if !slices.ContainsFunc([]state{heard, recorded, written, answered}, func(s state) bool { return !b.in[s].empty() }) {
 		return false
 	}
-	b.each(heard, (*batch).finish) // compose the answer
+	b.each(heard, (*batch).finish) // compose the answer, and write it
 	b.each(recorded, (*batch).deliver)
-	b.each(composed, (*batch).deliverIfPrompt)
 	b.announce()
 	b.each(answered, (*batch).conclude)
 	return true
@@ -254,7 +255,7 @@ func (b *batch) advance(x *Exchange, p *api.Problem) {
 	case next == joined:
 		b.await(x)
 	case x.Caller.Delivery.Pending():
-		b.setAside(x, composed)
+		b.deliverIfPrompt(x)
 	default:
 		b.conclude(x)
 	}
@@ -292,6 +293,9 @@ func (b *batch) recordAgain() {
 
 func (b *batch) deliverIfPrompt(x *Exchange) {
 	if x.Caller.Delivery.Overdue() && !x.unsent.begun {
+		if x.Event.Kind == KindCalls { // its body may lie in the batch's room
+			x.unsent.body = bytes.Clone(x.unsent.body)
+		}
 		b.setAside(x, overdue)
 	} else {
 		b.deliver(x)

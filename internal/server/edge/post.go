@@ -3,7 +3,6 @@ package edge
 import (
 	"readgate"
 	"readgate/internal/core/arrival"
-	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
@@ -60,7 +59,7 @@ func (p Post) Taken() []byte { return p.x.body.bytes() }
 // RecallFirstCopies comes before the calls are served. It returns once the gateway can find any earlier copy of each commit.
 func (p Post) RecallFirstCopies(key string, body []byte) *api.Problem {
 	p.x.change.key = key
-	if s := p.x.server; s.NamingSoFar() != (cluster.Naming{}) {
+	if s := p.x.server; addsNames(s.NamingSoFar()) {
 		if senders := s.senders(p.x.head()); senders[0] != senders[1] {
 			p.x.Caller.Source.Nameless = arrival.Nameless(senders[1])
 		}
@@ -82,9 +81,13 @@ func (p Post) Withdraw() { p.x.filing.withdraw(p.x) }
 
 // Operation returns the round of the request's batch, and room for one read or commit in it.
 func (p Post) Operation() (*gateway.Round, *gateway.Reading, *gateway.Committing) {
-	p.x.Caller.Waker = waker{p.x}
+	p.x.Caller.Waker = waker(p)
 	return &p.x.batch.making, &p.x.fetch.reading, &p.x.change.committing
 }
+
+// Room returns memory for the body of the answer, which is good until the handler returns. Keep in it what is
+// appended. A batch's posts use it in turn, so it stays in the processor's cache.
+func (p Post) Room() *[]byte { return &p.x.batch.room }
 
 // AfterRound goes on to the rest of a handler once that read or commit has only to be finished.
 func (p Post) AfterRound(rest Handler) { p.x.next.await(joined, rest) }

@@ -12,6 +12,9 @@ import (
 func (x *Exchange) route() *api.Problem {
 	route := x.conn.match(x.Req.Header, &x.Target) // what does it ask for, and in which protocol?
 	x.Front, x.Event.Kind, x.Event.TraceParent = route.Front, route.Kind, string(x.Req.Header.Peek("Traceparent"))
+	if route.Kind == KindCalls {
+		x.Req.AllHaveBodies()
+	}
 	x.change.upload.noteHead(x) // it may be the first copy of a commit
 	x.filing.noteHead(x)
 	p := cmp.Or(route.Problem, x.Front.Matched(x))

@@ -21,5 +21,15 @@ func (s *Server) sender(head identity.Head) uint64 { return s.identity.Sender(&h
 // senders returns the senders under which an earlier copy of a request may have been entered. There
 // are two, since the node may not yet have known the cluster's naming then.
 func (s *Server) senders(head identity.Head) [2]uint64 {
-	return [...]uint64{s.sender(head), s.identity.Sender(&head, cluster.Naming{})}
+	naming := s.NamingSoFar()
+	sender := s.identity.Sender(&head, naming)
+	if !addsNames(naming) {
+		return [...]uint64{sender, sender}
+	}
+	return [...]uint64{sender, s.identity.Sender(&head, cluster.Naming{})}
+}
+
+// addsNames reports whether a naming can give a request another session than none would.
+func addsNames(n cluster.Naming) bool {
+	return n.Header != "" || n.Cookie != "" || n.Query != "" || n.From != cluster.FromRequest
 }

@@ -12,8 +12,7 @@ const (
 	joined                 // the start of the round that has its operation
 	heard                  // that round's end, and then its turn to be finished
 	fetching               // its content, from another node
-	composed               // its turn to be written; its answer shows a read
-	overdue                // the second record of that read
+	overdue                // the second record of the read that its answer shows
 	recorded               // its turn to be written, after that
 	written                // the announcement of that read
 	answered               // its turn to be settled

@@ -76,6 +76,12 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	return nil
 }
 
+// AllHaveBodies says that all of this client's requests have one. If it sends a short body apart from the head, it does
+// so with its commits too. So a short request need not have its packets counted.
+func (r *Request) AllHaveBodies() {
+	r.long = r.Length == Chunked || len(r.Header.RequestURI())+len(r.Header.RawHeaders())+r.Length > maxShortHeadBytes
+}
+
 // IsBare reports whether the request is a short GET with no body that keeps its connection, and nothing has come behind it.
 func (r *Request) IsBare() bool {
 	return r.IsGet && r.IsHTTP11 && !r.long && !r.last && r.Buffered() == 0

@@ -54,7 +54,7 @@ func (g *oneShard) poster(ctx context.Context) func(body []byte) []byte {
 	return func(body []byte) []byte {
 		a.Release()
 		*post.Caller, post.Body = api.Caller{Gateway: g, Grant: grant, Session: "ann"}, body
-		if a = mcpapi.Serve(ctx, post); a.Pending() {
+		if a = mcpapi.NewAnswer().Serve(ctx, post); a.Pending() {
 			a.Finish(ctx)
 		}
 		return a.Body

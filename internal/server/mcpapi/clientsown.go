@@ -17,7 +17,7 @@ func isClientsOwn(name, value string) bool {
 
 // withoutClientsOwn returns a call's arguments less those. It leaves any that are malformed to their decoder.
 func withoutClientsOwn(arguments []byte) []byte {
-	if !bytes.Contains(arguments, []byte(callIDName)) {
+	if !bytes.Contains(arguments, []byte(`Id"`)) || !bytes.Contains(arguments, []byte(callIDName)) { // a search is quick if its first byte is rare
 		return arguments
 	}
 	dec := jsontext.NewDecoder(bytes.NewBuffer(arguments))

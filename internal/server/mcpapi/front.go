@@ -1,7 +1,6 @@
 package mcpapi
 
 import (
-	"bytes"
 	"net/http"
 	"slices"
 
@@ -69,16 +68,18 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 	if p != nil {
 		return p
 	}
-	if bytes.Contains(body, []byte("cancelled")) || bytes.Contains(body, []byte(`\u006`)) { // which begins any escape of those letters
+	answer := NewAnswer()
+	if answer.MayCancel(body) {
 		defer x.Post().TakeInHand(Cancelled(Notices(body, edge.MaxNoticeBytes), x.Req.Header.Peek(clientHeader)))()
 	}
 	if p := x.Post().RecallFirstCopies(key, body); p != nil {
+		answer.Release()
 		return p
 	}
 	x.Caller.Wish = x.Wish(api.Wish{Bytes: api.DefaultChangeBytes, Unasked: true}) // a model learns of receipts from the tools' schemas
 	x.Caller.Dealt = true
 	round, reading, committing := x.Post().Operation()
-	answer := Serve(x.Ctx, Post{
+	answer.Serve(x.Ctx, Post{
 		Caller: &x.Caller, Body: body, Headers: x.Req.Header, Key: key, Client: x.Req.Header.Peek(clientHeader),
 		Arrive: func() { x.Arrive(); x.Post().File() }, Round: round, Reading: reading, Committing: committing,
 	})
@@ -100,8 +101,14 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 }
 
 func finishPost(x *edge.Exchange) *api.Problem {
-	frontOf(x).answer.Finish(x.Ctx)
-	sendAnswer(x, frontOf(x).answer)
+	answer, room := frontOf(x).answer, x.Post().Room()
+	own := answer.Body // which is empty
+	answer.Body = (*room)[:0]
+	answer.Finish(x.Ctx)
+	if sendAnswer(x, answer); cap(answer.Body) <= maxKeptBytes {
+		*room = answer.Body
+	}
+	answer.Body = own
 	return nil
 }
 

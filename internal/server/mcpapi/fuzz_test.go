@@ -22,7 +22,7 @@ func FuzzServe(f *testing.F) {
 	f.Add([]byte(`{"id": 1, "method": "tools/call", "params": {"name": "read", "arguments": {"shard": 1, "since": "2"}}}`))
 	f.Add([]byte(`{"id": 1, "method": "tools/call", "params": {"name": "commit", "arguments": {"writes": "[{\"shard\": \"a\", \"delete\": true}]"}}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		a := mcpapi.Serve(t.Context(), mcpapi.Post{Caller: &api.Caller{Gateway: allInParts{}}, Body: body, Arrive: func() {}, Committing: new(gateway.Committing)})
+		a := mcpapi.NewAnswer().Serve(t.Context(), mcpapi.Post{Caller: &api.Caller{Gateway: allInParts{}}, Body: body, Arrive: func() {}, Committing: new(gateway.Committing)})
 		defer a.Release()
 		if len(a.Calls) == 0 || (a.Status == 202) != (len(a.Body) == 0) || len(a.Body) > 0 && !jsontext.Value(a.Body).IsValid() {
 			t.Errorf("got %d %q", a.Status, a.Body)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"sync"
 
 	"github.com/goccy/go-json/jsontext"
 	"github.com/goccy/go-json/v2"
@@ -21,17 +22,20 @@ const (
 
 // Keys returns the idempotency keys among the arguments of a post's calls, or in as much of a post as there is.
 func Keys(body []byte) []string {
-	if !bytes.Contains(body, []byte(keyName)) {
+	if !bytes.Contains(body, []byte("_key")) { // a search is quick if its first byte is rare
 		return nil
 	}
 	keys, _ := ScanKeys(bytes.NewReader(body)) // which cannot fail
 	return keys
 }
 
+var scanRooms = sync.Pool{New: func() any { return new([4 * maxKeyField]byte) }}
+
 // ScanKeys is Keys for a post that there is no room for. It reads to the end or to an error, and keeps little.
 func ScanKeys(post io.Reader) (keys []string, err error) {
-	fields := bufio.NewScanner(post)
-	fields.Buffer(make([]byte, 4*maxKeyField), 0)
+	fields, room := bufio.NewScanner(post), scanRooms.Get().(*[4 * maxKeyField]byte)
+	defer scanRooms.Put(room)
+	fields.Buffer(room[:], 0)
 	fields.Split(fromName)
 	for encoded := false; fields.Scan(); { // the call has its arguments in one string
 		rest, isKey := bytes.CutPrefix(fields.Bytes(), []byte(keyName))

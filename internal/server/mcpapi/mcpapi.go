@@ -7,6 +7,7 @@
 package mcpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -56,6 +57,7 @@ type Answer struct {
 	Calls []Call
 
 	pending *invocation
+	parsed  bool // the post has been, and is one message
 	// Room that is used again: for a message that comes alone, and for the call that is being made.
 	message    [1]message
 	invocation invocation
@@ -83,6 +85,19 @@ type Call struct {
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
+
+// NewAnswer returns one that is ready for Serve.
+func NewAnswer() *Answer { return answers.Get().(*Answer) }
+
+// MayCancel reports whether the post that is about to be served may have a notice that cancels a call.
+func (a *Answer) MayCancel(body []byte) bool {
+	if len(body) > admission.SmallBytes { // parsing it would hold up other requests
+		return bytes.Contains(body, []byte("cancelled")) || bytes.Contains(body, []byte(`\u006`)) // which begins any escape of those letters
+	}
+	_, isBatch, failed := parseInto(&a.message, body)
+	a.parsed = failed == nil && !isBatch
+	return isBatch || a.parsed && a.message[0].cancels()
+}
 
 // Pending reports whether the answer awaits Finish.
 func (a *Answer) Pending() bool { return a.pending != nil }
@@ -118,13 +133,15 @@ type exchange struct {
 
 // Serve answers a post, or leaves the answer Pending. Whoever calls it must have checked
 // Host and Origin, and must then announce and settle its reads, as after any use of a Caller.
-func Serve(ctx context.Context, post Post) *Answer {
-	a := answers.Get().(*Answer)
+func (a *Answer) Serve(ctx context.Context, post Post) *Answer {
 	x := exchange{Post: post, ctx: ctx, answer: a}
 	if len(post.Body) > admission.SmallBytes {
 		post.Caller.GoAlone() // parsing it would hold up other requests
 	}
-	messages, isBatch, failed := parseInto(&a.message, post.Body)
+	messages, isBatch, failed := batch(a.message[:]), false, (*failure)(nil)
+	if !a.parsed {
+		messages, isBatch, failed = parseInto(&a.message, post.Body)
+	}
 	if failed != nil {
 		a.Status, a.Calls = failed.problem.Status, append(a.Calls, Call{Problem: failed.problem})
 		about := new(message)

@@ -30,7 +30,7 @@ func refusePost(x *edge.Exchange, post []byte, p *api.Problem) {
 	frontOf(x).toolErrors = Refuse(post, p)
 	if notices := Notices(post, edge.MaxNoticeBytes); notices != nil {
 		x.Post().KeepNotices(Cancelled(post, x.Req.Header.Peek(clientHeader)), func(ctx context.Context, caller *api.Caller, head *identity.Head) {
-			Serve(ctx, Post{Caller: caller, Body: notices, Client: head.Header.Peek(clientHeader)}).Release()
+			NewAnswer().Serve(ctx, Post{Caller: caller, Body: notices, Client: head.Header.Peek(clientHeader)}).Release()
 		})
 	}
 }
@@ -46,7 +46,7 @@ func describeAnyway(x *edge.Exchange, post []byte) bool {
 	if !OnlyDescribes(post) {
 		return false
 	}
-	answer := Serve(x.Ctx, Post{Caller: &api.Caller{Gateway: x.Server().Config().Gateway}, Body: post, Headers: x.Req.Header})
+	answer := NewAnswer().Serve(x.Ctx, Post{Caller: &api.Caller{Gateway: x.Server().Config().Gateway}, Body: post, Headers: x.Req.Header})
 	defer answer.Release()
 	if answer.Status == http.StatusOK {
 		frontOf(x).toolErrors, frontOf(x).client = slices.Clone(answer.Body), answer.Client
