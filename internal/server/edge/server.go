@@ -140,7 +140,7 @@ func New(cfg Config) *Server {
 	s.sleepers.server, s.resumed.server = s, s
 	s.woken = schedule.Lobby[*Exchange]{Delay: gatherDelay, Open: s.serveLobby}
 	s.refused = schedule.Lobby[*Exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
-	s.ticker.Idle = cores.Idle
+	s.ticker.Idle, s.ticker.Spare = cores.Idle, cores.Spare
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,

@@ -34,8 +34,8 @@ const (
 type Ticker struct {
 	// Agree is told each new tick, and returns the one to keep.
 	Agree func(time.Duration) time.Duration
-	// Idle returns the share of the node's cores that nothing has used lately.
-	Idle func() float64
+	// Idle returns the share of the node's cores that nothing has used lately, and Spare how many of those cores are left to this node.
+	Idle, Spare func() float64
 
 	window          atomic.Uint32 // counts them
 	requests, conns atomic.Int64  // in this window
@@ -69,16 +69,17 @@ func (t *Ticker) Tick() time.Duration {
 		return t.tick
 	}
 	t.window.Add(1)
-	t.began, t.tick = now, t.Agree(min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle())))
+	t.began, t.tick = now, t.Agree(min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle(), t.Spare())))
 	return t.tick
 }
 
 // longestTick has few steps, so that nodes which are about as busy keep the same beat.
-func longestTick(idle float64) time.Duration {
+// The shortest costs a node up to half a core, which three nodes on a busy host can afford, and twelve cannot.
+func longestTick(idle, spare float64) time.Duration {
 	switch {
-	case idle > 0.6:
+	case idle > 0.6, spare > 1.6:
 		return time.Millisecond
-	case idle > 0.5:
+	case idle > 0.5, spare > 1.3:
 		return 2 * time.Millisecond
 	}
 	return timing.MaxTick

@@ -29,15 +29,19 @@ func TestTickFollowsTheLoad(t *testing.T) {
 
 func TestTickIsShortWhileCoresAreIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for idle, want := range map[float64]time.Duration{0.9: time.Millisecond, 0.55: 2 * time.Millisecond, 0.1: timing.MaxTick} {
-			ticker := Ticker{Agree: func(tick time.Duration) time.Duration { return tick }, Idle: func() float64 { return idle }}
+		type host struct{ idle, spare float64 }
+		for h, want := range map[host]time.Duration{
+			{0.9, 0.9}: time.Millisecond, {0.55, 0.6}: 2 * time.Millisecond, {0.1, 0.4}: timing.MaxTick,
+			{0.45, 1.8}: time.Millisecond, {0.35, 1.4}: 2 * time.Millisecond, {0.45, 0.45}: timing.MaxTick, // three nodes on 12 cores, and twelve
+		} {
+			ticker := Ticker{Agree: func(tick time.Duration) time.Duration { return tick }, Idle: func() float64 { return h.idle }, Spare: func() float64 { return h.spare }}
 			ticker.Tick()
 			ticker.CountRequests(2700)
 			for range 170 {
 				ticker.CountConn(new(Window))
 			}
 			if time.Sleep(tickWindow); ticker.Tick() != want {
-				t.Errorf("with %v of the cores idle: got %v, want %v", idle, ticker.Tick(), want)
+				t.Errorf("on a host with %+v: got %v, want %v", h, ticker.Tick(), want)
 			}
 		}
 	})
