@@ -2,6 +2,7 @@ package world
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"readgate/internal/verify/history"
@@ -29,12 +30,15 @@ func (w *world) runOutrunning() {
 			o.read(history.Get, notes)
 			o.read(history.Get, shard)
 		}
-		teammate.read(history.Get, shard)
-		teammate.put(shard)
-		if stale && !o.put(o.target) {
+		forgiven := stale && chance(0.5) // no rejection then names the stale read
+		if forgiven && !o.put(o.target) {
 			return
 		}
-		pick(o.revealCopy, o.revealCopy, o.revealCopy, o.changeUnseen, o.commitBesideCopy, o.dropLate, o.cancelLate, func() { w.background.Go(o.retryMuchLater) })()
+		teammate.read(history.Get, shard)
+		if teammate.put(shard); stale && !forgiven && !o.put(o.target) {
+			return
+		}
+		pick(o.revealCopy, o.revealCopy, o.revealCopy, o.changeUnseen, o.commitBesideCopy, o.commitBesideCopy, o.dropLate, o.cancelLate, func() { w.background.Go(o.retryMuchLater) })()
 	}
 }
 
@@ -76,22 +80,35 @@ func (o *outrunning) changeUnseen() {
 
 // commitBesideCopy has another commit accepted while a first copy is undecided.
 func (o *outrunning) commitBesideCopy() {
-	o.besideCopy(o.planPut(o.target), func() { o.read(history.Get, o.fetched) }, func() { o.awaitMarks(); o.put(o.target) })
+	o.besideCopy(o.planPut(o.target), func() { o.read(history.Get, o.fetched) }, func() { time.Sleep(spread(300*time.Millisecond, time.Second)); o.put(o.target) })
 }
 
-// retryMuchLater gives the nodes that know of a first copy time to restart.
+// retryMuchLater gives the nodes that know of a first copy time to restart. Only a third node may then remember it.
 func (o *outrunning) retryMuchLater() {
 	p := o.planPut(o.target)
 	o.other.breakOff(p)
-	time.Sleep(spread(time.Second, 15*time.Second))
-	if o.via = pick(o.hosts...); !o.stopping {
+	if time.Sleep(100 * time.Millisecond); chance(0.3) {
+		o.other.via.restartIfAllowed()
+		time.Sleep(time.Second)
+		o.via.restartIfAllowed()
+	}
+	if time.Sleep(spread(2*time.Second, 10*time.Second)); !o.stopping {
 		o.read(history.Get, o.fetched)
 		o.awaitMarks()
 		o.commit(p)
 	}
 }
 
-// dropLate leaves an answer unread, and commits as soon as its reset has reached the host.
+// restartIfAllowed kills a host's process and starts another, if that is among the run's faults.
+func (h *host) restartIfAllowed() {
+	if h.incarnation != nil && h.mayHave("kill") {
+		h.logf("%v is killed before a retry", h)
+		h.kill()
+		h.start()
+	}
+}
+
+// dropLate leaves an answer unread, and commits as soon as its reset has reached the host, or just before it sends that.
 func (o *outrunning) dropLate() {
 	o.other.via = pick(o.via, o.other.via)
 	conn := o.other.connect()
@@ -100,7 +117,15 @@ func (o *outrunning) dropLate() {
 	}
 	x := o.other.write(conn, readRequest(history.Get, o.fetched))
 	conn.AwaitInput()
-	o.awaitMarks()
+	if o.awaitMarks(); chance(0.4) {
+		var committing sync.WaitGroup
+		committing.Go(func() { o.put(o.target) })
+		time.Sleep(spread(time.Microsecond, 300*time.Microsecond))
+		conn.Close()
+		o.giveUp(conn, x)
+		committing.Wait()
+		return
+	}
 	conn.Close()
 	o.giveUp(conn, x)
 	x.Unseen = o.faults == nil // a fault may lose the news

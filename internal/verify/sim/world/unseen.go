@@ -204,10 +204,14 @@ func (u *unseeing) putBehindLateVerdict() {
 	u.commit(p)
 }
 
+// mayHave reports whether a fault is among the run's, and those have yet to stop.
+func (w *world) mayHave(name string) bool {
+	return time.Since(w.began) < w.duration && slices.ContainsFunc(w.faults, func(f fault) bool { return f.name == name })
+}
+
 // pauseIfAllowed pauses a host's process, if that is among the run's faults.
 func (h *host) pauseIfAllowed() {
-	allowed := time.Since(h.began) < h.duration && slices.ContainsFunc(h.faults, func(f fault) bool { return f.name == "pause" })
-	if l := h.incarnation; l != nil && allowed {
+	if l := h.incarnation; l != nil && h.mayHave("pause") {
 		h.logf("%v pauses before a commit", h)
 		h.reach("commit left at a paused node")
 		h.pauseProcess(l, spread(150*time.Millisecond, time.Second))
