@@ -75,6 +75,7 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	}
 	w.bill.pass.Rest() // a rejection may now be held
 	g.runs.noteStale(w.session, outcome.Stale)
+	w.noteOutcome(&outcome)
 	c.turn.report(ctx, &outcome, err)
 	return outcome, err
 }

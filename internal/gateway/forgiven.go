@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
 )
 
 // Whatever a node does not know, or has forgotten, rejects. A node may have had a commit's first copy, and be away, have restarted,
@@ -39,6 +41,43 @@ func (w *witness) noteWitnesses(d *event.Decision) {
 	besideCopy := slices.ContainsFunc(w.found.Undecided, func(key readgate.ID) bool { return !w.hasCopies() || key != w.keyHash })
 	d.SparesForgiven = !w.doubtsForgiven() && (w.asked.IsZero() || w.lacksWitness() || besideCopy && !w.hasCopies())
 	d.BesideCopy = besideCopy && !d.SparesForgiven && d.Version != 0
+}
+
+// spellGap ends a spell.
+const spellGap = time.Minute
+
+// A spell is a run of rejections that only forgiven reads have caused. Its counts are the node's from before the first.
+type spell struct {
+	began, last        time.Time
+	calls, unwitnessed int64
+}
+
+// noteOutcome counts a rejection if the session holds the current version of all that it names.
+func (w *witness) noteOutcome(o *readgate.Outcome) {
+	if o.Verdict != readgate.StaleRead || o.Replayed || w.view == nil || !w.doubtsForgiven() {
+		return
+	}
+	for i := range o.Stale {
+		if s := &o.Stale[i]; !slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return r.Name == s.Name && r.Version.Made() >= s.Current }) {
+			return
+		}
+	}
+	c, now := &w.g.askCounts, time.Now()
+	next := spell{now, now, c.total() - 1, c.unwitnessed.Add(1) - 1}
+	if last := c.spell.Load(); last != nil && now.Sub(last.last) < spellGap {
+		next.began, next.calls, next.unwitnessed = last.began, last.calls, last.unwitnessed
+	}
+	c.spell.Store(&next)
+}
+
+// AbsenceCost returns how many of its commits a gateway has rejected for want of a witness, and in what time. It is 0 once they have stopped.
+func AbsenceCost(g *Gateway) (rejected, commits int64, within time.Duration) {
+	c := &g.askCounts
+	if s := c.spell.Load(); s != nil && time.Since(s.last) < spellGap {
+		rejected = c.unwitnessed.Load() - s.unwitnessed
+		return rejected, max(rejected, c.total()-s.calls), time.Since(s.began)
+	}
+	return 0, 0, 0
 }
 
 // decisionVersion returns event.Decision.Version.

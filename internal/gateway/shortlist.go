@@ -85,7 +85,15 @@ func (w *witness) outgrewShortlist() bool {
 }
 
 // askCounts counts commits' roll calls by whom they asked.
-type askCounts struct{ all, some, self, nobody atomic.Int64 }
+type askCounts struct {
+	all, some, self, nobody atomic.Int64
+	unwitnessed             atomic.Int64
+	spell                   atomic.Pointer[spell] // the latest, or nil
+}
+
+func (c *askCounts) total() int64 {
+	return c.all.Load() + c.some.Load() + c.self.Load() + c.nobody.Load()
+}
 
 func (c *askCounts) add(list *rollcall.Shortlist, self event.Server) {
 	switch {
@@ -106,10 +114,12 @@ type RollCalls struct {
 	All, Some, Self, Nobody int64
 	// MarkLag is how far in the past the node's latest mark lies, or 0 while no commit wants one.
 	MarkLag time.Duration
+	// Unwitnessed counts the rejections that only forgiven reads have caused.
+	Unwitnessed int64
 }
 
 // RollCallsOf returns a gateway's counts since it started.
 func RollCallsOf(g *Gateway) RollCalls {
 	c := &g.askCounts
-	return RollCalls{c.all.Load(), c.some.Load(), c.self.Load(), c.nobody.Load(), g.roll.MarkLag()}
+	return RollCalls{c.all.Load(), c.some.Load(), c.self.Load(), c.nobody.Load(), g.roll.MarkLag(), c.unwitnessed.Load()}
 }
