@@ -105,8 +105,7 @@ func (f *Flagger) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Spa
 	_, hasClue := t.clues.Get(tag)
 	first, isNamed := t.named.Get(tag.ID)
 	isEarly := isNamed && (first.span.firstByte < mark.firstByte || first.span.from < mark.from)
-	//sim:plant heard-copy-has-no-flag false
-	isHeard := slices.ContainsFunc(t.hearsayOf(tag).under(tag, now), heardDoubt.isCopy)
+	isHeard := slices.ContainsFunc(t.hearsayOf(tag).under(tag, now), heardDoubt.needsFlag)
 	if hasClue || isEarly || isHeard {
 		flags = append(flags, tag.Flag())
 	}
@@ -141,7 +140,7 @@ func (f *Flagger) allFlags(now time.Duration) (flags []Flag) {
 	}
 	for _, h := range []*hearsay{&t.ofSessions, &t.ofSenders} {
 		for d := range h.doubts.Values {
-			if d.isCopy() && now < d.until {
+			if d.needsFlag() && now < d.until {
 				flags = append(flags, d.Tag.Flag())
 			}
 		}

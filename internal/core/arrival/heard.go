@@ -32,7 +32,11 @@ type heardDoubt struct {
 	until time.Duration
 }
 
-func (d heardDoubt) isCopy() bool { return d.Call == 0 }
+// needsFlag reports whether the doubt is a copy.
+func (d heardDoubt) needsFlag() bool {
+	//sim:plant heard-copy-has-no-flag false
+	return d.Call == 0
+}
 
 // hearsayOf keeps the two sorts of tag apart, so that requests with made-up tokens cannot push out those of sessions.
 func (t *Table) hearsayOf(tag Tag) *hearsay {
