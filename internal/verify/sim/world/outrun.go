@@ -38,7 +38,8 @@ func (w *world) runOutrunning() {
 		if teammate.put(shard); stale && !forgiven && !o.put(o.target) {
 			return
 		}
-		pick(o.revealCopy, o.revealCopy, o.revealCopy, o.changeUnseen, o.commitBesideCopy, o.commitBesideCopy, o.dropLate, o.cancelLate, func() { w.background.Go(o.retryMuchLater) })()
+		later := func() { w.background.Go(o.retryMuchLater) }
+		pick(o.revealCopy, o.revealCopy, o.revealCopy, o.changeUnseen, o.commitBesideCopy, o.commitBesideCopy, o.dropLate, o.cancelLate, later, later)()
 	}
 }
 
@@ -87,15 +88,19 @@ func (o *outrunning) commitBesideCopy() {
 func (o *outrunning) retryMuchLater() {
 	p := o.planPut(o.target)
 	o.other.breakOff(p)
-	if time.Sleep(100 * time.Millisecond); chance(0.3) {
+	if time.Sleep(100 * time.Millisecond); chance(0.7) && o.other.via != o.via && len(o.hosts) > 2 {
 		o.other.via.restartIfAllowed()
 		time.Sleep(time.Second)
 		o.via.restartIfAllowed()
 	}
-	if time.Sleep(spread(2*time.Second, 10*time.Second)); !o.stopping {
+	time.Sleep(spread(time.Second, 4*time.Second))
+	o.put(o.unique("warm")) // which has the nodes send marks
+	for try := 0; try < 3 && !o.stopping; try++ { // its node may still be starting
 		o.read(history.Get, o.fetched)
 		o.awaitMarks()
-		o.commit(p)
+		if op := o.commit(p); !op.Unknown() {
+			return
+		}
 	}
 }
 
