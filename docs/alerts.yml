@@ -188,6 +188,14 @@ groups:
           summary: "The continuous backup lacks the last {{ $value | humanizeDuration }}."
           action: Start readgate backup --follow again, or mend what its log names.
 
+      - alert: ReadgateDownNodeCostsCommits
+        expr: sum by (job) (rate(readgate_unwitnessed_rejections_total[5m])) > 0.01 * sum by (job) (rate(readgate_roll_calls_total[5m]))
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of commits are rejected only because a node is away.
+          action: Run readgate cluster status. Start the node that is down, or remove it.
+
       - alert: ReadgateMarkBehind
         expr: readgate_mark_lag_seconds > 1
         for: 15m

@@ -239,7 +239,10 @@ func printGroups(table io.Writer, s *node.Status) {
 // printReasons prints each once, and leaves out those that have a headline of their own.
 func printReasons(out io.Writer, reasons node.Reasons) {
 	var lines []string
-	for _, r := range reasons {
+	for i, r := range reasons {
+		if r.Code == node.WitnessDown && reasons[:i].Has(r.Code) { // every node that serves agents has much the same to say
+			continue
+		}
 		if !slices.Contains(lines, r.Text) && !slices.Contains([]node.ReasonCode{node.NotFormed, node.AwaitsRestore, node.InQuarantine}, r.Code) {
 			lines = append(lines, r.Text)
 		}

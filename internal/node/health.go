@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/gateway"
 	"readgate/internal/replica"
 )
 
@@ -47,6 +48,7 @@ const (
 	NotVoting      ReasonCode = "not_voting"
 	CatchingUp     ReasonCode = "catching_up"
 	Slow           ReasonCode = "slow"
+	WitnessDown    ReasonCode = "witness_down"
 	InQuarantine   ReasonCode = "quarantine"
 )
 
@@ -69,7 +71,7 @@ var kinds = map[ReasonCode]struct {
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
-	OutOfRoom: {Notable, true}, Slow: {Notable, true}, InQuarantine: {Notable, false},
+	OutOfRoom: {Notable, true}, Slow: {Notable, true}, WitnessDown: {Notable, false}, InQuarantine: {Notable, false},
 }
 
 // ReasonCodes returns all the codes.
@@ -180,6 +182,11 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	needed, out := n.store.OutOfRoom()
 	add(out, OutOfRoom, "Node %d refuses agents' commits, since the disk of node %d is about to fill: make room there.", id, needed)
 	add(led && n.directory.Slow(id), Slow, "Node %d is much slower than the others: it often stops, is short of CPU, or loses packets.", id)
+	if rejected, commits, within := gateway.AbsenceCost(n.Gateway()); rejected > 0 && led {
+		down := n.peer.Silent()
+		add(len(down) > 0, WitnessDown, "Node %d has rejected %d of about %d commits in %v, only because the nodes %v are down and may have had their first copies. "+
+			"Start them, or for each that is lost for good run readgate cluster remove NODE, which ends that within ten minutes.", id, rejected, commits, within.Round(time.Second), down)
+	}
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -240,5 +242,29 @@ func TestMarkDoesNotHideTheCopyOfAnotherCommit(t *testing.T) {
 		s.questions(next, "agent put notes y key=other => accepted v7")
 		s.Kill(first)
 		s.on(next, "agent put plan old key=k => stale_read plan:v1>v3")
+	})
+}
+
+func TestNodeSaysWhatAnotherOnesLossCosts(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Run(readAndDecided)
+		s.Kill(lost)
+		s.Run("sleep 3s")
+		says := func() string {
+			return slices.DeleteFunc(s.Nodes[next].Reasons(), func(r node.Reason) bool { return r.Code != node.WitnessDown }).String()
+		}
+		if s.on(next, "other get plan => v3 2", "other put notes y => unread_target notes"); says() != "" {
+			s.t.Errorf("before any such rejection it says: %s", says())
+		}
+		s.on(next, "agent get plan => v3 2", "agent put plan new key=k => stale_read plan:v1>v3")
+		for _, want := range []string{"rejected 1 of", fmt.Sprintf("[%d] are down", lost), "readgate cluster remove"} {
+			if !strings.Contains(says(), want) {
+				s.t.Errorf("%q is not in %q", want, says())
+			}
+		}
+		if s.Run("sleep 61s"); says() != "" {
+			s.t.Errorf("a minute later it says: %s", says())
+		}
 	})
 }
