@@ -94,7 +94,6 @@ func (o *outrunning) retryMuchLater() {
 		o.via.restartIfAllowed()
 	}
 	time.Sleep(spread(time.Second, 4*time.Second))
-	o.put(o.unique("warm")) // which has the nodes send marks
 	for try := 0; try < 3 && !o.stopping; try++ { // its node may still be starting
 		o.read(history.Get, o.fetched)
 		o.awaitMarks()
