@@ -27,6 +27,8 @@ type orderer struct {
 	maker     *maker.Maker
 	rider     *rider
 
+	hadBarrier bool // in a round
+
 	// These are of the latest judgement. heard is set once that has its answer, or err.
 	attempt   commit.Attempt
 	stored    *maker.Stored
@@ -72,7 +74,7 @@ func (o *orderer) park(ctx context.Context) bool {
 		return false
 	case !w.endsWithClient():
 		p.round.add(w.g, w.session, o, &o.operation.Op)
-	case w.barrier == nil:
+	case !w.barrier.known() && !o.hadBarrier:
 		p.round.add(w.g, w.session, (*roundBarrier)(o), &sequencer.Op{})
 	default:
 		return w.barrier.known() && o.startAlone(ctx)
@@ -100,7 +102,9 @@ type roundBarrier orderer
 
 func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
 	w := b.request
-	w.barrier, b.err = w.g.arrivedBy(w.span.FirstByte(), answer.Barrier), err
+	if b.hadBarrier, b.err = true, err; w.barrier == nil { // or else that one has come before it
+		w.barrier = w.g.arrivedBy(w.span.FirstByte(), answer.Barrier)
+	}
 }
 
 // Submit implements commit.Orderer.

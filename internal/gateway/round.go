@@ -96,6 +96,9 @@ func (r *Round) seal() bool {
 	if r.lookUp(); len(r.participants) == 0 {
 		return false
 	}
+	if !r.g.Partitions.HoldsAll() {
+		r.g.sessions.Foresee(r.sessions)
+	}
 	r.asked, r.submitted = r.prefetch(), time.Now()
 	return true
 }

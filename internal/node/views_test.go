@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,38 @@ func TestKeptViewDoesNotTakeAPrunedNameForNew(t *testing.T) {
 			s.on(i, get, get, get, think, fmt.Sprintf("agent%d put plan 1 => session_pruned", i)) // a key would be looked up
 		}
 	})
+}
+
+// The first read asks for its stake too if its round is quicker than the answer, which on an idle cluster it may be.
+func TestNewSessionCostsNoFetchOfItsPast(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, _ int) {
+		s.on(home, "owner put plan 1 => accepted v1", think)
+		sent := s.measure(func() {
+			s.on(home, "agent get plan => v1 1", "agent get spec => v0 absent", think, "agent put plan 2 key=k => accepted v2")
+		})
+		if sent[rpc.Pasts].frames+sent[rpc.View].frames > 0 || sent[rpc.EmptyPast].frames > 1 || sent[rpc.Stake].frames > 1 {
+			s.t.Errorf("it has sent %v", sent)
+		}
+	})
+}
+
+func TestPlainCommitNeedsNoGoroutine(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		for _, options := range []string{"", " key=K", " scope=commit", " key=K scope=commit"} {
+			t.Run(fmt.Sprint(nodes, options), func(t *testing.T) {
+				play(t, nodetest.Options{Nodes: nodes}, func(s *stage) {
+					keys := 0
+					put := func(content, want string) string {
+						keys++
+						return "agent put plan " + content + strings.ReplaceAll(options, "K", fmt.Sprint(keys)) + " alone=never => " + want
+					}
+					const plan, spec = "agent get plan", "agent get spec"
+					s.on(1, "owner get plan => v0 absent", think, "owner put plan 0 => accepted v1", think)
+					s.on(1, plan+" => v1 0", spec+" => v0 absent", "sleep 2s", put("1", "accepted v2"))
+					s.on(1, plan+" => v2 1", spec+" => v0 absent", "editor put spec 1 => accepted v3", "sleep 2s", put("2", "stale_read spec:v0>v3"))
+					s.on(1, plan+" => v2 1", spec+" => v3 1", "sleep 2s", put("LONG", "accepted v4"))
+				})
+			})
+		}
+	}
 }

@@ -123,6 +123,7 @@ func (s *Store) serveQueries() {
 	s.serveContents()
 	rpc.OnCall(s.RPC, rpc.News, s.serveNews)
 	rpc.OnCall(s.RPC, rpc.Pasts, s.servePasts)
+	rpc.OnCallAsync(s.RPC, rpc.EmptyPast, AtHandIn(s).serveEmptyPast)
 	rpc.OnCall(s.RPC, rpc.Versions, s.serveVersions)
 	rpc.OnCall(s.RPC, rpc.Search, s.serveScan)
 	serve[historyQuery, history](s, rpc.History)

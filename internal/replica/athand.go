@@ -34,17 +34,6 @@ func (a AtHand) View(request ViewRequest) *View {
 	return nil
 }
 
-// EmptyPast returns a session's past if that is empty, or reports false.
-func (a AtHand) EmptyPast(request PastRequest) (past Past, ok bool) {
-	if a.store.Directory.Map() == nil { // the leader may answer a new node before it has one
-		return past, false
-	}
-	if r := a.current(request.Session, request.AtLeast); r != nil {
-		return emptyPast(r, request)
-	}
-	return past, false
-}
-
 // Head is Store.HeadOf, or returns nil.
 func (a AtHand) Head(shard readgate.ID, asking Asker, atLeast readgate.Position) *Head {
 	if r := a.current(shard, atLeast); r != nil {

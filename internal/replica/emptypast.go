@@ -5,6 +5,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/session"
+	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
 
@@ -15,6 +16,40 @@ var emptyState = wire.Marshal(new(session.State))
 
 // Empty reports whether the session is as if it had had no event.
 func (p *Past) Empty() bool { return bytes.Equal(p.State, emptyState) }
+
+// EmptyPast returns a session's past if that is empty, or reports false.
+func (a AtHand) EmptyPast(request PastRequest) (past Past, ok bool) {
+	if a.store.Directory.Map() == nil { // the leader may answer a new node before it has one
+		return past, false
+	}
+	if r := a.current(request.Session, request.AtLeast); r != nil {
+		return emptyPast(r, request)
+	}
+	return past, false
+}
+
+// AskIfEmpty asks another node's replica for a session's EmptyPast, unless this node has one. It does not
+// wait, and tries only once. If there is such a past it calls then, on another goroutine. That must not block.
+func (a AtHand) AskIfEmpty(session readgate.ID, then func(*Past)) {
+	source, ok := a.store.Source(session)
+	if !ok || a.store.Directory.Version() < 9 {
+		return
+	}
+	a.store.RPC.Ask(pastsTimeout, source, rpc.EmptyPast, &PastRequest{Session: session}, func(reply rpc.Reply) {
+		var past Past
+		if reply.Into(&past) == nil && past.Empty() {
+			then(&past)
+		}
+	})
+}
+
+func (a AtHand) serveEmptyPast(request *PastRequest, answer func(wire.Message, error)) {
+	past, ok := a.EmptyPast(*request)
+	if !ok {
+		past = Past{}
+	}
+	answer(&past, nil)
+}
 
 // emptyPast returns the past from before a session's first event, if that is late enough and the
 // event is still in the backlog or has yet to come. It reports false if it would have to read a file.

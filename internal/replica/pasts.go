@@ -36,6 +36,13 @@ type PastRequest struct {
 	AtLeast, KeysAfter readgate.Position
 }
 
+// Fields implements wire.Message.
+func (q *PastRequest) Fields(c *wire.Codec) {
+	c.Array(q.Session[:])
+	wire.Int(c, &q.AtLeast)
+	wire.Int(c, &q.KeysAfter)
+}
+
 const (
 	// pastsTimeout can be long, since no request waits for the call.
 	pastsTimeout = 500 * time.Millisecond
@@ -79,6 +86,9 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 	var latest readgate.Position
 	for _, request := range requests {
 		latest = max(latest, request.AtLeast)
+		if r := s.local(request.Session, 0); r != nil && s.ReadsTombstones() { // so that the disk has all the names at once
+			new(r.tombstones.Probe(request.Session)).Prefetch()
+		}
 	}
 	s.applied.Await(ctx, uint64(latest), timing.MinHedge)
 	answer, room := make(pasts, len(requests)), maxPastsBytes
@@ -133,14 +143,7 @@ func givesPasts(r *replica) bool {
 
 type pastRequests []PastRequest
 
-func (r *pastRequests) Fields(c *wire.Codec) {
-	for i := range wire.Len(c, (*[]PastRequest)(r)) {
-		request := &(*r)[i]
-		c.Array(request.Session[:])
-		wire.Int(c, &request.AtLeast)
-		wire.Int(c, &request.KeysAfter)
-	}
-}
+func (r *pastRequests) Fields(c *wire.Codec) { wire.Slice(c, (*[]PastRequest)(r)) }
 
 type pasts []*Past
 

@@ -123,6 +123,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
 	r.stored, r.hadTombstones = newFilter(filterBytes), r.loadTombstones()
+	r.stored.complete = r.at.stamp.Position == 0 // nothing has been saved yet
 	r.storedHeads = newBitmap(s.MemoryBytes / headFilterShare / cluster.MaxPartitions)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
 	room := int(s.headBudget() / cluster.MaxPartitions / 2)

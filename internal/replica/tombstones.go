@@ -166,28 +166,8 @@ func (r *replica) standingOf(p *nameProbe) (standing, error) {
 	})
 }
 
-// ReadsTombstones reports whether views may have to read files. If not, there is no need for Prefetch.
+// ReadsTombstones reports whether views may have to read files.
 func (s *Store) ReadsTombstones() bool { return s.tombstones.ReadsFiles() }
-
-// Prefetch starts to read the tombstones that a view will probably need from this node's disk, and reports whether there are any.
-func (s *Store) Prefetch(session, key readgate.ID) bool {
-	r := s.local(session, 0)
-	if r == nil {
-		return false
-	}
-	needsName, needsKey := false, false
-	_ = r.with(func() { // a replica that has gone needs neither
-		cached := r.cachedSession(session)
-		needsName = cached == nil || !cached.standing.known
-		needsKey = !r.listsAllKeys(key) || cached != nil && (cached.keys.listed > 0 || cached.standing.unlistedKeys)
-	})
-	prefetch := func(id readgate.ID) bool {
-		probe := r.tombstones.Probe(id)
-		return probe.Prefetch()
-	}
-	needsName = needsName && prefetch(session)
-	return needsKey && key != (readgate.ID{}) && prefetch(key) || needsName
-}
 
 // A keyProbe is a lookup of whether a key has been used. Like a nameProbe it begins under the replica's lock.
 type keyProbe struct {

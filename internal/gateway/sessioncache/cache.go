@@ -6,8 +6,8 @@
 // The invariant is that an entry is what a replica would have had at some position. So it can be out of date but never wrong, and the
 // sequencer checks a judgement that rests on it just as it checks one that rests on a replica which is behind. Three things keep the invariant:
 //
-//   - An entry starts from its session's past, which a replica gives. Unless this node can tell at once that there is
-//     none, that is fetched while the agent thinks, in calls that many sessions share.
+//   - An entry starts from its session's past, which a replica gives. That of a new session is empty, and is known by the time
+//     of its first answer. Any other is fetched while the agent thinks, in calls that many sessions share.
 //   - With each event the sequencer says where the session's previous one was. An event is
 //     applied only once the entry has come that far. If one stays missing, the past is fetched again.
 //   - An entry has a hash of each key that its session has used. It says that a key is new only
@@ -37,6 +37,7 @@ type Replicas interface {
 // AtHand is what it needs of a replica.AtHand.
 type AtHand interface {
 	EmptyPast(request replica.PastRequest) (replica.Past, bool)
+	AskIfEmpty(session readgate.ID, then func(*replica.Past))
 }
 
 // A Cache is one gateway's sessions. It is safe for concurrent use, and none of its methods waits.
@@ -54,12 +55,29 @@ func New(replicas Replicas, atHand AtHand, budgetBytes int64) *Cache {
 	return c
 }
 
+// Foresee is told of the sessions in a round that is about to be sent, on a node that lacks some partitions.
+// A new session's first read then finds its past when it comes back, and need not ask what it has at stake.
+func (c *Cache) Foresee(sessions []readgate.ID) {
+	c.table.expect(sessions)
+	for _, id := range sessions {
+		known := false
+		if c.table.peek(id, func(*entry) { known = true }); known {
+			continue
+		}
+		c.table.with(id, true, func(*entry) {})
+		c.atHand.AskIfEmpty(id, func(past *replica.Past) {
+			c.table.with(id, false, func(e *entry) {
+				if !e.hasPast && e.at == 0 {
+					e.takePast(past)
+				}
+			})
+		})
+	}
+}
+
 // Expect prefetches what the next events of some sessions will touch. Each step needs the memory of the one before.
 func (c *Cache) Expect(sessions []readgate.ID) {
-	for _, id := range sessions {
-		b, _ := c.table.bucketOf(id)
-		prefetch.Object(b)
-	}
+	c.table.expect(sessions)
 	for _, id := range sessions {
 		c.table.peek(id, func(e *entry) { prefetch.Object(&e.head) })
 	}

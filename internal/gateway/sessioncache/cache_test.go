@@ -27,6 +27,8 @@ type replicas struct {
 
 func (r *replicas) EmptyPast(replica.PastRequest) (replica.Past, bool) { return *r.past, r.atHand }
 
+func (*replicas) AskIfEmpty(readgate.ID, func(*replica.Past)) {}
+
 func (r *replicas) cache(budgetBytes int64) *Cache { return New(r, r, budgetBytes) }
 
 func viewOf(c *Cache, id, key readgate.ID) *replica.View {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 )
 
 const (
@@ -56,6 +57,14 @@ func (t *table) bucketOf(id readgate.ID) (*bucket, uint16) {
 	hash := binary.LittleEndian.Uint64(id[len(id)-8:])
 	i, _ := bits.Mul64(hash, uint64(len(t.buckets)))
 	return &t.buckets[i], uint16(hash)
+}
+
+// expect prefetches some sessions' buckets.
+func (t *table) expect(sessions []readgate.ID) {
+	for _, id := range sessions {
+		b, _ := t.bucketOf(id)
+		prefetch.Object(b)
+	}
 }
 
 // find returns the way of a session's entry, or -1.

@@ -105,6 +105,8 @@ const (
 
 	Tally // a node's mark, to the leader, which answers with those of all
 
+	EmptyPast // whether a session is new
+
 	kinds
 )
 

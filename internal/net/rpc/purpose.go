@@ -70,6 +70,7 @@ var kindNames = map[Kind]string{
 	Contents:       "contents",
 	Rules:          "rules",
 	Stake:          "stake",
+	EmptyPast:      "empty_past",
 	Pasts:          "pasts",
 	Versions:       "versions",
 	Observed:       "observed",
