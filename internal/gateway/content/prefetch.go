@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
@@ -20,6 +21,7 @@ import (
 // callSpacing for each of them, so a gateway with two sources hardly waits, and one with twenty
 // makes no more calls than that one. A read has to wait for its round of Raft anyway, and the
 // gateway never gathers for longer than such rounds have lately taken. An idle one asks at once.
+// Calls that are due go with the next round that lacks something. A timer makes them only if a tick has passed without one.
 //
 // All of this only saves time and packets. A read that does not get its version here asks the
 // shard's replicas for it by itself.
@@ -55,7 +57,7 @@ type prefetcher struct {
 	mu        sync.Mutex
 	gathering []*call
 	due       time.Time     // for the next calls
-	timed     bool          // a timer is going to make them
+	timer     *time.Timer   // set if it is going to make them
 	roundTime time.Duration // a moving average
 }
 
@@ -118,15 +120,17 @@ func (c *Cache) Prefetch(wanted []*Prefetch, fetched chan<- struct{}) {
 	}
 	left := time.Until(f.due)
 	switch {
-	case f.timed || len(f.gathering) == 0:
+	case len(f.gathering) == 0:
 	case left <= 0:
 		f.send(c)
-	default:
-		f.timed = true
-		time.AfterFunc(left, func() {
+	case f.timer == nil:
+		due := f.due
+		f.timer = time.AfterFunc(left+min(c.partitions.Sequencer.Tick(), timing.MaxTick), func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.send(c)
+			if f.due.Equal(due) { // or a round has been quicker
+				f.send(c)
+			}
 		})
 	}
 }
@@ -149,8 +153,10 @@ func (f *prefetcher) send(c *Cache) {
 		c.partitions.Contents(p.source, p.requests, func(answers []*replica.Content) { p.end(c, answers) })
 	}
 	f.due = time.Now().Add(min(time.Duration(len(f.gathering))*callSpacing, f.roundTime, maxGathering))
-	clear(f.gathering)
-	f.gathering, f.timed = f.gathering[:0], false
+	if clear(f.gathering); f.timer != nil {
+		f.timer.Stop()
+	}
+	f.gathering, f.timer = f.gathering[:0], nil
 }
 
 // NoteRound takes in how long a round of Raft took. One that spanned a failover counts for little.

@@ -11,8 +11,10 @@ import (
 // and its files are soon used again, so it fills the step with zeros. Zeros are no record, and neither is what a reused file holds.
 
 const (
-	// In the largest segments a step of zeros is 256 KiB, which adds little to the sync that stores it, and a reserved one 4 MiB.
-	zeroedSteps, reservedSteps = 128, 8
+	// In the largest segments a step of zeros is 256 KiB, which adds little to the sync that stores it.
+	zeroedSteps = 128
+	// They are reserved up to 2, 8 and 32 MiB. A file in more pieces needs a block to list them, which each sync must write.
+	firstReservedShare, reservedGrowth = 16, 4
 )
 
 // zeros are written in parts. Linux caches a file in units as large as its first writes, and each later sync goes through a whole unit.
@@ -26,7 +28,7 @@ func (w *writer) grow(bytes int64) error {
 	}
 	left := w.opts.SegmentBytes - end
 	if !w.opts.Sequential {
-		w.readyBytes = end + max(0, min(w.opts.SegmentBytes/reservedSteps, left))
+		w.readyBytes = end + max(0, min(max(w.opts.SegmentBytes/firstReservedShare, reservedGrowth*end)-end, left))
 		err := w.file.Preallocate(w.usedBytes, w.readyBytes-w.usedBytes)
 		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the write may fit even so
 			return nil
