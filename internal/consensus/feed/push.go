@@ -116,17 +116,8 @@ func (p *Source) onPush(_ string, m *push) {
 }
 
 // serveSubscription pushes stretches until the lease is over, or the subscriber has fallen behind.
-//
-// Entries commit about once in a tick too. So a push may be early by half of one, and most leave as their entries commit.
 func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.None, error) {
-	var due time.Time
 	for began := time.Now(); time.Since(began) < timing.FeedLease; {
-		if !due.IsZero() && s.Group == 0 && p.Committed.Await(ctx, s.After+1, timing.FeedTimeout) <= s.After {
-			return nil, ErrNothingNew
-		}
-		if early := time.Until(due.Add(-s.every / 2)); early > 0 {
-			wait.For(ctx, early)
-		}
 		stretch, err := p.serveFeed(ctx, &s.Request)
 		if err != nil {
 			return nil, err
@@ -135,10 +126,9 @@ func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.N
 			break
 		}
 		s.After += uint64(len(stretch.Entries))
-		if now := time.Now(); due.Before(now) {
-			due = now
+		if s.every > 0 {
+			wait.For(ctx, s.every)
 		}
-		due = due.Add(s.every)
 	}
 	return &rpc.None{}, nil
 }
