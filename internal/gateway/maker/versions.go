@@ -29,6 +29,8 @@ const (
 	// write, and a read that misses the cache spends about as much on the deltas as on the blob.
 	bytesPerDepth      = 1 << 10
 	minDepth, maxDepth = 24, 1024
+	// A chain's deltas may come to half of its content, or to minChainBytes. Staging a blob costs as much as several deltas, however small it is.
+	minChainBytes = 8 << 10
 )
 
 // A Version is a write's result in the form in which it is stored.
@@ -59,8 +61,7 @@ func (e *Encoder) Revise(w *readgate.Write, shard readgate.ID, base *content.Doc
 		rev.Form, rev.Data, rev.Checksum = event.Inline, made.Content, xxh3.Hash(made.Content)
 		return v
 	}
-	// A chain ends once its deltas would come to half the content.
-	limit := min(MaxDeltaBytes, maxBytes, size/2-base.DeltaBytes)
+	limit := min(MaxDeltaBytes, maxBytes, size/2, max(size/2, minChainBytes)-base.DeltaBytes)
 	diffable := base.Exists && !base.Withheld() && (w.Kind != readgate.Put || base.Size() <= maxDiffedBytes(size))
 	if diffable && base.Depth < min(max(size/bytesPerDepth, minDepth), maxDepth) && limit > 0 {
 		if d, ok := e.diff(base.Content, made, limit); ok {
