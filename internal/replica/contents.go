@@ -29,11 +29,7 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 	if !s.Remote(shard) {
 		return "", false
 	}
-	sources := s.router.Sources(s.Directory.Map().PartitionOf(shard), true)
-	if len(sources) == 0 {
-		return "", false
-	}
-	return sources[0], true
+	return s.router.Source(s.Directory.Map().PartitionOf(shard))
 }
 
 // Contents is Content for several shards, in one call to one node. It tries only once, and calls then as rpc.Ask

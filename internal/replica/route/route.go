@@ -35,6 +35,7 @@ type Router struct {
 	// penalties has when each peer last failed, by address. The map is never changed, and a race loses one failure at worst.
 	penalties atomic.Value
 	rations   rations
+	layout    atomic.Pointer[layout]
 }
 
 // Took notes how long a node took to answer a call that was not hedged.
@@ -90,31 +91,80 @@ func (r *Router) HedgeAfter() time.Duration {
 // Otherwise they are in random order, or, if steady, nearest first. Each node then asks few
 // others, and its calls share packets.
 func (r *Router) Sources(partition int, steady bool) []string {
-	m := r.Directory.Map()
-	leader, _ := r.Directory.Leader()
-	replicas := m.NearestFirst(&r.Self, m.Partitions[partition].Replicas)
-	if !steady {
-		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	ranked := r.rank(make([]source, 0, usualReplicas), partition, steady)
+	addresses := make([]string, len(ranked))
+	for i := range ranked {
+		addresses[i] = ranked[i].address
 	}
-	cost := func(id cluster.NodeID) (cost int) {
-		if r.Directory.Slow(id) {
-			cost += 4
-		}
-		if m.Node(id).Zone != r.Self.Zone {
-			cost += 2
-		}
-		if id == leader.Node {
-			cost++
-		}
-		return cost
-	}
-	slices.SortStableFunc(replicas, func(a, b cluster.NodeID) int { return cost(a) - cost(b) })
-	addresses := make([]string, 0, len(replicas))
-	for _, id := range replicas {
-		if id != r.Self.ID && !slices.Contains(r.Silent(), id) {
-			addresses = append(addresses, m.Node(id).Address)
-		}
-	}
-	slices.SortStableFunc(addresses, func(a, b string) int { return cmp.Compare(r.penalty(a), r.penalty(b)) })
 	return addresses
+}
+
+// Source returns the first of a partition's steady Sources, if it has any. It allocates nothing.
+func (r *Router) Source(partition int) (address string, ok bool) {
+	ranked := r.rank(make([]source, 0, usualReplicas), partition, true)
+	if len(ranked) == 0 {
+		return "", false
+	}
+	return ranked[0].address, true
+}
+
+const usualReplicas = 5
+
+// A source is another node's replica.
+type source struct {
+	id      cluster.NodeID
+	address string
+	cost    int
+	penalty time.Duration
+}
+
+// rank appends a partition's sources to an empty list, in order.
+func (r *Router) rank(ranked []source, partition int, steady bool) []source {
+	leader, _ := r.Directory.Leader()
+	for _, s := range r.nearestFirst(partition) {
+		if s.id == leader.Node {
+			s.cost++
+		}
+		if r.Directory.Slow(s.id) {
+			s.cost += 4
+		}
+		if s.penalty = r.penalty(s.address); !slices.Contains(r.Silent(), s.id) {
+			ranked = append(ranked, s)
+		}
+	}
+	if !steady {
+		rand.Shuffle(len(ranked), func(i, j int) { ranked[i], ranked[j] = ranked[j], ranked[i] })
+	}
+	slices.SortStableFunc(ranked, func(a, b source) int { return cmp.Or(cmp.Compare(a.penalty, b.penalty), a.cost-b.cost) })
+	return ranked
+}
+
+// A layout is what one map says about each partition's sources.
+type layout struct {
+	of      *cluster.Map
+	sources [cluster.MaxPartitions]atomic.Pointer[[]source]
+}
+
+// nearestFirst returns a partition's sources, with the cost of their zones. The caller must not change them.
+func (r *Router) nearestFirst(partition int) []source {
+	m, l := r.Directory.Map(), r.layout.Load()
+	if l == nil || l.of != m {
+		l = &layout{of: m}
+		r.layout.Store(l)
+	}
+	if known := l.sources[partition].Load(); known != nil {
+		return *known
+	}
+	var sources []source
+	for _, id := range m.NearestFirst(&r.Self, m.Partitions[partition].Replicas) {
+		s := source{id: id, address: m.Node(id).Address}
+		if m.Node(id).Zone != r.Self.Zone {
+			s.cost = 2
+		}
+		if id != r.Self.ID {
+			sources = append(sources, s)
+		}
+	}
+	l.sources[partition].Store(&sources)
+	return sources
 }
