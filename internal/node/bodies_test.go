@@ -193,7 +193,7 @@ func TestTokensCanBeIssuedThoughEveryCopyOfTheirTableIsDamaged(t *testing.T) {
 			_, _, err := access.NewStore(s.Nodes[0].Gateway(), "").Issue(ctx, access.Grant{Holder: "holder", Admin: true})
 			return err
 		}
-		for range 20 {
+		for range 40 { // enough for the table to become a blob
 			s.must(issue())
 		}
 		s.Stop(0)

@@ -37,7 +37,7 @@ func TestTheOnlyReplicaOfTheTokensIsMendedFromANodesFiles(t *testing.T) {
 		}
 		var last string
 		serve(func(ctx context.Context, store *access.Store) {
-			for range 20 {
+			for range 40 { // enough for the table to become a blob
 				last = issue(ctx, store)
 			}
 		})
@@ -56,7 +56,7 @@ func TestTheLogAdvisesNoDeletionOfADamagedTableOfTokens(t *testing.T) {
 	logger := slog.New(slog.NewTextHandler(&log, nil))
 	play(t, nodetest.Options{Configure: func(c *node.Config) { c.Logger = logger }}, func(s *stage) {
 		store := access.NewStore(s.Nodes[0].Gateway(), "root")
-		for range 20 {
+		for range 40 { // enough for the table to become a blob
 			_, _, err := store.Issue(s.t.Context(), access.Grant{Holder: "holder", Admin: true})
 			s.must(err)
 		}
