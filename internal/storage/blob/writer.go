@@ -157,7 +157,7 @@ func (w *writer) append(group []*write) error {
 	}
 	//sim:plant skipped-log-sync skip if w.opts.Sequential
 	//sim:plant skipped-blob-sync skip if !w.opts.Sequential
-	if err := w.file.SyncData(); err != nil {
+	if err := syncData(w.file); err != nil {
 		return err
 	}
 
