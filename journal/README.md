@@ -51,6 +51,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [rotation](rotation.md) | How is the cluster's secret replaced while it serves? |
 | | [upgrades](upgrades.md) | How do two versions work together, and until when can a node go back? |
 | | [hosts](hosts.md) | Which of two processes with one number votes, and answers for the node? |
+| | [short-partitions](short-partitions.md) | How are the other partitions served while one keeps the log from being cut? |
+| | [founding-together](founding-together.md) | How is a cluster founded so that no single node's loss can wedge it? It replaces part of the next. |
 | | [founding](founding.md) | How is a cluster founded once, and never again by a copy of a disk? |
 | | [losses](losses.md) | What keeps the promises when a vouch goes on with a log that may be short? |
 | | [lost-bundles](lost-bundles.md) | How does a cluster go on when every holder has lost a bundle? |

@@ -81,7 +81,7 @@ type Config struct {
 	// WindowSize is about the number of shards whose last write the sequencer remembers.
 	WindowSize int
 	// LogBytes is how much log is kept for absent nodes. At twice that, which
-	// means that partitions cannot save what they apply, operations are shed.
+	// means that partitions cannot save what they apply, operations are shed; but see bound.go.
 	LogBytes int64
 }
 
@@ -98,6 +98,7 @@ type Peer struct {
 	committed  watermark.Mark // the log index applied here
 	silent     atomic.Pointer[[]cluster.NodeID]
 	lag        atomic.Bool  // see ReplicasLag
+	lifted     atomic.Bool  // see bound.go
 	bundled    atomic.Int64 // see fullestHolder
 	voting     atomic.Bool
 	counted    atomic.Bool
@@ -166,6 +167,7 @@ func NewPeer(cfg Config) *Peer {
 	}
 	p.baton.free, p.baton.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.stops = stops{heard: map[cluster.NodeID]time.Time{}, answers: map[cluster.NodeID]heard{}}
+	p.founder.offers = map[cluster.NodeID]*cluster.Report{}
 	p.silent.Store(new([]cluster.NodeID))
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) { p.bring(func() { p.onRaft(from, e) }) })
 	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.bring(func() { p.onHeartbeat(m) }) })

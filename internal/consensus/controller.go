@@ -34,6 +34,9 @@ type controller struct {
 	// lag is set while most replicas of some partition say that they lag.
 	lag bool
 
+	// owed is set from when a partition with no majority up keeps the log long, until the log is short again.
+	owed bool
+
 	// These are for reviewDisk.
 	diskBehindTicks int
 	yielding        bool
@@ -132,6 +135,7 @@ func (o *leaderState) tick() {
 		return
 	}
 	o.lag = o.majorityLags()
+	o.reviewBound()
 	o.reviewLead()
 	o.callFounder()
 	if o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {

@@ -65,7 +65,7 @@ func (o *leaderState) savedIndex() uint64 {
 		}
 	}
 	switch bytes := o.keptBytes(); {
-	case max(o.Log.Bytes(), o.fullestHolder()) > o.LogBytes+o.LogBytes/4: // as Sheds counts it
+	case max(o.Log.Bytes(), o.fullestHolder()) > o.LogBytes+o.LogBytes/4: // as LogLength counts it
 		return byMajority
 	case bytes > o.LogBytes:
 		return min(byMajority, byPresent)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,12 +17,15 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A cluster that spans hosts begins with node 0, the founder, as its only voter. A directory from that
-// stage is a first disk. If a first disk could run Raft by itself, a copy of it that was put back later
-// would lead a second cluster under the first one's name: it has no other voter to hear from.
+// A cluster that spans hosts is founded by all its first members together. On an operator's command node 0, the founder, makes the first
+// map from the member IDs that they offer, and sends it to them. Each begins its own log and partitions from that map.
+// So there is never a single voter, and a first member that is lost is like any other lost member.
 //
-// So a first disk counts as an empty one, and only a command to the running founder starts Raft on it.
-// The command takes effect at once or not at all, and the node never stores it.
+// The command takes effect at once or not at all, and the node never stores it. An offer lasts only as long as its process,
+// and is used once. So neither a copy of a disk nor a first map that comes late can found the cluster again.
+//
+// cluster init leaves the settings in a first disk: a directory whose log has a map with node 0 alone. That log is never
+// run, counts as an empty one, and is dropped when the node takes a member ID.
 
 // Founder is the node that founds a cluster. There is only one, so two commands cannot found two.
 const Founder cluster.NodeID = 0
@@ -60,9 +64,25 @@ func (f *Founding) Fields(c *wire.Codec) {
 
 // founderState is what the founder knows until it has had the command.
 type founderState struct {
-	genesis  *cluster.Map // of the first disk that the node started on, or nil
-	obstacle error        // why the last command did not take effect
-	askedAt  time.Time
+	firstDisk *cluster.Map                       // that of the first disk which the node has, or nil
+	offers    map[cluster.NodeID]*cluster.Report // each node's latest
+	obstacle  error                              // why the last command did not take effect
+	askedAt   time.Time
+}
+
+// firstMembers returns the founder and, of the nodes that have replied, as many as the replicas need. Each has the member ID that it offers.
+// The leader moves the votes later, if other nodes suit better.
+func (f *founderState) firstMembers(replies map[cluster.NodeID]heard, replicas int) (nodes []cluster.Node) {
+	for _, id := range slices.Sorted(maps.Keys(f.offers)) {
+		r := f.offers[id]
+		if e, ok := replies[id]; id == Founder || ok && e.Incarnation == r.Node.Incarnation {
+			n := r.Node
+			// A node's replicas wait for a map with its incarnation. They must not look for copies while it makes the first.
+			n.MemberID, n.Incarnation = r.Offer, 0
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes[:min(len(nodes), replicas)]
 }
 
 // discountFirstDisk returns a disk as package rejoin is to see it. A first disk keeps no member ID and knows no voters.
@@ -76,18 +96,19 @@ func (p *Peer) discountFirstDisk(disk rejoin.Disk) rejoin.Disk {
 	if err := start.decode(snapshot.GetData()); err != nil {
 		p.Fatal(err)
 	} else if !start.cluster.Formed {
-		p.founder.genesis = start.cluster
+		p.founder.firstDisk = start.cluster
 		disk.Members, disk.Voters = nil, rejoin.VoterSet{}
 	}
 	return disk
 }
 
 // knowsOfCluster reports whether anything that the node holds, or has heard, shows the cluster to have been founded.
+// A note of a log that had only its first map does not: every first disk has that much.
 func (p *Peer) knowsOfCluster() bool {
 	var held cluster.Report
 	p.Holdings(&held)
 	voters, last := p.rejoin.Voters(), p.Log.Standing().LastIndex
-	return p.member != nil || p.hosts.Roster().Formed || p.rejoin.Behind() ||
+	return p.Directory.Map() != nil || p.hosts.Roster().Formed || p.rejoin.Claim().Bound.Last.Index > GenesisIndex ||
 		len(voters.Members) > 1 || voters.At.Index > last || held.Durable > max(last, GenesisIndex)
 }
 
@@ -100,44 +121,47 @@ func (p *Peer) Found(ctx context.Context, f Founding) error {
 }
 
 func (p *Peer) onFound(f *Founding) error {
-	genesis := p.founder.genesis
-	switch {
+	switch first := p.founder.firstDisk; {
 	case p.Self.ID != Founder:
 		return ErrNotHeard
 	case p.knowsOfCluster():
 		return ErrFounded
-	case genesis == nil && f.ByInit:
+	case first == nil && f.ByInit:
 		return ErrOtherSettings // they were lost with the first disk
-	case genesis == nil:
-	case f.Chosen && f.Settings != genesis.Settings:
+	case first == nil:
+	case f.Chosen && f.Settings != first.Settings:
 		return ErrOtherSettings
 	default:
-		f.Settings = genesis.Settings
+		f.Settings, f.Partitions = first.Settings, len(first.Partitions)
 	}
-	if p.founder.obstacle, p.founder.askedAt = p.obstacleToFounding(f), time.Now(); p.founder.obstacle != nil {
+	p.founder.offers[Founder] = &cluster.Report{Node: p.Self, Offer: p.offer}
+	members := p.founder.firstMembers(p.search.replies, f.Settings.Replicas)
+	if p.founder.obstacle, p.founder.askedAt = p.obstacleToFounding(f, len(members)), time.Now(); p.founder.obstacle != nil {
 		return p.founder.obstacle
 	}
-	if genesis == nil {
-		//sim:probe founded on an empty disk
-		first := cluster.Node{ID: Founder, Address: p.Self.Address, URL: p.Self.URL, Zone: p.Self.Zone, MemberID: cluster.NewMemberID(Founder, 0)}
-		genesis = placement.Genesis([]cluster.Node{first}, cmp.Or(f.Partitions, cluster.MaxPartitions), f.Settings)
-		genesis.Version = p.Self.Version
-		if err := p.FoundPartitions(genesis); err != nil { // first, as no peer could make up for them
-			p.Fatal(err)
-			return err
-		}
-		Found(p.Log, Founder, genesis)
-	}
-	voters, err := committedVoters(p.Log)
-	if err != nil {
-		p.Fatal(err)
-		return err
+	genesis := placement.Genesis(members, cmp.Or(f.Partitions, cluster.MaxPartitions), f.Settings)
+	if genesis.Version = p.Self.Version; p.founder.firstDisk != nil {
+		genesis.Version = p.founder.firstDisk.Version
 	}
 	p.Logger.Info("founding the cluster", "replicas", genesis.Settings.Replicas)
-	p.rejoin.Admit(voters.Of(Founder))
-	p.rejoin.Learn(voters)
-	p.sit()
+	p.Directory.Learn(cluster.Stamp{Position: genesis.Settings.Floor}, genesis)
+	for _, n := range members[1:] {
+		p.sendHeartbeatReply(&n, 0, nil)
+	}
 	return nil
+}
+
+// beginLog gives a first member its partitions and its log, under the member ID that the first map grants it.
+func beginLog(p *Peer, genesis *cluster.Map) error {
+	//sim:probe log begun by a first member
+	if err := p.FoundPartitions(genesis); err != nil { // first, so that any voter has them
+		return err
+	}
+	Found(p.Log, p.Self.ID, genesis)
+	voters, err := committedVoters(p.Log)
+	p.rejoin.Admit(voters.Of(p.Self.ID))
+	p.rejoin.Learn(voters)
+	return err
 }
 
 // callFounder tells a silent founder who leads, now and then. It was given no seeds, and may have lost its
@@ -149,11 +173,10 @@ func (o *leaderState) callFounder() {
 	}
 }
 
-// obstacleToFounding returns why the cluster cannot be founded yet, or nil. All the nodes that it needs must be
-// up. It then forms within seconds, so that no copies of disks are taken while it has some voters but not all.
-func (p *Peer) obstacleToFounding(f *Founding) error {
-	if heard := 1 + len(p.search.replies); heard < f.Settings.Replicas {
-		return fmt.Errorf("%d of %d nodes are up", heard, f.Settings.Replicas)
+// obstacleToFounding returns why the cluster cannot be founded yet, with some first members up, or nil.
+func (p *Peer) obstacleToFounding(f *Founding, up int) error {
+	if up < f.Settings.Replicas {
+		return fmt.Errorf("%d of %d nodes are up", up, f.Settings.Replicas)
 	}
 	silent := slices.DeleteFunc(slices.Clone(p.Seeds), func(seed string) bool { return seed == p.Self.Address })
 	for _, e := range p.search.replies {
@@ -182,7 +205,7 @@ func (p *Peer) awaitsFounding() *Waiting {
 	switch {
 	case p.lostOnlyLog():
 		return &Waiting{For: []cluster.NodeID{}, Reason: fmt.Sprintf("Node %d has lost its log, and knows of no other voter. %s", p.Self.ID, NoLogAdvice)}
-	case p.founder.genesis == nil && !asked || p.knowsOfCluster():
+	case p.founder.firstDisk == nil && !asked || p.knowsOfCluster():
 		return nil
 	case asked:
 		return &Waiting{For: []cluster.NodeID{}, Reason: fmt.Sprintf("The cluster is about to be founded: %v.", p.founder.obstacle)}

@@ -108,6 +108,9 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
 	p.hearOfStop(from.ID, from.Stopping)
 	p.board.Post(from.ID, m.links)
+	if p.Self.ID == Founder && p.Directory.Map() == nil {
+		p.founder.offers[from.ID] = &m.report
+	}
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
 	}
@@ -155,7 +158,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
-		e.silences, e.slow = o.silencesFor(to), p.board.Slow()
+		e.silences, e.slow, e.lifted = o.silencesFor(to), p.board.Slow(), p.lifted.Load()
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
@@ -203,6 +206,9 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 			p.silent.Store(&e.silent)
 			p.Directory.SetSlow(e.slow)
 			p.lag.Store(e.lag)
+			if e.From != p.Self.ID {
+				p.lifted.Store(e.lifted)
+			}
 			p.silences = silences{e.silences, time.Now()}
 		}
 	}

@@ -200,7 +200,7 @@ func (o *leaderState) propose() {
 
 // order puts waiting parcels through the sequencer until the batch is full, and returns them.
 func (o *leaderState) order() (parcels []*parcel) {
-	shed := o.Sheds()
+	shed := o.LogLength() == LogFull
 	taken, bytes, ordered := 0, 0, 0
 	for ; taken < len(o.waiting) && bytes < maxBatchBytes; taken++ {
 		p := o.waiting[taken]

@@ -103,6 +103,7 @@ type heartbeatReply struct {
 
 	silences []silence        // from a leader to a member
 	slow     []cluster.NodeID // from a leader; there are none before version 9
+	lifted   bool             // from a leader: the log's bound is, which it never is before version 9
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -139,6 +140,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	if c.Added(3, len(e.slow) > 0) {
 		wire.Ints(c, &e.slow)
 	}
+	e.lifted = c.Added(4, e.lifted)
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

@@ -201,7 +201,7 @@ func (p *Peer) reviewMemberID() {
 	known, granted := p.Directory.Map(), p.granted()
 	switch voter := p.idleVoter(); {
 	case p.member == nil && granted == p.offer:
-		p.takeMemberID(granted, known.Epoch)
+		p.takeMemberID(granted, known)
 	case p.member != nil && p.member.retired(known, granted):
 		p.vacate("the seat has gone to another")
 	case p.member != nil && p.member.missesVoters() && p.Log.Commit(p.rejoin.Voters().At.Index, p.rejoin.Voters().At.Term):
@@ -237,7 +237,8 @@ func (p *Peer) discardLog() {
 	discarded := p.Log.Discard(p.rejoin.Voters())
 	if discarded {
 		//sim:probe former member's log dropped
-		p.Logger.Info("dropping the log, as this node is no longer a member of the sequencer")
+		p.Logger.Info("dropping the log, which the sequencer has no use for")
+		p.founder.firstDisk = nil
 		p.rejoin.Discard()
 		p.Log.Claim(p.rejoin.Claim())
 	}
@@ -285,10 +286,21 @@ func (p *Peer) idleVoter() cluster.MemberID {
 	return voter
 }
 
-func (p *Peer) takeMemberID(memberID cluster.MemberID, epoch uint64) {
+func (p *Peer) takeMemberID(memberID cluster.MemberID, granting *cluster.Map) {
+	//sim:plant first-disk-under-the-log false
+	if p.founder.firstDisk != nil { // the real log begins with another map, at the same index
+		if p.discardLog(); p.founder.firstDisk != nil {
+			return // it is being written
+		}
+	}
 	//sim:probe new seat taken
 	p.Logger.Info("taking a new seat in the sequencer", "seat", memberID)
-	p.Log.TakeMemberID(memberID, epoch, p.rejoin.Admit(memberID))
+	if granting.Epoch > 1 {
+		p.Log.TakeMemberID(memberID, granting.Epoch, p.rejoin.Admit(memberID))
+	} else if err := beginLog(p, granting); err != nil {
+		p.Fatal(err)
+		return
+	}
 	p.sit()
 }
 

@@ -42,7 +42,3 @@ func (p *Peer) reviewProgress() {
 // logMoves reports whether anything has committed lately. A member whose disk has stalled keeps a leader
 // in office, but cannot help it to commit. For a node that has restarted, such a leader is as good as none.
 func (p *Peer) logMoves() bool { return time.Since(p.search.moved) < timing.LeaderSilence }
-
-// Sheds reports whether the log is so long that a leader refuses reads and commits. Only the leader
-// also counts the bundles that holders keep.
-func (p *Peer) Sheds() bool { return max(p.Log.Bytes(), p.bundled.Load()) > 2*p.LogBytes }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // empty cuts the power of some nodes, and gives them empty disks.
@@ -104,83 +102,40 @@ func TestAFoundingThatLosesPowerIsFinishedByTheSameCommand(t *testing.T) {
 	}
 }
 
-// The votes are shared out before the partitions, which until then only the founder has.
-func TestAClusterFormsThoughItsFounderLosesTheOnlyCopies(t *testing.T) {
-	for _, after := range []time.Duration{3 * time.Second, time.Minute} {
-		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-				s.empty(s.all()...)
-				for i := range s.Nodes {
-					s.Restart(i)
-				}
-				mend := s.lose(rpc.Copy, anyNode, anyNode)
-				s.must(s.found(0, 3))
-				time.Sleep(after)
-				if s.Nodes[1].Status().Formed {
-					t.Fatal("the cluster formed without copies")
-				}
-				s.empty(0)
-				mend()
-				s.Restart(0)
-				s.AwaitReady()
-				s.Run("owner put plan 1 => accepted v1")
-				s.on(2, "auditor get plan => v1 1")
-			})
-		})
+// foundEmpty starts all nodes on empty disks, and gives the command.
+func (s *stage) foundEmpty() {
+	s.empty(s.all()...)
+	for i := range s.Nodes {
+		s.Restart(i)
 	}
+	s.must(s.found(0, 3))
 }
 
-func TestAClusterFormsThoughItsFounderIsEmptiedAsTheOnlyVoter(t *testing.T) {
-	const atOnce = 25 * time.Millisecond // no other node can have a vote by then
-	for after := atOnce; after < 500*time.Millisecond; after += 100 * time.Millisecond {
-		t.Run(after.String(), func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-				s.empty(s.all()...)
-				for i := range s.Nodes {
-					s.Restart(i)
-				}
-				s.must(s.found(0, 3))
-				time.Sleep(after)
-				s.empty(0)
-				s.Restart(0)
-				time.Sleep(10 * time.Second)
-				w := s.Nodes[0].Status().Waiting
-				hasNoLog := w != nil && strings.Contains(w.Reason, consensus.NoLogAdvice)
-				if after == atOnce {
-					knownbug.Open(s.t, "vouched-founder-never-forms", !hasNoLog, "the cluster must be founded afresh")
-				}
-				if w != nil && w.Command == "readgate cluster vouch 0" {
-					s.must(s.Nodes[0].Vouch(s.t.Context(), 0))
-				} else if hasNoLog {
-					s.fails(s.vouch(1, 0), consensus.ErrNoLog.Error())
-					s.empty(s.all()...)
-					for i := range s.Nodes {
-						s.Restart(i)
-					}
-					s.must(s.found(0, 3))
-				}
-				s.AwaitReady()
+func TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment(t *testing.T) {
+	for lost := range 3 {
+		for _, millis := range []time.Duration{0, 5, 15, 25, 50, 125, 225, 325, 425, 3000} {
+			t.Run(fmt.Sprint("node ", lost, " after ", millis*time.Millisecond), func(t *testing.T) {
+				play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+					mend := s.lose(rpc.Copy, anyNode, anyNode) // so each has only what it has made itself
+					s.foundEmpty()
+					time.Sleep(millis * time.Millisecond)
+					s.empty(lost)
+					s.on((lost+1)%3, "sleep 2s", "owner put plan 1 => accepted v1")
+					mend()
+					s.restart(lost)
+					s.on(lost, "auditor get plan => v1 1")
+				})
 			})
-		})
-	}
-}
-
-// Node 3 knows only of a cluster that has not formed, and node 0 has only its word.
-func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *testing.T) {
-	var refused atomic.Bool
-	t.Cleanup(func() {
-		if !refused.Load() {
-			t.Error("no delay left the founder as the only voter that it knows of")
 		}
-	})
+	}
+}
+
+// Node 3 knows only the first map, and node 0 has only its word.
+func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *testing.T) {
 	for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(after.String(), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 4, Configure: func(c *node.Config) { c.PreferMember = c.ID < 3 }}, func(s *stage) {
-				s.empty(s.all()...)
-				for i := range s.Nodes {
-					s.Restart(i)
-				}
-				s.must(s.found(0, 3))
+				s.foundEmpty()
 				time.Sleep(after)
 				s.split(3)
 				time.Sleep(2 * time.Minute)
@@ -190,9 +145,7 @@ func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *
 				s.Net.Heal()
 				s.Restart(0)
 				time.Sleep(10 * time.Second)
-				if strings.Contains(fmt.Sprint(s.vouch(0, 0)), consensus.ErrNoLog.Error()) {
-					refused.Store(true)
-				}
+				_ = s.vouch(0, 0) // one voter of three can do no harm, whether or not it takes the word
 				time.Sleep(10 * time.Second)
 				s.restart(1, 2)
 				if got := s.Do("auditor get plan node=1"); !strings.HasSuffix(got, " 1") {
@@ -201,6 +154,25 @@ func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *
 			})
 		})
 	}
+}
+
+func TestTheFoundersFirstDiskTakesTheLogOfTheClusterThatItFounded(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.empty(s.all()...)
+		s.Disks[0] = s.foundersFirstDisk()
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		s.must(s.found(0, 3))
+		s.AwaitReady()
+		s.Run("owner put plan 1 => accepted v1")
+		s.Crash(0)
+		s.Disks[0] = s.foundersFirstDisk()
+		s.restart(0) // before the log has been cut
+		s.must(s.Nodes[0].MoveLead(s.t.Context(), 0))
+		s.Crash(1)
+		s.on(0, "sleep 1s", "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
+	})
 }
 
 func TestAnEmptiedFounderWithNoSeedsAndNoVoteIsFound(t *testing.T) {
@@ -222,7 +194,11 @@ func TestAFoundingThatOnlyTheFoundersNoteRemembers(t *testing.T) {
 		for i := range s.Nodes {
 			s.Restart(i)
 		}
-		s.must(s.found(0, 3))
+		time.Sleep(time.Second)
+		s.Net.Pause(nodetest.Address(1))
+		s.Net.Pause(nodetest.Address(2))
+		settings, err := cluster.Settings{Replicas: 3}.With(cluster.Defaults())
+		s.must(errors.Join(err, s.Nodes[0].Found(s.t.Context(), consensus.Founding{Settings: settings, Partitions: 16})))
 		s.Kill(1, 2)
 		time.Sleep(time.Second)
 		s.Kill(0)
@@ -231,8 +207,8 @@ func TestAFoundingThatOnlyTheFoundersNoteRemembers(t *testing.T) {
 			s.Restart(i)
 		}
 		time.Sleep(10 * time.Second)
-		refusals := errors.Join(s.found(0, 3), s.Nodes[0].Vouch(s.t.Context(), 0))
-		time.Sleep(20 * time.Second)
-		knownbug.Open(s.t, "forgotten-founding-never-forms", s.Nodes[1].Status().Formed, "the commands gave: %v", refusals)
+		s.must(s.found(0, 3))
+		s.AwaitReady()
+		s.Run("owner put plan 1 => accepted v1")
 	})
 }

@@ -142,7 +142,7 @@ func TestTheSurvivorOfTwoNamesTheHostThatNeedsAVouch(t *testing.T) {
 	})
 }
 
-// formingPair replaces a cluster of three by one that is being set up, with nodes 0 and 1 so far.
+// formingPair replaces a cluster of three by a new one, whose node 2 is lost at the moment of the founding.
 func (s *stage) formingPair() {
 	s.Crash(0, 1, 2)
 	founder, disk := []cluster.Node{{Address: nodetest.Address(0), MemberID: cluster.NewMemberID(0, 0)}}, vfs.NewMem()
@@ -155,7 +155,8 @@ func (s *stage) formingPair() {
 	time.Sleep(10 * time.Second)
 }
 
-func TestEveryNodeOfAFormingClusterNamesTheHostThatNeedsAVouch(t *testing.T) {
+// Two of the three first members have then lost their disks.
+func TestEveryNodeOfAFormingClusterNamesAHostThatNeedsAVouch(t *testing.T) {
 	for again := range 2 {
 		t.Run(fmt.Sprint("node ", again), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
@@ -165,15 +166,16 @@ func TestEveryNodeOfAFormingClusterNamesTheHostThatNeedsAVouch(t *testing.T) {
 				s.startHost(2, 2, vfs.NewMem(), withKey(104))
 				time.Sleep(20 * time.Second)
 				s.pointsToNewHost(1-again, again)
-				s.pointsToNewHost(2, again)
-				s.must(s.vouch(2, again))
+				if w := s.Nodes[2].Status().Waiting; w == nil || w.Command != "readgate cluster vouch 2" {
+					s.t.Fatalf("node 2 says %+v", w)
+				}
+				s.must(s.vouch(2, 2))
 				s.awaitReady(0, 1, 2)
 			})
 		})
 	}
 }
 
-// The first map has no key for node 0.
 func TestAHostOfAFormingClusterThatKeepsItsKeyButLosesItsDiskWaitsForAVouch(t *testing.T) {
 	for emptied := range 2 {
 		t.Run(fmt.Sprint("node ", emptied), func(t *testing.T) {

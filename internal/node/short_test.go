@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,7 +171,16 @@ func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
 }
 
 func TestAPartitionWithNoReplicaUpStopsNoOther(t *testing.T) {
-	playShortage(t, func(s shortage) {
+	for returning := 1; returning <= 2; returning++ {
+		t.Run(fmt.Sprint(returning, " return"), func(t *testing.T) { playNoReplicaUp(t, returning) })
+	}
+}
+
+func playNoReplicaUp(t *testing.T, returning int) {
+	var full atomic.Bool
+	configure := func(cfg *node.Config) { cfg.LogBytes, cfg.FS = shortageLogBytes, filling{cfg.FS, &full} }
+	play(t, nodetest.Options{Nodes: 6, Configure: configure}, func(stage *stage) {
+		s := stage.shortage()
 		s.on(s.survivor, "owner put "+s.shard+" one => accepted v1")
 		s.Crash(append([]int{s.survivor}, s.lost...)...)
 		m, named := s.Nodes[s.leader].Map(), 0
@@ -180,24 +190,41 @@ func TestAPartitionWithNoReplicaUpStopsNoOther(t *testing.T) {
 			}
 			return name
 		}
-		got, accepted := "", true
-		for i := 0; accepted && i < 6; i++ {
-			time.Sleep(10 * time.Second)
+		commit := func() {
 			var writes []string
 			for range 200 {
 				writes = append(writes, fmt.Sprint("put ", onLeader(readgate.ShardID), " ", strings.Repeat("x", 1000)))
 			}
-			got = s.Do(fmt.Sprint(onLeader(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
-			accepted = strings.HasPrefix(got, "accepted")
+			s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
 		}
-		if !accepted {
-			s.unserving(s.leader, node.LogFull)
+		for range 10 {
+			time.Sleep(10 * time.Second)
+			commit()
 		}
-		knownbug.Open(s.t, "one-short-partition-stops-all", accepted, "a commit got %s", got)
+		_, a, b := s.roles()
+		for _, member := range []int{s.leader, a, b} {
+			if reasons := s.Nodes[member].Reasons(); !reasons.Has(node.LogGrowing) || len(reasons.With(node.Unserving)) > 0 {
+				s.t.Errorf("node %d has the reasons %q", member, reasons)
+			}
+		}
+		s.must(s.Nodes[a].MoveLead(s.t.Context(), cluster.NodeID(a)))
+		commit()
 
-		s.Restart(s.lost[0])
-		s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
-		s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " put ", onLeader(readgate.ShardID), " 1 node=", s.leader))
+		full.Store(true)
+		time.Sleep(3 * time.Second)
+		s.unserving(s.leader, node.LogFull)
+		full.Store(false)
+		s.eventually("there is room", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
+
+		mend := s.lose(rpc.Feed, anyNode, anyNode)
+		for _, i := range s.lost[:returning] {
+			s.Restart(i)
+		}
+		time.Sleep(5 * time.Second)
+		commit() // while they are up, and have yet to catch up
+		mend()
+		s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull, node.LogGrowing) })
+		commit()
 		s.on(s.leader, "auditor get "+s.shard+" => v1 one")
 	})
 }

@@ -34,7 +34,7 @@ func writeEmptyReplica(db *pebble.DB, number int) error {
 	)
 }
 
-// Found gives the running founder an empty replica of every partition. It may have some from an attempt that was cut short.
+// Found gives a running first member an empty replica of every partition. It may have some from an attempt that was cut short.
 func (s *Store) Found(genesis *cluster.Map) error {
 	for number := range genesis.Partitions {
 		if err := writeEmptyReplica(s.db, number); err != nil {

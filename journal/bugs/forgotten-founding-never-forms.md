@@ -1,6 +1,6 @@
 # forgotten-founding-never-forms
 
-Status: open.
+Status: fixed.
 
 **Found by** trying the fix for [vouched-founder-never-forms](vouched-founder-never-forms.md) on real processes, by a model.
 
@@ -14,4 +14,7 @@ Status: open.
   Even that would prove nothing once the directory had gone on at another host, where the note does not follow it.
 - A restarted peer could show the first map from its log. But so would an old copy of its disk, and [such maps have misled nodes before](founders-old-disk-founds-again.md).
 
-**Test.** `TestAFoundingThatOnlyTheFoundersNoteRemembers` in `internal/node` is marked as expected to fail.
+**Fix.** [All first members found the cluster together](../founding-together.md), so no log gets past its first map before a majority has that map on disk.
+A note that shows only the first map therefore shows nothing that could be lost, and no longer refuses the command. The note of a first disk that had never been founded was of that kind too.
+
+**Test.** `TestAFoundingThatOnlyTheFoundersNoteRemembers` in `internal/node`.

@@ -1,6 +1,6 @@
 # one-short-partition-stops-all
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** a tester's run of faults on six nodes, by a model.
 
@@ -23,9 +23,9 @@ Shards whose bodies are away get 503, and the nodes that lack them are not ready
 
 On six real processes, two were killed after they had stored bodies that the third replica missed. Before, the log was full after 149 commits of 200 KB. Now all 300 were accepted, and all 600 bodies were read once the two were back.
 
-**Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return. If the log fills within those 20 s and the time that the copies take, all requests are still refused until then.
+**Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return.
 
-**What is left.** If no replica of a partition is up, or those that are lack tombstones, the log fills as before. The one way that we know is the second log of the last point below, which has not been built.
+**If it cannot be rebuilt,** because no replica is up or those that are lack tombstones, [the log's bound is lifted](../short-partitions.md) from version 9. The others are then served for as long as the members' disks have room.
 
 **An attempt that failed.** We built the likeliest one for a last replica that lacks a body. Its move began all the same, the unfinished copy counted toward the cut in place of the absent node's, and other nodes could copy from it.
 That ended the outage, and survived the loss of the last replica's disk. But when the newcomer was also away for 30 s, its move was called off, and it erased the only copy at its return.
@@ -38,5 +38,5 @@ The other ways lose too.
 - Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which is a second log.
 
 **Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestNoBodyIsGivenUpByAPartitionWithoutAMajority` in `internal/core/placement` has the rule.
-`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the remaining outage, marked as expected to fail.
+`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the lifted bound.
 With the tester's script all 40 reads were served 25 s after the log had filled, and the two nodes held no partition.

@@ -1,6 +1,6 @@
 # vouched-founder-never-forms
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** the independent test of the fixes for hosts, by a model.
 
@@ -11,9 +11,9 @@ Status: narrowed, still open.
 **Attempt.** In `cee2b1f2` the founder began the log again on that vouch, from the latest map that its peers knew, at a later index and term than any of them had. The cluster then formed.
 But its peers' word that it had never formed could be out of date, and [the new log then erased the real one](log-begun-again-erases-real-log.md). A new cluster that does not form loses nothing, so that was undone.
 
-**What is fixed.** That vouch is now refused, since it cannot work. The status no longer asks for it, and says what does work: start the other nodes if the cluster has ever served, and otherwise start afresh.
+**A first step.** That vouch is refused, since it cannot work. The status no longer asks for it, and says what does work: start the other nodes if the cluster has ever served, and otherwise start afresh.
 The founder cannot choose between those. A cluster that never formed, and one that formed among nodes which are now down, can leave it the same empty disk and the same replies.
 
-**Left to try.** The attempt above, if a node that knows its cluster has formed takes no voters from one that does not. Founding again at index 1 is no way: nodes that hold entries of the lost log would take the new one for a second history.
+**Fix.** There is no longer a single voter: [all first members found the cluster together](../founding-together.md). The refusal remains for a cluster with one replica.
 
-**Test.** `TestAClusterFormsThoughItsFounderIsEmptiedAsTheOnlyVoter` in `internal/node` follows the advice, which failed before. It is marked as expected to fail for the need to start afresh.
+**Test.** `TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment` in `internal/node`. It replaces the test that followed the advice to start afresh.

@@ -121,7 +121,7 @@ var probes = []string{
 	"barred host dismissed",
 	"upgrade finalized",
 	"old build stopped",
-	"founded on an empty disk",
+	"log begun by a first member",
 	"quarantine after a loss",
 	"absent voter excused",
 	"logs found to differ",

@@ -92,6 +92,7 @@ var scripted = map[string]string{
 	"restart-forgets-stray":               "node TestRemovedNodeThatStillRunsIsMissedByNodesThatHaveStartedSince",
 	"flood-ends-doubt-of-stream":          "server/httpapi TestTheDoubtOfAStreamOutlastsAFloodOfBrokenUploads",
 	"restart-ends-doubt-of-stream":        "server/httpapi TestTheRestOfAStreamIsRejectedThoughEveryNodeHasRestarted",
+	"first-disk-under-the-log":            "node TestTheFoundersFirstDiskTakesTheLogOfTheClusterThatItFounded",
 	"second-founding":                     "node TestACommandCannotChangeTheSettingsOfAFirstDisk",
 	"sleeper-joins-late":                  "node TestAQueryThatIsSlowToWaitMissesNoCommit",
 	"overtaken-submission-placed":         "node TestACommitWithoutAKeyThatARelayPassesOnLateIsNotApplied",

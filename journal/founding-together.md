@@ -1,0 +1,35 @@
+# All first members found a cluster together
+
+## The problem
+A cluster began with node 0 as its only voter, which then added the others. If node 0 lost its data in between, the cluster never formed:
+its peers knew of a voter with no log ([vouched-founder-never-forms](bugs/vouched-founder-never-forms.md)), or its own note forbade a second command ([forgotten-founding-never-forms](bugs/forgotten-founding-never-forms.md)).
+To begin the log again had been tried, and [erased a real one](bugs/log-begun-again-erases-real-log.md). A single voter can commit what nobody else has, so no peer can say that nothing would be lost.
+
+## Options
+These were weighed by reasoning, and the last was built.
+
+| option | why not |
+|---|---|
+| The command names all first members. | A bare `cluster found` and `cluster init` must go on working, and node 0 hears the nodes anyway. |
+| Node 0 calls each member to install a first map, and a repeated command replaces a map that has no entries after it. | Two commands can leave two different maps at index 1, and Raft takes logs with the same index and term to be the same. |
+| The first member IDs are fixed, so that any empty node can take its own from a first map. | A node that was cut off may pass that map on months later. An emptied voter would then vote with no bound. |
+| The first map grants the member IDs that the nodes are offering. | |
+
+## The design
+Every node already offers a new member ID in its heartbeats, and takes it when a map grants it. So the founder only makes a first map that grants the offers of as many nodes as there are replicas, and sends it to them.
+A node that takes its ID from a map of epoch 1 first writes its empty partitions, and then the log's first snapshot, which follows from the map alone. The founder does the same as the others.
+It takes no new message and no new format. A node of the last release would take the ID with an empty log, and be sent the snapshot, as any new member is.
+
+An offer dies with its process and is used once, so a late copy of the map founds nothing. The map is formed from the start, as those of `readgate up` are, and further nodes join it in the usual way.
+
+The first disk of `cluster init` now only holds the settings. Its map lies at the same index as the real first map, and is another. So the node drops that log before it takes any member ID.
+Without that, a first disk that was put back early would apply the real entries to a cluster of one voter. The simulation has this as a plant.
+
+The script for these bugs showed a third cause. Node 0 had only been started, alone, on its first disk. Its note recorded that disk's one entry, and later counted as proof of a founding.
+
+## What is left
+- If two of three first members are lost within the milliseconds before they have written the map, the third asks for a vouch, as after any loss of a majority.
+- The rules for a cluster that has not formed remain, for one that the last release began.
+
+## Tests
+`TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment` empties each of three nodes at ten moments from 0 to 3 s. The other two must accept a commit with no command and no copy of a partition.
