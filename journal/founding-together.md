@@ -28,7 +28,7 @@ Without that, a first disk that was put back early would apply the real entries 
 The script for these bugs showed a third cause. Node 0 had only been started, alone, on its first disk. Its note recorded that disk's one entry, and later counted as proof of a founding.
 
 ## What is left
-- If two of three first members are lost within the milliseconds before they have written the map, the third asks for a vouch, as after any loss of a majority.
+- If two of three first members are lost within the milliseconds before they have written the map, the status asks for a vouch, as after any loss of a majority.
 - The rules for a cluster that has not formed remain, for one that the last release began.
 
 ## Tests
