@@ -173,7 +173,7 @@ func (c *Conn) send(parts [][]byte) (err error) {
 		c.owner.GoAlone()
 	}
 	if c.records != nil {
-		err = c.records.send(c.stream, parts)
+		err = c.secure.Send(parts)
 	} else {
 		err = socket.WriteAll(c.stream, parts)
 	}
