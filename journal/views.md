@@ -36,7 +36,7 @@ Their pasts are seldom fetched, because a session that was just served elsewhere
 
 Socket writes to peers did not fall in these runs (5.66 to 5.80, and 5.72 to 5.83), though about 0.65 of them went. The others rose, and most of those follow timers.
 
-**Three nodes** keep no copies, since each has every session. Four pairs of runs could not tell the two ways apart, so the one with less memory stays:
+**Three nodes** kept no copies [until later](hot-record.md), since each has every session. Four pairs of runs could not tell the two ways apart, so the one with less memory stays:
 
 | | µs an accept | accepts/s |
 |---|---|---|
