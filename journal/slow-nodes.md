@@ -68,9 +68,12 @@ Three real processes, with 800 attempts a second on the two sound nodes unless a
 | loses 5% of what it sends, at 50 a second | 1.1 s | 4 and 52 ms |
 | loses 5% of what it is sent, idle | 2.4 s | 5 and 56 ms |
 
-What is left of a commit's wait is the roll call, which still asks the slow node.
+What is left of a commit's wait is probably the roll call, which still asks the slow node.
 
-As the control, the workload `closed` overloaded three sound nodes to p99s of 0.3 to 1.2 s, on one shared core and on a core each. No node was named, and the lead stayed.
+On six nodes, at the final limits and 600 attempts a second, a lossy leader lost the lead in 1.2 s. A stuttering member was named in 2.0 s, and a node that was no member in 1.6 s.
+The other nodes' agents then had p99s of at most 6 ms for reads and 104 ms for commits. Each name was withdrawn 3 to 13 s after its fault had ended, and the lead did not move back.
+
+As the control, the workload `closed` overloaded three sound nodes to p99s of 0.3 to 1.2 s, on one shared core and on a core each. No node was named, and the lead stayed. Nor did either happen at the final limits, with three nodes on a core each, or six on two cores.
 With all agents on the leader and the other two idle, the leader was named once, and the lead went to an idle member.
 
 ## What is left

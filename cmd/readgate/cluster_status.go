@@ -125,10 +125,10 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 			state = "unknown"
 		case !m.Up && m.Stopping:
 			state = "down, stopped cleanly"
+		case m.Slow: // its heartbeats may be so far apart that it is silent between them
+			state = "slow"
 		case !m.Up:
 			state = "down"
-		case m.Slow:
-			state = "slow"
 		}
 		if m.Drained {
 			state += ", drained"

@@ -54,7 +54,7 @@ type Summary struct {
 	Sequencer bool           `json:"sequencer"`
 	Leaving   bool           `json:"leaving,omitempty"`
 	Drained   bool           `json:"drained,omitempty"`
-	// Slow is set if it is up, but much slower than most.
+	// Slow is set if it runs, but much more slowly than most. Up may then come and go.
 	Slow bool `json:"slow,omitempty"`
 	// Stopping is set from the start of a clean stop until the node is back.
 	Stopping   bool `json:"stopping,omitempty"`
