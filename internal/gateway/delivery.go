@@ -58,6 +58,12 @@ func (d *Delivery) Pending() bool { return len(d.receipts) > 0 }
 // NeedsProof reports whether the answer must ask its client to close the connection.
 func (d *Delivery) NeedsProof() bool { return d.answer.NeedsProof() }
 
+// IsBesideOthers reports whether the node is still watching another answer to the session, and so on another connection. It must be Pending.
+func (d *Delivery) IsBesideOthers() bool {
+	r := &d.receipts[0]
+	return r.roll == nil || r.roll.MayTakeBack(r.session)
+}
+
 // Withhold says that the answer will not show the reads' content. They still count, but replace nothing and permit no write.
 func (d *Delivery) Withhold(log DeliveryLog) {
 	d.answer.Withhold()
@@ -272,4 +278,19 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate, earliest time
 			reads[i].endWatch()
 		}
 	}
+}
+
+// Roamed reports whether a finished commit's session has fetched on another connection since its last accept, as far as the node can tell.
+func (begun Committing) Roamed() bool {
+	if begun.parts == nil || begun.parts.witness.view == nil {
+		return false
+	}
+	w := &begun.parts.witness
+	self := event.ServerOf(w.g.Self)
+	for i := range w.view.Reads {
+		if r := &w.view.Reads[i]; r.AsOf > w.view.Progress && r.Server != self && r.Server != event.UnnamedServer {
+			return true
+		}
+	}
+	return w.g.Directory.Version() < 9 || w.g.roll.MayTakeBack(w.session) // before that version a fetch names no node
 }

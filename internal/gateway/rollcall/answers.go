@@ -109,8 +109,8 @@ func (r *Roll) BeginWatch(session readgate.ID) { r.watched.add(session, 1) }
 // EndWatch comes once that answer can no longer be taken back, or after NoteTakeBack.
 func (r *Roll) EndWatch(session readgate.ID) { r.watched.add(session, -1) }
 
-// mayTakeBack reports whether the node has a take-back for a session that may not be in the log, or may come to have one.
-func (r *Roll) mayTakeBack(session readgate.ID) bool {
+// MayTakeBack reports whether the node has a take-back for a session that may not be in the log, or may come to have one.
+func (r *Roll) MayTakeBack(session readgate.ID) bool {
 	//sim:plant own-watch-is-not-asked false 1
 	return r.watched.add(session, 0) > 0 || len(r.takeBacks.appendOf(nil, session)) > 0
 }

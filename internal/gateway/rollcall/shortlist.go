@@ -52,7 +52,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 		server := event.ServerOf(own.node)
 		mayKnowMore := slices.Contains(n.Servers, server) || slices.Contains(away, server)
 		if own.node == r.self {
-			mayKnowMore = mayKnowMore && r.mayTakeBack(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
+			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
 		}
 		//sim:plant late-mark-passes false 1
 		if own.upTo < n.Changed || own.upTo == 0 || mayKnowMore {

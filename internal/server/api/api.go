@@ -111,6 +111,7 @@ type Caller struct {
 
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes. Writes are its writes.
 	Outcome readgate.Outcome
+	Roamed  bool // see gateway.Committing.Roamed
 	Writes  []readgate.Write
 
 	// Delivery has the reads that the answer shows.

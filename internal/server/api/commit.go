@@ -44,7 +44,7 @@ func (c *Caller) finish(ctx context.Context, committing gateway.Committing) (rea
 	if err != nil {
 		return 0, c.unanswered(err)
 	}
-	c.Outcome = outcome
+	c.Outcome, c.Roamed = outcome, committing.Roamed()
 	if outcome.Verdict != readgate.Accepted {
 		if !c.Grant.Holds() { // a rejection may have been held, and tells of others' commits
 			c.GoAlone()

@@ -97,9 +97,7 @@ func (x *Exchange) Send(contentType string, body []byte) {
 		x.Answer.Set("Content-Type", contentType)
 		x.Answer.SetNumber("Content-Length", uint64(len(body)))
 	}
-	if x.Caller.Delivery.NeedsProof() {
-		x.Answer.AskToClose()
-	}
+	askForProof(x)
 	x.Complete(x.Answer.EndHead(), body)
 }
 

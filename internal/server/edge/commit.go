@@ -109,6 +109,7 @@ func (r *resumed) Serve() {
 
 func answerCommit(x *Exchange) *api.Problem {
 	position, p := x.Caller.FinishCommit(x.Ctx, x.change.committing)
+	noteAttempt(x)
 	if x.change.upload.end(x, p); p != nil {
 		return x.warnOfRepeat(p)
 	}

@@ -28,6 +28,7 @@ type conn struct {
 	pipelined []readgate.ID   // and these; see pipelines
 	hidden    *arrival.Hidden // see filing.go
 	busy      *arrival.Busy   // see pipelined.go
+	habit     habit
 
 	precedent precedent
 	peer      identity.Peer

@@ -73,6 +73,7 @@ func (c *conn) Unacknowledged(still func() bool) { c.watched.Unacknowledged(stil
 // Learn implements http1.Owner.
 func (c *conn) Learn(fate http1.Fate) {
 	defer c.server.pipelines.remove(c, len(c.pipelined)) // until then a roll call waits for this
+	noteFate(c, fate)
 	if command := c.client.Command.Load(); command != nil {
 		c.watched.EndAt(command, fate, c.LastSeenOpen())
 	} else {

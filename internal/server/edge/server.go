@@ -120,6 +120,7 @@ type Server struct {
 	// See witness.go.
 	unwatched unwatched
 	pipelines pipelines
+	habits    habits
 	inHand    noticesInHand
 }
 

@@ -18,6 +18,8 @@ type Answer struct {
 	status  int
 	chunked bool
 	broken  bool
+	// staysOpen is set by AskForRequest.
+	staysOpen bool
 }
 
 // To makes this an empty answer to a request.
@@ -62,12 +64,18 @@ func (a *Answer) SetAll(headers http.Header, excluded map[string]bool) {
 // reset. If the client keeps the connection all the same, its later requests are served. See Conn.OnEnd for the exception.
 func (a *Answer) AskToClose() { a.request.conn.watch.asked = a.request.conn.onEnd == nil }
 
+// AskForRequest is AskToClose, but does not tell the client. The Fate is then most likely shown by its next request.
+func (a *Answer) AskForRequest() {
+	a.staysOpen = !a.request.conn.watch.asked
+	a.AskToClose()
+}
+
 // EndHead decides whether the connection ends with this answer, and tells the client.
 // It returns the head, which is to be sent ahead of the body.
 func (a *Answer) EndHead() []byte {
 	r := a.request
 	r.last = r.last || r.conn.server.draining.Load() || r.unread && !r.skippable()
-	if r.last || r.conn.watch.asked {
+	if r.last || r.conn.watch.asked && !a.staysOpen {
 		a.Set("Connection", "close")
 	} else if !r.IsHTTP11 {
 		a.Set("Connection", "keep-alive")
