@@ -32,14 +32,12 @@ const maxBatch = 64
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
 //     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
-	server    *Server
-	loop      *loop
-	keepsLoop *bool
-	parser    *http1.Parser
-	ordering  bool     // its round has been started, and not yet heard
-	parts     [][]byte // of one write
-	room      []byte   // see Post.Room
-	wake      func()   // serves it again, and is bound once
+	server   *Server
+	parser   *http1.Parser
+	ordering bool     // its round has been started, and not yet heard
+	parts    [][]byte // of one write
+	room     []byte   // see Post.Room
+	wake     func()   // serves it again, and is bound once
 
 	work
 	announcement gateway.Announcement
@@ -62,7 +60,7 @@ type work struct {
 
 func (s *Server) newBatch() any {
 	b := &batch{server: s, parser: http1.NewParser()}
-	b.wake = b.start
+	b.wake = func() { s.workers.Run(b) }
 	return b
 }
 
@@ -74,27 +72,6 @@ type readyConn struct {
 
 // serveReady is told of connections that have something to read.
 func (s *Server) serveReady(owners []any, since time.Time) {
-	if loopCount > 0 {
-		unread, own, n := s.arrivals.AddUnread(len(owners), since), make([]*batch, loopCount), 0
-		for _, o := range owners {
-			c := o.(*conn)
-			if own[c.loop] == nil {
-				own[c.loop], n = s.batches.Get().(*batch), n+1
-			}
-			own[c.loop].ready.push(readyConn{c, unread})
-		}
-		if n > 1 {
-			s.cfg.Gateway.Expect(n)
-		}
-		for i, b := range own {
-			if b != nil {
-				b.polled, b.loop = true, s.loops[i]
-				b.start()
-			}
-		}
-		s.ticker.CountRequests(len(owners))
-		return
-	}
 	batches := max(1, (len(owners)+maxBatch-1)/maxBatch)
 	if batches > 1 {
 		s.cfg.Gateway.Expect(batches)
@@ -125,16 +102,13 @@ func (b *batch) Serve() {
 				return
 			}
 		case !b.in[overdue].empty():
-			b.leaveLoop()
 			b.recordAgain()
 		default:
 			assert.That(!b.in[fetching].empty(), "what is left of a batch waits for content")
-			b.leaveLoop()
 			b.round.AwaitFetch()
 			b.in[heard], b.in[fetching] = b.in[fetching], b.in[heard]
 		}
 	}
-	b.loop, b.keepsLoop = nil, nil
 	b.server.batches.Put(b)
 }
 
@@ -374,7 +348,6 @@ func (x *Exchange) GoAlone() {
 
 // handOn moves all but the request that is being served to another goroutine.
 func (b *batch) handOn() {
-	b.leaveLoop()
 	if b.idle() {
 		return
 	}
@@ -382,8 +355,7 @@ func (b *batch) handOn() {
 	rest := b.server.batches.Get().(*batch)
 	rest.work, b.work = b.work, rest.work
 	b.polled = false
-	rest.loop = b.loop
-	rest.start()
+	b.server.workers.Run(rest)
 }
 
 func (w *work) idle() bool {

@@ -18,7 +18,6 @@ import (
 type conn struct {
 	*http1.Conn
 	server   *Server
-	loop     int
 	exchange *Exchange   // nil between requests
 	left     func() bool // HasLeft, bound once
 	window   schedule.Window
@@ -40,7 +39,7 @@ type conn struct {
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {
-	return &conn{Conn: accepted, server: s, loop: int(connsSoFar.Add(1)) % max(1, loopCount), left: accepted.HasLeft, peer: identity.Peer{Conn: accepted}}
+	return &conn{Conn: accepted, server: s, left: accepted.HasLeft, peer: identity.Peer{Conn: accepted}}
 }
 
 // expect gives the connection an exchange for the request that has been received, and starts to load what that will need.

@@ -104,7 +104,6 @@ type Server struct {
 	clock     schedule.Clock
 	admission *admission.Controller
 	batches   sync.Pool
-	loops     []*loop
 	workers   schedule.Workers
 	woken     schedule.Lobby[*Exchange]
 	refused   schedule.Lobby[*Exchange]
@@ -138,7 +137,6 @@ func New(cfg Config) *Server {
 	}
 	s.tokens.HadFirst(cfg.ReplacedTokens)
 	s.tokens.KeepIn(cfg.TokensFile)
-	s.startLoops()
 	s.batches.New = s.newBatch
 	s.sleepers.server, s.resumed.server = s, s
 	s.woken = schedule.Lobby[*Exchange]{Delay: gatherDelay, Open: s.serveLobby}
