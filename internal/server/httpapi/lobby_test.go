@@ -147,3 +147,14 @@ func TestRefusedRequestsKeepTheirConnections(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bugs/queued-name-like-a-token-crashes.md.
+func TestQueuedReadWhoseNameLooksLikeATokenIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := fill(t)
+		conns := append(n.fillers, n.dial(head("GET /s/a/v1/shards/rg_"+strings.Repeat("A", 26))))
+		synctest.Wait()
+		close(n.hold)
+		allOK(t, conns)
+	})
+}
