@@ -64,6 +64,7 @@ func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica
 
 // viewNow takes a view that has every event which was answered before the call.
 func (g *Gateway) viewNow(ctx context.Context, request replica.ViewRequest) (_ *replica.View, err error) {
+	admission.From(ctx).Watching()
 	if err := admission.From(ctx).WorkWithReads(ctx, inspectionWork, nil); err != nil {
 		return nil, err
 	}

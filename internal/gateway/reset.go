@@ -5,6 +5,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
 
@@ -17,6 +18,7 @@ var errNothingToReset = &readgate.Refusal{Code: readgate.NotRead, Detail: "No re
 
 // Reset ends a session's memory. Unless it keeps some reads, it succeeds only if it leaves the session usable.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
+	admission.From(ctx).Resetting()
 	if request.Keep != nil {
 		outcome, err := g.newObeying(&request, compaction{namesOf(request.Keep)}).run(ctx)
 		return outcome.Replayed, refusal(err)

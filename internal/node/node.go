@@ -48,6 +48,7 @@ type Node struct {
 	surveys   errands
 	rotations errands
 	tokens    tokenCopies
+	places    places
 	written   *meter.FS
 	sealed    bool // by this process
 
@@ -80,6 +81,7 @@ func Start(cfg Config) (*Node, error) {
 	rpc.OnCall(n.endpoint, rpc.Ping, answerPing)
 	rpc.OnCall(n.endpoint, rpc.Ability, n.answerAbility)
 	serveDemands(n.endpoint)
+	n.places.serve(n)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Rotation, n.rotations.answer)
 	if cfg.Note != nil {

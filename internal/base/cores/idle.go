@@ -11,7 +11,16 @@ import (
 // idleWindow is long enough for the kernel's counts, which are in hundredths of a second.
 const idleWindow = 500 * time.Millisecond
 
-var idlePercent, sparePercent atomic.Int64
+// The cores are saturated while less than this share of them is idle.
+const saturatedBelow = 0.1
+
+var (
+	idlePercent, sparePercent atomic.Int64
+	saturated                 atomic.Bool
+)
+
+// Saturated reports whether the process's cores have lately had no time to spare. It is false unless Govern is running.
+func Saturated() bool { return saturated.Load() }
 
 // Idle returns the share of the process's cores that neither it nor another process has used lately.
 // It is 0 unless Govern is running.
@@ -27,13 +36,16 @@ func watchIdleness(ctx context.Context, limit int) {
 	defer idlePercent.Store(0)
 	defer sparePercent.Store(0)
 	defer scarce.Store(false)
+	defer saturated.Store(false)
 	for last, lastHost := measure(), readHost(); wait.For(ctx, idleWindow); {
 		now, host := measure(), readHost()
 		used := now.since(last).used
 		idle := max(0, min(host.idleSince(lastHost), 1-used/float64(limit)))
 		idlePercent.Store(int64(100 * idle))
 		sparePercent.Store(int64(100 * spareOf(used, idle)))
-		scarce.Store(idle < scarceBelow && host.all > lastHost.all) // not where the system does not tell
+		known := host.all > lastHost.all // not every system tells
+		scarce.Store(known && idle < scarceBelow)
+		saturated.Store(known && idle < saturatedBelow)
 		last, lastHost = now, host
 	}
 }

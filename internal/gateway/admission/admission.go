@@ -18,16 +18,16 @@
 // These invariants hold:
 //
 //   - No session holds more than its share of a pool, or else it holds just one charge.
-//   - Token holders that wait are served equally. Of one holder's requests, those that
-//     continue an attempt go before those that start one, but do not starve them.
-//   - A request is refused for delay only when its queue has stood for a while, and at the
-//     speed that it moves would take longer than Config.MaxWait. A burst or a stall of the
-//     cluster, such as a failover, thus causes waits and no refusals. The exceptions are
-//     a burst of large bodies, or of one session's costly requests: see [Pass.HoldUpload] and sessionTurn.
+//   - Token holders that wait are served equally. Of one holder's usual requests, those that
+//     continue an attempt go before those that start one, but do not starve them: see [gate].
+//   - A usual request is refused for delay only near its deadline. A costlier one is refused at once if its
+//     queue has stood for a while, and at the speed that it moves would take longer than Config.MaxWait.
+//     A burst or a stall of the cluster, such as a failover, thus causes waits and no refusals. The exceptions
+//     are a burst of large bodies, or of one session's costly requests: see [Pass.HoldUpload] and sessionTurn.
 //   - Requests that wait for their clients hold at most half of present: see [Controller.BeginStall].
 //   - So do those that are held for turns: see [Pass.BeginTurnHold].
-//   - Waits cannot form a cycle. A request that waits holds no work, and one that holds
-//     buffers never waits for more.
+//   - Waits cannot form a cycle. A request that waits for the usual work holds none of any size,
+//     and one that holds buffers never waits for more.
 //
 // While a pool has room, a charge is two atomic additions, with no lock or allocation.
 package admission
@@ -103,10 +103,6 @@ const (
 
 	// sessionSlots is the number of accounts for the sessions that have requests on the node; see slots.go.
 	sessionSlots = 1 << 14
-	attemptSlots = 1 << 18
-	// The low bits of an entry of Controller.attempts count reads.
-	recentReadBits = 14
-	maxRecentReads = 1<<recentReadBits - 1
 )
 
 // The defaults for a Config.
@@ -127,6 +123,10 @@ type Config struct {
 	Serving func() bool
 	// Apart, if it is set, reports whether the cluster is so large that its sequencer has other machines.
 	Apart func() bool
+	// Saturated, if it is set, reports whether the cores that the node may use have no time to spare.
+	Saturated func() bool
+	// Peers, if it is set, carries places between nodes.
+	Peers Peers
 }
 
 // A Controller admits the requests of one node. It is safe for concurrent use.
@@ -137,12 +137,10 @@ type Controller struct {
 	// heldBuffers is what has been granted. The pool's demand also counts a request that is only asking.
 	heldBuffers atomic.Int64
 
-	seed  maphash.Seed
-	slots slots
-	// attempts holds part of the hash of each session that has read, and has yet to commit,
-	// and a count of its reads.
-	// A session whose entry another has overwritten only loses its place in a queue.
-	attempts [attemptSlots]atomic.Uint32
+	seed   maphash.Seed
+	slots  slots
+	places places
+	gossip gossip
 	// reads holds the mark of each session that was last seen to have many reads, and their number.
 	reads  [sessionSlots]atomic.Uint64
 	debts  debts
@@ -167,6 +165,12 @@ func New(cfg Config) *Controller {
 	c.work[medium].init(c, mediumWork, 4)
 	c.work[heavy].init(c, heavyWork, 2)
 	c.work[medium].sessionTurn, c.work[heavy].sessionTurn = sessionTurn, sessionTurn
+	c.places.init(cfg.MemoryBytes)
+	c.work[light].node.gate = newGate(&c.places, cfg.Saturated)
+	if cfg.Peers != nil {
+		c.gossip.peers, c.gossip.askers = cfg.Peers, map[string]time.Time{}
+		cfg.Peers.Listen(c.hear)
+	}
 	return c
 }
 

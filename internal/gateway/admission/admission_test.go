@@ -85,7 +85,7 @@ func (m *model) agents(n int, step func(agent int)) {
 	}
 }
 
-// names returns sessions no two of which share a slot, or an entry among the attempts.
+// names returns sessions no two of which share a slot.
 func (m *model) names(n int) (names []string) {
 	taken := map[uint64]bool{}
 	for i := 0; len(names) < n; i++ {
@@ -103,8 +103,8 @@ func (m *model) bystander(seen *tally, holder string) {
 	})
 }
 
-func TestFloodIsRefusedAtOnceAndTheNodeStaysBusy(t *testing.T) {
-	const cost, capacity = 16 * ReadWork, readsPerSecond / 16
+func TestFloodOfCostlyRequestsIsRefusedAtOnceAndTheNodeStaysBusy(t *testing.T) {
+	const cost, capacity = 32 * ReadWork, readsPerSecond / 32
 	var seen tally
 	simulate(t, 5*time.Second, func(m *model) {
 		m.wg.Go(func() {
@@ -337,38 +337,6 @@ func BenchmarkUsualCommit(b *testing.B) {
 	}
 }
 
-func TestCommitOfAnAttemptUnderWayPassesTheQueueOnce(t *testing.T) {
-	c := New(Config{Cores: 1})
-	queue := func(session string, commit bool) (asleep bool) {
-		p := new(Pass)
-		c.Enter(p, "", session)
-		if commit {
-			p.Committing()
-		}
-		asleep, err := p.Queue(t.Context(), maxLightWork, make(blocked))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return asleep
-	}
-	const fit = minLightWork / maxLightWork
-	names := (&model{Controller: c}).names(3 * fit)
-	for _, name := range names {
-		var p Pass
-		c.Enter(&p, "", name)
-		_ = p.Work(t.Context(), ReadWork, nil)
-		p.Leave()
-	}
-	for i, name := range names {
-		if asleep, want := queue(name, true), i >= overdraft*minLightWork/maxLightWork; asleep != want {
-			t.Fatalf("commit %d is asleep: %v", i, asleep)
-		}
-		if i == fit && (!queue(name, true) || !queue("stranger", true) || !queue(names[i+1], false)) {
-			t.Fatal("a second commit, one with no read, or a read passed the queue")
-		}
-	}
-}
-
 func TestSessionsFloodOfCostlyRequestsIsRefusedAtOnce(t *testing.T) {
 	var seen tally
 	simulate(t, 3*time.Second, func(m *model) {
@@ -407,7 +375,7 @@ func TestFirstCommitIsChargedForTheReadsThatTheNodeServed(t *testing.T) {
 		t.Errorf("it expects %d reads", p.Reads())
 	}
 	p.NoteReads(0) // they were all of one shard
-	if p.Reads() != 0 || !p.underWay() {
-		t.Errorf("it expects %d reads, and the attempt is under way: %v", p.Reads(), p.underWay())
+	if p.Reads() != 0 {
+		t.Errorf("it expects %d reads", p.Reads())
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"hash/maphash"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A Pass is what one request has been charged. One goroutine at a time may use it, and it
@@ -15,10 +17,13 @@ type Pass struct {
 	controller *Controller
 	carrier    carrier
 	holder     string
-	hash       uint64 // of the session's name
+	hash       uint64 // of the session's name, by this node's seed
+	key        uint64 // and by a function that all nodes share
 	slot       int    // in which the session's shares are counted
 	ownsSlot   bool
-	commit     bool
+	role       role
+	counted    bool      // see count
+	began      time.Time // of the attempt that it has ended
 	waited     time.Duration
 	waiter     *waiter // while it is in a queue
 	// promised is set once its upload has been let in, and uploaded while that counts as coming.
@@ -26,17 +31,18 @@ type Pass struct {
 	uploaded func()
 
 	present, buffers, work charge
-	cost                   int   // of the work
-	reserved               int64 // of present.session, and not yet kept
+	atGate                 charge // of usual work, which a costlier request keeps from its turn as a newcomer
+	cost                   int    // of the work
+	reserved               int64  // of present.session, and not yet kept
 }
 
 // Enter starts a request's pass, unless the node has no memory left for it or for its session.
 // Call Leave when the request has been answered.
 func (c *Controller) Enter(p *Pass, holder, session string) bool {
-	*p = Pass{controller: c, carrier: p.carrier, holder: holder, hash: maphash.String(c.seed, session)}
+	*p = Pass{controller: c, carrier: p.carrier, holder: holder, hash: maphash.String(c.seed, session), key: xxh3.HashString(session)}
 	p.slot, p.ownsSlot = c.slots.take(p.hash)
 	p.present = c.present.chargeOf(requestBytes)
-	if !c.present.try(p.slot, p.present) {
+	if !c.present.try(p, p.present) {
 		p.end()
 		return false
 	}
@@ -69,13 +75,6 @@ func (p *Pass) free() bool { return p == nil || p.controller == nil }
 // home is where the node notes what outlasts the session's requests.
 func (p *Pass) home() int { return int(p.hash % sessionSlots) }
 
-// Committing says that the request ends an attempt, so that it goes before those that start one.
-func (p *Pass) Committing() {
-	if p != nil {
-		p.commit = true
-	}
-}
-
 // TryWork is Work without the wait. If it reports false, the request holds no work.
 func (p *Pass) TryWork(cost int) bool {
 	if p.free() || cost <= p.cost {
@@ -88,8 +87,8 @@ func (p *Pass) TryWork(cost int) bool {
 		c = charge{max(c.session, p.work.session), max(c.node, p.work.node)}
 		pool.force(p.slot, charge{c.session - p.work.session, c.node - p.work.node})
 	} else {
-		p.Rest()
-		if !pool.try(p.slot, c) {
+		p.endWork()
+		if p.skipsGate(cost) || !pool.try(p, c) {
 			return false
 		}
 	}
@@ -107,6 +106,14 @@ func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 	if p.TryWork(cost) {
 		return nil
 	}
+	if p.skipsGate(cost) {
+		if err := p.Work(ctx, ReadWork, beforeWaiting); err != nil {
+			return err
+		}
+		p.atGate, p.work, p.cost = p.work, charge{}, 0
+	} else if sizeOf(cost) == light {
+		p.Rest()
+	}
 	pool := &p.controller.work[sizeOf(cost)]
 	c := p.queuedWork(cost)
 	if err := pool.take(ctx, p, c, beforeWaiting); err != nil {
@@ -116,12 +123,16 @@ func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 	return nil
 }
 
+// skipsGate reports whether a costly request, such as a listing, would begin an attempt ahead of the newcomers that wait.
+func (p *Pass) skipsGate(cost int) bool {
+	return sizeOf(cost) != light && p.controller.work[light].node.gate.shut() && p.starts()
+}
+
 // queuedWork returns the charge for work that has to wait.
 func (p *Pass) queuedWork(cost int) charge {
 	pool := &p.controller.work[sizeOf(cost)]
-	if !p.commit {
-		// A read brings a commit in its wake. Charged for itself alone, it would be let in with
-		// thousands of others, whose commits would then have to wait while their reads went stale.
+	if sizeOf(cost) == light && p.starts() {
+		// A newcomer brings a commit in its wake. Charged for itself alone, it would be let in with too many others.
 		cost += CommitWork
 	}
 	return pool.workOf(cost)
@@ -158,52 +169,22 @@ func (p *Pass) endWait(w *waiter) error {
 
 // Rest gives back the request's work. Call it before waiting for a client or for another session.
 func (p *Pass) Rest() {
-	if p.free() || p.cost == 0 {
-		return
+	if !p.free() {
+		p.endWork()
+		p.controller.work[light].give(p.slot, p.atGate)
+		p.atGate = charge{}
 	}
+}
+
+func (p *Pass) endWork() {
 	p.controller.work[sizeOf(p.cost)].give(p.slot, p.work)
 	p.work, p.cost = charge{}, 0
 }
 
-// admitted notes that the request has its work, and so that its session's attempt has begun or is ending.
+// admitted notes that the request has its work.
 func (p *Pass) admitted(cost int, c charge) {
 	p.cost, p.work = cost, c
-	slot, mark := p.attempt()
-	switch reads, underWay := p.recentReads(); {
-	case !p.commit:
-		p.controller.attempts[slot].Store(mark | min(reads+1, maxRecentReads))
-	case underWay:
-		p.controller.attempts[slot].Store(0)
-	}
-}
-
-// recentReads returns about how many reads this node has served the session since it last knew
-// their number, and whether the session has read here since its last commit.
-func (p *Pass) recentReads() (reads uint32, underWay bool) {
-	slot, mark := p.attempt()
-	entry := p.controller.attempts[slot].Load()
-	if entry&^maxRecentReads != mark {
-		return 0, false
-	}
-	return entry & maxRecentReads, true
-}
-
-// Reads estimates how many reads the request's session has, beyond FreeReads. With it a request
-// can be charged before it copies thousands of reads, and not only once it has.
-func (p *Pass) Reads() int {
-	if p.free() {
-		return 0
-	}
-	recent, _ := p.recentReads()
-	return p.notedReads() + max(0, int(recent)-FreeReads)
-}
-
-func (p *Pass) notedReads() int {
-	entry := p.controller.reads[p.home()].Load()
-	if _, mark := p.attempt(); uint32(entry>>32) != mark {
-		return 0
-	}
-	return int(uint32(entry))
+	p.count()
 }
 
 // WorkWithReads is Work for a cost and the session's Reads. If more of those have become known
@@ -219,34 +200,6 @@ func (p *Pass) WorkWithReads(ctx context.Context, cost int, beforeWaiting func()
 		}
 		reads = known
 	}
-}
-
-// NoteReads remembers how many reads the request's session has, beyond FreeReads.
-func (p *Pass) NoteReads(n int) {
-	if p.free() {
-		return
-	}
-	slot, mark := p.attempt()
-	if _, underWay := p.recentReads(); underWay {
-		p.controller.attempts[slot].Store(mark)
-	}
-	if n != p.notedReads() {
-		p.controller.reads[p.home()].Store(uint64(mark)<<32 | uint64(n))
-	}
-}
-
-func (p *Pass) attempt() (slot int, mark uint32) {
-	return int(p.hash % attemptSlots), (uint32(p.hash>>32) | 1) << recentReadBits
-}
-
-func (p *Pass) lineKey() lineKey {
-	return lineKey{holder: p.holder, starting: !p.commit && !p.underWay()}
-}
-
-// underWay reports whether the session has read on this node since its last commit.
-func (p *Pass) underWay() bool {
-	_, underWay := p.recentReads()
-	return underWay
 }
 
 // Hold returns when the request may keep so many more bytes in memory, until Leave.
@@ -310,7 +263,7 @@ func (p *Pass) Reserve(ctx context.Context, bytes int) error {
 
 func (p *Pass) tryMore(pool *pool, held *charge, more charge) error {
 	more.session = min(more.session, max(0, pool.share-held.session))
-	if !pool.try(p.slot, more) {
+	if !pool.try(p, more) {
 		return ErrOverloaded
 	}
 	held.add(more)

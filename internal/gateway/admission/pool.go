@@ -14,9 +14,6 @@ const (
 	RefusalDelay = 40 * time.Millisecond
 	// A request stops waiting when less than this share of MaxWait is left to do it in.
 	lastChanceShare = 3
-	// A burst is let into a queue before its speed is known. After reviewWaitAfter it is, and those
-	// that cannot be served by their deadlines are refused then, and not when the deadlines come.
-	reviewWaitAfter = minSample + 2*maxGap
 )
 
 // A pool is a resource that requests take and give back. A request passes two limits in
@@ -37,6 +34,7 @@ type pool struct {
 
 	mu       sync.Mutex
 	node     queue
+	expiry   expiry
 	sessions map[int]*queue // by slot, for those that have waiters
 }
 
@@ -63,34 +61,56 @@ func (p *pool) workOf(cost int) charge {
 	return c
 }
 
-// force takes a charge whether or not there is room, and reports whether there was.
-func (p *pool) force(slot int, c charge) bool {
-	ofSession, ofNode := p.bySession[slot].Add(c.session), p.demand.Add(c.node)
-	return ofSession <= p.share && ofNode <= p.node.room()
+// force takes a charge whether or not there is room, and returns the demands with it.
+func (p *pool) force(slot int, c charge) (ofSession, ofNode int64) {
+	return p.bySession[slot].Add(c.session), p.demand.Add(c.node)
 }
 
 // try takes a charge if there is room now.
-func (p *pool) try(slot int, c charge) bool {
-	if p.force(slot, c) {
+func (p *pool) try(pass *Pass, c charge) bool {
+	if ofSession, ofNode := p.force(pass.slot, c); ofSession <= p.share && p.node.admits(ofNode, pass) {
 		return true
 	}
-	p.give(slot, c)
+	p.withdraw(pass.slot, c)
 	return false
 }
 
-func (p *pool) give(slot int, c charge) {
+// give returns a charge that has been used, and withdraw one that was never granted.
+func (p *pool) give(slot int, c charge)     { p.release(slot, c, true) }
+func (p *pool) withdraw(slot int, c charge) { p.release(slot, c, false) }
+
+func (p *pool) release(slot int, c charge, used bool) {
 	if c == (charge{}) {
 		return
 	}
 	sessionWasOver := p.bySession[slot].Add(-c.session)+c.session > p.share
-	nodeWasOver := p.demand.Add(-c.node)+c.node > p.node.room()
-	if !sessionWasOver && !nodeWasOver {
+	nodeWasOver, g := p.node.mayHaveWaiters(p.demand.Add(-c.node)+c.node), p.node.gate
+	finished := used && g != nil
+	look := finished && g.window.finish(c.node)
+	if !sessionWasOver && !nodeWasOver && !look {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if finished {
+		g.finished++
+	}
+	if look {
+		g.window.look(p.node.held(), g.shut(), p.node.queued > g.waiting.Load()+p.node.room())
+	}
 	p.node.dispatch()
 	p.dispatchSession(slot)
+}
+
+// promote is for a session that has been given a place, for an attempt that began so long ago.
+func (p *pool) promote(key uint64, age time.Duration) {
+	if !p.node.gate.shut() {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.node.promote(key, time.Now().Add(-age))
+	p.node.dispatch()
 }
 
 func (p *pool) dispatchSession(slot int) {
@@ -113,13 +133,13 @@ func (p *pool) take(ctx context.Context, pass *Pass, c charge, beforeWaiting fun
 	}
 	if err != nil {
 		c.node = 0
-	} else if p.demand.Add(c.node) > p.node.room() {
+	} else if !p.node.admits(p.demand.Add(c.node), pass) {
 		err = p.wait(ctx, pass, c.node, false, beforeWaiting)
 	}
 	if err == nil {
 		return nil
 	}
-	p.give(slot, c)
+	p.withdraw(slot, c)
 	return p.controller.refuse(ctx)
 }
 
@@ -139,7 +159,7 @@ func (p *pool) wait(ctx context.Context, pass *Pass, cost int64, forSession bool
 	select {
 	case <-woken:
 	case <-ctx.Done():
-		p.review(w, time.Time{})
+		p.giveUp(w)
 	}
 	return pass.endWait(w)
 }
@@ -159,45 +179,38 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 	if extra := p.controller.extraRoom(p); p.node.extra.Swap(extra) != extra {
 		p.node.dispatch()
 	}
-	q, key := &p.node, pass.lineKey()
+	now := time.Now()
+	q, w := &p.node, &waiter{holder: pass.holder, cost: cost, key: pass.key, began: now, joined: now}
 	if forSession {
-		q, key = p.queueOf(pass.slot), lineKey{}
+		q, w.holder = p.queueOf(pass.slot), ""
+	} else if q.gate != nil {
+		w.standing, w.began = pass.standing()
 	}
-	if p.turnsAway(q, key, cost, longest) {
+	if w.standing != begun {
+		p.controller.gossip.ask()
+	}
+	if q.expectedWait(w.holder, cost) > longest || p.controller.crowded(q.waitersLike(w)) {
+		p.controller.noteRefusal(w)
 		return nil, ErrOverloaded
 	}
-	w := q.join(key, cost)
+	q.join(w)
 	q.dispatch()
 	p.dispatchSession(pass.slot)
 	if w.line == nil {
 		return nil, nil
 	}
-	w.queue, w.slot, w.sleeper, pass.waiter = q, pass.slot, s, w
-	w.timer = time.AfterFunc(min(reviewWaitAfter, time.Until(giveUp)), func() { p.review(w, giveUp) })
+	w.queue, w.slot, w.sleeper, w.giveUp, pass.waiter = q, pass.slot, s, giveUp, w
+	p.watch(w)
 	s.BeforeSleep()
 	return w, nil
 }
 
-// turnsAway reports whether a queue would refuse a request that came now, and would wait for so long at most.
-func (p *pool) turnsAway(q *queue, key lineKey, cost int64, longest time.Duration) bool {
-	return q.expectedWait(key, cost) > longest || p.controller.crowded(q.waitersWith(key))
-}
-
-// review refuses a waiter, unless it has had its turn or can expect it before a time.
-func (p *pool) review(w *waiter, by time.Time) {
+// giveUp refuses a waiter, unless it has had its turn.
+func (p *pool) giveUp(w *waiter) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch left := time.Until(by); {
-	case w.line == nil:
-	case w.expectedWait() < left && w.line.measured():
-		w.timer.Reset(left)
-	case w.expectedWait() < left:
-		w.timer.Reset(min(left, reviewWaitAfter/2))
-	default:
-		w.queue.leave(w)
-		p.dispatchSession(w.slot)
-		w.refused = true
-		w.wake()
+	if w.line != nil {
+		p.refuse(w)
 	}
 }
 
@@ -214,9 +227,9 @@ func (p *pool) queueOf(slot int) *queue {
 func (p *pool) expectedWait(pass *Pass, cost int64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	wait := p.node.expectedWait(pass.lineKey(), cost)
+	wait := p.node.expectedWait(pass.holder, cost)
 	if own := p.sessions[pass.slot]; own != nil {
-		wait += own.expectedWait(lineKey{}, cost)
+		wait += own.expectedWait("", cost)
 	}
 	return wait
 }

@@ -3,17 +3,9 @@ package admission
 import (
 	"container/heap"
 	"container/list"
+	"slices"
 	"sync/atomic"
 	"time"
-)
-
-// A holder's attempts under way go before its new ones, with two exceptions. New ones get a turn
-// after every maxPassedOver, or else agents that only ever read would keep out all newcomers. And
-// one that has waited for overdueAfter goes next: it came in a burst, and was promised its turn.
-// That must be rare, since too many attempts are then under way, and they conflict.
-const (
-	maxPassedOver = 16
-	overdueAfter  = 2 * time.Second
 )
 
 // A queue holds the requests that wait at one limit. Its pool's lock guards it.
@@ -22,6 +14,8 @@ const (
 // is due at the queue's virtual time plus the cost of its next request. The one that is due
 // soonest goes next, and moves the virtual time up to its own. So holders get equal amounts,
 // whatever the number and size of their requests.
+//
+// Within a line, attempts that have begun go before newcomers, and the oldest of them first.
 type queue struct {
 	demand *atomic.Int64
 	limit  int64
@@ -30,144 +24,146 @@ type queue struct {
 	// assumedTurn is how long its whole limit is taken to be held for, until its speed
 	// is known. If that is zero, a burst of any size is queued.
 	assumedTurn time.Duration
+	// gate is nil except in the node's queue for usual work.
+	gate *gate
 
 	flow    // the part of the demand that waits here
 	lines   map[string]*line
 	due     byDue
 	virtual int64
-	turns   uint64 // given out so far, to order lines that are due together
-}
-
-// A lineKey says where a request stands.
-type lineKey struct {
-	holder   string
-	starting bool // the request begins an attempt
+	turns   uint64 // given out so far, to order lines that are due together, and waiters that began together
 }
 
 // A line is one holder's requests.
 type line struct {
-	holder               string
-	starting, continuing fifo
+	holder   string
+	begun    byAge
+	starting starting
 	flow
-	passedOver int // turns since that of a request in starting
+	lastStart int64 // gate.finished, when it last started an attempt
 
 	due   int64
 	turn  uint64
 	index int // in queue.due
 }
 
-type fifo struct {
-	waiters list.List // of *waiter
-	joined  int64     // the cost of all that have, ever
-	flow
-}
-
 type waiter struct {
-	cost   int64
-	after  int64 // fifo.joined, before it did
-	joined time.Time
-	line   *line // nil once it has left
-	fifo   *fifo
-	place  *list.Element
+	holder   string
+	cost     int64
+	key      uint64   // of its session
+	standing standing // which is begun, except at the gate
+	began    time.Time
+	joined   time.Time
+	turn     uint64
+	line     *line         // nil once it has left
+	index    int           // in its part of the line
+	arrival  *list.Element // see starting
 
 	// These are set only if it was not granted at once.
-	queue   *queue
-	slot    int // of its session
-	sleeper Sleeper
-	timer   *time.Timer // of its next review
-	refused bool
+	queue       *queue
+	slot        int // of its session
+	sleeper     Sleeper
+	giveUp      time.Time
+	expiry      *expiry
+	expiryIndex int
+	refused     bool
 }
 
 // wake tells a waiter that it has left its queue.
 func (w *waiter) wake() {
 	if w.sleeper != nil {
-		w.timer.Stop()
+		w.expiry.forget(w)
 		w.sleeper.Wake()
 	}
 }
 
-// expectedWait returns the least that it has yet to wait, or 0 if that is not known.
-func (w *waiter) expectedWait() time.Duration {
-	return w.line.timeFor(min(w.after-w.fifo.first().after, w.fifo.queued))
-}
-
-func (f *fifo) first() *waiter {
-	if f.waiters.Len() == 0 {
-		return nil
+// next returns the waiter of a line whose turn comes next.
+func (q *queue) next(l *line) *waiter {
+	if start := l.starting.next(); start != nil && (len(l.begun) == 0 || q.gate.overdue(l, len(q.lines))) {
+		return start
 	}
-	return f.waiters.Front().Value.(*waiter)
-}
-
-func (l *line) fifoFor(key lineKey) *fifo {
-	if key.starting {
-		return &l.starting
-	}
-	return &l.continuing
-}
-
-func (l *line) next() *waiter {
-	starting, continuing := l.starting.first(), l.continuing.first()
-	switch {
-	case starting == nil:
-		return continuing
-	case continuing == nil, l.passedOver >= maxPassedOver, time.Since(starting.joined) > overdueAfter:
-		return starting
-	default:
-		return continuing
-	}
+	return l.begun[0]
 }
 
 // held may be too high by the cost of a request that is about to take the lock, and that will then dispatch.
 func (q *queue) held() int64 { return q.demand.Load() - q.queued }
 
-// waitersWith returns how many requests of the same holder and kind are waiting.
-func (q *queue) waitersWith(key lineKey) int {
-	if l := q.lines[key.holder]; l != nil {
-		return l.fifoFor(key).waiters.Len()
+// room returns the limit as it is now.
+func (q *queue) room() int64 {
+	if q.gate == nil {
+		return q.limit
 	}
-	return 0
+	return min(q.limit+q.extra.Load(), q.gate.window.size.Load())
 }
 
-// expectedWait returns how long a request would wait if it joined now, or 0 if that is not known.
-func (q *queue) expectedWait(key lineKey, cost int64) time.Duration {
-	l := q.lines[key.holder]
+// admits reports whether a request need not wait, given the demand with its cost. It needs no lock.
+func (q *queue) admits(demand int64, pass *Pass) bool {
+	if q.gate == nil {
+		return demand <= q.room()
+	}
+	return q.gate.admits(demand, q.room(), pass)
+}
+
+// mayHaveWaiters reports whether any request can be waiting at some demand. It needs no lock.
+func (q *queue) mayHaveWaiters(demand int64) bool {
+	return demand > q.room() || q.gate != nil && q.gate.shut()
+}
+
+// roomFor returns the most that may be held once a waiter has been granted.
+func (q *queue) roomFor(w *waiter) int64 {
+	if g := q.gate; g != nil && (w.standing == begun || q.queued > g.waiting.Load() || g.overdue(w.line, len(q.lines))) {
+		return overdraft * q.room() // it is work that has begun, or competes with such work
+	}
+	return q.room()
+}
+
+// waitersLike returns how many requests of the same holder and kind are waiting.
+func (q *queue) waitersLike(w *waiter) int {
+	switch l := q.lines[w.holder]; {
+	case l == nil:
+		return 0
+	case w.standing == begun:
+		return len(l.begun)
+	default:
+		return len(l.starting.byAge)
+	}
+}
+
+// expectedWait returns how long a holder's request would wait if it joined now, or 0 if that is not known.
+func (q *queue) expectedWait(holder string, cost int64) time.Duration {
+	l := q.lines[holder]
 	switch {
-	case q.queued == 0:
+	case q.queued == 0, q.gate != nil: // see gate.go for why a wait there is not cut short
 		return 0
 	case !q.measured() && q.assumedTurn > 0:
 		return time.Duration(q.queued) * q.assumedTurn / time.Duration(q.limit)
 	case l == nil: // it waits for one request of each other line, or for as much as its own costs
 		return q.timeFor(min(q.queued, cost*int64(len(q.lines))))
-	case key.starting:
-		return max(time.Since(l.moved), l.timeFor(l.queued), l.starting.timeFor(l.starting.queued))
 	default:
-		return max(time.Since(l.moved), l.timeFor(l.continuing.queued))
+		return max(time.Since(l.moved), l.timeFor(l.queued))
 	}
 }
 
-func (q *queue) join(key lineKey, cost int64) *waiter {
-	l := q.lines[key.holder]
+func (q *queue) join(w *waiter) {
+	l := q.lines[w.holder]
 	if l == nil {
-		l = &line{holder: key.holder}
+		l = &line{holder: w.holder}
 		if q.lines == nil {
 			q.lines = map[string]*line{}
 		}
-		q.lines[key.holder] = l
-		q.schedule(l, cost)
+		q.lines[w.holder] = l
+		q.schedule(l, w.cost)
 		heap.Push(&q.due, l)
 	}
-	w := &waiter{cost: cost, joined: time.Now(), line: l, fifo: l.fifoFor(key)}
-	w.after = w.fifo.joined
-	w.fifo.joined += cost
-	w.place = w.fifo.waiters.PushBack(w)
-	for _, b := range q.flowsOf(w) {
-		b.add(cost, w.joined)
+	q.turns++
+	w.line, w.turn = l, q.turns
+	if w.standing == begun {
+		heap.Push(&l.begun, w)
+	} else {
+		q.gate.join(w)
 	}
-	return w
-}
-
-func (q *queue) flowsOf(w *waiter) [3]*flow {
-	return [...]*flow{&q.flow, &w.line.flow, &w.fifo.flow}
+	q.add(w.cost, w.joined)
+	l.add(w.cost, w.joined)
 }
 
 func (q *queue) schedule(l *line, cost int64) {
@@ -175,15 +171,27 @@ func (q *queue) schedule(l *line, cost int64) {
 	l.due, l.turn = q.virtual+cost, q.turns
 }
 
+// promote lets the newcomers of a session wait as part of an attempt that has begun.
+func (q *queue) promote(key uint64, began time.Time) {
+	for _, w := range slices.Clone(q.gate.bySession[key]) {
+		q.gate.leave(w)
+		w.standing, w.began = begun, began
+		heap.Push(&w.line.begun, w)
+	}
+}
+
 // leave takes a waiter out of its line. Its cost stays in the demand.
 func (q *queue) leave(w *waiter) {
-	for _, b := range q.flowsOf(w) {
-		b.queued -= w.cost
+	l := w.line
+	q.queued, l.queued = q.queued-w.cost, l.queued-w.cost
+	if w.standing == begun {
+		heap.Remove(&l.begun, w.index)
+	} else {
+		q.gate.leave(w)
 	}
-	w.fifo.waiters.Remove(w.place)
-	if w.line.queued == 0 {
-		heap.Remove(&q.due, w.line.index)
-		delete(q.lines, w.line.holder)
+	if l.queued == 0 {
+		heap.Remove(&q.due, l.index)
+		delete(q.lines, l.holder)
 	}
 	w.line = nil
 }
@@ -192,53 +200,64 @@ func (q *queue) leave(w *waiter) {
 func (q *queue) dispatch() {
 	for len(q.due) > 0 {
 		l := q.due[0]
-		w := l.next()
-		if q.held()+w.cost > q.room() {
+		w := q.next(l)
+		if q.held()+w.cost > q.roomFor(w) {
 			return
 		}
 		now := time.Now()
 		q.virtual = l.due
-		l.passedOver++
-		if w.fifo == &l.starting {
-			l.passedOver = 0
+		if w.standing != begun {
+			l.lastStart = q.gate.finished
+			l.starting.note(-1)
 		}
-		for _, b := range q.flowsOf(w) {
-			b.serve(w.cost, now)
-		}
+		q.serve(w.cost, now)
+		l.serve(w.cost, now)
 		q.leave(w)
 		if l.queued > 0 {
-			q.schedule(l, l.next().cost)
+			q.schedule(l, q.next(l).cost)
 			heap.Fix(&q.due, l.index)
 		}
 		w.wake()
 	}
 }
 
-// byDue is a heap of lines.
-type byDue []*line
+// byDue is a heap of lines, and byAge one of waiters.
+type (
+	byDue = ranking[*line]
+	byAge = ranking[*waiter]
+)
 
-func (h byDue) Len() int { return len(h) }
+func (l *line) Before(m *line) bool { return l.due < m.due || l.due == m.due && l.turn < m.turn }
+func (l *line) MoveTo(index int)    { l.index = index }
 
-func (h byDue) Less(i, j int) bool {
-	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].turn < h[j].turn
+func (w *waiter) Before(v *waiter) bool {
+	return w.began.Before(v.began) || w.began.Equal(v.began) && w.turn < v.turn
 }
+func (w *waiter) MoveTo(index int) { w.index = index }
 
-func (h byDue) Swap(i, j int) {
+// A ranking implements heap.Interface for items that know their indexes.
+type ranking[T interface {
+	Before(T) bool
+	MoveTo(index int)
+}] []T
+
+func (h ranking[T]) Len() int           { return len(h) }
+func (h ranking[T]) Less(i, j int) bool { return h[i].Before(h[j]) }
+
+func (h ranking[T]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
+	h[i].MoveTo(i)
+	h[j].MoveTo(j)
 }
 
-func (h *byDue) Push(l any) {
-	l.(*line).index = len(*h)
-	*h = append(*h, l.(*line))
+func (h *ranking[T]) Push(item any) {
+	item.(T).MoveTo(len(*h))
+	*h = append(*h, item.(T))
 }
 
-func (h *byDue) Pop() any {
+func (h *ranking[T]) Pop() any {
 	last := len(*h) - 1
-	l := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return l
+	item := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return item
 }
-
-// room returns the most that may be held now.
-func (q *queue) room() int64 { return q.limit + q.extra.Load() }

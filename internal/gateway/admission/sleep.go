@@ -8,9 +8,6 @@ import "context"
 //
 // These methods return a refusal at once. The caller should hold it back for RefusalDelay.
 
-// overdraft is how many times the pool of usual work may be held, by commits that pass its queue.
-const overdraft = 2
-
 // A Sleeper is a request that waits in a queue. Its methods are called with the queue locked,
 // so they must not wait or use the request's pass.
 type Sleeper interface {
@@ -26,19 +23,7 @@ func (p *Pass) MustQueue(cost int) bool {
 		return false
 	}
 	pool := &p.controller.work[light]
-	return pool.demand.Load()+int64(cost) > pool.node.room()
-}
-
-// Hopeless reports whether Queue would refuse the request now, so that its body need not be read.
-func (p *Pass) Hopeless(ctx context.Context, cost int) bool {
-	if !p.MustQueue(cost) || p.endsAttemptAtOnce(int64(cost)) {
-		return false
-	}
-	_, longest := p.timeout(ctx, int64(cost))
-	pool := &p.controller.work[light]
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	return pool.turnsAway(&pool.node, p.lineKey(), int64(cost), longest) && p.controller.cfg.Serving()
+	return !pool.node.admits(pool.demand.Load()+int64(cost), p)
 }
 
 // Queue asks for the first work of a request that MustQueue. If it reports that the request
@@ -48,12 +33,12 @@ func (p *Pass) Hopeless(ctx context.Context, cost int) bool {
 func (p *Pass) Queue(ctx context.Context, cost int, s Sleeper) (asleep bool, err error) {
 	pool, c := &p.controller.work[light], p.queuedWork(cost)
 	if pool.bySession[p.slot].Add(c.session) > pool.share {
-		pool.give(p.slot, charge{session: c.session})
+		pool.withdraw(p.slot, charge{session: c.session})
 		return false, nil
 	}
 	p.cost, p.work = cost, c
 	var w *waiter
-	if pool.demand.Add(c.node) > pool.node.room() && !p.endsAttemptAtOnce(0) {
+	if !pool.node.admits(pool.demand.Add(c.node), p) {
 		w, err = pool.join(ctx, p, c.node, false, s)
 	}
 	if w != nil {
@@ -62,26 +47,14 @@ func (p *Pass) Queue(ctx context.Context, cost int, s Sleeper) (asleep bool, err
 	return false, p.settle(err)
 }
 
-// endsAttemptAtOnce reports whether the request is a commit that may pass the queue, if so much
-// is added to the demand. Its session's read has had a turn, and was charged for this commit too.
-// To wait again would cost the commit a barrier, and give its reads time to go stale.
-func (p *Pass) endsAttemptAtOnce(more int64) bool {
-	if !p.commit || !p.underWay() {
-		return false
-	}
-	pool := &p.controller.work[light]
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	return pool.node.held()+more <= overdraft*pool.node.room()
-}
-
 // Woken returns the refusal of a request that has been woken, or nil if it has its work.
 func (p *Pass) Woken() error { return p.settle(p.endWait(p.waiter)) }
 
 // settle keeps the work that Queue asked for, or gives it back if it was refused.
 func (p *Pass) settle(refused error) error {
 	if refused != nil {
-		p.Rest()
+		p.controller.work[light].withdraw(p.slot, p.work)
+		p.work, p.cost = charge{}, 0
 		return p.controller.refusal()
 	}
 	p.admitted(p.cost, p.work)

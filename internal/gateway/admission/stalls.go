@@ -40,7 +40,7 @@ func (c *Controller) BeginStall(s *Stall, p *Pass, connection io.Closer) {
 // It leaves its pass, and reports whether there is room. If the room is needed later, wait is closed.
 func (c *Controller) BeginIdle(s *Stall, p *Pass, bytes int, wait io.Closer) bool {
 	p.Leave()
-	if !c.present.try(0, charge{node: int64(bytes)}) {
+	if !c.present.try(p, charge{node: int64(bytes)}) {
 		return false
 	}
 	c.beginStall(s, int64(bytes), &c.present, wait)

@@ -107,6 +107,8 @@ const (
 
 	EmptyPast // whether a session is new
 
+	Places // the attempts that a node has let in, to those that are overloaded
+
 	kinds
 )
 

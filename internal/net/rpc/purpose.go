@@ -86,6 +86,7 @@ var kindNames = map[Kind]string{
 	Tally:          "tally",
 	Plea:           "plea",
 	Tokens:         "tokens",
+	Places:         "places",
 	Consult:        "consult",
 	Deal:           "deal",
 	Undeal:         "deal",

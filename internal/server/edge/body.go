@@ -45,9 +45,6 @@ func (x *Exchange) ReadBody(limitBytes int) ([]byte, *api.Problem) {
 	if x.Event.Kind == KindCommit {
 		x.change.upload.enter(x)
 		x.pass.Committing()
-		if x.pass.Hopeless(x.Ctx, admission.CommitWork+length) {
-			return nil, overloaded
-		}
 	}
 	if p := x.growBody(min(max(length, 1024), trustedBodyBytes), 0); p != nil {
 		return nil, p

@@ -53,6 +53,9 @@ type Event struct {
 func (s *Server) Observe(f func(*Event)) { s.observers = append(s.observers, f) }
 
 func (x *Exchange) observe() {
+	if x.Caller.Outcome.Verdict > readgate.Accepted {
+		x.pass.Rejected()
+	}
 	if len(x.Event.Shard) > readgate.MaxNameBytes { // in a body it can have megabytes
 		x.Event.Shard = ""
 	}

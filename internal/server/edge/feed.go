@@ -29,6 +29,7 @@ func (x *Exchange) Follow(q record.Query, fromNow bool, wait time.Duration) (sho
 		return shown, api.ProblemOf(err)
 	}
 	began := time.Now()
+	x.pass.Watching()
 	if err := x.pass.Work(x.Ctx, min(feedWork+q.Limit*admission.ItemWork, maxFeedWork), nil); err != nil {
 		return shown, overloaded
 	}

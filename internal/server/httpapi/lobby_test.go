@@ -63,7 +63,7 @@ func fill(t *testing.T) *fullNode {
 	n := &fullNode{stub: newStub()}
 	n.hold = make(chan struct{})
 	n.dial = servePipes(t, httpapi.Config{Gateway: n, Admission: admission.Config{Cores: 1}})
-	for i := range 8 << 20 / (admission.CommitWork + fillerBytes) {
+	for i := range 16 << 20 / (admission.CommitWork + fillerBytes) {
 		n.fillers = append(n.fillers, n.put(t, fmt.Sprint("filler", i), fillerBytes))
 	}
 	synctest.Wait()
@@ -133,11 +133,10 @@ func TestRefusedRequestsKeepTheirConnections(t *testing.T) {
 		first := n.put(t, "first", 100)
 		time.Sleep(2 * time.Second) // for which the queue does not move
 		conns := []net.Conn{first, n.put(t, "short", 100), n.put(t, "long", 30<<10), start(t, n.dial, head("GET /s/reader/v1/shards/a"))}
-		equal(t, "wait of a newcomer", refusedAfter(conns[1]), admission.RefusalDelay)
-		refusedAfter(conns[2])
-		refusedAfter(conns[3])
 		if waited := 2*time.Second + refusedAfter(first); waited > edge.DefaultTimeout {
 			t.Errorf("the request that queued was refused after %v", waited)
+		} else if waited += refusedAfter(conns[1]) + refusedAfter(conns[2]) + refusedAfter(conns[3]) - 2*time.Second; waited > edge.DefaultTimeout {
+			t.Errorf("the later ones were refused after %v", waited)
 		}
 		close(n.hold)
 		allOK(t, n.fillers)

@@ -1,0 +1,74 @@
+package admission
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+const (
+	// overdraft is how many times the room for usual work may be held, by attempts that have begun.
+	overdraft = 2
+	// minPassedOver is the fewest requests that are finished before a newcomer is overdue.
+	minPassedOver = 16
+)
+
+// A gate keeps newcomers out of the node's queue for usual work, so that the attempts under way are few and quick.
+// It shuts when that work fills its room, and opens when no newcomer is left waiting.
+//
+// A newcomer waits for as long as its deadline allows, even if that is hopeless. Its agent would come back
+// a second after a refusal, or sooner, and refusing tens of thousands a second takes a good part of a node.
+//
+// Its pool's lock guards it, except for waiting.
+type gate struct {
+	places    *places
+	waiting   atomic.Int64 // the cost of the newcomers, returning or not
+	bySession map[uint64][]*waiter
+	finished  int64 // requests, at least while any waited
+	window    window
+}
+
+func newGate(places *places, saturated func() bool) *gate {
+	g := &gate{places: places, bySession: map[uint64][]*waiter{}}
+	g.window.init(saturated)
+	return g
+}
+
+func (g *gate) shut() bool { return g.waiting.Load() > 0 }
+
+// admits is queue.admits. Attempts that have begun pass the newcomers without taking the lock.
+func (g *gate) admits(demand, room int64, pass *Pass) bool {
+	waiting := g.waiting.Load()
+	switch {
+	case waiting == 0 && demand <= room, pass.role == resetting:
+		return true
+	case pass.starts():
+		return false
+	default:
+		return demand-waiting <= overdraft*room
+	}
+}
+
+// overdue reports whether a line's next newcomer is to go before work that has begun, so that a flood
+// of commits cannot keep it out. The lines together thus start fewer attempts than end.
+func (g *gate) overdue(l *line, lines int) bool {
+	return g.finished-l.lastStart >= int64(lines*(minPassedOver+g.places.usualReads()))
+}
+
+func (g *gate) join(w *waiter) {
+	if len(w.line.starting.byAge) == 0 {
+		w.line.lastStart = g.finished
+	}
+	w.line.starting.add(w)
+	g.waiting.Add(w.cost)
+	g.bySession[w.key] = append(g.bySession[w.key], w)
+}
+
+func (g *gate) leave(w *waiter) {
+	w.line.starting.remove(w)
+	g.waiting.Add(-w.cost)
+	if rest := slices.DeleteFunc(g.bySession[w.key], func(v *waiter) bool { return v == w }); len(rest) > 0 {
+		g.bySession[w.key] = rest
+	} else {
+		delete(g.bySession, w.key)
+	}
+}

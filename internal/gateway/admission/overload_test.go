@@ -1,0 +1,89 @@
+package admission_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// usualFleet has as many agents as ten seconds of capacity, and 25 shards for each commit a second at the usual load.
+var usualFleet = fleet{reads: 7, think: 20 * time.Millisecond, nodes: 3, agents: 15_000, shards: 22_500}
+
+// usualLoad is a share of the capacity.
+const usualLoad = 0.6
+
+// fleets has the changes that make other fleets of the usual one.
+var fleets = map[string]func(*fleet){
+	"usual":         func(*fleet) {},
+	"few":           func(f *fleet) { f.agents = 4_000 },
+	"named":         func(f *fleet) { f.named = true },
+	"roaming":       func(f *fleet) { f.roams = true },
+	"roaming named": func(f *fleet) { f.roams, f.named, f.nodes = true, true, 6 },
+	"readers":       func(f *fleet) { f.readOnly = true },
+	"named readers": func(f *fleet) { f.readOnly, f.named = true, true },
+	"long attempts": func(f *fleet) { f.reads, f.agents, f.shards = 100, 1_700, 200_000 },
+	"slow link":     func(f *fleet) { f.link, f.shards = 100*time.Millisecond, 200_000 },
+	"thinkers":      func(f *fleet) { f.think, f.agents, f.shards = 30*time.Second, 55_000, 10_000_000 },
+}
+
+func forFleets(t *testing.T, names []string, test func(*testing.T, *world)) {
+	if testing.Short() {
+		names = names[:1]
+	}
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := usualFleet
+				fleets[name](&f)
+				w := newWorld(f)
+				w.run(usualLoad/10, 2*time.Second)
+				if before := w.run(usualLoad, 5*time.Second+2*f.think); before.queued+before.refused > 0 {
+					t.Errorf("below capacity %d requests waited: %v", before.queued, before)
+				}
+				test(t, w)
+			})
+		})
+	}
+}
+
+// recovers offers the usual load until the backlog must have been worked off, at 80% of capacity.
+func recovers(t *testing.T, w *world, backlog int) {
+	t.Helper()
+	const settling = 10 * time.Second
+	w.run(usualLoad, settling)
+	next := w.run(usualLoad, 2*time.Second)
+	if t.Logf("10 s later: %v", next); p99(next.newer) > 500*time.Millisecond+2*w.link || p99(next.commits) > 250*time.Millisecond+4*w.link {
+		t.Error("new work still waits for the backlog")
+	}
+	w.run(usualLoad, time.Duration(float64(backlog)/((0.8-usualLoad)*w.capacity())*float64(time.Second))-settling)
+	last := w.run(usualLoad, 2*time.Second)
+	if t.Logf("at the end: %v", last); last.queued+last.refused > 0 || p99(last.reads) > 100*time.Millisecond+w.link {
+		t.Error("the cluster has not recovered")
+	}
+}
+
+func TestFiveTimesTheLoadIsCarriedAndLeftBehind(t *testing.T) {
+	names := []string{"usual", "few", "named", "roaming", "roaming named", "readers", "named readers", "long attempts", "slow link", "thinkers"}
+	forFleets(t, names, func(t *testing.T, w *world) {
+		burst := w.run(5, 5*time.Second)
+		flood := w.run(5, 10*time.Second+2*w.think)
+		if t.Logf("flood: %v", flood); flood.share() < 0.8 {
+			t.Error("that is under 80%")
+		}
+		if slowest := max(burst.slowestAnswer, flood.slowestAnswer); slowest > 4*time.Second {
+			t.Errorf("an answer took %v", slowest)
+		}
+		recovers(t, w, w.agents-int(usualLoad*w.capacity()*w.think.Seconds()))
+	})
+}
+
+func TestAnOutageIsLeftBehind(t *testing.T) {
+	forFleets(t, []string{"usual", "roaming named", "long attempts"}, func(t *testing.T, w *world) {
+		w.down = true
+		outage := w.run(usualLoad, 15*time.Second)
+		w.start()
+		w.down = false
+		recovers(t, w, outage.busy)
+	})
+}

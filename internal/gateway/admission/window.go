@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// quickWork is how long a saturated node tries to take over a usual request. An attempt then takes a fraction of a second.
+	quickWork = 20 * time.Millisecond
+	// While no newcomer waits, the window shrinks only if requests take slowFactor times as long as that,
+	// and slowerFactor times as long as they have lately taken at best. That best goes up by leastDrift with each sample.
+	slowFactor, slowerFactor, leastDrift = 5, 3, 1.002
+	// minWindow has room for the largest of the usual requests, and for 64 reads.
+	minWindow = 256 << 10
+	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
+	firstWindow = 1 << 20
+
+	// The work in progress is looked at whenever lookEvery has been done, and the window is set anew after windowSample.
+	lookEvery, windowSample = 256 << 10, 200 * time.Millisecond
+	// For each sample the window may grow by growth, or take the root of its excess. The aim comes down by aimDecay.
+	growth, shrinkPower, aimDecay = 1.25, 0.25, 0.99
+)
+
+// A window bounds the usual work in progress by the node's speed. The fixed limit is sized for a node that has its cores
+// to itself, and may be a second's work for one that shares them. Reads would go stale while their attempts took many seconds.
+//
+// Slow requests alone are no sign of overload, since a disk or a link may be slow. So the window shrinks only while the
+// cores are saturated, and if they fall idle with newcomers waiting, it aims at the time that requests then take.
+//
+// Its pool's lock guards it, except for size and done.
+type window struct {
+	saturated  func() bool
+	size, done atomic.Int64
+	aim, least float64 // seconds that a request takes
+
+	// The sample.
+	began                   time.Time
+	doneBefore, held, looks int64
+}
+
+// init takes Config.Saturated. Without that the window never binds.
+func (w *window) init(saturated func() bool) {
+	w.saturated, w.aim, w.least, w.began = saturated, quickWork.Seconds(), math.Inf(1), time.Now()
+	if w.size.Store(firstWindow); saturated == nil {
+		w.size.Store(maxLightWorkInAll)
+	}
+}
+
+// finish counts work that has been done, and reports whether it is time to look.
+func (w *window) finish(cost int64) bool {
+	return w.saturated != nil && w.done.Add(cost)%lookEvery < cost
+}
+
+// look notes the work in progress, whether newcomers wait, and whether attempts that have begun are piling up.
+// Those may have come from other nodes, which would let in more if this one only held them back.
+func (w *window) look(held int64, shut, behind bool) {
+	w.held, w.looks = w.held+held, w.looks+1
+	sample := time.Since(w.began)
+	if sample < windowSample {
+		return
+	}
+	done, saturated := w.done.Load(), w.saturated()
+	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
+	takes := mean / rate // by Little's law
+	w.least = max(min(takes, w.least*leastDrift), time.Millisecond.Seconds())
+	if shut && !saturated {
+		w.aim = min(max(w.aim, takes*growth), 2*w.aim)
+	} else {
+		w.aim = max(quickWork.Seconds(), w.aim*aimDecay)
+	}
+	size := float64(w.size.Load())
+	// The constant part evens out the windows of nodes that share their cores.
+	if aimed := rate*w.aim + minWindow/2; saturated && !behind && (shut || takes > max(slowFactor*w.aim, slowerFactor*w.least)) {
+		size = max(aimed, min(size, mean))
+		size *= math.Pow(aimed/size, shrinkPower)
+	} else {
+		size *= math.Pow(growth, float64(sample)/float64(windowSample))
+	}
+	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
+	w.began, w.doneBefore, w.held, w.looks = time.Now(), done, 0, 0
+}
