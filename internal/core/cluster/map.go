@@ -277,9 +277,6 @@ func (m *Map) Fields(c *wire.Codec) {
 	if flags&hasAdditions != 0 {
 		c.Nested((*mapAdditions)(m))
 	}
-	if c.Added(90, m.StrayUntil != 0) {
-		wire.Int(c, &m.StrayUntil)
-	}
 }
 
 // mapAdditions codes what the map has gained since format 4, each part with wire.Codec.Added.
@@ -378,6 +375,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(71, m.Settings.Rules.Merges != Merges{}) {
 		m.Settings.Rules.Merges.Fields(c)
+	}
+	if c.Added(90, m.StrayUntil != 0) {
+		wire.Int(c, &m.StrayUntil)
 	}
 }
 
