@@ -54,10 +54,10 @@ func (w *witness) consult(ctx context.Context) error {
 }
 
 func (w *witness) ask(ctx context.Context) (err error) {
-	w.shortlist, w.shortlistFits = rollcall.Shortlist{}, true
-	if w.asked.IsZero() {
+	if w.shortlistFits = true; w.asked.IsZero() {
 		w.shortlist = w.chooseShortlist()
 	} else {
+		w.dropShortlist()
 		w.beforeWaiting()
 		if err := pause(ctx); err != nil {
 			return err
@@ -92,10 +92,12 @@ func (w *witness) askShortlist(ctx context.Context) (err error) {
 		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
-		if !q.Shortlist.IsAll() && len(w.found.Doubts) > 0 { // their witnesses may know better
-			w.shortlist, q.Shortlist = rollcall.Shortlist{}, rollcall.Shortlist{}
+		if !q.Shortlist.IsAll() && slices.ContainsFunc(w.found.Doubts, isHearsay) { // its witness may know better
+			w.dropShortlist()
+			q.Shortlist = w.shortlist
 			continue
 		}
+		w.found.Doubts = append(w.found.Doubts, w.keptCopies...)
 		if !w.doubtsForgiven() || !w.found.Missing || w.found.Silent || time.Since(w.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
 			break
 		} else if !wait.For(ctx, timing.MaxDatingError) {

@@ -84,6 +84,16 @@ func (w *witness) outgrewShortlist() bool {
 		slices.ContainsFunc(next.Nodes, func(s event.Server) bool { return !slices.Contains(w.shortlist.Nodes, s) })
 }
 
+// dropShortlist has the commit ask all nodes. It keeps the copies that it has found, since that call may not wait for their witnesses.
+func (w *witness) dropShortlist() {
+	if !w.shortlist.IsAll() {
+		w.shortlist, w.keptCopies = rollcall.Shortlist{}, slices.DeleteFunc(slices.Clone(w.found.Doubts), isHearsay)
+	}
+}
+
+// isHearsay reports whether a doubt is anything but a copy of which its own witness has told.
+func isHearsay(d arrival.Doubt) bool { return !d.Dated || d.Call != 0 }
+
 // askCounts counts commits' roll calls by whom they asked.
 type askCounts struct {
 	all, some, self, nobody atomic.Int64
