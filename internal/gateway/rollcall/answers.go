@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -83,36 +84,54 @@ func (all *answers) writtenAfter(since time.Duration, sessions map[readgate.ID]b
 	return found
 }
 
-// watched counts each session's answers from before their last write until they have met their fate. Only those can be taken back.
-type watched [64]struct {
-	mu      sync.Mutex
-	answers map[readgate.ID]int
+// watched has each answer from before its last write until it has met its fate. Only those can be taken back.
+// Every fetch comes here twice, so a session's answers are all in one line of the processor's cache.
+type watched [1 << 14]watchedLine
+
+type watchedLine struct {
+	mu sync.Mutex
+	// overflow counts the answers that found no room. It stands for every session of the line.
+	overflow uint32
+	prints   [13]uint32 // of sessions, or 0
 }
 
-func (w *watched) add(session readgate.ID, change int) (answers int) {
-	stripe := &w[int(session[len(session)/2])%len(w)]
-	stripe.mu.Lock()
-	defer stripe.mu.Unlock()
-	if answers = stripe.answers[session] + change; answers == 0 {
-		delete(stripe.answers, session)
-	} else if stripe.answers == nil {
-		stripe.answers = map[readgate.ID]int{session: answers}
-	} else {
-		stripe.answers[session] = answers
-	}
-	return answers
+// lock returns a session's line and its fingerprint.
+func (w *watched) lock(session readgate.ID) (*watchedLine, uint32) {
+	hash := binary.LittleEndian.Uint64(session[8:])
+	line := &w[hash%uint64(len(w))]
+	line.mu.Lock()
+	return line, uint32(hash>>32) | 1
 }
 
 // BeginWatch comes before the last write of an answer to a session.
-func (r *Roll) BeginWatch(session readgate.ID) { r.watched.add(session, 1) }
+func (r *Roll) BeginWatch(session readgate.ID) {
+	line, own := r.watched.lock(session)
+	defer line.mu.Unlock()
+	if i := slices.Index(line.prints[:], 0); i >= 0 {
+		line.prints[i] = own
+	} else {
+		line.overflow++
+	}
+}
 
 // EndWatch comes once that answer can no longer be taken back, or after NoteTakeBack.
-func (r *Roll) EndWatch(session readgate.ID) { r.watched.add(session, -1) }
+func (r *Roll) EndWatch(session readgate.ID) {
+	line, own := r.watched.lock(session)
+	defer line.mu.Unlock()
+	if i := slices.Index(line.prints[:], own); i >= 0 {
+		line.prints[i] = 0
+	} else {
+		line.overflow--
+	}
+}
 
 // MayTakeBack reports whether the node has a take-back for a session that may not be in the log, or may come to have one.
 func (r *Roll) MayTakeBack(session readgate.ID) bool {
+	line, own := r.watched.lock(session)
+	isWatched := line.overflow > 0 || slices.Contains(line.prints[:], own)
+	line.mu.Unlock()
 	//sim:plant own-watch-is-not-asked false 1
-	return r.watched.add(session, 0) > 0 || len(r.takeBacks.appendOf(nil, session)) > 0
+	return isWatched || r.takeBacks.has(session)
 }
 
 // A TakeBack is the body of a KindBroken that a node has yet to see in the log. It does no harm to log it twice.
@@ -166,6 +185,12 @@ func (b *bySession[T]) add(session readgate.ID, item T) (remove func()) {
 			delete(b.all, session)
 		}
 	}
+}
+
+func (b *bySession[T]) has(session readgate.ID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.all[session]) > 0
 }
 
 func (b *bySession[T]) appendOf(found []T, session readgate.ID) []T {

@@ -12,7 +12,6 @@ package rollcall
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -194,7 +193,6 @@ func (r *Roll) mark(now time.Time) *mark {
 	m.archive = own.archive
 	if flags = r.takeBacks.appendFlags(r.inFlight.appendFlags(flags)); fits && len(flags) <= maxFlags {
 		//sim:plant mark-has-no-flags insert flags = nil
-		slices.Sort(flags)
 		m.upTo, m.flags = reached, flags
 		//sim:plant mark-hides-restart skip
 		m.since = r.knowsSince()

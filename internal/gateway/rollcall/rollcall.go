@@ -42,7 +42,7 @@ type Roll struct {
 	answers   answers
 	takeBacks bySession[TakeBack]
 	inFlight  bySession[inFlight]
-	watched   watched
+	watched   *watched
 	marking   marking
 	counter   counter
 	losses    losses
@@ -100,7 +100,7 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
 	r.since.Store(math.MaxInt64)
 	r.callsTo, r.counter.marks, r.marking.woken = map[event.Server]*queue{}, map[cluster.NodeID]*mark{}, make(chan struct{}, 1)
-	r.losses.at = map[string]time.Time{}
+	r.watched, r.losses.at = new(watched), map[string]time.Time{}
 	r.marking.tally.Store(new(tally))
 	rpc.OnCall(endpoint, rpc.Tally, r.takeMark)
 	endpoint.OnLost(r.noteLoss)

@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
 
@@ -40,7 +41,7 @@ type Needs struct {
 // Shortlist returns the nodes whose marks do not meet a commit's needs. It never waits.
 func (r *Roll) Shortlist(n *Needs) Shortlist {
 	t, now := r.marking.tally.Load(), time.Now()
-	if r.wantMarks(now); now.Sub(t.asked) > tallyLasts || t.epoch != r.directory.Map().Epoch || t.flagsAny(n) {
+	if r.wantMarks(now); now.Sub(t.asked) > tallyLasts || t.epoch != r.directory.Map().Epoch || t.flagsAny(n, r.self) {
 		return Shortlist{}
 	}
 	list := Shortlist{UpTo: math.MaxInt64, since: t.since}
@@ -52,7 +53,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 		server := event.ServerOf(own.node)
 		mayKnowMore := slices.Contains(n.Servers, server) || slices.Contains(away, server)
 		if own.node == r.self {
-			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
+			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
 		}
 		//sim:plant late-mark-passes false 1
 		if own.upTo < n.Changed || own.upTo == 0 || mayKnowMore {
@@ -67,15 +68,15 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	return list
 }
 
-// flagsAny reports whether some node has flagged a doubt that may bear on a commit.
-func (t *tally) flagsAny(n *Needs) bool {
+// flagsAny reports whether some other node has flagged a doubt that may bear on a commit.
+func (t *tally) flagsAny(n *Needs, self cluster.NodeID) bool {
 	for _, tag := range n.Tags {
-		if sender, ok := tag.SenderOfNotices(); !ok && t.has(tag.Flag()) || ok && n.Witnesses && t.has(arrival.UnreadFlag(sender)) {
+		if sender, ok := tag.SenderOfNotices(); !ok && t.has(tag.Flag(), self) || ok && n.Witnesses && t.has(arrival.UnreadFlag(sender), self) {
 			return true
 		}
 	}
 	//sim:plant mark-hides-other-copy false
-	return n.Witnesses && t.has(arrival.UndecidedFlag(n.Session))
+	return n.Witnesses && t.has(arrival.UndecidedFlag(n.Session), self)
 }
 
 // absentees returns the nodes that have failed to answer this one, whatever the leader has heard from them.
@@ -90,7 +91,7 @@ func (r *Roll) absentees() (servers []event.Server) {
 	return servers
 }
 
-// mayDoubtWitness reports whether the node's own table has news since its mark, for a commit that needs witnesses.
+// mayDoubtWitness reports whether the node's own table has anything for a commit that needs witnesses.
 func (r *Roll) mayDoubtWitness(n *Needs, now time.Time) bool {
 	return len(r.table.Undecided(n.Session)) > 0 || len(r.table.Unread(now, n.Tags)) > 0
 }

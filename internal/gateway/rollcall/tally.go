@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -30,7 +31,7 @@ type tally struct {
 	epoch    uint64
 	reaches  []reach
 	since    readgate.Position // the latest of the marks'
-	flags    []arrival.Flag
+	flags    []tallied
 	archive  archive
 	wanted   bool
 	position readgate.Position // which the order had reached when the leader answered
@@ -43,17 +44,29 @@ func (t *tally) Fields(c *wire.Codec) {
 	wire.Int(c, &t.epoch)
 	wire.Slice(c, &t.reaches)
 	wire.Int(c, &t.since)
-	wire.Ints(c, &t.flags)
+	wire.Slice(c, &t.flags)
 	t.archive.Fields(c)
 	c.Bool(&t.wanted)
 	wire.Int(c, &t.position)
 	wire.Int(c, &t.taken)
 }
 
-func (t *tally) has(flag arrival.Flag) bool {
-	_, isRecent := slices.BinarySearch(t.flags, flag)
+// A tallied flag is that of one node's mark, or of several if by is cluster.NoNode.
+type tallied struct {
+	flag arrival.Flag
+	by   cluster.NodeID
+}
+
+func (f *tallied) Fields(c *wire.Codec) {
+	wire.Int(c, &f.flag)
+	wire.Int(c, &f.by)
+}
+
+// has leaves out the flags of one node. A commit looks at its own node's table itself, and a slow one would else find its own flag.
+func (t *tally) has(flag arrival.Flag, except cluster.NodeID) bool {
+	i, isRecent := slices.BinarySearchFunc(t.flags, flag, func(f tallied, flag arrival.Flag) int { return cmp.Compare(f.flag, flag) })
 	_, isArchived := slices.BinarySearch(t.archive.flags, flag)
-	return isRecent || isArchived
+	return isRecent && t.flags[i].by != except || isArchived
 }
 
 // A counter is the leader's part.
@@ -122,6 +135,7 @@ func (c *counter) merge(nodes *cluster.Map, now time.Time) {
 // count tallies the marks that are fresh, and whose archives have been merged.
 func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
 	t := &tally{epoch: nodes.Epoch, archive: c.merged, reaches: make([]reach, len(nodes.Nodes))}
+	flagged := map[arrival.Flag]cluster.NodeID{}
 	for i := range nodes.Nodes {
 		t.reaches[i].node = nodes.Nodes[i].ID
 		m := c.marks[nodes.Nodes[i].ID]
@@ -130,11 +144,19 @@ func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
 			continue
 		}
 		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || c.sources[m.archive.id] {
-			t.reaches[i], t.since, t.flags = m.reach, max(t.since, m.since), append(t.flags, m.flags...)
+			t.reaches[i], t.since = m.reach, max(t.since, m.since)
+			for _, flag := range m.flags {
+				if by, known := flagged[flag]; !known {
+					flagged[flag] = m.node
+				} else if by != m.node {
+					flagged[flag] = cluster.NoNode
+				}
+			}
 		}
 	}
-	slices.Sort(t.flags)
-	t.flags = slices.Compact(t.flags)
+	for _, flag := range slices.Sorted(maps.Keys(flagged)) {
+		t.flags = append(t.flags, tallied{flag, flagged[flag]})
+	}
 	return t
 }
 

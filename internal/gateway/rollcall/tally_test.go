@@ -45,9 +45,22 @@ func TestTallyVouchesForNoMoreThanItsMarksDo(t *testing.T) {
 			t.Errorf("after %s the archive is sent twice, or not at all", step.name)
 		}
 		held = got.archive
-		flagged := slices.DeleteFunc([]arrival.Flag{2, 4, 5, 7}, func(flag arrival.Flag) bool { return !got.has(flag) })
+		flagged := slices.DeleteFunc([]arrival.Flag{2, 4, 5, 7}, func(flag arrival.Flag) bool { return !got.has(flag, 1) })
 		if !slices.Equal(got.reaches, []reach{{0, step.want}, {1, 20}}) || !slices.Equal(flagged, step.flagged) {
 			t.Errorf("after %s the marks reach %v and flag %v, want %d and %v", step.name, got.reaches, flagged, step.want, step.flagged)
+		}
+	}
+}
+
+func TestNodeIgnoresOnlyTheFlagsThatNoOtherHas(t *testing.T) {
+	c, now := &counter{marks: map[cluster.NodeID]*mark{}}, time.Unix(1000, 0)
+	for node, flags := range [][]arrival.Flag{{1, 1, 3}, {2, 3}} {
+		c.marks[cluster.NodeID(node)] = &mark{reach: reach{node: cluster.NodeID(node)}, flags: flags, came: now}
+	}
+	got := c.count(&cluster.Map{Nodes: []cluster.Node{{ID: 0}, {ID: 1}}}, now)
+	for flag, want := range map[arrival.Flag]bool{1: false, 2: true, 3: true, 4: false} {
+		if got.has(flag, 0) != want {
+			t.Errorf("node 0 heeds flag %d: %v", flag, !want)
 		}
 	}
 }
