@@ -302,3 +302,31 @@ func TestDividedResultsAreThoseOfTheWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundAllocatesNothingForEachOperation(t *testing.T) {
+	s, m := New(0, NewWindows(1<<10, 0), event.SentSets{}), threeNodes()
+	read := Op{Read: new(Read), Events: []event.Event{{Kind: event.KindRead, Body: make([]byte, 32)}}}
+	var ops Split
+	var share []byte
+	var results []Result
+	allocations := func(count int) float64 {
+		return testing.AllocsPerRun(20, func() {
+			ops.Reset()
+			for range count {
+				ops.Add(&read)
+			}
+			s.Open(event.Header{}, m)
+			all := Divide(s.Order(decode(&ops), false))
+			s.Close()
+			share = all.Next(share[:0], count)
+			var err error
+			results, err = DecodeResults(share, results)
+			if err = errors.Join(err, ops.Complete(results, func(*event.Event, *Result) {})); err != nil || len(results) != count {
+				t.Fatal(len(results), err)
+			}
+		})
+	}
+	if one, many := allocations(1), allocations(1000); many > one {
+		t.Errorf("a round makes %v allocations with one operation, and %v with a thousand", one, many)
+	}
+}
