@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"readgate"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
+	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/commit"
 	"readgate/internal/gateway/convoy"
@@ -61,8 +63,33 @@ func (o *orderer) Stage(ctx context.Context, j *judge.Judgement) (err error) {
 	o.attempt, o.heard = commit.Attempt{Judgement: j}, false
 	o.rider.insists = o.facts.Checked && !o.rides()
 	j.Claims.Began, j.Claims.Right, j.Claims.Insists = w.born, w.allowedBy, o.rider.insists
+	if j.Kind != judge.Reject && maker.MayDiffer(&w.intent, o.facts) {
+		o.stored.Baseline = o.baseline()
+	}
 	o.operation = o.maker.Operation(j, o.stored)
 	return nil
+}
+
+// baseline returns the session's, unless the record may have lost that or may soon drop it.
+func (o *orderer) baseline() *record.Baseline {
+	const youngest = 4 // it must be in this part of what is kept, as a divisor
+	w, now := o.request, o.facts.At
+	b, dropped := w.g.sessions.Baseline(w.session), min(now, max(o.facts.Floor, w.g.atHand.ReadSetsDropped()))
+	if b == nil || w.born-b.Born >= record.MaxBaselineAge || dropped != 0 && b.At <= now-(now-dropped)/youngest {
+		return nil
+	}
+	return b
+}
+
+// noteAccept takes the position of an accepted commit.
+func (o *orderer) noteAccept(at readgate.Position) {
+	o.maker.Accepted(at)
+	if w, b := o.request, o.operation.Baseline; b != nil {
+		if b.At == 0 {
+			b.At, b.Born = at, w.born
+		}
+		w.g.sessions.KeepBaseline(w.session, b)
+	}
 }
 
 func (o *orderer) rides() bool { return o.attempt.Judgement.Need == judge.NeedConvoy }
@@ -127,7 +154,7 @@ func (o *orderer) Submit(ctx context.Context) (*commit.Attempt, error) {
 	switch a.Status {
 	case sequencer.Placed:
 		if w.bill.pass.Logged(o.operation.LoggedBytes); a.Judgement.Kind == judge.Accept && len(a.Rejection) == 0 {
-			o.maker.Accepted(a.Position)
+			o.noteAccept(a.Position)
 		}
 	case sequencer.Restage:
 		//sim:probe blob staged again

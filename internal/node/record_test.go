@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/record"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
@@ -269,4 +272,67 @@ func TestTheRecordOfAnOlderFormatBeginsAtTheUpgrade(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALongSessionLogsWhatHasChangedAndTheRecordHasAllItsReads(t *testing.T) {
+	const library, commits = 300, 20
+	for _, version := range []cluster.Version{8, 9} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6, Version: version, Configure: savingOften}, func(s *stage) {
+				var want []record.Read
+				fetch := func(shard string) {
+					read(s.t, s.Nodes[5], "long", shard)
+					want = append(want, record.Read{Read: readgate.Read{Subject: readgate.Subject{Name: shard}}})
+				}
+				for i := range library {
+					fetch(fmt.Sprintf("library/%x", sha256.Sum256([]byte{byte(i), byte(i >> 8)}))[:40])
+				}
+				for i := range commits {
+					fetch(fmt.Sprint("new/", i))
+					put(s.t, s.Nodes[5], "long", fmt.Sprint("new/", i), nil, readgate.Accepted)
+					time.Sleep(300 * time.Millisecond)
+				}
+				time.Sleep(3 * time.Second)
+				var bytes int64
+				for _, i := range s.all() {
+					bytes += s.Nodes[i].Status().Usage.Record.Bytes
+				}
+				if whole := int64(3 * 30 * library); (bytes < commits*whole/4) != (version == 9) {
+					s.t.Errorf("the record takes %d bytes, and one whole set %d", bytes, whole)
+				}
+				all := s.recorded(0, record.Query{ReadSets: true, Limit: 7}).Commits
+				for i := range commits {
+					slices.SortFunc(want[:library+i+1], func(a, b record.Read) int { return a.Compare(b.Subject) })
+					if all[i].ReadSet == nil || !slices.Equal(all[i].ReadSet.Reads, want[:library+i+1]) {
+						s.t.Fatalf("commit %d rests on %+v", i, all[i].ReadSet)
+					}
+					for j := range library + i + 1 {
+						if want[j].Carried = true; want[j].Name == all[i].Writes[0].Shard {
+							want[j].Version = all[i].Position
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTheLatestReadSetsOutlastATightBudget(t *testing.T) {
+	play(t, nodetest.Options{Configure: func(c *node.Config) { c.CheckpointEvery, c.RecordBytes = time.Second, 40_000 }}, func(s *stage) {
+		for i := range 40 {
+			read(s.t, s.Nodes[0], "long", fmt.Sprint(i, strings.Repeat("x", 100)))
+		}
+		for i := range 120 {
+			for j := range 4 {
+				read(s.t, s.Nodes[0], fmt.Sprint("short", i), fmt.Sprint(j, strings.Repeat("x", 200)))
+			}
+			put(s.t, s.Nodes[0], fmt.Sprint("short", i), fmt.Sprint(i), nil, readgate.Accepted)
+			put(s.t, s.Nodes[0], "long", "plan", nil, readgate.Accepted)
+			time.Sleep(time.Second)
+		}
+		all := s.recorded(0, record.Query{After: s.recordReach(0).Since, ReadSets: true}).Commits
+		if slices.ContainsFunc(all[len(all)-20:], func(c record.Commit) bool { return c.ReadSet == nil }) || all[0].ReadSet != nil {
+			s.t.Errorf("it has %s", tell(all))
+		}
+	})
 }

@@ -44,6 +44,11 @@ func (a AtHand) Head(shard readgate.ID, asking Asker, atLeast readgate.Position)
 	return nil
 }
 
+// ReadSetsDropped returns the position of the latest read set that this node has cut from the record of commits since it started, or 0.
+func (a AtHand) ReadSetsDropped() readgate.Position {
+	return readgate.Position(a.store.readSetsDropped.Load())
+}
+
 // Stake is Store.Stake, or reports false.
 func (a AtHand) Stake(request *StakeRequest) (stake session.Stake, ok bool) {
 	r := a.store.local(request.Session, request.Decided)

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
+	"readgate/internal/storage/delta"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -158,7 +159,7 @@ func openShelf(replicas []*replica, search *record.Search) *shelf {
 	s.backlogs.Lock()
 	for i, r := range news {
 		tracks[i], sh.unsaved[r.number] = r.logbook.tracks, &tracks[i]
-		needsSaved = needsSaved || tracks[i][record.Decisions].savedThrough > search.After
+		needsSaved = needsSaved || tracks[i][record.Decisions].savedThrough > search.After || search.ReadSets // a baseline may be older
 	}
 	s.backlogs.Unlock()
 	if r := news[0]; needsSaved {
@@ -191,6 +192,8 @@ func (sh *shelf) run() (*record.Found, error) {
 	found, err := sh.search.Run(sh, sh.partitions)
 	if err != nil {
 		err = pebbledb.Damaged(err)
+	} else if sh.search.ReadSets {
+		found.Hits = sh.completeReadSets(found.Hits)
 	}
 	if sh.saved != nil && sh.err != nil {
 		err = pebbledb.Classify(sh.err)
@@ -200,6 +203,23 @@ func (sh *shelf) run() (*record.Found, error) {
 	}
 	found.Horizon = sh.horizon
 	return found, err
+}
+
+// completeReadSets makes a whole set of each difference. It leaves out one whose baseline is no longer kept.
+func (sh *shelf) completeReadSets(hits []record.Hit) []record.Hit {
+	kept := hits[:0]
+	for _, h := range hits {
+		if d, is := record.DifferenceIn(h.Body); is && h.Kind == record.KindReadSet {
+			baseline, _ := record.ReadSetAt(sh, h.Partition, d.Baseline)
+			//sim:probe read set made from a difference
+			//sim:plant difference-ignored insert d.Delta, _ = delta.Make(baseline, baseline, 100); d.Bytes = len(baseline)
+			if h.Body = make([]byte, d.Bytes); baseline == nil || delta.Apply(h.Body, baseline, d.Delta) != nil {
+				continue
+			}
+		}
+		kept = append(kept, h)
+	}
+	return kept
 }
 
 func (sh *shelf) close() {

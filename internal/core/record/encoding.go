@@ -73,7 +73,7 @@ type ReadSetWriter struct {
 	omitted int
 }
 
-// BeginBody appends a summary to buf. No read that is then added may have a version after newest.
+// BeginBody appends a summary to buf. A read with a version after newest takes ten bytes for that.
 func BeginBody(buf, summary []byte, newest readgate.Position) ReadSetWriter {
 	buf = append(binary.AppendUvarint(buf, uint64(len(summary))), summary...)
 	return ReadSetWriter{buf: binary.AppendUvarint(buf, uint64(newest)), end: len(buf) + MaxReadSetBytes, newest: newest}

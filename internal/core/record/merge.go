@@ -51,7 +51,7 @@ func (h cursors) sink(i int) {
 	}
 }
 
-// Run carries out the search on some partitions, which have applied the log through its end. It leaves the horizon to its caller.
+// Run carries out the search on some partitions, which have applied the log through its end. It leaves the horizon to its caller, and each Difference to be made whole.
 func (s *Search) Run(shelf Shelf, partitions []int) (*Found, error) {
 	m := &merge{Search: s, shelf: shelf, found: Found{Through: s.Through}, turnBytes: s.MaxReadBytes / (2*len(partitions) + 1)}
 	all, open := make([]cursor, len(partitions)), make(cursors, len(partitions))
@@ -148,13 +148,12 @@ func (m *merge) take(c *cursor) {
 	if m.add(c.Entry, c.partition); c.Kind != KindCommit || !m.ReadSets {
 		return
 	}
-	sheet, _ := m.shelf.Sheet(c.partition, ReadSets, c.Position-1)
-	m.used.MaxReadBytes += len(sheet)
-	for r := (sheetReader{rest: sheet}); r.Position < c.Position && r.next(); {
-		if r.Position == c.Position {
-			r.Body = slices.Clone(r.Body)
-			m.add(r.Entry, c.partition)
-		}
+	body, sheetBytes := ReadSetAt(m.shelf, c.partition, c.Position)
+	if m.used.MaxReadBytes += sheetBytes; body != nil {
+		m.add(Entry{Position: c.Position, WallMillis: c.WallMillis, Kind: KindReadSet, Body: slices.Clone(body)}, c.partition)
+	}
+	if d, is := DifferenceIn(body); is {
+		m.used.MaxBytes += d.Bytes
 	}
 }
 

@@ -23,6 +23,8 @@ type Operation struct {
 	sequencer.Op
 	// LoggedBytes is what it puts in the log that its client did not send.
 	LoggedBytes int
+	// Baseline, unless it is nil, is for the session's next commit once this one has been accepted; see appendReadSet.
+	Baseline *record.Baseline
 }
 
 // An Encoder makes events, in memory that it uses again. The zero value is ready.
@@ -54,7 +56,8 @@ func (e *Encoder) Operation(in *judge.Intent, f *judge.Facts, j *judge.Judgement
 		op.Events = append(op.Events, e.event(event.KindAttachment, in.SessionID, &s.Attached))
 	}
 	if j.Kind == judge.Accept {
-		described := e.describe(in, f, j.Outcome.Observed, s.Trashed)
+		var described []byte
+		described, op.Baseline = e.appendReadSet(e.summarize(in, f, j.Outcome.Observed, s.Trashed), in, f, s.Baseline)
 		_, readSet := record.SplitBody(described)
 		op.Events = append(op.Events, event.Event{Kind: event.KindCommit, Owner: in.SessionID, Body: described})
 		op.LoggedBytes = len(readSet) + len(j.Touched)*touchBytes
@@ -81,10 +84,9 @@ func (e *Encoder) appendTouches(events []event.Event, session string, folders []
 	return events
 }
 
-// describe returns an accepted commit's entry in the record of commits.
-func (e *Encoder) describe(in *judge.Intent, f *judge.Facts, observed readgate.Verdict, trashed []string) []byte {
-	forced := in.Policy == judge.Force
-	summary := record.AppendAuthor(e.spare(), in.Session, forced, observed)
+// summarize returns an accepted commit's summary in the record of commits.
+func (e *Encoder) summarize(in *judge.Intent, f *judge.Facts, observed readgate.Verdict, trashed []string) []byte {
+	summary := record.AppendAuthor(e.spare(), in.Session, in.Policy == judge.Force, observed)
 	for i := range f.Targets {
 		w, t, behind := &in.Writes[i], &f.Targets[i], 0
 		//sim:plant rider-follows-nothing false
@@ -100,22 +102,7 @@ func (e *Encoder) describe(in *judge.Intent, f *judge.Facts, observed readgate.V
 	for _, name := range trashed { // for continuous backups
 		summary = record.AppendWrite(summary, record.Write{Shard: name}, 0)
 	}
-	summary = e.keep(summary)
-
-	reads := f.View.Reads
-	if forced {
-		reads = nil
-	}
-	var newest readgate.Position
-	for i := range reads {
-		newest = max(newest, reads[i].Version)
-	}
-	body := record.BeginBody(e.spare(), summary, newest)
-	for ofSubject := range judge.BySubject(reads) {
-		//sim:plant record-omits-listings insert if ofSubject[0].Listing { continue }
-		body.Add(&ofSubject[0].Read, ofSubject[0].Answer)
-	}
-	return e.keep(body.End(!forced && (f.View.Pruned || f.Partial)))
+	return e.keep(summary)
 }
 
 // spare returns empty memory to append to. Pass the result to keep.

@@ -5,6 +5,7 @@ import (
 
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
+	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/commit"
@@ -22,6 +23,8 @@ type Stored struct {
 	Staged    []sequencer.Staged
 	// Attached is set, with its claim in Staged, if the lists of the outcome are too long for the log.
 	Attached event.Attachment
+	// Baseline, if it is set, is what the read set may be logged as a difference from.
+	Baseline *record.Baseline
 	// Claims are those of the declared shards that have moved, by the indexes of their subjects.
 	Claims map[int]*merge.Claim
 	// ContentBytes is what the writes that do not ride leave in their shards.

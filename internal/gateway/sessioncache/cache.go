@@ -24,6 +24,7 @@ import (
 	"readgate"
 	"readgate/internal/base/prefetch"
 	"readgate/internal/core/event"
+	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -178,4 +179,15 @@ func (e *entry) stake(q *replica.StakeRequest) (session.Stake, bool) {
 // A new session's reads mostly come before its past has been fetched, and so only the first has to ask.
 func (c *Cache) NoteUntried(session readgate.ID, at readgate.Position) {
 	c.table.with(session, false, func(e *entry) { e.untriedBefore = max(e.untriedBefore, at+1) })
+}
+
+// Baseline returns the one that a session was last given to keep, or nil.
+func (c *Cache) Baseline(session readgate.ID) (b *record.Baseline) {
+	c.table.with(session, false, func(e *entry) { b = e.baseline })
+	return b
+}
+
+// KeepBaseline keeps one for as long as its session has an entry.
+func (c *Cache) KeepBaseline(session readgate.ID, b *record.Baseline) {
+	c.table.with(session, false, func(e *entry) { e.baseline, e.baselineBytes = b, cap(b.Encoded) })
 }

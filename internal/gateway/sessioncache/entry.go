@@ -10,6 +10,7 @@ import (
 	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
+	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
@@ -36,6 +37,7 @@ type entry struct {
 	pastAt   readgate.Position
 	pastCame time.Time
 	state    session.State
+	baseline *record.Baseline // or nil
 }
 
 // A head is all of an entry that a read touches, unless that has something at stake.
@@ -49,7 +51,7 @@ type head struct {
 	// untriedBefore is a position before which the session is known to be untried; see session.Stake.
 	untriedBefore readgate.Position
 
-	stateBytes, countedBytes int
+	stateBytes, baselineBytes, countedBytes int
 	// untilFetch is the number of events that must still come before the past is wanted, or 0 if none is missing.
 	untilFetch       int16
 	setbacks         uint8 // fetches since the last view
@@ -210,7 +212,7 @@ func (e *entry) giveBack() {
 
 // bytes returns about the memory that the entry takes.
 func (e *entry) bytes() int {
-	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
+	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.baselineBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
 }
 
 // keys has a sorted hash of each key that a session has used, unless some are unknown.

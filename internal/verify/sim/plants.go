@@ -146,6 +146,7 @@ var plants = map[string]int{
 	"rider-follows-nothing":      1, // a convoy's member has the wrong version before its write
 	"sleeper-misses-subfolders":  1, // a query that waits is not woken by a write further down
 	"sleeper-joins-late":         1, // it passes over what came between its own search and the lookout's
+	"difference-ignored":         1, // a commit is said to rest on the baseline of its read set
 	"record-omits-listings":      1, // a read set has only shards
 
 	// Appends, adds and takes.

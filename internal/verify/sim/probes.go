@@ -11,6 +11,8 @@ var probes = []string{
 	"commit judged by a kept view",
 	"kept view missed an event",
 	"kept views evicted",
+	"read set logged as a difference",
+	"read set made from a difference",
 	"finished session dropped from the cache",
 	"commit rejected by the leader",
 	"large read set sifted",

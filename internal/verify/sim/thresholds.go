@@ -57,6 +57,10 @@ var thresholdEdits = []edit{
 	{sessionCachePackage, "keptWhenDone = 512", "keptWhenDone = 1"},
 	{sessionCachePackage, "maxPending = 128", "maxPending = 6"},
 
+	// Any read set is logged as a difference, also if that is larger.
+	{"readgate/internal/gateway/maker", "minBaselineReads = 32", "minBaselineReads = 1"},
+	{"readgate/internal/gateway/maker", "len(baseline.Encoded)-baseline.SpentBytes", "200+len(baseline.Encoded)-baseline.SpentBytes"},
+
 	// Any commit waits for replicas that lag.
 	{"readgate/internal/gateway", "minBulkWrites = 16", "minBulkWrites = 1"},
 }
