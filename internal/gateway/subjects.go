@@ -28,6 +28,9 @@ type surveyor struct {
 // It is the default of Config.MaxCheckedReads.
 const maxCheckedReads = 64
 
+// quickReads is the most that a commit checks on a goroutine that it shares.
+const quickReads = 1000
+
 // adoptView lists the subjects of the witness's view, if that is new.
 func (v *surveyor) adoptView(ctx context.Context) {
 	if v.request.hasNewView() {
@@ -66,7 +69,11 @@ func (v *surveyor) list(ctx context.Context, atLeast readgate.Position) {
 // sift checks a large read set against replicas. The shards that have not moved go in the facts' ReadSet, unless they are written or copied.
 func (v *surveyor) sift(ctx context.Context, all []session.Counted, atLeast readgate.Position) {
 	//sim:probe large read set sifted
-	v.request.beforeWaiting()
+	since, atHand := v.g.atHand.Applied()
+	if !atHand || since < max(atLeast, v.g.Sequencer.Horizon()) || len(all) > quickReads {
+		v.request.beforeWaiting()
+		since = max(atLeast, v.g.Directory.Stamp().Position)
+	}
 	ids := make([]readgate.ID, 0, len(all))
 	for reads := range judge.ByShard(all) {
 		ids = append(ids, reads[0].ID())
@@ -75,7 +82,7 @@ func (v *surveyor) sift(ctx context.Context, all []session.Counted, atLeast read
 	for i := range v.in.Writes {
 		written[v.in.Writes[i].Shard], written[v.in.Writes[i].From] = true, true
 	}
-	f, since := v.f, max(atLeast, v.g.Directory.Stamp().Position)
+	f := v.f
 	versions := v.g.Partitions.Versions(ctx, ids, since)
 	f.ReadSet = sequencer.NewReadSet(since, len(ids))
 	i := 0

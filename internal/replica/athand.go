@@ -44,6 +44,11 @@ func (a AtHand) Head(shard readgate.ID, asking Asker, atLeast readgate.Position)
 	return nil
 }
 
+// Applied returns how far the node has applied the log, and whether Store.Versions answers at once for that position.
+func (a AtHand) Applied() (_ readgate.Position, answers bool) {
+	return readgate.Position(a.store.applied.Get()), a.store.HoldsAll()
+}
+
 // ReadSetsDropped returns the position of the latest read set that this node has cut from the record of commits since it started, or 0.
 func (a AtHand) ReadSetsDropped() readgate.Position {
 	return readgate.Position(a.store.readSetsDropped.Load())

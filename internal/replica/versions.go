@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
@@ -60,40 +61,56 @@ func (s *Store) serveVersions(ctx context.Context, q *versionsQuery) (*versions,
 
 func (s *Store) versionsHere(ctx context.Context, q *versionsQuery) versions {
 	s.applied.Await(ctx, uint64(q.atLeast), timing.AskTimeout/2)
-	// Each partition's shards are chained, last first, so that its lock is taken once.
-	m, answer := s.Directory.Map(), make(versions, len(q.shards))
-	var last [cluster.MaxPartitions]int32 // one past an index, like before
-	before := make([]int32, len(q.shards))
+	// Each partition's shards are chained, last first, so that its lock is taken for all at once.
+	m, l := s.Directory.Map(), lookup{shards: q.shards, answer: make(versions, len(q.shards)), before: make([]int32, len(q.shards))}
 	for i, shard := range q.shards {
 		partition := m.PartitionOf(shard)
-		answer[i], before[i], last[partition] = Unknown, last[partition], int32(i+1)
+		l.answer[i], l.before[i], l.last[partition] = Unknown, l.last[partition], int32(i+1)
 	}
-	var indexes []int32
+	// A session's reads are spread thinly, so several partitions go through each step together. Their misses then overlap.
+	const together = 16
+	group := make([]*replica, 0, together)
 	for partition, r := range s.live.Load() {
-		indexes = indexes[:0]
-		for i := last[partition]; i != 0; i = before[i-1] {
-			indexes = append(indexes, i-1)
+		if l.last[partition] != 0 && r != nil {
+			prefetch.Object(&r.mu)
+			prefetch.Object(&r.heads)
+			group = append(group, r)
 		}
-		if len(indexes) > 0 && r != nil && r.position() >= q.atLeast {
-			r.versions(q.shards, indexes, answer)
+		if len(group) == together || partition == cluster.MaxPartitions-1 {
+			l.run(group, q.atLeast)
+			group = group[:0]
 		}
 	}
-	return answer
+	return l.answer
 }
 
-// versions sets answer[i] to the version of shards[i], for some indexes.
-func (r *replica) versions(shards []readgate.ID, indexes []int32, answer versions) {
-	err := r.with(func() {
-		for _, i := range indexes {
-			r.heads.expectSlot(shards[i])
+// A lookup finds many shards' versions. last and before have one past an index, or 0.
+type lookup struct {
+	shards []readgate.ID
+	answer versions
+	last   [cluster.MaxPartitions]int32
+	before []int32
+}
+
+// each calls f with the index of each of a replica's shards.
+func (l *lookup) each(r *replica, f func(i int32)) {
+	for i := l.last[r.number]; i != 0; i = l.before[i-1] {
+		f(i - 1)
+	}
+}
+
+func (l *lookup) run(group []*replica, atLeast readgate.Position) {
+	for _, expect := range []func(*index[head], readgate.ID){(*index[head]).expectSlot, (*index[head]).expectItem} {
+		for _, r := range group {
+			if r.mu.TryLock() {
+				l.each(r, func(i int32) { expect(&r.heads, l.shards[i]) })
+				r.mu.Unlock()
+			}
 		}
-		for _, i := range indexes {
-			answer[i] = r.head(shards[i]).version
-		}
-	})
-	if err != nil {
-		for _, i := range indexes {
-			answer[i] = Unknown
+	}
+	for _, r := range group {
+		if r.position() >= atLeast && r.with(func() { l.each(r, func(i int32) { l.answer[i] = r.head(l.shards[i]).version }) }) != nil {
+			l.each(r, func(i int32) { l.answer[i] = Unknown })
 		}
 	}
 }
