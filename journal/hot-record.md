@@ -61,5 +61,36 @@ A partition from an early format has lists of keys that a small cluster never tr
 ## Agents that use a random node
 Their entries always have gaps, so each node asks its own replica, and all three apply the session. Stakes and views then take 76 µs, which is about 45 more. The roll call adds more than that, since such a commit asks the nodes of its fetches.
 
+## Long sessions
+An agent that keeps its name in scope `session`, and goes on to new shards, soon has hundreds of reads. With the cache its stakes took 148 µs for each accept, its views 47, and checking its versions 99. Most of that is waiting for memory.
+
+| change | result |
+|---|---|
+| Prefetch the heads of 16 partitions together, and check on the shared goroutine | **Kept.** The check fell from 99 to 57. A hundred reads lie in nearly as many partitions, so prefetching within one had gained nothing. |
+| Prefetch the labels for the first three steps of a search among a session's records | 91 before and 82 after, in runs whose other rows differed as much. Taken out. |
+| Apply a read's event before its stake only if an earlier one names the same shard | Stakes fell from 137 to 69, and views rose from 57 to 104. The cache's total went from 235 to 230. Taken out. |
+
+### A read set as a difference
+Each accept logged all of its session's reads for the record of commits. It now logs a delta from the last whole set that its gateway has logged, which the cache keeps.
+On six nodes, 16 sessions each rewrote one shard ten times a second. These are single runs, for each commit, before and after.
+
+| reads | KB between nodes | KB out of the leader | commit p50, ms |
+|---|---|---|---|
+| 8 | 6.4, 6.5 | 3.1, 3.1 | 3.6, 2.2 |
+| 1,000 | 56, 19 | 23, 3.0 | 5.5, 4.0 |
+| 9,000 | 490, 151 | 183, 3.1 | 80, 6.0 |
+
+- A delta is from a whole set, and not from the commit before. A chain would be smaller, but one lost link would take all later sets along, and agents that change nodes would have none.
+- A whole set is logged again once the deltas have together cost as much. So no session logs over twice what it did.
+- The record drops its oldest sets, and a delta goes with its baseline. With a fixed age for baselines, a tight budget would lose the latest commits' sets. So a baseline must also be in the newest quarter of what the node has kept.
+
+### What still grows with the reads
+Of those 151 KB, 81 ask replicas for versions, 37 are the filter for the leader, and 27 are views of sessions that the cache had dropped. A view is still a copy of all reads, too, and the set is encoded whole before it is compared.
+
+"Ask only for the writes since the last check" is no cure by itself: at 8,000 writes a second, an agent that thinks for ten seconds has missed more writes than it has reads. The cost falls only if sessions share that work.
+So I would have a gateway with long sessions follow the tags of all writes, at about 100 KB a second, and mark the entries that have read them. A view would then have only the marked reads and the written shards, and the leader would keep each session's filter between commits.
+An entry has the state in place, and a read's event costs it no copy or scan of the other reads.
+
 ## In the simulation
 Hosts get one of three budgets, a finished task is dropped at once, and six events may wait. Each of these plants is found within two seeds: a commit that claims a stale entry to be current, an entry that goes on past a gap, one that takes every key for new, and a stored session that is taken for new.
+Every read set there is logged as a difference, and another plant gives a commit its baseline in place of its own.
