@@ -101,7 +101,7 @@ func (o *orderer) park(ctx context.Context) bool {
 		return false
 	case !w.endsWithClient():
 		p.round.add(w.g, w.session, o, &o.operation.Op)
-	case !w.barrier.known() && !o.hadBarrier:
+	case w.barrier == nil || !w.barrier.known() && !o.hadBarrier && !p.alone:
 		p.round.add(w.g, w.session, (*roundBarrier)(o), &sequencer.Op{})
 	default:
 		return w.barrier.known() && o.startAlone(ctx)
