@@ -85,7 +85,10 @@ func (b *obeying) begin(ctx context.Context) error {
 		b.beforeWaiting()
 	}
 	now, err := b.enter(ctx, nil)
-	if b.born -= b.g.age(&b.span); err == nil { // see forgettable: it must be refused before then
+	b.born -= b.g.age(&b.span)                   // see forgettable: it must be refused before then
+	if err == nil && b.g.Partitions.HoldsAll() { // an order often comes to another node than its session's reads did
+		err = b.takeView(ctx, now)
+	} else if err == nil {
 		err = b.takeLatestView(ctx, now)
 	}
 	if err == nil && !b.hasOutcome() && !b.viewFitsSpan() {
