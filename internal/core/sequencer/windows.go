@@ -17,7 +17,7 @@ type Windows struct {
 	writes   *plainWindow // shards and folders
 	sessions *window[pastNote]
 	recent   recentWrites
-	// pruned has each partition's last prune.
+	// pruned has each partition's last event that may have changed any of its sessions: a prune, or the end of some keys or epochs.
 	pruned [cluster.MaxPartitions]readgate.Position
 	// aging is a stamp that has yet to become timing.ActivityKept old, and aged the position of the last that did.
 	aging cluster.Stamp
@@ -181,7 +181,7 @@ func (w *Windows) placeOutsideSessions(m *mark, at readgate.Position, partition 
 	switch m.kind {
 	case event.KindRevision:
 		w.recent.add(m, at)
-	case event.KindPrune:
+	case event.KindPrune, event.KindSpent:
 		w.pruned[uint(partition)%cluster.MaxPartitions] = at
 	}
 }
