@@ -23,6 +23,7 @@ type Cache struct {
 	bodies     *arena.Arena
 	loads      loads
 	prefetcher prefetcher
+	probation  probation
 }
 
 // New returns a cache in a store's arena.
@@ -128,11 +129,14 @@ func (c *Cache) build(shard readgate.ID, have *Document, parts *replica.Content)
 		c.Confirm(shard, doc.Version, doc.AsOf)
 		return doc, nil
 	}
-	size := parts.Revision.Bytes
+	size, first := parts.Revision.Bytes, doc.Version == 0
 	doc.Replace(Document{Body: replica.Describe(parts.Version, parts.AsOf, &parts.Revision.Revision)})
 	if parts.WithheldBytes > 0 {
 		doc.withheldSize, doc.loadBytes = size, parts.WithheldBytes
 		return doc, nil
+	}
+	if first && c.partitions.Remote(shard) {
+		c.probation.admit(c.bodies, shard, int64(size))
 	}
 	if !c.bodies.Allot(&doc.Body, size, arena.Displaces) {
 		//sim:probe body outside the arena
