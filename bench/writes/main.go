@@ -78,7 +78,7 @@ func (b *bench) swarm(ctx context.Context, cluster *rig.Cluster, flags ...string
 // A reading is the sum of the nodes' counters.
 type reading struct {
 	written                                 map[string]float64 // by purpose
-	attempts, syncs, kernelBytes            float64
+	attempts, accepts, syncs, kernelBytes   float64
 	databaseBytes, blobBytes, residentBytes float64
 }
 
@@ -88,6 +88,11 @@ func (r *reading) add(ctx context.Context, member swarm.Member) error {
 	families, parseErr := parser.TextToMetricFamilies(bytes.NewReader(text))
 	for _, m := range families["readgate_disk_written_bytes_total"].GetMetric() {
 		r.written[m.GetLabel()[0].GetValue()] += m.GetCounter().GetValue()
+	}
+	for _, m := range families["readgate_verdicts_total"].GetMetric() {
+		if m.GetLabel()[0].GetValue() == "accepted" {
+			r.accepts += m.GetCounter().GetValue()
+		}
 	}
 	for name, sum := range map[string]*float64{
 		"readgate_verdicts_total": &r.attempts, "readgate_disk_syncs_total": &r.syncs,
@@ -120,7 +125,7 @@ func (b *bench) watch(ctx context.Context, cluster *rig.Cluster) error {
 		}
 		if found := slices.Sorted(maps.Keys(now.written)); !slices.Equal(found, purposes) {
 			purposes = found
-			fmt.Fprintf(table, "until\tattempts/s\t%s\tall\tthe kernel\tsyncs/s\tdatabase MiB\tblobs MiB\tmemory MiB\t\n", strings.Join(purposes, "\t"))
+			fmt.Fprintf(table, "until\tattempts/s\t%s\tall\tKB/accept\tthe kernel\tsyncs/s\tdatabase MiB\tblobs MiB\tmemory MiB\t\n", strings.Join(purposes, "\t"))
 		}
 		if attempts := now.attempts - before.attempts; at > 0 {
 			fmt.Fprintf(table, "%v\t%.0f\t", at, attempts/b.every.Seconds())
@@ -131,7 +136,8 @@ func (b *bench) watch(ctx context.Context, cluster *rig.Cluster) error {
 				fmt.Fprintf(table, "%.0f\t", each)
 			}
 			const mib = 1 << 20
-			fmt.Fprintf(table, "%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t\n", all, (now.kernelBytes-before.kernelBytes)/attempts/nodes,
+			fmt.Fprintf(table, "%.0f\t%.1f\t", all, all*attempts*nodes/(now.accepts-before.accepts)/1000)
+			fmt.Fprintf(table, "%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t\n", (now.kernelBytes-before.kernelBytes)/attempts/nodes,
 				(now.syncs-before.syncs)/b.every.Seconds()/nodes, now.databaseBytes/nodes/mib, now.blobBytes/nodes/mib, now.residentBytes/nodes/mib)
 		}
 		if before = now; table.Flush() != nil {
