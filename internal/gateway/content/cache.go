@@ -23,7 +23,6 @@ type Cache struct {
 	bodies     *arena.Arena
 	loads      loads
 	prefetcher prefetcher
-	probation  probation
 }
 
 // New returns a cache in a store's arena.
@@ -129,14 +128,11 @@ func (c *Cache) build(shard readgate.ID, have *Document, parts *replica.Content)
 		c.Confirm(shard, doc.Version, doc.AsOf)
 		return doc, nil
 	}
-	size, first := parts.Revision.Bytes, doc.Version == 0
+	size := parts.Revision.Bytes
 	doc.Replace(Document{Body: replica.Describe(parts.Version, parts.AsOf, &parts.Revision.Revision)})
 	if parts.WithheldBytes > 0 {
 		doc.withheldSize, doc.loadBytes = size, parts.WithheldBytes
 		return doc, nil
-	}
-	if first && c.partitions.Remote(shard) {
-		c.probation.admit(c.bodies, shard, int64(size))
 	}
 	if !c.bodies.Allot(&doc.Body, size, arena.Displaces) {
 		//sim:probe body outside the arena
