@@ -19,6 +19,7 @@ import (
 	"readgate/internal/storage/arena"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/delta"
+	"readgate/internal/storage/packed"
 )
 
 // Describe returns the version that a revision made, without its content.
@@ -85,28 +86,42 @@ const (
 	unnamedAge   = time.Second
 )
 
-// takeInBlob copies a blob that is being staged. The blob store writes it from that same copy.
-func (s *Store) takeInBlob(id blob.ID, data []byte) arena.Body {
-	var o unnamedBlob
-	if !s.Bodies.Allot(&o.Body, len(data), s.urgency(id.Shard)) {
-		o.Content = transport.Keep(data)
-		return o.Body
+// takeInBlob copies a blob that is being staged, for the blob store to write. It keeps the content for the revision that will name it.
+func (s *Store) takeInBlob(id blob.ID, data []byte, contentBytes int) (copied arena.Body) {
+	urgency := s.urgency(id.Shard)
+	if !s.Bodies.Allot(&copied, len(data), urgency) {
+		copied.Content = transport.Keep(data)
+		return copied
 	}
-	copy(o.Content, data)
-	o.checksum = xxh3.Hash(data)
-	f := &s.unnamed
+	copy(copied.Content, data)
+	var content arena.Body
+	switch {
+	case contentBytes == len(data):
+		content = copied.Share()
+	case contentBytes > readgate.MaxShardBytes || !s.Bodies.Allot(&content, contentBytes, urgency):
+		return copied
+	case packed.Unpack(content.Content, data) != nil: // a read will meet the same error
+		content.Release()
+		return copied
+	}
+	s.unnamed.add(id, unnamedBlob{content, xxh3.Hash(content.Content)}, s.Bodies.LimitBytes()/unnamedShare)
+	return copied
+}
+
+// add takes over a blob's content. The older ones go if the newer ones take more than some bytes.
+func (f *unnamedBlobs) add(id blob.ID, o unnamedBlob, maxBytes int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.aging == nil {
 		f.newer, f.aging = map[blob.ID]unnamedBlob{}, time.AfterFunc(unnamedAge, f.ageByTime)
-	} else if f.newerBytes > s.Bodies.LimitBytes()/unnamedShare {
+	} else if f.newerBytes > maxBytes {
 		f.age()
 	}
 	if _, twice := f.newer[id]; twice {
-		return o.Body
+		o.Release()
+		return
 	}
-	f.newer[id], f.newerBytes = o, f.newerBytes+int64(len(data))
-	return o.Share()
+	f.newer[id], f.newerBytes = o, f.newerBytes+int64(len(o.Content))
 }
 
 // age gives up the older blobs. It requires f.mu.

@@ -13,6 +13,7 @@ import (
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/packed"
 )
 
 // A Head is a subject's version as of a position.
@@ -184,8 +185,8 @@ type ContentRequest struct {
 
 // A Room is the memory for one answer of LocalContent, which is good until the room is used again.
 type Room struct {
-	content Content
-	blob    []byte
+	content        Content
+	blob, unpacked []byte
 }
 
 // newContent returns an empty answer, and the buffer for its blob if there is a room.
@@ -195,6 +196,19 @@ func (r *Room) newContent() (*Content, *[]byte) {
 	}
 	r.content = Content{Deltas: r.content.Deltas[:0]}
 	return &r.content, &r.blob
+}
+
+// unpack returns the content of a blob, given its size. It lies in the room, if there is one.
+func (r *Room) unpack(data []byte, contentBytes int) ([]byte, error) {
+	if len(data) >= contentBytes {
+		return data, nil
+	}
+	if r == nil {
+		r = new(Room)
+	}
+	//sim:probe blob unpacked for a read
+	r.unpacked = slices.Grow(r.unpacked[:0], contentBytes)[:contentBytes]
+	return r.unpacked, packed.Unpack(r.unpacked, data)
 }
 
 // Content returns the parts of a version. It fails with ErrGone if the shard's
@@ -282,7 +296,9 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case t.Whole && rev.Form == event.Staged && q.MaxBytes > 0 && rev.Bytes > q.MaxBytes:
 		t.WithheldBytes, t.Deltas = rev.Bytes, nil
 	case t.Whole && rev.Form == event.Staged:
-		t.Base, err = r.blob(rev.Blob, start, buffer)
+		if t.Base, err = r.blob(rev.Blob, start, buffer); err == nil {
+			t.Base, err = q.Room.unpack(t.Base, rev.Bytes)
+		}
 	case t.Whole:
 		t.Base = rev.Data
 	}

@@ -7,5 +7,5 @@ import (
 )
 
 func FuzzMessages(f *testing.F) {
-	wiretest.Fuzz(f, new(Blob), new(ack), new(fetchRequest), new(fetched))
+	wiretest.Fuzz(f, new(Blob), new(stagedBlob), new(ack), new(fetchRequest), new(fetched))
 }

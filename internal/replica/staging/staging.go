@@ -50,8 +50,8 @@ type Config struct {
 	Directory *cluster.Directory
 	Blobs     *blob.Store
 	// Arrived is called with each blob that a gateway sends, before it is stored. The bytes are only lent.
-	// It returns a copy, which is released once that has been written.
-	Arrived func(blob.ID, []byte) arena.Body
+	// It returns a copy, which is released once that has been written. The blob is packed if its content has more bytes.
+	Arrived func(id blob.ID, data []byte, contentBytes int) arena.Body
 	// Stored is called whenever a blob has reached this node's disk.
 	Stored func()
 }
@@ -75,6 +75,19 @@ func (s *Blob) Fields(c *wire.Codec) {
 	c.Bytes(&s.data)
 }
 
+// A stagedBlob is one on its way from a gateway.
+type stagedBlob struct {
+	Blob
+	// unpackedBytes is 0 unless it is packed, which needs version 9.
+	unpackedBytes int
+}
+
+func (s *stagedBlob) Fields(c *wire.Codec) {
+	if s.Blob.Fields(c); c.Added(1, s.unpackedBytes != 0) {
+		wire.Int(c, &s.unpackedBytes)
+	}
+}
+
 // An ack acknowledges a blob, in one incarnation of a node.
 type ack struct{ incarnation uint64 }
 
@@ -83,10 +96,10 @@ func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.incarnation) }
 // New registers the stager's handlers.
 func New(cfg Config) *Stager {
 	s := &Stager{Config: cfg}
-	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *Blob, answer func(wire.Message, error)) {
-		body := s.Arrived(b.id, b.data)
+	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *stagedBlob, answer func(wire.Message, error)) {
+		body := s.Arrived(b.id, b.data, max(b.unpackedBytes, len(b.data)))
 		b.data = body.Content
-		s.put(b, func(err error) {
+		s.put(&b.Blob, func(err error) {
 			body.Release()
 			answer(&ack{s.Self.Incarnation}, err)
 		})

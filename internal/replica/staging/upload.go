@@ -14,6 +14,7 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/packed"
 )
 
 // A NoRoomError says that a blob has no majority without some nodes, whose disks are nearly full.
@@ -41,7 +42,8 @@ type upload struct {
 	*Stager
 	ctx       context.Context
 	partition int
-	blob      Blob
+	blob      stagedBlob
+	room      *[]byte // from packingRooms, if the blob is packed
 	began     time.Time
 
 	mu      sync.Mutex
@@ -64,34 +66,66 @@ type stagedAt struct {
 	incarnation uint64    // in which the holder acknowledged it, or 0
 }
 
-// Start puts a blob on the disks of a majority of its shard's replicas. The rest get it too, unless
+// packingRooms are the memory for packed blobs. One that has grown past maxRoomBytes is not kept.
+var packingRooms = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxRoomBytes = 256 << 10
+
+// Start puts a version's content on the disks of a majority of its shard's replicas. The rest get it too, unless
 // they are down; they fetch it when they find it missing. It does not block.
 //
 // It calls then exactly once, on any goroutine and perhaps before it returns, with the incarnations that have acknowledged
 // the blob. That must not block, and data must not change until then. The end of ctx is noticed within timing.MinHedge.
 func (s *Stager) Start(ctx context.Context, id blob.ID, data []byte, then func(incarnations []uint64, err error)) {
-	s.newUpload(ctx, id, data, then).askHolders()
+	u := s.newUpload(ctx, id, data)
+	u.then = then
+	u.pack().askHolders()
 }
 
 // Stage is Start for a caller that waits.
 func (s *Stager) Stage(ctx context.Context, id blob.ID, data []byte) (incarnations []uint64, err error) {
+	return s.newUpload(ctx, id, data).pack().wait()
+}
+
+// StageAsIs is Stage for a blob that is no version's content. It is never packed, since its reader does not know its size.
+func (s *Stager) StageAsIs(ctx context.Context, id blob.ID, data []byte) (incarnations []uint64, err error) {
+	return s.newUpload(ctx, id, data).wait()
+}
+
+func (s *Stager) newUpload(ctx context.Context, id blob.ID, data []byte) *upload {
+	return &upload{Stager: s, ctx: ctx, partition: s.Directory.Map().PartitionOf(id.Shard), blob: stagedBlob{Blob: Blob{id, data}}, began: time.Now()}
+}
+
+// pack packs the blob of an upload that has not begun, if that is worthwhile.
+func (u *upload) pack() *upload {
+	if u.Directory.Version() < 9 {
+		return u
+	}
+	room, ok := packingRooms.Get().(*[]byte), false
+	if *room, ok = packed.Append((*room)[:0], u.blob.data); !ok {
+		packingRooms.Put(room)
+		return u
+	}
+	//sim:probe blob packed
+	u.room, u.blob.data, u.blob.unpackedBytes = room, *room, len(u.blob.data)
+	return u
+}
+
+// wait makes the upload, for a caller that waits.
+func (u *upload) wait() (incarnations []uint64, err error) {
 	done := make(chan struct{})
-	u := s.newUpload(ctx, id, data, func(acknowledged []uint64, failure error) {
+	u.then = func(acknowledged []uint64, failure error) {
 		incarnations, err = acknowledged, failure
 		close(done)
-	})
+	}
 	u.askHolders()
 	select {
 	case <-done:
-	case <-ctx.Done():
-		u.update(func() { u.failure = ctx.Err() })
+	case <-u.ctx.Done():
+		u.update(func() { u.failure = u.ctx.Err() })
 		<-done
 	}
 	return incarnations, err
-}
-
-func (s *Stager) newUpload(ctx context.Context, id blob.ID, data []byte, then func([]uint64, error)) *upload {
-	return &upload{Stager: s, ctx: ctx, partition: s.Directory.Map().PartitionOf(id.Shard), blob: Blob{id, data}, began: time.Now(), then: then}
 }
 
 // update changes an upload that is under way, and ends it if it has a majority or has failed.
@@ -112,6 +146,9 @@ func (u *upload) update(change func()) {
 		u.review.Stop()
 	}
 	u.mu.Unlock()
+	if u.room != nil && cap(*u.room) <= maxRoomBytes {
+		packingRooms.Put(u.room)
+	}
 	if u.RPC.Forget(u.calls...); err != nil {
 		incarnations = nil
 	}

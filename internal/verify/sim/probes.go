@@ -61,6 +61,8 @@ var probes = []string{
 	"blob repaired",
 	"missing blob left off the list",
 	"blob swept",
+	"blob packed",
+	"blob unpacked for a read",
 	"segment reused",
 	"attachment replayed",
 	"attachment expired",

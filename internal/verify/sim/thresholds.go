@@ -49,6 +49,10 @@ var thresholdEdits = []edit{
 	{routePackage, "MinStrideBytes = 256 << 10", "MinStrideBytes = 4 << 10"},
 	{blobPackage, "const maxOpenFiles = 512", "const maxOpenFiles = 2"},
 
+	// Any blob may be packed, and some have several blocks.
+	{"readgate/internal/storage/packed", "minBytes   = 8 << 10", "minBytes = 0"},
+	{"readgate/internal/storage/packed", "blockBytes = 128 << 10", "blockBytes = 2 << 10"},
+
 	// Half of the processes put every flag in an archive.
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
