@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -45,10 +46,13 @@ func TestARebuiltNodeFetchesEveryCurrentVersionBeforeOldOnes(t *testing.T) {
 	const shards, versions, bodyBytes = 24, 40, 64 << 10
 	link := newSlowLink(2)
 	play(t, nodetest.Options{Nodes: 3, Configure: link.attach}, func(s *stage) {
-		random, half := rand.NewChaCha8([32]byte{}), make([]byte, bodyBytes/2)
+		random, noise := rand.NewChaCha8([32]byte{}), make([]byte, bodyBytes) // which is not packed, so that its mark can be found
 		put := func(shard, mark string) {
-			_, _ = random.Read(half)
-			s.mustAccept(fmt.Sprintf("agent put %s %s%x", shard, marked(mark), half))
+			_, _ = random.Read(noise)
+			request := gateway.CommitRequest{Session: "agent", Writes: []readgate.Write{{Shard: shard, Content: append([]byte(marked(mark)), noise...)}}}
+			if outcome, err := s.Nodes[0].Gateway().Commit(s.t.Context(), request); err != nil || outcome.Verdict != readgate.Accepted {
+				s.t.Fatalf("got %+v, %v", outcome, err)
+			}
 		}
 		for i := range versions {
 			put(fmt.Sprint("doc", i%shards), fmt.Sprint("old", i))
