@@ -104,6 +104,31 @@ Two clusters of 12 nodes ran side by side, once, on saturated cores, with 3,900 
 That saves about 0.15 writes for the same messages, a hundredth of all packets, and can add 20 ms to a rewrite. Only one of a blob's three holders is in the gateway's column, so the other two links have nothing to share.
 Passing the blob on from that holder was not built: in a cluster that has grown, a node has ten partners, and those links would be as idle.
 
+## Making each call cheaper
+
+On twelve nodes that shared six cores, at half the peak, calls for content and their answers were 1.4 of the 4.6 writes between nodes for each attempt. Each row is one profile, in µs for each accept, on a host whose speed moved by 10%.
+
+| change | by itself |
+|---|---|
+| A source answers on its connection's goroutine, unless it needs the disk or a busy replica | It saves a goroutine, a context and a timer for each call. It was not timed alone. |
+| Calls that are due leave with the next round, and a timer makes them only after a tick without one | 2,310 calls a second in place of 2,690. A miss can wait a tick longer. |
+| Each partition's sources are sorted once for each map | Choosing a source had taken 8 to 9 µs. |
+
+Two other ideas lost.
+
+**Pushing each entry as it commits** ("Send due calls for content with the next round, and try prompter pushes"). A source waits a tick after each push, so I expected replicas to be behind often, and reads to ask a second time.
+Letting a push be half a tick early made 0.43 pushes for each attempt in place of 0.36, and the second calls stayed at 0.019.
+
+**Caching a shard for good only at its second miss** ("Try caching another node's shard for good only at its second miss"). A new gateway spends 36 µs an accept on first touches of its arena, mostly for shards that it will not read again for minutes.
+So first misses shared a sixty-fourth of the arena, which grew with each shard that missed again. On six nodes, in two alternating pairs:
+
+| | µs an accept | of those, first touches | bytes fetched for each attempt |
+|---|---|---|---|
+| **cache at the first miss** | 1,260, 1,205 | 70, 39 | 8,834, 9,261 |
+| at the second | 1,137, 1,205 | 30, 42 | 12,330, 12,705 |
+
+The gain is within the noise, and ends once the arena is full. And an agent that thinks for long would lose the base of its delta.
+
 ## What falls short
 
 - Nothing here was measured on separate machines, and the spacing of 1.5 ms comes from the budget of packets, not from trying others.
