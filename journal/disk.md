@@ -37,7 +37,7 @@ The prototype's 6 µs is that same price, shared by three times as many accepts.
 | Blobs are synced once in three ticks, from 3 to 12 ms, where it was 6. | At saturation 490 syncs a second became 287, and the writer's 31 µs became 18, at a sixth more accepts. A node with cores to spare has a short tick, and syncs sooner than before. |
 | A sync's thread asks for turns of 100 µs. | The log's mean sync took 0.88 and 0.90 ms, against 2.0 and 1.5 without. That of blobs took 1.2 and 1.1, against 2.7 and 2.0. The medians of whole requests were within the noise. |
 | A chain may have 8 KiB of deltas, however small its shard. | By a model of `closed` in its steady state, 0.118 blobs for each accept in place of 0.196, and 0.65 KB less. A short run has young chains, and shows little of that. |
-| Blobs of 8 KiB or more are packed. | Blobs wrote 3.0 KB an accept in place of 4.7. Packing takes 3 µs and unpacking on three nodes 6, and the blobs' row rose from 31 to 38. |
+| Blobs of 8 KiB or more are packed. | Blobs wrote 3.0 KB an accept in place of 4.7. Packing takes 3 µs and unpacking on three nodes 6, and the blobs' row was 38 and 38 against 32, 30 and 40. |
 
 ### A sync waits for a core
 
@@ -73,7 +73,7 @@ These are for 15 KB, on busy cores: the size that is left, and the µs to pack i
 The gateway packs a blob once. It then stays packed between nodes, on disk and in a rebuild, and is unpacked for the arena or for a read. Packing in each blob store would have needed no new message, but packs three times and spares no link.
 Content that does not lose an eighth in its first block is sent as it is.
 
-I expected the kernel and the links to repay all of the CPU. They repay about a quarter, so **this buys 12% of the disks' bytes with 1% of the CPU**. Without it the target is missed. Content that is random gains nothing, and would miss it too.
+I expected the kernel and the links to repay all of the CPU. They repay a few µs at most, so **this buys 12% of the disks' bytes with 1% of the CPU**. Without it the target is missed. Content that is random gains nothing, and would miss it too.
 
 ## The result
 
