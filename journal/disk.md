@@ -33,6 +33,7 @@ The prototype's 6 µs is that same price, shared by three times as many accepts.
 |---|---|
 | The log keeps up to as many spares as it has segments, where it kept three. | No change at this scale. At the full one a cut frees six segments or more, so half were deleted, made again and filled with zeros. In a test with cuts of ten segments it now makes no new file. |
 | Zeros are written ahead in parts of 16 KiB, and not 256. | The kernel's count fell from 101 to 58 MB/s, where the nodes wrote 54. It [counts whole folios](write-once.md#the-kernels-count), which are as large as a file's first writes. No CPU was saved. |
+| A log whose records are 64 KiB or more reserves its new files, and writes no zeros. | At the full scale zeros would add 80 MB/s until the first cuts. That is arithmetic: the records are smaller at this one. |
 | A blob's file is reserved ahead. | The blobs' row fell from 48 to 44 µs, in one run each. With steps of 4 MiB a file had too many extents for its inode, and on twelve nodes a fifth of each sync wrote their list. So there are now three steps. |
 | Blobs are synced once in three ticks, from 3 to 12 ms, where it was 6. | At saturation 490 syncs a second became 287, and the writer's 31 µs became 18, at a sixth more accepts. A node with cores to spare has a short tick, and syncs sooner than before. |
 | A sync's thread asks for turns of 100 µs. | The log's mean sync took 0.88 and 0.90 ms, against 2.0 and 1.5 without. That of blobs took 1.2 and 1.1, against 2.7 and 2.0. The medians of whole requests were within the noise. |

@@ -13,7 +13,9 @@ import (
 const (
 	// In the largest segments a step of zeros is 256 KiB, which adds little to the sync that stores it.
 	zeroedSteps = 128
-	// They are reserved up to 2, 8 and 32 MiB. A file in more pieces needs a block to list them, which each sync must write.
+	// Zeros double the bytes. A log whose step would not last for this many writes is busy, and its disk needs those more.
+	minWritesPerStep = 4
+	// The largest segments are reserved up to 2, 8 and 32 MiB. A file in more pieces needs a block to list them, which each sync must write.
 	firstReservedShare, reservedGrowth = 16, 4
 )
 
@@ -22,26 +24,27 @@ var zeros [4 * pageBytes]byte
 
 // grow readies the active file for a write of some size, and for those after it.
 func (w *writer) grow(bytes int64) error {
-	end := w.usedBytes + bytes
-	if end <= w.readyBytes {
+	end, step := w.usedBytes+bytes, max(pageBytes, w.opts.SegmentBytes/zeroedSteps)
+	switch {
+	case end <= w.writtenBytes:
+		return nil
+	case w.opts.Sequential && bytes < max(pageBytes, step/minWritesPerStep):
+		return w.zero(end, min(end+step, w.opts.SegmentBytes))
+	case end <= w.reservedBytes:
 		return nil
 	}
-	left := w.opts.SegmentBytes - end
-	if !w.opts.Sequential {
-		w.readyBytes = end + max(0, min(max(w.opts.SegmentBytes/firstReservedShare, reservedGrowth*end)-end, left))
-		err := w.file.Preallocate(w.usedBytes, w.readyBytes-w.usedBytes)
-		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the write may fit even so
-			return nil
-		}
-		return err
-	}
-	step := min(max(pageBytes, w.opts.SegmentBytes/zeroedSteps), left)
-	if bytes >= step { // the next record would outgrow the step too
+	w.reservedBytes = max(end, min(max(w.opts.SegmentBytes/firstReservedShare, reservedGrowth*end), w.opts.SegmentBytes))
+	err := w.file.Preallocate(w.usedBytes, w.reservedBytes-w.usedBytes)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the write may fit even so
 		return nil
 	}
-	for w.readyBytes = end; w.readyBytes < end+step; {
-		n, err := w.file.WriteAt(zeros[:min(int64(len(zeros)), end+step-w.readyBytes)], w.readyBytes)
-		if w.readyBytes += int64(n); err != nil {
+	return err
+}
+
+func (w *writer) zero(from, to int64) error {
+	for w.writtenBytes = from; w.writtenBytes < to; {
+		n, err := w.file.WriteAt(zeros[:min(int64(len(zeros)), to-w.writtenBytes)], w.writtenBytes)
+		if w.writtenBytes += int64(n); err != nil {
 			return err
 		}
 	}

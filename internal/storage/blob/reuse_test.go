@@ -68,6 +68,21 @@ func TestALogsSegmentGrowsInStepsAndNotPastItsSize(t *testing.T) {
 	}
 }
 
+func TestALogWritesNoZerosAheadOfLargeRecords(t *testing.T) {
+	const segmentBytes = 8 << 20
+	const recordBytes = segmentBytes / zeroedSteps / minWritesPerStep
+	fs := vfs.NewMem()
+	s := openLog(t, fs, segmentBytes)
+	check(t, s.Write(testID(0), make([]byte, recordBytes-headerBytes)))
+	if size := segmentSizes(t, fs)[0]; size != recordBytes {
+		t.Errorf("a large record took %d bytes", size)
+	}
+	check(t, s.Write(testID(1), nil))
+	if size := segmentSizes(t, fs)[0]; size != recordBytes+pageBytes+segmentBytes/zeroedSteps {
+		t.Errorf("with a small one the file has %d bytes", size)
+	}
+}
+
 func TestALogThatIsCutManySegmentsAtATimeMakesNoNewFile(t *testing.T) {
 	const pages, segmentsPerCut = 16, 10
 	const perCut = pages * segmentsPerCut

@@ -48,9 +48,10 @@ type writer struct {
 	active     *segment    // nil until there is something to write
 	file       *sharedFile // the active segment's
 	usedBytes  int64       // of the active segment
-	readyBytes int64       // the part of its file that has blocks; see grow.go
 	entries    []entry     // of the active segment
 	buf        []byte
+	// These are how far its file has old contents or zeros, and how far it has been reserved; see grow.go.
+	writtenBytes, reservedBytes int64
 
 	nextSync time.Time // only run uses it
 	leftOver bool      // the last group could not hold the whole queue; mu guards it
@@ -237,7 +238,7 @@ func (w *writer) begin() error {
 	if err != nil {
 		return err
 	}
-	w.active, w.file, w.readyBytes = seg, share(file), seg.fileBytes
+	w.active, w.file, w.writtenBytes, w.reservedBytes = seg, share(file), seg.fileBytes, 0
 	w.keepOpen(seg, w.file)
 	w.mu.Lock()
 	defer w.mu.Unlock()
