@@ -96,7 +96,7 @@ func (t *trial) judge() error {
 		"share of capacity": !flood || usefulRate(t.flooded) >= minShareOfCapacity*t.capacity,
 		"bystanders":        flood || undisturbed(&t.during.Total), // in a flood of their own holder, they wait like the rest
 		"recovery":          undisturbed(&t.after.Total),
-		"quick refusals":    quantile(t.answers[http.StatusTooManyRequests], 0.99) <= maxRefusalTime,
+		"quick refusals":    flood || quantile(t.answers[http.StatusTooManyRequests], 0.99) <= maxRefusalTime, // newcomers wait until their deadlines
 		"answers in time":   t.slowest() <= maxAnswerTime && len(t.answers[http.StatusServiceUnavailable]) == 0,
 		"no election":       t.elections == 0,
 		"memory":            float64(t.residentBytes) <= maxResidentShare*float64(t.memoryBytes),

@@ -21,7 +21,7 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	go m.Run(ctx)
 	server.Observe(m.Observe)
 	server.Admin.Mount("GET /metrics", metrics.Handler(metrics.Config{
-		Node: n, Monitor: m, Traffic: traffic, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
+		Node: n, Monitor: m, Traffic: traffic, Admission: server.Admission(), Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
 		CertificateExpiry: o.certificateExpiry, Timings: metrics.Time(ctx, n),
 	}))
 	dashboard.Mount(server.Admin, n)

@@ -26,6 +26,8 @@ That memory is really in use, and a new request of the flood looks like a bystan
 **Tried, and taken out.** Giving back a request's room as it is cut off makes the test pass. But nothing then bounds the requests that have yet to run to their ends:
 with `--memory 1GiB` and none of them running, all of 100,000 were let in, which is 3,125 MiB. Letting the bystander wait for that room holds the same memory. So no fix is left to try.
 
+**[Places for attempts](../admitting-attempts.md) do not cure it.** They order the queue for work, and this refusal is for memory, before any queue. The bystander's first request has no place, and nor have the flood's.
+
 **Chunked uploads that are closed with no answer.** This was suspected to be another bug, and is the documented limit on stalled requests. With `--memory 256MiB`, up to 57 of 300 simultaneous chunked uploads of 1.25 MiB were reset, in some runs.
 A build that logged each cut showed that limit as the cause of all 20 in its runs. Such an upload is read for a while before it can be refused, and counts for 160 KiB or more meanwhile.
 Uploads with a length met it at 3,000, twice. With 1 GiB none of 3,000 of either kind did. Nothing of an upload that is cut off is applied.

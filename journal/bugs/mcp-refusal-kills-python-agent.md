@@ -26,6 +26,8 @@ A refused `initialize` or `tools/list` got a JSON-RPC error, which the SDK raise
 - A batch that has a cancellation, or [over eight messages](unchecked-posts-take-memory.md).
 - Any post behind a proxy that reaches no node. The proxy does not read JSON-RPC, so no fix is possible there.
 
+[Places for attempts](../admitting-attempts.md) cure none of these. They order the queue for work, whose refusals are tool errors already. These come from an outage, or from a lack of memory or connections.
+
 Nothing wrong is accepted in any of them. The session is the URL's, so an agent that connects again has lost nothing.
 
 **Cost.** A client that retried by HTTP's 429 or 503 now gets the tool error, as it already did for the gateway's refusals. The metrics still count the refusal.

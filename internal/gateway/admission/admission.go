@@ -15,6 +15,9 @@
 // that costs a hundred times more. Space in the log cannot be given back, so a session that
 // takes much more of it than it sent pays with time: see [Pass.Logged].
 //
+// A limit on requests is not enough either. If all agents may begin attempts, each attempt is slow, and its reads
+// go stale. So the attempts that have begun go first, and new ones wait: see places.go, gate.go and window.go.
+//
 // These invariants hold:
 //
 //   - No session holds more than its share of a pool, or else it holds just one charge.
@@ -29,7 +32,8 @@
 //   - Waits cannot form a cycle. A request that waits for the usual work holds none of any size,
 //     and one that holds buffers never waits for more.
 //
-// While a pool has room, a charge is two atomic additions, with no lock or allocation.
+// While a pool has room, a charge is a few atomic operations, with no allocation or timer. One request in
+// about 30 takes a lock as it ends, to measure the node's speed.
 package admission
 
 import (

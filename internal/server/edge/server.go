@@ -167,6 +167,9 @@ func New(cfg Config) *Server {
 // Config returns the server's, with its defaults filled in. It may not be changed.
 func (s *Server) Config() *Config { return &s.cfg }
 
+// Admission returns what admits the node's requests.
+func (s *Server) Admission() *admission.Controller { return s.admission }
+
 // Tokens returns the node's copy of the table of tokens.
 func (s *Server) Tokens() *access.Store { return s.tokens }
 

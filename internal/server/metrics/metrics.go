@@ -18,6 +18,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
@@ -26,10 +27,11 @@ import (
 
 // Config says where the figures come from.
 type Config struct {
-	Node    *node.Node
-	Monitor *monitor.Monitor
-	Traffic *transport.Traffic
-	Version string
+	Node      *node.Node
+	Monitor   *monitor.Monitor
+	Traffic   *transport.Traffic
+	Admission *admission.Controller
+	Version   string
 	// The node's directory, for the free space around it.
 	FS  vfs.FS
 	Dir string
@@ -49,6 +51,7 @@ func Handler(cfg Config) http.Handler {
 			s, status := scrape(out), cfg.Node.Status()
 			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
 			s.requests(cfg.Monitor)
+			s.admission(cfg.Admission)
 			s.waste(cfg.Monitor.Waste())
 			s.cluster(&status, cfg.Node.Map(), cfg.Node.Lacking())
 			if status.Leader == status.Node {
