@@ -1,3 +1,6 @@
+// The model runs on one goroutine, and would take many minutes under the race detector.
+//go:build !race
+
 package admission_test
 
 import (
@@ -74,6 +77,7 @@ type modelNode struct {
 	hear     func(string, *admission.News)
 	admitted []*agent
 	refusals int
+	outbox   []func()
 }
 
 func (n *modelNode) Listen(hear func(string, *admission.News)) { n.hear = hear }
@@ -87,9 +91,20 @@ func (n *modelNode) Addresses() (others []string) {
 	return others
 }
 
+// Send leaves the news for the next step, so that its order does not depend on the scheduler.
 func (n *modelNode) Send(to string, news *admission.News) {
 	i, _ := strconv.Atoi(to)
-	n.w.nodes[i].hear(n.address, news)
+	n.w.mu.Lock()
+	defer n.w.mu.Unlock()
+	n.outbox = append(n.outbox, func() { n.w.nodes[i].hear(n.address, news) })
+}
+
+// take empties a list that w.mu guards.
+func take[T any](w *world, list *[]T) (items []T) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	items, *list = *list, nil
+	return items
 }
 
 type agent struct {
@@ -161,6 +176,11 @@ func (w *world) run(load float64, lasting time.Duration) *phase {
 	for begun := 0; time.Since(p.began) < lasting; {
 		time.Sleep(modelStep)
 		synctest.Wait()
+		for _, n := range w.nodes {
+			for _, deliver := range take(w, &n.outbox) {
+				deliver()
+			}
+		}
 		for ; float64(begun) < time.Since(p.began).Seconds()*load*p.capacity; begun++ {
 			w.beginTask()
 		}
@@ -245,9 +265,7 @@ type until struct {
 func (u until) Deadline() (time.Time, bool) { return u.deadline, true }
 
 func (w *world) takeWoken() {
-	for len(w.woken) > 0 {
-		woken := w.woken
-		w.woken = nil
+	for woken := take(w, &w.woken); len(woken) > 0; woken = take(w, &w.woken) {
 		slices.SortFunc(woken, func(a, b *agent) int { return a.id - b.id })
 		for _, a := range woken {
 			a.decided(a.pass.Woken())

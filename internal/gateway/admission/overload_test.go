@@ -1,3 +1,5 @@
+//go:build !race
+
 package admission_test
 
 import (

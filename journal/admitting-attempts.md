@@ -1,0 +1,77 @@
+# Admitting attempts
+
+## The problem
+[Admission](admission.md) bounded a node's requests in progress. Nothing bounded the attempts under way. With as many agents as ten seconds of capacity, every read of an attempt queued or got 429,
+attempts took many seconds, and over half went stale. Their agents kept the queues full, so the cluster stayed there after the load had fallen. On three nodes that shared one core, release 8 made
+48% of its capacity at five times the load, and 27% half a minute after that had fallen to 60%. A 15 s outage did the same.
+
+Four things in the earlier rule let that happen. A newcomer that had waited 2 s went ahead of attempts under way. A rejected agent started again at the back. A node knew only the attempts whose reads it had served.
+And the smallest limit on work, 8 MiB, is half a second of work for a third of a core.
+
+## The design
+- **Places.** A table says, by the session's hash, when its attempt began. A commit ends the place, and a rejection gives it back with its age. Places are never counted. I first meant to count them,
+  but then an agent that thinks holds one, and no timeout suits both 20 ms and 30 s of thought. What is bounded is still the work in progress, and a place only says who goes first.
+- **The oldest attempt first.** Thinkers come back in waves, which no limit at the start can foresee. An order by age finishes some attempts quickly, where an order by arrival slows all of them.
+- **A gate** holds newcomers until their deadlines. A refusal costs about 28 µs, and an agent is back a second later, so a quick refusal is the dear one. Real nodes refuse about 3,000 a second where they refused 6,000.
+- **Nodes tell each other of places,** but only those that have asked, because newcomers wait there. News that comes late moves a waiting request forward.
+- **A window** fits the work in progress to the node's speed.
+
+A commit's waiting used to be reviewed after 0.7 s, by its position in the queue. That went, with the overdue rule, the second estimate of speed in each line, the check before a commit's body was read, and each waiter's timer.
+The package still grew, by about 700 lines. I had hoped to shrink it.
+
+## The model
+`fleet_test.go` runs the real admission on a fake clock, for three nodes that share a core and 15,000 agents. A minute costs it a few seconds. It has rounds, refusals that take time, and conflicts.
+Its capacity is the rate with no conflict and no refusal. These are its figures at five times that load:
+
+| fleet | release 8 | now | release 8, long after the load fell to 60% |
+|---|---|---|---|
+| seven reads and a commit | 51% | 87% | 53%, with all agents busy |
+| the same, with one name for all of an agent's tasks | 51% | 88% | 53%, the same |
+| a random node for each request | 52% | 87% | 53%, the same |
+| both, on six nodes | 51% | 86% | 52%, the same |
+| 4,000 agents | 77% | 94% | recovered |
+| a link of 100 ms | 66% | 83% | recovered |
+| 30 s of thought | 73% | over 80% | recovered |
+| agents that only read | 94% | 102% | recovered |
+
+Every fleet now recovers, also from an outage. Over 100% means that tasks which were half done at the start were finished.
+
+## The window's law
+All rows have places and the gate. They are the share of capacity at five times the load. The first three rows let attempts that had begun have 16 MiB, whatever the window.
+
+| law | usual | random nodes | link of 100 ms | why it lost |
+|---|---|---|---|---|
+| climb towards the best rate² ÷ work in progress | 67% | 72% | 91% | Nodes share a bottleneck. One that shrinks its window only loses its share, and its requests get no quicker. |
+| 1 MiB, fixed | 85% | 87% | 36% | It is a setting. |
+| 40 ms of the measured rate | 81% | 87% | 32% | If the link is slower than that, the window falls to its floor. |
+| 25 ms of the rate, only while the cores are saturated | 88% | 88% | 64% | The idle time is known half a second late, so it overshoots again and again. |
+| the same, and idle cores raise the aim, which then falls by 2% for each sample | 88% | | 84% | |
+| the same, by 1% | 88% | | 91% | Chosen, with 20 ms. |
+
+Only the last of these is in the history. I also thought of learning the link's time by shrinking the window now and then, as BBR does. That makes agents wait below capacity, and nodes would have to probe at the same moment.
+
+The tests then found three more faults.
+
+- **Full cores do not mean overload.** Small rounds fill a core at 60% of its capacity, so on the slow link 1,137 requests waited. While the gate is open, requests must now also take three times as long as they lately did at best.
+- **Attempts piled up at one node.** Six nodes with roaming agents stayed at 70% after an outage, with commits taking 4.6 s. The node with the smallest window held back attempts that the others kept letting in.
+  A window now grows while such attempts pile up. I had first blamed the cold start, and a small first window did not cure it. It stayed, since it bounds how many attempts begin at once.
+- **Agents that only read** are always under way. With 16 reads to every place, 5,000 of them got 3,697 refusals where they had had none. A place is now as long as attempts that commit, so with no commits it is one read.
+
+Random nodes could also be served with no message, if all nodes put sessions in one order by a hash, as WeChat's DAGOR does. I did not build it: the same few sessions win until the hash changes, and each change cuts off the attempts under way.
+
+## The backlog
+Ten seconds of capacity cannot be worked off in ten seconds by the 40% that is spare. It takes 25 s at best, so no order can give everybody the usual waits by then. The order only decides who waits.
+
+| order of newcomers | p99 of reads in the flood, with retries | new tasks' reads, 10 to 15 s after it |
+|---|---|---|
+| by arrival, so that a retry is a new draw | 16.6 s, and 38 s for those that were left | 3.3 s |
+| two turns in three for those that have not been refused | 19 s | 3.3 s: their own queue never empties |
+| the longest wait first, across refusals, but the latest first once fewer arrive than start | 11 to 14 s | 0.1 to 0.4 s |
+
+## Real nodes
+Three nodes shared one core, and a client had another. Capacity is the rate of 200 agents on 40,000 shards in a new cluster, for 4 s. The flood is 13,000 to 18,000 agents on 25 shards for each commit a second.
+The machine's other cores were busy, and one build's capacity ranged from 1,280 to 2,170 accepts a second, so single runs say little.
+
+REAL
+
+In a profile of a flood, refusals took 7% of the core, and a timer for each waiter 3%, which is why there is now one for each pool. The rest is spread thin: conflicts, collections of a larger heap, and sockets that are no longer in the cache.
