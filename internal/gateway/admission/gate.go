@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// overdraft is how many times the room for usual work may be held, by attempts that have begun.
-	overdraft = 2
+	// Attempts that have begun may hold overdraft times the room for usual work, but only maxOverdraft times its fixed limit.
+	overdraft, maxOverdraft = 4, 2
+	// Those are piling up once pileUp times the room is waiting.
+	pileUp = 8
 	// minPassedOver is the fewest requests that are finished before a newcomer is overdue.
 	minPassedOver = 16
 )
@@ -36,7 +38,7 @@ func newGate(places *places, saturated func() bool) *gate {
 func (g *gate) shut() bool { return g.waiting.Load() > 0 }
 
 // admits is queue.admits. Attempts that have begun pass the newcomers without taking the lock.
-func (g *gate) admits(demand, room int64, pass *Pass) bool {
+func (g *gate) admits(demand, room, begunRoom int64, pass *Pass) bool {
 	waiting := g.waiting.Load()
 	switch {
 	case waiting == 0 && demand <= room, pass.role == resetting:
@@ -44,7 +46,7 @@ func (g *gate) admits(demand, room int64, pass *Pass) bool {
 	case pass.starts():
 		return false
 	default:
-		return demand-waiting <= overdraft*room
+		return demand-waiting <= begunRoom
 	}
 }
 

@@ -55,7 +55,7 @@ func recovers(t *testing.T, w *world, backlog int) {
 	const settling = 10 * time.Second
 	w.run(usualLoad, settling)
 	next := w.run(usualLoad, 2*time.Second)
-	if t.Logf("10 s later: %v", next); p99(next.newer) > 500*time.Millisecond+2*w.link || p99(next.commits) > 250*time.Millisecond+4*w.link {
+	if t.Logf("10 s later: %v", next); p99(next.newer) > 100*time.Millisecond+6*w.link || p99(next.commits) > 250*time.Millisecond+4*w.link {
 		t.Error("new work still waits for the backlog")
 	}
 	w.run(usualLoad, time.Duration(float64(backlog)/((0.8-usualLoad)*w.capacity())*float64(time.Second))-settling)

@@ -96,7 +96,7 @@ func (p *pool) release(slot int, c charge, used bool) {
 		g.finished++
 	}
 	if look {
-		g.window.look(p.node.held(), g.shut(), p.node.queued > g.waiting.Load()+p.node.room())
+		g.window.look(p.node.held(), g.shut(), p.node.queued > g.waiting.Load()+pileUp*p.node.room())
 	}
 	p.node.dispatch()
 	p.dispatchSession(slot)

@@ -96,12 +96,17 @@ func (q *queue) room() int64 {
 	return min(q.limit+q.extra.Load(), q.gate.window.size.Load())
 }
 
+// begunRoom is the room at a gate for attempts that have begun.
+func (q *queue) begunRoom() int64 {
+	return min(overdraft*q.room(), maxOverdraft*(q.limit+q.extra.Load()))
+}
+
 // admits reports whether a request need not wait, given the demand with its cost. It needs no lock.
 func (q *queue) admits(demand int64, pass *Pass) bool {
 	if q.gate == nil {
 		return demand <= q.room()
 	}
-	return q.gate.admits(demand, q.room(), pass)
+	return q.gate.admits(demand, q.room(), q.begunRoom(), pass)
 }
 
 // mayHaveWaiters reports whether any request can be waiting at some demand. It needs no lock.
@@ -112,7 +117,7 @@ func (q *queue) mayHaveWaiters(demand int64) bool {
 // roomFor returns the most that may be held once a waiter has been granted.
 func (q *queue) roomFor(w *waiter) int64 {
 	if g := q.gate; g != nil && (w.standing == begun || q.queued > g.waiting.Load() || g.overdue(w.line, len(q.lines))) {
-		return overdraft * q.room() // it is work that has begun, or competes with such work
+		return q.begunRoom() // it is work that has begun, or competes with such work
 	}
 	return q.room()
 }

@@ -7,11 +7,12 @@ import (
 )
 
 const (
-	// quickWork is how long a saturated node tries to take over a usual request. An attempt then takes a fraction of a second.
-	quickWork = 20 * time.Millisecond
+	// quickWork is how much of a saturated node's time the window holds. With the overdraft a request takes two to four times
+	// as long, and an attempt a fraction of a second.
+	quickWork = 12 * time.Millisecond
 	// While no newcomer waits, the window shrinks only if requests take slowFactor times as long as that,
 	// and slowerFactor times as long as they have lately taken at best. That best goes up by leastDrift with each sample.
-	slowFactor, slowerFactor, leastDrift = 5, 3, 1.002
+	slowFactor, slowerFactor, leastDrift = 8, 3, 1.002
 	// minWindow has room for the largest of the usual requests, and for 64 reads.
 	minWindow = 256 << 10
 	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
@@ -27,13 +28,13 @@ const (
 // to itself, and may be a second's work for one that shares them. Reads would go stale while their attempts took many seconds.
 //
 // Slow requests alone are no sign of overload, since a disk or a link may be slow. So the window shrinks only while the
-// cores are saturated, and if they fall idle with newcomers waiting, it aims at the time that requests then take.
+// cores are saturated, and if they fall idle with newcomers waiting, it aims at a longer time.
 //
 // Its pool's lock guards it, except for size and done.
 type window struct {
 	saturated  func() bool
 	size, done atomic.Int64
-	aim, least float64 // seconds that a request takes
+	aim, least float64 // seconds: of work in the window, and that requests have lately taken at best
 
 	// The sample.
 	began                   time.Time
@@ -65,14 +66,17 @@ func (w *window) look(held int64, shut, behind bool) {
 	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
 	takes := mean / rate // by Little's law
 	w.least = max(min(takes, w.least*leastDrift), time.Millisecond.Seconds())
-	if shut && !saturated {
-		w.aim = min(max(w.aim, takes*growth), 2*w.aim)
-	} else {
+	switch {
+	case !shut: // it rises by steps, since a node that has just started is slow for a moment
+		w.aim = max(quickWork.Seconds(), min(w.least/2, w.aim*growth))
+	case !saturated:
+		w.aim = max(w.aim, min(takes, w.aim)*growth)
+	default:
 		w.aim = max(quickWork.Seconds(), w.aim*aimDecay)
 	}
 	size := float64(w.size.Load())
 	// The constant part evens out the windows of nodes that share their cores.
-	if aimed := rate*w.aim + minWindow/2; saturated && !behind && (shut || takes > max(slowFactor*w.aim, slowerFactor*w.least)) {
+	if aimed := rate*w.aim + minWindow/4; saturated && !behind && (shut || takes > max(slowFactor*quickWork.Seconds(), slowerFactor*w.least)) {
 		size = max(aimed, min(size, mean))
 		size *= math.Pow(aimed/size, shrinkPower)
 	} else {
