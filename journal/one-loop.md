@@ -1,5 +1,7 @@
 # The request path: steps, states and loops
 
+[A later change](loops.md) keeps commits in their batch.
+
 Chosen: **a batch takes all its requests through one step before the next, a request waits in a named state, and each commit gets a batch of its own.**
 The first design was a loop that owns its connections and serves on the poller's goroutine. Its scheduling was built, and [gained nothing](#loops).
 

@@ -341,14 +341,10 @@ func (b *batch) turnFrom(x *Exchange) *Exchange {
 
 // GoAlone implements gateway.Sharer. It leaves the batch nothing to do but this request.
 func (x *Exchange) GoAlone() {
-	assert.That(x.batch != nil, "a request waits only while it is being served")
-	x.filing.release(x)
-	x.batch.handOn()
-}
-
-// handOn moves all but the request that is being served to another goroutine.
-func (b *batch) handOn() {
-	if b.idle() {
+	b := x.batch
+	assert.That(b != nil, "a request waits only while it is being served")
+	x.filing.noteLeaving(x)
+	if x.filing.release(x); b.idle() {
 		return
 	}
 	//sim:probe request left a batch of several

@@ -58,9 +58,6 @@ func (x *Exchange) Commit(intent Intent) *api.Problem {
 
 func beginCommit(x *Exchange) (p *api.Problem) {
 	c, answer := &x.change, answerCommit
-	if len(x.body.bytes()) > admission.SmallBytes { // judging it would hold up the others
-		x.batch.handOn()
-	}
 	x.Caller.Waker = waker{x}
 	if c.Take != nil {
 		answer = answerTake

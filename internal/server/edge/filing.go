@@ -66,6 +66,13 @@ func (f *filing) release(x *Exchange) {
 	}
 }
 
+// noteLeaving comes before release, for a request that leaves its batch. The gateway may have yet to see a post's commits.
+func (f *filing) noteLeaving(x *Exchange) {
+	if f.shown && x.Event.Kind == KindCalls && x.Event.Status == 0 && f.unread != (arrival.Unread{}) {
+		f.addWhatCame(x)
+	}
+}
+
 func (f *filing) noteRefusal(x *Exchange, p *api.Problem) {
 	//sim:plant retry-forgets-first-copy insert f.withdraw(x); return
 	switch {

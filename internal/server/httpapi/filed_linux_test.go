@@ -2,12 +2,15 @@ package httpapi_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/server/httpapi"
 )
 
@@ -91,4 +94,17 @@ func TestNodesTimeMovesOnOnceInputHasBeenFiled(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 		s.awaitFiled()
 	})
+}
+
+// A batch of calls leaves the other requests, and so counts as filed, before the gateway has seen its commit.
+func TestPostIsInTheTableOnceItCountsAsFiled(t *testing.T) {
+	g := newStub()
+	g.hold = make(chan struct{})
+	defer close(g.hold)
+	s := serve(t, httpapi.Config{Gateway: g})
+	post := "[" + keyedWrite("a", "k", 1) + "]"
+	s.dial(head("POST /s/bob/mcp", fmt.Sprint("Content-Length: ", len(post))) + post)
+	<-g.commits
+	s.awaitFiled()
+	equal(t, "copies", len(g.arrivals.Copies([]arrival.Tag{{ID: readgate.KeyID(readgate.SessionID("bob"), "k")}})), 1)
 }
