@@ -234,6 +234,10 @@ func (b *batch) finish(x *Exchange) {
 
 // advance puts a request in the queue for its next step, once a handler has returned.
 func (b *batch) advance(x *Exchange, p *api.Problem) {
+	if p == nil && x.change.committing.Waits() == gateway.ForWake {
+		b.park(x)
+		return
+	}
 	if p != nil {
 		x.Front.Failed(x, p)
 		x.change.upload.end(x, p)
@@ -265,18 +269,24 @@ func (b *batch) advance(x *Exchange, p *api.Problem) {
 
 // await sets aside a request that the gateway has begun to work on.
 func (b *batch) await(x *Exchange) {
-	switch c := x.change.committing; {
-	case c.Waits() == gateway.ForWake:
-		//sim:probe commit was parked
-		waker{b.turnFrom(x)}.Wake()
-	case c.Waits() == gateway.ForNothing && c != gateway.Committing{}:
+	if c := x.change.committing; c.Waits() == gateway.ForNothing && c != (gateway.Committing{}) {
 		b.setAside(x, heard)
-	default:
-		if b.deadline == nil {
-			b.deadline = x.budget.bare()
-		}
-		b.setAside(x, joined)
+		return
 	}
+	if b.deadline == nil {
+		b.deadline = x.budget.bare()
+	}
+	b.setAside(x, joined)
+}
+
+// park lets go of a commit that will be woken. Whoever works on it meanwhile may already be looking whether its client has left.
+func (b *batch) park(x *Exchange) {
+	//sim:probe commit was parked
+	x.conn.looking.Lock()
+	x.filing.release(x)
+	x.Req.ReleaseParser()
+	x.conn.looking.Unlock()
+	waker{b.turnFrom(x)}.Wake()
 }
 
 // recordAgain gives the overdue answers their second records, in one round. A round for each would add load just when rounds are slow.

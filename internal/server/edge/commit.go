@@ -58,6 +58,7 @@ func (x *Exchange) Commit(intent Intent) *api.Problem {
 
 func beginCommit(x *Exchange) (p *api.Problem) {
 	c, answer := &x.change, answerCommit
+	x.filing.complete(x) // which a parked commit cannot do afterwards
 	x.Caller.Waker = waker{x}
 	if c.Take != nil {
 		answer = answerTake

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"sync"
 	"time"
 
 	"readgate"
@@ -19,7 +20,8 @@ type conn struct {
 	*http1.Conn
 	server   *Server
 	exchange *Exchange   // nil between requests
-	left     func() bool // HasLeft, bound once
+	left     func() bool // hasLeft, bound once
+	looking  sync.Mutex  // see batch.park
 	window   schedule.Window
 	stall    admission.Stall
 	account  admission.Account // of its last request, and most likely of its next
@@ -39,7 +41,16 @@ type conn struct {
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {
-	return &conn{Conn: accepted, server: s, left: accepted.HasLeft, peer: identity.Peer{Conn: accepted}}
+	c := &conn{Conn: accepted, server: s, peer: identity.Peer{Conn: accepted}}
+	c.left = c.hasLeft
+	return c
+}
+
+// hasLeft is HasLeft for the gateway, which may ask on another goroutine.
+func (c *conn) hasLeft() bool {
+	c.looking.Lock()
+	defer c.looking.Unlock()
+	return c.HasLeft()
 }
 
 // expect gives the connection an exchange for the request that has been received, and starts to load what that will need.

@@ -81,6 +81,7 @@ func (p Post) Withdraw() { p.x.filing.withdraw(p.x) }
 
 // Operation returns the round of the request's batch, and room for one read or commit in it.
 func (p Post) Operation() (*gateway.Round, *gateway.Reading, *gateway.Committing) {
+	p.x.filing.complete(p.x) // as in beginCommit
 	p.x.Caller.Waker = waker(p)
 	return &p.x.batch.making, &p.x.fetch.reading, &p.x.change.committing
 }
