@@ -211,7 +211,7 @@ func (b *batch) resume(x *Exchange) {
 		b.advance(x, x.afterQueue(x.pass.Woken()))
 		return
 	}
-	if c := x.change.committing; c.Waits() != gateway.ForNothing {
+	if c := x.change.committing; x.next.state == joined && c.Waits() != gateway.ForNothing {
 		if c.Resume(x.Ctx, &b.making); c.Waits() != gateway.ForNothing {
 			b.advance(x, nil)
 			return
@@ -234,7 +234,7 @@ func (b *batch) finish(x *Exchange) {
 
 // advance puts a request in the queue for its next step, once a handler has returned.
 func (b *batch) advance(x *Exchange, p *api.Problem) {
-	if p == nil && x.change.committing.Waits() == gateway.ForWake {
+	if p == nil && x.next.state == joined && x.change.committing.Waits() == gateway.ForWake { // in any other state it may have been released
 		b.park(x)
 		return
 	}
