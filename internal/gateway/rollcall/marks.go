@@ -27,6 +27,7 @@ import (
 )
 
 const (
+	// markEvery lies between a node's marks in a small cluster; see markGap.
 	markEvery = 25 * time.Millisecond
 	// markBehind is how far in the past a mark lies at least, so that the commits which are served promptly need no flags.
 	markBehind = 15 * time.Millisecond
@@ -38,6 +39,11 @@ const (
 	archiveGap   = 50 * time.Microsecond
 	archiveLasts = time.Minute
 )
+
+// markGap returns the time between a node's marks. Up to twice the usual, it keeps the leader to a thousand a second.
+func markGap(nodes int) time.Duration {
+	return min(max(time.Duration(nodes)*time.Millisecond, markEvery), 2*markEvery)
+}
 
 // An archive has flags that are too many to send each time, in order. A message leaves them out if its receiver has the ID.
 type archive struct {
@@ -159,7 +165,7 @@ func (r *Roll) sendMarks(incarnation uint64) {
 			began := time.Now()
 			m := r.mark(began)
 			m.incarnation, m.wanted = incarnation, r.isBefore(&r.marking.wantedUntil)
-			if r.send(m); !wait.For(r.running, max(markEvery/5, markEvery-time.Since(began))) {
+			if r.send(m); !wait.For(r.running, max(markEvery/5, markGap(r.nodes())-time.Since(began))) {
 				return
 			}
 		}

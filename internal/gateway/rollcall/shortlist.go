@@ -41,7 +41,7 @@ type Needs struct {
 // Shortlist returns the nodes whose marks do not meet a commit's needs. It never waits.
 func (r *Roll) Shortlist(n *Needs) Shortlist {
 	t, now := r.marking.tally.Load(), time.Now()
-	if r.wantMarks(now); now.Sub(t.asked) > tallyLasts || t.epoch != r.directory.Map().Epoch || t.flagsAny(n, r.self) {
+	if r.wantMarks(now); t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.flagsAny(n, r.self) {
 		return Shortlist{}
 	}
 	list := Shortlist{UpTo: math.MaxInt64, since: t.since}

@@ -16,10 +16,9 @@ import (
 )
 
 const (
-	// markLasts is how long the leader uses a mark, and tallyLasts how long a node uses a tally. An older one would
-	// still be true. But its node may be lost, and a commit that may rest on forgiven reads is to find that out.
-	markLasts  = timing.RollCallWait
-	tallyLasts = 3 * markEvery
+	// markLasts is how long the leader uses a mark. An older one would still be true.
+	// But its node may be lost, and a commit that may rest on forgiven reads is to find that out.
+	markLasts = timing.RollCallWait
 	// recountEvery spares the leader of many nodes a count for each mark.
 	recountEvery = markEvery / 5
 	// mergeGap, times the flags in all archives, lies between two merges of those. So large ones are seldom sent round.
@@ -49,6 +48,11 @@ func (t *tally) Fields(c *wire.Codec) {
 	c.Bool(&t.wanted)
 	wire.Int(c, &t.position)
 	wire.Int(c, &t.taken)
+}
+
+// isOld reports whether the next tally is overdue.
+func (t *tally) isOld(now time.Time) bool {
+	return now.Sub(t.asked) > markGap(len(t.reaches))+2*markEvery
 }
 
 // A tallied flag is that of one node's mark, or of several if by is cluster.NoNode.

@@ -68,7 +68,7 @@ func (r *Roll) spread() {
 }
 
 func (r *Roll) lingering() time.Duration {
-	if r.isBefore(&r.marking.sendUntil) && time.Since(r.marking.tally.Load().asked) > tallyLasts {
+	if r.isBefore(&r.marking.sendUntil) && r.marking.tally.Load().isOld(time.Now()) {
 		return unmarkedLingering
 	}
 	return lingering
