@@ -25,6 +25,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [second-records](second-records.md) | When must a slow answer's read be recorded again? |
 | | [undoing](undoing.md) | What does a dropped or cancelled fetch undo, and which node knows of it? |
 | | [roll call](roll-call.md) | How does a commit learn of a first copy or a cancellation at another node? |
+| | [proof by request](proof-by-request.md) | When can a connection stay open, though its answer needs proof? |
 | | [marks](marks.md) | Which nodes can a commit leave out of its roll call? |
 | | [forgetting](forgetting.md) | What happens when a node has lost a first copy or a broken upload, in a flood or at a restart? |
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
