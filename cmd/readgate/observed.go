@@ -49,10 +49,7 @@ such commit after any change of the cluster's settings.`,
 		if err := printObserved(cmd.OutOrStdout(), &report.Report, int(min(*top, uint(len(report.Sessions))))); err != nil {
 			return err
 		}
-		if err := printWaste(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Waste.Shards))))); err != nil {
-			return err
-		}
-		return printDeclarations(cmd.OutOrStdout(), report.Declared, report.Waste.Shards)
+		return printWaste(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Waste.Shards)))))
 	})
 }
 
@@ -112,6 +109,9 @@ func printWaste(out io.Writer, r *operator.Observed, top int) error {
 	for _, remedy := range remedies {
 		fmt.Fprintf(table, "\n%s: %s\n", remedy, remedy.Step())
 	}
+	for _, c := range r.Waste.Commands {
+		fmt.Fprintf(table, "\n%s\n  %s\n%s\n", c.Purpose, plain(c.Text), c.Gain)
+	}
 	if top > 0 && len(r.Silent) > 0 {
 		fmt.Fprintf(table, "\nThe shards' counts lack the commits that went through %s, which did not answer.\n", count(len(r.Silent), "node"))
 	}
@@ -162,29 +162,4 @@ func printObserving(ctx context.Context, out io.Writer, client *admin.Client, s 
 	if len(holders) > 0 {
 		fmt.Fprintf(out, "OBSERVE MODE for the tokens of %s: their stale commits are applied, not rejected. See readgate observed.\n\n", strings.Join(holders, ", "))
 	}
-}
-
-// printDeclarations prints the command that adds the advised declarations to those that the cluster has, which it would otherwise replace.
-func printDeclarations(out io.Writer, declared []string, shards []waste.Shard) error {
-	all := slices.Clone(declared)
-	for _, s := range shards {
-		covers := func(declaration string) bool {
-			prefix, _, _ := strings.Cut(declaration, "=")
-			return cluster.Prefixes(prefix).Match(s.Name)
-		}
-		for _, a := range s.Advice {
-			if a.Kind != "" && !slices.ContainsFunc(declared, covers) && !strings.ContainsAny(s.Name, "=*") {
-				all = append(all, s.Name+"="+a.Kind)
-			}
-		}
-	}
-	if len(all) == len(declared) {
-		return nil
-	}
-	command := "readgate cluster set"
-	for _, declaration := range all {
-		command += " --merge '" + strings.ReplaceAll(plain(declaration), "'", `'\''`) + "'"
-	}
-	_, err := fmt.Fprintf(out, "\nTo declare them, and any shard whose name begins like theirs:\n  %s\n", command)
-	return err
 }

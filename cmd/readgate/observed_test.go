@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"readgate/internal/server/waste"
 )
 
 // staleCommit has a session commit after a shard that it read has changed, and returns the answer.
@@ -64,16 +62,5 @@ func TestOnlyTheTokenThatIsObservedIsSpared(t *testing.T) {
 	const call = `{"jsonrpc":"2.0","id":1,"method":"tools/call","params":{"name":"write","arguments":{"shard":"budget","content":"0"}}}`
 	if status, body := ask(http.MethodPost, trial+"/s/cy/mcp", call); !strings.Contains(body, `would_be\":\"unread_target`) {
 		t.Errorf("over MCP it got %d %s", status, body)
-	}
-}
-
-func TestAdvisedDeclarationsKeepTheEarlierOnes(t *testing.T) {
-	advised := func(name, kind string) waste.Shard {
-		return waste.Shard{Subject: waste.Subject{Name: name}, Advice: []waste.Advice{{Remedy: waste.Split}, {Remedy: waste.Declare, Kind: kind}}}
-	}
-	var out strings.Builder
-	err := printDeclarations(&out, []string{"logs/=log"}, []waste.Shard{advised("logs/a", "list"), advised("Ann's board", "list")})
-	if want := "  readgate cluster set --merge 'logs/=log' --merge 'Ann'\\''s board=list'\n"; err != nil || !strings.HasSuffix(out.String(), want) {
-		t.Errorf("it printed %q", out.String())
 	}
 }

@@ -119,15 +119,3 @@ func moved(read, current *Text, held []Entry) bool {
 	}
 	return false
 }
-
-// Shape returns the kind of document under which a PUT could be merged, if there is one. It is the evidence for advising a declaration.
-func Shape(base, sent []byte) Kind {
-	for _, kind := range []Kind{Numbers, Log, List, Sections} {
-		d := &Declaration{Kind: kind}
-		b, s := d.Parse(base), d.Parse(sent)
-		if _, err := Merge(b, s, b, nil); err == nil && distance(b, s) > 0 && !Between(b, s).touches(true) {
-			return kind
-		}
-	}
-	return 0
-}

@@ -45,3 +45,21 @@ func TestWasteIsAddedUpOverNodesAndProtocols(t *testing.T) {
 	lose("observed-", 200)
 	watched.await("/v1/admin/observed", `"waste":{"wasted":3,"shards":[{"name":"observed-log","wasted":3,`, advice)
 }
+
+func TestALookupFindsAShardsAdviceAndACommitByItsNumber(t *testing.T) {
+	b, s := visit(t)
+	s.as("ann", 200, "PUT", "log", "a\n")
+	for _, loser := range []string{"bob", "cat", "dan"} {
+		s.as(loser, 200, "GET", "log", "")
+	}
+	_, answer := s.do(200, "PUT", "/t/"+adminToken+"/s/ann/v1/shards/log", "a\nb\n")
+	for _, loser := range []string{"bob", "cat", "dan"} {
+		s.as(loser, 409, "PUT", "log", "a\nc\n")
+	}
+	b.await("commands", "--merge 'log=log'", "3 to 3 of 3")
+	b.await("holders", "admin", "100%")
+	b.lookUp("find=log", "Its wasted attempts", "only appended", "--merge 'log=log'")
+	b.lookUp("find="+strings.Trim(answer, "{}\":position\n"), "What it wrote", "admin/ann")
+	b.eval(`document.getElementById("lookup").close()`)
+	b.awaitTrue(`location.hash === "#none" && document.activeElement.id === "search-text"`)
+}

@@ -52,7 +52,7 @@ func Handler(cfg Config) http.Handler {
 			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
 			s.requests(cfg.Monitor)
 			s.admission(cfg.Admission)
-			s.waste(cfg.Monitor.Waste())
+			s.waste(cfg.Monitor.Waste(maxWasteful))
 			s.cluster(&status, cfg.Node.Map(), cfg.Node.Lacking())
 			if status.Leader == status.Node {
 				s.hotShards(cfg.Node.Gateway())

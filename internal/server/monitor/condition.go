@@ -1,8 +1,10 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"readgate/internal/node"
 )
@@ -12,6 +14,9 @@ const healthSeconds = 30
 
 // Some agent always gets a request wrong. It counts against the condition once more than one in refusedShare is refused.
 const refusedShare = 10
+
+// A process has stood still if a timer is minStill late, and that counts against the condition once it comes to notableStill.
+const minStill, notableStill = 500 * time.Millisecond, 3 * time.Second
 
 // A Condition is the cluster's state in a few words.
 type Condition struct {
@@ -57,6 +62,7 @@ func conditionOf(o *Overview, reports []*report) Condition {
 		}
 	}
 	faults := slices.DeleteFunc(slices.Clone(reasons), func(r node.Reason) bool { return r.Code.Passes() })
+	still := slices.IndexFunc(o.Nodes, func(n Node) bool { return n.StillSeconds > 0 })
 	switch {
 	case o.Leader < 0:
 		return Condition{Down, "No leader"}
@@ -70,12 +76,18 @@ func conditionOf(o *Overview, reports []*report) Condition {
 		return Condition{Impaired, silence}
 	case len(faults) > 0:
 		return Condition{Impaired, faults[0].Text}
+	case still >= 0:
+		return Condition{Impaired, fmt.Sprintf("Node %d stood still for at least %d of the last %d s", o.Nodes[still].ID, o.Nodes[still].StillSeconds, healthSeconds)}
 	case failed > 0:
 		return Condition{Impaired, failures}
 	case refused*refusedShare > answered:
 		return Condition{Impaired, fmt.Sprintf("%d of %d requests were refused in the last %d s", refused, answered, healthSeconds)}
 	case len(reasons) > 0, slices.ContainsFunc(reports, func(r *report) bool { return r.Usage.MissingBlobs > 0 }):
 		return Condition{Recovering, "Catching up"}
+	}
+	if holders := o.Waste.Holders; len(holders) > 0 && holders[0].WastesMost() {
+		h := holders[0]
+		return Condition{Impaired, fmt.Sprintf("%s wasted %d of %d attempts in the last five minutes", cmp.Or(h.Name, "Agents"), h.Wasted-h.Observed, h.Wasted+h.Accepted)}
 	}
 	return Condition{Fine, "Healthy"}
 }

@@ -31,15 +31,16 @@ const (
 
 // A Monitor is one node's.
 type Monitor struct {
-	node       *node.Node
-	started    time.Time
-	counters   counters
-	timeline   timeline
-	rejections rejections
-	refusals   refusals
-	troubles   troubles
-	readers    readers
-	waste      *waste.Ledger
+	node        *node.Node
+	started     time.Time
+	counters    counters
+	timeline    timeline
+	rejections  rejections
+	refusals    refusals
+	troubles    troubles
+	readers     readers
+	waste       *waste.Ledger
+	stillMillis int64 // see Rates; only Run has it
 }
 
 // New returns a monitor, which answers other nodes' surveys from now on.
@@ -71,7 +72,10 @@ func (m *Monitor) Observe(e *edge.Event) {
 		m.troubles.recovered(e.Session)
 		if e.Outcome.Crowd != nil || e.Outcome.Stale != nil { // stale, if it was accepted in observe mode
 			m.noteSharing(e)
-			m.noteWaste(e, false)
+			m.noteWaste(e, noLoss)
+		}
+		if e.Outcome.Stale == nil && e.Kind != edge.KindReset {
+			m.waste.Accepted(e.Session)
 		}
 	}
 }
@@ -79,12 +83,12 @@ func (m *Monitor) Observe(e *edge.Event) {
 func (m *Monitor) noteFailure(e *edge.Event) {
 	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
 	m.rejections.add(&r)
-	again := m.troubles.failed(&r, e.Began)
+	after := m.troubles.failed(&r, e.Began)
 	if !r.Replayed {
 		m.noteSharing(e)
 	}
 	if !r.Replayed && e.Outcome.Verdict != 0 {
-		m.noteWaste(e, again)
+		m.noteWaste(e, after)
 	}
 }
 
@@ -121,8 +125,19 @@ func (m *Monitor) Run(ctx context.Context) {
 		if !wait.For(ctx, time.Until(due)) {
 			return
 		}
-		m.timeline.advance(m.Totals().sample(), due.Add(time.Since(due).Truncate(time.Second)))
+		m.endSecond(due, time.Since(due))
 	}
+}
+
+// endSecond is late only if the process has stood still.
+func (m *Monitor) endSecond(due time.Time, late time.Duration) {
+	if late >= minStill {
+		m.stillMillis += late.Milliseconds()
+	}
+	total := m.Totals().sample()
+	total.StillMillis = m.stillMillis
+	m.timeline.advance(total, due.Add(late.Truncate(time.Second)))
+	m.waste.Tick()
 }
 
 func (m *Monitor) learnLimit() {

@@ -130,6 +130,8 @@ type Node struct {
 	Usage   *node.Usage  `json:"usage"`
 	Reasons node.Reasons `json:"reasons,omitempty"`
 	Rates   Rates        `json:"rates"` // of the last second
+	// StillSeconds is set if its process has stood still for long, of the last healthSeconds. Its requests waited meanwhile.
+	StillSeconds int64 `json:"still_seconds,omitzero"`
 }
 
 // A Second is all the nodes' requests in one second.
@@ -175,7 +177,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	reports = slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
 	o.Seconds, o.Rejections = mergeSeconds(reports, len(o.Nodes)), mergeRejections(reports)
 	o.Seconds = o.Seconds[:min(len(o.Seconds), seconds)]
-	o.Waste, o.Refusals = mergeWaste(reports), mergeRefusals(reports)
+	o.Waste, o.Refusals = mergeWaste(n, reports), mergeRefusals(reports)
 	o.Troubles, o.TroubleCount = mergeTroubles(reports)
 	completeStreaks(ctx, n, answered, o.Troubles)
 	o.Condition = conditionOf(o, reports)
@@ -221,6 +223,13 @@ func describe(summary node.Summary, r *report) Node {
 	n := Node{Summary: summary}
 	if r != nil {
 		n.Usage, n.Reasons = &r.Usage, r.Reasons
+		var stillMillis int64
+		for _, rates := range r.Lately {
+			stillMillis += rates.StillMillis
+		}
+		if stillMillis >= notableStill.Milliseconds() {
+			n.StillSeconds = stillMillis / 1000
+		}
 		if len(r.Seconds) > 0 {
 			n.Rates = r.Seconds[0].Rates
 		}

@@ -25,6 +25,8 @@ type Rates struct {
 	Failed int64 `json:"failed"`
 	// Answered counts all agents' requests, those that failed included.
 	Answered int64 `json:"answered"`
+	// StillMillis is how long the node's process is known to have stood still, as when it is paused or swapped out.
+	StillMillis int64 `json:"still_ms,omitzero"`
 }
 
 // A sample is what the dashboard plots. Samples add up without loss over nodes,
@@ -69,6 +71,7 @@ func (s *sample) add(times int64, o *sample) {
 	s.Refused += times * o.Refused
 	s.Failed += times * o.Failed
 	s.Answered += times * o.Answered
+	s.StillMillis += times * o.StillMillis
 	s.ReadMicros += times * o.ReadMicros
 	s.CommitMicros += times * o.CommitMicros
 	for i := range waitBuckets {

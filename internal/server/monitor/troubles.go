@@ -14,6 +14,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/server/api"
 )
 
 // A session keeps failing once this many of its commits in a row have failed. An
@@ -231,18 +232,30 @@ func (f *followed) listed() (list []Trouble) {
 	return list
 }
 
+// A precedent is what came just before a session's failure.
+type precedent uint8
+
+const (
+	noLoss    precedent = iota
+	otherLoss           // it had lost to others, and has read anew
+	sameRead            // it had been rejected for the same read
+)
+
 // failed takes note of a commit that began at some time. One that began before the
 // last failure was answered is no retry, but a parallel call, and does not count again.
-// It reports whether the session has lost to others twice running.
-func (t *troubles) failed(r *Rejection, began time.Time) (again bool) {
+func (t *troubles) failed(r *Rejection, began time.Time) (after precedent) {
 	t.update(r.Session, func(f *followed) {
 		if !began.Before(f.streak.Last) {
 			before := f.streak.Reason
 			f.streak.extend(r)
-			f.last, again = r.Time, before == Contention && f.streak.Reason == Contention
+			if f.last = r.Time; r.Code == api.StaleRead && f.streak.repeats-f.streak.replays > 1 {
+				after = sameRead
+			} else if before == Contention && f.streak.Reason == Contention {
+				after = otherLoss
+			}
 		}
 	})
-	return again
+	return after
 }
 
 func (t *troubles) looksShared(session, shard string, version readgate.Position, decisive bool) {

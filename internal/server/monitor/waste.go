@@ -21,29 +21,37 @@ const (
 )
 
 // noteWaste counts a commit that was not replayed, if it lost to other sessions or would have.
-// again is set if its session had lost just before, and has read anew.
-func (m *Monitor) noteWaste(e *edge.Event, again bool) {
+func (m *Monitor) noteWaste(e *edge.Event, after precedent) {
 	o, rules := &e.Outcome, &m.node.Map().Settings.Rules // there is a map, since there is a verdict
-	loss := waste.Loss{Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version}
+	loss := waste.Loss{Session: e.Session, Repeat: after == sameRead, Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version}
 	if o.Verdict == readgate.NotYourTurn {
 		loss.Reserved = o.Shards
 	}
 	patience := max(cmp.Or(e.Patience, rules.Patience), timing.AnswerWithin)
-	loss.NoTurn = again || o.Verdict == readgate.NotYourTurn || !loss.Observed && e.Duration > patience-patienceSlack
+	loss.NoTurn = after == otherLoss || o.Verdict == readgate.NotYourTurn || !loss.Observed && e.Duration > patience-patienceSlack
 	m.waste.Add(&loss)
 }
 
-// Waste returns this node's recent share of it.
-func (m *Monitor) Waste() waste.Report { return m.waste.Recent() }
+// Waste returns this node's recent share of it, for the first few subjects and holders.
+func (m *Monitor) Waste(top int) waste.Report {
+	return waste.Merge(top, settingsOf(m.node), m.waste.Recent())
+}
 
-func mergeWaste(reports []*report) waste.Report {
+func settingsOf(n *node.Node) *cluster.Settings {
+	if m := n.Map(); m != nil {
+		return &m.Settings
+	}
+	return new(cluster.Settings)
+}
+
+func mergeWaste(n *node.Node, reports []*report) waste.Report {
 	var all []waste.Report
 	for _, r := range reports {
 		if r != nil {
 			all = append(all, r.Waste)
 		}
 	}
-	return waste.Merge(maxWasteful, all...)
+	return waste.Merge(maxWasteful, settingsOf(n), all...)
 }
 
 // ObservedWaste ranks the shards for which commits would have been rejected, in observe mode under
@@ -56,5 +64,5 @@ func ObservedWaste(ctx context.Context, n *node.Node, rules uint64) (_ waste.Rep
 			silent = append(silent, nodes[i].ID)
 		}
 	}
-	return mergeWaste(reports), silent
+	return mergeWaste(n, reports), silent
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strings"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -55,8 +54,6 @@ type Observed struct {
 	// Waste ranks the shards. Unlike the rest, it is kept by the nodes that served the commits, and lacks the Silent ones' share.
 	Waste  waste.Report     `json:"waste"`
 	Silent []cluster.NodeID `json:"silent,omitempty"`
-	// Declared are the values of --merge.
-	Declared []string `json:"declared,omitempty"`
 }
 
 func (o *routes) observed(r *http.Request) (any, error) {
@@ -65,9 +62,6 @@ func (o *routes) observed(r *http.Request) (any, error) {
 		return nil, err
 	}
 	answer := Observed{Report: report}
-	if declared := o.node.Map().Settings.Stored()[cluster.Merge]; declared != "" {
-		answer.Declared = strings.Split(declared, "\n")
-	}
 	answer.Waste, answer.Silent = monitor.ObservedWaste(r.Context(), o.node, report.Version)
 	return answer, nil
 }

@@ -1,8 +1,13 @@
 package waste
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/merge"
 )
 
@@ -11,11 +16,13 @@ type Remedy string
 
 // The remedies.
 const (
+	Refetch  Remedy = "refetch"
 	Append   Remedy = "append"
 	Add      Remedy = "add"
 	Take     Remedy = "take"
 	Parts    Remedy = "parts"
 	Declare  Remedy = "merge"
+	Deal     Remedy = "deal"
 	Patience Remedy = "patience"
 	Sessions Remedy = "sessions"
 	Split    Remedy = "split"
@@ -24,16 +31,20 @@ const (
 // Step says what to do.
 func (r Remedy) Step() string {
 	switch r {
+	case Refetch:
+		return "Show the model each rejection's text, since a commit that is only sent again can never succeed."
 	case Append:
-		return "Have agents append without reading it, unless their plans rest on what it says."
+		return "Have agents append without reading it, unless their plans rest on what it says. For that, keep a JSON array as JSON Lines."
 	case Add:
 		return "Have agents add to the number, with bounds, without reading it."
 	case Take:
 		return "If the folder is a queue, have agents take from it and not list it. Otherwise have them list a smaller folder."
 	case Parts:
-		return "Name it in readgate cluster set --parts, and have agents read only the section, value or lines that they need, or take a line."
+		return "Have agents read only the section, value or lines that they need, or take a line."
 	case Declare:
-		return "If the agents cannot be changed, declare all such shards at once: readgate observed prints the command. docs/merges.md says what that gives up."
+		return "If the agents cannot be changed, have their whole PUTs merged."
+	case Deal:
+		return "Merged or not, claims of one entry collide, so have each reader offered another."
 	case Patience:
 		return "If the agents' clients wait longer, say how long with readgate cluster set --patience, and leave turns on. Agents need no change, but tasks may take longer."
 	case Sessions:
@@ -51,57 +62,162 @@ type Advice struct {
 	Share    float64 `json:"share"`
 	Evidence string  `json:"evidence"`
 	Step     string  `json:"step"`
-	// Kind is what to give --merge, for that remedy.
-	Kind string `json:"kind,omitzero"`
+	// Session is the one to look at, for Refetch.
+	Session string `json:"session,omitzero"`
+	// Settings are the values to add to the cluster's.
+	Settings cluster.Choices `json:"settings,omitempty"`
 }
 
 // A remedy is advised if this many losses speak for it, and they are this share of those that were looked at.
 const minEvidence, minShare = 3, 0.25
 
-// advise returns the remedies that remove conflicts before those that only order them.
-func advise(s *Shard) []Advice {
-	advice := []Advice{}
-	consider := func(remedy Remedy, count, of int, what string) {
-		if share := float64(count) / float64(of); count >= minEvidence && share >= minShare {
-			advice = append(advice, Advice{remedy, share, fmt.Sprintf("%d of %d %s", count, of, what), remedy.Step(), ""})
-		}
-	}
-	consider(Sessions, s.Carried, s.Wasted, "losers had read it before their session's last accepted commit")
-	if s.Listing {
-		consider(Take, s.Wasted-s.Carried, s.Wasted, "losers had listed or searched it, and others then changed what they had found")
-		return advice
-	}
-	consider(Append, s.Appended, s.Sampled, "sampled losers only appended to it")
-	consider(Add, s.Added, s.Sampled, "sampled losers only changed one number in it")
-	switch {
-	case s.Slight == 0:
-		consider(Parts, s.Apart, s.Sampled, "sampled losers changed other lines than the winners")
-	case s.Apart == 0:
-		consider(Parts, s.Slight, s.Sampled, "sampled losers only read it, and under a quarter of it had changed")
-	default:
-		consider(Parts, s.Apart+s.Slight, s.Sampled, "sampled losers changed other lines than the winners, or only read it and little had changed")
-	}
-	if kind, fitting := s.likeliestKind(); kind != "" && fitting >= minEvidence {
-		evidence := fmt.Sprintf("%d of %d sampled PUTs fit the kind %s", fitting, s.Puts, kind)
-		advice = append(advice, Advice{Declare, float64(fitting) / float64(s.Puts), evidence, Declare.Step(), kind})
-	}
-	consider(Patience, s.NoTurn, s.Wasted, "losers could not be held until their turn")
-	consider(Split, s.Overlapped, s.Sampled, "sampled losers needed the very text that had changed, or much of it had")
-	return advice
+// A declaration gives up part of a promise, so it is advised only for a shard that this share of all losses name.
+const minDeclaredShare = 0.1
+
+// advisedSlack is that of advisedNumbers.
+const advisedNumbers, advisedSlack = "numbers:1%", 0.01
+
+// An adviser gathers the advice for one subject.
+type adviser struct {
+	*Shard
+	rules  *cluster.Rules
+	advice []Advice
+	// major is set if it has minDeclaredShare.
+	major bool
 }
 
-// likeliestKind returns the narrowest declaration that four in five of the sampled PUTs fit, or "". A list or its sections may be appended to.
-func (c *Counts) likeliestKind() (kind string, fitting int) {
-	appends := c.Shapes[merge.Log]
+// consider adds some advice if there is enough evidence, and returns it or nil.
+func (a *adviser) consider(remedy Remedy, count, of int, what string) *Advice {
+	share := float64(count) / float64(of)
+	if count < minEvidence || share < minShare {
+		return nil
+	}
+	a.advice = append(a.advice, Advice{Remedy: remedy, Share: share, Evidence: fmt.Sprintf("%d of %d %s", count, of, what), Step: remedy.Step(), Settings: cluster.Choices{}})
+	return &a.advice[len(a.advice)-1]
+}
+
+// set adds a setting for the subject to some advice, which may be nil. No flag can name a shard that has one of its own signs.
+func (a *adviser) set(advice *Advice, name, value string) {
+	if advice != nil && !strings.ContainsAny(a.Name, "=*,") {
+		advice.Settings[name] = strings.TrimSuffix(a.Name+"="+value, "=")
+	}
+}
+
+// advise returns the remedies that remove conflicts before those that only order them.
+func advise(s *Shard, rules *cluster.Rules, allWasted int) []Advice {
+	a := adviser{s, rules, []Advice{}, float64(s.Wasted) >= minDeclaredShare*float64(allWasted)}
+	if found := a.consider(Refetch, s.Repeated, s.Wasted, "losers had been told of that very read, and had not fetched again"); found != nil {
+		if found.Session = s.Repeater; 2*s.Repeated > s.Wasted { // each node has taken one of the same commit's copies for evidence
+			return a.advice
+		}
+	}
+	a.consider(Sessions, s.Carried, s.Wasted, "losers had read it before their session's last accepted commit")
+	if s.Listing {
+		a.consider(Take, s.Wasted-s.Carried-s.Repeated, s.Wasted, "losers had listed or searched it, and others then changed what they had found")
+		return a.advice
+	}
+	a.consider(Append, s.Appended, s.Sampled, "sampled losers only appended to it")
+	a.consider(Add, s.Added, s.Sampled, "sampled losers only changed one number in it")
+	why := "sampled losers changed other lines than the winners, or only read it and little had changed"
+	if s.Slight == 0 {
+		why = "sampled losers changed other lines than the winners"
+	} else if s.Apart == 0 {
+		why = "sampled losers only read it, and under a quarter of it had changed"
+	}
+	if found := a.consider(Parts, s.Apart+s.Slight, s.Sampled, why); !rules.Parts.Match(s.Name) {
+		a.set(found, cluster.Parts, "")
+	}
+	if spared := a.considerDeclaring(); !rules.Merges.Declare(s.Name) { // which gets no turns
+		a.consider(Patience, s.NoTurn, s.Wasted, "losers could not be held until their turn")
+		a.consider(Split, s.Overlapped-spared, s.Sampled, "sampled losers needed the very text that had changed, or much of it had")
+	}
+	return a.advice
+}
+
+// considerDeclaring returns how many of the samples that overlapped would then be no conflict.
+func (a *adviser) considerDeclaring() (spared int) {
+	has, declared := a.rules.Merges.Of(a.Name), a.rules.Merges.Declare(a.Name)
+	kind, fitting, of, what := has.Kind, 0, a.Puts, "sampled PUTs fit the kind "
+	if !declared && !a.major {
+		return 0
+	} else if !declared {
+		if kind, fitting = likeliestKind(a.Shapes, of); of < minEvidence { // another shard's rejections keep agents from writing this one
+			of, what = a.Reads, "sampled reads would have stayed current under "
+			kind, fitting = likeliestKind(a.Held, of)
+		}
+		found := a.consider(Declare, fitting, of, what+kind)
+		if found == nil {
+			return 0
+		}
+		a.set(found, cluster.Merge, kind)
+		if id, n := a.IDs.commonest(); 2*n > a.Puts && kind != "log" && has.ID == "" {
+			a.set(found, cluster.MergeID, id)
+		}
+	}
+	if stamp, n := a.Stamps.commonest(); has.Stamp == "" && kind != "" {
+		a.set(a.consider(Declare, n, a.Puts, fmt.Sprintf("sampled PUTs also changed a line with %q", stamp)), cluster.MergeStamp, stamp)
+	}
+	deal, firsts := a.Firsts.commonest()
+	if kind != "list" && kind != "sections" {
+		return a.Overlapped
+	} else if has.Deal != "" || 2*firsts <= a.Claims[deal] {
+		return 0
+	}
+	open, _, _ := strings.Cut(deal, "=>")
+	found := a.consider(Deal, firsts, a.Claims[deal], fmt.Sprintf("sampled claims took the first entry with %q", open))
+	a.set(found, cluster.Deal, deal)
+	return oneIf(found != nil) * firsts
+}
+
+// likeliestKind returns the narrowest declaration that four in five of some samples fit, or "". A list or its sections may be appended to.
+func likeliestKind(shapes [merge.Numbers + 1]int, of int) (kind string, fitting int) {
+	appends := shapes[merge.Log]
 	for _, k := range []struct {
 		kind    string
 		fitting int
 	}{
-		{"numbers:1%", c.Shapes[merge.Numbers]}, {"log", appends}, {"list", appends + c.Shapes[merge.List]}, {"sections", appends + c.Shapes[merge.Sections]},
+		{advisedNumbers, shapes[merge.Numbers]}, {"log", appends}, {"list", appends + shapes[merge.List]}, {"sections", appends + shapes[merge.Sections]},
 	} {
-		if 5*k.fitting >= 4*c.Puts {
+		if 5*k.fitting >= 4*of {
 			return k.kind, k.fitting
 		}
 	}
 	return "", 0
+}
+
+// A Tally counts samples by a value that a flag could have. It is never changed, so counts can be copied.
+type Tally map[string]int
+
+const maxTallied = 8
+
+func tallyOf(value string, counts bool) Tally {
+	if value == "" || !counts {
+		return nil
+	}
+	return Tally{value: 1}
+}
+
+func (t Tally) plus(other Tally) Tally {
+	if len(other) == 0 {
+		return t
+	}
+	sum := maps.Clone(other)
+	for value, n := range t {
+		sum[value] += n
+	}
+	for _, rare := range sum.ranked()[min(len(sum), maxTallied):] {
+		delete(sum, rare)
+	}
+	return sum
+}
+
+func (t Tally) ranked() []string {
+	return slices.SortedFunc(maps.Keys(t), func(a, b string) int { return cmp.Or(t[b]-t[a], cmp.Compare(a, b)) })
+}
+
+func (t Tally) commonest() (value string, n int) {
+	if len(t) > 0 {
+		value = t.ranked()[0]
+	}
+	return value, t[value]
 }

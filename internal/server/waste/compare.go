@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxWriteBytes bounds what a sample copies.
-	maxWriteBytes = 256 << 10
+	// maxQueuedBytes bounds the writes that the waiting samples have copied.
+	maxQueuedBytes = readgate.MaxShardBytes
 	// A change of this share of a text is no longer slight.
 	muchShare = 4
 )
@@ -28,23 +28,21 @@ const (
 // A sample is one stale read of a losing commit, to be compared with what has become of its shard.
 type sample struct {
 	readgate.ShownRead
-	write  *readgate.Write // the loser's own, of that shard
-	counts [2]*Counts      // to add the finding to
+	write    *readgate.Write // the loser's own, of that shard
+	observed bool
+	counts   [2]*Counts // to add the finding to
 }
 
-func canCompare(s *readgate.ShownRead, w *readgate.Write) bool {
-	if s.Listing || s.Current == 0 || w == nil {
-		return !s.Listing && s.Current != 0
+// sizeOf takes nil too.
+func sizeOf(w *readgate.Write) int {
+	if w == nil {
+		return 0
 	}
-	size := len(w.Content)
-	for _, e := range w.Edits {
-		size += len(e.Old) + len(e.New)
-	}
-	return size <= maxWriteBytes
+	return w.Bytes()
 }
 
-func newSample(s *readgate.ShownRead, w *readgate.Write, counts [2]*Counts) *sample {
-	kept := &sample{ShownRead: *s, counts: counts}
+func newSample(s *readgate.ShownRead, w *readgate.Write, observed bool, counts [2]*Counts) *sample {
+	kept := &sample{ShownRead: *s, observed: observed, counts: counts}
 	kept.Name, kept.Question, kept.By = strings.Clone(s.Name), readgate.Question(strings.Clone(string(s.Question))), ""
 	if w != nil {
 		kept.write = &readgate.Write{Kind: w.Kind, Line: w.Line, Content: bytes.Clone(w.Content), Edits: slices.Clone(w.Edits)}
@@ -75,7 +73,11 @@ func (s *sample) compare(ctx context.Context, versions Versions) (found Counts, 
 		}
 		// A PUT is compared with its own base, since in observe mode others have overwritten the current text.
 		if w := s.write; w != nil && w.Kind == readgate.Put && len(w.Content) > 0 && !bytes.Equal(w.Content, read.Content) {
-			found.Puts, found.Shapes[merge.Shape(read.Content, w.Content)] = 1, 1
+			shape := merge.ShapeOf(read.Content, w.Content)
+			found.Puts, found.Shapes[shape.Kind], found.IDs, found.Stamps = 1, 1, tallyOf(shape.ID, true), tallyOf(shape.Stamp, true)
+			found.Claims, found.Firsts = tallyOf(shape.Deal, true), tallyOf(shape.Deal, shape.First)
+		} else if w == nil && !s.observed {
+			found.Reads, found.Held[merge.HoldsUnder(read.Content, current.Content, advisedSlack)] = 1, 1
 		}
 	})
 	return found, size
@@ -105,10 +107,10 @@ func (s *sample) wanted(ctx context.Context, read []byte) (_ []byte, ok bool) {
 }
 
 func (s *sample) judge(read, wanted, current []byte) Counts {
-	found, separator := Counts{Sampled: 1}, byte('\n')
+	found, separator := Counts{Sampled: 1}, "\n"
 	isJSON := jsontext.Value(read).IsValid()
 	if isJSON {
-		separator = ',' // it may be all on one line
+		separator = ",[]" // it may be all on one line
 	}
 	base := piecesOf(read, separator)
 	won := base.missingFrom(piecesOf(current, separator))
@@ -121,6 +123,8 @@ func (s *sample) judge(read, wanted, current []byte) Counts {
 		found.Appended = 1
 	case w.Kind == readgate.Add, isJSON && changesOneInteger(read, wanted):
 		found.Added = 1
+	case isJSON && appendsItems(read, wanted):
+		found.Appended = 1
 	default:
 		lost := base.missingFrom(piecesOf(wanted, separator))
 		found.Overlapped = oneIf(len(lost.missingFrom(won)) < len(lost) || 2*lost.bytes() > len(read))
@@ -129,13 +133,13 @@ func (s *sample) judge(read, wanted, current []byte) Counts {
 	return found
 }
 
-// pieces has the lengths of a text's lines, or of what lies between its commas, by their hashes.
+// pieces has the lengths of a text's lines, or of what lies between its commas and brackets, by their hashes.
 // A piece that comes again has another hash each time.
 type pieces map[uint64]int
 
-func piecesOf(text []byte, separator byte) pieces {
+func piecesOf(text []byte, separators string) pieces {
 	p, times := pieces{}, map[uint64]uint64{}
-	for piece := range bytes.SplitSeq(text, []byte{separator}) {
+	for piece := range bytes.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
 		if hash := xxh3.Hash(piece); len(bytes.TrimSpace(piece)) > 0 {
 			p[hash+times[hash]] = len(piece) + 1
 			times[hash]++
@@ -159,6 +163,16 @@ func (p pieces) bytes() (sum int) {
 		sum += length
 	}
 	return sum
+}
+
+// appendsItems reports whether one text of JSON is another with more items at the end of its last array.
+func appendsItems(read, wanted []byte) bool {
+	end := bytes.LastIndexByte(read, ']')
+	if end < 0 || len(wanted) <= len(read) {
+		return false
+	}
+	rest, kept := bytes.CutPrefix(wanted, bytes.TrimSpace(read[:end]))
+	return kept && bytes.HasSuffix(bytes.TrimSpace(rest), bytes.TrimSpace(read[end:])) && jsontext.Value(wanted).IsValid()
 }
 
 // memberInteger matches an integer that is a member's value, with what comes just before and after it.

@@ -2,7 +2,7 @@
 //
 // A node counts the rejections that it answers, in bounded memory. It also compares a few losing commits
 // a second with the writes that beat them, apart from any request. The advice follows from those counts.
-// An accept costs it nothing, nothing here is durable, and no verdict depends on it.
+// An accept costs it one look-up, nothing here is durable, and no verdict depends on it.
 package waste
 
 import (
@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,11 +37,14 @@ const (
 
 // A Loss is a commit that was rejected because of other sessions' work, or would have been but for observe mode.
 type Loss struct {
+	Session  string
 	Stale    []readgate.ShownRead // by subject
 	Reserved []string             // for other writers
 	Writes   []readgate.Write
 	// NoTurn is set if a longer hold could have given its session a turn: that has lost twice running, or its hold ran out.
 	NoTurn bool
+	// Repeat is set if the session's last rejection had named the same read.
+	Repeat bool
 	// Observed is set if it was applied all the same, under this version of the cluster's rules.
 	Observed bool
 	Rules    uint64
@@ -56,28 +60,34 @@ type Ledger struct {
 	versions Versions
 	limiter  *rate.Limiter
 	samples  chan *sample
+	// followers is by owner. It is copied to be changed.
+	followers atomic.Pointer[map[string]*follower]
 
-	mu       sync.Mutex
-	minutes  [Minutes]table
-	observed table
+	mu          sync.Mutex
+	queuedBytes int // of the samples
+	minutes     [Minutes]table
+	observed    [1]table
 }
 
 // New returns an empty ledger. It has no samples unless it is Run.
 func New(versions Versions) *Ledger {
-	return &Ledger{versions: versions, limiter: rate.NewLimiter(samplesPerSecond, sampleBurst), samples: make(chan *sample, sampleBurst)}
+	l := &Ledger{versions: versions, limiter: rate.NewLimiter(samplesPerSecond, sampleBurst), samples: make(chan *sample, sampleBurst)}
+	l.followers.Store(&map[string]*follower{})
+	return l
 }
 
 // A table has the losses of one period, which is a minute or a version of the rules.
 type table struct {
-	period   uint64
-	wasted   int
-	subjects map[Subject]*Counts
+	period           uint64
+	wasted, mentions int
+	holders          map[string]Holder
+	subjects         map[Subject]*Counts
 }
 
 // of returns the table, emptied if it was of another period.
 func (t *table) of(period uint64) *table {
 	if t.period != period || t.subjects == nil {
-		*t = table{period: period, subjects: map[Subject]*Counts{}}
+		*t = table{period: period, subjects: map[Subject]*Counts{}, holders: map[string]Holder{}}
 	}
 	return t
 }
@@ -123,10 +133,13 @@ func (l *Ledger) Add(loss *Loss) {
 	defer l.mu.Unlock()
 	tables := append(make([]*table, 0, 2), l.minutes[minuteOf(now)%Minutes].of(minuteOf(now)))
 	if loss.Observed {
-		tables = append(tables, l.observed.of(loss.Rules))
+		tables = append(tables, l.observed[0].of(loss.Rules))
 	}
+	follower := l.follow(loss.Session, minuteOf(now))
 	for _, t := range tables {
-		t.wasted++
+		if t.wasted, t.mentions = t.wasted+1, t.mentions+len(causes); follower != nil {
+			t.addHolder(Holder{Name: follower.name, Wasted: 1, Observed: oneIf(loss.Observed)})
+		}
 	}
 	first := rand.N(len(causes)) // so that the samples do not all go to the first name
 	for i := range causes {
@@ -136,13 +149,18 @@ func (l *Ledger) Add(loss *Loss) {
 			write = &loss.Writes[i]
 		}
 		one := Counts{Wasted: 1, Alone: oneIf(len(causes) == 1), Carried: oneIf(cause.Carried && write == nil), NoTurn: oneIf(loss.NoTurn && write != nil)}
+		if loss.Repeat && one.Carried == 0 {
+			one.Repeated, one.Repeater = 1, strings.Clone(readgate.ShowSession(loss.Session))
+		}
 		var counts [2]*Counts
 		for i, t := range tables {
 			counts[i] = t.counts(Subject{cause.Name, cause.Listing})
 			counts[i].add(&one)
 		}
-		if canCompare(cause, write) && counts[0].Sampled < maxSamplesPerMinute && len(l.samples) < cap(l.samples) && l.limiter.AllowN(now, 1) {
-			l.samples <- newSample(cause, write, counts)
+		hasRoom := len(l.samples) < cap(l.samples) && l.queuedBytes+sizeOf(write) <= maxQueuedBytes
+		if !loss.Repeat && !cause.Listing && cause.Current != 0 && counts[0].Sampled < maxSamplesPerMinute && hasRoom && l.limiter.AllowN(now, 1) {
+			l.queuedBytes += sizeOf(write)
+			l.samples <- newSample(cause, write, loss.Observed, counts)
 		}
 	}
 }
@@ -165,6 +183,7 @@ func (l *Ledger) Run(ctx context.Context) {
 			found, bytes := s.compare(limited, l.versions)
 			cancel()
 			l.mu.Lock()
+			l.queuedBytes -= sizeOf(s.write)
 			for _, c := range s.counts {
 				if c != nil {
 					c.add(&found)
@@ -178,16 +197,14 @@ func (l *Ledger) Run(ctx context.Context) {
 
 // Recent returns the node's losses of the last Minutes. Merge gives them their advice.
 func (l *Ledger) Recent() Report {
+	l.Tick()
 	now := minuteOf(time.Now())
 	return l.report(l.minutes[:], func(minute uint64) bool { return now-minute < Minutes })
 }
 
 // Observed returns the losses that observe mode has spared the node's agents, under one version of the rules.
 func (l *Ledger) Observed(rules uint64) Report {
-	l.mu.Lock()
-	tables := []table{l.observed}
-	l.mu.Unlock()
-	return l.report(tables, func(period uint64) bool { return period == rules })
+	return l.report(l.observed[:], func(period uint64) bool { return period == rules })
 }
 
 func (l *Ledger) report(tables []table, covers func(period uint64) bool) Report {
@@ -195,7 +212,7 @@ func (l *Ledger) report(tables []table, covers func(period uint64) bool) Report 
 	l.mu.Lock()
 	for i := range tables {
 		if t := &tables[i]; covers(t.period) {
-			all.Wasted += t.wasted
+			all.Wasted, all.Mentions, all.Holders = all.Wasted+t.wasted, all.Mentions+t.mentions, slices.AppendSeq(all.Holders, maps.Values(t.holders))
 			for subject, counts := range t.subjects {
 				all.Shards = append(all.Shards, Shard{Subject: subject, Counts: *counts})
 			}

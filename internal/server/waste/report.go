@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/merge"
 )
 
@@ -31,7 +32,11 @@ type Counts struct {
 	Carried int `json:"carried"` // they only read it, and did so before their session's last accepted commit
 	NoTurn  int `json:"no_turn"` // they wrote it, and could not be held until their turn
 
-	// Sampled is the sum of the rest, which say how some of them compare with the writes that they lost to.
+	// Repeated counts those whose session's last rejection had named the same read. They are no evidence of anything else. Repeater is one such session.
+	Repeated int    `json:"repeated"`
+	Repeater string `json:"repeater,omitzero"`
+
+	// Sampled is the sum of the next five, which say how some of them compare with the writes that they lost to.
 	Sampled    int `json:"sampled"`
 	Appended   int `json:"appended"`   // the loser only added to the end
 	Added      int `json:"added"`      // it only changed one integer of JSON
@@ -42,16 +47,25 @@ type Counts struct {
 	// Puts counts those that were whole PUTs, and changed something. Shapes has how many of them each merge.Kind could have merged.
 	Puts   int                    `json:"puts"`
 	Shapes [merge.Numbers + 1]int `json:"shapes"`
+	// These have the rest of each merge.Shape. Claims and Firsts are by its Deal.
+	IDs    Tally `json:"ids,omitempty"`
+	Stamps Tally `json:"stamps,omitempty"`
+	Claims Tally `json:"claims,omitempty"`
+	Firsts Tally `json:"firsts,omitempty"`
+	// Reads counts those that only read the shard, and were rejected. Held has how many of them each kind would have spared.
+	Reads int                    `json:"reads"`
+	Held  [merge.Numbers + 1]int `json:"held"`
 }
 
 func (c *Counts) add(o *Counts) {
 	*c = Counts{
-		c.Wasted + o.Wasted, c.Alone + o.Alone, c.Carried + o.Carried, c.NoTurn + o.NoTurn,
+		c.Wasted + o.Wasted, c.Alone + o.Alone, c.Carried + o.Carried, c.NoTurn + o.NoTurn, c.Repeated + o.Repeated, cmp.Or(o.Repeater, c.Repeater),
 		c.Sampled + o.Sampled, c.Appended + o.Appended, c.Added + o.Added, c.Apart + o.Apart, c.Slight + o.Slight, c.Overlapped + o.Overlapped,
-		c.Puts + o.Puts, c.Shapes,
+		c.Puts + o.Puts, c.Shapes, c.IDs.plus(o.IDs), c.Stamps.plus(o.Stamps), c.Claims.plus(o.Claims), c.Firsts.plus(o.Firsts), c.Reads + o.Reads, c.Held,
 	}
-	for kind, n := range o.Shapes {
-		c.Shapes[kind] += n
+	for kind := range o.Shapes {
+		c.Shapes[kind] += o.Shapes[kind]
+		c.Held[kind] += o.Held[kind]
 	}
 }
 
@@ -67,21 +81,26 @@ type Report struct {
 	// Wasted counts every lost attempt once, however many subjects it names.
 	Wasted int     `json:"wasted"`
 	Shards []Shard `json:"shards"`
+	// Mentions counts it once for each.
+	Mentions int       `json:"mentions"`
+	Holders  []Holder  `json:"holders"`
+	Commands []Command `json:"commands,omitempty"`
 }
 
-// Merge adds reports up, and returns the first few subjects with their advice.
-func Merge(top int, reports ...Report) Report {
+// Merge adds reports up, and returns the first few subjects and holders, with the advice for a cluster that has some settings.
+func Merge(top int, settings *cluster.Settings, reports ...Report) Report {
 	sum := rank(top, reports...)
 	for i := range sum.Shards {
-		sum.Shards[i].Advice = advise(&sum.Shards[i])
+		sum.Shards[i].Advice = advise(&sum.Shards[i], &settings.Rules, sum.Wasted)
 	}
+	sum.Commands = commandsFor(&sum, settings)
 	return sum
 }
 
 func rank(top int, reports ...Report) Report {
 	sum, index := Report{Shards: []Shard{}}, map[Subject]int{}
 	for _, r := range reports {
-		sum.Wasted += r.Wasted
+		sum.Wasted, sum.Mentions, sum.Holders = sum.Wasted+r.Wasted, sum.Mentions+r.Mentions, append(sum.Holders, r.Holders...)
 		for _, s := range r.Shards {
 			if i, seen := index[s.Subject]; seen {
 				sum.Shards[i].add(&s.Counts)
@@ -93,6 +112,6 @@ func rank(top int, reports ...Report) Report {
 	slices.SortFunc(sum.Shards, func(a, b Shard) int {
 		return cmp.Or(b.Wasted-a.Wasted, b.Alone-a.Alone, cmp.Compare(a.String(), b.String()))
 	})
-	sum.Shards = sum.Shards[:min(len(sum.Shards), top)]
+	sum.Shards, sum.Holders = sum.Shards[:min(len(sum.Shards), top)], rankHolders(top, sum.Holders)
 	return sum
 }

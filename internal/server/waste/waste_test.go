@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/waste"
 )
 
@@ -41,6 +43,7 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 	const plan = "# Plan\n## Hall\nBook it.\n## Food\nOrder it.\n## Band\nFind one.\n## Guests\nInvite them all.\n"
 	const budget = `{"hall": 900, "food": 1200, "code": "A 17"}`
 	booked, spent := strings.Replace(plan, "Book it", "Booked", 1), strings.Replace(budget, "900", "500", 1)
+	long := strings.Repeat("A line of a long log.\n", 15_000)
 	put := func(text string) *readgate.Write { return &readgate.Write{Content: []byte(text)} }
 	replace := func(old, with string) *readgate.Write {
 		return &readgate.Write{Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: old, New: with}}}
@@ -56,7 +59,7 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 		"the same number":          {texts{budget, spent}, replace("900", "-80"), nil, "add"},
 		"another number, by PUT":   {texts{budget, spent}, put(strings.Replace(budget, "1200", "12000", 1)), nil, "add merge"},
 		"digits in a string":       {texts{budget, spent}, replace("17", "18"), nil, "parts"},
-		"two numbers":              {texts{budget, spent}, put(`{"hall": 800, "food": 1300, "code": "A 17"}`), nil, "merge split"},
+		"two numbers":              {texts{budget, spent}, put(`{"hall": 800, "food": 1300, "code": "A 17"}`), nil, "merge"},
 		"another section":          {texts{plan, booked}, replace("Order it", "Ordered"), nil, "parts"},
 		"the same line":            {texts{plan, booked}, replace("Book it", "Drop it"), nil, "split"},
 		"a rewrite":                {texts{plan, booked}, put("Book it.\n"), nil, "split"},
@@ -69,6 +72,11 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 		"a hold that ran out":      {texts{plan, booked}, replace("Book it", "No"), func(l *waste.Loss) { l.NoTurn = true }, "patience split"},
 		"a hold for another shard": {texts{plan, booked}, nil, func(l *waste.Loss) { l.NoTurn = true }, "parts"},
 		"a version that has gone":  {texts{plan}, replace("Order it", "Ordered"), nil, ""},
+		"a long log":               {texts{long, long + "a\n"}, put(long + "b\n"), nil, "append merge"},
+		"the end of a JSON array":  {texts{`[{"a": 1}]`, `[{"a": 1}, {"b": 2}]`}, put(`[{"a": 1}, {"c": 3}]`), nil, "append merge"},
+		"a read of a log":          {texts{plan, plan + "a\n"}, nil, nil, "parts merge"},
+		"the same, when observed":  {texts{plan, plan + "a\n"}, nil, func(l *waste.Loss) { l.Observed = true }, "parts"},
+		"a blind retry":            {texts{"900", "300"}, nil, func(l *waste.Loss) { l.Repeat = true }, "refetch"},
 		"an edit that never fit":   {texts{plan, booked}, replace("Absent", ""), nil, ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -84,7 +92,7 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 			for losses, want := range []string{"", "", c.want} { // two are no evidence
 				l.Add(&loss)
 				time.Sleep(time.Second)
-				if got := strings.Join(remedies(waste.Merge(1, l.Recent()).Shards[0]), " "); got != want {
+				if got := strings.Join(remedies(waste.Merge(1, new(cluster.Settings), l.Recent()).Shards[0]), " "); got != want {
 					t.Errorf("%s, %d times: got %q, want %q", name, losses+1, got, want)
 				}
 			}
@@ -108,14 +116,72 @@ func TestWholePutsAreAdvisedTheKindThatFitsThem(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			got := ""
-			for _, a := range waste.Merge(1, l.Recent()).Shards[0].Advice {
-				got += a.Kind
+			for _, a := range waste.Merge(1, new(cluster.Settings), l.Recent()).Shards[0].Advice {
+				got += strings.TrimPrefix(a.Settings[cluster.Merge], "plan=")
 			}
 			if got != want {
 				t.Errorf("%q got the kind %q, want %q", c.puts, got, want)
 			}
 		})
 	}
+}
+
+func TestTheCommandsKeepEveryEarlierSetting(t *testing.T) {
+	const board = "- [ ] T1\n- [ ] T2\n- [ ] T3\n- [ ] T4\n"
+	synctest.Test(t, func(t *testing.T) {
+		l := waste.New(texts{board, strings.Replace(board, "[ ]", "[ann]", 1)})
+		go l.Run(t.Context())
+		lose := func(loss waste.Loss) { l.Add(&loss); time.Sleep(time.Second) }
+		for range 4 {
+			lose(waste.Loss{Stale: stale("Ann's board"), Writes: []readgate.Write{{Shard: "Ann's board", Content: []byte(strings.Replace(board, "[ ]", "[bob]", 1))}}})
+			lose(waste.Loss{Stale: stale("notes", "a=b"), Writes: []readgate.Write{{Shard: "notes", Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "T3", New: "T5"}}}}})
+		}
+		follow := func(choices cluster.Choices) (texts []string, remedied string) {
+			settings, err := cluster.Settings{}.With(choices)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := waste.Merge(5, &settings, l.Recent())
+			for _, c := range r.Commands {
+				texts = append(texts, c.Text, c.Gain[:strings.Index(c.Gain, " wasted")])
+			}
+			return texts, strings.Join(remedies(r.Shards[0]), " ")
+		}
+		got, remedied := follow(cluster.Choices{cluster.Parts: "p/", cluster.Merge: "logs/=log", cluster.MergeID: "logs/=[A-Z]{1,3}", cluster.Deal: "x=a=>(*)"})
+		want := []string{
+			`readgate cluster set --deal 'x=a=>(*)' --deal 'Ann'\''s board=[ ]=>[offered *]' --merge 'logs/=log' --merge 'Ann'\''s board=list' ` +
+				`--merge-id 'logs/=[A-Z]{1,3}' --merge-id 'Ann'\''s board=T[0-9]+'`, "Likely gain: 4 to 4 of 8", `readgate cluster set --parts 'p/,notes'`, "Likely gain: 0 to 4 of 8",
+		}
+		if !slices.Equal(got, want) || remedied != "merge deal" {
+			t.Errorf("got %q for %s", got, remedied)
+		}
+		if got, remedied = follow(cluster.Choices{cluster.Parts: "*", cluster.Merge: "Ann=list"}); remedied != "deal" || len(got) != 2 || strings.Contains(got[0], "--merge") {
+			t.Errorf("once it is declared, got %q for %s", got, remedied)
+		}
+	})
+}
+
+func TestWasteByHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := waste.New(nil)
+		for i := range 30 {
+			for _, session := range []string{readgate.Owner("planners", readgate.Epoch(i%2)) + "/a", "coders/b", "tokenless", "trial/c"} {
+				l.Add(&waste.Loss{Session: session, Stale: stale("plan"), Observed: session == "trial/c"})
+			}
+			for _, session := range []string{"coders/c", "coders/d", "other", "lucky/e"} {
+				l.Accepted(session)
+			}
+		}
+		l.Accepted("planners/b")
+		holders := waste.Merge(5, new(cluster.Settings), l.Recent()).Holders
+		if got := fmt.Sprint(holders, holders[0].WastesMost(), holders[1].WastesMost()); got != "[{planners 30 0 1} { 30 0 30} {coders 30 0 60} {trial 30 30 0}] true false" {
+			t.Errorf("got %s", got)
+		}
+		time.Sleep(waste.Minutes * time.Minute)
+		if later := l.Recent().Holders; len(later) > 0 {
+			t.Errorf("later it has %v", later)
+		}
+	})
 }
 
 func TestBusyShardsStandOutAmongAnyNumberOfOthers(t *testing.T) {
@@ -134,7 +200,7 @@ func TestBusyShardsStandOutAmongAnyNumberOfOthers(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 		}
-		for _, r := range []waste.Report{waste.Merge(3, nodes[0].Recent(), nodes[1].Recent()), waste.Merge(3, nodes[0].Observed(7), nodes[1].Observed(7))} {
+		for _, r := range []waste.Report{waste.Merge(3, new(cluster.Settings), nodes[0].Recent(), nodes[1].Recent()), waste.Merge(3, new(cluster.Settings), nodes[0].Observed(7), nodes[1].Observed(7))} {
 			board, log := r.Shards[0], r.Shards[1]
 			if got := fmt.Sprint(r.Wasted, len(r.Shards), board.Subject, board.Wasted, board.Alone, log.Subject, log.Wasted, log.Alone); got != "40000 3 board 400 0 log 160 160" {
 				t.Errorf("got %s", got)

@@ -1,4 +1,4 @@
-// The lists of troubles, rejections and queues, which both the page and its lookups show,
+// The lists of troubles, rejections, queues and waste, which both the page and its lookups show,
 // and the links that start a lookup.
 
 import { el, name, parts, table, tag, titled } from "./dom.js";
@@ -122,6 +122,35 @@ export function queueList(shards) {
     shards ? "No shard has a queue of writers." : "The leader keeps the queues, and does not answer.",
   );
 }
+
+/**
+ * @param {import("./server.js").WastefulShard[]} shards
+ * @param {number} wasted by all shards
+ */
+export function wasteList(shards, wasted) {
+  /** @type {Set<string>} */
+  const explained = new Set();
+  /** @param {import("./server.js").Advice} a */
+  const advice = (a) => {
+    const step = explained.has(a.remedy) ? "" : a.step; // each remedy is explained once
+    explained.add(a.remedy);
+    return parts(titled(tag("green", a.remedy), a.step), el("span", "muted", `${a.evidence}.`), a.session ? sessionLink(a.session) : "", step);
+  };
+  return table(
+    [
+      { title: "Shard", cell: subjectLink },
+      { title: "Wasted", number: true, cell: (s) => count(s.wasted) },
+      { title: "Of all", number: true, cell: (s) => `${count((100 * s.wasted) / wasted)}%` },
+      { title: "Only cause", number: true, cell: (s) => count(s.alone) },
+      { title: "What would help", wide: true, cell: (s) => (s.advice.length > 0 ? el("div", "", ...s.advice.map(advice)) : el("span", "muted", "Too few to tell.")) },
+    ],
+    shards,
+    "No commit has lost to another session.",
+  );
+}
+
+/** @param {import("./server.js").Waste} waste */
+export const commandList = ({ commands = [] }) => commands.map((c) => el("div", "command", el("p", "", `${c.purpose} `, el("span", "muted", c.gain)), el("pre", "", c.text)));
 
 /**
  * Returns the words before a count that began at some time, if a node's share of it may be missing.

@@ -4,7 +4,7 @@
 import { renderDiff } from "./diff.js";
 import { byId, el, name, parts, table, tag } from "./dom.js";
 import { bytes, clock, count, moment } from "./format.js";
-import { carriedTag, commitLink, diffLink, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
+import { carriedTag, commandList, commitLink, diffLink, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList, wasteList } from "./lists.js";
 import { Problem, fetchCommit, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchOverview, fetchSession } from "./server.js";
 
 /**
@@ -37,7 +37,9 @@ export function startLookups() {
   byId("lookup-close").onclick = () => dialog.close();
   dialog.onclose = () => {
     if (!dialog.open && location.hash.includes("=")) {
+      const focused = /** @type {HTMLElement | null} */ (document.activeElement);
       location.replace("#none"); // an empty one would scroll to the top
+      (focused === document.body || dialog.contains(focused) ? byId("search-text") : focused)?.focus({ preventScroll: true });
     }
   };
   dialog.onpointerdown = ({ clientX: x, clientY: y }) => {
@@ -216,8 +218,15 @@ const all = async (...sections) => (await Promise.all(sections.map((section) => 
 /** @param {string} subject */
 function shard(subject) {
   const versions = fetchHistory(subject).then((history) => [describeHistory(subject, history.versions)]);
-  const queue = fetchOverview(0).then(({ hot_shards: hot }) => (hot ?? []).filter((h) => h.shard === subject).map((h) => block("It is hot, so its writers take turns", queueList([h]))));
-  return all(queue, versions, mentions("Latest rejections that it caused", { shard: subject }));
+  return all(contention(subject), versions, mentions("Latest rejections that it caused", { shard: subject }));
+}
+
+/** @param {string} subject */
+async function contention(subject) {
+  const { hot_shards: hot, waste } = await fetchOverview(0);
+  const queue = (hot ?? []).filter((h) => h.shard === subject).map((h) => block("It is hot, so its writers take turns", queueList([h])));
+  const own = (waste?.shards ?? []).filter((s) => s.name === subject && !s.listing);
+  return own.length > 0 ? [...queue, block("Its wasted attempts", wasteList(own, waste.wasted)), ...commandList(waste)] : queue;
 }
 
 /** @param {string} prefix */
@@ -235,8 +244,9 @@ function find(text) {
   });
   const asShard = fetchHistory(text)
     .catch(absent)
-    .then((history) => (history ? [el("h3", "", "Shard ", shardLink(text)), describeHistory(text, history.versions)] : [el("p", "empty", "No shard has exactly this name.")]));
-  return all(asSession, ...(text.endsWith("/") ? [folder(text)] : [asShard, completions(text)]), mentions("Latest rejections with this in a name", { text }));
+    .then(async (history) => (history ? [el("h3", "", "Shard ", shardLink(text)), ...(await contention(text)), describeHistory(text, history.versions)] : [el("p", "empty", "No shard has exactly this name.")]));
+  const asCommit = /^\d{1,16}$/.test(text) ? [commit(text).then((found) => [el("h3", "", "Commit ", commitLink(Number(text))), ...found])] : [];
+  return all(...asCommit, asSession, ...(text.endsWith("/") ? [folder(text)] : [asShard, completions(text)]), mentions("Latest rejections with this in a name", { text }));
 }
 
 /** @param {string} text */

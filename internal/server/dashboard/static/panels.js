@@ -2,7 +2,7 @@
 
 import { byId, el, name, parts, show, table, tag, titled } from "./dom.js";
 import { bytes, clock, count } from "./format.js";
-import { atLeast, gap, queueList, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
+import { atLeast, commandList, gap, queueList, rejectionList, sessionLink, shardLink, troubleList, wasteList } from "./lists.js";
 
 /**
  * @typedef {import("./server.js").Overview} Overview
@@ -15,7 +15,7 @@ const TONES = { fine: "green", recovering: "blue", impaired: "amber", down: "red
 
 /** @param {Overview} o */
 export function showOverview(o) {
-  for (const panel of [header, nodes, partitions, hotShards, waste, refusals, troubles, rejections]) {
+  for (const panel of [header, nodes, partitions, hotShards, waste, holders, refusals, troubles, rejections]) {
     panel(o);
   }
 }
@@ -52,6 +52,9 @@ function nodes(o) {
   /** @param {ClusterNode} n */
   const state = (n) => {
     const amiss = [...(n.leaving ? [tag("amber", "leaving")] : []), ...(n.reasons ?? []).map((r) => titled(tag("amber", r.code.replaceAll("_", " ")), r.text))];
+    if (n.still_seconds) {
+      amiss.push(titled(tag("amber", `stood still ${n.still_seconds} s`), "Its process did not run for at least so long of the last 30 s. The plots may lack the waits of that time."));
+    }
     return !n.up ? tag("red", "no answer") : amiss.length > 0 ? parts(...amiss) : tag("green", "up");
   };
   /** @type {(title: string, figure: (n: ClusterNode, usage: Usage) => string) => import("./dom.js").Column<ClusterNode>} */
@@ -111,26 +114,22 @@ function refusals(o) {
 function waste(o) {
   const { wasted, shards } = o.waste;
   byId("waste-total").textContent = `${atLeast(o, Date.parse(o.time) - WASTE_WINDOW_MS)}${count(wasted)} in the last five minutes${o.observing ? ", had the rules been enforced" : ""}`;
-  /** @type {Set<string>} */
-  const explained = new Set();
-  /** @param {import("./server.js").Advice} a */
-  const advice = (a) => {
-    const step = explained.has(a.remedy) ? "" : a.step; // each remedy is explained once
-    explained.add(a.remedy);
-    return parts(titled(tag("green", a.remedy), a.step), el("span", "muted", `${a.evidence}.`), step);
-  };
+  show("waste", ...gap(o), wasteList(shards, wasted));
+  show("commands", ...commandList(o.waste));
+}
+
+/** @param {Overview} o */
+function holders(o) {
   const content = table(
     [
-      { title: "Shard", cell: subjectLink },
-      { title: "Wasted", number: true, cell: (s) => count(s.wasted) },
-      { title: "Of all", number: true, cell: (s) => `${count((100 * s.wasted) / wasted)}%` },
-      { title: "Only cause", number: true, cell: (s) => count(s.alone) },
-      { title: "What would help", wide: true, cell: (s) => (s.advice.length > 0 ? el("div", "", ...s.advice.map(advice)) : el("span", "muted", "Too few to tell.")) },
+      { title: "Holder", cell: (h) => (h.name ? name(h.name) : el("span", "muted", "no token")) },
+      { title: "Wasted", number: true, cell: (h) => count(h.wasted) },
+      { title: "Share", number: true, cell: (h) => tag(h.wasted > h.accepted ? "amber" : "grey", `${count((100 * h.wasted) / (h.wasted + h.accepted))}%`) },
     ],
-    shards,
-    "No commit has lost to another session.",
+    o.waste.holders,
+    "No holder has lost a commit.",
   );
-  show("waste", ...gap(o), content);
+  show("holders", content);
 }
 
 /** @param {Overview} o */

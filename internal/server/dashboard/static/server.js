@@ -5,7 +5,7 @@
  * @typedef {Rates & {read_p50_ms: number, read_p99_ms: number, commit_p50_ms: number, commit_p99_ms: number}} Figures
  * @typedef {Figures & {unix: number, nodes: number, partial?: boolean}} Second
  * @typedef {{log_bytes: number, database_bytes: number, blob_bytes: number, missing_blobs: number}} Usage
- * @typedef {{id: number, url: string, zone?: string, up: boolean, sequencer: boolean, leaving?: boolean, partitions: number, usage: Usage | null, reasons?: {code: string, text: string}[], rates: Rates}} ClusterNode
+ * @typedef {{id: number, url: string, zone?: string, up: boolean, sequencer: boolean, leaving?: boolean, partitions: number, usage: Usage | null, reasons?: {code: string, text: string}[], rates: Rates, still_seconds?: number}} ClusterNode
  * @typedef {{kind: string, code: string, count: number, since: string, last: string, session: string, shard: string}} Refusal
  * @typedef {{replicas: number[], health: "whole" | "moving" | "degraded" | "no_majority"}} Partition
  * @typedef {{name: string, listing: boolean, read: number, current: number, by: string, carried: boolean}} Cause
@@ -20,8 +20,11 @@
  * @typedef {{version: number, by: string, time: string, diff: string, note: string}} Step
  * @typedef {{session: string, state: string, losses: number, waited_ms: number}} Waiter
  * @typedef {{shard: string, think_ms: number, turns: number, lapses: number, waiting: number, queue: Waiter[] | null}} HotShard
- * @typedef {{remedy: string, share: number, evidence: string, step: string}} Advice
+ * @typedef {{remedy: string, share: number, evidence: string, step: string, session?: string}} Advice
  * @typedef {{name: string, listing?: boolean, wasted: number, alone: number, advice: Advice[]}} WastefulShard
+ * @typedef {{name: string, wasted: number, observed: number, accepted: number}} WastefulHolder
+ * @typedef {{purpose: string, text: string, gain: string}} Command
+ * @typedef {{wasted: number, shards: WastefulShard[], holders: WastefulHolder[] | null, commands?: Command[]}} Waste
  *
  * @typedef {Findings & Cluster} Overview
  * @typedef {object} Cluster
@@ -36,7 +39,7 @@
  * @property {Second[] | null} seconds
  * @property {{severity: "fine" | "recovering" | "impaired" | "down", text: string}} condition
  * @property {HotShard[] | null} hot_shards
- * @property {{wasted: number, shards: WastefulShard[]}} waste
+ * @property {Waste} waste
  * @property {boolean} observing
  * @property {string[]} [observed_holders]
  */
