@@ -2,6 +2,7 @@ package dashboard_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -59,7 +60,7 @@ func TestALookupFindsAShardsAdviceAndACommitByItsNumber(t *testing.T) {
 	b.await("commands", "--merge 'log=log'", "3 to 3 of 3")
 	b.await("holders", "admin", "100%")
 	b.lookUp("find=log", "Its wasted attempts", "only appended", "--merge 'log=log'")
-	b.lookUp("find="+strings.Trim(answer, "{}\":position\n"), "What it wrote", "admin/ann")
+	b.lookUp("find="+regexp.MustCompile(`\d+`).FindString(answer), "What it wrote", "admin/ann")
 	b.eval(`document.getElementById("lookup").close()`)
 	b.awaitTrue(`location.hash === "#none" && document.activeElement.id === "search-text"`)
 }
