@@ -26,13 +26,13 @@ Its capacity is the rate with no conflict and no refusal. These are its figures 
 | fleet | release 8 | now | release 8, long after the load fell to 60% |
 |---|---|---|---|
 | seven reads and a commit | 51% | 87% | 53%, with all agents busy |
-| the same, with one name for all of an agent's tasks | 51% | 88% | 53%, the same |
+| the same, with one name for all of an agent's tasks | 51% | 87% | 53%, the same |
 | a random node for each request | 52% | 87% | 53%, the same |
 | both, on six nodes | 51% | 86% | 52%, the same |
-| 4,000 agents | 77% | 94% | recovered |
+| 4,000 agents | 77% | 95% | recovered |
 | a link of 100 ms | 66% | 83% | recovered |
-| 30 s of thought | 73% | over 80% | recovered |
-| agents that only read | 94% | 102% | recovered |
+| 30 s of thought | 73% | 83% | recovered |
+| agents that only read | 94% | 105% | recovered |
 
 Every fleet now recovers, also from an outage. Over 100% means that tasks which were half done at the start were finished.
 
@@ -46,7 +46,7 @@ All rows have places and the gate. They are the share of capacity at five times 
 | 40 ms of the measured rate | 81% | 87% | 32% | If the link is slower than that, the window falls to its floor. |
 | 25 ms of the rate, only while the cores are saturated | 88% | 88% | 64% | The idle time is known half a second late, so it overshoots again and again. |
 | the same, and idle cores raise the aim, which then falls by 2% for each sample | 88% | | 84% | |
-| the same, by 1% | 88% | | 91% | Chosen, with 20 ms. |
+| the same, by 1% | 88% | | 91% | Chosen, and then made smaller: see below. |
 
 Only the last of these is in the history. I also thought of learning the link's time by shrinking the window now and then, as BBR does. That makes agents wait below capacity, and nodes would have to probe at the same moment.
 
@@ -57,6 +57,10 @@ The tests then found three more faults.
   A window now grows while such attempts pile up. I had first blamed the cold start, and a small first window did not cure it. It stayed, since it bounds how many attempts begin at once.
 - **Agents that only read** are always under way. With 16 reads to every place, 5,000 of them got 3,697 refusals where they had had none. A place is now as long as attempts that commit, so with no commits it is one read.
 
+On real nodes that law still swung: a window that grew whenever its attempts queued let commits take 1.7 s. It now holds 12 ms of work, attempts that have begun may hold four times that, and it grows only once eight times that is waiting.
+In the model that took new tasks' p99 after a flood from 340 to 70 ms, at the same rate. While the gate is open, the aim follows half of the best recent time, for the sake of slow links.
+At first it jumped there. A real cluster that had just restarted then learned an aim of seconds, as far as I can tell, and a quarter of its attempts were still rejected 50 s later. The model has no slow start, and did not show that. The aim now rises by steps.
+
 Random nodes could also be served with no message, if all nodes put sessions in one order by a hash, as WeChat's DAGOR does. I did not build it: the same few sessions win until the hash changes, and each change cuts off the attempts under way.
 
 ## The backlog
@@ -66,12 +70,27 @@ Ten seconds of capacity cannot be worked off in ten seconds by the 40% that is s
 |---|---|---|
 | by arrival, so that a retry is a new draw | 16.6 s, and 38 s for those that were left | 3.3 s |
 | two turns in three for those that have not been refused | 19 s | 3.3 s: their own queue never empties |
-| the longest wait first, across refusals, but the latest first once fewer arrive than start | 11 to 14 s | 0.1 to 0.4 s |
+| the longest wait first, across refusals, but the latest first once fewer arrive than start | 11 to 14 s | 0.1 to 0.4 s, and under 0.1 s with the final window |
 
 ## Real nodes
 Three nodes shared one core, and a client had another. Capacity is the rate of 200 agents on 40,000 shards in a new cluster, for 4 s. The flood is 13,000 to 18,000 agents on 25 shards for each commit a second.
 The machine's other cores were busy, and one build's capacity ranged from 1,280 to 2,170 accepts a second, so single runs say little.
 
-REAL
+| agents | release 8 | the chosen window | other windows, of 10 to 40 ms |
+|---|---|---|---|
+| on one node each | 48% | 95%, 107% | 53% to 107% |
+| the same, in scope `commit` under one name each | | 70% | |
+| 5,000 or 6,000, on a random node for each request | | 92% | 49% to 74% |
+| that only read | | 100% | 80% |
+
+The 107% and the 92% are from a build whose aim rose faster. So the target of 80% is met in some runs and missed in others, and a quiet machine has yet to say which is usual.
+Attempts are rejected 4 to 7% of the time, where it was half, and commits have a p99 of 100 to 200 ms.
+
+After 15 s at twice the capacity, 18,000 busy agents were worked off within 50 s, and after a 15 s outage 13,800 within 40 s. Then the waits were the usual ones.
+That is slower than the 25 s that are possible, and in three other runs most of the backlog was still there after 40 or 50 s: the nodes made only 1,000 to 1,300 accepts a second, and 1,050 were offered.
+New tasks' reads had a p99 of 0.1 to 2 s meanwhile, and up to 9 s when the nodes had nothing to spare. **So the usual waits are not back 10 s after the load falls,** unless the backlog is small.
+With 5,000 agents they were.
+
+What is left to try is a `Retry-After` that grows with the backlog. By arithmetic, 3 s would save a third of the refusals, or 4% of the core, and the backlog's rate of decline would gain far more than that.
 
 In a profile of a flood, refusals took 7% of the core, and a timer for each waiter 3%, which is why there is now one for each pool. The rest is spread thin: conflicts, collections of a larger heap, and sockets that are no longer in the cache.
