@@ -71,6 +71,10 @@ The wrong guess was that each merge is made once. A convoy that loses a race mak
 The nodes are now under one core each, and the limit is the time that a convoy takes to make 64 merges in a row. Most of that is copying the text and its index for each rider.
 A convoy could stop as soon as its base is overtaken, or change one index in place. Neither has been tried.
 
+Counting the convoys' steps later showed that this guess was incomplete. In one run on a busy host, three nodes submitted 1,414 convoys in 7 s, and 97 were placed, with about 59 riders each.
+So a convoy is nearly full, and loses 14 races for each that it wins. Each try stages its blobs again: a node spent about 2.3 s on staging, 2.3 s on submitting and only 1.2 s on merging.
+Two runs of that build on eight quiet cores gave 910 and 979 accepts a second, so the aim is not met with any slack. Larger convoys, and waiting for the ticket before composing, are untried.
+
 ## The team
 These runs are of the prototype's team on three real nodes. All agents pick the first open task, and one rewrite in ten reformats, reorders, drops, elides or rewords something.
 
@@ -81,5 +85,27 @@ These runs are of the prototype's team on three real nodes. All agents pick the 
 | 4,000 specs, 8 minutes of real time, with turns | 145 | 1.08 | 5.7 |
 | the same, with the leader killed and away for 20 s | 141 | 1.09 | 5.7 |
 
-No accept was unsound, and no update was lost. One of 3,559 destructive slips was accepted. Its cause was not traced; a PUT of a shard that has not moved is stored whatever it says.
+No accept was unsound, and no update was lost. One of 3,559 destructive slips was accepted.
+Later runs in real time with turns gave 147 tasks a minute at 1.08 over 20 minutes, and 148.5 at 1.07 over 12 with the leader killed. Neither had an unsound accept, a lost update or an accepted slip.
 The swarm's `team-plain`, which makes no slips, finished 148 tasks a minute, and 1.3 with nothing declared.
+
+### Which slips are accepted
+That run kept no trace, so the team was run again with five times the slips, and printed each that was accepted. There were three kinds, all within the rules.
+
+| what was accepted | why |
+|---|---|
+| a PUT of a shard that had not moved, mostly a run's first | It is no merge, and is stored whatever it says. |
+| the removal of an entry that the same session had reworded by an earlier slip | The entry had become its own, as a claim does. One seed repeats this. |
+| a rewording of a log's line that left every line in place | Nothing was lost. The line seems to have been reworded already. |
+
+## The checker
+It takes a declared shard for a bag: how often it has each line, or the value of each integer. A merge of any kind is then a sum, and a commit in doubt is a range for the items that it touches.
+Replaying the bytes would have needed a copy of the product's rules for order and layout, so a merged text's order goes unchecked.
+
+Its first version failed 7 of 18 seeds, by two mistakes of its own. In scope `commit` no entry stays a session's own. And a PUT from the current text is still a merge if an older read counts too.
+
+## Busy numbers
+An agent that saw 990 and then 950, and writes 940, has spent 10 or 50. Taking the nearer value would be a guess, which loses money when it is wrong. So it is still rejected, and is now told to fetch just once more.
+
+## Offers over S3
+Marks make a text longer than its HEAD said, and some clients check that or cut the body there. So only AWS's SDKs and its CLI, which name themselves, are dealt to. The receipt ends the error's message, so a tool that shortens that loses the receipt before any change.

@@ -37,3 +37,11 @@ Three nodes on shared cores, 150 s each, with `team` at `--load 3`. Where there 
 
 After `team-parts`, what is left is put down to real conflicts in the popular specs, which is right. The writers of `hot-board` and `hot-logs` cannot read parts, so that advice was not tried there.
 Patience saved the team attempts, but it finished one task where it had finished six and nine. So the remedies that remove a conflict come first, and that of patience says that tasks may take longer.
+
+## Whole commands
+`cluster set` replaces a flag's values, so advice that named one shard removed the others. The node now builds the command from the stored settings.
+
+- One agent's 30 blind retries passed for 30 real conflicts. A repeat now counts as waste, and as evidence only against its session.
+- The first commands also declared the team's popular specs as `sections`, which gains 4% and allows skew. A declaration now needs a tenth of all losses.
+- Under enforcement the board hid the log and the budget: following the first command took the team from 0 to only 8 tasks a minute. Observe mode named all three at once.
+- The gain is a range, since a node counts the attempts that name each shard, and not each set of shards.
