@@ -52,6 +52,8 @@ type finishing struct {
 }
 
 func (g finishing) FinishCommit(ctx context.Context, c gateway.Committing) (readgate.Outcome, error) {
+	sharer, _ := g.sharers.LoadAndDelete(ctx)
+	sharer.(gateway.Sharer).GoAlone()
 	close(g.waiting)
 	return g.stub.FinishCommit(ctx, c)
 }
