@@ -30,6 +30,12 @@ A forgotten `GoAlone` would stall other requests, and no answer would show it. B
 
 With the roll call off the usual commit too, the median commit at load 1 was 4.4 ms and the median read 3.9. At load 3.2 they were equal, where a commit had taken twice as long. The scheduler's row fell from 51 to 39. I did not time those two changes apart.
 
+In profiles of 20 s with keys and 6 s without, no commit went alone. One without a key still takes two rounds, 8.7 ms at load 1. Any recent answer of the leader would show a majority nearly as well as its barrier does.
+I left that, since a commit that came just after a cut would then be sent, which today it is not.
+
+What is left of judging is 50 µs without the view, and is flat: 7 send blobs, 7 add operations to the round, 5 make the delta, 4 the digest, 4 each list the subjects, decide and consult the marks. Nothing else is over 3.
+So that row has hardly moved, and is still far from the prototype's 13, which has no blobs and one rule.
+
 ## The cache of sessions
 An entry is a replica's state at some position, and the leader checks it like one. That was so for the copies of large clusters already, so the work was to make them cheaper than a local replica.
 
@@ -55,8 +61,11 @@ Smaller decisions:
 - **Fetched pasts may fill the cache once in ten seconds.** Sessions that are too large for it then use a replica, and are not fetched again and again.
 - **On a miss the local replica is tried as far as it has come,** if it is within 20 ms of the commit's arrival. The leader sends the commit back if that was too early.
 
-Three things were safe on large clusters only by luck, and would have been reached far more often. A past does not show a fetch that was recorded twice, so none is used within 70 ms of its coming.
+Three things needed care once every cluster had the cache. A past does not show a fetch that was recorded twice, so none is used within 70 ms of its coming.
 A partition from an early format has lists of keys that a small cluster never trusted, so they prove no key new. And a past from before the first event would miss that this event was placed in a quarantine.
+I missed a fourth, which [a test found](bugs/cached-session-missed-spent-keys.md).
+
+A reset, a fork or a join still asks the node's own replica where that has every partition. It often comes to another node than the reads did, and an entry that is out of date costs it a round.
 
 ## Agents that use a random node
 Their entries always have gaps, so each node asks its own replica, and all three apply the session. Stakes and views then take 76 µs, which is about 45 more. The roll call adds more than that, since such a commit asks the nodes of its fetches.

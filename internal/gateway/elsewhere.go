@@ -202,6 +202,9 @@ func (w *witness) widenSpan(ctx context.Context, firstByte time.Duration, from r
 
 // logNotices puts the cancellations among the commit's doubts in the log, unless they are there, and the take-backs too.
 func (w *witness) logNotices(ctx context.Context) error {
+	if len(w.found.Doubts)+len(w.found.TakeBacks) == 0 { // which spares the usual commit an allocation
+		return nil
+	}
 	var notices []arrival.Doubt
 	var ops submit.Ops
 	for _, n := range w.found.Doubts {
