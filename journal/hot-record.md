@@ -43,7 +43,7 @@ An entry is a replica's state at some position, and the leader checks it like on
 |---|---|
 | the node's own replica | 30 and 40 |
 | the old copies, in Go's maps, on three nodes too ("Try: keep every node's sessions in Go's maps, and apply their events lazily") | 41 and 39 |
-| **a flat table whose entries a round prefetches** | 31, in a run whose other rows were 8% high |
+| **a flat table whose entries a round prefetches** | 31 and 27 |
 
 **My wrong guess** was that the copies would win as they were. A miss in the processor's cache takes about 250 ns here, and an event had six in a row: three in the map, the entry, and two in its list of events.
 A bucket is now one line, with the lock of its five entries, and a round prefetches buckets, entries and lists in three passes. Adding events fell from 15 to 7, passes included.
