@@ -78,7 +78,20 @@ I expected the kernel and the links to repay all of the CPU. They repay a few µ
 
 ## The result
 
-RESULT
+`bench/writes` ran for eight minutes, once each, with a fifth of the workload at load 3, on busy cores. Budgets were small, so that history, the record and outcomes were being dropped after two minutes, and blobs compacted from the fifth.
+There were 1.22 attempts for each accept. These are the KB that all three nodes wrote for each accept.
+
+| in minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| `closed`, with every change but packing | 14.6 | 14.1 | 14.3 | 14.9 | 14.0 | 14.7 | 14.4 | 15.0 |
+| **`closed`** | 13.0 | 11.5 | 11.9 | 12.2 | 12.4 | 12.5 | 12.9 | 12.6 |
+| **`closed-tasks`** | 13.1 | 11.6 | 12.6 | 12.2 | 12.6 | 12.6 | 12.7 | 13.1 |
+
+In the last minute of `closed` the log took 5.0, blobs 3.4, checkpoints 3.5 and their compactions 0.6. **So the target is met, with little to spare**, and a name for each task missed it once after the first minute.
+About 0.7 of each figure is the padding of syncs, which at the full rate would be under 0.2. Against that, the compactions were still growing, and the file system adds a block for each sync.
+Once blobs' files are reused, the kernel's count is again too high.
+
+Where every write is a rewrite, blobs wrote 28 KB an accept in place of 47. That took 885 and 812 µs with packing, and 746 and 978 without, which tells nothing. By the profile above it should cost 60 to 80 µs there.
 
 ## Bodies through the log
 
