@@ -46,21 +46,21 @@ func (r *replica) catchUpAll() {
 // catchUpGently is catchUpAll for a caller that does not hold the mutex, and lets others have it in between.
 func (r *replica) catchUpGently() {
 	// A failure of the disk has been reported.
-	_ = r.with(func() { r.loaded = warm(r.takeBuckets(0, nil)) })
+	_ = r.with(func() { warm(r.takeBuckets(0, nil)) })
 	for first := 0; first < backlogBuckets; first += bucketsPerLock {
 		_ = r.with(func() { r.catchUpFrom(first) })
 	}
 }
 
-// warm brings memory into the processor's cache. Reading it in order is many times quicker than following chains through it.
-func warm(blocks entries) (loaded byte) {
-	const lineBytes = 64
+// warm brings memory into the processor's cache. Doing so in order is many times quicker than following chains through it.
+// It only prefetches, since events go on arriving in the last block.
+func warm(blocks entries) {
+	const roomBytes = 1 << 10 // as much as one call takes
 	for _, block := range blocks {
-		for i := 0; i < len(block); i += lineBytes {
-			loaded += block[i]
+		for part := range slices.Chunk(block, roomBytes) {
+			prefetch.Room(part)
 		}
 	}
-	return loaded
 }
 
 func (r *replica) catchUpFrom(first int) {

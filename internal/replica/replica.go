@@ -58,7 +58,6 @@ type replica struct {
 	folders      [16]*recentFolder // by their IDs
 	missing      [stages]shortfall // see missing.go
 	lostTo       readgate.Position // the end of the latest old version that no node has
-	loaded       byte              // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed   bool // see usedkeys.go
 	revivals        revivals
