@@ -7,7 +7,7 @@ A few fixed loops that own the connections were built for [the second time](one-
 A flat prototype of our design spent 26 µs of an accept on HTTP, admission and metrics, and 6 in Go's scheduler. The product spent 119 and 52.
 In the prototype two loops own the connections, so the plan was to rewrite the server in that shape.
 
-All figures here are for three nodes on four cores, with a third of the benchmark's agents, in runs of 5 or 6 s with checked histories. The host was busy, and one build varied by 8% between runs.
+All figures here are for three nodes on four cores, with a third of the benchmark's agents, in runs of 5 or 6 s with checked histories. The host was busy, and one build mostly varied by 8% between runs, and once by half.
 So a step's gain is read from its rows of a profile, beside the kernel's sending, which no step changed. An accept is about nine reads and 1.2 commits.
 
 ## Is it the loops?
@@ -59,6 +59,19 @@ Hashing a post's sender twice took 10, and is skipped unless the cluster has a n
 
 We guessed that one warm buffer for a batch's answers would halve the escaping. It took 32 µs before and 33 after: the time is in reading the content.
 At equal load MCP still took 374 µs more than plain HTTP in one pair of profiles. About 130 of that was the roll call, which its commits then held, 61 decoding, 33 escaping, and 30 parsing and identifying heads that have no precedent.
+
+## Two mistakes that the race detector found
+A parked commit is already being sent by another goroutine, which looks whether its client has left. Under TLS that look reads the connection, and the batch was still using it. They now share a lock until the batch has let go.
+The first form of that cure asked a finished commit what it waited for, when its memory could be another's. That could have parked an answered request for good. Both passed every test without the detector.
+
+## Whole runs
+These are single runs in turn at load 3.2, of `8bccbbd2` and of the build with all of this and the changes beneath the round. A profiled run of the same new build took 826 µs a few minutes later, so trust only the direction.
+
+| | µs an accept | accepts a second | median read and commit, ms |
+|---|---|---|---|
+| plain HTTP | 847, then 548 | 4,247, then 5,761 | 14.5 and 30.9, then 8.9 and 9.0 |
+| TLS and tokens | 1,111, then 666 | 3,392, then 5,130 | 24.3 and 48.7, then 10.8 and 11.2 |
+| MCP, which fills the swarm's cores | 1,397, then 1,024 | 2,462, then 3,503 | 39.1 and 66.8, then 24.8 and 44.9 |
 
 ## What is left
 The edge takes 85 to 89 µs, against the prototype's 26. No function has more than 4. About 7 are questions to TCP that the prototype does not ask, and about 12 are the prefetching and clearing of a request's 3 KB.
