@@ -45,9 +45,6 @@ func (n *Node) answerRefresh(ctx context.Context, call *refreshCall) (*rpc.None,
 	return &rpc.None{}, err
 }
 
-// Speaks implements access.Peers.
-func (n *Node) Speaks() cluster.Version { return n.directory.Version() }
-
 // InMap reports whether the node's map lists it, at its present address.
 func (n *Node) InMap() bool { return listsAddress(n.directory.Map(), n.cfg.Address) }
 

@@ -33,7 +33,7 @@ func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*G
 
 // WasIssued reports whether a secret is in the last copy, however old. That allows nothing.
 func (s *Store) WasIssued(secret string) bool {
-	return s.lastCopy().grants[digestOf(secret)] != nil || s.checked.get(secret) != nil
+	return s.lastCopy().grants[digestOf(secret)] != nil || s.jwts.get(secret) != nil
 }
 
 // lastCopy returns the table as last fetched, or as last saved if it has not been fetched since the start.
@@ -49,7 +49,7 @@ func (s *Store) lastCopy() *snapshot {
 func (s *Store) Follow(ctx context.Context) {
 	var issuers sync.WaitGroup
 	defer issuers.Wait()
-	issuers.Go(func() { s.followIssuers(ctx) })
+	issuers.Go(func() { s.jwts.followIssuers(ctx) })
 	var traded readgate.Position // a version of the table whose signers the node has the key for
 	for {
 		began := time.Now()

@@ -87,12 +87,12 @@ type renewals struct {
 }
 
 // renewKeys returns once the table has the keys that a trust's issuer has had since a time.
-func (s *Store) renewKeys(ctx context.Context, t *trusted, since time.Time) error {
+func (j *jwts) renewKeys(ctx context.Context, t *trusted, since time.Time) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case r := <-s.renewals.flights.DoChan(t.ID, func() (any, error) { return s.renewNow(t) }):
+		case r := <-j.renewals.flights.DoChan(t.ID, func() (any, error) { return j.renewNow(t) }):
 			if !r.Val.(time.Time).Before(since) {
 				return r.Err
 			}
@@ -100,19 +100,19 @@ func (s *Store) renewKeys(ctx context.Context, t *trusted, since time.Time) erro
 	}
 }
 
-func (s *Store) renewNow(t *trusted) (began time.Time, _ error) {
-	if last, ok := s.renewals.began.Load(t.ID); ok {
+func (j *jwts) renewNow(t *trusted) (began time.Time, _ error) {
+	if last, ok := j.renewals.began.Load(t.ID); ok {
 		time.Sleep(time.Until(last.(time.Time).Add(minRenewalGap)))
 	}
 	began = time.Now()
-	s.renewals.began.Store(t.ID, began)
+	j.renewals.began.Store(t.ID, began)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*issuerTimeout)
 	defer cancel()
 	keys, err := fetchKeys(ctx, t.Trust.Issuer, t.Trust.CA)
 	if err != nil || bytes.Equal(keys, t.Keys) {
 		return began, err
 	}
-	return began, s.update(ctx, func(d *draft) error { return d.setKeys(t.ID, keys) })
+	return began, j.store.update(ctx, func(d *draft) error { return d.setKeys(t.ID, keys) })
 }
 
 func (d *draft) setKeys(id string, keys json.RawMessage) error {
@@ -129,15 +129,15 @@ func (d *draft) setKeys(id string, keys json.RawMessage) error {
 }
 
 // followIssuers renews the keys of every trust that is in force, until ctx ends.
-func (s *Store) followIssuers(ctx context.Context) {
+func (j *jwts) followIssuers(ctx context.Context) {
 	for wait.For(ctx, renewKeysEvery) {
-		cached, now := s.cache.Load(), time.Now()
+		cached, now := j.store.cache.Load(), time.Now()
 		for _, t := range cached.trusts {
 			if _, err := cached.lookUp(digest(t.SHA256), now); err != nil {
 				continue
 			}
-			if err := s.renewKeys(ctx, t, now); err != nil && ctx.Err() == nil {
-				s.Logger.Warn("cannot renew an issuer's keys; those that are known still work", "issuer", t.Trust.Issuer, "error", err)
+			if err := j.renewKeys(ctx, t, now); err != nil && ctx.Err() == nil {
+				j.store.Logger.Warn("cannot renew an issuer's keys; those that are known still work", "issuer", t.Trust.Issuer, "error", err)
 			}
 		}
 	}

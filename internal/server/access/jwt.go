@@ -46,10 +46,10 @@ func bearerIn(claims map[string]any) string {
 // Bearer returns a text that is the same for all of one client's tokens, as far as that can be told without checking them.
 // A JWT is replaced every few minutes, so a commit and its retry may have different ones.
 func (s *Store) Bearer(secret string) string {
-	if !s.takesAsJWT(secret) {
+	if !s.jwts.takes(secret) {
 		return secret
 	}
-	if c := s.checked.get(secret); c != nil {
+	if c := s.jwts.get(secret); c != nil {
 		return c.grant.bearer
 	}
 	return bearerIn(claimsOf(secret))
@@ -125,11 +125,17 @@ type checked struct {
 	trusts digest
 }
 
-// checkedJWTs spares a JWT's later requests its signature's check.
-type checkedJWTs struct {
+// jwts is the part of a Store that recognises other issuers' tokens.
+type jwts struct {
+	store    *Store
+	renewals renewals
+
 	mu   sync.RWMutex
-	seen recent.Map[jwtKey, *checked]
+	seen recent.Map[jwtKey, *checked] // spares a JWT's later requests its signature's check
 }
+
+// takes reports whether a secret is to be checked as a JWT. An operator may have given the first admin token any form.
+func (j *jwts) takes(secret string) bool { return isJWT(secret) && !j.store.isFirst(secret) }
 
 // A jwtKey is quicker to make than a digest of the whole. Nobody can guess the end of a signature, and the rest only has to be intact.
 type jwtKey struct {
@@ -145,25 +151,25 @@ func keyOf(jwt string) jwtKey {
 	return key
 }
 
-func (c *checkedJWTs) get(jwt string) *checked {
+func (j *jwts) get(jwt string) *checked {
 	key := keyOf(jwt)
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	found, _ := c.seen.Get(key)
+	j.mu.RLock()
+	defer j.mu.RUnlock()
+	found, _ := j.seen.Get(key)
 	return found
 }
 
 // grantFor returns what a JWT allows by a copy of the table, or nil unless it has been checked against that copy's trusts.
-func (s *Store) grantFor(jwt string, table *snapshot, now time.Time) *Grant {
-	if c := s.checked.get(jwt); c != nil && c.trusts == table.trustsSum && c.grant.endedIn(table, now) == nil {
+func (j *jwts) grantFor(jwt string, table *snapshot, now time.Time) *Grant {
+	if c := j.get(jwt); c != nil && c.trusts == table.trustsSum && c.grant.endedIn(table, now) == nil {
 		return &c.grant
 	}
 	return nil
 }
 
 // check returns what a JWT allows by a copy of the table. With errUnknownKey it returns the trust whose keys were tried.
-func (s *Store) check(ctx context.Context, jwt string, table *snapshot, now time.Time) (*Grant, *trusted, error) {
-	if grant := s.grantFor(jwt, table, now); grant != nil {
+func (j *jwts) check(ctx context.Context, jwt string, table *snapshot, now time.Time) (*Grant, *trusted, error) {
+	if grant := j.grantFor(jwt, table, now); grant != nil {
 		return grant, nil, nil
 	}
 	claims := claimsOf(jwt)
@@ -187,33 +193,33 @@ func (s *Store) check(ctx context.Context, jwt string, table *snapshot, now time
 	if !c.grant.Expired(expires) {
 		c.grant.Expires = expires
 	}
-	s.checked.mu.Lock()
-	defer s.checked.mu.Unlock()
-	s.checked.seen.Put(keyOf(jwt), c)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.seen.Put(keyOf(jwt), c)
 	return &c.grant, nil, nil
 }
 
-// authenticateJWT refuses only by a table from after now, and for its key only once it has asked the issuer.
-func (s *Store) authenticateJWT(ctx context.Context, jwt string, now time.Time) (*Grant, error) {
-	if age := s.cache.Load().age(now); age >= refreshAge && age < MaxTableAge {
-		s.tryRefresh(ctx)
+// authenticate refuses only by a table from after now, and for its key only once it has asked the issuer.
+func (j *jwts) authenticate(ctx context.Context, jwt string, now time.Time) (*Grant, error) {
+	if age := j.store.cache.Load().age(now); age >= refreshAge && age < MaxTableAge {
+		j.store.tryRefresh(ctx)
 	}
-	if cached := s.cache.Load(); cached.age(now) < MaxTableAge {
-		if grant, _, err := s.check(ctx, jwt, cached, now); err == nil {
+	if cached := j.store.cache.Load(); cached.age(now) < MaxTableAge {
+		if grant, _, err := j.check(ctx, jwt, cached, now); err == nil {
 			return grant, nil
 		}
 	}
-	if err := s.refreshAtOnce(ctx, now); err != nil {
+	if err := j.store.refreshAtOnce(ctx, now); err != nil {
 		return nil, err
 	}
-	grant, t, err := s.check(ctx, jwt, s.cache.Load(), now)
+	grant, t, err := j.check(ctx, jwt, j.store.cache.Load(), now)
 	if !errors.Is(err, errUnknownKey) {
 		return grant, err
 	}
-	if s.renewKeys(ctx, t, now) != nil {
+	if j.renewKeys(ctx, t, now) != nil {
 		return nil, errIssuerSilent
 	}
-	grant, _, err = s.check(ctx, jwt, s.cache.Load(), now)
+	grant, _, err = j.check(ctx, jwt, j.store.cache.Load(), now)
 	return grant, err
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 )
 
@@ -51,7 +52,9 @@ type Shards interface {
 // A Store issues, revokes and recognises tokens. Its copy of the table is refreshed
 // by the requests that use it, or by Follow, so a tokenless node pays nothing.
 type Store struct {
-	Logger *slog.Logger // may be replaced before the first call
+	// These may be set before the first call. Version is the one that the cluster speaks.
+	Logger  *slog.Logger
+	Version func() cluster.Version
 
 	shards Shards
 	first  atomic.Pointer[Grant] // of the node's first admin token, if it has one; see first.go
@@ -69,13 +72,12 @@ type Store struct {
 
 	heardEnded sync.Map // the token and edition of each question that a peer has answered with its end
 
-	checked  checkedJWTs
-	renewals renewals
-	signers  signers
-	keyring  keyring
-	settled  settled
-	changes  changes
-	peers    Peers // nil for a store that is alone
+	jwts    jwts
+	signers signers
+	keyring keyring
+	settled settled
+	changes changes
+	peers   Peers // nil for a store that is alone
 }
 
 // A snapshot has every change to the table that was acknowledged before asOf, and every one up to a position.
@@ -96,6 +98,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{Logger: slog.New(slog.DiscardHandler), shards: shards, fetching: make(chan struct{}, 1)}
+	s.jwts.store = s
 	s.signers.searching, s.signers.senders.open = make(chan struct{}, 1), map[string]*list.List{}
 	s.signers.list.Store(new(signerList))
 	if adminSecret != "" {
@@ -107,17 +110,14 @@ func NewStore(shards Shards, adminSecret string) *Store {
 
 // Known returns what a secret allows, or nil unless that can be told at once.
 func (s *Store) Known(secret string, now time.Time) *Grant {
-	if !s.takesAsJWT(secret) {
+	if !s.jwts.takes(secret) {
 		return s.known(digestOf(secret), now)
 	}
 	if cached := s.cache.Load(); cached.age(now) < refreshAge {
-		return s.grantFor(secret, cached, now)
+		return s.jwts.grantFor(secret, cached, now)
 	}
 	return nil
 }
-
-// takesAsJWT leaves out the first admin token, to which an operator may have given any form.
-func (s *Store) takesAsJWT(secret string) bool { return isJWT(secret) && !s.isFirst(secret) }
 
 func (s *Store) isFirst(secret string) bool {
 	return int64(len(secret)) == s.firstBytes.Load() && s.firstOf(digestOf(secret)) != nil
@@ -143,8 +143,8 @@ func digestOf(secret string) digest {
 // Authenticate returns what a secret allows. It says ErrUnknownToken only from
 // a table fetched after now, so a new token works on every node at once.
 func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) (*Grant, error) {
-	if s.takesAsJWT(secret) {
-		return s.authenticateJWT(ctx, secret, now)
+	if s.jwts.takes(secret) {
+		return s.jwts.authenticate(ctx, secret, now)
 	}
 	return s.authenticate(ctx, digestOf(secret), now)
 }

@@ -102,8 +102,8 @@ func (s *Router) removeNode(r *http.Request) (any, error) {
 }
 
 // ShareTokens has revocations reach the other nodes before they are acknowledged. Call it before Serve.
-func (s *Router) ShareTokens(peers access.Peers) {
-	s.tokens.Logger = s.server.Config().Logger
+func (s *Router) ShareTokens(peers access.Peers, version func() cluster.Version) {
+	s.tokens.Logger, s.tokens.Version = s.server.Config().Logger, version
 	s.tokens.Join(peers)
 }
 

@@ -20,7 +20,7 @@ func TestARetirementThatWasAnsweredOutlivesACrash(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
 		start := func(g api.Gateway) *pipedNode {
 			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, AdminToken: "old", TokensFile: file, Status: func() any { return 0 }})
-			server.Admin.ShareTokens(c.Nodes[1])
+			server.Admin.ShareTokens(c.Nodes[1], nil)
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		const old = "Authorization: Bearer old"

@@ -55,7 +55,7 @@ type routes struct {
 // Mount adds the routes to a node's server.
 func Mount(server *adminapi.Router, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
-	server.ShareTokens(n)
+	server.ShareTokens(n, n.Gateway().Directory.Version)
 	o.mountBackups()
 	syncRoutes{o}.mount()
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
