@@ -106,6 +106,7 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 func (q *Queues) restore(now time.Time, r Request) *waiter {
 	w := q.lost(now, nil, Request{Session: r.Session, Writes: r.Ticket.Writes, Extra: r.Extra, Ticket: r.Ticket})
 	if w != nil {
+		q.attend(w) // even if its read turns out to be a watcher's
 		for _, s := range w.writes {
 			s.think, s.timed = r.Ticket.Pace, paceWeight
 			s.frugal, s.frugalTil = true, now.Add(minActive)
@@ -163,9 +164,10 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	for _, s := range w.reads {
 		reads = append(reads, s.name)
 	}
-	passed := w.passed()
+	passed, wrote := w.passed(), w.writes
 	q.unclaim(w.claims())
 	w.writes = q.claim(r.Writes, nil, maxClaims)
+	q.giveUp(w, wrote, w.writes)
 	w.reads = q.claim(reads, w.writes, maxClaims)
 	for _, h := range w.holds {
 		h.file(w.writes)
@@ -222,15 +224,7 @@ func (q *Queues) waste(now time.Time, w *waiter) *waiter {
 
 func (q *Queues) remove(now time.Time, w *waiter) {
 	q.end(now, w)
-	for _, s := range w.writes {
-		if s.awaited == w {
-			s.awaited = nil
-			q.wake(w.writes)
-		}
-		if s.nextGuarded == w {
-			s.nextGuarded = nil
-		}
-	}
+	q.giveUp(w, w.writes, nil)
 	for _, h := range w.holds {
 		q.wake(h.wants)
 		q.release(h, Answer{})
@@ -238,6 +232,22 @@ func (q *Queues) remove(now time.Time, w *waiter) {
 	q.unclaim(w.claims())
 	w.phase, w.gone, w.writes, w.reads = thinking, true, nil, nil
 	delete(q.waiters, w.session)
+}
+
+// giveUp stops keeping some shards for a waiter, leaving out those in except.
+func (q *Queues) giveUp(w *waiter, shards, except []*shard) {
+	for _, s := range shards {
+		if slices.Contains(except, s) {
+			continue
+		}
+		if s.awaited == w {
+			s.awaited = nil
+			q.wake(shards)
+		}
+		if s.nextGuarded == w {
+			s.nextGuarded = nil
+		}
+	}
 }
 
 // claim returns the named shards, each once and up to a limit, leaving out those in except.

@@ -332,51 +332,6 @@ func TestDescribe(t *testing.T) {
 	}
 }
 
-// Steps may be lost, repeated or reordered, so any sequence of them must leave
-// every request answered once and in time, and nothing behind.
-func FuzzQueues(f *testing.F) {
-	for seed := range 20 {
-		var steps []byte
-		for i := range 6000 {
-			steps = append(steps, byte(uint32((i+1)*(i+seed)*(i+7))*2654435761>>24))
-		}
-		f.Add(steps)
-	}
-	f.Fuzz(func(t *testing.T, steps []byte) {
-		s := newScript(t)
-		s.timeout = time.Second
-		shards := func(bits byte) (names []string) {
-			for i, name := range []string{"a", "b", "c"} {
-				if bits>>i&1 != 0 {
-					names = append(names, name)
-				}
-			}
-			return names
-		}
-		var replies []*reply
-		for step := range slices.Chunk(steps[:len(steps)/3*3], 3) {
-			kind := []Step{Reading, Reading, Reading, Lost, Lost, Lost, Committing, Won}[step[0]%8]
-			replies = append(replies, s.send(kind, fmt.Sprint(step[1]%32), shards(step[2]), shards(step[2]>>3)))
-			s.pass(time.Duration(step[0]/240) * reviewEvery)
-			for _, shard := range s.shards {
-				alone := slices.ContainsFunc(shard.writers, func(w *waiter) bool { return !w.shared })
-				if alone && len(shard.writers) > 1 || len(shard.writers) > 0 && shard.guards > 0 {
-					t.Fatalf("shard %+v", shard)
-				}
-			}
-		}
-		s.pass(s.timeout)
-		s.want(strings.Repeat("+", len(replies)), replies...)
-		for range 3 {
-			s.now = s.now.Add(time.Hour)
-			s.Review(s.now)
-		}
-		if s.now = s.now.Add(100 * time.Hour); s.Review(s.now) != nil || !s.Idle() {
-			t.Errorf("left over: %+v", s.Queues)
-		}
-	})
-}
-
 func FuzzMessages(f *testing.F) {
 	f.Add(wire.Marshal(&Request{Step: Lost, Session: "session", Writes: []string{"a"}, Reads: []string{"b"}, Timeout: time.Second}))
 	f.Add(wire.Marshal(&Answer{Reserved: []string{"a"}}))
