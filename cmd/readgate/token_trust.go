@@ -45,7 +45,9 @@ func tokenTrustCommand(connect func() (*admin.Client, error)) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				trust.CA = string(ca)
+				if trust.CA = string(ca); trust.CA == "" { // which would mean the hosts' authorities
+					return fmt.Errorf("--issuer-ca names %s, which is empty", caFile)
+				}
 			}
 			asked := struct {
 				access.Grant

@@ -25,9 +25,24 @@ type BadJWT string
 
 func (b BadJWT) Error() string { return string(b) }
 
-// isJWT reports whether a secret has the form of one. Every JSON object with a name first begins so in base64.
+// isJWT reports whether a secret has the form of one. Every JSON object with a name in it begins so in base64.
 func isJWT(secret string) bool {
-	return strings.HasPrefix(secret, "ey") && strings.Count(secret, ".") == 2
+	return (strings.HasPrefix(secret, "ey") || strings.HasPrefix(secret, "ew")) && strings.Count(secret, ".") == 2
+}
+
+// jwtsIn returns the parts of a name that have a JWT's form.
+func jwtsIn(name string) []string {
+	const signatureBytes = 86 // the shortest, in base64
+	if len(name) < signatureBytes || !strings.Contains(name, ".e") {
+		return nil
+	}
+	return jwtForm.FindAllString(name, -1)
+}
+
+// isTrusted reports whether some trust is for what a JWT says.
+func (x *index) isTrusted(jwt string) bool {
+	claims := claimsOf(jwt)
+	return slices.ContainsFunc(x.trusts, func(t *trusted) bool { return t.Trust.matches(claims) })
 }
 
 // claimsOf returns what a JWT says, which may be forged, or nil if that is no JSON object.
@@ -105,12 +120,16 @@ func (t *trusted) verify(ctx context.Context, jwt string, now time.Time) (time.T
 func (x *index) trustFor(claims map[string]any, now time.Time) (*trusted, error) {
 	matching := slices.DeleteFunc(slices.Clone(x.trusts), func(t *trusted) bool { return !t.Trust.matches(claims) })
 	if len(matching) == 0 {
-		return nil, BadJWT(fmt.Sprintf("has an issuer, an audience or claims that are not trusted (iss %.200q, aud %.200q, sub %.200q)", claims["iss"], claims["aud"], claims["sub"]))
+		shown := func(name string) []byte {
+			text, _ := json.Marshal(claims[name])
+			return text
+		}
+		return nil, BadJWT(fmt.Sprintf("has an issuer, an audience or claims that are not trusted (iss %.200s, aud %.200s, sub %.200s)", shown("iss"), shown("aud"), shown("sub")))
 	}
 	found := matching[0]
 	for _, t := range matching {
-		if t.Holder != found.Holder { // to choose would move a session, without its reads, when the chosen trust ends
-			return nil, BadJWT("is trusted for two holders")
+		if t.Holder != found.Holder || t.Session != found.Session { // to choose would move a session, without its reads, when the chosen trust ends
+			return nil, BadJWT("is trusted for two holders or sessions")
 		}
 		if _, err := x.lookUp(digest(t.SHA256), now); err == nil {
 			found = t

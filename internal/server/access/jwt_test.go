@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +19,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
+	"readgate"
 	"readgate/internal/server/access"
 )
 
@@ -133,6 +135,41 @@ func TestAJWTEndsWithItsExpiryOrItsTrust(t *testing.T) {
 	}
 	if wantJWT(t, s, jwt, "not trusted"); grant.Check(t.Context()) == nil {
 		t.Error("a request that is under way goes on")
+	}
+}
+
+func TestTheLatestTrustAppliesInWhateverOrderTheyAreResumed(t *testing.T) {
+	t.Parallel()
+	i, c := newIssuer(t), new(cluster)
+	s := access.NewStore(c, "")
+	wide := i.trust(t, s, access.Grant{Holder: "planners", Write: []string{""}}, "sub", "*")
+	narrow := i.trust(t, s, planners, "sub", "*")
+	restored := []readgate.Write{{Shard: readgate.SystemShard("tokens"), Content: c.doc.Content}}
+	if err := access.SuspendTokens(restored); err != nil {
+		t.Fatal(err)
+	}
+	c.doc.Content = restored[0].Content
+	s = access.NewStore(c, "")
+	wantJWT(t, s, i.sign(nil), "suspended")
+	if err := errors.Join(s.Resume(t.Context(), []string{narrow.ID}), s.Resume(t.Context(), []string{wide.ID})); err != nil {
+		t.Fatal(err)
+	}
+	if wantJWT(t, s, i.sign(nil), "planners").MayWrite("budget") {
+		t.Error("the earlier trust is used")
+	}
+}
+
+func TestAJWTWithWhiteSpaceWorksAndIsHidden(t *testing.T) {
+	t.Parallel()
+	i, s := newIssuer(t), access.NewStore(new(cluster), "")
+	i.trust(t, s, planners, "sub", "*")
+	encode := base64.RawURLEncoding.EncodeToString
+	for _, space := range []string{"", " ", "\n", "\r\n", "\t"} {
+		jwt := encode(fmt.Appendf(nil, `{%s"alg":"EdDSA"}`, space)) + "." + encode(fmt.Appendf(nil, `{%s"iss":%q,"aud":"gate","sub":"ann","exp":9e9}`, space, i.URL))
+		jwt += "." + encode(ed25519.Sign(i.key.(ed25519.PrivateKey), []byte(jwt)))
+		if wantJWT(t, s, jwt, "planners"); access.Redact("/t/"+jwt+"/v1") != "/t/ey[hidden]/v1" {
+			t.Errorf("with %q, a log would show it", space)
+		}
 	}
 }
 

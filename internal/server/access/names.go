@@ -14,10 +14,10 @@ import (
 
 const secretBytes = len(SecretPrefix) + 26
 
-// Betrays reports whether a name has a token in it that the node's copy of the table lists, or is the
+// Betrays reports whether a name has a token in it that the node's copy of the table lists or trusts, or is the
 // node's first admin token, which an operator may have given any form. Settle makes the copy new enough.
 func (s *Store) Betrays(name string) bool {
-	if s.isFirst(name) {
+	if s.isFirst(name) || slices.ContainsFunc(jwtsIn(name), func(jwt string) bool { return s.lastCopy().isTrusted(jwt) }) {
 		return true
 	}
 	return slices.ContainsFunc(lookalikes(name), func(sum digest) bool {

@@ -21,7 +21,8 @@ const SecretPrefix = "rg_"
 // secretForm matches what newEntry makes, and a first admin token that a command has made.
 var secretForm = regexp.MustCompile(SecretPrefix + "[A-Z2-7]{26,}")
 
-var jwtForm = regexp.MustCompile(`eyJ[\w-]{8,}\.eyJ[\w-]{8,}\.[\w-]+`)
+// jwtForm has two JSON objects in base64, each with a quote or white space after its brace, and a signature.
+var jwtForm = regexp.MustCompile(`(?:e(?:y[AIJ]|w[0ko])[\w-]{8,}\.){2}[\w-]+`)
 
 // Redact hides the secrets in a text for a log. People put them where a name or an ID belongs.
 func Redact(text string) string {
@@ -30,7 +31,7 @@ func Redact(text string) string {
 
 // HasSecret reports whether a name has a token's form in it. Store.Betrays says whether that is one.
 func HasSecret(name string) bool {
-	return strings.Contains(name, SecretPrefix) && secretForm.MatchString(name)
+	return strings.Contains(name, SecretPrefix) && secretForm.MatchString(name) || jwtsIn(name) != nil
 }
 
 // A Token is the public record of an issued secret.
@@ -159,6 +160,7 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 	for _, sum := range t.Retired {
 		x.retired[digest(sum)] = true
 	}
+	slices.SortStableFunc(x.trusts, func(a, b *trusted) int { return a.Issued.Compare(b.Issued) }) // the table has them as they were resumed
 	return x, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Trust makes an entry of the table stand for the JWTs of another issuer, in place of a secret of its own.
@@ -99,6 +100,11 @@ func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, err
 	e.Trust, e.Keys = &trust, keys
 	if err := s.update(ctx, func(d *draft) error {
 		e.Epoch = d.Epochs.of(e.Holder)
+		for _, earlier := range d.Entries { // the latest applies, though two come in a second or by different clocks
+			if earlier.Trust != nil && !e.Issued.After(earlier.Issued) {
+				e.Issued = earlier.Issued.Add(time.Millisecond)
+			}
+		}
 		return d.issue(e)
 	}); err != nil {
 		return Token{}, err
