@@ -210,7 +210,6 @@ linters:
           allow:
             - readgate/internal/base/
             - readgate/internal/core/delivery$
-            - readgate/internal/net/secure$
             - readgate/internal/net/socket$
         cli:
           files: ["**/internal/cli/**", "!$test"]

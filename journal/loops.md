@@ -41,7 +41,7 @@ The prototype is cheaper because it does less for each request. So that is what 
 | A GET repeats its connection's last. | parsing, routing and identifying | 25 | 13 | What is left is mostly the commits'. |
 | The clock is read 13 times less for each read, and a write has a deadline only once it waits. | | | | It was not profiled apart. With the step above, the edge went from 118 to 90. |
 | An answer is written as soon as it is composed. | the edge | 90 | 85 | That is within the noise. It removes a state, and lets MCP's answers share one buffer. |
-| [The records of TLS](tls-records.md) are framed here. | records and receiving | 176 | 110 | |
+| [The records of TLS](tls-records.md) are framed here. | records and receiving | 176 | 110 | It was taken out again. |
 
 ### A precedent
 A connection keeps a keyed hash of its last plain GET without the shard's name, and what that head came to. A GET with the same hash goes straight to admission.
@@ -66,6 +66,7 @@ The first form of that cure asked a finished commit what it waited for, when its
 
 ## Whole runs
 These are single runs in turn at load 3.2, of `8bccbbd2` and of the build with all of this and the changes beneath the round. A profiled run of the same new build took 826 µs a few minutes later, so trust only the direction.
+The new build still framed the records of TLS itself, so add about 70 µs to its row for TLS.
 
 | | µs an accept | accepts a second | median read and commit, ms |
 |---|---|---|---|

@@ -27,11 +27,3 @@ func Slice[T any](s []T) {
 		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), mostBytes))
 	}
 }
-
-// Pointee prefetches the first 768 bytes of what an interface's value points to, for an object whose type is a library's own.
-func Pointee(v any) {
-	const bytes = 768
-	if p := (*[2]unsafe.Pointer)(unsafe.Pointer(&v))[1]; p != nil {
-		lines(p, bytes)
-	}
-}

@@ -172,8 +172,7 @@ func (b *batch) each(s state, step func(*batch, *Exchange)) {
 func (b *batch) receive() {
 	prefetchConns(b.ready.waiting())
 	for b.inbox.HasRoom() && !b.ready.empty() {
-		c := b.ready.pop()
-		if c.PrefetchKeys(); c.Receive(&b.inbox) {
+		if c := b.ready.pop(); c.Receive(&b.inbox) {
 			c.expect()
 			b.received.push(c)
 		} else {
@@ -222,7 +221,6 @@ func (b *batch) resume(x *Exchange) {
 
 // finish takes a request on from the sequencer's answer.
 func (b *batch) finish(x *Exchange) {
-	x.conn.PrefetchKeys()
 	x.mark(submitted, b.submittedAt)
 	x.mark(ordered, b.orderedAt)
 	if x.fetch.reading.Fetching() {

@@ -2,10 +2,10 @@ package http1
 
 import (
 	"cmp"
+	"crypto/tls"
 	"net"
 	"time"
 
-	"readgate/internal/net/secure"
 	"readgate/internal/net/socket"
 )
 
@@ -22,8 +22,7 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *Conn {
 	}
 	if s.cfg.TLS != nil {
 		c.records = &records{Conn: accepted}
-		c.secure = secure.Server(c.records, s.cfg.TLS)
-		c.stream = c.secure
+		c.stream = tls.Server(c.records, s.cfg.TLS)
 	}
 	c.owner = s.cfg.Own(c)
 	return c

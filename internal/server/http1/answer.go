@@ -181,7 +181,7 @@ func (c *Conn) send(parts [][]byte) (err error) {
 		c.owner.GoAlone()
 	}
 	if c.records != nil {
-		err = c.secure.Send(parts)
+		err = c.records.send(c.stream, parts)
 	} else {
 		err = socket.WriteAll(c.stream, parts)
 	}

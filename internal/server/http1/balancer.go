@@ -43,7 +43,7 @@ func (c *Conn) readProxyHeader() bool {
 	}
 	rest, _ := in.Peek(in.Buffered())
 	if c.records != nil {
-		c.secure.Unread(rest)
+		c.records.ahead = bytes.Clone(rest)
 	} else {
 		c.pending = bytes.Clone(rest)
 	}

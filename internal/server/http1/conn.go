@@ -3,6 +3,7 @@ package http1
 import (
 	"bytes"
 	"container/list"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -12,7 +13,6 @@ import (
 	"readgate/internal/base/assert"
 	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
-	"readgate/internal/net/secure"
 	"readgate/internal/net/socket"
 )
 
@@ -61,11 +61,10 @@ type Conn struct {
 	listed   *list.Element // in the server's conns
 	owner    Owner
 	socket   net.Conn
-	stream   net.Conn     // the socket, or TLS over it
-	secure   *secure.Conn // that TLS, or nil
-	records  *records     // under it
-	paced    socket.Conn  // the socket, if it needs no goroutine between requests
-	client   net.Addr     // set if the connection is from a balancer
+	stream   net.Conn    // the socket, or TLS over it
+	records  *records    // under TLS
+	paced    socket.Conn // the socket, if it needs no goroutine between requests
+	client   net.Addr    // set if the connection is from a balancer
 	loopback bool
 	surplus  bool
 
@@ -112,7 +111,7 @@ func (c *Conn) Receive(in *Inbox) bool {
 	err := c.skipBlankLines(in)
 	nothingYet := errors.Is(err, socket.ErrWouldWait)
 	switch {
-	case nothingYet && !c.secure.Holds():
+	case nothingYet && !c.records.midRecord():
 		c.park()
 	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
 		c.endAfterWatch(err)
@@ -258,14 +257,7 @@ func (c *Conn) Prefetch() {
 	}
 	if c.records != nil {
 		prefetch.Object(c.records)
-		prefetch.Object(c.secure)
-	}
-}
-
-// PrefetchKeys follows Prefetch, once that has had a moment.
-func (c *Conn) PrefetchKeys() {
-	if c.secure != nil {
-		c.secure.Prefetch()
+		prefetch.Object(c.stream.(*tls.Conn))
 	}
 }
 
@@ -291,7 +283,7 @@ func (c *Conn) beginWait() {
 
 // filed is for a connection whose owner has taken note of all that it has been given.
 func (c *Conn) filed() {
-	if c.paced != nil && !c.secure.Holds() {
+	if c.paced != nil && !c.records.mayHoldInput() && !c.records.midRecord() {
 		c.paced.Filed()
 	}
 }

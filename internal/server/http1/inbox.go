@@ -32,7 +32,7 @@ func (in *Inbox) take(from *input) ([]byte, error) {
 	}
 	room := in.memory[in.takenBytes:][:MaxHeadBytes]
 	n, err := from.Read(room)
-	for more := n; more > 0 && n < len(room) && err == nil && from.secure.Holds() && from.paced != nil; n += more {
+	for more := n; more > 0 && n < len(room) && err == nil && from.records != nil && from.paced != nil; n += more {
 		more, err = from.Read(room[n:])
 	}
 	if in.takenBytes += n; n == 0 {

@@ -77,15 +77,18 @@ func (c *Conn) lookForRequest() {
 	//sim:plant blank-line-hides-pipelining skip if len(c.pending) > 0
 	c.LookAhead()
 	// Some clients send a blank line after a body.
-	c.followed = len(bytes.TrimLeft(c.pending, "\r\n")) > 0 || len(c.pending) >= lookAheadBytes || c.secure.Holds()
+	c.followed = len(bytes.TrimLeft(c.pending, "\r\n")) > 0 || len(c.pending) >= lookAheadBytes || c.records.midRecord()
 }
 
 // LookAhead takes a little of what has come on the connection, for later reads. It does not wait.
 func (c *Conn) LookAhead() {
-	for len(c.pending) < lookAheadBytes && (c.paced == nil || c.paced.HasInput() || c.secure.Holds()) {
+	for len(c.pending) < lookAheadBytes && (c.paced == nil || c.paced.HasInput() || c.records.mayHoldInput()) {
 		n, err := c.readNow(c.ahead[:]) // the next read will meet any error again
 		c.pending, c.ended = append(c.pending, c.ahead[:n]...), errors.Is(err, io.EOF)
 		c.searched = c.searched && n == 0
+		if c.records != nil {
+			c.records.drained = errors.Is(err, socket.ErrWouldWait)
+		}
 		if err != nil {
 			return
 		}

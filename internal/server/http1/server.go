@@ -34,7 +34,6 @@ import (
 	"time"
 
 	"readgate/internal/base/networks"
-	"readgate/internal/net/secure"
 	"readgate/internal/net/socket"
 )
 
@@ -82,10 +81,27 @@ type Server struct {
 	conns     list.List // of *Conn. A map would order them by address, and a seed of the simulation would not repeat
 }
 
+// forHTTP1 returns a configuration with this server's own settings, also in any that it gives for one client.
+func forHTTP1(given *tls.Config) *tls.Config {
+	config := given.Clone()
+	config.NextProtos = []string{"http/1.1"}
+	config.DynamicRecordSizingDisabled = true // a client has no use for part of an answer
+	if given.GetConfigForClient != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			own, err := given.GetConfigForClient(hello)
+			if own == nil {
+				return nil, err
+			}
+			return forHTTP1(own), err
+		}
+	}
+	return config
+}
+
 // New returns a server that is ready for Serve.
 func New(cfg Config) *Server {
 	if cfg.TLS != nil {
-		cfg.TLS = secure.Config(cfg.TLS, func(own *tls.Config) { own.NextProtos = []string{"http/1.1"} })
+		cfg.TLS = forHTTP1(cfg.TLS)
 	}
 	if cfg.Run == nil {
 		cfg.Run = func(f func()) { go f() }

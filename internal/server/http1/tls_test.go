@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/net/secure"
 	"readgate/internal/net/socket"
 )
 
@@ -34,12 +33,13 @@ func TestRequestIsDatedByTheFirstOfTheReadsThatItsRecordTakes(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
 	go func() {
+		defer far.Close()
 		_, _ = tls.Client(far, &tls.Config{InsecureSkipVerify: true}).Write([]byte("PUT /v1/shards/plan"))
 	}()
 	paced := &trickle{pipe: near, arrived: time.Now()}
 	c := &Conn{server: new(Server), paced: paced, records: &records{Conn: paced}}
-	c.secure = secure.Server(c.records, New(Config{TLS: keys.TLS}).cfg.TLS)
-	if c.stream = c.secure; c.secure.Handshake() != nil {
+	secure := tls.Server(c.records, keys.TLS)
+	if c.stream = secure; secure.Handshake() != nil {
 		t.Fatal("the handshake failed")
 	}
 	first := paced.arrived.Add(time.Second)
