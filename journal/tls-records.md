@@ -43,4 +43,10 @@ We knew of no bug in it. But well-kept libraries do all that isn't particular to
 - Go's security fixes would not have reached it, and a scanner would not have known it. Nor would an operator's audit of the standard library have covered it.
 - There were two record layers to test, and the client chose between them.
 
-The price is those 70 µs, and the library's buffer in each idle connection.
+The price is the library's buffer in each idle connection, and some time. Three pairs of runs in turn, at load 3.2 with TLS and tokens, put that at 0 to 68 µs, and 38 on average.
+Other work shared the machine, though not these cores. By then a proof seldom cost a handshake.
+
+| | µs an accept | accepts a second | p99 of a commit, ms |
+|---|---|---|---|
+| our framing | 701, 733, 769 | 5,046, 4,799, 4,502 | 41, 41, 45 |
+| `crypto/tls` | 769, 733, 815 | 4,791, 4,840, 4,384 | 48, 46, 55 |
