@@ -63,7 +63,7 @@ Smaller decisions:
 
 Three things needed care once every cluster had the cache. A past does not show a fetch that was recorded twice, so none is used within 70 ms of its coming.
 A partition from an early format has lists of keys that a small cluster never trusted, so they prove no key new. And a past from before the first event would miss that this event was placed in a quarantine.
-I missed a fourth, which [a test found](bugs/cached-session-missed-spent-keys.md).
+I missed a fourth, which [a test found](bugs/cached-session-missed-spent-keys.md). A review then showed that the third was [only half done](bugs/lagging-replica-skipped-a-quarantine.md).
 
 A reset, a fork or a join still asks the node's own replica where that has every partition. It often comes to another node than the reads did, and an entry that is out of date costs it a round.
 

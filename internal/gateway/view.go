@@ -50,7 +50,8 @@ func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) e
 	// A replica that is a moment behind the log is worth a try. It has all that an agent did before it last thought.
 	request := k.viewRequest(min(atLeast, max(last, k.g.Sequencer.ReachedBy(cached.FirstByte.Add(-briefThought)))))
 	request.Room = k.viewRoom
-	if k.view = k.g.atHand.View(request); k.view != nil && !k.view.Unsettled {
+	// But a session that shows nothing since the floor may have been answered in a quarantine, which the leader's check would not tell.
+	if k.view = k.g.atHand.View(request); k.view != nil && !k.view.Unsettled && (k.view.At >= atLeast || k.view.Changed >= cached.Floor) {
 		return k.awaitHangUp(ctx)
 	}
 	k.beforeAsking()

@@ -67,7 +67,7 @@ func emptyPast(r *replica, request PastRequest) (past Past, ok bool) {
 			past.At = min(past.At, first.Position-1)
 		}
 		// A first event that was placed in a quarantine prunes its session, also if that has been lifted since.
-		if past.At < request.AtLeast || first.restored || !found && r.store.Directory.Map().Settings.Floor != 0 {
+		if past.At < request.AtLeast || first.restored || !found && mayYetBeQuarantined(r) {
 			return
 		}
 		name := r.probeName(id, new(cachedSession))

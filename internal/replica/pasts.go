@@ -117,6 +117,9 @@ func (r *replica) past(request PastRequest) (past *Past) {
 		at := r.position()
 		s := r.session(request.Session, false)
 		defer r.keepOrUnload(request.Session, s)
+		if s.Active().Position == 0 && mayYetBeQuarantined(r) {
+			return
+		}
 		name = r.probeName(request.Session, s)
 		// In the middle of a batch the state is ahead of the replica's position.
 		past = &Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
@@ -140,6 +143,10 @@ func givesPasts(r *replica) bool {
 	m := r.store.Directory.Map()
 	return !r.inQuarantine(m) && m.Settings.Awaits == 0
 }
+
+// mayYetBeQuarantined reports whether a session that has had no event here may have had its first in a quarantine.
+// That prunes it for good, and a map can say that the quarantine is over before the log has brought the event.
+func mayYetBeQuarantined(r *replica) bool { return r.store.Directory.Map().Settings.Floor != 0 }
 
 type pastRequests []PastRequest
 
