@@ -95,7 +95,7 @@ func TestSessionsShareAFetchAndKeepToTheBudget(t *testing.T) {
 			placeRead(table, readgate.SessionID(fmt.Sprint(i)), i+1, 0)
 		}
 		awaitFetch()
-		if kept := entriesOf(table); r.calls != 1 || kept*int(unsafe.Sizeof(entry{})) > budgetBytes {
+		if kept := entriesOf(table); r.calls != 1 || kept*int(unsafe.Sizeof(entry{})+unsafe.Sizeof(pendingRoom{})) > budgetBytes {
 			t.Errorf("it fetched %d times, and keeps %d sessions", r.calls, kept)
 		}
 		if viewOf(table, readgate.SessionID(fmt.Sprint(sessions-1)), readgate.ID{}) == nil {
