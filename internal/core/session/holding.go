@@ -100,6 +100,7 @@ func (a *annex) holdWritten(r *record, shard string, d *event.Decision) {
 }
 
 // voidHoldings keeps the reads that a rejection names stale until they are replaced, whatever the next commit changes.
+// It spares none for being later than the commit's arrival, which may have been dated long before its time.
 func (s *State) voidHoldings(d *event.Decision, outcome *event.Outcome) {
 	if len(s.extras) == 0 {
 		return
@@ -107,7 +108,7 @@ func (s *State) voidHoldings(d *event.Decision, outcome *event.Outcome) {
 	void := func(records []record) {
 		for i := range records {
 			r := &records[i]
-			if h := s.holding(r); h != nil && r.last <= d.View {
+			if h := s.holding(r); h != nil {
 				next := *h
 				for _, w := range d.Declared {
 					if w.Shard == s.subject(r).Name && w.Refused != 0 {
