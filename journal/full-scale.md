@@ -1,0 +1,32 @@
+# What the changes gained at full scale
+
+The [marks](marks.md), [commits as states](hot-record.md), [flat rounds](rounds.md), [the edge's changes](loops.md) and [the disk's](disk.md) were each measured at a third of the published scale, with three nodes on four cores.
+Together they took an accept there from about 840 µs to between 550 and 690. On twelve cores most of that gain is missing.
+
+`bench/compare --quick --warmup 4s --duration 7s --loads 4,1,2,6,3.2` ran three times in turn, on a machine that did nothing else. The build is "Give JWTs a type of their own". No history had a violation.
+
+| load | | release 8 | now |
+|---|---|---|---|
+| 1 | µs an accept | 898, 865, 877 | 809, 823, 819 |
+| | median read, ms | 6.8, 6.6, 6.5 | 4.5, 5.2, 5.2 |
+| | median commit, ms | 14.5, 14.3, 14.0 | 4.3, 4.9, 4.9 |
+| 2 | µs an accept | 899, 856, 815 | 723, 706, 747 |
+| | read p99, ms | 27, 21, 21 | 25, 24, 29 |
+| 3.2 | µs an accept | 833, 809, 808 | 769, 787, 750 |
+| | read p99, ms | 38, 35, 33 | 43, 41, 40 |
+| 6 | µs an accept | 844, 818, 804 | 834, 782, 801 |
+| | accepts a second | 13,300, 13,748, 14,063 | 13,538, 14,487, 13,912 |
+
+So a commit now waits no longer than a read, which is a third of what it did. CPU fell by 5 to 16% below saturation, and by nothing that we can show at it. Reads' tails got worse from load 2 on.
+The aims were 480 µs, 19,000 accepts a second, and medians of 3 and 4 ms.
+
+## The wrong guess
+We took a third of the scale to stand for the whole, since release 8 costs about the same at both. That held only for release 8. One profile on ten cores gave 626 µs, and we have none on twelve.
+
+The cost now rises with the load from load 2 on, where batching should make it fall. We have not found why. These would each do that, and none has been tested:
+
+- The virtual cores may be halves of real ones, so that each is slower once the agents and the nodes keep most of them busy.
+- Four cores of one node pass locks, batches and cache lines between them, which one core does not.
+- The tables of 200,000 shards and 5,000 connections miss the caches more. Prefetching was already the largest function outside the kernel.
+
+Profile at full scale before the next change.
