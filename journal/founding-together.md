@@ -17,7 +17,7 @@ These were weighed by reasoning, and the last was built.
 
 ## The design
 Every node already offers a new member ID in its heartbeats, and takes it when a map grants it. So the founder only makes a first map that grants the offers of as many nodes as there are replicas, and sends it to them.
-A node that takes its ID from a map of epoch 1 first writes its empty partitions, and then the log's first snapshot, which follows from the map alone. The founder does the same as the others.
+A node that takes its ID from a map of epoch 1 first writes its empty partitions, and then the log's first snapshot, which follows from the map alone. The founder does the same as the others, but before it sends the map.
 It takes no new message and no new format. A node of the last release would take the ID with an empty log, and be sent the snapshot, as any new member is.
 
 An offer dies with its process and is used once, so a late copy of the map founds nothing. The map is formed from the start, as those of `readgate up` are, and further nodes join it in the usual way.
@@ -27,9 +27,17 @@ Without that, a first disk that was put back early would apply the real entries 
 
 The script for these bugs showed a third cause. Node 0 had only been started, alone, on its first disk. Its note recorded that disk's one entry, and later counted as proof of a founding.
 
+## What an independent test found
+The founder at first sent the map before it had stored it. The other two need no founder to serve. So a founder that lost power within 10 ms came back on a disk that knew nothing,
+and a repeated command founded a second cluster with two new nodes, while the first two were cut off. With a single voter that had taken the loss of a disk. The founder now syncs its log first.
+
+That opened another gap, which the first run on real processes hit: a founder that had stored the map and told nobody needed two vouches. It now takes the map up again when a node is still making an offer that the map grants.
+
 ## What is left
+- A founder that is emptied at the founding obeys a second command, if no node that it hears knows of the first. Its note does not show whether the others have gone on. Listing every node in its seeds prevents that.
 - If two of three first members are lost within the milliseconds before they have written the map, the status asks for a vouch, as after any loss of a majority.
 - The rules for a cluster that has not formed remain, for one that the last release began.
 
 ## Tests
 `TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment` empties each of three nodes at ten moments from 0 to 3 s. The other two must accept a commit with no command and no copy of a partition.
+`TestAFounderThatLosesPowerFoundsNoSecondCluster` and `TestAFounderThatLosesPowerPassesTheFirstMapOnWhenItIsBack` failed before their fixes.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ import (
 )
 
 // A cluster that spans hosts is founded by all its first members together. On an operator's command node 0, the founder, makes the first
-// map from the member IDs that they offer, and sends it to them. Each begins its own log and partitions from that map.
+// map from the member IDs that they offer, stores it, and sends it to them. Each begins its own log and partitions from that map.
 // So there is never a single voter, and a first member that is lost is like any other lost member.
 //
 // The command takes effect at once or not at all, and the node never stores it. An offer lasts only as long as its process,
@@ -102,6 +103,22 @@ func (p *Peer) discountFirstDisk(disk rejoin.Disk) rejoin.Disk {
 	return disk
 }
 
+// hearOffer is for a founder that has no map. If it had stored the first, it may have stopped before it could send that.
+// An old copy of its disk looks the same, so it takes the map up only for a node that is still making the offer which the map grants.
+func hearOffer(p *Peer, r *cluster.Report) {
+	p.founder.offers[r.Node.ID] = r
+	if p.Log.Standing().LastIndex != GenesisIndex || !slices.Contains(p.rejoin.Voters().Members, r.Offer) {
+		return
+	}
+	var start state
+	snapshot, _ := p.Log.Snapshot() // it is in memory
+	if err := start.decode(snapshot.GetData()); err != nil {
+		p.Fatal(err)
+		return
+	}
+	p.Directory.Learn(start.stamp, start.cluster)
+}
+
 // knowsOfCluster reports whether anything that the node holds, or has heard, shows the cluster to have been founded.
 // A note of a log that had only its first map does not: every first disk has that much.
 func (p *Peer) knowsOfCluster() bool {
@@ -143,12 +160,39 @@ func (p *Peer) onFound(f *Founding) error {
 	if genesis.Version = p.Self.Version; p.founder.firstDisk != nil {
 		genesis.Version = p.founder.firstDisk.Version
 	}
+	if !dropFirstDisk(p) {
+		return errors.New("node 0 is writing to its disk")
+	}
 	p.Logger.Info("founding the cluster", "replicas", genesis.Settings.Replicas)
+	// The others can serve without the founder as soon as they have the map. So its own disk has it first,
+	// or after a power cut it would obey a second command. The peer answers nobody meanwhile.
+	if err := beginLog(p, genesis); err != nil {
+		p.Fatal(err)
+		return err
+	}
+	stored := make(chan struct{})
+	p.Log.Append(nil, nil, nil, func() { close(stored) })
+	select {
+	case <-stored:
+	case <-p.answerer.stopped:
+		return ErrNotHeard
+	}
 	p.Directory.Learn(cluster.Stamp{Position: genesis.Settings.Floor}, genesis)
+	p.sit()
 	for _, n := range members[1:] {
 		p.sendHeartbeatReply(&n, 0, nil)
 	}
 	return nil
+}
+
+// dropFirstDisk reports whether the node is rid of any first disk's log, which it is not while that is being written.
+// The real log begins with another map, at the same index.
+func dropFirstDisk(p *Peer) bool {
+	//sim:plant first-disk-under-the-log insert return true
+	if p.founder.firstDisk != nil {
+		p.discardLog()
+	}
+	return p.founder.firstDisk == nil
 }
 
 // beginLog gives a first member its partitions and its log, under the member ID that the first map grants it.

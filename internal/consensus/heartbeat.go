@@ -109,7 +109,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 	p.hearOfStop(from.ID, from.Stopping)
 	p.board.Post(from.ID, m.links)
 	if p.Self.ID == Founder && p.Directory.Map() == nil {
-		p.founder.offers[from.ID] = &m.report
+		hearOffer(p, &m.report)
 	}
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)

@@ -130,6 +130,48 @@ func TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment(t *testing.T) {
 	}
 }
 
+// The founder comes back with its own disk, among new nodes only.
+func TestAFounderThatLosesPowerFoundsNoSecondCluster(t *testing.T) {
+	for _, millis := range []time.Duration{0, 1, 5, 10, 20} {
+		t.Run(fmt.Sprint("after ", millis*time.Millisecond), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 5, Configure: func(c *node.Config) { c.Seeds = c.Seeds[:1] }}, func(s *stage) {
+				s.empty(s.all()...)
+				for i := range 3 {
+					s.Restart(i)
+				}
+				s.must(s.found(0, 3))
+				time.Sleep(millis * time.Millisecond)
+				s.Crash(0)
+				s.on(1, "sleep 2s", "owner put plan 1 => accepted v1")
+				s.split(1, 2)
+				for _, i := range []int{0, 3, 4} {
+					s.Restart(i)
+				}
+				s.fails(s.found(0, 3), consensus.ErrFounded.Error())
+				s.Net.Heal()
+				s.AwaitReady()
+				s.on(4, "auditor get plan => v1 1")
+			})
+		})
+	}
+}
+
+// A cluster that the last release has begun to form is in the same state.
+func TestAVouchForAnEmptiedOnlyVoterIsRefused(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2, Replicas: 1}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		voter := s.Leader()
+		s.empty(voter)
+		s.Restart(voter)
+		time.Sleep(10 * time.Second)
+		s.fails(s.vouch(1-voter, voter), consensus.ErrNoLog.Error())
+		if w := s.Nodes[voter].Status().Waiting; voter == 0 && (w == nil || !strings.Contains(w.Reason, consensus.NoLogAdvice)) {
+			s.t.Errorf("it says %+v", w)
+		}
+		s.refuse(s.all()...)
+	})
+}
+
 // Node 3 knows only the first map, and node 0 has only its word.
 func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *testing.T) {
 	for after := 25 * time.Millisecond; after < 500*time.Millisecond; after += 100 * time.Millisecond {
@@ -147,6 +189,7 @@ func TestAVouchForAnEmptiedFounderBesideANodeThatMissedTheFormingErasesNoLog(t *
 				time.Sleep(10 * time.Second)
 				_ = s.vouch(0, 0) // one voter of three can do no harm, whether or not it takes the word
 				time.Sleep(10 * time.Second)
+				s.refuse(0, 3)
 				s.restart(1, 2)
 				if got := s.Do("auditor get plan node=1"); !strings.HasSuffix(got, " 1") {
 					s.t.Fatal("a read of an acknowledged commit got", got)
@@ -208,6 +251,29 @@ func TestAFoundingThatOnlyTheFoundersNoteRemembers(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		s.must(s.found(0, 3))
+		s.AwaitReady()
+		s.Run("owner put plan 1 => accepted v1")
+	})
+}
+
+// The founder has stored the first map, and has told nobody.
+func TestAFounderThatLosesPowerPassesTheFirstMapOnWhenItIsBack(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.empty(s.all()...)
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		time.Sleep(time.Second)
+		mend := s.lose(rpc.HeartbeatReply, 0, anyNode)
+		settings, err := cluster.Settings{Replicas: 3}.With(cluster.Defaults())
+		s.must(errors.Join(err, s.Nodes[0].Found(s.t.Context(), consensus.Founding{Settings: settings, Partitions: 16})))
+		s.Crash(0)
+		time.Sleep(time.Second)
+		if s.Nodes[1].Map() != nil || s.Nodes[2].Map() != nil {
+			s.t.Fatal("the map was passed on")
+		}
+		mend()
+		s.Restart(0)
 		s.AwaitReady()
 		s.Run("owner put plan 1 => accepted v1")
 	})

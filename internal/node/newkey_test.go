@@ -157,8 +157,9 @@ func (s *stage) formingPair() {
 
 // Two of the three first members have then lost their disks.
 func TestEveryNodeOfAFormingClusterNamesAHostThatNeedsAVouch(t *testing.T) {
-	for again := range 2 {
-		t.Run(fmt.Sprint("node ", again), func(t *testing.T) {
+	for i := range 4 {
+		again, vouched := i%2, []int{0, 1, 2, 2}[i]
+		t.Run(fmt.Sprint("node ", again, ", vouching for ", vouched), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 				s.formingPair()
 				s.Crash(again)
@@ -169,7 +170,7 @@ func TestEveryNodeOfAFormingClusterNamesAHostThatNeedsAVouch(t *testing.T) {
 				if w := s.Nodes[2].Status().Waiting; w == nil || w.Command != "readgate cluster vouch 2" {
 					s.t.Fatalf("node 2 says %+v", w)
 				}
-				s.must(s.vouch(2, 2))
+				s.must(s.vouch(2, vouched))
 				s.awaitReady(0, 1, 2)
 			})
 		})

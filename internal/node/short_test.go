@@ -197,6 +197,8 @@ func playNoReplicaUp(t *testing.T, returning int) {
 			}
 			s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
 		}
+		kept := onLeader(readgate.ShardID)
+		s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " put ", kept, " kept node=", s.leader))
 		for range 10 {
 			time.Sleep(10 * time.Second)
 			commit()
@@ -213,6 +215,8 @@ func playNoReplicaUp(t *testing.T, returning int) {
 		full.Store(true)
 		time.Sleep(3 * time.Second)
 		s.unserving(s.leader, node.LogFull)
+		got := s.Do(fmt.Sprint(onLeader(readgate.SessionID), " get ", kept, " node=", s.leader))
+		knownbug.Open(s.t, "one-short-partition-stops-all", strings.HasSuffix(got, " kept"), "a read of a sound partition got %s", got)
 		full.Store(false)
 		s.eventually("there is room", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
 

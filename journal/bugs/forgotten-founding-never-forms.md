@@ -15,6 +15,6 @@ Status: fixed.
 - A restarted peer could show the first map from its log. But so would an old copy of its disk, and [such maps have misled nodes before](founders-old-disk-founds-again.md).
 
 **Fix.** [All first members found the cluster together](../founding-together.md), so no log gets past its first map before a majority has that map on disk.
-A note that shows only the first map therefore shows nothing that could be lost, and no longer refuses the command. The note of a first disk that had never been founded was of that kind too.
+A note that shows only the first map no longer refuses the command. The other first members may have gone on, and the founder then relies on hearing of them, as it does with no note. The note of a first disk that had never been founded was of that kind too.
 
 **Test.** `TestAFoundingThatOnlyTheFoundersNoteRemembers` in `internal/node`.

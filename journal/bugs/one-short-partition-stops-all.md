@@ -1,6 +1,13 @@
 # one-short-partition-stops-all
 
-Status: fixed.
+Status: narrowed, still open.
+
+**What still fails.** A partition has no majority up, and cannot be rebuilt, because no replica is up or those that are lack tombstones. The log then grows with every request. All reads and commits get 503, also those of sound partitions,
+- once the log is past twice `--log-budget`, and the disk of a member or of a holder is nearly full;
+- at twice the budget already, until the cluster has been finalized at version 9;
+- or, by reasoning, if all members restart while the nodes that have returned are still catching up.
+
+It ends once a majority of the partition is up and has saved the log. No data is lost. The rest of this file is the history.
 
 **Found by** a tester's run of faults on six nodes, by a model.
 
@@ -38,5 +45,5 @@ The other ways lose too.
 - Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which is a second log.
 
 **Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestNoBodyIsGivenUpByAPartitionWithoutAMajority` in `internal/core/placement` has the rule.
-`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the lifted bound.
+`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the lifted bound, and its read with full disks is marked as expected to fail.
 With the tester's script all 40 reads were served 25 s after the log had filled, and the two nodes held no partition.
