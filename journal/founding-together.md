@@ -22,7 +22,7 @@ It takes no new message and no new format. A node of the last release would take
 
 An offer dies with its process and is used once, so a late copy of the map founds nothing. The map is formed from the start, as those of `readgate up` are, and further nodes join it in the usual way.
 
-The first disk of `cluster init` now only holds the settings. Its map lies at the same index as the real first map, and is another. So the node drops that log before it takes any member ID.
+The first disk of `cluster init` now only holds the settings. Its map lies at the same index as the real first map, and is another. So the node replaces or drops that log when it takes any member ID.
 Without that, a first disk that was put back early would apply the real entries to a cluster of one voter. The simulation has this as a plant.
 
 The script for these bugs showed a third cause. Node 0 had only been started, alone, on its first disk. Its note recorded that disk's one entry, and later counted as proof of a founding.
@@ -32,6 +32,8 @@ The founder at first sent the map before it had stored it. The other two need no
 and a repeated command founded a second cluster with two new nodes, while the first two were cut off. With a single voter that had taken the loss of a disk. The founder now syncs its log first.
 
 That opened another gap, which the first run on real processes hit: a founder that had stored the map and told nobody needed two vouches. It now takes the map up again when a node is still making an offer that the map grants.
+
+The founder also dropped its first disk's log in one write, and stored the map in the next. A power cut between them lost the settings of `cluster init`, and a bare command then took the defaults. One write now does both.
 
 ## What is left
 - A founder that is emptied at the founding obeys a second command, if no node that it hears knows of the first. Its note does not show whether the others have gone on. Listing every node in its seeds prevents that.

@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -160,9 +159,6 @@ func (p *Peer) onFound(f *Founding) error {
 	if genesis.Version = p.Self.Version; p.founder.firstDisk != nil {
 		genesis.Version = p.founder.firstDisk.Version
 	}
-	if !dropFirstDisk(p) {
-		return errors.New("node 0 is writing to its disk")
-	}
 	p.Logger.Info("founding the cluster", "replicas", genesis.Settings.Replicas)
 	// The others can serve without the founder as soon as they have the map. So its own disk has it first,
 	// or after a power cut it would obey a second command. The peer answers nobody meanwhile.
@@ -185,23 +181,14 @@ func (p *Peer) onFound(f *Founding) error {
 	return nil
 }
 
-// dropFirstDisk reports whether the node is rid of any first disk's log, which it is not while that is being written.
-// The real log begins with another map, at the same index.
-func dropFirstDisk(p *Peer) bool {
-	//sim:plant first-disk-under-the-log insert return true
-	if p.founder.firstDisk != nil {
-		p.discardLog()
-	}
-	return p.founder.firstDisk == nil
-}
-
 // beginLog gives a first member its partitions and its log, under the member ID that the first map grants it.
 func beginLog(p *Peer, genesis *cluster.Map) error {
 	//sim:probe log begun by a first member
 	if err := p.FoundPartitions(genesis); err != nil { // first, so that any voter has them
 		return err
 	}
-	Found(p.Log, p.Self.ID, genesis)
+	Found(p.Log, p.Self.ID, genesis) // which replaces a first disk's map in one write, so no power cut loses the settings
+	p.founder.firstDisk = nil
 	voters, err := committedVoters(p.Log)
 	p.rejoin.Admit(voters.Of(p.Self.ID))
 	p.rejoin.Learn(voters)

@@ -287,8 +287,11 @@ func (p *Peer) idleVoter() cluster.MemberID {
 }
 
 func (p *Peer) takeMemberID(memberID cluster.MemberID, granting *cluster.Map) {
-	if !dropFirstDisk(p) {
-		return
+	//sim:plant first-disk-under-the-log false
+	if p.founder.firstDisk != nil && granting.Epoch > 1 { // the real log begins with another map, at the same index
+		if p.discardLog(); p.founder.firstDisk != nil {
+			return // it is being written
+		}
 	}
 	//sim:probe new seat taken
 	p.Logger.Info("taking a new seat in the sequencer", "seat", memberID)

@@ -278,3 +278,21 @@ func TestAFounderThatLosesPowerPassesTheFirstMapOnWhenItIsBack(t *testing.T) {
 		s.Run("owner put plan 1 => accepted v1")
 	})
 }
+
+func TestAFirstDiskThatHasFoundedIsNoneAfterAPowerCut(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.empty(s.all()...)
+		s.Disks[0] = s.foundersFirstDisk()
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		s.must(s.found(0, 3))
+		s.Crash(0)
+		s.split(0)
+		s.Restart(0)
+		s.fails(s.found(0, 3), consensus.ErrFounded.Error())
+		s.Net.Heal()
+		s.AwaitReady()
+		s.on(0, "owner put plan 1 => accepted v1")
+	})
+}

@@ -379,3 +379,20 @@ func TestFirstCommitIsChargedForTheReadsThatTheNodeServed(t *testing.T) {
 		t.Errorf("it expects %d reads", p.Reads())
 	}
 }
+
+func TestFloodOfUsualRequestsIsAnsweredInTimeAndTheNodeStaysBusy(t *testing.T) {
+	const cost, capacity = 16 * ReadWork, readsPerSecond / 16
+	var seen tally
+	simulate(t, 5*time.Second, func(m *model) {
+		m.wg.Go(func() {
+			for i := 0; time.Now().Before(m.end); i++ {
+				m.wg.Go(func() { m.request(&seen, "", fmt.Sprint(i), cost, false) })
+				time.Sleep(time.Second / (3 * capacity))
+			}
+		})
+	}, func() {
+		if seen.served < 5*capacity || seen.refused < capacity || max(seen.slowestRefusals, seen.slowest) > 3800*time.Millisecond {
+			t.Errorf("%+v", &seen)
+		}
+	})
+}
