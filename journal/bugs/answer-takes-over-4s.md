@@ -6,6 +6,7 @@ Status: open.
 
 **How it shows.** Every answer is promised within 4 s. In simulated time, two GETs are sent together on one connection to a node that is cut off. The first gets 503 in time, and the second after 7.6 s.
 An answer is also late if its node stalls or has no core. With groups on six busy nodes, 40 answers came after 4 s, and no cause was found.
+Three nodes that shared one core, and were all restarted under 15,000 waiting agents, took up to 4.6 s in their first five seconds. Release 8 took 4.7 s there, so the places for attempts are not the cause.
 
 **Cause.** A pipelined request's time counts from when the node takes it up (`budget.open` in `internal/server/httpapi`). A request that has lain in a stalled node's socket keeps the last quarter of its time.
 
