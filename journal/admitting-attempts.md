@@ -94,3 +94,10 @@ With 5,000 agents they were.
 What is left to try is a `Retry-After` that grows with the backlog. By arithmetic, 3 s would save a third of the refusals, or 4% of the core, and the backlog's rate of decline would gain far more than that.
 
 In a profile of a flood, refusals took 7% of the core, and a timer for each waiter 3%, which is why there is now one for each pool. The rest is spread thin: conflicts, collections of a larger heap, and sockets that are no longer in the cache.
+
+## An independent test
+Three real nodes shared one core, on a busy machine. Agents that call MCP tools **miss the target**. At five times the load three runs made 60%, 53% and 42% of their capacity, where release 8 made 4%.
+The first had worked off its backlog 30 s after the load fell to 60%. The other two had not begun to after 40 s: they made 700 to 1,000 accepts a second beside 2,400 to 3,000 refusals, and 880 were offered.
+Every answer came within 4 s, and every refusal was a tool error. A fourth run made 68%, and its profile showed no single cause; 12% went to clearing new pages. The `Retry-After` that grows with the backlog is still untried.
+
+At about half of the capacity, over plain HTTP, nobody got 429 or 503 after a cold start, or when the leader was killed or paused. In the first 3 s after the cold start reads had a p99 of 190 ms, against 55 ms with release 8, in one run each.
