@@ -135,6 +135,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 
 ## Words that have changed
 
+"Mark" and "tally" have since been given [new meanings](marks.md).
+
 | in older entries | today | in older entries | today |
 |---|---|---|---|
 | life | incarnation | seat | member ID |

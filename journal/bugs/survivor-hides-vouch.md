@@ -17,4 +17,4 @@ So would each side of a cut between the first two nodes, if it replaced the othe
 
 **Cost.** Joining one of a cluster's first two nodes again, before the third has joined, takes a vouch.
 
-**Tests.** `TestTheSurvivorOfTwoNamesTheHostThatNeedsAVouch` and `TestEveryNodeOfAFormingClusterNamesTheHostThatNeedsAVouch` in `internal/node`, which failed before.
+**Tests.** `TestTheSurvivorOfTwoNamesTheHostThatNeedsAVouch` and `TestEveryNodeOfAFormingClusterNamesAHostThatNeedsAVouch` in `internal/node`, which failed before.

@@ -15,4 +15,4 @@ That is right even if the node's map is out of date, since it is what the partit
 
 **Cost.** None that is stored or sent. A node of version 7 does not do it.
 
-**Test.** `TestAClusterFormsThoughItsFounderLosesTheOnlyCopies` in `internal/node`.
+**Test.** `TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment` in `internal/node`. It took the place of this bug's own test once [all first members founded together](../founding-together.md).
