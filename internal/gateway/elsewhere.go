@@ -92,7 +92,8 @@ func (w *witness) askShortlist(ctx context.Context) (err error) {
 		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
 			return err
 		}
-		if !q.Shortlist.IsAll() && slices.ContainsFunc(w.found.Doubts, isHearsay) { // its witness may know better
+		// Hearsay's witness may know better.
+		if !q.Shortlist.IsAll() && (slices.ContainsFunc(w.found.Doubts, isHearsay) || q.Shortlist.MissesHearsay(&w.found)) {
 			w.dropShortlist()
 			q.Shortlist = w.shortlist
 			continue

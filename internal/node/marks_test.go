@@ -145,6 +145,34 @@ func TestFlagBringsAFirstCopyThatOnlyAThirdNodeHasHeardOf(t *testing.T) {
 	})
 }
 
+func TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects(t *testing.T) {
+	for name, losesMarks := range map[string]bool{"its node's mark is held back": false, "its node's marks are lost": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				_, first, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				s.lose(rpc.Doubts, first, next)
+				s.lose(rpc.Doubts, next, first)
+				if s.lose(rpc.RollCall, next, first); losesMarks {
+					s.lose(rpc.Tally, first, anyNode)
+				}
+				g, firstByte := s.Nodes[first].Gateway(), time.Now()
+				g.Arrivals().Flagger.SetFiled(func() time.Time { return firstByte }) // half a head lies there
+				copied := arrival.Entry{Span: g.SpanSince(firstByte), Session: readgate.SessionID("agent")}
+				s.Run("sleep 100ms")
+				s.on(next, "agent get plan => v1 1")
+				s.wantMarks(next)
+				s.wantMarks(next)
+				s.lose(rpc.Tally, anyNode, anyNode) // so no later mark wins the race by chance
+				g.Arrivals().Add(copied, "k")
+				g.Arrivals().TurnAway(copied, "k")
+				time.Sleep(2 * hop)
+				s.on(next, "agent put plan blind key=k => unread_target plan")
+			})
+		})
+	}
+}
+
 func TestCommitsSkipAgainOnceAnOverloadIsOver(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		_, _, next := s.roles()

@@ -17,6 +17,7 @@ type Shortlist struct {
 	// UpTo is the lowest of those marks.
 	UpTo  readgate.Position
 	since readgate.Position // as in Findings
+	tally *tally
 }
 
 // IsAll reports whether every node is to be asked.
@@ -24,6 +25,14 @@ func (s *Shortlist) IsAll() bool { return s.UpTo == 0 }
 
 // IsEmpty reports whether none is.
 func (s *Shortlist) IsEmpty() bool { return !s.IsAll() && len(s.Nodes) == 0 }
+
+// MissesHearsay reports whether a node has not answered that some other may still hear. What it has just told that one is in no mark yet.
+func (s *Shortlist) MissesHearsay(found *Findings) bool {
+	//sim:plant cut-off-node-tells-nobody false
+	return found.Missing && slices.ContainsFunc(s.Nodes, func(server event.Server) bool {
+		return !slices.Contains(found.Servers, server) && !slices.Contains(s.tally.unheard, server)
+	})
+}
 
 // Needs are what a commit must know of each node.
 type Needs struct {
@@ -44,7 +53,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	if r.wantMarks(now); t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.flagsAny(n, r.self) {
 		return Shortlist{}
 	}
-	list := Shortlist{UpTo: math.MaxInt64, since: t.since}
+	list := Shortlist{UpTo: math.MaxInt64, since: t.since, tally: t}
 	var away []event.Server
 	if n.Witnesses {
 		away = r.absentees()

@@ -61,6 +61,7 @@ var plants = map[string]int{
 	"marks-stand-for-take-backs":    1, // a commit does not ask the nodes that served its fetches
 	"own-watch-is-not-asked":        1, // nor its own, though that is still watching an answer
 	"new-view-keeps-shortlist":      1, // a commit whose session has changed asks no more nodes
+	"cut-off-node-tells-nobody":     1, // a commit asks only a node that cannot answer, though others hear that one
 	"lone-absent-node-gets-no-time": 1, // a call to one absent node ends before that can answer
 
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.

@@ -14,6 +14,7 @@ var scripted = map[string]string{
 	"mark-hides-restart":                  "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"old-mark-stands":                     "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"broken-connection-keeps-mark":        "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
+	"cut-off-node-tells-nobody":           "node TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects",
 	"lone-absent-node-gets-no-time":       "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
 	"holder-whole-at-once":                "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
 	"denied-body-given-up":                "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
