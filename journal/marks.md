@@ -56,12 +56,12 @@ An answer can be taken back only while its connection is watched, and the connec
 The count was a map at first, which cost 8 to 12 µs an accept. It is now a table with one line of the processor's cache for each session.
 
 ## A node that is away
-Its mark is late, so every commit asks it, and only it. Three things that a call to all did by the way had to be kept.
+Its mark is late, so every commit asks it. Once it has failed to answer all the others, only it is asked. Three things that a call to all did by the way had to be kept.
 
 | a call to all | now |
 |---|---|
 | lasted some milliseconds, and so heard an absent node that had just come back | A call to such a node alone waits up to 10 ms, or until it fails. |
-| brought what others had heard from that node | Their marks flag it. News that reaches only a third node now counts up to a mark later, so a node whose own marks are lost tells of a waiting copy after 50 ms, and not 250. A refusal that reaches only a third node, and only just before the commit, can still be missed. |
+| brought what others had heard from that node | Their marks flag it. News that reaches only a third node now counts up to a mark later, so a node whose own marks are lost tells of a waiting copy after 50 ms, and not 250. That [was not enough](#a-second-tester), so a commit now asks all if others still hear the node. |
 | showed that it is missing | See [forgiven reads](#forgiven-reads). |
 
 Agents that refresh their own reads lose a fifth of their accepts while a node is dead: 87 a second against 111. No safe cure is known, so the status gives the count and names the command.
@@ -125,6 +125,32 @@ A model that had not written it had a quarter of an hour with the first form, on
 
 The marks were taken out for that. Nothing held the mark in the first history. The second is [kb7](bugs/kb7-retry-after-503.md) made wider: an absent node is not waited for, so a call to it alone ended at once.
 The same scripts now give 0 of 8 and 4 of 40, and both histories are Go tests.
+
+## A second tester
+Another model ran the present form beside the build before marks, on three real nodes of a very busy machine. Links were cut by a packet filter.
+The table counts accepted stale retries. Half of them would overwrite their session's later write, and half were blind.
+
+| history | before | with marks | with the cure |
+|---|---|---|---|
+| The first copy's node is cut off from the retry's node alone. Its head is completed and its upload breaks, 4 or 20 ms before the retry. | 0 of 48 | 41 of 48 | 0 of 48 |
+| The same, but the head was whole from the start. | 0 of 16 | 12 of 16 | 0 of 16 |
+| As in the first row, 100 ms before the retry. | 0 of 16 | 0 of 16 | |
+| It is cut off from the leader alone, and the retry goes to the third node. | 0 of 16 | 0 of 16 | 0 of 16 |
+| It is paused, and resumes 4 or 30 ms before the retry. | 11 of 72 | 1 of 72 | |
+| It is paused and cut off from the leader, which gets the retry 30 ms after it resumes. | 0 of 18 | 12 of 18 | 6 of 18 |
+| It is killed or paused at the instant of the retry, and the upload had broken. | 0 of 36 | 0 of 36 | |
+| It is killed then, with half a body or half a head. | 23 of 36 | 23 of 36 | |
+
+So the race that we had admitted [did pass stale plans](bugs/cut-off-node-tells-only-a-third.md), and [one case is open](bugs/retry-outruns-a-partial-return.md). The cure costs a call to all for each commit while a cut is partial, and by arithmetic for up to 0.7 s after a node is lost.
+The metric still counts such a commit under `some`. No retry that rested on a forgiven read and had a first copy passed in any of these histories.
+
+**The test that kills a node at the commit's instant.** The case that replaced it waits two hops, and so is weaker. On real nodes that commit was accepted 9 times of 9, and none before.
+But it has no first copy, so the node hides nothing. With a copy there, whole or not, it was rejected 36 times of 36. None of the six cases has a copy; `TestMarkDoesNotHideTheCopyOfAnotherCommit` has both the copy and the instant.
+
+**Under TLS** the two builds gave the same verdict in each of 37 histories, on a connection that had earned the right to stay open. A fetch was left unread, read in part, reset, closed or pipelined.
+The commit followed on that connection, on another, or at another node. Both builds take a later request on the connection for proof, even if a small answer lies unread.
+
+**A test that failed by chance.** `TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk` failed 6 times of 60 with the first form, by asking all. It now passed 500 runs under load, and 500 more with the cure.
 
 ## The gate
 With `-audit-skips` the simulation also asks the nodes that a commit has left out, and fails if they know of anything that it would act on.

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // wantMarks has another session's commits start the nodes' marks, and leaves time for those to pass all that has happened.
@@ -145,32 +146,54 @@ func TestFlagBringsAFirstCopyThatOnlyAThirdNodeHasHeardOf(t *testing.T) {
 	})
 }
 
+// retryPastLateNews returns the verdict on a blind write's retry, whose first node is cut off from next, and has only just told the others.
+func (s *stage) retryPastLateNews(first, next int) string {
+	s.Run("owner put plan 1 => accepted v1")
+	s.lose(rpc.Doubts, first, next)
+	s.lose(rpc.Doubts, next, first)
+	s.lose(rpc.RollCall, next, first)
+	g, firstByte := s.Nodes[first].Gateway(), time.Now()
+	g.Arrivals().Flagger.SetFiled(func() time.Time { return firstByte }) // half a head lies there
+	copied := arrival.Entry{Span: g.SpanSince(firstByte), Session: readgate.SessionID("agent")}
+	s.Run("sleep 100ms")
+	s.on(next, "agent get plan => v1 1")
+	s.wantMarks(next)
+	s.wantMarks(next)
+	s.lose(rpc.Tally, anyNode, anyNode) // so no later mark wins the race by chance
+	g.Arrivals().Add(copied, "k")
+	g.Arrivals().TurnAway(copied, "k")
+	time.Sleep(2 * hop)
+	return s.Do(fmt.Sprint("agent put plan blind key=k node=", next))
+}
+
 func TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects(t *testing.T) {
 	for name, losesMarks := range map[string]bool{"its node's mark is held back": false, "its node's marks are lost": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
 				_, first, next := s.roles()
-				s.Run("owner put plan 1 => accepted v1")
-				s.lose(rpc.Doubts, first, next)
-				s.lose(rpc.Doubts, next, first)
-				if s.lose(rpc.RollCall, next, first); losesMarks {
+				if losesMarks {
 					s.lose(rpc.Tally, first, anyNode)
 				}
-				g, firstByte := s.Nodes[first].Gateway(), time.Now()
-				g.Arrivals().Flagger.SetFiled(func() time.Time { return firstByte }) // half a head lies there
-				copied := arrival.Entry{Span: g.SpanSince(firstByte), Session: readgate.SessionID("agent")}
-				s.Run("sleep 100ms")
-				s.on(next, "agent get plan => v1 1")
-				s.wantMarks(next)
-				s.wantMarks(next)
-				s.lose(rpc.Tally, anyNode, anyNode) // so no later mark wins the race by chance
-				g.Arrivals().Add(copied, "k")
-				g.Arrivals().TurnAway(copied, "k")
-				time.Sleep(2 * hop)
-				s.on(next, "agent put plan blind key=k => unread_target plan")
+				if got := s.retryPastLateNews(first, next); got != "unread_target plan" {
+					s.t.Errorf("the retry got %q", got)
+				}
 			})
 		})
 	}
+}
+
+func TestCopyOfANodeThatIsJustBackForOnlySomeRejects(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, first, next := s.roles()
+		s.lose(rpc.Tally, first, anyNode)
+		s.lose(rpc.Doubts, anyNode, first)
+		got := s.retryPastLateNews(first, next)
+		rejected := got == "unread_target plan"
+		if !rejected && !strings.HasPrefix(got, "accepted") {
+			s.t.Fatalf("the retry got %q", got)
+		}
+		knownbug.Open(s.t, "retry-outruns-a-partial-return", rejected, "the blind write got %q", got)
+	})
 }
 
 func TestCommitsSkipAgainOnceAnOverloadIsOver(t *testing.T) {
