@@ -30,3 +30,17 @@ The cost now rises with the load from load 2 on, where batching should make it f
 - The tables of 200,000 shards and 5,000 connections miss the caches more. Prefetching was already the largest function outside the kernel.
 
 Profile at full scale before the next change.
+
+## Other workloads at load 1
+These are three later runs of 5 to 14 s in turn, once `crypto/tls` framed the records again. The figures are µs an accept, unless a row says otherwise.
+
+| | release 8 | now |
+|---|---|---|
+| `closed` | 1,009, 927, 926 | 884, 792, 870 |
+| `closed-tls` | 1,303, 1,320, 1,466 | 1,028, 952, 1,052 |
+| `closed-mcp` | 1,250, 1,183, 1,174 | 1,234, 1,262, 1,222 |
+| `peak` on twelve nodes | 1,744, 1,366, 1,361 | 1,029, 1,027, 1,040 |
+| `peak` in scope `session`, with the leader killed | 981, 871, 919 | 897, 868, 917 |
+| its gap, ms | 90, 60, 40 | 40, 50, 30 |
+
+MCP gained nothing, since its commits still ask all nodes. The runs with the leader killed came before a dead node made every commit ask all again.

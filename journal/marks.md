@@ -56,12 +56,12 @@ An answer can be taken back only while its connection is watched, and the connec
 The count was a map at first, which cost 8 to 12 µs an accept. It is now a table with one line of the processor's cache for each session.
 
 ## A node that is away
-Its mark is late, so every commit asks it. Once it has failed to answer all the others, only it is asked. Three things that a call to all did by the way had to be kept.
+Its mark is late, so every commit asks it. We meant to ask only it, but [a commit now asks all if it does not answer](bugs/retry-outruns-a-partial-return.md). Three things that a call to all did by the way had to be kept.
 
 | a call to all | now |
 |---|---|
 | lasted some milliseconds, and so heard an absent node that had just come back | A call to such a node alone waits up to 10 ms, or until it fails. |
-| brought what others had heard from that node | Their marks flag it. News that reaches only a third node now counts up to a mark later, so a node whose own marks are lost tells of a waiting copy after 50 ms, and not 250. That [was not enough](#a-second-tester), so a commit now asks all if others still hear the node. |
+| brought what others had heard from that node | Their marks flag it. News that reaches only a third node now counts up to a mark later, so a node whose own marks are lost tells of a waiting copy after 50 ms, and not 250. That [was not enough](#a-second-tester), so a commit now asks all. |
 | showed that it is missing | See [forgiven reads](#forgiven-reads). |
 
 Agents that refresh their own reads lose a fifth of their accepts while a node is dead: 87 a second against 111. No safe cure is known, so the status gives the count and names the command.
@@ -141,7 +141,7 @@ The table counts accepted stale retries. Half of them would overwrite their sess
 | It is killed or paused at the instant of the retry, and the upload had broken. | 0 of 36 | 0 of 36 | |
 | It is killed then, with half a body or half a head. | 23 of 36 | 23 of 36 | |
 
-So the race that we had admitted [did pass stale plans](bugs/cut-off-node-tells-only-a-third.md), and [one case is open](bugs/retry-outruns-a-partial-return.md). The cure costs a call to all for each commit while a cut is partial, and by arithmetic for up to 0.7 s after a node is lost.
+So the race that we had admitted [did pass stale plans](bugs/cut-off-node-tells-only-a-third.md), and [a second cure was needed](bugs/retry-outruns-a-partial-return.md). The cure costs a call to all for each commit while any node does not answer.
 The metric still counts such a commit under `some`. No retry that rested on a forgiven read and had a first copy passed in any of these histories.
 
 **The test that kills a node at the commit's instant.** The case that replaced it waits two hops, and so is weaker. On real nodes that commit was accepted 9 times of 9, and none before.

@@ -14,7 +14,6 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // wantMarks has another session's commits start the nodes' marks, and leaves time for those to pass all that has happened.
@@ -65,7 +64,7 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 	}
 }
 
-func TestCommitAsksOnlyANodeThatIsAway(t *testing.T) {
+func TestCommitAsksAllWhileANodeIsAway(t *testing.T) {
 	for name, lose := range map[string]func(s *stage, node int){
 		"killed":  func(s *stage, node int) { s.Kill(node) },
 		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
@@ -77,7 +76,7 @@ func TestCommitAsksOnlyANodeThatIsAway(t *testing.T) {
 				lose(s, away)
 				s.Run("sleep 3s")
 				s.on(next, "agent get plan => v1 1")
-				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != 1 {
+				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got < 5 || got > 6 {
 					s.t.Errorf("the commit sent %d questions", got)
 				}
 				s.Net.Resume(nodetest.Address(away))
@@ -187,12 +186,9 @@ func TestCopyOfANodeThatIsJustBackForOnlySomeRejects(t *testing.T) {
 		_, first, next := s.roles()
 		s.lose(rpc.Tally, first, anyNode)
 		s.lose(rpc.Doubts, anyNode, first)
-		got := s.retryPastLateNews(first, next)
-		rejected := got == "unread_target plan"
-		if !rejected && !strings.HasPrefix(got, "accepted") {
-			s.t.Fatalf("the retry got %q", got)
+		if got := s.retryPastLateNews(first, next); got != "unread_target plan" {
+			s.t.Errorf("the retry got %q", got)
 		}
-		knownbug.Open(s.t, "retry-outruns-a-partial-return", rejected, "the blind write got %q", got)
 	})
 }
 

@@ -9,7 +9,7 @@ It overwrote its session's later write, or wrote blindly, in 53 of 64 tries. The
 
 **Cause.** The commit asked only the node whose mark was late, and that could not answer. The third node had heard of the copy, but its latest mark was from before then.
 
-**Fix.** A commit that gets no answer from a node asks all, unless that node has failed to answer every node that has a mark. Marks name such nodes, and each node calls those that have no mark to find out.
-[One case is left](retry-outruns-a-partial-return.md).
+**Fix.** At first a commit that got no answer from a node asked all, unless that node had failed to answer every node with a mark.
+[That left one case](retry-outruns-a-partial-return.md), so it now asks all whenever a node does not answer.
 
 **Test.** `TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects` in `internal/node`.

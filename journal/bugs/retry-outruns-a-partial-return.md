@@ -1,6 +1,6 @@
 # retry-outruns-a-partial-return
 
-Status: open. It makes [kb7](kb7-retry-after-503.md) wider by the age of a tally, from version 9 on.
+Status: fixed. It was in no release.
 
 **Found by** a model that compared the builds before and after [marks](../marks.md#a-second-tester) on three real nodes.
 
@@ -9,11 +9,11 @@ It overwrote its session's later write, or wrote blindly, in 6 of 18 tries. The 
 
 **Cause.** The tally says that no node hears the absent one, so the commit asks only that. The third node's news needs a mark and a tally, which take up to about 75 ms.
 
-**Not built.** No cure both asks nobody else and keeps every verdict.
+**Fix.** No cure both asks nobody else and keeps every verdict. We took the first of these, since a wrong accept is worse than a cost that release 8 also has. It took the list of unheard nodes out of the marks again.
 
 | option | cost |
 |---|---|
-| Ask all nodes whenever one does not answer. That is `MissesHearsay` without its test of `unheard`. | One dead node brings back the call to all, and a large cluster nearly always has one. |
+| Ask all nodes whenever one does not answer. | One dead node brings back the call to all, and a large cluster nearly always has one. |
 | Have each node pass on at once what it hears from a node that it has reported absent. | After a partition all of them would send that node's whole backlog to all. |
 
 **Test.** `TestCopyOfANodeThatIsJustBackForOnlySomeRejects` in `internal/node`.

@@ -12,7 +12,6 @@ package rollcall
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +22,6 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
-	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -103,9 +101,8 @@ type mark struct {
 	since       readgate.Position // as in Findings
 	flags       []arrival.Flag
 	archive     archive
-	has         uint64         // the ID of the archive in the node's tally
-	wanted      bool           // the node has lately had use for a tally
-	absent      []event.Server // have failed to answer it
+	has         uint64 // the ID of the archive in the node's tally
+	wanted      bool   // the node has lately had use for a tally
 
 	came time.Time // to the leader
 }
@@ -118,7 +115,6 @@ func (m *mark) Fields(c *wire.Codec) {
 	m.archive.Fields(c)
 	wire.Int(c, &m.has)
 	c.Bool(&m.wanted)
-	wire.Ints(c, &m.absent)
 }
 
 // marking is a node's part in all that. Its times count as the table's do.
@@ -165,35 +161,15 @@ func (r *Roll) sendMarks(incarnation uint64) {
 			return
 		}
 		r.marking.markedAt.Store(int64(r.table.Since(time.Now())))
-		for probed := time.Now(); r.directory.Version() >= 9 && r.isBefore(&r.marking.sendUntil); {
+		for r.directory.Version() >= 9 && r.isBefore(&r.marking.sendUntil) {
 			began := time.Now()
-			if began.Sub(probed) > markLasts {
-				probed = began
-				r.probeUnmarked()
-			}
 			m := r.mark(began)
-			m.incarnation, m.wanted, m.absent = incarnation, r.isBefore(&r.marking.wantedUntil), r.absentees()
+			m.incarnation, m.wanted = incarnation, r.isBefore(&r.marking.wantedUntil)
 			if r.send(m); !wait.For(r.running, max(markEvery/5, markGap(r.nodes())-time.Since(began))) {
 				return
 			}
 		}
 		r.marking.markedAt.Store(0)
-	}
-}
-
-// probeUnmarked calls the nodes that have no mark, so that this one's marks can say whether they answer.
-func (r *Roll) probeUnmarked() {
-	reaches := r.marking.tally.Load().reaches
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, own := range reaches {
-		if own.upTo != 0 {
-			continue
-		}
-		if i := slices.IndexFunc(r.others(), func(p *peer) bool { return p.node == own.node }); i >= 0 {
-			r.peers[i].needsProbe = true
-			r.startTelling(r.peers[i])
-		}
 	}
 }
 

@@ -68,8 +68,6 @@ type peer struct {
 	silent  bool // it is absent, and has no connection or has let timing.AskTimeout pass
 	told    int  // it has the outbox up to this number
 	telling bool // a goroutine is in tell
-	// needsProbe asks for one call, even an empty one.
-	needsProbe bool
 
 	slow atomic.Bool // its last answer took over timing.BriefRollCall
 }

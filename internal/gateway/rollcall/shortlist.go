@@ -17,7 +17,6 @@ type Shortlist struct {
 	// UpTo is the lowest of those marks.
 	UpTo  readgate.Position
 	since readgate.Position // as in Findings
-	tally *tally
 }
 
 // IsAll reports whether every node is to be asked.
@@ -26,12 +25,10 @@ func (s *Shortlist) IsAll() bool { return s.UpTo == 0 }
 // IsEmpty reports whether none is.
 func (s *Shortlist) IsEmpty() bool { return !s.IsAll() && len(s.Nodes) == 0 }
 
-// MissesHearsay reports whether a node has not answered that some other may still hear. What it has just told that one is in no mark yet.
+// MissesHearsay reports whether a node has not answered. Some other may hear it, even if none did a moment ago, and what it has just told that one is in no mark yet.
 func (s *Shortlist) MissesHearsay(found *Findings) bool {
 	//sim:plant cut-off-node-tells-nobody false
-	return found.Missing && slices.ContainsFunc(s.Nodes, func(server event.Server) bool {
-		return !slices.Contains(found.Servers, server) && !slices.Contains(s.tally.unheard, server)
-	})
+	return found.Missing && slices.ContainsFunc(s.Nodes, func(server event.Server) bool { return !slices.Contains(found.Servers, server) })
 }
 
 // Needs are what a commit must know of each node.
@@ -53,7 +50,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	if r.wantMarks(now); t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.flagsAny(n, r.self) {
 		return Shortlist{}
 	}
-	list := Shortlist{UpTo: math.MaxInt64, since: t.since, tally: t}
+	list := Shortlist{UpTo: math.MaxInt64, since: t.since}
 	var away []event.Server
 	if n.Witnesses {
 		away = r.absentees()

@@ -12,7 +12,6 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
-	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
@@ -31,7 +30,6 @@ type tally struct {
 	epoch    uint64
 	reaches  []reach
 	since    readgate.Position // the latest of the marks'
-	unheard  []event.Server    // have failed to answer every node that has a mark
 	flags    []tallied
 	archive  archive
 	wanted   bool
@@ -50,7 +48,6 @@ func (t *tally) Fields(c *wire.Codec) {
 	c.Bool(&t.wanted)
 	wire.Int(c, &t.position)
 	wire.Int(c, &t.taken)
-	wire.Ints(c, &t.unheard)
 }
 
 // isOld reports whether the next tally is overdue.
@@ -143,17 +140,12 @@ func (c *counter) merge(nodes *cluster.Map, now time.Time) {
 func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
 	t := &tally{epoch: nodes.Epoch, archive: c.merged, reaches: make([]reach, len(nodes.Nodes))}
 	flagged := map[arrival.Flag]cluster.NodeID{}
-	marks, missedBy := 0, map[event.Server]int{}
 	for i := range nodes.Nodes {
 		t.reaches[i].node = nodes.Nodes[i].ID
 		m := c.marks[nodes.Nodes[i].ID]
 		//sim:plant old-mark-stands false 2
 		if m == nil || now.Sub(m.came) > markLasts {
 			continue
-		}
-		marks++
-		for _, server := range m.absent {
-			missedBy[server]++
 		}
 		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || c.sources[m.archive.id] {
 			t.reaches[i], t.since = m.reach, max(t.since, m.since)
@@ -166,7 +158,6 @@ func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
 			}
 		}
 	}
-	t.unheard = slices.DeleteFunc(slices.Sorted(maps.Keys(missedBy)), func(s event.Server) bool { return missedBy[s] < marks })
 	for _, flag := range slices.Sorted(maps.Keys(flagged)) {
 		t.flags = append(t.flags, tallied{flag, flagged[flag]})
 	}

@@ -89,9 +89,7 @@ func (r *Roll) post(doubts []arrival.Doubt) {
 }
 
 // needsCall reports whether a peer has news to hear, or is absent. An empty call shows when it is back. It requires r.mu.
-func (r *Roll) needsCall(p *peer) bool {
-	return !p.gone && (p.absent || p.needsProbe || len(r.from(p.told)) > 0)
-}
+func (r *Roll) needsCall(p *peer) bool { return !p.gone && (p.absent || len(r.from(p.told)) > 0) }
 
 // startTelling requires r.mu.
 func (r *Roll) startTelling(p *peer) {
@@ -133,7 +131,6 @@ func (r *Roll) nextFor(p *peer) (news *report, upTo int, gap time.Duration) {
 	if p.telling = r.needsCall(p); !p.telling {
 		return nil, 0, 0
 	}
-	p.needsProbe = false
 	untold := r.from(p.told)
 	doubts := make([]arrival.Doubt, min(len(untold), maxTold))
 	for i := range doubts {
