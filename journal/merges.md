@@ -109,3 +109,7 @@ An agent that saw 990 and then 950, and writes 940, has spent 10 or 50. Taking t
 
 ## Offers over S3
 Marks make a text longer than its HEAD said, and some clients check that or cut the body there. So only AWS's SDKs and its CLI, which name themselves, are dealt to. The receipt ends the error's message, so a tool that shortens that loses the receipt before any change.
+
+## A lost line that was the agent's
+Seeds 59 and 602 ended with an acknowledged line missing from the log. In seed 59 a PUT of ten bytes had replaced the log, which had not moved, and such a PUT is stored as it is.
+The simulation's agent had sent it. A failed fetch leaves its copy empty, and it went on to add its line to that. It now sends nothing that is made from an empty copy. The check is unchanged.

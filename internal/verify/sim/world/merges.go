@@ -218,6 +218,9 @@ func (m *merger) change(shard string, edit func(string) string, copies int) fate
 	if m.receipt == "" && (m.scope == readgate.ScopeCommit || chance(0.1)) && !m.fetch(shard) {
 		return notApplied
 	}
+	if m.copies[shard] == "" { // a fetch has failed. A PUT made from nothing would rightly replace a shard that has not moved
+		return notApplied
+	}
 	time.Sleep(spread(time.Millisecond, m.pace))
 	sent, echo := edit(m.copies[shard]), echoing{asks: chance(0.5), receipt: m.receipt}
 	fates, last := make([]fate, copies), history.Op{}
