@@ -135,3 +135,27 @@ func (w *witness) hadLaterFetch(a *rollcall.Answer) bool {
 		return r.Subject == w.view.Reads[i].Subject && r.RequestID == 0 && slices.ContainsFunc(w.found.Answers, inTime)
 	})
 }
+
+// mended returns the fetches that were answered in time and have replaced all the older reads of their shards.
+// Those count all the same if a late answer of another shard has moved the commit's span to before them.
+func (w *witness) mended() (fetches []readgate.Read) {
+	if !w.span.Wide() || w.found.Missing {
+		return nil
+	}
+	for _, a := range w.found.Answers {
+		if !a.ReplacesAll || a.Written > w.span.FirstByte() {
+			continue
+		}
+		i := slices.IndexFunc(w.view.Reads, func(r session.Counted) bool { return r.AsOf == a.First && r.Echo == 0 && r.Whole() })
+		if i < 0 {
+			continue
+		}
+		fetch := w.view.Reads[i].Read
+		if !slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool {
+			return r.Subject == fetch.Subject && r.Version != fetch.Version && (r.Until == 0 || r.Retired)
+		}) {
+			fetches = append(fetches, fetch)
+		}
+	}
+	return fetches
+}

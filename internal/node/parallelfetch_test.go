@@ -58,6 +58,22 @@ func TestAFetchHelpsACommitThoughANeedlessOneOfAnotherShardIsStillInFlight(t *te
 	})
 }
 
+func TestARejectionForAFetchInFlightNamesNoShardThatWasFetchedInTime(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, _ := s.roles()
+		s.Run(rejectedOnce + `
+			owner put notes 1 => accepted v3
+			agent get notes   => v3 1
+			owner put notes 2 => accepted v4
+			agent put other x => stale_read notes:v3>v4 plan:v1>v2`)
+		slow, again := s.fetch(a, gateway.ReadRequest{Session: "agent", Shard: "notes"})
+		s.on(leader, "agent get plan => v2 2", "sleep 5ms", "agent arrive upload", "sleep 10ms")
+		slow.Announce(again)
+		slow.Settle(again, true)
+		s.on(leader, "agent put other x arrival=upload => stale_read notes:v3>v4")
+	})
+}
+
 func TestAFetchFromBeforeTheRejectionDoesNotStandForOneInFlight(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		leader, a, b := s.roles()

@@ -13,6 +13,9 @@ The checker's excuse for this shape is gone.
 
 **Failed attempt.** The first form let any such fetch stand. But one that arrived before the rejection replaces nothing, though it is recorded later, so a stale commit passed in a test. A node's word of an answer now says whether it arrived after the last decision.
 
+**A second narrowing.** In seed 108 the fetch in flight was of another shard, whose stale read was a true ground. The rejection also named a shard that the agent had fetched again in time.
+A rejection now leaves such shards out if it names any other. No verdict changes. Its test is `TestARejectionForAFetchInFlightNamesNoShardThatWasFetchedInTime`.
+
 **What is left.** The commit still loses the help of a later fetch of another shard, or of a listing. So it does if a node misses the roll call, or if the first fetch's receipt is logged before the second's.
 To mend those, the span would have to be widened for one shard only. That was not built: a view, its decision and rule 12 all go by one span.
 

@@ -57,6 +57,8 @@ type Testimony struct {
 	Version                    cluster.Version
 	// Unheard are fetches that no sent set has shown in time. They permit nothing.
 	Unheard []event.RequestID
+	// Mended are fetches that had replaced their shards' older reads when the commit arrived, though Span begins before them.
+	Mended []readgate.Read
 }
 
 // JudgedFrom returns the earliest position at which the commit may have arrived, as far as its session can tell.

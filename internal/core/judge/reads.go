@@ -21,7 +21,7 @@ func (t *trial) testReads() bool {
 		return false
 	}
 	//sim:plant partial-view-hides-stale insert if t.Partial && t.policy != Force { return t.rejectUnproved() }
-	if stale := t.staleReads(); stale != nil {
+	if stale := withoutMended(t.staleReads(), t.Mended); stale != nil {
 		return t.yieldsToSibling() || t.rejectStale(stale)
 	}
 	return t.Partial && t.policy != Force && t.rejectUnproved()
@@ -98,6 +98,17 @@ func (t *trial) staleReads() (stale []readgate.Stale) {
 		stale[i].Subject = stale[i].Clone()
 	}
 	return stale
+}
+
+// withoutMended leaves out the shards that the agent had fetched again, unless the rejection would then name nothing.
+func withoutMended(stale []readgate.Stale, mended []readgate.Read) []readgate.Stale {
+	isMended := func(s readgate.Stale) bool {
+		return slices.ContainsFunc(mended, func(r readgate.Read) bool { return r.Subject == s.Subject && r.Version == s.Current })
+	}
+	if !slices.ContainsFunc(stale, func(s readgate.Stale) bool { return !isMended(s) }) {
+		return stale
+	}
+	return slices.DeleteFunc(stale, isMended)
 }
 
 // AppendStale adds the search to some stale reads if it is one, and keeps them in order. It names each search once.
