@@ -218,3 +218,68 @@ The slowest answer took 3.94 s, and the longest gap in accepts 0.38 s. **The p99
 
 The first run has one flag, for a needless rejection. A session was told by `unread_target` that a shard exists, and was forked. The shard was then deleted, and both sessions were rejected for it, as rule 1 says.
 The check flagged only the fork, so it seems not to carry such a read through one. It was not changed.
+
+## With the marks again, and the work on speed
+
+Since those runs the [marks](marks.md) have come back, and rounds, commits, the log's files, blobs and admission have been rebuilt. The promises and the twelve rules have not changed, so the limits are [those above](#on-version-9).
+A model that had written none of it ran the same checker, unchanged, on the commit "Name no shard that was fetched in time beside a fetch in flight".
+Each scenario ran once, on eight cores of its own, while tests filled the other cores. A probe on the same disk saw one sync of over 40 ms.
+
+**There was no loss, and no wrong accept of a new kind, in 2.98 million requests. Not every limit was met.**
+The p99s are the worst with one node killed, cut off or paused. The second pair leaves out each fault's first 0.7 s.
+
+| scenario | agents, and mean think time in ms | requests | flags | slowest answer, s | longest gap in accepts, s | p99 of reads and commits, ms | after the failover | roll calls that asked nobody, and fewer than all |
+|---|---|---|---|---|---|---|---|---|
+| faults | 16, 12 | 398,587 | **1 commit** | 3.85 | 0.32 | **273, 294** | 24, 35 | 2%, 11% |
+| upgrade | 16, 12 | 368,579 | 0 | 3.92 | 0.33 | **267, 303** | 36, 67 | 1%, 5% |
+| faults | 96, 200 | 436,385 | 0 | 3.88 | 0.32 | **299, 522** | 31, 70 | 5%, 18% |
+| upgrade | 96, 200 | 364,695 | 0 | 3.89 | 0.34 | **291, 536** | 37, 75 | 1%, 8% |
+| six nodes with groups | 96, 200 | 511,469 | 0 | **4.005** | 0.37 | **327, 365** | 53, 94 | 5%, 17% |
+| power cuts | 96, 200 | 194,268 | 0 | 3.99 | 0.35 | **311, 363** | 38, 78 | 4%, 29% |
+| four nodes, pruning | 96, 200 | 275,922 | 0 | 3.85 | 0.34 | **290, 345** | 43, 79 | 5%, 19% |
+| nodes that come and go | 400, 300 | 427,887 | 0 | 3.84 | 0.06 | **1,412, 3,655** | **1,448, 3,656** | 3%, 14% |
+
+`readgate_roll_calls_total` shows that at least 14,500 commits asked nobody. That is a small share, even with long think times. The check's probes do not think, many sessions use MCP or diffs, and a node is away for much of each run.
+So these runs test the skipping less than their size suggests.
+
+### What was traced
+
+| seen | cause |
+|---|---|
+| A commit got `unread_target` for two shards that it had just fetched. | It was sent to all three nodes at once, 83 ms after a cut had healed, and the node that had been cut off took 197 ms over its copy. That is the pattern of [an open bug](bugs/unread-target-in-a-slow-moment.md#what-is-left), though a record does not show the span. The next commit passed. The check still flags it. |
+| In one more run, on a build of a few commits before, a PUT of 110 kB got `unread_target`. Its node had restarted, and had served reads for 130 ms before the fetch. | A node places its start in the order only when a map names its process. A script restarted a node five times, and fetches from up to 146 to 166 ms after its first read permitted no large PUT there. The build without marks gave 140 to 166 ms. So it is not new, but the design's pages say only "before its node started". The check still flags it. |
+| One 503 came after 4.005 s. | Its node was cut off while another had been emptied, on six nodes with groups. [The open bug](bugs/answer-takes-over-4s.md) names that setting. No cause was found. |
+| The p99 missed its limit in every run. | In seven it is the failover from a leader that is cut off or paused, as before. With long think times the build without marks had 312 and 560 ms. |
+| With 400 agents it also missed after the failover. | The slow requests were mostly rejections and fetches of a few hot shards, which fits waiting for [turns](../docs/conflicts.md#hot-shards). The build without marks had 1,324 and 3,631 ms. |
+| One forgery of 48 passed: a replay with another position. | It had hit a commit whose first answer was lost, so the record had no other outcome to contradict. It was not aimed anew. |
+
+### The excuses
+
+The last pair of columns is the scenario of faults with long think times, which was also run once on the build without marks.
+
+| the check only counts | faults: last record | now | upgrade: last record | now | thinking: without marks | now |
+|---|---|---|---|---|---|---|
+| a late parallel create in scope `commit` | 98 | 78 | 134 | 94 | 70 | 74 |
+| a stale retry after a failed first copy | 9 | 13 | 39 | 43 | 12 | 12 |
+| a retried PUT over its sibling | 5 | 5 | 13 | 27 | 4 | 6 |
+| an accept after a failed cancellation | 1 | 6 | 10 | 8 | 1 | 2 |
+| an accept on an answer that the network delayed | 0 | 1 | 0 | 0 | 1 | 0 |
+| a rejection for a replaced read | 29 | 29 | 54 | 64 | 99 | 82 |
+| a rejection after a failed fetch, or a lost report of one | 75 | 58 | 16 | 17 | 104 | 53 |
+| a rejection after a reset or a commit whose arrival was in doubt | 4 | 0 | 0 | 2 | 4 | 0 |
+| another needless rejection of a planning agent near a fault | 8 | 6 | 4 | 3 | 32 | 21 |
+
+**The counts did not fall as a whole.** Some rose and some fell, and single runs with random victims cannot tell that from chance.
+The last row's excuse asks for no cause, and its cases were not read. It covered 65 rejections under power cuts. With nodes that come and go it covered 49, against 23 without marks.
+
+Every stale accept of the eight runs but the late creates was sorted by its history.
+
+| history | is it listed? |
+|---|---|
+| A retry or a cancelled read passed after another commit had been rejected for that read. Its node was away. | Yes, as [kb7](bugs/kb7-retry-after-503.md) and [kb11](bugs/kb11-lost-cancellation.md). |
+| The same with no such rejection, 73 times. | All were sent to a node of `7a78ec15` that was being stopped for its upgrade. That is [fixed in version 9](bugs/draining-node-counts-as-witness.md), and no node of version 9 showed it. |
+| A PUT's connection was refused, and it first arrived after its sibling's accept. | Yes, by rule 12. |
+| Twice a PUT's first copy was written to a node that died before it answered, and the retry overwrote a sibling. | Yes, as kb7. |
+| A commit left while a fetch's answer was held up in the network. | Yes, as [kb8](bugs/kb8-first-byte-window.md). |
+
+Not checked: TLS, a slow disk, overload, backups and more than six nodes.
