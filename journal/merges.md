@@ -64,16 +64,17 @@ Here 300 writers each fetch a list of 30 KB and change a line of their own, with
 | the same, in runs of 8 s once the host was nearly idle | 1,094, 1,157, 1,238 and 1,409 |
 | edits of one line under `--parts`, for comparison | 3,972 |
 
-The aim was 1,000. It is met on the idle host, and on the busy one the median is about 960. The last step's gain is within the noise, but a node took a fifth less CPU in its profile.
+The aim was 1,000. On the busy host the median was about 960, and two later runs on eight quiet cores gave 910 and 979. The last step's gain is within the noise, but a node took a fifth less CPU in its profile.
 In the run of 197, nearly every writer had one request fail. Its audit missed one writer's line, but could not tell a lost update from a commit that was applied after a 503. An audit that can found no loss in fifteen more runs, one with two nodes paused.
 
-The wrong guess was that each merge is made once. A convoy that loses a race makes all of its merges again, which by the profile came to four or five for each accept.
-The nodes are now under one core each, and the limit is the time that a convoy takes to make 64 merges in a row. Most of that is copying the text and its index for each rider.
-A convoy could stop as soon as its base is overtaken, or change one index in place. Neither has been tried.
+The wrong guess was that each merge is made once, and that merging is the limit. A convoy that loses a race makes all of its merges again, and the gateways take turns.
+In one run three nodes submitted 1,414 convoys in 7 s, and 97 were placed, with about 59 riders each. A node spent about 2.3 s on staging, 2.3 s on submitting and only 1.2 s on merging.
 
-Counting the convoys' steps later showed that this guess was incomplete. In one run on a busy host, three nodes submitted 1,414 convoys in 7 s, and 97 were placed, with about 59 riders each.
-So a convoy is nearly full, and loses 14 races for each that it wins. Each try stages its blobs again: a node spent about 2.3 s on staging, 2.3 s on submitting and only 1.2 s on merging.
-Two runs of that build on eight quiet cores gave 910 and 979 accepts a second, so the aim is not met with any slack. Larger convoys, and waiting for the ticket before composing, are untried.
+So a turn is dear, and a convoy of 64 left a third of its gateway's 100 writers behind. With room for all of them, three alternating runs gave 1,194, 1,037 and 1,373 accepts a second, against 1,140, 1,008 and 871.
+That trial allowed 256 riders. We took 128, since other gateways wait for a whole convoy.
+
+An accept still takes about 4 ms of CPU. In a profile a sixth of that is PUTs whose shard had not yet moved: such a PUT is no merge, so it stages its whole text, loses its race, and only then rides.
+Letting it wait for the convoy that is under way is untried.
 
 ## The team
 These runs are of the prototype's team on three real nodes. All agents pick the first open task, and one rewrite in ten reformats, reorders, drops, elides or rewords something.
@@ -103,6 +104,8 @@ It takes a declared shard for a bag: how often it has each line, or the value of
 Replaying the bytes would have needed a copy of the product's rules for order and layout, so a merged text's order goes unchecked.
 
 Its first version failed 7 of 18 seeds, by two mistakes of its own. In scope `commit` no entry stays a session's own. And a PUT from the current text is still a merge if an older read counts too.
+
+The simulation finds each of its five plants within six seeds: any number is near, the frame or the ids are not compared, a session's own entries are forgotten, and a merge drops entries.
 
 ## Busy numbers
 An agent that saw 990 and then 950, and writes 940, has spent 10 or 50. Taking the nearer value would be a guess, which loses money when it is wrong. So it is still rejected, and is now told to fetch just once more.

@@ -28,7 +28,7 @@ const (
 
 	maxTickets         = 4096
 	maxShardsPerTicket = 16
-	maxHeirsPerTicket  = 64
+	maxHeirsPerTicket  = 128
 )
 
 type ticket struct {

@@ -18,7 +18,7 @@ import (
 const (
 	// maxRiders and maxConvoyBytes bound how long other gateways wait for a convoy. The second limits
 	// both its drafts and the blobs that it makes.
-	maxRiders      = 64
+	maxRiders      = 128
 	maxConvoyBytes = 32 << 20
 	// convoyTimeout is when the riders of a convoy that has had no answer are judged again.
 	convoyTimeout = time.Second
