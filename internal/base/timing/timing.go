@@ -179,8 +179,10 @@ const (
 	CommitLifetime = 30 * time.Second
 	// BundleLifetime is the same for a stored bundle: how long after its birth the log may name it.
 	BundleLifetime = 5 * time.Second
-	// ActivityKept is how long the sequencer remembers a session or a key, at least, if it has the memory. It should outlast an agent's think time.
+	// ActivityKept is how long the sequencer remembers a key, and who made a write, at least, if it has the memory.
 	ActivityKept = 30 * time.Second
+	// PackKept is how long it remembers the hashes of a session's packed reads. It should outlast an agent's think time.
+	PackKept = 2 * time.Minute
 	// KeepEnded is how long a view can still be taken from before a read stopped counting.
 	KeepEnded = time.Second
 	// KeepReplaced takes its place for a few reads that fetches and writes have replaced. It outlasts a commit that is answered in time.

@@ -51,6 +51,10 @@ type Commit struct {
 	Seen []Seen
 	// ReadSet, if not nil, stands for many more checks.
 	ReadSet *ReadSet
+	// Pack, if not nil, stands for those of the session's packed reads.
+	Pack *Pack
+	// WritesAfter, unless it is 0, asks for Result.Writes and nothing else. It needs version 9.
+	WritesAfter readgate.Position
 	// Folders, if not nil, are those that its session has searched.
 	Folders *Folders
 	// Fetches are what lets it write, where no receipt has settled that.

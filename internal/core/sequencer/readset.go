@@ -77,11 +77,16 @@ func (s *ReadSet) Fields(c *wire.Codec) {
 
 // proves reports whether the list shows a claim to be true. False means that it is false or that the list cannot tell.
 func (r *recentWrites) proves(s *ReadSet) bool {
-	proved, tested := s.Since >= r.horizon, 0
-	r.after(s.Since, func(_ *writeBlock, w *recentWrite) bool {
+	//sim:plant unchecked-read-set insert return s.Since >= r.horizon
+	return r.spares(s.Since, func(w *recentWrite) bool { return s.mayHave(w.shard) })
+}
+
+// spares reports whether the list shows that no write since a position matches.
+func (r *recentWrites) spares(since readgate.Position, matches func(*recentWrite) bool) bool {
+	proved, tested := since >= r.horizon, 0
+	r.after(since, func(_ *writeBlock, w *recentWrite) bool {
 		tested++
-		//sim:plant unchecked-read-set skip
-		proved = proved && tested <= maxWritesToTest && !s.mayHave(w.shard)
+		proved = proved && tested <= maxWritesToTest && !matches(w)
 		return proved
 	})
 	return proved

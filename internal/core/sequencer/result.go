@@ -35,8 +35,12 @@ type Result struct {
 	// a position after which the session has had no decision, take-back or cancelled call.
 	Replaceable bool
 	Decided     readgate.Position
-	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet is not borne out.
+	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet or Commit.Pack is not borne out.
 	ReadSetMoved bool
+	// PackKept is set if later claims of Commit.Pack may leave out its hashes.
+	PackKept bool
+	// Writes answers Commit.WritesAfter.
+	Writes *Writes
 	// Written is set, with the status Moved, if Commit.Folders is not borne out.
 	Written *Written
 	// Rejection, unless it is empty, is the body of the decision that was placed instead of the Op's events.
@@ -67,10 +71,15 @@ func (c *resultCodec) begin() {
 func (c *resultCodec) result(r *Result) {
 	w := &c.Codec
 	flags := bit(r.Position > c.position, 0) | bit(r.Replaceable, 1) | bit(r.Link.Recent, 2) |
-		bit(r.Version != 0, 3) | bit(r.Decided != 0, 4) | bit(r.Link.Previous != 0, 5) | bit(r.Status != Placed || len(r.stale) > 0, 6) | bit(r.Written != nil, 7)
+		bit(r.Version != 0, 3) | bit(r.Decided != 0, 4) | bit(r.Link.Previous != 0, 5) | bit(r.Status != Placed || len(r.stale) > 0, 6) | bit(r.Written != nil, 7) |
+		bit(r.PackKept, 8) | bit(r.Writes != nil, 9)
 	wire.Int(w, &flags)
 	c.position += readgate.Position(flags & 1)
 	r.Position, r.Renamings, r.Replaceable, r.Link.Recent = c.position, c.renamings, has(flags, 1), has(flags, 2)
+	if r.PackKept = has(flags, 8); has(flags, 9) {
+		r.Writes = cmp.Or(r.Writes, new(Writes))
+		r.Writes.Fields(w)
+	}
 	if has(flags, 3) {
 		c.earlier(&r.Version)
 	}

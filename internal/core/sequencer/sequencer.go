@@ -37,6 +37,7 @@ type Sequencer struct {
 	sentSets, news event.SentSets
 	precedence     precedence
 	lastSeat       seat
+	packs          keptPacks
 
 	// The open batch.
 	header     event.Header
@@ -54,7 +55,7 @@ func New(position readgate.Position, windows *Windows, sentSets event.SentSets) 
 	assert.That(max(windows.writes.latest, windows.sessions.latest) <= position, "a new leader's windows have nothing from beyond the log")
 	return &Sequencer{
 		Windows: windows, keys: newWindow[struct{}](max(2, windows.size/activityShare), windows.sessions.horizon), revoked: newWindow[struct{}](revokedSize, position),
-		position: position, sentSets: sentSets.Clone(),
+		position: position, sentSets: sentSets.Clone(), packs: keptPacks{maxBytes: windows.size * packBytesPerSize},
 	}
 }
 
@@ -82,6 +83,7 @@ func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	s.header, s.cluster, s.partitions = header, m, len(m.Partitions)
 	s.precedence.expire(header.Time)
 	s.age(header.Time)
+	s.packs.age(header.Time)
 	s.keys.needless = s.aged
 	s.entry.Open(s.partitions, s.news.List())
 	s.news = event.SentSets{}
@@ -104,14 +106,17 @@ func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
 			//sim:probe read older than the window
 			r.Status = Moved
 		}
+	case c != nil && c.writesAfter != 0:
+		r.Writes = s.recent.tell(c.writesAfter, s.position)
+		return
 	case c != nil && s.strays(c):
 		r.Status = Moved
 		s.fallIn(c)
 	case c != nil:
 		*r = s.check(c)
-		if len(r.Moved) > 0 && r.Status == Moved && r.Written == nil {
+		if len(r.Moved) > 0 && r.Status == Moved && r.Written == nil && !r.ReadSetMoved {
 			if stale := s.reject(o, r.Moved); stale != nil {
-				*r = Result{stale: stale}
+				*r = Result{stale: stale, PackKept: r.PackKept}
 			}
 		}
 		if s.giveWay(o, r); c.seat != 0 && r.Status == Placed && r.stale == nil && len(o.marks) > 0 {
@@ -134,12 +139,16 @@ func (s *Sequencer) check(c *evidence) Result {
 	//sim:plant unchecked-view true
 	complete := c.fenced || c.session.asOf >= s.header.Barrier || s.undisturbed(c.session)
 	p := s.pastOf(c.session.tag)
+	// A key is used only by a decision of its session. So the window of keys need not reach back through a long think.
+	unused := func(key bundle.Tag) bool {
+		return min(p.decided, s.keys.horizon) <= c.key.asOf && s.keys.after(key, c.key.asOf) == nil
+	}
 	//sim:plant unchecked-key false 3
-	if !complete || p.failed > c.key.asOf || !s.keys.proves(check{shared(c.key.tag), c.key.asOf}) || s.missesSetback(c, &p) {
+	if !complete || p.failed > c.key.asOf || !unused(shared(c.key.tag)) || s.missesSetback(c, &p) {
 		return Result{Status: Behind}
 	}
 	//sim:plant parallel-merges-repeat false
-	if c.exclusive && !s.keys.proves(check{exclusiveTag(c.session.tag), c.key.asOf}) {
+	if c.exclusive && !unused(exclusiveTag(c.session.tag)) {
 		return Result{Status: Behind}
 	}
 	// The other tests come later, because a gateway takes any status but Behind to mean that its view is confirmed.
@@ -155,9 +164,10 @@ func (s *Sequencer) check(c *evidence) Result {
 			s.moved = append(s.moved, i)
 		}
 	}
-	readSetMoved := c.readSet != nil && !s.recent.proves(c.readSet)
+	packHolds, packKept := s.checkPack(c)
+	readSetMoved := !packHolds || c.readSet != nil && !s.recent.proves(c.readSet)
 	if written := s.writtenIn(c.folders); len(s.moved) > 0 || readSetMoved || written != nil {
-		return Result{Status: Moved, Moved: s.moved, ReadSetMoved: readSetMoved, Written: written}
+		return Result{Status: Moved, Moved: s.moved, ReadSetMoved: readSetMoved, PackKept: packKept, Written: written}
 	}
 	for i, fetch := range c.fetches {
 		//sim:plant unannounced-fetch skip if len(fetch.RequestIDs) > 0
@@ -173,7 +183,7 @@ func (s *Sequencer) check(c *evidence) Result {
 			return Result{Status: Restage}
 		}
 	}
-	return Result{}
+	return Result{PackKept: packKept}
 }
 
 // place gives an operation's events the next position, and adds to its result what their session's past shows.

@@ -69,9 +69,7 @@ type Link struct {
 }
 
 // SessionHorizon returns the oldest position from which a view of an idle session can be confirmed.
-func (s *Sequencer) SessionHorizon() readgate.Position {
-	return max(s.keys.horizon, s.sessions.horizon)
-}
+func (s *Sequencer) SessionHorizon() readgate.Position { return s.sessions.horizon }
 
 // placeInSession takes an operation's event of a session, and adds to its result what that session's past shows.
 func (s *Sequencer) placeInSession(o *claims, m *mark, r *Result) {

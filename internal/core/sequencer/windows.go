@@ -43,6 +43,8 @@ const (
 	// size/activityShare, and the list of recent writes size/recentShare. Each must hold what all agents do while
 	// one thinks. A node's default memory gives a size of 3.4 million, which is enough for a million agents.
 	activityShare, recentShare = 2, 4
+	// packBytesPerSize is the part of BytesPerSize that is for keptPacks.
+	packBytesPerSize = 16
 )
 
 // NewWindows returns windows that know of nothing up to a position. They take memory only as they fill.
@@ -187,9 +189,10 @@ func (w *Windows) placeOutsideSessions(m *mark, at readgate.Position, partition 
 }
 
 // age tells the windows which activity is older than timing.ActivityKept, so that they do not grow to keep it.
+// Sessions stay while there is room: one that is forgotten costs its gateway all that it had cached of it.
 func (w *Windows) age(now time.Duration) {
 	if now-w.aging.Time >= timing.ActivityKept {
 		w.aged, w.aging = w.aging.Position, cluster.Stamp{Position: w.sessions.latest, Time: now}
-		w.sessions.needless, w.recent.needless = w.aged, w.aged
+		w.recent.needless = w.aged
 	}
 }
