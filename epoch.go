@@ -2,6 +2,7 @@ package readgate
 
 import (
 	"encoding/binary"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -38,6 +39,11 @@ func (id ID) Epoch() Epoch {
 	}
 	return 0
 }
+
+var holderPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
+
+// IsHolder reports whether a name has the form of a holder's.
+func IsHolder(name string) bool { return holderPattern.MatchString(name) }
 
 // An owner is what a session's name has before its first slash: the holder of its token. Outside epoch 0 that is
 // followed by the epoch, as in "planners (epoch 3)/task-17". So one name means one session, wherever it is shown or compared.

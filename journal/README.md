@@ -109,7 +109,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [meaning](meaning.md) | Which headers and bodies ask for something other than a write? |
 | | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |
 | | [no-http-proxy](no-http-proxy.md) | What may stand between an agent and a node? |
-| | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
+| | [proxies](proxies.md), [named-proxies](named-proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
 | | [zones](zones.md) | What crosses between three zones, and what does the loss of one cost? |
 | | [maintenance](maintenance.md) | How long is a stopped node waited for, and what is a drain? |

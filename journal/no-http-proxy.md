@@ -1,5 +1,7 @@
 # No HTTP proxy by default
 
+The setting later came to [name holders and networks](named-proxies.md), and a file for nginx ships again.
+
 ## The problem
 We shipped [HTTP configurations](proxies.md) for HAProxy and nginx, with two headers of our own that told a node how long a request had been held, and whether it was a repeat.
 Over a dozen bugs were fixed in them, one at a time. Then an audit by a model played two stale histories through the HAProxy file, and 60 of 60 stale commits were accepted.

@@ -25,6 +25,7 @@ import (
 type ChangesRequest struct {
 	Session string
 	Named   Named
+	Proxied bool // see ReadRequest
 	Arrived time.Time
 	// Page must have every write beneath Prefix that follows After, within its range.
 	Prefix string
@@ -64,7 +65,7 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 		var skips bool
 		feed.read.Began, skips = g.startOfPage(ctx, &request, subject, stake)
 		// The loss of a page that shows nothing does no harm.
-		feed.needsProof = (len(glimpse.Shown) > 0 || skips) && !stake.Feed.Pruned && !g.BehindHTTPProxy()
+		feed.needsProof = (len(glimpse.Shown) > 0 || skips) && !stake.Feed.Pruned && !request.Proxied
 		round.addRead(&feed, nil)
 	}
 	if len(glimpse.Shown) > 0 {

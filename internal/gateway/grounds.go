@@ -11,7 +11,7 @@ import (
 // restsOn returns the fetches that help the commit, and whose nodes may know that they must not.
 func (w *witness) restsOn() []event.Served {
 	fetches := append(answeredAmong(w.view.Reads, w.permits), w.grounds()...)
-	if renewed := &w.view.Renewed; renewed.Position != 0 && (w.view.Cancellable || w.g.BehindHTTPProxy()) { // any other has had proof
+	if renewed := &w.view.Renewed; renewed.Position != 0 && (w.view.Cancellable || w.g.Proxies().Any()) { // any other has had proof
 		fetches = append(fetches, event.Served{At: renewed.Position, By: renewed.Server})
 	}
 	return fetches

@@ -18,7 +18,7 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 		return
 	}
 	r.reached = max(r.reached, r.g.Sequencer.ReachedBy(r.arrived)) // for beginWrite
-	provable := r.replaces && !r.g.BehindHTTPProxy()
+	provable := r.replaces && !r.proxied
 	stake, known := r.stake(provable)
 	r.alone = stake.Alone
 	// A call keeps what it replaces, with its grounds. Any other fetch must be sure of its delivery before it ends those.

@@ -38,6 +38,7 @@ type Reading struct {
 	senders  event.Senders // of that call
 	encoded  bool          // see ReadRequest
 	dealt    bool          // the same
+	proxied  bool          // the same
 	named    Named
 	sharer   Sharer
 	found    *replica.Head // set for what a search or a listing has found already
@@ -98,7 +99,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Shown
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
 	r.arrived, r.named, r.sharer = orNow(request.Arrived), request.Named, request.Sharer
 	r.call, r.senders = g.call(request.Call, request.Arrived), request.Senders
-	r.shard, r.encoded, r.dealt = readgate.ShardID(request.Shard), request.Encoded, request.Dealt
+	r.shard, r.encoded, r.dealt, r.proxied = readgate.ShardID(request.Shard), request.Encoded, request.Dealt, request.Proxied
 	g.Partitions.Bodies.Expect(r.shard)
 	if err := r.enter(ctx, g, &request); err != nil {
 		return refusal(err)
@@ -387,7 +388,7 @@ func (r *Reading) guessAnywhere(ctx context.Context, atLeast readgate.Position) 
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
-	r := Reading{call: g.call(request.Call, request.Arrived), senders: request.Senders, named: request.Named}
+	r := Reading{call: g.call(request.Call, request.Arrived), senders: request.Senders, named: request.Named, proxied: request.Proxied}
 	r.arrived = orNow(request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)

@@ -26,6 +26,8 @@ type ReadRequest struct {
 	Conditional bool
 	// Dealt is set if the reader of a list may be shown which entries are on offer to others. The content is then not the stored one.
 	Dealt bool
+	// Proxied is set if an HTTP proxy takes the answer, so that there can be no proof of its delivery.
+	Proxied bool
 	// DiffFrom is set if the answer may be a diff from that version, which the session holds.
 	DiffFrom readgate.Shown
 	// Call, if set, is the ID by which the client can cancel the request. Senders then find a notice that no node has identified.
@@ -50,6 +52,8 @@ type ListRequest struct {
 	Stem string
 	// Shallow is set if the session will be shown each subfolder as one name, and go on after all that is in it.
 	Shallow bool
+	// Proxied is as in a ReadRequest.
+	Proxied bool
 	// Sight says whether a model will see the names.
 	Sight Sight
 	// Call, if set, is the ID by which the client can cancel the request. Senders then find a notice that no node has identified.
@@ -76,8 +80,8 @@ type CommitRequest struct {
 	Writes  []readgate.Write
 	// Take, if set, stands in place of the writes. FetchTaken makes the answer to one that is accepted.
 	Take *readgate.Take
-	// CommandKey stands in for a Key that is empty. An operator's command makes it up for its own repeats. The
-	// operator cannot ask for its outcome, and so can still call the commit off by hanging up, as one without a key.
+	// CommandKey stands in for a Key that is empty. An operator's command or a proxy makes it up for its own repeats. The
+	// client cannot ask for its outcome, and so can still call the commit off by hanging up, as one without a key.
 	CommandKey string
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
@@ -85,6 +89,8 @@ type CommitRequest struct {
 	Echo event.OfferID
 	// AskForVersions is set if the client is a model, which can be asked to name the version that a write rests on.
 	AskForVersions bool
+	// Proxied is as in a ReadRequest, for the answer to a take.
+	Proxied bool
 	// Forced marks an operator's commit, which rests on no reads, waits for no
 	// turn and may replace any shard. Session must be one that never reads. Unless it is the system's, quotas hold.
 	Forced bool

@@ -23,10 +23,15 @@ const rulesInterval = 10 * time.Millisecond
 // rules returns the rules as far as this node knows them. The cluster must have formed.
 func (g *Gateway) rules() *cluster.Rules { return &g.Directory.Map().Settings.Rules }
 
-// BehindHTTPProxy reports whether the cluster takes agents' requests through an HTTP proxy, as far as this node knows.
-func (g *Gateway) BehindHTTPProxy() bool {
-	m := g.Directory.Map()
-	return m != nil && m.Settings.Rules.BehindHTTPProxy
+var noProxies cluster.Proxies
+
+// Proxies returns who comes through an HTTP proxy, as far as this node knows. A commit goes by
+// whether anybody does: it may have come directly, and rest on a fetch that came through a proxy.
+func (g *Gateway) Proxies() *cluster.Proxies {
+	if m := g.Directory.Map(); m != nil {
+		return &m.Settings.Rules.Proxies
+	}
+	return &noProxies
 }
 
 // Settings returns the cluster's settings, with every change of its rules that was complete before the call.

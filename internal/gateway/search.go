@@ -23,6 +23,7 @@ import (
 type SearchRequest struct {
 	Session string
 	Named   Named
+	Proxied bool // see ReadRequest
 	Search  *grep.Search
 	Call    event.CallID
 	Senders event.Senders
@@ -181,7 +182,7 @@ func (g *Gateway) recordSearch(ctx context.Context, request *SearchRequest, call
 	var round Round
 	var readings []*Reading
 	add := func(subject readgate.Subject, version readgate.Position, answer readgate.Digest) {
-		r := &Reading{named: request.Named, found: &replica.Head{Version: version, AsOf: page.Position}}
+		r := &Reading{named: request.Named, proxied: request.Proxied, found: &replica.Head{Version: version, AsOf: page.Position}}
 		if r.arrived, r.read.Answer = request.Arrived, answer; subject.IsSearch() {
 			r.call, r.senders = call, request.Senders
 		}

@@ -66,7 +66,7 @@ func (w *witness) servers(servers []event.Server) []event.Server {
 	for i := range w.view.Grounds {
 		add(w.view.Grounds[i].By)
 	}
-	if w.view.Renewed.Position != 0 && w.g.BehindHTTPProxy() { // any other has had proof
+	if w.view.Renewed.Position != 0 && w.g.Proxies().Any() { // any other has had proof
 		add(w.view.Renewed.Server)
 	}
 	return servers

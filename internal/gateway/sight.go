@@ -33,7 +33,7 @@ func (r *Receipt) IsUnfollowed() bool { return r.sight == Unfollowed }
 
 // judgeSight returns the sight by which a listing that has been weighed is to be settled.
 func (r *Reading) judgeSight(ctx context.Context, request *ListRequest) Sight {
-	if request.Sight == Seen || r.alone || !r.needsProof && !r.g.BehindHTTPProxy() {
+	if request.Sight == Seen || r.alone || !r.needsProof && !r.proxied {
 		return Seen
 	}
 	stake, known := r.stake(true)

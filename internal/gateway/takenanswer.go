@@ -15,7 +15,7 @@ import (
 func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.ShownDocument, Receipt, error) {
 	t := &begun.parts.teller
 	taken := cmp.Or(t.line, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}})
-	request := ReadRequest{Session: t.in.Session, Named: t.request.named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: t.call, Senders: t.request.source.Senders(), Arrived: t.arrived}
+	request := ReadRequest{Session: t.in.Session, Named: t.request.named, Proxied: t.request.proxied, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: t.call, Senders: t.request.source.Senders(), Arrived: t.arrived}
 	doc, receipt, err := g.Read(ctx, request)
 	if err == nil && t.mayBeEarlierAgents(ctx, &receipt, outcome.Position) {
 		g.retract(receipt, event.KindWithdrawn)

@@ -26,6 +26,7 @@ type witness struct {
 
 	// These are a CommitRequest's Key, Unread, Source and MayBeRest.
 	clientKey string
+	proxied   bool // see CommitRequest
 	unparsed  *arrival.Unread
 	source    arrival.Source
 	mayBeRest bool
@@ -66,7 +67,7 @@ func (w *witness) init(g *Gateway, request *CommitRequest, r *room) {
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, &r.view)
 	w.room, w.clientKey, w.unparsed, w.source, w.mayBeRest = r, request.Key, request.Unread, request.Source, request.MayBeRest
-	w.restoreFloor = request.RestoreFloor
+	w.restoreFloor, w.proxied = request.RestoreFloor, request.Proxied
 	if request.CommandKey != "" {
 		// The copies are one request, so the operator, who ran the command once, is told of no replay.
 		id := readgate.KeyID(w.session, request.CommandKey)

@@ -207,6 +207,9 @@ func TestTheTrashGetsWhatANodeOfVersion8Deletes(t *testing.T) {
 		if _, err := s.Nodes[1].Choose(s.t.Context(), cluster.Choices{cluster.TrashRetention: "1h"}); err == nil || !strings.Contains(err.Error(), "finalize") {
 			s.t.Fatalf("setting the retention gave %v", err)
 		}
+		if _, err := s.Nodes[1].Choose(s.t.Context(), cluster.Choices{cluster.BehindHTTPProxy: "ann"}); err == nil || !strings.Contains(err.Error(), "finalize") {
+			s.t.Fatalf("naming a proxy's holder gave %v", err)
+		}
 
 		s.must(s.force(2, trashcan.Purges(ids)...))
 		s.Stop(1)

@@ -301,8 +301,8 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(4, m.Settings.Rules.Naming != Naming{}) {
 		m.Settings.Rules.Naming.Fields(c)
 	}
-	if c.Added(5, m.Settings.Rules.BehindHTTPProxy) {
-		c.Bool(&m.Settings.Rules.BehindHTTPProxy)
+	if c.Added(5, m.Settings.Rules.Proxies.All) {
+		c.Bool(&m.Settings.Rules.Proxies.All)
 	}
 	if c.Added(6, m.Settings.Rules.Naming.Networks != "") {
 		c.String((*string)(&m.Settings.Rules.Naming.Networks))
@@ -375,6 +375,10 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(71, m.Settings.Rules.Merges != Merges{}) {
 		m.Settings.Rules.Merges.Fields(c)
+	}
+	if p := &m.Settings.Rules.Proxies; c.Added(72, p.isList()) {
+		c.String(&p.Holders)
+		c.String((*string)(&p.Networks))
 	}
 	if c.Added(90, m.StrayUntil != 0) {
 		wire.Int(c, &m.StrayUntil)

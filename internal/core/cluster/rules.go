@@ -32,9 +32,8 @@ type Rules struct {
 	Observe bool
 	// Naming is left out by Fields, since format 5 had none; the map codes it apart.
 	Naming Naming
-	// BehindHTTPProxy is set if agents' requests may come through an HTTP proxy. A connection then proves
-	// nothing about what an agent received. The map codes it apart too, and it has no entry in Defaults.
-	BehindHTTPProxy bool
+	// Proxies say who comes through an HTTP proxy. The map codes them apart too, and they have no entry in Defaults.
+	Proxies Proxies
 	// Parts are the shards that may be read in parts. The same holds for it.
 	Parts Prefixes
 	// Patience is how long clients wait for an answer, unless their token says otherwise. The same holds for it.
@@ -153,10 +152,7 @@ var choosable = []rule{
 		return nil
 	}},
 	sessionHeaderRule, sessionCookieRule, sessionQueryRule, sessionFromRule,
-	{BehindHTTPProxy, func(s *Settings) string { return strconv.FormatBool(s.Rules.BehindHTTPProxy) }, func(s *Settings, text string) (err error) {
-		s.Rules.BehindHTTPProxy, err = parseSwitch(text)
-		return err
-	}},
+	proxiesRule,
 	sessionNetworksRule,
 	partsRule,
 	patienceRule,
@@ -177,6 +173,9 @@ func parseSwitch(text string) (bool, error) {
 
 // FirstOfVersion9 returns the name of a stored rule that version 8 does not know, or "".
 func (s Settings) FirstOfVersion9() string {
+	if s.Rules.Proxies.isList() {
+		return BehindHTTPProxy + "=LIST"
+	}
 	stored := s.Stored()
 	for _, r := range choosable[slices.IndexFunc(choosable, func(r rule) bool { return r.name == TrashRetention }):] {
 		if _, is := stored[r.name]; is {

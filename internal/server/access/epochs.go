@@ -191,7 +191,7 @@ func (d *draft) retireEpoch(epoch readgate.Epoch) error {
 // HolderIn returns the holder in a session's name that is spelt holder/name, with no epoch.
 func HolderIn(session string) (holder string, ok bool) {
 	holder, _, owned := strings.Cut(session, "/")
-	return holder, owned && holderPattern.MatchString(holder)
+	return holder, owned && readgate.IsHolder(holder)
 }
 
 // FullName returns the cluster's name for a session that an admin calls holder/name: the one in the holder's present epoch.

@@ -11,7 +11,6 @@ package access
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -138,11 +137,9 @@ func ValidSession(name string) bool {
 
 const maxFolders = 100
 
-var holderPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
-
 // ValidateHolder says what, if anything, is wrong with a holder's name.
 func ValidateHolder(holder string) error {
-	if !holderPattern.MatchString(holder) {
+	if !readgate.IsHolder(holder) {
 		return fmt.Errorf("the holder %q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", holder)
 	}
 	return nil

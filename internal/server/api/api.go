@@ -39,7 +39,7 @@ type Gateway interface {
 	Expect(rounds int)
 	Restoring() error
 	Remember(ctx context.Context, session string, w gateway.Waiter) error
-	BehindHTTPProxy() bool
+	Proxies() *cluster.Proxies
 	InParts(shard string) bool
 	HasParts() bool
 	ShowsChanges() bool
@@ -106,6 +106,9 @@ type Caller struct {
 	Wish                 Wish
 	// ReceiptInBody is set if it may come as the first line of a body.
 	ReceiptInBody bool
+	// Proxied is set if the cluster says that the request comes through an HTTP proxy. ProxyID is what that calls a commit and its repeats.
+	Proxied bool
+	ProxyID string
 	// Dealt is as in a gateway.ReadRequest. Only plain HTTP has it, since other clients edit what they read, or check its length.
 	Dealt bool
 

@@ -39,7 +39,7 @@ func (c *Caller) feedLink(of readgate.ShownRead) string {
 func (c *Caller) ShowChanges(ctx context.Context, request gateway.ChangesRequest, out []byte) ([]byte, *Problem) {
 	page := request.Page
 	if c.Session != "" {
-		request.Session, request.Named, request.Arrived = c.Session, c.Named, c.Arrived
+		request.Session, request.Named, request.Proxied, request.Arrived = c.Session, c.Named, c.Proxied, c.Arrived
 		receipts, err := c.Gateway.ReadChanges(ctx, request)
 		if err != nil {
 			return nil, ProblemOf(err)

@@ -20,7 +20,7 @@ const (
 
 // read returns the current version of a shard, which may not exist, and records it for the session.
 func (c *Caller) read(ctx context.Context, shard string, diffFrom readgate.Shown) (readgate.ShownDocument, *Problem) {
-	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, DiffFrom: diffFrom, Dealt: c.Dealt, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived})
+	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, DiffFrom: diffFrom, Dealt: c.Dealt, Proxied: c.Proxied, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived})
 	if p := c.took(ctx, receipt, err); p != nil {
 		return readgate.ShownDocument{}, p
 	}
@@ -37,6 +37,7 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 		return p
 	}
 	request.Session, request.Named, request.Call, request.Senders, request.Arrived, request.Sharer = c.Session, c.Named, c.Call, c.Source.Senders(), c.Arrived, c.Sharer
+	request.Proxied = c.Proxied
 	request.Dealt = c.Dealt && request.Question == ""
 	if err := c.Gateway.BeginRead(ctx, round, r, request); err != nil {
 		return ProblemOf(err)
@@ -127,6 +128,7 @@ func (c *Caller) Page(ctx context.Context, request gateway.ListRequest) (gateway
 		return gateway.Page{}, p
 	}
 	request.Session, request.Named, request.Call, request.Senders, request.Arrived = c.Session, c.Named, c.Call, c.Source.Senders(), c.Arrived
+	request.Proxied = c.Proxied
 	page, receipt, err := c.Gateway.List(ctx, request)
 	return page, c.took(ctx, receipt, err)
 }

@@ -20,7 +20,7 @@ func (c *Caller) Search(ctx context.Context, prefix string, query grep.Query) (g
 	if err != nil {
 		return gateway.Matches{}, Problemf(BadRequest, "Nothing was searched: %v.", err)
 	}
-	matches, receipts, err := c.Gateway.Search(ctx, gateway.SearchRequest{Session: c.Session, Named: c.Named, Search: search, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived})
+	matches, receipts, err := c.Gateway.Search(ctx, gateway.SearchRequest{Session: c.Session, Named: c.Named, Proxied: c.Proxied, Search: search, Call: c.Call, Senders: c.Source.Senders(), Arrived: c.Arrived})
 	var p *Problem
 	for _, receipt := range receipts {
 		if p != nil {

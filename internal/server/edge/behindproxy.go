@@ -4,12 +4,16 @@ import (
 	"net/http"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/identity"
 )
 
-// proxyMayRepeat reports whether the request may have come through an HTTP proxy, many of which
-// send a request again if its node is lost. nginx by default adds no header, and speaks HTTP/1.0.
-func (x *Exchange) proxyMayRepeat() bool {
-	return x.server.cfg.Gateway.BehindHTTPProxy() || !x.Req.IsHTTP11
+// noteProxy is for a commit that has no key. Many HTTP proxies send a request again if its node is lost, and
+// the copies have one outcome only if the proxy names them. nginx by default adds no header, and speaks HTTP/1.0.
+func (x *Exchange) noteProxy() {
+	if x.Caller.Proxied {
+		x.Caller.ProxyID = string(x.Req.Header.Peek(identity.ProxyRequestID))
+	}
+	x.change.mayBeRepeat = x.Caller.ProxyID == "" && (x.Caller.Proxied || !x.Req.IsHTTP11)
 }
 
 // warnOfRepeat adds a warning to the refusal of a commit that has no key, if a proxy may have sent it

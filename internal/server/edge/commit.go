@@ -51,7 +51,9 @@ func (x *Exchange) Commit(intent Intent) *api.Problem {
 	if p := x.filing.recallFirstCopy(x, nil); p != nil {
 		return p
 	}
-	x.change.Intent, x.change.mayBeRepeat = intent, x.change.key == "" && x.proxyMayRepeat()
+	if x.change.Intent = intent; x.change.key == "" {
+		x.noteProxy()
+	}
 	x.pass.Committing()
 	return x.inTurn(gateway.WorkOf(intent.Writes)+x.pass.Reads()*admission.ItemWork, beginCommit)
 }

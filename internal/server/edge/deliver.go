@@ -20,7 +20,7 @@ func (x *Exchange) deliver() {
 		x.Caller.Withhold()
 		return
 	}
-	route := delivery.Route{Download: x.unsent.begun, Proxied: x.server.cfg.Gateway.BehindHTTPProxy()}
+	route := delivery.Route{Download: x.unsent.begun, Proxied: x.Caller.Proxied}
 	switch err := x.Caller.Delivery.Write(x.Ctx, x.Caller.Gateway, x, route, x.writeLast); {
 	case err == nil:
 	case x.unsent.begun:

@@ -21,7 +21,7 @@ import (
 // behindProxy is a gateway whose cluster has --behind-http-proxy.
 type behindProxy struct{ *stub }
 
-func (behindProxy) BehindHTTPProxy() bool { return true }
+func (behindProxy) Proxies() *cluster.Proxies { return &cluster.Proxies{All: true} }
 
 func TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})

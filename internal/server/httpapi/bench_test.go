@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -41,7 +42,7 @@ func (instant) TakeBack(gateway.Receipt)                 {}
 func (instant) Expect(int)                               {}
 func (instant) SpanSince(time.Time) arrival.Span         { return arrival.Span{} }
 func (instant) Arrivals() *arrival.Table                 { return arrival.NewTable(time.Now()) }
-func (instant) BehindHTTPProxy() bool                    { return false }
+func (instant) Proxies() *cluster.Proxies                { return &noProxies }
 func (instant) InParts(string) bool                      { return false }
 func (instant) Arrive(time.Time) *gateway.Arrival        { return nil }
 

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
 )
 
 // awaitInput returns once something lies unread in the socket.
@@ -128,11 +130,44 @@ func TestRequestThatDoesNotAcknowledgeARefetchProvesNothing(t *testing.T) {
 }
 
 func TestNoProofIsAskedForBehindAnHTTPProxy(t *testing.T) {
-	options := nodetest.Options{Found: func(s *cluster.Settings) { s.Rules.BehindHTTPProxy = true }}
+	options := nodetest.Options{Found: func(s *cluster.Settings) { s.Rules.Proxies.All = true }}
 	s := serve(t, httpapi.Config{Gateway: nodetest.Start(t, options).Nodes[0].Gateway(), Timeout: time.Minute})
 	s.leaveBobStale("300")
 	equal(t, "the fetch asks for a close", s.do("GET", bobsBudget, "").ok().closes, false)
 	s.do("PUT", bobsBudget, "200").ok()
+}
+
+func TestAProxyIsDeclaredOnlyForTheHoldersAndNetworksThatAreNamed(t *testing.T) {
+	s := serveNode(t, httpapi.Config{AdminToken: "root", Timeout: time.Minute})
+	planner, coder := s.bearer(`{"holder": "planners", "write": [""]}`), s.bearer(`{"holder": "coders", "write": [""]}`)
+	// asksForProof sends the same head twice on a connection, with a change of the settings in between.
+	asksForProof := func(proxies, bearer string) bool {
+		s.choose(cluster.BehindHTTPProxy, "true")
+		w := s.dial(head("GET "+bobsBudget, bearer))
+		w.answer()
+		s.do("PUT", "/s/bob/v1/shards/"+rand.Text(), "", bearer) // a fetch needs no proof until its session has made a commit
+		s.choose(cluster.BehindHTTPProxy, proxies)
+		s.do("PUT", "/v1/admin/shard?name=budget", rand.Text(), asAdmin).ok()
+		w.say(head("GET "+bobsBudget, bearer))
+		defer w.Close()
+		return w.answer().ok().closes
+	}
+	for proxies, want := range map[string][2]bool{
+		"true": {true, true}, "false": {}, "": {}, "planners": {true, false}, "10.0.9.0/24, plan": {},
+		"10.0.9.0/24,planners": {true, false}, "127.0.0.1": {true, true}, "others,127.0.0.0/8": {true, true},
+	} {
+		for i, bearer := range []string{planner, coder} {
+			equal(t, fmt.Sprint("proof from holder ", i, " under ", proxies), asksForProof(proxies, bearer), !want[i])
+			if a := s.do("GET", "/s/eve/v1/shards/budget", "", bearer, "Via: 1.1 gate"); want[i] {
+				a.ok()
+			} else {
+				a.want(http.StatusBadRequest, api.HTTPProxy)
+			}
+		}
+	}
+	for _, wrong := range []string{"10.0.9.0/33", "true,planners", "planners,", "two words"} {
+		s.do("PATCH", operator.SettingsPath, fmt.Sprintf("{%q: %q}", cluster.BehindHTTPProxy, wrong), asAdmin).want(http.StatusBadRequest, api.BadRequest)
+	}
 }
 
 // Java closes so. If the node had ended its own stream first, no reset would follow.

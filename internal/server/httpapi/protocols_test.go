@@ -200,7 +200,7 @@ func TestARequestHasOneVerdictAndOneReadSetByEveryProtocol(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			// Behind a proxy no fetch waits for its client to close. With that, no turns and a fake clock, no verdict depends on time.
 			n := nodetest.Start(t, nodetest.Options{Found: func(s *cluster.Settings) {
-				s.Rules.BehindHTTPProxy, s.Rules.NoTurns, s.Rules.Scope = true, true, scope
+				s.Rules.Proxies.All, s.Rules.NoTurns, s.Rules.Scope = true, true, scope
 			}}).Nodes[0]
 			s := pipeSite(t, n.Gateway())
 			play := func(seed uint64, by ...string) []string {

@@ -297,7 +297,9 @@ func equal[T comparable](t testing.TB, what string, got, want T) {
 
 func (*stub) Late(context.Context, ...gateway.Receipt) error { return nil }
 
-func (*stub) BehindHTTPProxy() bool { return false }
+var noProxies cluster.Proxies
+
+func (*stub) Proxies() *cluster.Proxies { return &noProxies }
 
 func (*stub) LostBefore() readgate.Position { return 0 }
 

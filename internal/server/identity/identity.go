@@ -1,7 +1,7 @@
 // Package identity finds out who sent a request: it is a function from the request's head to its token and session.
 //
 // It promises that a request is never given a session that other agents may share unawares,
-// and that an agent's request which shows an HTTP proxy is refused unless the cluster has declared one.
+// and that an agent's request which shows an HTTP proxy is refused unless the cluster has declared one for its holder or its network.
 package identity
 
 import (
@@ -25,7 +25,7 @@ import (
 // A Cluster is the part of the gateway that knows the cluster's settings.
 type Cluster interface {
 	Restoring() error
-	BehindHTTPProxy() bool
+	Proxies() *cluster.Proxies
 	Settings(context.Context) (cluster.Settings, error)
 }
 
@@ -69,7 +69,7 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 		return Token{}, p
 	}
 	signs := h.signs()
-	if p := r.checkProxy(ctx, signs, h.Route, w); p != nil {
+	if caller.Proxied, p = r.checkProxy(ctx, h, signs, nil, w); p != nil {
 		return Token{}, p
 	}
 	var c claims
@@ -89,6 +89,11 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	grant, p := r.LookUp(ctx, token, h.Route, w)
 	if p != nil {
 		return token, p
+	}
+	if caller.Proxied { // which may depend on the holder
+		if caller.Proxied, p = r.checkProxy(ctx, h, signs, grant, w); p != nil {
+			return token, p
+		}
 	}
 	sender := c.sender(h, &naming, signs, grant.Bearer(c.secret.value))
 	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {

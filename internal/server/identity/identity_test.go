@@ -18,9 +18,16 @@ type offLoopback struct{ identity.Conn }
 
 func (offLoopback) OnLoopback() bool { return false }
 
+type direct struct {
+	identity.Cluster
+	none cluster.Proxies
+}
+
+func (d *direct) Proxies() *cluster.Proxies { return &d.none }
+
 func TestIdentifyingAllocatesOnlyTheSessionsName(t *testing.T) {
 	r := &identity.Resolver{
-		Tokens: access.NewStore(nil, "root"), RequiresToken: func(bool) bool { return true },
+		Cluster: new(direct), Tokens: access.NewStore(nil, "root"), RequiresToken: func(bool) bool { return true },
 		Naming: func() (cluster.Naming, bool) { return cluster.Naming{}, true },
 	}
 	head := &identity.Head{Header: new(http1.Header), URL: identity.URL{Session: "ann", Token: "root"}, Peer: &identity.Peer{Conn: offLoopback{}}}

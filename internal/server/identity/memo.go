@@ -4,18 +4,22 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
 
-// A Memo is what Identify made of an agent's head. It stands for the same head on the same connection, while the token and the naming last.
+// A Memo is what Identify made of an agent's head. It stands for the same head on the same connection, while the token, the naming and the proxies last.
 type Memo struct {
 	secret, session string
 	grant           *access.Grant
 	sender          uint64
 	namingChanges   uint64
 	named           gateway.Named
+	// proxied is what the cluster's proxies made of the head.
+	proxies cluster.Proxies
+	proxied bool
 }
 
 // Session returns the name of the head's session.
@@ -26,7 +30,8 @@ func (r *Resolver) MemoOf(h *Head, t Token, caller *api.Caller) (Memo, bool) {
 	if t.signature != nil || h.signs().proxied || access.HasSecret(caller.Session) {
 		return Memo{}, false
 	}
-	return Memo{t.Secret, caller.Session, caller.Grant, caller.Source.Sender, caller.NamingChanges, caller.Named}, true
+	proxies := r.Cluster.Proxies()
+	return Memo{t.Secret, caller.Session, caller.Grant, caller.Source.Sender, caller.NamingChanges, caller.Named, *proxies, h.isDeclared(proxies, caller.Grant)}, true
 }
 
 // Recall is Identify for a read, which needs no links. It reports false, and does not wait, if the head has to be identified again.
@@ -36,10 +41,13 @@ func (r *Resolver) Recall(m *Memo, caller *api.Caller, now time.Time) bool {
 			return false
 		}
 	}
+	if *r.Cluster.Proxies() != m.proxies {
+		return false
+	}
 	if m.secret != "" && r.Tokens.Known(m.secret, now) != m.grant || r.Tokens.Betrays(m.session) {
 		return false
 	}
-	caller.Session, caller.Named, caller.Source.Sender = m.session, m.named, m.sender
+	caller.Session, caller.Named, caller.Source.Sender, caller.Proxied = m.session, m.named, m.sender, m.proxied
 	caller.Grant, caller.Scope = m.grant, m.grant.ScopeOr(readgate.ScopeOfCluster)
 	return true
 }

@@ -8,11 +8,16 @@ import (
 	"strings"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
 
 // A node learns from an agent's own connection when a commit was sent, and whether an answer was taken.
 // An HTTP proxy ends that connection, so agents may come through one only if the operator accepts the loss.
+
+// ProxyRequestID is the header in which a proxy gives a request and its repeats one name.
+const ProxyRequestID = "Proxy-Request-Id"
 
 // signs are what a request's headers show of HTTP proxies. A client can forge them only to its own cost.
 type signs struct {
@@ -30,7 +35,7 @@ func (h *Head) signs() (s signs) {
 	}
 	for _, name := range h.Header.PeekKeys() { // unlike Header.All, this allocates nothing
 		switch string(name) {
-		case "Forwarded", "X-Real-Ip", "Via", "Cdn-Loop":
+		case "Forwarded", "X-Real-Ip", "Via", "Cdn-Loop", ProxyRequestID:
 			s.proxied = true
 		case "Proxy-Held", "Proxy-Idempotency-Key":
 			s.proxied, s.repeats = true, true
@@ -67,23 +72,35 @@ func isLoopback(client string) bool {
 	return err == nil && address.Unmap().IsLoopback()
 }
 
-// checkProxy refuses a request that came through an HTTP proxy, unless the cluster takes such requests.
-func (r *Resolver) checkProxy(ctx context.Context, s signs, route Route, w Waiter) *api.Problem {
-	if s.repeats {
-		return api.Problemf(api.HTTPProxy, "A proxy that adds Proxy-Held or Proxy-Idempotency-Key may send a write twice, so nothing was done: stop, and ask your operator to replace it with a TCP balancer.")
+// isDeclared reports whether the cluster says that a request comes through a proxy. With no grant it reports whether that may be so.
+func (h *Head) isDeclared(proxies *cluster.Proxies, grant *access.Grant) bool {
+	if proxies.All || proxies.Holders != "" && (grant == nil || proxies.HasHolder(grant.Holder)) {
+		return true
+	} else if proxies.Networks == "" {
+		return false
 	}
-	if !s.proxied || route != ForAgents || r.Cluster.BehindHTTPProxy() {
-		return nil
+	remote, ok := h.Peer.RemoteAddr().(*net.TCPAddr)
+	return ok && proxies.Networks.Contains(remote.AddrPort().Addr())
+}
+
+// checkProxy is isDeclared, but refuses a request that shows a proxy which has not been declared for it.
+func (r *Resolver) checkProxy(ctx context.Context, h *Head, s signs, grant *access.Grant, w Waiter) (declared bool, _ *api.Problem) {
+	if s.repeats {
+		return false, api.Problemf(api.HTTPProxy, "A proxy that adds Proxy-Held or Proxy-Idempotency-Key may send a write twice, so nothing was done: stop, and ask your operator to replace it with a TCP balancer.")
+	}
+	if declared = h.isDeclared(r.Cluster.Proxies(), grant); declared || !s.proxied || h.Route != ForAgents {
+		return declared, nil
 	}
 	// No agent repeats a request after a 400, so the node first makes sure that the setting has not just been changed.
 	w.BeforeWait()
 	if err := r.refreshSettings(ctx); err != nil {
-		return api.ProblemOf(err)
+		return false, api.ProblemOf(err)
 	}
-	if r.Cluster.BehindHTTPProxy() {
-		return nil
+	if h.isDeclared(r.Cluster.Proxies(), grant) {
+		return true, nil
 	}
-	return api.Problemf(api.HTTPProxy, "This request came through an HTTP proxy or sidecar, which hides what you have read, so nothing was done: connect directly, or ask your operator for a TCP balancer or for --behind-http-proxy.")
+	return false, api.Problemf(api.HTTPProxy, "This request came through an HTTP proxy or sidecar, which hides what you have read, so nothing was done: "+
+		"connect directly, or ask your operator for a TCP balancer, or to name your holder or the proxy's network in --behind-http-proxy.")
 }
 
 // refreshSettings returns once the node has every change of the settings that was complete before the call.

@@ -54,6 +54,7 @@ type front struct {
 	mayBeRclone     bool // also under another name
 	fromS3cmd       bool
 	nameless        bool
+	fromTool        bool
 	toolWrites      bool
 	startsOver      bool
 	setsTime        bool // see skipSettingTime
@@ -99,7 +100,7 @@ func (r *front) match(h *http1.Header, t *edge.Target) (edge.Kind, edge.Handler,
 		}
 		path, r.host = "/"+bucket+t.Whole, r.host[len(bucket)+1:]
 	}
-	r.mayBeRclone, r.NeedsKeepAlives = r.fromRclone || uploadsLikeRclone(h), r.fromRclone && h.ConnectionClose() && !cfg.Gateway.BehindHTTPProxy()
+	r.mayBeRclone, r.NeedsKeepAlives = r.fromRclone || uploadsLikeRclone(h), r.fromRclone && h.ConnectionClose()
 	if p := r.Parse(h, path, t.Query, r.endpoint.Server.NamingSoFar().Query); p != nil {
 		if _, err := sigv4.Parse(h, t.Query); err != nil { // the parameters of another version of the signature look like operations
 			p = api.Problemf(api.BadRequest, "The request was refused, because %v.", err)
@@ -140,11 +141,14 @@ func (r *front) Matched(x *edge.Exchange) *api.Problem {
 		r.startsOver = notesOf(x).startsOver(&r.Request)
 	}
 	closeIfNothingToContinue(x)
-	followCommand(x)
+	noteTool(x)
 	return nil
 }
 
-func (*front) Identified(x *edge.Exchange) *api.Problem { return keepToSignature(x) }
+func (*front) Identified(x *edge.Exchange) *api.Problem {
+	followCommand(x)
+	return keepToSignature(x)
+}
 
 func (r *front) Failed(x *edge.Exchange, p *api.Problem) {
 	if r.unmatched || x.Req.Conn().Surplus() {

@@ -90,29 +90,39 @@ func isUnseenListing(x *edge.Exchange) bool {
 	return r.startsOver || r.NeedsKeepAlives || x.Client().Command.Load() == nil && r.endpoint.rclones.retrying(x.Caller.Session)
 }
 
-// followCommand takes the end of a tool's connection for that of its run. That
-// is not so if a proxy owns the connection, or if the tool opens one for each request.
-func followCommand(x *edge.Exchange) {
-	r, log, h := frontOf(x), gatewayOf(x), x.Req.Header
-	if !r.fromRclone && !isAWSCLI(h) && (!r.fromS3cmd || notesOf(x).notS3cmd) {
+// noteTool finds out what a command-line tool is doing, also in a request that will not be identified.
+func noteTool(x *edge.Exchange) {
+	r, h := frontOf(x), x.Req.Header
+	if r.fromTool = r.fromRclone || isAWSCLI(h) || r.fromS3cmd && !notesOf(x).notS3cmd; !r.fromTool {
 		return
 	}
 	r.toolWrites = !h.IsGet() && !h.IsHead()
 	if r.Operation == ListObjects {
 		r.Sight = sightOf(r, h)
 	}
-	if x.Client().Command.Load() == nil && !h.ConnectionClose() && !log.BehindHTTPProxy() {
-		command := &gateway.Command{DeliveryLog: log}
+	if command := x.Client().Command.Load(); command != nil && r.toolWrites {
+		command.NoteWrite()
+	}
+}
+
+// followCommand takes the end of a tool's connection for that of its run. That
+// is not so if a proxy owns the connection, or if the tool opens one for each request.
+func followCommand(x *edge.Exchange) {
+	r, h := frontOf(x), x.Req.Header
+	r.NeedsKeepAlives = r.NeedsKeepAlives && !x.Caller.Proxied
+	switch {
+	case !r.fromTool || x.Client().Command.Load() != nil:
+	case !h.ConnectionClose() && !x.Caller.Proxied:
+		command := &gateway.Command{DeliveryLog: gatewayOf(x)}
 		if !isAWSCLI(h) {
 			command.MaxExit = cmp.Or(r.endpoint.ToolExit, defaultToolExit)
 		}
 		x.Client().Command.Store(command)
-		x.Req.Conn().OnEnd(command.End)
-	}
-	if command := x.Client().Command.Load(); r.Sight == gateway.Unseen && command == nil {
+		if x.Req.Conn().OnEnd(command.End); r.toolWrites {
+			command.NoteWrite()
+		}
+	case r.Sight == gateway.Unseen:
 		r.Sight = gateway.Unfollowed
-	} else if command != nil && r.toolWrites {
-		command.NoteWrite()
 	}
 }
 

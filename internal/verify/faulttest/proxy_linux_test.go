@@ -21,7 +21,7 @@ import (
 
 // These tests run packaging/proxies/haproxy.cfg, with only its addresses and its limit on connections changed.
 
-// A proxy is HAProxy in front of a cluster.
+// A proxy is HAProxy or nginx in front of a cluster.
 type proxy struct {
 	t       *testing.T
 	address string
@@ -30,8 +30,12 @@ type proxy struct {
 
 // clusterForProxy starts a cluster for a test that needs HAProxy.
 func clusterForProxy(t *testing.T, flags ...string) *cluster {
+	return clusterFor(t, "haproxy", flags...)
+}
+
+func clusterFor(t *testing.T, proxy string, flags ...string) *cluster {
 	t.Parallel()
-	if _, err := exec.LookPath("haproxy"); err != nil {
+	if _, err := exec.LookPath(proxy); err != nil {
 		t.Skip(err)
 	}
 	return startCluster(t, shape{size: 3, replicas: 3}, append(flags, "--memory=256MiB", "--procs=4")...)
@@ -52,7 +56,11 @@ func (c *cluster) startProxy(upstreams []string, replacements ...string) *proxy 
 	text, err := os.ReadFile("../../../packaging/proxies/haproxy.cfg")
 	must(c.t, err)
 	must(c.t, os.WriteFile(file, []byte(strings.NewReplacer(replacements...).Replace(string(text))), 0o600))
-	cmd := c.spawn(filepath.Join(c.dir, "proxy.log"), "haproxy", "-db", "-f", file)
+	return p.run(c, "haproxy", "-db", "-f", file)
+}
+
+func (p *proxy) run(c *cluster, command ...string) *proxy {
+	cmd := c.spawn(filepath.Join(c.dir, "proxy.log"), command...)
 	c.t.Cleanup(func() {
 		_ = cmd.Process.Kill() // its log says if it has gone already
 		_ = cmd.Wait()

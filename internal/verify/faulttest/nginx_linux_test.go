@@ -1,0 +1,158 @@
+package faulttest
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// These tests run packaging/proxies/nginx.conf, with only its addresses changed. Debian keeps nginx off a user's PATH.
+const (
+	nginx        = "/usr/sbin/nginx"
+	nginxAddress = "127.0.0.9" // from which it connects
+)
+
+func (c *cluster) startNginx(upstreams ...string) *proxy {
+	p := &proxy{t: c.t, address: fmt.Sprint("127.0.0.1:", c.port+8), client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
+	replacements := []string{"listen 7400;", "listen " + p.address + "; proxy_bind " + nginxAddress + ";"}
+	for i := range 3 {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), strings.TrimPrefix(upstreams[i%len(upstreams)], "http://"))
+	}
+	shipped, err := os.ReadFile("../../../packaging/proxies/nginx.conf")
+	must(c.t, err)
+	dir, text := c.t.TempDir(), "daemon off; master_process off; pid pid; events {} http { access_log off;\n"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		text += fmt.Sprintf("%s_temp_path %[1]s;\n", kind)
+	}
+	text += strings.NewReplacer(replacements...).Replace(string(shipped)) + "}"
+	must(c.t, os.WriteFile(filepath.Join(dir, "config"), []byte(text), 0o600))
+	return p.run(c, nginx, "-e", "stderr", "-p", dir, "-c", "config")
+}
+
+// lossyRelay passes requests to a node. While lose is above zero it drops an answer, as a node that dies just after a commit would.
+func (c *cluster) lossyRelay(node int, lose *atomic.Int32, after func(http.ResponseWriter) bool) string {
+	target, err := url.Parse(c.nodes[node].URL)
+	must(c.t, err)
+	relay := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if lose.Add(-1) >= 0 {
+			relay.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		} else if !after(w) {
+			relay.ServeHTTP(w, r)
+		}
+	}))
+	c.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestACommitThatNginxRepeatsHasOneOutcome(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy")
+	var lose atomic.Int32
+	var busy atomic.Bool
+	refuse := func(w http.ResponseWriter) bool {
+		if busy.Load() {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		return busy.Load()
+	}
+	p := c.startNginx(c.lossyRelay(0, &lose, refuse), c.lossyRelay(1, &lose, refuse), c.lossyRelay(2, &lose, refuse))
+	want := func(status int, method, path, body string, header ...string) {
+		t.Helper()
+		lose.Store(1)
+		if a := p.ask(method, "/s/bob"+path, body, header...); a.status != status || a.header.Get("Idempotent-Replayed") != "" {
+			t.Fatalf("%s %s got %d %s %v, want %d", method, path, a.status, a.body, a.header, status)
+		}
+	}
+	const appendLine = `{"writes": [{"shard": "log", "append": "line\n"}]}`
+	want(http.StatusOK, "PUT", "/v1/shards/lock", "mine", "If-None-Match", "*")
+	want(http.StatusOK, "GET", "/v1/shards/lock", "")
+	want(http.StatusOK, "DELETE", "/v1/shards/lock", "")
+	want(http.StatusOK, "POST", "/v1/commits", appendLine)
+	// Nothing makes two copies of a post of MCP one, so it is not repeated.
+	want(http.StatusServiceUnavailable, "POST", "/mcp", `{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "append", "arguments": {"shard": "log", "append": "line\n"}}}`)
+	// A 429 would tell the agent that nothing was done.
+	busy.Store(true)
+	want(http.StatusServiceUnavailable, "POST", "/v1/commits", appendLine)
+	if log := c.expect(http.StatusOK, 0, "GET", "/s/ann/v1/shards/log", "", "").body; log != strings.Repeat("line\n", 3) {
+		t.Errorf("three appends left %q", log)
+	}
+}
+
+func TestNginxAppliesNoAppendTwiceWhileNodesDie(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy="+nginxAddress)
+	p := c.startNginx(c.nodes[0].URL, c.nodes[1].URL, c.nodes[2].URL)
+	var statuses sync.Map
+	var accepts atomic.Int64
+	var agents sync.WaitGroup
+	var stop atomic.Bool
+	for agent := range 8 {
+		agents.Go(func() {
+			for n := 0; !stop.Load(); n++ {
+				line := fmt.Sprintf("%d.%d", agent, n)
+				a := p.ask("POST", fmt.Sprintf("/s/%d/v1/commits", agent), fmt.Sprintf(`{"writes": [{"shard": "log", "append": "%s\n"}]}`, line))
+				if statuses.Store(line, a.status); a.status == http.StatusOK {
+					accepts.Add(1)
+				}
+			}
+		})
+	}
+	defer stop.Store(true)
+	progress := func() {
+		goal := accepts.Load() + 200
+		c.await("appends are accepted", func() bool { return accepts.Load() > goal })
+	}
+	for node := range 3 {
+		progress()
+		c.kill(node)
+		progress()
+		c.start(node)
+		c.awaitReady()
+	}
+	stop.Store(true)
+	agents.Wait()
+	applied := map[string]int{}
+	for line := range strings.FieldsSeq(c.expect(http.StatusOK, 0, "GET", "/s/ann/v1/shards/log", "", "").body) {
+		applied[line]++
+	}
+	for line, status := range statuses.Range {
+		if n := applied[line.(string)]; n > 1 || status != http.StatusServiceUnavailable && (n == 1) != (status == http.StatusOK) {
+			t.Errorf("the append of %s got %d, and was applied %d times", line, status, n)
+		}
+	}
+}
+
+func TestNginxWeakensOnlyItsOwnConnections(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy="+nginxAddress)
+	p := c.startNginx(c.nodes[0].URL)
+	c.leaveBobStale()
+	const budget, plan = "/s/bob/v1/shards/budget", "/s/bob/v1/shards/plan"
+	// Bob asks a node directly, and leaves the answer in his socket.
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.nodes[1].URL, "http://"))
+	must(t, err)
+	defer conn.Close()
+	p.say(conn, get(budget))
+	must(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	must(t, err)
+	c.expect(http.StatusConflict, 2, "PUT", plan, "2", "spend 900")
+	if a := p.ask("PUT", plan, "spend 900"); a.status != http.StatusConflict {
+		t.Fatalf("through nginx the stale plan got %d %s", a.status, a.body)
+	}
+	// Nginx keeps its connection, and so could give no proof.
+	if a := p.ask("GET", budget, ""); a.body != "300" {
+		t.Fatalf("the fetch got %d %s", a.status, a.body)
+	}
+	c.expect(http.StatusOK, 2, "PUT", plan, "3", "spend 300")
+}
