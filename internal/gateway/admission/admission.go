@@ -199,7 +199,7 @@ func (c *Controller) crowded(waiters int) bool {
 var (
 	ErrOverloaded = &readgate.Refusal{
 		Code:   readgate.Overloaded,
-		Detail: "This node is too busy and did nothing: wait a second, then send the same request again.",
+		Detail: "This node is too busy and did nothing: wait, then send the same request again.",
 	}
 	errNoLeader = &readgate.Refusal{
 		Code:   readgate.Unavailable,

@@ -50,6 +50,9 @@ func (p *pool) expire() {
 
 // refuse ends a wait. Call it with the pool locked.
 func (p *pool) refuse(w *waiter) {
+	if w.standing != begun {
+		w.recall = w.line.starting.recall(time.Now())
+	}
 	w.queue.leave(w)
 	p.controller.noteRefusal(w)
 	w.refused = true

@@ -20,7 +20,7 @@ import (
 // This file is a model of a small cluster and its agents, on a fake clock. Only the admission is real.
 //
 // The nodes share one core. Each has it for a round at a time, which takes all its admitted requests and answers them together.
-// A task reads some shards, thinks and rewrites the first. After a rejection it reads the stale ones again, and after a 429 it waits a second.
+// A task reads some shards, thinks and rewrites the first. After a rejection it reads the stale ones again, and after a 429 it obeys Retry-After.
 const (
 	readTime, commitTime     = 55 * time.Microsecond, 280 * time.Microsecond
 	refusalTime, roundTime   = 30 * time.Microsecond, 200 * time.Microsecond
@@ -283,7 +283,7 @@ func (a *agent) decided(refusal error) {
 	a.node.refusals++
 	w.seen.refused++
 	w.seen.slowestAnswer = max(w.seen.slowestAnswer, time.Since(a.sent)+admission.RefusalDelay)
-	w.after(admission.RefusalDelay+time.Second+w.about(100*time.Millisecond), a.send)
+	w.after(admission.RefusalDelay+time.Duration(a.pass.RetryAfterSeconds())*time.Second+w.about(100*time.Millisecond), a.send)
 }
 
 // beginRounds gives the core to the nodes in turn, until it has work for the next step.

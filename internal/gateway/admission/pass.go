@@ -25,7 +25,8 @@ type Pass struct {
 	counted    bool      // see count
 	began      time.Time // of the attempt that it has ended
 	waited     time.Duration
-	waiter     *waiter // while it is in a queue
+	recall     time.Duration // see starting.recall; it outlasts Leave
+	waiter     *waiter       // while it is in a queue
 	// promised is set once its upload has been let in, and uploaded while that counts as coming.
 	promised bool
 	uploaded func()
@@ -67,7 +68,7 @@ func (p *Pass) end() {
 	if p.ownsSlot {
 		p.controller.slots.release(p.slot)
 	}
-	*p = Pass{carrier: p.carrier}
+	*p = Pass{carrier: p.carrier, recall: p.recall}
 }
 
 func (p *Pass) free() bool { return p == nil || p.controller == nil }
@@ -161,11 +162,14 @@ func (p *Pass) timeout(ctx context.Context, cost int64) (giveUp time.Time, longe
 func (p *Pass) endWait(w *waiter) error {
 	p.waiter = nil
 	p.waited += max(1, time.Since(w.joined))
-	if w.refused {
+	if p.recall = w.recall; w.refused {
 		return ErrOverloaded
 	}
 	return nil
 }
+
+// RetryAfterSeconds returns how long the client should wait, if the request has been refused.
+func (p *Pass) RetryAfterSeconds() int { return max(1, int(p.recall/time.Second)) }
 
 // Rest gives back the request's work. Call it before waiting for a client or for another session.
 func (p *Pass) Rest() {

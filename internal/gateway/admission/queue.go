@@ -67,6 +67,7 @@ type waiter struct {
 	expiry      *expiry
 	expiryIndex int
 	refused     bool
+	recall      time.Duration // see starting.recall
 }
 
 // wake tells a waiter that it has left its queue.
@@ -213,7 +214,7 @@ func (q *queue) dispatch() {
 		q.virtual = l.due
 		if w.standing != begun {
 			l.lastStart = q.gate.finished
-			l.starting.note(-1)
+			l.starting.start(now)
 		}
 		q.serve(w.cost, now)
 		l.serve(w.cost, now)

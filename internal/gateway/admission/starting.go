@@ -3,11 +3,14 @@ package admission
 import (
 	"container/heap"
 	"container/list"
+	"time"
 )
 
 const (
 	// The trend is a mean of about trendEvents arrivals and starts. Below fallenTrend, ten attempts start for nine that arrive.
 	trendEvents, fallenTrend = 1024, -0.05
+	// maxRecall bounds the time for which the node may stand idle, if it has become quicker while its backlog was away.
+	maxRecall = 10 * time.Second
 )
 
 // starting is the part of a line that would begin attempts. Whoever has waited longest goes first, also across refusals.
@@ -18,9 +21,24 @@ type starting struct {
 	byAge     byAge
 	newcomers list.List // of *waiter, the latest last; the others are returning
 	trend     float64   // +1 if all lately were arrivals, and -1 if all were starts
+	starts    flow      // each of which costs 1
+	recalled  time.Time // when the last that was refused is due back
 }
 
 func (s *starting) note(event float64) { s.trend += (event - s.trend) / trendEvents }
+
+func (s *starting) start(now time.Time) {
+	s.note(-1)
+	s.starts.serve(1, now)
+}
+
+// recall returns when a newcomer that is refused should come back. The times are as far apart as attempts start,
+// so the backlog alone can keep the node busy, and refusing it costs the same however large it is.
+func (s *starting) recall(now time.Time) time.Duration {
+	wait := min(max(s.recalled.Sub(now), time.Second)+s.starts.timeFor(1), maxRecall)
+	s.recalled = now.Add(wait)
+	return wait
+}
 
 func (s *starting) add(w *waiter) {
 	if heap.Push(&s.byAge, w); w.standing == newcomer {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -127,7 +128,7 @@ func (x *Exchange) BeginProblem(p *api.Problem) {
 	case p.Code == api.UnsupportedType:
 		x.Answer.Set("Accept-Patch", meaning.PatchTypes)
 	case Retryable(p.Status):
-		x.Answer.Set("Retry-After", "1")
+		x.Answer.Set("Retry-After", strconv.Itoa(x.pass.RetryAfterSeconds()))
 	}
 }
 

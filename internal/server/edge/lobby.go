@@ -49,8 +49,7 @@ func (x *Exchange) inTurn(cost int, rest Handler) *api.Problem {
 	if x.Event.Kind == KindCommit {
 		x.filing.add(x, nil)
 	}
-	x.next.await(queued, rest)
-	x.next.cost = cost
+	x.next.queue(cost, rest)
 	return nil
 }
 

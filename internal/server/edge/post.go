@@ -4,6 +4,7 @@ import (
 	"readgate"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
 
@@ -92,6 +93,9 @@ func (p Post) Room() *[]byte { return &p.x.batch.room }
 
 // AfterRound goes on to the rest of a handler once that read or commit has only to be finished.
 func (p Post) AfterRound(rest Handler) { p.x.next.await(joined, rest) }
+
+// Queue goes on to the rest of a handler, which may not use the parser, once the node has room for a call that reads.
+func (p Post) Queue(rest Handler) { p.x.next.queue(admission.ReadWork, rest) }
 
 // ObserveCall shows the request's Event to observers as one call, and readies it for the next. Only the first has the sizes of the bodies.
 func (p Post) ObserveCall() {

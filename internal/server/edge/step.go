@@ -40,6 +40,12 @@ func (s *step) await(in state, rest Handler) {
 	s.state, s.resume = in, rest
 }
 
+// queue is await for the admission of some work.
+func (s *step) queue(cost int, rest Handler) {
+	s.await(queued, rest)
+	s.cost = cost
+}
+
 // take returns the rest of the handler, once the wait is over.
 func (s *step) take() Handler {
 	assert.That(s.resume != nil, "a request that is taken up has a next step")

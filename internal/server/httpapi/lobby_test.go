@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -74,6 +75,14 @@ func (n *fullNode) put(t *testing.T, session string, bytes int) net.Conn {
 	return start(t, n.dial, putHead(session, bytes)+strings.Repeat("x", bytes))
 }
 
+// release lets the fillers end, and takes their answers.
+func (n *fullNode) release() {
+	close(n.hold)
+	for _, c := range n.fillers {
+		go func() { _, _ = io.Copy(io.Discard, c) }()
+	}
+}
+
 func allOK(t *testing.T, conns []net.Conn) {
 	answers := make(chan answer)
 	for _, c := range conns {
@@ -115,6 +124,35 @@ func TestQueuedReadsShareRounds(t *testing.T) {
 		allOK(t, conns)
 		if n.shared.Load() == 0 {
 			t.Error("each went to the sequencer alone")
+		}
+	})
+}
+
+func TestQueuedMCPReadsHaveNoGoroutineAndAreRefusedAsToolErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queued, call = 200, `{"jsonrpc":"2.0","id":5,"method":"tools/call","params":{"name":"read","arguments":{"shard":"a"}}}`
+		n := fill(t)
+		read := func(session int) net.Conn {
+			defer synctest.Wait()
+			return n.dial(head(fmt.Sprint("POST /s/", session, "/mcp"), fmt.Sprint("Content-Length: ", len(call))) + call)
+		}
+		if a := answerOn(t, read(0)); a.status != http.StatusOK || !strings.Contains(a.body, `"id":5`) || !strings.Contains(a.body, "overloaded") {
+			t.Errorf("a call that waited in vain got %d %s", a.status, a.body)
+		}
+		n.release()
+		n = fill(t)
+		goroutines, conns := runtime.NumGoroutine(), []net.Conn{}
+		for i := range queued {
+			conns = append(conns, read(i))
+		}
+		if more := runtime.NumGoroutine() - goroutines; more > queued/2 {
+			t.Errorf("%d calls that wait have %d goroutines", queued, more)
+		}
+		n.release()
+		for _, c := range conns {
+			if a := answerOn(t, c); !strings.Contains(a.body, `version\":7`) {
+				t.Errorf("a call that had its turn got %d %s", a.status, a.body)
+			}
 		}
 	})
 }

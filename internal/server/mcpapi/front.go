@@ -81,7 +81,7 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 	round, reading, committing := x.Post().Operation()
 	answer.Serve(x.Ctx, Post{
 		Caller: &x.Caller, Body: body, Headers: x.Req.Header, Key: key, Client: x.Req.Header.Peek(clientHeader),
-		Arrive: func() { x.Arrive(); x.Post().File() }, Round: round, Reading: reading, Committing: committing,
+		Arrive: func() { x.Arrive(); x.Post().File() }, Round: round, Reading: reading, Committing: committing, MayQueue: true,
 	})
 	// No client sends a notice twice, so one that went to the wrong session is served again.
 	if answer.Status == http.StatusAccepted && OnlyCancels(body) {
@@ -92,7 +92,21 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 			return f.Serve(x, body)
 		}
 	}
-	if f.answer = answer; answer.Pending() {
+	if f.answer = answer; answer.Queued() {
+		x.Post().Queue(beginCall)
+		return nil
+	}
+	return awaitAnswer(x)
+}
+
+func beginCall(x *edge.Exchange) *api.Problem {
+	round, _, _ := x.Post().Operation()
+	frontOf(x).answer.Begin(x.Ctx, round)
+	return awaitAnswer(x)
+}
+
+func awaitAnswer(x *edge.Exchange) *api.Problem {
+	if answer := frontOf(x).answer; answer.Pending() {
 		x.Post().AfterRound(finishPost)
 	} else {
 		sendAnswer(x, answer)

@@ -45,6 +45,8 @@ type Post struct {
 	Round      *gateway.Round
 	Reading    *gateway.Reading
 	Committing *gateway.Committing
+	// MayQueue is set if a call that reads, and finds the node full, is to leave the Answer Queued.
+	MayQueue bool
 }
 
 // An Answer is what to send for a Post. Release it afterwards.
@@ -58,6 +60,7 @@ type Answer struct {
 
 	pending *invocation
 	parsed  bool // the post has been, and is one message
+	queued  bool // the pending call has yet to begin
 	// Room that is used again: for a message that comes alone, and for the call that is being made.
 	message    [1]message
 	invocation invocation
@@ -101,6 +104,21 @@ func (a *Answer) MayCancel(body []byte) bool {
 
 // Pending reports whether the answer awaits Finish.
 func (a *Answer) Pending() bool { return a.pending != nil }
+
+// Queued reports whether the pending call has yet to begin, since the node has no room. Begin or Refuse must follow.
+func (a *Answer) Queued() bool { return a.queued }
+
+// Begin makes the queued call, which may join a round.
+func (a *Answer) Begin(ctx context.Context, round *gateway.Round) {
+	a.queued, a.pending.Round = false, round
+	a.Finish(ctx)
+}
+
+// Refuse completes the answer without making the queued call.
+func (a *Answer) Refuse(p *api.Problem) {
+	a.pending.conclude(output{}, p)
+	a.queued, a.pending = false, nil
+}
 
 // Finish completes a pending answer, once the post's Round has been submitted.
 func (a *Answer) Finish(ctx context.Context) {
@@ -175,7 +193,7 @@ func (a *Answer) Serve(ctx context.Context, post Post) *Answer {
 // may permit or forgive them (rule 11). JSON-RPC leaves the order to the server.
 func (x *exchange) serveBatch(messages []message) {
 	x.Caller.GoAlone()
-	x.Caller.Waker = nil // its commits wait on this goroutine
+	x.Caller.Waker, x.MayQueue = nil, false // its calls wait on this goroutine
 	rank := func(m *message) int {
 		switch {
 		case !m.isRequest():
@@ -296,7 +314,9 @@ func (x *exchange) callTool(m *message, call *Call) *failure {
 	default:
 		x.Caller.Call = callID(x.Client, m.ID)
 		in.rest, x.answer.pending = t.run, in
-		x.answer.Finish(x.ctx)
+		if x.answer.queued = x.MayQueue && t.action != Commit && admission.From(x.ctx).MustQueue(admission.ReadWork); !x.answer.queued {
+			x.answer.Finish(x.ctx)
+		}
 	}
 	return nil
 }

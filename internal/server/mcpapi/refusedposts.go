@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/identity"
@@ -20,6 +21,18 @@ func (*front) TurnedAway(x *edge.Exchange, p *api.Problem, whole bool) {
 	} else {
 		skimPost(x, p)
 	}
+}
+
+// Failed takes the refusal of a call that has been queued. A model sees no Retry-After, so the text says it.
+func (f *front) Failed(x *edge.Exchange, p *api.Problem) {
+	if f.answer == nil || !f.answer.Queued() {
+		return
+	}
+	if seconds := admission.From(x.Ctx).RetryAfterSeconds(); seconds > 1 {
+		p = api.Problemf(p.Code, "This node is too busy and did nothing: wait %d seconds, then make the same call again.", seconds)
+	}
+	f.answer.Refuse(p)
+	f.toolErrors = f.answer.Body
 }
 
 // refusePost takes the 429 or 503 of a post that has come whole.
