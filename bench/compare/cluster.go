@@ -14,6 +14,7 @@ import (
 	"readgate/bench/internal/rig"
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
+	"readgate/internal/node"
 )
 
 // A system is a build of readgate, or one of the baselines.
@@ -39,6 +40,7 @@ func parseSystem(spec, program string) system {
 type cluster struct {
 	*rig.Cluster
 	seeded bool
+	bad    []int // with --bad-nodes, the dead one and the one that stutters
 	// These are empty unless the nodes need TLS and tokens.
 	caFile, adminToken string
 	swarmArgs          []string
@@ -46,6 +48,9 @@ type cluster struct {
 
 // start returns a running cluster. A secure one needs TLS and tokens.
 func (c *comparison) start(ctx context.Context, s system, secure bool) (*cluster, error) {
+	if c.zones > 0 && !secure {
+		return nil, errors.New("--zones needs a workload with TLS")
+	}
 	if secure && s.program == "" {
 		return nil, errors.New("the baselines have no TLS")
 	}
@@ -68,28 +73,6 @@ func (c *comparison) start(ctx context.Context, s system, secure bool) (*cluster
 	return cl, nil
 }
 
-// startNode runs a node's command until the cluster is halted.
-func (c *comparison) startNode(ctx context.Context, cl *cluster, node int) error {
-	logFile, err := c.Log("restarted")
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	cmd := rig.Pinned(ctx, c.ServerCPUs, cl.Nodes[node].Command...)
-	cmd.Stdout, cmd.Stderr = logFile, logFile
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	cl.Nodes[node].PID = cmd.Process.Pid
-	haltOthers := cl.Halt
-	cl.Halt = func() {
-		_ = cmd.Process.Kill()
-		_ = cmd.Wait()
-		haltOthers()
-	}
-	return nil
-}
-
 // get asks a node as an operator would, and returns the body of its answer.
 func (cl *cluster) get(ctx context.Context, node int, path string) ([]byte, error) {
 	client, err := admin.New(cl.Nodes[node].URL, cl.adminToken, cl.caFile)
@@ -105,15 +88,37 @@ func (cl *cluster) get(ctx context.Context, node int, path string) ([]byte, erro
 	return io.ReadAll(answer.Body)
 }
 
+func (cl *cluster) status(ctx context.Context) (node.Status, error) { return cl.statusOf(ctx, 0) }
+
+func (cl *cluster) statusOf(ctx context.Context, i int) (status node.Status, _ error) {
+	text, err := cl.get(ctx, i, "/v1/cluster")
+	if err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(text, &status)
+}
+
 // leader returns the node that leads, or a negative number if none does.
 func (cl *cluster) leader(ctx context.Context) (int, error) {
-	text, err := cl.get(ctx, 0, "/v1/cluster")
-	if err != nil {
-		return 0, err
+	status, err := cl.status(ctx)
+	return int(status.Leader), err
+}
+
+// awaitRest waits until no partition has moved for a while.
+func (cl *cluster) awaitRest(ctx context.Context) error {
+	const restFor = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	var epoch uint64
+	for since := time.Now(); time.Since(since) < restFor; {
+		if status, err := cl.status(ctx); err != nil || status.Epoch != epoch || status.Moving > 0 {
+			since, epoch = time.Now(), status.Epoch
+		}
+		if !wait.For(ctx, 200*time.Millisecond) {
+			return fmt.Errorf("the cluster did not come to rest: %w", ctx.Err())
+		}
 	}
-	var status struct{ Leader int }
-	err = json.Unmarshal(text, &status)
-	return status.Leader, err
+	return nil
 }
 
 const readyTimeout = time.Minute

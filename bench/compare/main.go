@@ -33,7 +33,8 @@ type comparison struct {
 	serverArgs         []string
 	reuse, fail        bool
 	check, profile     bool
-	traffic            bool
+	traffic, badNodes  bool
+	zones              int
 
 	runs []run
 }
@@ -43,12 +44,15 @@ func main() {
 	var c comparison
 	pflag.CommandLine.SortFlags = false
 	quick := pflag.Bool("quick", false, "make one short run of readgate with closed-loop agents, unless other flags say otherwise")
+	fleet := pflag.Bool("fleet", false, "the same with a small fleet, on twelve nodes in three zones of which two are bad")
 	pflag.StringSliceVar(&c.systems, "systems", []string{"readgate", "postgres", "valkey", "etcd", "floor"},
 		"what to run; NAME=PATH is another build of readgate")
 	pflag.StringSliceVar(&c.workloads, "workloads", []string{"peak"}, "what to run on each")
 	pflag.Float64SliceVar(&c.loads, "loads", nil, "run these load factors, in place of the search for the highest")
 	pflag.BoolVar(&c.reuse, "reuse", false, "run all workloads on one cluster, seeded by the first; those that need TLS share another")
 	pflag.BoolVar(&c.fail, "kill-leader", false, "kill readgate's leader in each cluster's first run, and start it again")
+	pflag.BoolVar(&c.badNodes, "bad-nodes", false, "after the warm-up, kill one node and make another stutter; hold the others' agents to the promised times")
+	pflag.IntVar(&c.zones, "zones", 0, "`number` of zones to put the nodes in, for a workload with TLS")
 	pflag.BoolVar(&c.check, "check", true, "check each history; it is recorded either way")
 	pflag.BoolVar(&c.profile, "profile", false, "save a CPU profile of each of readgate's nodes over the measured time")
 	pflag.BoolVar(&c.traffic, "traffic", false, "with --quick, print what readgate's nodes send each other for each attempt")
@@ -64,11 +68,18 @@ func main() {
 	}
 	pflag.Parse()
 	c.swarmArgs = pflag.Args()
+	if *fleet {
+		setUnlessGiven(fleetFlags)
+		c.swarmArgs = append([]string{"--scale", fleetScale}, c.swarmArgs...)
+	}
 	if c.traffic && (c.fail || !*quick) {
 		log.Fatal("--traffic needs --quick, and cannot go with --kill-leader, since a restart resets a node's counters")
 	}
 	if *quick {
 		setUnlessGiven(quickFlags)
+	}
+	if c.badNodes && (c.fail || c.reuse || len(c.loads) != 1) {
+		log.Fatal("--bad-nodes needs one of --loads, and cannot go with --kill-leader or --reuse, since its dead node stays dead")
 	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -90,6 +101,13 @@ func main() {
 var quickFlags = map[string]string{
 	"systems": "readgate", "workloads": "closed", "loads": "1", "rounds": "1", "duration": "10s", "warmup": "3s",
 }
+
+// fleetFlags are what --fleet stands for, with a scale at which one process can hold all the agents' connections.
+var fleetFlags = map[string]string{
+	"quick": "true", "workloads": "fleet", "read-scope": "session", "nodes": "12", "zones": "3", "bad-nodes": "true", "duration": "60s", "warmup": "90s",
+}
+
+const fleetScale = "0.07"
 
 func setUnlessGiven(values map[string]string) {
 	for name, value := range values {

@@ -18,7 +18,6 @@ import (
 const (
 	readP99Millis   = 25
 	commitP99Millis = 50
-	minOfferedShare = 0.97
 )
 
 // A run is one system's result at one load.
@@ -33,7 +32,7 @@ type run struct {
 func (r run) holds() bool {
 	t := r.Total
 	return t.Read.P99Millis <= readP99Millis && t.Commit.P99Millis <= commitP99Millis && t.Failed == 0 &&
-		r.offeredShare() >= minOfferedShare && r.check().Violations == 0
+		r.offeredShare() >= swarm.MinOfferedShare && r.check().Violations == 0
 }
 
 // offeredShare is the share of its timetable that the slowest paced group of writers kept.

@@ -35,11 +35,23 @@ func (c *comparison) measure(ctx context.Context, cl *cluster, r *run, load floa
 		argv = append(argv, "--no-seed")
 	}
 
+	if c.badNodes {
+		var err error
+		if cl.bad, err = cl.chooseBadNodes(ctx); err != nil {
+			return err
+		}
+		argv = append(argv, "--timeline", base+".timeline")
+	}
+
 	var beside errgroup.Group
 	output, err := c.runSwarm(ctx, slices.Concat(argv, cl.swarmArgs, c.swarmArgs), func() {
 		log.Printf("measuring %s on %s", r.workload, r.system) // the moment to start a profiler
 		if c.fail && !cl.seeded {
 			beside.Go(func() error { return c.killLeader(ctx, cl) })
+		}
+		if c.badNodes {
+			beside.Go(func() error { return cl.Kill(ctx, cl.bad[0]) })
+			beside.Go(func() error { return c.stutter(ctx, cl.Nodes[cl.bad[1]].PID) })
 		}
 		if c.traffic {
 			beside.Go(func() (err error) {
@@ -58,6 +70,9 @@ func (c *comparison) measure(ctx context.Context, cl *cluster, r *run, load floa
 	err = errors.Join(err, beside.Wait())
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if c.badNodes {
+		err = errors.Join(err, cl.review(ctx, r.workload, base+".timeline"))
 	}
 	var readErr error
 	r.Report, readErr = swarm.ReadReport(base + ".json")

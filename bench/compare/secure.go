@@ -18,8 +18,8 @@ import (
 	"time"
 )
 
-// secure restarts the nodes with TLS and with tokens required, and issues the
-// agents an ordinary token. It starts them itself, so that it works with every
+// secure restarts the nodes with TLS, with tokens required and in their zones, and issues the
+// agents a token. It starts them itself, so that it works with every
 // build, whatever flags that build's "readgate up" has.
 func (c *comparison) secure(ctx context.Context, cl *cluster, program string) error {
 	cl.caFile, cl.adminToken = filepath.Join(cl.Dir, "tls.pem"), "rg_"+rand.Text()
@@ -32,7 +32,10 @@ func (c *comparison) secure(ctx context.Context, cl *cluster, program string) er
 		n := &cl.Nodes[i]
 		n.URL = strings.Replace(n.URL, "http://", "https://", 1)
 		n.Command = append(n.Command, "--tls-cert="+cl.caFile, "--tls-key="+cl.caFile, "--tokens=required", "--admin-token-file="+tokenFile)
-		if err := c.startNode(ctx, cl, i); err != nil {
+		if c.zones > 0 {
+			n.Command = append(n.Command, fmt.Sprintf("--zone=%c", 'a'+i%c.zones))
+		}
+		if err := c.StartNode(ctx, cl.Cluster, i); err != nil {
 			return err
 		}
 	}
@@ -41,7 +44,10 @@ func (c *comparison) secure(ctx context.Context, cl *cluster, program string) er
 			return err
 		}
 	}
-	issue := exec.CommandContext(ctx, program, "token", "issue", "agents", "--write", "/",
+	if err := cl.awaitRest(ctx); err != nil {
+		return err
+	}
+	issue := exec.CommandContext(ctx, program, "token", "issue", "agents", "--write", "/", "--reset",
 		"--url", cl.Nodes[0].URL, "--ca", cl.caFile, "--token", cl.adminToken)
 	secret, err := issue.Output()
 	if err != nil {

@@ -47,6 +47,9 @@ func (t traffic) addMetrics(ctx context.Context, cl *cluster, factor float64) er
 		"readgate_peer_messages_total": {messages: 1}, "readgate_peer_writes_total": {writes: 1}, "readgate_peer_bytes_total": {bytes: 1},
 	}
 	for node := range cl.Nodes {
+		if len(cl.bad) > 0 && node == cl.bad[0] {
+			continue
+		}
 		text, err := cl.get(ctx, node, "/metrics")
 		if err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"readgate/bench/internal/rig"
 	"readgate/internal/base/timing"
 	"readgate/internal/verify/swarm"
 )
@@ -79,8 +78,8 @@ func (b *benchmark) judge(reports []string, calm traffic) (missed error) {
 	}
 	within("the longest time with no accept", float64(all.LongestGapMillis), timing.FailoverWithin)
 	within("the longest wait", max(all.Read.MaxMillis, all.Commit.MaxMillis), timing.AnswerWithin)
-	within("with two zones, the reads' p99", without.Read.P99Millis, rig.PromisedReadP99*time.Millisecond)
-	within("with two zones, the commits' p99", without.Commit.P99Millis, rig.PromisedCommitP99*time.Millisecond)
+	within("with two zones, the reads' p99", without.Read.P99Millis, swarm.PromisedReadP99Millis*time.Millisecond)
+	within("with two zones, the commits' p99", without.Commit.P99Millis, swarm.PromisedCommitP99Millis*time.Millisecond)
 	if all.Failed > 0 {
 		missed = errors.Join(missed, fmt.Errorf("%d requests were given up, after these errors: %v", all.Failed, all.Errors))
 	}

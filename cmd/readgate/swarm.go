@@ -20,21 +20,22 @@ import (
 )
 
 type swarmOptions struct {
-	workload         string
-	settings         []string
-	scale            float64
-	agents, shards   int
-	clusterFile      string
-	urls             []string
-	token, caFile    string
-	part             string
-	startAt          time.Time
-	clockUncertainty time.Duration
-	seedOnly, noSeed bool
-	historyFile      string
-	readBack, check  bool
-	jsonFile         string
-	quiet            bool
+	workload                  string
+	settings                  []string
+	scale                     float64
+	agents, shards            int
+	clusterFile               string
+	urls                      []string
+	token, caFile             string
+	part                      string
+	startAt                   time.Time
+	clockUncertainty          time.Duration
+	seedOnly, noSeed          bool
+	historyFile               string
+	excerptFile, timelineFile string
+	readBack, check           bool
+	jsonFile                  string
+	quiet                     bool
 }
 
 func swarmCommand() *cobra.Command {
@@ -82,14 +83,16 @@ func swarmCommand() *cobra.Command {
 	f.BoolVar(&o.seedOnly, "seed-only", false, "create the shards and stop")
 	f.BoolVar(&o.noSeed, "no-seed", false, "the shards exist already")
 	f.StringVar(&o.historyFile, "history", "", "record every request in `file`, for readgate check")
+	f.StringVar(&o.excerptFile, "excerpt", "", "also record in `file` the commits with which the other parts' histories can be checked one by one")
 	f.BoolVar(&o.readBack, "read-back", false, "at the end, read every shard that was written")
 	f.BoolVar(&o.check, "check", false, "record, read back and check the history; exit with 1 if it breaks the contract")
 	f.StringVar(&o.jsonFile, "json", "", "also write the report to `file` as JSON")
+	f.StringVar(&o.timelineFile, "timeline", "", "write each second's counts by node to `file` during the run, for readgate swarm review")
 	f.BoolVarP(&o.quiet, "quiet", "q", false, "show no progress")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "url")
 	cmd.MarkFlagsMutuallyExclusive("seed-only", "no-seed")
 	cmd.MarkFlagsMutuallyExclusive("seed-only", "check")
-	cmd.AddCommand(swarmMergeCommand())
+	cmd.AddCommand(swarmMergeCommand(), swarmReviewCommand())
 	return cmd
 }
 
@@ -108,6 +111,29 @@ func swarmMergeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&jsonFile, "json", "", "also write the report to `file` as JSON")
+	return cmd
+}
+
+func swarmReviewCommand() *cobra.Command {
+	var review swarm.Review
+	cmd := &cobra.Command{
+		Use:   "review TIMELINE...",
+		Short: "Hold the timelines of a run's parts to the promised times, window by window",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			for _, path := range paths {
+				if err := review.Add(path); err != nil {
+					return err
+				}
+			}
+			return review.WriteText(cmd.OutOrStdout())
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&review.Group, "group", "", "`name` of the group whose waits count (default all)")
+	f.IntSliceVar(&review.ExceptNodes, "except-nodes", nil, "leave out the waits of requests that went to these `nodes` first, from 0 in the order of their URLs")
+	f.IntSliceVar(&review.ExceptSeconds, "except-seconds", nil, "leave out the waits that ended in these `seconds`, from 0 after the warm-up")
+	f.IntVar(&review.WindowSeconds, "window", 10, "`seconds` in each window")
 	return cmd
 }
 
@@ -136,6 +162,17 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 				_ = os.Remove(record.Name())
 			}
 		}()
+	}
+	for path, w := range map[*string]*io.Writer{&o.excerptFile: &config.Excerpt, &o.timelineFile: &config.Timeline} {
+		if *path == "" {
+			continue
+		}
+		file, err := os.Create(*path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		*w = file
 	}
 	s, err := swarm.Open(ctx, config)
 	if err != nil {
@@ -194,6 +231,9 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 	}
 	if o.check && c.Parts > 1 {
 		return c, errors.New("one part cannot be checked alone; use --history and --read-back, then readgate check on all parts' files")
+	}
+	if o.excerptFile != "" && o.historyFile == "" {
+		return c, errors.New("--excerpt needs --history")
 	}
 	if o.scale <= 0 {
 		return c, errors.New("--scale must be above 0")

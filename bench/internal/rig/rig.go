@@ -27,12 +27,6 @@ const (
 	SwarmSetUp = 3 * time.Second
 )
 
-// The promised times with a server down, in milliseconds. The swarm counts a wait from when its timetable had the request due.
-const (
-	PromisedReadP99   = 100
-	PromisedCommitP99 = 250
-)
-
 // A Rig is the part of a machine that a benchmark may use.
 type Rig struct {
 	Nodes, Port           int

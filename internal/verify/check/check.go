@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,7 +49,7 @@ const LongestStall = time.Minute
 // Ops checks a history that is held in memory, in any order.
 func Ops(h history.Header, ops []history.Op, options Options) *Report {
 	c := newChecker(options)
-	c.addAll(c.addSource(h), ops)
+	c.addOps(c.addSource(h), ops)
 	return c.run()
 }
 
@@ -59,6 +60,9 @@ func Files(ctx context.Context, paths []string, options Options) (*Report, error
 		if err := c.load(ctx, path); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+	}
+	if c.judged == 0 && c.rowCount > 0 {
+		return nil, errors.New("these files are only excerpts; name a history before them")
 	}
 	// The check touches only memory, so it is safe to walk away from.
 	done := make(chan *Report, 1)
@@ -79,7 +83,9 @@ type checker struct {
 	order    order
 	folders  map[nameID]*folder // by prefix
 	findings *findings
-	without  excuse // is set while a session is checked again; see excuses.go
+	judged   int                // how many sessions come from whole histories; those of excerpts follow them
+	forked   map[string]*memory // the sessions that others have copied, by name; see handoffs.go
+	without  excuse             // is set while a session is checked again; see excuses.go
 }
 
 func newChecker(options Options) *checker {
@@ -102,6 +108,9 @@ func (c *checker) load(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	if n := len(c.sources); n > 0 && c.sources[n-1].Excerpt && !r.Header.Excerpt {
+		return errors.New("name the histories before the excerpts")
+	}
 	source := c.addSource(r.Header)
 	// One batch is decoded while the one before it is added.
 	var adding sync.WaitGroup
@@ -115,12 +124,25 @@ func (c *checker) load(ctx context.Context, path string) error {
 		}
 		ops := batch[:n]
 		adding.Wait()
-		adding.Go(func() { c.addAll(source, ops) })
+		adding.Go(func() { c.addOps(source, ops) })
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return errors.Join(ctx.Err(), err)
+}
+
+// addOps passes over those of an excerpt whose sessions' whole history is here.
+func (c *checker) addOps(source uint32, ops []history.Op) {
+	if !c.sources[source].Excerpt {
+		c.addAll(source, ops)
+		c.judged = len(c.sessionNames.text)
+		return
+	}
+	c.addAll(source, slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool {
+		id, known := c.sessionNames.ids[op.Session]
+		return known && int(id) < c.judged
+	}))
 }
 
 // run first learns what happened to each shard, and then holds each session's
@@ -138,8 +160,8 @@ func (c *checker) run() *Report {
 	inParallel(c.shards, c.replay)
 	c.buildFolders()
 	c.handOver()
-	inParallel(c.sessions, c.checkSession)
-	inParallel(c.sessions, c.countExcuses)
+	inParallel(c.sessions[:c.judged], c.checkSession)
+	inParallel(c.sessions[:c.judged], c.countExcuses)
 	return c.report()
 }
 

@@ -140,3 +140,28 @@ func BenchmarkPeak(b *testing.B) {
 		})
 	}
 }
+
+func TestAPartIsCheckedWithTheExcerptsOfAll(t *testing.T) {
+	nanos := int64(0)
+	next := func(o op) history.Op {
+		nanos += 10
+		o.StartNanos, o.EndNanos = nanos, nanos+1
+		return o.Op
+	}
+	create, fetch, overwrite := next(put("ann", 1, "x")), next(get("ann", "x", 1)), next(put("bob", 2, "x")) // bob's fetch is in his own history
+	fileOf := func(excerpt bool, ops ...history.Op) string {
+		return writeFile(t, history.Header{Excerpt: excerpt}, slices.Values(ops))
+	}
+	for want, last := range map[check.Kind]history.Op{"": next(put("ann", 3, "y").stale("x", 1, 2)), check.StaleAccepted: next(put("ann", 3, "y"))} {
+		files := []string{fileOf(false, create, fetch, last), fileOf(true, create, last), fileOf(true, overwrite)}
+		r, err := check.Files(t.Context(), files, check.Options{Strict: true})
+		if err != nil || r.OK() != (want == "") || want != "" && (r.Found[want] != 1 || len(r.Found) != 1) {
+			t.Errorf("want %q, got %v and\n%v", want, err, r)
+		}
+		for _, wrong := range [][]string{files[1:], {files[2], files[0]}} {
+			if _, err := check.Files(t.Context(), wrong, check.Options{}); err == nil {
+				t.Error("excerpts were checked with no history before them")
+			}
+		}
+	}
+}

@@ -54,9 +54,8 @@ func (c *checker) foldCopies(s *session, ids []opID) (copies []*commit) {
 	return copies
 }
 
-// A heritage is what forks and joins have brought a session.
+// A heritage is what forks and joins have brought a session, besides the reads of appendCopied.
 type heritage struct {
-	reads  []read
 	parts  []partRead
 	pruned []*commit
 }
@@ -71,13 +70,15 @@ func (c *checker) handOver() {
 			}
 		}
 	}
-	if len(sources) == 0 {
+	if c.forked = sources; len(sources) == 0 {
 		return
 	}
 	inParallel(c.sessions, func(s *session) {
 		for _, k := range s.copies {
-			s.heritage.addPossible(k, k.named.From, sources, map[string]bool{})
-			if from := sources[k.named.From]; from != nil && k.verdict == accepted && from.clock == s.clock {
+			c.eachSource(k.named.From, map[string]bool{}, func(from *memory) { s.heritage.addPossible(k, from) })
+			if from := c.sureSource(k); from != nil && (k.named.Pruned || from.refusedBefore(k) != nil) {
+				s.heritage.pruned = append(s.heritage.pruned, k)
+			} else if from != nil {
 				s.heritage.addSure(k, from)
 			}
 		}
@@ -89,27 +90,65 @@ func (c *checker) handOver() {
 	})
 }
 
-// addPossible adds what a copy may have brought from a session, or through it from others.
-func (h *heritage) addPossible(k *commit, source string, sources map[string]*memory, visited map[string]bool) {
-	from := sources[source]
-	if from == nil || visited[source] {
+// eachSource visits a session that was copied, and those that it had copied in turn.
+func (c *checker) eachSource(name string, visited map[string]bool, visit func(*memory)) {
+	from := c.forked[name]
+	if from == nil || visited[name] {
 		return
 	}
-	visited[source] = true
-	for i := range from.subjects {
-		if sub := &from.subjects[i]; k.named.has(sub.id) {
-			h.reads = append(h.reads, read{span: k.span, subject: sub.id, op: k.op, copied: true, original: from.oldestRead(sub)})
+	visited[name] = true
+	visit(from)
+	for _, earlier := range from.copies {
+		c.eachSource(earlier.named.From, visited, visit)
+	}
+}
+
+// sureSource returns the source of a copy that was answered, if their times compare exactly; or nil.
+func (c *checker) sureSource(k *commit) *memory {
+	if from := c.forked[k.named.From]; from != nil && k.verdict == accepted && from.clock == k.session.clock {
+		return from
+	}
+	return nil
+}
+
+// appendCopied adds the reads that a session's copies may have brought, and again those that they must have.
+// They are worked out for each check of the session, since a fleet's forks copy more reads than memory holds.
+func (c *checker) appendCopied(reads []read, s *session) []read {
+	for _, k := range s.copies {
+		c.eachSource(k.named.From, map[string]bool{}, func(from *memory) {
+			for i := range from.subjects {
+				if sub := &from.subjects[i]; k.named.has(sub.id) {
+					reads = append(reads, read{span: k.span, subject: sub.id, op: k.op, copied: true, original: from.oldestRead(sub)})
+				}
+			}
+		})
+		from := c.sureSource(k)
+		if from == nil || slices.Contains(s.heritage.pruned, k) {
+			continue
+		}
+		for i := range from.subjects {
+			sub := &from.subjects[i]
+			j := slices.IndexFunc(sub.reads.closed, func(r *read) bool {
+				return k.named.has(sub.id) && r.sure && r.end < k.start && (!sub.id.listing() || !from.byTake(r)) &&
+					from.mustCount(sub, r, step{nanos: never, position: beyond}, k)
+			})
+			if j >= 0 {
+				r := sub.reads.closed[j]
+				reads = append(reads, read{span: k.span, subject: sub.id, op: k.op, version: r.version, sure: true, copied: true, original: r})
+			}
 		}
 	}
+	return reads
+}
+
+// addPossible adds the parts that a copy may have brought from a session.
+func (h *heritage) addPossible(k *commit, from *memory) {
 	for shard, questions := range from.parts {
 		for q := range questions {
 			if k.named.has(subjectAsked(shard, q)) {
 				h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q})
 			}
 		}
-	}
-	for _, earlier := range from.copies {
-		h.addPossible(k, earlier.named.From, sources, visited)
 	}
 }
 
@@ -126,23 +165,8 @@ func (m *memory) oldestRead(sub *subject) (oldest *read) {
 	return oldest
 }
 
-// addSure adds what a copy that was answered must have brought.
+// addSure adds the parts that a copy which was answered must have brought.
 func (h *heritage) addSure(k *commit, from *memory) {
-	if k.named.Pruned || from.refusedBefore(k) != nil {
-		h.pruned = append(h.pruned, k)
-		return
-	}
-	for i := range from.subjects {
-		sub := &from.subjects[i]
-		j := slices.IndexFunc(sub.reads.closed, func(r *read) bool {
-			return k.named.has(sub.id) && r.sure && r.end < k.start && (!sub.id.listing() || !from.byTake(r)) &&
-				from.mustCount(sub, r, step{nanos: never, position: beyond}, k)
-		})
-		if j >= 0 {
-			r := sub.reads.closed[j]
-			h.reads = append(h.reads, read{span: k.span, subject: sub.id, op: k.op, version: r.version, sure: true, copied: true, original: r})
-		}
-	}
 	for shard, questions := range from.parts {
 		for q, reads := range questions {
 			for _, r := range reads.closed {

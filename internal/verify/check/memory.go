@@ -67,7 +67,7 @@ func (c *checker) buildMemory(s *session) *memory {
 			reads = append(reads, m.refusalReads(id)...)
 		}
 	}
-	reads = append(reads, s.heritage.reads...)
+	reads = c.appendCopied(reads, s)
 	var deciding, retiring []*commit
 	for _, cm := range s.commits {
 		if cm.verdict != unknown {

@@ -142,7 +142,7 @@ func (c *checker) violation(kind Kind, evidence []opID, format string, args ...a
 }
 
 func (c *checker) report() *Report {
-	r := &Report{Ops: c.rowCount, Sessions: len(c.sessions), Found: c.findings.found, Excused: map[string]int{}}
+	r := &Report{Ops: c.rowCount, Sessions: c.judged, Found: c.findings.found, Excused: map[string]int{}}
 	for i := range c.sessions {
 		n := c.sessions[i].counts
 		r.Reads += n.Reads

@@ -29,6 +29,9 @@ type Header struct {
 	ClockUncertainty time.Duration
 	// Declared is the same in all files of a run.
 	Declared []Declared
+	// Excerpt marks a file that has only commits. They tell a check of other files what became of
+	// the shards, and their own sessions are not judged.
+	Excerpt bool
 }
 
 // A Kind says what a request asked for.
@@ -156,6 +159,7 @@ func (h *Header) Fields(c *wire.Codec) {
 	if c.Added(1, h.Declared != nil) {
 		wire.Slice(c, &h.Declared)
 	}
+	h.Excerpt = c.Added(2, h.Excerpt)
 }
 
 // Fields implements wire.Message. It codes only the fields of the op's kind.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,10 +25,13 @@ type agent struct {
 	rng    *rand.Rand
 	seed   uint64
 	pace   pacer
+	number int
+	lead   *lead // if its group has a briefing
 
 	name, session         string
-	sessions, tasks, keys int // how many it has used
-	accepts               int // while measured
+	sessions, tasks, keys int  // how many it has used
+	accepts               int  // while measured
+	briefed               bool // its session has been forked from the lead's
 
 	// The current task. Its first len(drafts) shards are the ones to write.
 	shards []shard
@@ -54,14 +58,27 @@ const (
 func newAgent(s *Swarm, g *group, number int) *agent {
 	seed := s.Workload.Seed ^ xxh3.HashString(g.name+"."+strconv.Itoa(number))
 	a := &agent{
-		client: client{Swarm: s, habits: g.Group, home: number % len(s.nodes)},
+		client: client{Swarm: s, habits: g.Group, home: number % len(s.nodes), private: g.private},
 		group:  g, ledger: g.ledgers[number/s.Parts%len(g.ledgers)],
-		rng: rand.New(rand.NewPCG(seed, 1)), seed: seed,
+		rng: rand.New(rand.NewPCG(seed, 1)), seed: seed, number: number,
 		name: g.name + "." + strconv.Itoa(number) + "." + s.id,
 	}
-	a.onFailure = func(kind string) { a.ledger.note(a.elapsed(), func(t *Tally) { t.fail(kind) }) }
+	a.onFailure = func(r *request, kind string) { a.count(r, a.elapsed(), func(t *Tally) { t.fail(kind) }) }
+	if g.Balanced {
+		a.home = a.rng.IntN(len(s.nodes))
+	}
+	if len(g.leads) > 0 {
+		a.lead = g.leads[number/s.Parts/agentsPerLead]
+	}
 	a.pace = newPacer(s, g.Group, a.rng)
 	return a
+}
+
+// count enters a request's fate in the report, and in any timeline.
+func (a *agent) count(r *request, at time.Duration, change func(*Tally)) {
+	if a.ledger.note(at, change); a.group.byNode != nil {
+		a.group.byNode[r.node].note(at, change)
+	}
 }
 
 // run takes on one task after another until the run ends.
@@ -82,7 +99,7 @@ func (a *agent) run() {
 		if end == finished && a.habits.Reset && !a.reset() {
 			end = abandoned
 		}
-		if end != finished || a.namesEachTask() {
+		if end != finished || a.namesEachTask() || a.habits.SessionTasks > 0 && a.rng.IntN(a.habits.SessionTasks) == 0 {
 			a.newSession()
 		}
 		a.pace.rest()
@@ -98,7 +115,7 @@ func (a *agent) close() {
 
 func (a *agent) attempt() ending {
 	switch {
-	case a.receipt == "" && !a.readAll():
+	case !a.takeBriefing(), a.receipt == "" && !a.readAll():
 		return abandoned
 	case len(a.drafts) == 0:
 		return finished
@@ -152,7 +169,11 @@ func (a *agent) chooseTask() {
 			}
 		}
 	}
-	draw(g.Writes, g.writeTo, g.WriteSkew)
+	if g.Assigned {
+		add(shard{g.writeTo, a.number * g.writeTo.Shards / g.Agents})
+	} else {
+		draw(g.Writes, g.writeTo, g.WriteSkew)
+	}
 	a.drafts = slices.Grow(a.drafts[:0], len(a.shards))[:len(a.shards)]
 	if f := g.alwaysRead; f != nil {
 		for number := range f.Shards {
@@ -223,7 +244,7 @@ func (a *agent) fetchWith(c *client, r *request) bool {
 	due := a.elapsed() - a.pace.late
 	c.send(r)
 	now := a.elapsed()
-	a.ledger.note(now, func(t *Tally) { t.read(&r.op, now-due) })
+	a.count(r, now, func(t *Tally) { t.read(r, now-due) })
 	return answered(&r.op)
 }
 
@@ -328,7 +349,7 @@ func (a *agent) swapDrafts(i, j int) {
 }
 
 func (a *agent) newClient(home int) *client {
-	return &client{Swarm: a.Swarm, habits: a.habits, home: home, onFailure: a.onFailure}
+	return &client{Swarm: a.Swarm, habits: a.habits, home: home, onFailure: a.onFailure, private: a.private}
 }
 
 func (a *agent) prepare(from, to int) submission {
@@ -352,7 +373,7 @@ func (a *agent) submit(c *client, s *submission) {
 	due := a.elapsed() - a.pace.late
 	c.send(&s.request)
 	now := a.elapsed()
-	a.ledger.note(now, func(t *Tally) { t.commit(&s.op, now, now-due) })
+	a.count(&s.request, now, func(t *Tally) { t.commit(&s.request, now, now-due) })
 	twin.Wait()
 }
 
@@ -446,7 +467,7 @@ func (a *agent) namesEachTask() bool {
 
 func (a *agent) newSession() {
 	a.sessions++
-	a.session = a.name + "." + strconv.Itoa(a.sessions)
+	a.session, a.briefed = a.name+"."+strconv.Itoa(a.sessions), false
 }
 
 func (a *agent) newKey() string {

@@ -125,5 +125,5 @@ func (s *Swarm) shards(wanted func(shard) bool) iter.Seq[shard] {
 }
 
 func (s *Swarm) choreClient(home int, giveUp time.Duration) *client {
-	return &client{Swarm: s, habits: &Group{Timeout: 10 * time.Second, GiveUp: giveUp}, home: home, onFailure: func(string) {}}
+	return &client{Swarm: s, habits: &Group{Timeout: 10 * time.Second, GiveUp: giveUp}, home: home, onFailure: func(*request, string) {}}
 }

@@ -34,6 +34,9 @@ type request struct {
 	// baseOf, if set, asks for the changes in a rejection, and returns the text that a diff is made on. The texts that result are in changed.
 	baseOf  func(shard string) view
 	changed []string
+
+	node  int   // to which its first try went
+	bytes int64 // of the bodies of all its tries and their answers
 }
 
 // A client sends one request at a time, and records every try.
@@ -45,7 +48,8 @@ type client struct {
 	habits *Group
 	home   int // the node that it uses while that is up
 	// onFailure is told of each try that decided nothing.
-	onFailure func(kind string)
+	onFailure func(r *request, kind string)
+	private   bool // no other agent uses the shards that it writes
 
 	conn       *connection
 	idle       idlePool // if its habit is to reset idle connections
@@ -74,10 +78,11 @@ const (
 // with the node, as HTTP clients do, and so keeps its connection unless told to close it.
 // With MoveAfter429 it moves on then too, which costs the nodes a new connection for each refusal.
 func (c *client) send(r *request) {
-	if c.habits.RandomNode || c.nodes[c.home%len(c.nodes)].spared.Load() {
+	if c.habits.RandomNode || !c.willing(c.nodes[c.home%len(c.nodes)]) {
 		c.home = c.anyWilling()
 	}
 	at := c.home
+	r.node = c.firstUp(at)
 	began := c.clock.Nanos()
 	for tries := 0; ; tries++ {
 		at = c.firstUp(at)
@@ -97,11 +102,15 @@ func (c *client) send(r *request) {
 	}
 }
 
+func (c *client) willing(n *node) bool {
+	return !n.spared.Load() && (!c.habits.Balanced || !n.down.Load())
+}
+
 // anyWilling draws one of the nodes that want agents, or any node if none does.
 func (c *client) anyWilling() int {
 	chosen, willing := rand.IntN(len(c.nodes)), 0
 	for i, n := range c.nodes {
-		if n.spared.Load() {
+		if !c.willing(n) {
 			continue
 		}
 		willing++
@@ -135,7 +144,7 @@ func (c *client) try(n *node, r *request) {
 	if c.lastErr = c.connect(n); c.lastErr != nil {
 		n.down.Store(true)
 		op.EndNanos = c.clock.Nanos()
-		c.onFailure("unreachable") // nothing left, so there is nothing to record
+		c.onFailure(r, "unreachable") // nothing left, so there is nothing to record
 		return
 	}
 	op.StartNanos = c.clock.Nanos()
@@ -150,17 +159,17 @@ func (c *client) try(n *node, r *request) {
 	}
 	c.release(reusable && !r.drop)
 	if c.history != nil {
-		c.history.record(op)
+		c.history.record(op, c.private)
 	}
 	switch {
 	case errors.Is(err, errHungUp):
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
 		n.down.Store(true)
-		c.onFailure("timeout")
+		c.onFailure(r, "timeout")
 	case err != nil:
-		c.onFailure("lost")
+		c.onFailure(r, "lost")
 	case !answered(op):
-		c.onFailure(cmp.Or(op.Code, strconv.Itoa(op.Status)))
+		c.onFailure(r, cmp.Or(op.Code, strconv.Itoa(op.Status)))
 	}
 }
 
@@ -246,6 +255,7 @@ func (c *client) exchange(r *request) (reusable bool, err error) {
 	if err := answer.ReadLimitBody(c.conn.in, readgate.MaxCommitBytes); err != nil {
 		return false, err
 	}
+	r.bytes += int64(len(r.body) + len(answer.Body()))
 	c.interpret(r, answer)
 	return !answer.ConnectionClose() && !c.habits.NewConnections, nil
 }

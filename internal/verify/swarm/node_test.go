@@ -22,7 +22,7 @@ func TestAgentsSpreadOverTheNodesThatWantThem(t *testing.T) {
 		return n
 	}
 	member := refusing("/routez")
-	c := &client{Swarm: &Swarm{nodes: []*node{member, refusing(), refusing("/routez", "/readyz")}}}
+	c := &client{habits: &Group{}, Swarm: &Swarm{nodes: []*node{member, refusing(), refusing("/routez", "/readyz")}}}
 	ctx, stop := context.WithCancel(t.Context())
 	var watchers sync.WaitGroup
 	defer watchers.Wait()

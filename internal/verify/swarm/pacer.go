@@ -41,6 +41,9 @@ func newPacer(s *Swarm, g *Group, rng *rand.Rand) pacer {
 		p.period = time.Duration(periodSeconds / s.Workload.Load * float64(time.Second))
 		spread = p.period
 	}
+	if g.Briefing > 0 { // forks are dear, so they take all of the warm-up that leaves time for one attempt
+		spread = max(spread, s.Workload.Warmup-spread)
+	}
 	p.attemptDue = time.Duration(rng.Float64() * float64(max(spread, g.Ramp)))
 	return p
 }

@@ -85,6 +85,7 @@ func (s *Summary) rows() []row {
 	return []row{
 		{"agents", fmt.Sprint(s.Agents)},
 		{"reads/s", cell(true, "%.0f", s.ReadsPerSecond)},
+		{"MB/s", cell(true, "%.1f", s.MBPerSecond)},
 		{"attempts/s", cell(writes, "%.1f", s.AttemptsPerSecond)},
 		{"  offered", cell(writes && s.OfferedPerSecond > 0, "%.1f", s.OfferedPerSecond)},
 		{"accepts/s", cell(writes, "%.1f", s.AcceptsPerSecond)},

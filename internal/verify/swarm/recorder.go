@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -19,6 +20,7 @@ const (
 // up, and would show in the report as the servers' wait.
 type recorder struct {
 	history.Header
+	excerpt *history.Writer // nil if there is none
 	stripes []opStripe
 	full    chan []history.Op
 	empty   chan []history.Op
@@ -52,7 +54,10 @@ func newRecorder(w *history.Writer, header history.Header) *recorder {
 }
 
 // record copies op. It waits only if the history's disk is far behind.
-func (r *recorder) record(op *history.Op) {
+func (r *recorder) record(op *history.Op, private bool) {
+	if r.excerpt != nil && op.Kind == history.Commit && !private {
+		r.excerpt.Write(op)
+	}
 	kept := *op
 	kept.Writes = slices.Clone(op.Writes) // the only part that agents reuse
 	s := &r.stripes[rand.IntN(len(r.stripes))]
@@ -74,5 +79,8 @@ func (r *recorder) close() error {
 		r.full <- r.stripes[i].ops
 	}
 	close(r.full)
+	if r.excerpt != nil {
+		return errors.Join(<-r.done, r.excerpt.Close())
+	}
 	return <-r.done
 }

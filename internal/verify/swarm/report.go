@@ -84,6 +84,7 @@ type Summary struct {
 	ReadsPerSecond    float64          `json:"reads_per_second"`
 	AttemptsPerSecond float64          `json:"attempts_per_second"`
 	AcceptsPerSecond  float64          `json:"accepts_per_second"`
+	MBPerSecond       float64          `json:"mb_per_second"` // of bodies, both ways
 	ConflictRate      float64          `json:"conflict_rate"`
 	AttemptsPerAccept float64          `json:"attempts_per_accept"`
 	Rejections        map[string]int64 `json:"rejections"`
@@ -232,8 +233,8 @@ func (g *GroupReport) summary(warmupSeconds int) Summary {
 	s := Summary{
 		Agents: g.Agents, OfferedPerSecond: g.OfferedPerSecond,
 		ReadsPerSecond: float64(sum.Reads) / seconds, AttemptsPerSecond: attempts / seconds,
-		AcceptsPerSecond: float64(sum.Accepts) / seconds,
-		ConflictRate:     ratio(float64(total(sum.Rejections)), attempts), AttemptsPerAccept: ratio(attempts, float64(sum.Accepts)),
+		AcceptsPerSecond: float64(sum.Accepts) / seconds, MBPerSecond: float64(sum.Bytes) / 1e6 / seconds,
+		ConflictRate: ratio(float64(total(sum.Rejections)), attempts), AttemptsPerAccept: ratio(attempts, float64(sum.Accepts)),
 		Rejections: sum.Rejections, Errors: sum.Errors, Failed: sum.Failed,
 		Read: sum.ReadWaits.waits(), Commit: sum.CommitWaits.waits(), Task: sum.TaskWaits.waits(),
 	}

@@ -17,7 +17,7 @@ import (
 func savePart(t *testing.T, part int, accepts ...time.Duration) string {
 	g := &GroupReport{Agents: 1, Tallies: make([]Tally, 3), WritersByAccepts: map[int]int64{len(accepts): 1}}
 	for _, at := range accepts {
-		g.Tallies[at/time.Second].commit(&history.Op{Status: http.StatusOK}, at, at/100)
+		g.Tallies[at/time.Second].commit(&request{op: history.Op{Status: http.StatusOK}}, at, at/100)
 	}
 	text, _ := json.Marshal(Report{
 		Version: reportVersion, WarmupSeconds: 1, Seconds: 2, Parts: []int{part}, OfParts: 3, Groups: map[string]*GroupReport{"g": g},

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"runtime"
 	"slices"
@@ -36,7 +37,11 @@ type Config struct {
 	// agent, and seeds every Parts-th shard.
 	Part, Parts int
 	// History, if set, receives the record of all requests.
-	History          io.Writer
+	History io.Writer
+	// Excerpt, if set too, receives the commits that the other parts' histories need for their check.
+	Excerpt io.Writer
+	// Timeline, if set, receives a line for each second, as it ends. A Review reads those.
+	Timeline         io.Writer
 	ClockUncertainty time.Duration
 	// Direct says that no proxy stands before the nodes, so a connection always leads to one process.
 	// The history then bounds each node's doubt of when a request arrived.
@@ -62,6 +67,8 @@ type Swarm struct {
 	clock   history.Clock
 	history *recorder // nil if there is none
 
+	timelineErr error // the first failure to write it
+
 	start       time.Time // of the warm-up
 	interrupted atomic.Bool
 	// Finish sets finishing, and at the next whole second the run sets finished.
@@ -76,7 +83,10 @@ type group struct {
 	name                          string
 	readFrom, writeTo, alwaysRead *folder
 	ledgers                       []*ledger
-	office                        *office // of a team
+	byNode                        []*nodeLedger // if there is a timeline
+	office                        *office       // of a team
+	leads                         []*lead
+	private                       bool // as in client
 }
 
 // Open reaches the cluster and starts the history. The end of ctx interrupts
@@ -130,6 +140,9 @@ func Open(ctx context.Context, c Config) (*Swarm, error) {
 		if w, err = history.NewWriter(c.History, header); err == nil {
 			s.history = newRecorder(w, header)
 		}
+		if header.Excerpt = true; err == nil && c.Excerpt != nil {
+			s.history.excerpt, err = history.NewWriter(c.Excerpt, header)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -171,6 +184,9 @@ func (s *Swarm) learnScope() error {
 // workload's time is up. If it is interrupted, it reports the seconds so far.
 func (s *Swarm) Run(start time.Time) (*Report, error) {
 	groups, err := s.openGroups()
+	if err == nil {
+		err = s.brief(groups)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +208,9 @@ func (s *Swarm) Run(start time.Time) (*Report, error) {
 				running.Go((&planner{agent: a, office: g.office, signed: fmt.Sprintf(": a%d;", number)}).run)
 			}
 		}
+		for _, l := range g.leads {
+			running.Go(l.stayActive)
+		}
 		if g.office != nil {
 			running.Go(func() { newAgent(s, g, g.Agents).meddle(g.office) })
 		}
@@ -201,11 +220,12 @@ func (s *Swarm) Run(start time.Time) (*Report, error) {
 	if report.Seconds <= 0 {
 		return nil, errors.New("interrupted before the warm-up ended")
 	}
+	s.writeSecond(groups, report.WarmupSeconds+report.Seconds-1, math.MaxInt) // with the requests that were still in flight
 	for g, agents := range groups {
 		report.Groups[g.name] = g.report(agents, report.WarmupSeconds+report.Seconds, s.Workload.Load)
 	}
 	report.summarize()
-	return report, nil
+	return report, s.timelineErr
 }
 
 // Finish ends Run at the next whole second. It may be called from any goroutine.
@@ -234,6 +254,10 @@ func (s *Swarm) newGroup(name string, spec *Group) *group {
 	g := &group{
 		Group: spec, name: name,
 		readFrom: s.folders[spec.ReadFrom], writeTo: s.folders[spec.WriteTo], alwaysRead: s.folders[spec.AlwaysRead],
+		private: s.Workload.private(spec),
+	}
+	for i := 0; i < len(s.nodes) && s.Timeline != nil; i++ {
+		g.byNode = append(g.byNode, &nodeLedger{seconds: map[int]*Tally{}})
 	}
 	for range min(runtime.GOMAXPROCS(0), spec.Agents) {
 		g.ledgers = append(g.ledgers, &ledger{seconds: make([]Tally, s.length()/time.Second+1)})
@@ -259,6 +283,9 @@ func (s *Swarm) observe(groups map[*group][]*agent) *Report {
 		if r.Seconds >= 0 {
 			r.Servers, r.Swarm = servers.sample(), self.sample()
 		}
+		if second > 1 { // the last second's line waits for the run's end
+			s.writeSecond(groups, second-2, second-2)
+		}
 		if second > 0 {
 			var t Tally
 			for g := range groups {
@@ -280,9 +307,14 @@ func (g *group) addSecond(sum *Tally, second int) {
 	}
 }
 
+// offered returns the attempts a second that the timetable calls for from some of the group's agents.
+func (g *group) offered(agents int, load float64) float64 {
+	return g.Rate * load * float64(agents) / float64(g.Agents)
+}
+
 func (g *group) report(agents []*agent, seconds int, load float64) *GroupReport {
 	r := &GroupReport{Tallies: make([]Tally, seconds), Agents: len(agents)}
-	r.OfferedPerSecond = g.Rate * load * float64(len(agents)) / float64(g.Agents)
+	r.OfferedPerSecond = g.offered(len(agents), load)
 	var after Tally
 	for second := range g.ledgers[0].seconds {
 		if second < seconds {

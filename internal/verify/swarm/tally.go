@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"readgate/internal/verify/history"
 )
 
 // A Tally counts what happened in one second. Tallies add up without loss,
@@ -18,6 +16,7 @@ type Tally struct {
 	Rejections map[string]int64 `json:"rejections,omitempty"` // by code
 	Errors     map[string]int64 `json:"errors,omitempty"`     // tries that decided nothing, by cause
 	Failed     int64            `json:"failed,omitempty"`     // requests on which the agent gave up
+	Bytes      int64            `json:"bytes,omitempty"`      // of bodies, both ways
 	// Only a team counts these.
 	Tasks      int64 `json:"tasks,omitempty"` // that were finished
 	ModelCalls int64 `json:"model_calls,omitempty"`
@@ -34,25 +33,25 @@ const (
 	slotsPerSecond = int(time.Second / slot)
 )
 
-func (t *Tally) read(op *history.Op, wait time.Duration) {
+func (t *Tally) read(r *request, wait time.Duration) {
 	t.ReadWaits.add(wait)
-	if answered(op) {
+	if t.Bytes += r.bytes; answered(&r.op) {
 		t.Reads++
 	} else {
 		t.Failed++
 	}
 }
 
-func (t *Tally) commit(op *history.Op, at, wait time.Duration) {
+func (t *Tally) commit(r *request, at, wait time.Duration) {
 	t.CommitWaits.add(wait)
 	t.Attempts++
-	switch op.Status {
+	switch t.Bytes += r.bytes; r.op.Status {
 	case http.StatusOK:
 		t.Accepts++
 		i := at % time.Second / slot
 		t.AcceptSlots[i/64] |= 1 << (i % 64)
 	case http.StatusConflict:
-		increase(&t.Rejections, op.Code, 1)
+		increase(&t.Rejections, r.op.Code, 1)
 	default:
 		t.Failed++
 	}
@@ -63,7 +62,13 @@ func (t *Tally) fail(kind string) { increase(&t.Errors, kind, 1) }
 func (t *Tally) acceptedIn(slot int) bool { return t.AcceptSlots[slot/64]&(1<<(slot%64)) != 0 }
 
 func (t *Tally) add(other *Tally) {
+	t.addProgress(other)
+	t.addTrouble(other)
+}
+
+func (t *Tally) addProgress(other *Tally) {
 	t.Reads += other.Reads
+	t.Bytes += other.Bytes
 	t.Attempts += other.Attempts
 	t.Accepts += other.Accepts
 	t.Tasks += other.Tasks
@@ -71,7 +76,6 @@ func (t *Tally) add(other *Tally) {
 	addCounts(&t.Rejections, other.Rejections)
 	t.AcceptSlots[0] |= other.AcceptSlots[0]
 	t.AcceptSlots[1] |= other.AcceptSlots[1]
-	t.addTrouble(other)
 }
 
 // addTrouble adds the waits and the errors, but none of the progress.

@@ -72,6 +72,8 @@ type Group struct {
 	Parallel   int     `toml:"parallel"` // commits that they are shared out among, and that are sent at once
 	WriteTo    string  `toml:"write_to"`
 	WriteSkew  float64 `toml:"write_skew"`
+	Assigned   bool    `toml:"assigned"` // each agent always writes the same shard, and the folder is shared out evenly
+	Briefing   int     `toml:"briefing"` // reads with which each session begins, by a fork
 	Write      string  `toml:"write"`
 	Rewrites   float64 `toml:"rewrites"`    // share of writes that keep none of the text
 	WorkingSet int     `toml:"working_set"` // if set, each agent repeats this many tasks
@@ -89,7 +91,9 @@ type Group struct {
 	Team Team `toml:"team"`
 
 	Session        string        `toml:"session"`
-	Reset          bool          `toml:"reset"` // after each task
+	SessionTasks   int           `toml:"session_tasks"` // if set, a session ends after so many tasks on average
+	Balanced       bool          `toml:"balanced"`      // an agent starts on any node, and moves to any other when that is down
+	Reset          bool          `toml:"reset"`         // after each task
 	RandomNode     bool          `toml:"random_node"`
 	NewConnections bool          `toml:"new_connections"`
 	ResetIdle      time.Duration `toml:"reset_idle"` // a connection that lies idle so long is reset
@@ -121,6 +125,16 @@ func (w *Workload) declared() []history.Declared {
 		}
 	}
 	return nil
+}
+
+// private reports whether each of the group's agents writes a shard that no other agent uses.
+func (w *Workload) private(g *Group) bool {
+	for _, other := range w.Groups {
+		if other.ReadFrom == g.WriteTo || other.AlwaysRead == g.WriteTo || other != g && other.WriteTo == g.WriteTo {
+			return false
+		}
+	}
+	return g.Assigned && g.Listings == 0 && w.Folders[g.WriteTo].Shards >= g.Agents
 }
 
 func (g *Group) isTeam() bool { return g.Team != Team{} }
@@ -305,7 +319,7 @@ func (w *Workload) validate() error {
 	for _, name := range sortedKeys(w.Groups) {
 		g := w.Groups[name]
 		need(plainName.MatchString(name), "group %q: use letters, digits, - and _ in its name", name)
-		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet)) >= 0 &&
+		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet), float64(g.Briefing), float64(g.SessionTasks)) >= 0 &&
 			min(g.Think, g.Rest, g.Ramp, g.GiveUp, g.ResetIdle) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
 		if t := g.Team; g.isTeam() {
 			need(t.Specs >= 2 && t.Tasks > g.Agents && t.Skim >= 0 && 0 <= t.Slips && t.Slips <= 1 && g.Rate == 0,
@@ -317,6 +331,8 @@ func (w *Workload) validate() error {
 		need(g.Writes > 0 || g.Reads > 0, "group %s neither reads nor writes", name)
 		need(g.Writes == 0 || w.Folders[g.WriteTo] != nil, "group %s: write_to must name a folder", name)
 		need(g.Reads <= float64(g.Writes) || w.Folders[g.ReadFrom] != nil, "group %s: read_from must name a folder", name)
+		need(g.Briefing == 0 || w.Folders[g.ReadFrom] != nil && w.Folders[g.ReadFrom].Shards > 1, "group %s: a briefing needs read_from to name a folder of several shards", name)
+		need(!g.Assigned || g.Writes == 1, "group %s: assigned needs writes = 1", name)
 		need(g.AlwaysRead == "" || w.Folders[g.AlwaysRead] != nil, "group %s: always_read must name a folder", name)
 		need(slices.Contains([]string{writePost, writeContent, writeAppend, writeEdits, writeDelete}, g.Write),
 			"group %s: write must be post, content, append, edits or delete", name)
