@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/goccy/go-json/jsontext"
 )
 
 // A Shape is the declaration under which one PUT could be merged. Its texts are spelled as in the flags, and are empty where they do not apply.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	used "github.com/goccy/go-json/jsontext"
 
 	"readgate"
 )
@@ -22,7 +23,7 @@ func TestOnePassTellsJSONFromWhatIsNot(t *testing.T) {
 		}
 		want := jsontext.Value(content).IsValid()
 		_, isOutlined := newText(content).members()
-		pointer := []jsontext.Pointer{"/a/b/1/c", "/a/c", "/b/0", "/c", "/d"}[rng.IntN(5)]
+		pointer := []used.Pointer{"/a/b/1/c", "/a/c", "/b/0", "/c", "/d"}[rng.IntN(5)]
 		if isAnswered := newText(content).value(pointer).Status != NotJSON; isAnswered != want || isOutlined != want || newText(content).validJSON() != want {
 			t.Fatalf("%s is JSON: %t; but %s has an answer: %t, and it has an outline: %t", content, want, pointer, isAnswered, isOutlined)
 		}

@@ -3,7 +3,7 @@ package patch
 import (
 	"slices"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/goccy/go-json/jsontext"
 )
 
 // Clashes reports whether the patch throws away a change that its author has not seen. It takes three texts that Apply would take: the one that the author read,

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/goccy/go-json/jsontext"
 )
 
 // maxOpened bounds the members of all the objects and arrays that one patch takes apart. Each takes about 200 bytes.

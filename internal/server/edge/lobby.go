@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
+	"github.com/goccy/go-json/v2"
 
 	"readgate"
 	"readgate/internal/gateway/admission"

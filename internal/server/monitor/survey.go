@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
+	"github.com/goccy/go-json/v2"
 
 	"readgate"
 	"readgate/internal/core/cluster"
