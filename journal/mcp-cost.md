@@ -31,6 +31,9 @@ fastjson is fastest on prose because it checks neither UTF-8 nor escapes, so we 
 and does not refuse a name that comes twice. goccy's `v2` has the interface and the rules of the library that we used, so every refusal could stay as it was.
 Our own escaper is gone. The swarm, the simulation and the tests keep the first library, so that a fault of one does not hide on both sides.
 
+Parts, patches and merges later moved to goccy's too, so a node has one library beside the standard one. In four alternating runs on a busy machine neither was faster: a pointer in 64 KiB took 179 to 322 µs before and 239 to 371 after, and a patch of 14 KB 91 to 180 and 112 to 135.
+Half a million fuzzed texts gave the same tokens, offsets and pointers in both.
+
 ## What each step gained
 `BenchmarkCall` in `mcpapi` times a whole call against a gateway that costs nothing. These are single runs with 15 KB of prose, in µs, on a busy machine.
 

@@ -198,7 +198,8 @@ func s3Bodies(t *testing.T, ann, _ signer) {
 	ann.do("PUT", "/bodies/a", chunk(2*readgate.MaxShardBytes), streamed[0], "Expect: 100-continue").is(400, "EntityTooLarge", "4194304")
 	a := ann.do("GET", "/bodies/a", "", "X-Amz-Checksum-Mode: ENABLED").ok()
 	equal(t, "the object", a.body+" "+a.header.Get("X-Amz-Checksum-Crc32"), "123456789 y/Q5Jg==")
-	ann.do("PUT", "/bodies/a", chunk(readgate.MaxShardBytes), streamed[:2]...).ok()
+	// A client that is slow to close after such a refusal casts a doubt on its next stream for that shard.
+	ann.do("PUT", "/bodies/largest", chunk(readgate.MaxShardBytes), streamed[:2]...).ok()
 }
 
 func s3NotServed(t *testing.T, ann, _ signer) {
