@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -99,7 +100,14 @@ func (a *adviser) consider(remedy Remedy, count, of int, what string) *Advice {
 // set adds a setting for the subject to some advice, which may be nil. No flag can name a shard that has one of its own signs.
 func (a *adviser) set(advice *Advice, name, value string) {
 	if advice != nil && !strings.ContainsAny(a.Name, "=*,") {
-		advice.Settings[name] = strings.TrimSuffix(a.Name+"="+value, "=")
+		advice.Settings[name] = a.Name + "=" + value
+	}
+}
+
+// setParts names the subject's folder, if it has one. A report lists only the busiest shards, and their neighbours would be next.
+func (a *adviser) setParts(advice *Advice) {
+	if folder, _ := path.Split(a.Name); advice != nil && !strings.ContainsAny(a.Name, "=*,") {
+		advice.Settings[cluster.Parts] = cmp.Or(folder, a.Name)
 	}
 }
 
@@ -125,7 +133,7 @@ func advise(s *Shard, rules *cluster.Rules, allWasted int) []Advice {
 		why = "sampled losers only read it, and under a quarter of it had changed"
 	}
 	if found := a.consider(Parts, s.Apart+s.Slight, s.Sampled, why); !rules.Parts.Match(s.Name) {
-		a.set(found, cluster.Parts, "")
+		a.setParts(found)
 	}
 	if spared := a.considerDeclaring(); !rules.Merges.Declare(s.Name) { // which gets no turns
 		a.consider(Patience, s.NoTurn, s.Wasted, "losers could not be held until their turn")

@@ -64,7 +64,9 @@ func choose(choices, stored, more cluster.Choices) bool {
 		if name == cluster.Parts {
 			separator = ","
 		}
-		next[name] = strings.TrimPrefix(next[name]+separator+value, separator)
+		if !slices.Contains(strings.Split(next[name], separator), value) {
+			next[name] = strings.TrimPrefix(next[name]+separator+value, separator)
+		}
 	}
 	if len(more) == 0 || next.Check() != nil {
 		return false

@@ -161,6 +161,21 @@ func TestTheCommandsKeepEveryEarlierSetting(t *testing.T) {
 	})
 }
 
+func TestPartsAreAdvisedOnceForAFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := waste.New(texts{"a\nb\nc\nd\n", "A\nb\nc\nd\n"})
+		go l.Run(t.Context())
+		for i := range 8 {
+			name := []string{"specs/1", "specs/2"}[i%2]
+			l.Add(&waste.Loss{Stale: stale(name), Writes: []readgate.Write{{Shard: name, Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "d", New: "D"}}}}})
+			time.Sleep(time.Second)
+		}
+		if got := waste.Merge(5, &cluster.Settings{}, l.Recent()).Commands; len(got) != 1 || got[0].Text != "readgate cluster set --parts 'specs/'" {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
 func TestWasteByHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := waste.New(nil)
