@@ -239,7 +239,7 @@ When all 120 processes were killed and started again, they were ready within abo
 
 ### Idle agents
 
-These are from [`bench/idle`](../bench/README.md#idle-agents), with three nodes on seven cores.
+These are from `bench/idle`, with three nodes on seven cores.
 
 | 13,000 launchers in `?wait=300`, on one node | |
 |---|---|
@@ -264,7 +264,7 @@ A read of a shard that has long been idle costs about 130 µs more.
 
 A rebuild fetches 380 to 730 MB/s of large bodies or tombstones on an idle cluster, and 170 to 520 under load. Small shards come at 80,000 to 160,000 a second.
 A peer whose cores are nearly full gives it a quarter of one. Leave cores to spare all the same: on full ones, agents' p99 during a rebuild was past 100 ms for reads and 250 for commits.
-These figures are from [`bench/rebuild`](../bench/README.md#rebuilds-and-many-shards), with three nodes on 7 cores and one disk. The [journal](rebuilds.md) has the runs.
+These figures are from `bench/rebuild`, with three nodes on 7 cores and one disk. The [journal](rebuilds.md) has the runs.
 
 ### Over days
 
@@ -273,7 +273,7 @@ At the peak, with a session for each task, that is 1.4 billion a day, and 7.5 GB
 Retiring an [epoch](../docs/access.md#epochs) frees all of its tombstones. Nothing else can: with bounded storage, some used name would have to pass for new.
 
 A commit looks up either its session's name or its key, and both after a restore, or in epoch 0 after an upgrade from format 6. That reads no file at first, then one page, and two once a node has 6 billion tombstones, with the default memory.
-In [`bench/age`](../bench/README.md#age) a month of them, kept out of the page cache, cost 3% more CPU for each accept over six pairs of runs, and 22% in the worst. The p99 of commits stayed at about 20 ms. [The journal](tombstones.md#with-each-commit-in-a-batch-of-its-own) has each run.
+In `bench/age` a month of them, kept out of the page cache, cost 3% more CPU for each accept over six pairs of runs, and 22% in the worst. The p99 of commits stayed at about 20 ms. [The journal](tombstones.md#with-each-commit-in-a-batch-of-its-own) has each run.
 A pruned name that is reset takes about 50 bytes of the database until it is pruned again.
 
 Each stored session and each held outcome takes 2 bytes of memory, up to a thirtieth of `--memory` in all. With 5.5 GiB that is about 90 million, and an hour's outcomes at the peak are 29 million.
@@ -281,7 +281,7 @@ With several times as many, each new name or key costs reads from the disk. So r
 Sessions that end empty, by a reset or in scope `commit`, are so small that the default budget holds 330 million. With a name for each task in that way, set `--session-budget` to 4 GiB or less.
 
 The database takes more disk than its records count for, since it drops [whole pages and files](../docs/design/replicas.md#pages). Allow twice the sessions and outcomes, and 3 GB more at the peak.
-A node writes about 3.6 KB for each attempt at the peak, by [`bench/writes`](../bench/README.md#bytes-written).
+A node writes about 3.6 KB for each attempt at the peak, by `bench/writes`.
 
 ### A model of 350 servers
 
@@ -297,7 +297,7 @@ A node writes about 3.6 KB for each attempt at the peak, by [`bench/writes`](../
 | 96 nodes with partitions | 45 KB out | 275,000 |
 
 So expect **about 165,000 attempts a second**, and perhaps only 105,000 with a million sessions. Hot shards would end it sooner.
-In [`bench/claims`](../bench/README.md#claims), three such members with stand-in relays ordered 179,000 to 231,000 at most, and kept up with 160,000 in four steps of eight.
+In `bench/claims`, three such members with stand-in relays ordered 179,000 to 231,000 at most, and kept up with 160,000 in four steps of eight.
 Beyond that, give separate teams separate clusters: only shards that one session reads together need one order.
 
 ## Overload
@@ -610,7 +610,7 @@ AMD EPYC. There were 20,000 shards of text, of 2 to 50 KB and 300 MB in all, and
 | `ls` | 0.04 to 0.06 |
 | `get`, `put`, `history`, `diff` | under 0.03 |
 
-In one run of [`bench/history`](../bench/README.md#history) with the default limits, a session's 61 changes were found in 0.3 s, and 60 undone in 0.4 s, after ten minutes and 2.6 million commits.
+In one run of `bench/history` with the default limits, a session's 61 changes were found in 0.3 s, and 60 undone in 0.4 s, after ten minutes and 2.6 million commits.
 Its three nodes shared 7 cores of a busy AMD EPYC, with their data in memory. They were offered the peak, and carried 61% of it.
 
 ## Continuous backups

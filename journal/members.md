@@ -21,7 +21,7 @@ The plan to build relays stands. Their ceiling is three to four times today's, a
 
 ## The method
 
-[`bench/claims`](../bench/claims/main.go) runs three real members, with Raft, synced logs and TLS. Twelve stand-in relays each send a parcel every 5 ms for 18 gateways, to the leader and to both followers.
+`bench/claims` runs three real members, with Raft, synced logs and TLS. Twelve stand-in relays each send a parcel every 5 ms for 18 gateways, to the leader and to both followers.
 335 more nodes send heartbeats. A million agents make 7.5 reads, 1.2 deliveries and a commit each, on ten million shards, and the leader rejects 27% of those commits itself.
 Each relay is the only writer of its share of the shards, so it checks every version and every accept that concerns one: 3 to 6 million in each step.
 

@@ -3,13 +3,11 @@ package rig
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"syscall"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica"
@@ -29,17 +26,9 @@ const (
 	// marksPerDay is what the peak leaves for good: a key's tombstone and a name's for each of 8,000 attempts a second.
 	marksPerDay  = 2 * 8000 * 24 * 60 * 60
 	bytesPerMark = 6 // or a little less
-	// Witnesses is how many sessions an aged cluster has pruned, and how many others have used the key "k", that have names.
-	Witnesses = 100
 	// evictEvery lets under one lookup in a hundred find its page, if the files take 10 GB.
 	evictEvery = time.Second
 )
-
-// PrunedWitness returns the name of one of the first.
-func PrunedWitness(i int) string { return fmt.Sprint("aged-pruned-", i) }
-
-// SpentWitness returns the name of one of the others.
-func SpentWitness(i int) string { return fmt.Sprint("aged-spent-", i) }
 
 // A past is invented tombstones for some partitions. A cluster's partitions are linked to them in turn.
 // A tombstone does not say which partition it is of, so a node cannot tell; the page cache can.
@@ -70,13 +59,6 @@ func (r *Rig) invent(ctx context.Context, memoryBytes int64) error {
 	if err != nil {
 		return err
 	}
-	var known tombstone.Marks
-	for i := range Witnesses {
-		spent := readgate.SessionID(SpentWitness(i))
-		known = append(known, tombstone.MarkOf(readgate.SessionID(PrunedWitness(i)), tombstone.PrunedName),
-			tombstone.MarkOf(spent, tombstone.UnlistedKeys), tombstone.MarkOf(readgate.KeyID(spent, "k"), tombstone.UsedKey))
-	}
-	slices.Sort(known)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range distinct {
@@ -84,7 +66,7 @@ func (r *Rig) invent(ctx context.Context, memoryBytes int64) error {
 			if r.past.sets[i], err = store.Load(i, nil); err != nil {
 				return err
 			}
-			return r.past.sets[i].Invent(ctx, count, (float64(i)+0.5)/float64(distinct), known)
+			return r.past.sets[i].Invent(ctx, count, (float64(i)+0.5)/float64(distinct))
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -122,8 +104,8 @@ func (r *Rig) age(ctx context.Context, c *Cluster) error {
 	return errors.Join(err, os.Remove(c.File()))
 }
 
-// KeepCold drops the files that match a pattern from the page cache, again and again, until ctx ends.
-func KeepCold(ctx context.Context, pattern ...string) {
+// keepCold drops the files that match a pattern from the page cache, again and again, until ctx ends.
+func keepCold(ctx context.Context, pattern ...string) {
 	for more := true; more; more = wait.For(ctx, evictEvery) {
 		paths, _ := filepath.Glob(filepath.Join(pattern...)) // the pattern is good
 		for _, path := range paths {

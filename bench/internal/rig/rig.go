@@ -93,8 +93,6 @@ type Cluster struct {
 	swarm.Cluster
 	Dir  string
 	Halt func() // ends its processes
-	// ReadyAfter is how long its last start took.
-	ReadyAfter time.Duration
 }
 
 // Stop ends the cluster's processes and deletes its data.
@@ -141,9 +139,9 @@ func (r *Rig) startIn(ctx context.Context, name, dir string, argv []string) (*Cl
 	defer logFile.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	if r.Cold && r.past != nil {
-		go KeepCold(ctx, r.past.dir, "*")
+		go keepCold(ctx, r.past.dir, "*")
 	}
-	cmd, began := Pinned(ctx, r.ServerCPUs, argv...), time.Now()
+	cmd := Pinned(ctx, r.ServerCPUs, argv...)
 	cmd.Stdout, cmd.Stderr = logFile, logFile
 	exited := make(chan struct{})
 	var exitErr error
@@ -165,7 +163,7 @@ func (r *Rig) startIn(ctx context.Context, name, dir string, argv []string) (*Cl
 			err = errors.New("it never became ready")
 		case <-time.After(100 * time.Millisecond):
 			if described, err := swarm.ReadCluster(c.File()); err == nil {
-				c.Cluster, c.ReadyAfter = described, time.Since(began)
+				c.Cluster = described
 				return c, nil
 			}
 		}

@@ -12,9 +12,9 @@ import (
 
 // Benchmarks use these to give a cluster in seconds the tombstones of weeks. The store must not be running.
 
-// Invent gives a new set about so many random marks of epoch 0, and the known ones, which are sorted. The runs are
+// Invent gives a new set about so many random marks of epoch 0. The runs are
 // those that Tidy would have left on a node with every partition, at a phase, from 0 to 1, of the cycle of merges.
-func (s *Set) Invent(ctx context.Context, count int64, phase float64, known Marks) error {
+func (s *Set) Invent(ctx context.Context, count int64, phase float64) error {
 	brought := 2 * float64(s.store.youngLimit()) / cluster.MaxPartitions
 	young, second := min(float64(count), phase*brought), 0.0
 	if float64(count) > maxRewrite*brought {
@@ -34,7 +34,7 @@ func (s *Set) Invent(ctx context.Context, count int64, phase float64, known Mark
 		if err != nil {
 			return err
 		}
-		var random, marks Marks
+		var random Marks
 		// The gaps between sorted random numbers are exponential.
 		for part := range parts(int64(size)) {
 			random = random[:0]
@@ -46,7 +46,7 @@ func (s *Set) Invent(ctx context.Context, count int64, phase float64, known Mark
 				at += gap
 				random = append(random, at&^2) // half are keys, and half names
 			}
-			marks = union(marks[:0], slices.DeleteFunc(slices.Compact(random), func(m Mark) bool { return m < part.First }), known.within(part))
+			marks := slices.DeleteFunc(slices.Compact(random), func(m Mark) bool { return m < part.First })
 			if err = errors.Join(w.add(marks), ctx.Err()); err != nil {
 				break
 			}
@@ -54,7 +54,7 @@ func (s *Set) Invent(ctx context.Context, count int64, phase float64, known Mark
 		if err := w.finish(err); err != nil {
 			return err
 		}
-		w.run.old, known = i < 2, nil
+		w.run.old = i < 2
 		p.install(merge{}, w.run, nil)
 	}
 	return nil

@@ -11,7 +11,7 @@ func onDisk(b *testing.B, marks int64) *rig {
 	r := newRig(b, 0)
 	r.files, r.dir = vfs.Default, b.TempDir()
 	r.open()
-	r.must(r.Invent(b.Context(), marks, 0, nil))
+	r.must(r.Invent(b.Context(), marks, 0))
 	return r
 }
 
