@@ -99,8 +99,8 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader, decode
 		if r == nil || e.Kind == event.KindSentSet || !allNeedIt && r.progress.Load().index >= index {
 			return
 		}
-		// A cutoff must find the sessions' events that came before it.
-		if len(at.events) == eventsAtOnce || e.Kind == event.KindPrune {
+		// A cutoff or a retirement must find the sessions' events that came before it.
+		if len(at.events) == eventsAtOnce || e.Kind == event.KindPrune || e.Kind == event.KindSpent {
 			s.applyEvents(at, &batch.Header)
 		}
 		s.expect(r, e)
