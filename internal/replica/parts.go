@@ -17,7 +17,7 @@ import (
 // and each later one has the events that one checkpoint found. Its record in the table of
 // sessions is then only a summary, and a replica that nobody asks never reads more than that.
 //
-// Once the later parts come to half of the first, the state is written whole again. That bounds
+// Once the later parts are as large as the first, the state is written whole again. That bounds
 // the time that loading takes, and spreads the cost of the rewrite over many events.
 //
 // The events in parts change nothing but the state. Whatever depends on more of the replica,
@@ -121,7 +121,7 @@ func (s *cachedSession) appendToParts(events []deferred) bool {
 		}
 		d.Fields(&c)
 	}
-	if p.count >= maxParts || p.laterBytes+int64(len(c.Buffer())) > max(p.firstBytes/2, minLaterBytes) {
+	if p.count >= maxParts || p.laterBytes+int64(len(c.Buffer())) > max(p.firstBytes, minLaterBytes) {
 		p.rewrite = true
 		return false
 	}

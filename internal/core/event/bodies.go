@@ -297,9 +297,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 	if c.Added(11, d.Echoed != 0) {
 		wire.Int(c, &d.Echoed)
 	}
-	if c.Added(12, d.Handoff != nil) {
-		wire.Optional(c, &d.Handoff)
-	}
+	d.handoffFields(c, 12, 50)
 	d.Remembered = c.Added(13, d.Remembered)
 	d.SparesForgiven = c.Added(14, d.SparesForgiven)
 	if c.Added(15, len(d.Bases) > 0) {
@@ -550,7 +548,7 @@ func (s *Spent) Fields(c *wire.Codec) {
 // Subject codes a subject.
 func Subject(c *wire.Codec, s *readgate.Subject) {
 	c.String(&s.Name)
-	subjectKind(c, s)
+	SubjectKind(c, s)
 }
 
 // RevisionNames returns the start of an encoded Revision, which is its Shard and its Session.

@@ -60,6 +60,39 @@ func (h *Handoff) Fields(c *wire.Codec) {
 	wire.Int(c, &h.Inherited)
 }
 
+// copiesFields codes the copies of a decision of version 9, as a group of its added fields. Each is given by how
+// it differs from the one before, which takes two fifths of the bytes. The Handoff has been coded without them.
+func (h *Handoff) copiesFields(c *wire.Codec) {
+	var names SortedTexts
+	before := new(Copy)
+	for i := range wire.Len(c, &h.Copies) {
+		r := &h.Copies[i]
+		names.string(c, &r.Subject.Name)
+		SubjectKind(c, &r.Subject)
+		NumberAfter(c, &r.Version, before.Version)
+		NumberAfter(c, &r.AsOf, before.AsOf)
+		Answer(c, r.Subject, &r.Answer)
+		c.Bool(&r.Empty)
+		before = r
+	}
+}
+
+// handoffFields codes a decision's Handoff, as groups of its added fields.
+func (d *Decision) handoffFields(c *wire.Codec, group, copiesGroup uint8) {
+	first, apart := d.Handoff, d.Handoff != nil && len(d.Handoff.Copies) > 0 && d.Version >= 9
+	if apart {
+		first = &Handoff{Kept: first.Kept, Pruned: first.Pruned, Inherited: first.Inherited}
+	}
+	if c.Added(group, first != nil) {
+		if wire.Optional(c, &first); c.Reading() {
+			d.Handoff = first
+		}
+	}
+	if d.Handoff != nil && c.Added(copiesGroup, apart) {
+		d.Handoff.copiesFields(c)
+	}
+}
+
 // reserveFields codes the copies' marks, as a group of its decision's added fields. It may be called on nil.
 func (h *Handoff) reserveFields(c *wire.Codec, group uint8) {
 	if h != nil && c.Added(group, slices.ContainsFunc(h.Copies, func(r Copy) bool { return r.Reserve != nil })) {

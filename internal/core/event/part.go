@@ -30,8 +30,8 @@ func Answer(c *wire.Codec, of readgate.Subject, answer *readgate.Digest) {
 	}
 }
 
-// subjectKind codes all of a subject but its name. Format 6 had only the first two kinds.
-func subjectKind(c *wire.Codec, s *readgate.Subject) {
+// SubjectKind codes all of a subject but its name. Format 6 had only the first two kinds.
+func SubjectKind(c *wire.Codec, s *readgate.Subject) {
 	const listing, asked uint8 = 1, 2 // a search is both, and a whole shard neither
 	var kind uint8
 	if s.Listing {

@@ -54,36 +54,48 @@ func (s *staleColumns) Fields(c *wire.Codec) {
 			before = &list[i]
 		}
 	}
-	column(func(this, before *readgate.Stale) { textAfter(c, &this.Name, before.Name) })
-	column(func(this, before *readgate.Stale) { textAfter(c, &this.By, before.By) })
-	column(func(this, before *readgate.Stale) { positionAfter(c, &this.Version, before.Version) })
-	column(func(this, before *readgate.Stale) { positionAfter(c, &this.Current, before.Current) })
-	column(func(this, _ *readgate.Stale) { subjectKind(c, &this.Subject); c.Bool(&this.Carried) })
+	var names, writers SortedTexts
+	column(func(this, _ *readgate.Stale) { names.string(c, &this.Name) })
+	column(func(this, _ *readgate.Stale) { writers.string(c, &this.By) })
+	column(func(this, before *readgate.Stale) { NumberAfter(c, &this.Version, before.Version) })
+	column(func(this, before *readgate.Stale) { NumberAfter(c, &this.Current, before.Current) })
+	column(func(this, _ *readgate.Stale) { SubjectKind(c, &this.Subject); c.Bool(&this.Carried) })
 }
 
-// textAfter codes the length of the start that a text shares with the one before, and then the rest.
-func textAfter(c *wire.Codec, text *string, before string) {
+// SortedTexts codes each text of a list as the length of the start that it shares with the one before, and then the rest.
+type SortedTexts struct{ last []byte }
+
+// Next codes a text, and returns it in memory that is good until the next call.
+func (l *SortedTexts) Next(c *wire.Codec, text string) []byte {
 	shared := 0
-	for shared < min(len(*text), len(before)) && (*text)[shared] == before[shared] {
+	for shared < min(len(text), len(l.last)) && text[shared] == l.last[shared] {
 		shared++
 	}
-	rest := (*text)[shared:]
-	wire.Int(c, &shared)
-	c.String(&rest)
-	switch {
-	case !c.Reading():
-	case shared < 0 || shared > len(before):
+	if wire.Int(c, &shared); !c.Reading() {
+		c.String(new(text[shared:]))
+		l.last = append(l.last[:shared], text[shared:]...)
+		return l.last
+	}
+	var rest []byte
+	if c.Bytes(&rest); shared < 0 || shared > len(l.last) {
 		c.Fail()
-	default:
-		*text = before[:shared] + rest
+		return nil
+	}
+	l.last = append(l.last[:shared], rest...)
+	return l.last
+}
+
+func (l *SortedTexts) string(c *wire.Codec, text *string) {
+	if next := l.Next(c, *text); c.Reading() {
+		*text = string(next)
 	}
 }
 
-// positionAfter codes the bits in which a position differs from the one before.
-func positionAfter(c *wire.Codec, at *readgate.Position, before readgate.Position) {
-	changed := *at ^ before
+// NumberAfter codes the bits in which a number differs from the one before.
+func NumberAfter[T readgate.Position | RequestID](c *wire.Codec, n *T, before T) {
+	changed := *n ^ before
 	wire.Int(c, &changed)
 	if c.Reading() {
-		*at = changed ^ before
+		*n = changed ^ before
 	}
 }

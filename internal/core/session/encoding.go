@@ -85,18 +85,70 @@ func (s *State) StoredFloor() readgate.Position {
 // SetFloor tells a state that has just been read back what StoredFloor was when it was written.
 func (s *State) SetFloor(floor readgate.Position) { s.floor = floor }
 
+// From version 9 on, a list of minShortened records or more is coded as an empty one. The group shortenedGroup then has them in their short form.
+const minShortened, shortenedGroup = 32, 70
+
 // pagesFields codes the records as one list.
 func (s *State) pagesFields(c *wire.Codec) {
+	var short shortForm
 	if c.Reading() {
 		s.pages = pages{}
 		s.recordsFields(c, wire.Len(c, &s.pages.first.records))
+		if len(s.pages.first.records) == 0 && c.Added(shortenedGroup, false) {
+			short.recordsFields(c, &s.annex, wire.Len(c, &s.pages.first.records))
+		}
 		s.split(0)
 		s.limitBytes = 2*s.annexBytes() + slackBytes
 		return
 	}
-	wire.Int(c, new(s.pages.count()))
+	count := s.pages.count()
+	shortened := s.version >= 9 && count >= minShortened
+	if shortened {
+		wire.Int(c, new(0))
+		c.Added(shortenedGroup, true)
+	}
+	wire.Int(c, &count)
 	for p := range s.pages.all() {
-		s.recordsFields(c, p.records)
+		if shortened {
+			short.recordsFields(c, &s.annex, p.records)
+		} else {
+			s.recordsFields(c, p.records)
+		}
+	}
+}
+
+// A shortForm codes what recordFields does in under half of the bytes, by how each record differs from one before it.
+type shortForm struct {
+	names event.SortedTexts
+	// Fetches are alike, and so are copies, but the two are not.
+	lastFetched, lastOther record
+}
+
+func (f *shortForm) recordsFields(c *wire.Codec, a *annex, records []record) {
+	for i := range records {
+		r := &records[i]
+		var subject readgate.Subject
+		if !c.Reading() {
+			subject = a.subject(r)
+		}
+		answer := a.answer(r)
+		subject.Name = borrow(f.names.Next(c, subject.Name))
+		event.SubjectKind(c, &subject)
+		if event.Answer(c, subject, &answer); c.Reading() {
+			*r = a.about(subject, record{})
+			a.setAnswer(r, answer)
+		}
+		before := &f.lastOther
+		if c.Bool(&r.fetched); r.fetched {
+			before = &f.lastFetched
+		}
+		event.NumberAfter(c, &r.version, before.version)
+		event.NumberAfter(c, &r.first, before.first)
+		event.NumberAfter(c, &r.last, before.last)
+		event.NumberAfter(c, &r.decided, before.decided)
+		event.NumberAfter(c, &r.requestID, before.requestID)
+		event.NumberAfter(c, &r.began, before.began)
+		*before = *r
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
 
@@ -216,8 +217,9 @@ func TestAnOverwriteKeepsAStaleReadThatOnlyA304Replaced(t *testing.T) {
 }
 
 func TestALargeSessionIsReadBackWithEachGroundInItsPlace(t *testing.T) {
-	for others := range 4 * pageRecords {
-		a := newAgent()
+	for n := range 8 * pageRecords {
+		a, others := newAgent(), n/2
+		a.version = cluster.Version(8 + n%2) // which are stored in different forms
 		for i := others - 1; i >= 0; i-- { // backward, so that its pages end elsewhere than those of a state that is read back
 			a.read(fmt.Sprintf("zone%03d", i), 0)
 		}

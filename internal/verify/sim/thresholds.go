@@ -31,6 +31,9 @@ var thresholdEdits = []edit{
 	// A few writes in a searched folder are more than the leader names.
 	{sequencerPackage, "maxWritten = 1024", "maxWritten = 2"},
 
+	// A few reads are enough to be stored in the short form.
+	{"readgate/internal/core/session", "minShortened, shortenedGroup = 32,", "minShortened, shortenedGroup = 4,"},
+
 	// A few dozen tombstones fill a page, and the memory for them.
 	{tombstonePackage, "pageBytes    = 4096", "pageBytes = 128"},
 	{tombstonePackage, "s := &Store{Options: options,", "options.MemoryBytes >>= 11; s := &Store{Options: options,"},
