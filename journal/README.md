@@ -120,6 +120,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
 | | [few-servers](few-servers.md), [many-servers](many-servers.md) | How few separate servers carry the peak, and does the rate grow with their number? |
+| | [fleet-target](fleet-target.md) | What does a real fleet look like, and what did it cost on one machine? |
 | | [twelve-servers](twelve-servers.md) | Do twelve servers keep a large fleet's waits for an hour? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
 | | [compose](compose.md) | How were content, takes and convoys taken out of the commit, and can one queue order all writers? |

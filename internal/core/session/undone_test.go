@@ -220,7 +220,7 @@ func TestALargeSessionIsReadBackWithEachGroundInItsPlace(t *testing.T) {
 	for n := range 8 * pageRecords {
 		a, others := newAgent(), n/2
 		a.version = cluster.Version(8 + n%2) // which are stored in different forms
-		for i := others - 1; i >= 0; i-- { // backward, so that its pages end elsewhere than those of a state that is read back
+		for i := others - 1; i >= 0; i-- {   // backward, so that its pages end elsewhere than those of a state that is read back
 			a.read(fmt.Sprintf("zone%03d", i), 0)
 		}
 		a.deliver(a.call(1, 0))
