@@ -33,12 +33,14 @@ func (p *poller) keepPulse() {
 	}
 }
 
-// unread bounds the age of a socket's input, or of a listener's connections. Its times are the starts of polls.
+// unread bounds the age of a socket's input, or of a listener's connections. Its times are the starts of polls, or of looks.
 type unread struct {
 	// notified is the last poll before the first that has reported input since the last read, or 0.
 	notified atomic.Int64
 	// That first poll began at seenFrom, unless this is 0, and had seen the input by seenBy.
 	seenFrom, seenBy atomic.Int64
+	// looked is the start of the last look that found neither input nor an end.
+	looked atomic.Int64
 	// The reader owns these. All that it last took had come after since, and was taken by takenBy. left is set if it may not have taken all.
 	since, takenBy int64
 	left           bool
@@ -68,7 +70,7 @@ func (d *descriptor) beforeTaking() {
 		since = notified
 	}
 	if !d.unread.left {
-		d.unread.since = since
+		d.unread.since = max(since, d.unread.looked.Load())
 	}
 }
 

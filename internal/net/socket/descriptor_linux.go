@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/net/socket/kernel"
 )
 
@@ -243,6 +244,22 @@ func (d *descriptor) HasInput() bool { return !d.in.exhausted || d.in.state.Load
 // Poll implements Conn.
 func (d *descriptor) Poll() {
 	if !d.poller.busy.Load() {
+		d.look()
+	}
+}
+
+// look brings the descriptor up to date, as a poll would. It may be called from any goroutine.
+//
+// Every answer comes after one, so it asks about this socket alone. Only if something has come does it poll,
+// which takes the lock that all connections share; see journal/shared-poller.md.
+func (d *descriptor) look() {
+	now, quiet := int64(time.Since(d.poller.began)), false
+	_ = d.Control(func(fd uintptr) { // a closed one has hung up already
+		if quiet = !kernel.Readable(int(fd)); quiet {
+			d.unread.looked.Store(now)
+		}
+	})
+	if !quiet || time.Duration(now-d.poller.polled.Load()) > timing.MaxBlindSpell {
 		d.poller.refresh(0)
 	}
 }

@@ -60,7 +60,7 @@ type Conn interface {
 	CloseWrite() error
 	// HasInput reports whether anything had come, at the last poll, that has not been read.
 	HasInput() bool
-	// Poll looks at all the listener's sockets, unless it is busy and so does that at every beat.
+	// Poll looks at the socket, unless the listener is busy and so does that at every beat.
 	// Whatever comes afterwards is dated after the call, even if the process then stalls.
 	Poll()
 	// Arrived returns when the bytes of the last read began to reach this host. If the

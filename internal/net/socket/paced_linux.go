@@ -165,7 +165,6 @@ func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	if err == nil {
 		c.unread.left, c.unread.since = true, l.unread.since
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
-		c.watched = time.Since(l.poller.began)
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return errno
@@ -177,7 +176,6 @@ type pacedConn struct {
 	peer  netip.AddrPort
 	// unsentAtMost spares most answers a question to the kernel. Each write raises it, and each question makes it exact.
 	unsentAtMost int
-	watched      time.Duration // since the poller began
 	arrived      time.Time
 	packets      packetCount
 }
@@ -240,17 +238,16 @@ func (c *pacedConn) send(parts [][]byte) error {
 	return c.do(&c.out, func(fd int) syscall.Errno { return kernel.Send(fd, parts) })
 }
 
-// hangUpAge is how old a poll may be and still say that a client has not hung up.
-const hangUpAge = 100 * time.Microsecond
-
 func (c *pacedConn) hasHungUp() bool {
-	c.poller.refreshSince(c.watched, hangUpAge)
+	if !c.hungUp.Load() {
+		c.look()
+	}
 	return c.hungUp.Load()
 }
 
 func (c *pacedConn) lastSeenOpen() time.Time {
 	polled := c.poller.polled.Load() // first, since a poll reports its events before it counts as finished
-	return c.poller.timeOf(cmp.Or(c.endedAfter.Load(), polled))
+	return c.poller.timeOf(max(cmp.Or(c.endedAfter.Load(), polled), c.unread.looked.Load()))
 }
 
 func (c *pacedConn) stalled(bytes int) bool {

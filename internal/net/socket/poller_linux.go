@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/net/socket/kernel"
 )
@@ -132,11 +133,8 @@ func (p *poller) readyAtNextBeat(owner any, since int64) {
 }
 
 // refresh polls, unless that has been done within maxAge.
-func (p *poller) refresh(maxAge time.Duration) { p.refreshSince(0, maxAge) }
-
-// refreshSince is refresh for a socket that has been watched since some time. No earlier poll will do.
-func (p *poller) refreshSince(watched, maxAge time.Duration) {
-	if polled := time.Duration(p.polled.Load()); polled > watched && time.Since(p.began)-polled < maxAge {
+func (p *poller) refresh(maxAge time.Duration) {
+	if maxAge > 0 && time.Since(p.began)-time.Duration(p.polled.Load()) < maxAge {
 		return
 	}
 	p.mu.Lock()
@@ -152,6 +150,9 @@ func (p *poller) poll() (events int) {
 	for n := len(p.events); n == len(p.events) && p.watching > 0; events += n {
 		n = p.sockets.Poll(p.events[:])
 		by := time.Since(p.began)
+		for _, e := range p.events[:n] {
+			prefetch.Object(p.watched[e.Fd])
+		}
 		for _, e := range p.events[:n] {
 			d := p.watched[e.Fd]
 			if d == nil {

@@ -16,6 +16,7 @@ type beatRig struct {
 	*pacedListener
 	batches  chan []any
 	accepted chan Conn
+	newest   net.Conn // the client's side
 }
 
 // newBeatRig returns once Accept waits, and requests have come on an old connection and on one that is yet to be accepted.
@@ -28,7 +29,7 @@ func newBeatRig(t *testing.T) *beatRig {
 	}
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	r := &beatRig{&pacedListener{addr: plain.Addr()}, make(chan []any, 4), make(chan Conn, 1)}
+	r := &beatRig{&pacedListener{addr: plain.Addr()}, make(chan []any, 4), make(chan Conn, 1), nil}
 	fd, err := kernel.Adopt(plain)
 	check(err)
 	p := &poller{listener: r.pacedListener, began: time.Now()}
@@ -50,7 +51,8 @@ func newBeatRig(t *testing.T) *beatRig {
 	go r.acceptOne()
 	until(r.waits)
 	say(t, client)
-	say(t, dial())
+	r.newest = dial()
+	say(t, r.newest)
 	until(func() bool { return Readable(old) })
 	return r
 }
@@ -121,4 +123,25 @@ func TestStallAtTheStartFlushesTheListenerOnlyOnceItIsWatched(t *testing.T) {
 		}
 		(<-flushes)()
 	})
+}
+
+// Every answer follows such a look, so one that waited for the poller would have all cores wait for each other.
+func TestLookingForAHangUpNeedsNoPollUnlessThereIsOne(t *testing.T) {
+	r := newBeatRig(t)
+	r.poller.beat(true)
+	c := <-r.accepted
+	defer c.Close()
+	if _, err := c.Read(make([]byte, 100)); err != nil {
+		t.Fatal(err)
+	}
+	polled := r.poller.polled.Add(int64(time.Hour)) // or a slow machine would poll for its stall
+	if HungUp(c) || r.poller.polled.Load() != polled {
+		t.Error("a quiet connection has hung up, or was polled")
+	}
+	if err := r.newest.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if until(func() bool { return Ended(c) }); !HungUp(c) {
+		t.Error("the hang-up was not seen before the next beat")
+	}
 }
