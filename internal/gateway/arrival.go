@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
@@ -210,7 +208,7 @@ func (k *keyed) awaitHangUp(ctx context.Context) error {
 		return nil
 	}
 	quietFrom := k.g.Sequencer.ReachedBy(k.quiet.QuietSince())
-	if !slices.ContainsFunc(k.view.Reads, func(r session.Counted) bool { return r.AsOf > quietFrom }) {
+	if k.view.Latest() <= quietFrom {
 		return nil
 	}
 	k.beforeWaiting()

@@ -287,8 +287,8 @@ func (begun Committing) Roamed() bool {
 	}
 	w := &begun.parts.witness
 	self := event.ServerOf(w.g.Self)
-	for i := range w.view.Reads {
-		if r := &w.view.Reads[i]; r.AsOf > w.view.Progress && r.Server != self && r.Server != event.UnnamedServer {
+	for r := range w.view.Sample() {
+		if r.AsOf > w.view.Progress && r.Server != self && r.Server != event.UnnamedServer {
 			return true
 		}
 	}

@@ -131,7 +131,7 @@ func (w *witness) isSuspect() bool {
 // mayOvertake reports whether some node may know of something that bears on the commit, and that has yet to reach the log or this node.
 func (w *witness) mayOvertake() bool {
 	changed := w.view.Changed
-	if len(w.view.Reads) == 0 && w.scope() != readgate.ScopeCommit { // it has written only blindly since its last reset
+	if w.view.Len() == 0 && w.scope() != readgate.ScopeCommit { // it has written only blindly since its last reset
 		changed = w.view.Reset
 	}
 	return w.view.Cancellable || changed != 0 && w.hasCopies() && w.g.arrivals.HasForgotten() || changed > w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.NewsWithin)) ||

@@ -43,8 +43,8 @@ type Config struct {
 	Sequencer  *submit.Client
 	Partitions *replica.Store
 	Turns      *turns.Client
-	// ViewBytes is the memory for the cache of sessions. Slow uploads may hold as much again.
-	ViewBytes int64
+	// ViewBytes is the memory for the cache of short sessions, and LongViewBytes for long ones. Slow uploads may hold ViewBytes again.
+	ViewBytes, LongViewBytes int64
 	// MaxCheckedReads, unless it is 0, lets a test treat a small read set as a large one.
 	MaxCheckedReads int
 	// MaxLoggedNameBytes, unless it is 0, lets a test treat a short rejection as a long one.
@@ -95,7 +95,9 @@ func New(cfg Config) *Gateway {
 	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.holding, g.seed, g.atHand = newHolding(cfg.ViewBytes), newSeed(), replica.AtHandIn(cfg.Partitions)
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
-	g.sessions = sessioncache.New(cfg.Partitions, g.atHand, cfg.ViewBytes)
+	g.sessions = sessioncache.New(sessioncache.Config{
+		Replicas: cfg.Partitions, AtHand: g.atHand, Writes: cfg.writesAfter, ShortBytes: cfg.ViewBytes, LongBytes: cfg.LongViewBytes,
+	})
 	cfg.Sequencer.Watch(g.sessions)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	go g.retellAfterRestarts()

@@ -56,8 +56,7 @@ func (w *witness) servers(servers []event.Server) []event.Server {
 			servers = append(servers, server)
 		}
 	}
-	for i := range w.view.Reads {
-		r := &w.view.Reads[i]
+	for r := range w.view.Sample() {
 		isSettled := r.RequestID == 0 && (r.Fetched || r.Server != event.UnnamedServer)
 		if r.AsOf != r.Version && !r.IsOffered() && (isSettled || w.permits(r)) {
 			add(r.Server)

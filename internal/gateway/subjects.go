@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/parallel"
+	"readgate/internal/base/timing"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
@@ -66,31 +67,25 @@ func (v *surveyor) list(ctx context.Context, atLeast readgate.Position) {
 	}
 }
 
-// sift checks a large read set against replicas. The shards that have not moved go in the facts' ReadSet, unless they are written or copied.
+// sift checks a large read set. The shards that have not moved go in the facts' ReadSet, unless they are written or copied.
 func (v *surveyor) sift(ctx context.Context, all []session.Counted, atLeast readgate.Position) {
 	//sim:probe large read set sifted
-	since, atHand := v.g.atHand.Applied()
-	if !atHand || since < max(atLeast, v.g.Sequencer.Horizon()) || len(all) > quickReads {
-		v.request.beforeWaiting()
-		since = max(atLeast, v.g.Directory.Stamp().Position)
-	}
-	ids := make([]readgate.ID, 0, len(all))
-	for reads := range judge.ByShard(all) {
-		ids = append(ids, reads[0].ID())
-	}
 	written := make(map[string]bool, len(v.in.Writes))
 	for i := range v.in.Writes {
 		written[v.in.Writes[i].Shard], written[v.in.Writes[i].From] = true, true
 	}
+	if len(all) > quickReads {
+		v.request.beforeWaiting()
+	}
 	f := v.f
-	versions := v.g.Partitions.Versions(ctx, ids, since)
+	ids, versions, since := v.versionsOf(ctx, all, atLeast)
 	f.ReadSet = sequencer.NewReadSet(since, len(ids))
 	i := 0
 	for reads := range judge.ByShard(all) {
 		oldest, id, version := &reads[0], ids[i], versions[i]
 		i++
 		//sim:plant unsifted-read-set true 1
-		if version <= judge.OldestVersion(reads) && !oldest.Listing && !written[oldest.Name] {
+		if version <= judge.OldestVersion(reads) && version <= since && !oldest.Listing && !written[oldest.Name] {
 			f.ReadSet.Add(id)
 			continue
 		}
@@ -102,6 +97,79 @@ func (v *surveyor) sift(ctx context.Context, all []session.Counted, atLeast read
 			s.Head = judge.Head{Version: version, AsOf: max(since, version)}
 		}
 		f.Subjects = append(f.Subjects, s)
+	}
+}
+
+// versionsOf returns the ID and the version of each shard among some reads, as of a position or later. That is atLeast or later.
+// It asks replicas only about those that the writes which this node has heard of do not show to be current.
+func (v *surveyor) versionsOf(ctx context.Context, all []session.Counted, atLeast readgate.Position) (ids []readgate.ID, versions []readgate.Position, since readgate.Position) {
+	ids, versions = make([]readgate.ID, 0, len(all)), make([]readgate.Position, 0, len(all))
+	var asked []readgate.ID
+	list := func(through readgate.Position, unwritten func(sequencer.Check) bool) {
+		since = through
+		for reads := range judge.ByShard(all) {
+			oldest, version := sequencer.Check{Subject: reads[0].ID(), AsOf: reads[0].AsOf}, judge.OldestVersion(reads)
+			for i := range reads {
+				oldest.AsOf = min(oldest.AsOf, reads[i].AsOf)
+			}
+			//sim:plant heard-write-overlooked false 2
+			if !reads[0].Listing && !unwritten(oldest) {
+				asked, version = append(asked, oldest.Subject), replica.Unknown
+			}
+			ids, versions = append(ids, oldest.Subject), append(versions, version)
+		}
+	}
+	applied, atHand := v.g.atHand.Applied()
+	if atHand = atHand && applied >= max(atLeast, v.g.Sequencer.Horizon()); !v.g.sessions.Sift(atLeast, list) {
+		if !atHand {
+			applied = max(atLeast, v.g.Directory.Stamp().Position)
+		}
+		list(applied, func(sequencer.Check) bool { return false })
+	}
+	if asked == nil {
+		return ids, versions, since
+	} else if !atHand || applied < since {
+		v.request.beforeWaiting()
+	}
+	answers := v.g.Partitions.Versions(ctx, asked, since)
+	for i := range versions {
+		if versions[i] == replica.Unknown {
+			versions[i], answers = answers[0], answers[1:]
+		}
+	}
+	return ids, versions, since
+}
+
+// writesAfter asks the sequencer for all the writes after a position.
+func (c *Config) writesAfter(after readgate.Position) (*sequencer.Writes, error) {
+	if c.Directory.Version() < 9 {
+		return nil, errUnavailable
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timing.AnswerWithin)
+	defer cancel()
+	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{WritesAfter: after}}, nil)
+	if err == nil && answer.Writes == nil {
+		err = errShed
+	}
+	return answer.Writes, err
+}
+
+// followPack learns what the sequencer's answer says of the view's packed reads. If one may have moved, they are all looked at.
+func (v *surveyor) followPack(a *commit.Attempt) {
+	p, claim := v.f.View.Packed, a.Judgement.Claims.Pack
+	if p == nil || claim == nil || a.Status != sequencer.Placed && a.Status != sequencer.Moved {
+		return
+	}
+	if p.Kept != a.PackKept {
+		p.Kept = a.PackKept
+		v.g.sessions.NoteKept(v.in.SessionID, p)
+	}
+	if a.ReadSetMoved && claim.Hashes == nil && !a.PackKept { // it has lost them, and so has found nothing
+		//sim:probe pack sent again
+		a.ReadSetMoved = false
+	} else if a.ReadSetMoved {
+		//sim:probe pack sent back
+		v.f.View.Unpack()
 	}
 }
 

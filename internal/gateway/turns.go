@@ -128,10 +128,7 @@ func (t *turnTaker) Blocks() bool { return t.rider.Blocks() }
 // Thought implements turns.Attempt. The log has no times, so it searches the node's timeline for the latest read.
 func (t *turnTaker) Thought() time.Duration {
 	const step, steps = 100 * time.Millisecond, 1024
-	var latest readgate.Position
-	for i := range t.request.view.Reads {
-		latest = max(latest, t.request.view.Reads[i].AsOf)
-	}
+	latest := t.request.view.Latest()
 	arrived := t.request.g.firstByte(&t.request.span)
 	return step * time.Duration(sort.Search(steps, func(i int) bool {
 		return latest == 0 || t.request.g.Sequencer.ReachedBy(arrived.Add(-step*time.Duration(i+1))) < latest

@@ -17,7 +17,11 @@ const briefThought = 20 * time.Millisecond
 
 // firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
 func (w *witness) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	err := w.takeLatestView(ctx, atLeast)
+	var writes []readgate.Write
+	if w.intent.Take == nil { // which has yet to choose its writes
+		writes = w.intent.Writes
+	}
+	err := w.takeLatestView(ctx, atLeast, writes)
 	if err == nil {
 		err = w.adoptView(ctx)
 	}
@@ -35,9 +39,10 @@ func (k *keyed) viewFitsSpan() bool {
 }
 
 // takeLatestView uses the gateway's cache of sessions if that will do, and otherwise asks a replica.
-func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) error {
+// If it is given a commit's writes, the view may have packed reads.
+func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position, writes []readgate.Write) error {
 	cached := sessioncache.Request{Session: k.session, NotBefore: k.g.Sequencer.SessionHorizon(), FirstByte: k.g.firstByte(&k.span), Room: k.viewRoom}
-	cached.Floor = k.g.Directory.Map().Settings.Floor
+	cached.Floor, cached.Writes = k.g.Directory.Map().Settings.Floor, writes
 	if k.keyHash != (readgate.ID{}) {
 		cached.Key = k.key
 	}

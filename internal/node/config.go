@@ -120,6 +120,7 @@ const (
 	databasePercent = 6
 	windowPercent   = 8
 	viewPercent     = 2
+	longViewPercent = 25
 	logPercent      = 1
 )
 

@@ -202,7 +202,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
 		Self: cfg.ID, RPC: n.endpoint, Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store,
-		ViewBytes: cfg.percent(viewPercent), MaxCheckedReads: cfg.MaxCheckedReads, MaxLoggedNameBytes: cfg.MaxLoggedNameBytes,
+		ViewBytes: cfg.percent(viewPercent), LongViewBytes: cfg.percent(longViewPercent), MaxCheckedReads: cfg.MaxCheckedReads, MaxLoggedNameBytes: cfg.MaxLoggedNameBytes,
 		Turns: turns.NewClient(n.endpoint, n.directory),
 	})
 	return n, nil

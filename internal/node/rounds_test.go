@@ -85,7 +85,7 @@ func TestLargeReadSetSendsTheLeaderLittle(t *testing.T) {
 		s.Run(think)
 		sent := s.measure(func() { s.on(a, "agent put doc0 1 key=a => accepted v1") })
 		// The read set for the record of commits is payload, which the leader only copies.
-		set := record.BeginBody(nil, nil, 0)
+		set := record.BeginSet(record.BeginBody(nil, nil), 0)
 		for _, r := range s.recorded(a, record.Query{ReadSets: true}).Commits[0].ReadSet.Reads {
 			set.Add(&r.Read, r.Answer)
 		}

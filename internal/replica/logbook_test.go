@@ -30,7 +30,7 @@ func recordPeak(b *testing.B) (*loneStore, event.Header) {
 		if i%(commits/60) == 0 {
 			session, shard = "rogue", fmt.Sprint("budgets/", i)
 		}
-		body := record.BeginBody(nil, record.AppendWrite(record.AppendAuthor(nil, session, false, 0), record.Write{Shard: shard, Before: h.Position / 2}, 0), h.Position)
+		body := record.BeginSet(record.BeginBody(nil, record.AppendWrite(record.AppendAuthor(nil, session, false, 0), record.Write{Shard: shard, Before: h.Position / 2}, 0)), h.Position)
 		var read [8]int
 		for j := range read {
 			read[j] = random.IntN(len(names))

@@ -205,7 +205,7 @@ func (sh *shelf) run() (*record.Found, error) {
 	return found, err
 }
 
-// completeReadSets makes a whole set of each difference. It leaves out one whose baseline is no longer kept.
+// completeReadSets makes a whole set of each difference and each packed set. It leaves out one whose baseline is no longer kept.
 func (sh *shelf) completeReadSets(hits []record.Hit) []record.Hit {
 	kept := hits[:0]
 	for _, h := range hits {
@@ -214,6 +214,15 @@ func (sh *shelf) completeReadSets(hits []record.Hit) []record.Hit {
 			//sim:probe read set made from a difference
 			//sim:plant difference-ignored insert d.Delta, _ = delta.Make(baseline, baseline, 100); d.Bytes = len(baseline)
 			if h.Body = make([]byte, d.Bytes); baseline == nil || delta.Apply(h.Body, baseline, d.Delta) != nil {
+				continue
+			}
+		} else if set, is := record.PackedSetIn(h.Body); is && h.Kind == record.KindReadSet {
+			var baseline []byte
+			if set.Baseline != 0 {
+				baseline, _ = record.ReadSetAt(sh, h.Partition, set.Baseline)
+			}
+			var err error
+			if h.Body, err = set.Whole(baseline); err != nil {
 				continue
 			}
 		}

@@ -19,9 +19,9 @@ type StakeRequest struct {
 	At, Decided readgate.Position
 }
 
-// StakeIn answers the request from a state that has come as far as Decided.
-func (q *StakeRequest) StakeIn(s *session.State) session.Stake {
-	return s.StakeOf(&event.Receipt{Subject: q.Subject, RequestID: q.RequestID}, q.At)
+// Receipt returns that of the fetch.
+func (q *StakeRequest) Receipt() *event.Receipt {
+	return &event.Receipt{Subject: q.Subject, RequestID: q.RequestID}
 }
 
 // Stake returns a fetch's stake from any replica.
@@ -42,7 +42,7 @@ func (r *replica) stake(q *StakeRequest) (session.Stake, error) {
 		if r.expectSession(id); r.stored.mayHave(decisionOf(id)) || r.mayHaveDecision(id) || r.mayHaveRecord(id) || q.Subject.IsSearch() {
 			s := r.session(id, false)
 			defer r.keepOrUnload(id, s)
-			stake = q.StakeIn(&s.State)
+			stake = s.StakeOf(q.Receipt(), q.At)
 		}
 	})
 	return stake, err

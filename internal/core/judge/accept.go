@@ -124,7 +124,7 @@ func (t *trial) refetchedReads() (shards event.ShardFilter) {
 			shards |= event.FilterOf(r.ID())
 		}
 	}
-	return shards &^ t.View.Refetched
+	return (shards | t.View.Packed.Refetched()) &^ t.View.Refetched
 }
 
 // blindEffects returns what the decision must say of the commit's blind writes and of the reads that it ends, or nil.

@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
 )
 
 // claim makes the claims that the judgement rests on. One that decides nothing must rest on the truth too.
@@ -21,6 +22,10 @@ func (t *trial) claim() {
 			m.checks = append(m.checks, sequencer.Check{Subject: t.Subjects[i].ID, AsOf: t.Subjects[i].Head.AsOf})
 		}
 		c.Checks, c.ReadSet, c.Folders = m.checks, t.ReadSet, t.Folders
+		//sim:plant packed-reads-unclaimed false
+		if t.View.Packed != nil {
+			c.Pack = claimOf(t.View.Packed)
+		}
 		if t.Checked && t.policy == Observe {
 			t.waiveChecks()
 		}
@@ -32,6 +37,15 @@ func (t *trial) claim() {
 			t.showReads()
 		}
 	}
+}
+
+// claimOf returns the claim that some packed reads are current.
+func claimOf(p *session.Packed) *sequencer.Pack {
+	claim := &sequencer.Pack{Since: p.Since, ID: p.ID, Except: p.Out}
+	if !p.Kept {
+		claim.Hashes = p.Hashes
+	}
+	return claim
 }
 
 // leaderMayReject reports whether the leader may reject the commit by itself if a read has moved, which saves a round. It may not where

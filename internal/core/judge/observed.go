@@ -135,7 +135,7 @@ func (t *trial) waiveChecks() {
 		return
 	}
 	c := &t.j.Claims
-	c.ReadSet, c.Folders = nil, nil
+	c.ReadSet, c.Pack, c.Folders = nil, nil, nil
 	for i := range c.Checks {
 		c.Checks[i].AsOf = math.MaxInt64
 	}

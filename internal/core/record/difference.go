@@ -60,8 +60,10 @@ const MaxBaselineAge = 10 * time.Minute
 // A Baseline is what a gateway remembers of the last whole read set that it has logged for a session. It is never changed.
 type Baseline struct {
 	At readgate.Position
-	// Born is a log time from before that, and Newest is as in BeginBody.
-	Born    time.Duration
+	// Born is a log time from before that, and Newest is as in BeginSet.
+	Born time.Duration
+	// Pack is the ID of the pack that it has, or 0. If it has one, the fields below are not set; see PackedSet.
+	Pack    uint64
 	Newest  readgate.Position
 	Encoded []byte
 	// SpentBytes is the size of all the differences from it so far.

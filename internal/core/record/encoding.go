@@ -64,7 +64,7 @@ func AppendWrite(buf []byte, w Write, behind int) []byte {
 	return buf
 }
 
-// A ReadSetWriter makes the body of a commit's event.
+// A ReadSetWriter encodes a read set.
 type ReadSetWriter struct {
 	buf     []byte
 	end     int
@@ -73,9 +73,13 @@ type ReadSetWriter struct {
 	omitted int
 }
 
-// BeginBody appends a summary to buf. A read with a version after newest takes ten bytes for that.
-func BeginBody(buf, summary []byte, newest readgate.Position) ReadSetWriter {
-	buf = append(binary.AppendUvarint(buf, uint64(len(summary))), summary...)
+// BeginBody appends a summary to buf. A read set follows.
+func BeginBody(buf, summary []byte) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(summary))), summary...)
+}
+
+// BeginSet appends a read set to buf. A read with a version after newest takes ten bytes for that.
+func BeginSet(buf []byte, newest readgate.Position) ReadSetWriter {
 	return ReadSetWriter{buf: binary.AppendUvarint(buf, uint64(newest)), end: len(buf) + MaxReadSetBytes, newest: newest}
 }
 
@@ -97,7 +101,7 @@ func (w *ReadSetWriter) Add(r *readgate.Read, answer readgate.Digest) {
 	w.buf, w.name = buf, r.Name
 }
 
-// End returns the buffer with the whole body. unknown is as in a ReadSet.
+// End returns the buffer with the whole set. unknown is as in a ReadSet.
 func (w *ReadSetWriter) End(unknown bool) []byte {
 	return append(binary.AppendUvarint(append(w.buf, 0), uint64(w.omitted)), flag(unknown, 1))
 }

@@ -55,7 +55,7 @@ func TestPagesOfAnySizeGiveEachMatchOnceAndInOrder(t *testing.T) {
 		for range rapid.IntRange(0, 60).Draw(t, "commits") {
 			search.Through += readgate.Position(small.Draw(t, "step"))
 			at, partition, shard := search.Through, small.Draw(t, "partition")-1, name.Draw(t, "shard")
-			body := BeginBody(nil, AppendWrite(AppendAuthor(nil, "ann", false, 0), Write{Shard: shard}, 1), at)
+			body := BeginSet(BeginBody(nil, AppendWrite(AppendAuthor(nil, "ann", false, 0), Write{Shard: shard}, 1)), at)
 			body.Add(&readgate.Read{Version: at}, "")
 			summary, readSet := SplitBody(body.End(false))
 			shelf.add(partition, Decisions, Entry{at, int64(at % 3), KindCommit, summary}, sheetBytes)
@@ -96,7 +96,7 @@ func TestPagesOfAnySizeGiveEachMatchOnceAndInOrder(t *testing.T) {
 
 func readSetOf(t *testing.T, reads []Read) (set ReadSet, bytes int) {
 	t.Helper()
-	body := BeginBody(nil, nil, 1<<50)
+	body := BeginSet(BeginBody(nil, nil), 1<<50)
 	for i := range reads {
 		body.Add(&reads[i].Read, reads[i].Answer)
 	}

@@ -92,6 +92,7 @@ func (s *Sequencer) checkPack(c *evidence) (proved, kept bool) {
 	hashes, kept := s.packs.hashesOf(c.session.tag.Head, c.pack)
 	return len(hashes) > 0 && s.recent.spares(c.pack.Since, func(w *recentWrite) bool {
 		i, found := hashes.Find(event.HashOfHead(w.shard.Head))
+		//sim:plant unchecked-pack false
 		if found {
 			_, excepted := slices.BinarySearch(c.pack.Except, uint16(i))
 			return !excepted

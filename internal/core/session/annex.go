@@ -152,11 +152,15 @@ func (a *annex) emptyAnnex() {
 
 // compactIfDue drops the entries that no record refers to. No record may be held anywhere but in the state.
 func (s *State) compactIfDue() {
-	if s.annexBytes() <= max(s.limitBytes, slackBytes) {
-		return
+	if s.annexBytes() > max(s.limitBytes, slackBytes) {
+		//sim:probe annex compacted
+		compactAnnex(s, len(s.labels))
 	}
-	//sim:probe annex compacted
-	next := annex{labels: make([]byte, 0, len(s.labels)+usualLabelBytes)}
+}
+
+// compactAnnex does so now. The labels get room for so many bytes, and a few more.
+func compactAnnex(s *State, labelBytes int) {
+	next := annex{labels: make([]byte, 0, labelBytes+usualLabelBytes)}
 	for p := range s.pages.all() {
 		for i := range p.records {
 			next.takeOver(&p.records[i], &s.annex)

@@ -58,11 +58,13 @@ func (f *LateFetch) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Last)
 }
 
+func (r *record) isLateFetch() bool { return r.late > r.first && r.fetched && r.requestID != 0 }
+
 // LateFetches returns those that the session has.
 func (s *State) LateFetches() (late []LateFetch) {
 	for p := range s.pages.all() {
 		for i := range p.records {
-			if r := &p.records[i]; r.late > r.first && r.fetched && r.requestID != 0 {
+			if r := &p.records[i]; r.isLateFetch() {
 				late = append(late, LateFetch{r.first, r.late})
 			}
 		}

@@ -9,15 +9,17 @@ type Memory struct {
 }
 
 // LendTo gives the room to a state, unless that has its own.
-func (m *Memory) LendTo(s *State) {
-	if s.pages.first.records == nil && s.ended == nil && s.labels == nil {
+func (m *Memory) LendTo(c *Compact) {
+	if s := &c.state; s.pages.first.records == nil && s.ended == nil && s.labels == nil {
 		s.pages.first.records, s.ended, s.labels = m.records, m.ended, m.labels
 	}
 	*m = Memory{}
 }
 
 // TakeFrom takes a state's room, with any records in it. If the state is Empty it stays good, but gives no view from before its last event.
-func (m *Memory) TakeFrom(s *State) {
+func (m *Memory) TakeFrom(c *Compact) {
+	s := &c.state
+	c.packed = Packed{}
 	s.emptyAnnex()
 	if cap(s.pages.first.records) <= pageRecords && cap(s.ended) <= pageRecords && cap(s.labels) <= slackBytes {
 		*m = Memory{s.pages.first.records[:0], s.ended[:0], s.labels}

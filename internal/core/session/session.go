@@ -67,6 +67,11 @@ func (r *record) answered() readgate.Position { return max(r.first, r.late) }
 // written reports whether the record is nothing but the session's own write, under rule 5.
 func (r *record) written() bool { return r.version == r.last }
 
+// isCarried reports whether the read came before the session's last accept.
+func (r *record) isCarried(accepted readgate.Position) bool {
+	return cmp.Or(r.first, r.last) <= accepted
+}
+
 // replaces reports whether r, once delivered, takes the place of old.
 func (r *record) replaces(old *record) bool {
 	if r.feed {

@@ -24,6 +24,9 @@ type View struct {
 	// TakenBack is set if a fetch has been taken back since the last reset, whatever the position of the view.
 	TakenBack bool
 	Reads     []Counted // by subject, oldest first
+	// Packed, unless it is nil, has more reads, which only a gateway's cache leaves so. Each is the only one of its
+	// shard, and none is of a shard that the commit writes or copies. See Sample, Len and Unpack.
+	Packed *Packed
 	// Notices are the latest, whatever the position of the view.
 	Notices []Notice
 	// Progress is the position of the latest accepted commit or reset, whatever the
@@ -178,7 +181,7 @@ func merge(many, few []Counted) []Counted {
 }
 
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
-	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
+	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: r.isCarried(s.accepted)}
 	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Server: r.server, Crowd: r.crowd.size(), Echo: s.echoOf(o, r), Holding: s.holding(r)}
 	if c.FirstHand = c.Fact && r.firstHand; s.subjects > pageRecords {
 		c.id = s.id(r)

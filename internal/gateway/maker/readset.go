@@ -15,45 +15,67 @@ const minBaselineReads = 32
 
 // MayDiffer reports whether an accept on some facts may log its read set as a difference, and so wants Stored.Baseline.
 func MayDiffer(in *judge.Intent, f *judge.Facts) bool {
-	return len(f.View.Reads) >= minBaselineReads && f.Version >= 9 && in.ScopeUnder(f.Rules) == readgate.ScopeSession
+	return f.View.Len() >= minBaselineReads && f.Version >= 9 && in.ScopeUnder(f.Rules) == readgate.ScopeSession
 }
 
 // appendReadSet returns the body of a commit's event in the record, and the baseline for its session's next, which lacks At and Born if it is new.
 //
 // Differences grow as a set drifts from its baseline. Once they have together cost as much as a whole set, that is the cheaper.
 func (e *Encoder) appendReadSet(summary []byte, in *judge.Intent, f *judge.Facts, baseline *record.Baseline) ([]byte, *record.Baseline) {
+	body := record.BeginBody(e.spare(), summary)
 	if in.Policy == judge.Force {
-		return e.keep(encodeBody(e.spare(), summary, nil, 0, false)), nil
+		return e.keep(appendSet(body, nil, 0, false)), nil
 	}
-	reads, unknown := f.View.Reads, f.View.Pruned || f.Partial
-	if baseline != nil {
+	reads, unknown, setAt := f.View.Reads, f.View.Pruned || f.Partial, len(body)
+	if f.View.Packed != nil {
+		set, next := packedSet(f.View.Packed, baseline)
+		set.Loose = appendSet(nil, reads, newestOf(reads), unknown)
+		return e.keep(set.AppendTo(body)), next
+	}
+	if baseline != nil && baseline.Pack == 0 {
 		// Versions are given by their distance from the baseline's newest, so that an unchanged read has the same bytes.
-		body := encodeBody(e.spare(), summary, reads, baseline.Newest, unknown)
-		_, set := record.SplitBody(body)
-		if d, ok := delta.Make(baseline.Encoded, set, len(baseline.Encoded)-baseline.SpentBytes); ok {
+		body = appendSet(body, reads, baseline.Newest, unknown)
+		if d, ok := delta.Make(baseline.Encoded, body[setAt:], len(baseline.Encoded)-baseline.SpentBytes); ok {
 			//sim:probe read set logged as a difference
 			next := *baseline
 			next.SpentBytes += len(d)
-			return e.keep((&record.Difference{Baseline: baseline.At, Bytes: len(set), Delta: d}).AppendTo(body[:len(body)-len(set)])), &next
+			return e.keep((&record.Difference{Baseline: baseline.At, Bytes: len(body) - setAt, Delta: d}).AppendTo(body[:setAt])), &next
 		}
 	}
-	var newest readgate.Position
+	newest := newestOf(reads)
+	body = e.keep(appendSet(body[:setAt], reads, newest, unknown))
+	if !MayDiffer(in, f) || baseline != nil && baseline.Pack != 0 { // the next commit is likely to have that pack again
+		return body, nil
+	}
+	return body, &record.Baseline{Newest: newest, Encoded: bytes.Clone(body[setAt:])}
+}
+
+// packedSet returns a set that lacks its loose reads, and the new baseline if it makes one.
+func packedSet(p *session.Packed, baseline *record.Baseline) (record.PackedSet, *record.Baseline) {
+	//sim:plant record-names-an-older-pack true 2
+	if baseline != nil && baseline.Pack == p.ID && baseline.At <= p.Accepted {
+		//sim:probe read set named its pack
+		return record.PackedSet{Baseline: baseline.At, Out: p.NumbersOut()}, nil
+	}
+	pack := record.BeginSet(nil, p.Newest())
+	for read := range p.Whole() {
+		pack.Add(&read, "")
+	}
+	return record.PackedSet{Out: p.NumbersOut(), Pack: pack.End(false)}, &record.Baseline{Pack: p.ID}
+}
+
+func newestOf(reads []session.Counted) (newest readgate.Position) {
 	for i := range reads {
 		newest = max(newest, reads[i].Version)
 	}
-	body := e.keep(encodeBody(e.spare(), summary, reads, newest, unknown))
-	if !MayDiffer(in, f) {
-		return body, nil
-	}
-	_, set := record.SplitBody(body)
-	return body, &record.Baseline{Newest: newest, Encoded: bytes.Clone(set)}
+	return newest
 }
 
-func encodeBody(buf, summary []byte, reads []session.Counted, newest readgate.Position, unknown bool) []byte {
-	body := record.BeginBody(buf, summary, newest)
+func appendSet(buf []byte, reads []session.Counted, newest readgate.Position, unknown bool) []byte {
+	set := record.BeginSet(buf, newest)
 	for ofSubject := range judge.BySubject(reads) {
 		//sim:plant record-omits-listings insert if ofSubject[0].Listing { continue }
-		body.Add(&ofSubject[0].Read, ofSubject[0].Answer)
+		set.Add(&ofSubject[0].Read, ofSubject[0].Answer)
 	}
-	return body.End(unknown)
+	return set.End(unknown)
 }

@@ -13,12 +13,16 @@
 //   - An entry has a hash of each key that its session has used. It says that a key is new only
 //     if none matches, and otherwise says nothing.
 //
+// A long session keeps most of its reads in a pack; see session.Compact. A view leaves those there, once the writes that the gateway has
+// heard of show them to be current; see writes.go. The sequencer checks the writes since.
+//
 // Trusting the gateway's own events alone would be simpler, and wrong. A result can be lost though
 // its event was placed, another node may serve the session, and a cutoff prunes it with no event of
 // its own. None of these needs a case here: each shows as a previous event that the entry lacks.
 package sessioncache
 
 import (
+	"context"
 	"time"
 
 	"readgate"
@@ -33,6 +37,7 @@ import (
 // Replicas is what a Cache needs of a replica.Store.
 type Replicas interface {
 	Pasts(requests []replica.PastRequest, done func(i int, past *replica.Past))
+	Versions(ctx context.Context, shards []readgate.ID, atLeast readgate.Position) []readgate.Position
 }
 
 // AtHand is what it needs of a replica.AtHand.
@@ -43,16 +48,32 @@ type AtHand interface {
 
 // A Cache is one gateway's sessions. It is safe for concurrent use, and none of its methods waits.
 type Cache struct {
-	atHand  AtHand
-	table   table
-	fetcher fetcher
+	atHand   AtHand
+	table    table
+	fetcher  fetcher
+	follower follower
+	packer   packer
 }
 
-// New returns a cache that takes about budgetBytes at most.
-func New(replicas Replicas, atHand AtHand, budgetBytes int64) *Cache {
-	c := &Cache{atHand: atHand}
-	c.table.init(budgetBytes)
-	c.fetcher = fetcher{replicas: replicas, table: &c.table}
+// Config is what a Cache needs.
+type Config struct {
+	Replicas Replicas
+	AtHand   AtHand
+	// Writes asks the sequencer for those after a position.
+	Writes func(after readgate.Position) (*sequencer.Writes, error)
+	// The cache takes about ShortBytes at most for sessions with few reads, and LongBytes for the others. Most
+	// of the former have ended, and with one budget they would take all of it.
+	ShortBytes, LongBytes int64
+}
+
+// New returns an empty cache.
+func New(cfg Config) *Cache {
+	const writesShare = 64 // of LongBytes
+	c := &Cache{atHand: cfg.AtHand}
+	c.table.init(cfg.ShortBytes, cfg.LongBytes)
+	c.follower.ask, c.follower.maxBuckets = cfg.Writes, int(max(1, cfg.LongBytes/writesShare/bytesPerWriteBucket))
+	c.packer = packer{replicas: cfg.Replicas, table: &c.table, follower: &c.follower}
+	c.fetcher = fetcher{replicas: cfg.Replicas, table: &c.table, packer: &c.packer}
 	return c
 }
 
@@ -93,7 +114,7 @@ func (c *Cache) Expect(sessions []readgate.ID) {
 
 // Placed implements submit.Watcher.
 func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
-	var done, wanted bool
+	var done, wanted, repack bool
 	c.table.with(ev.Owner, true, func(e *entry) {
 		if e.last == 0 && !link.Recent {
 			if past, ok := c.atHand.EmptyPast(replica.PastRequest{Session: e.id, AtLeast: link.Previous}); ok {
@@ -103,10 +124,13 @@ func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
 		if e.memory != nil { // a read of this session has something at stake
 			e.state.Expect()
 		}
-		done, wanted = e.add(h, ev, link), e.wantsPast()
+		done, wanted, repack = e.add(h, ev, link), e.wantsPast(), e.wantsRepack()
 	})
 	if wanted {
 		c.fetcher.want(ev.Owner)
+	}
+	if repack {
+		c.packer.want(ev.Owner)
 	}
 	if done {
 		c.table.dropSoon(doneTask{ev.Owner, ev.Position})
@@ -124,16 +148,18 @@ type Request struct {
 	Floor     readgate.Position
 	FirstByte time.Time
 	Room      *replica.ViewRoom
+	// Writes are the commit's. If it has some, the view may leave the reads of other shards packed.
+	Writes []readgate.Write
 }
 
 // View returns a session's latest reads, if they are known and settled and the key is known to be new. Otherwise it
 // returns nil, and a replica has to be asked. last is the position of the latest event that the session has had here.
 func (c *Cache) View(q *Request) (view *replica.View, last readgate.Position) {
-	c.table.with(q.Session, false, func(e *entry) { view, last = e.view(q), e.last })
+	c.table.with(q.Session, false, func(e *entry) { view, last = e.view(q, &c.follower), e.last })
 	return view, last
 }
 
-func (e *entry) view(q *Request) *replica.View {
+func (e *entry) view(q *Request, f *follower) *replica.View {
 	prefetch.Object(e)
 	prefetch.Room(e.keys.hashes)
 	if e.hasPast && e.pastAt < q.Floor {
@@ -147,12 +173,44 @@ func (e *entry) view(q *Request) *replica.View {
 	if q.Key != (readgate.ID{}) && !e.keys.lack(q.Key) {
 		return nil
 	}
-	v := q.Room.New()
-	if !e.state.Fill(&v.View, e.at, e.at, q.Room.Reads) || v.Unsettled {
+	v, mayStayPacked := q.Room.New(), e.state.Packed() != nil && len(q.Writes) > 0 && e.checkPack(q.Writes, f)
+	if !e.state.Fill(&v.View, e.at, q.Room.Reads) || v.Unsettled {
 		return nil
+	}
+	if mayStayPacked {
+		//sim:probe commit judged with a pack
+		v.Packed.Kept = e.keptPack == v.Packed.ID
+	} else {
+		v.Unpack()
 	}
 	v.At, v.KeyAt, v.Cutoff, v.Late, e.setbacks = e.at, e.at, e.pastAt, e.state.LateFetches(), 0
 	return v
+}
+
+// checkPack takes out the packed reads that a commit has to be judged by, and reports whether it could tell which.
+func (e *entry) checkPack(writes []readgate.Write, f *follower) bool {
+	for i := range writes {
+		//sim:plant written-shard-stays-packed skip
+		e.state.Unpack(writes[i].Shard)
+		if writes[i].From != "" {
+			e.state.Unpack(writes[i].From)
+		}
+	}
+	f.need()
+	f.RLock()
+	defer f.RUnlock()
+	e.unchecked = !f.check(&e.state)
+	e.measure()
+	return !e.unchecked
+}
+
+// NoteKept takes the sequencer's word on whether it keeps the hashes of a session's pack.
+func (c *Cache) NoteKept(session readgate.ID, p *session.Packed) {
+	c.table.with(session, false, func(e *entry) {
+		if e.keptPack = 0; p.Kept {
+			e.keptPack = p.ID
+		}
+	})
 }
 
 // Stake is replica.AtHand.Stake, from the session's entry.
@@ -168,7 +226,7 @@ func (e *entry) stake(q *replica.StakeRequest) (session.Stake, bool) {
 		return untried, true
 	}
 	if e.catchUp(); e.hasPast && e.at >= q.Decided && q.At > e.endedBy {
-		return q.StakeIn(&e.state), true
+		return e.state.StakeOf(q.Receipt(), q.At), true
 	} else if q.Decided < e.untriedBefore {
 		return untried, true
 	}

@@ -23,13 +23,16 @@ type replicas struct {
 	past   *replica.Past
 	calls  int
 	atHand bool
+	order
 }
 
 func (r *replicas) EmptyPast(replica.PastRequest) (replica.Past, bool) { return *r.past, r.atHand }
 
 func (*replicas) AskIfEmpty(readgate.ID, func(*replica.Past)) {}
 
-func (r *replicas) cache(budgetBytes int64) *Cache { return New(r, r, budgetBytes) }
+func (r *replicas) cache(budgetBytes int64) *Cache {
+	return New(Config{Replicas: r, AtHand: r, Writes: r.writesAfter, ShortBytes: budgetBytes, LongBytes: budgetBytes})
+}
 
 func viewOf(c *Cache, id, key readgate.ID) *replica.View {
 	view, _ := c.View(&Request{Session: id, Key: key, FirstByte: time.Now()})

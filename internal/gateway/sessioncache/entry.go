@@ -13,7 +13,6 @@ import (
 	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
-	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
 
@@ -23,6 +22,8 @@ const (
 	eventsToSettle, maxSetbacks = 3, 5
 	// maxPending is the most events that wait to be applied.
 	maxPending = 128
+	// maxShortReads is the most that a session may have in the budget for short ones.
+	maxShortReads = 12
 )
 
 // An entry is what a gateway knows of one session.
@@ -36,8 +37,12 @@ type entry struct {
 	// pastAt is where the state was last taken from a replica, and pastCame when, unless it was empty.
 	pastAt   readgate.Position
 	pastCame time.Time
-	state    session.State
+	state    session.Compact
 	baseline *record.Baseline // or nil
+	// keptPack is the ID of the pack whose hashes the sequencer keeps, or 0.
+	keptPack uint64
+	// unchecked is set if the gateway has missed some of the writes since the pack was last checked.
+	unchecked bool
 }
 
 // A head is all of an entry that a read touches, unless that has something at stake.
@@ -57,6 +62,10 @@ type head struct {
 	setbacks         uint8 // fetches since the last view
 	wanted, fetching bool
 	hasPast          bool
+	// due is set if the state should be packed again, and packing once the packer has been told.
+	due, packing bool
+	// length is as the state was last measured, and countedLength says which budget has countedBytes.
+	length, countedLength length
 	// isFirstTask is set if the session had no past, and has had no accept. isNew is set while its state is still that empty past.
 	isFirstTask, isNew bool
 }
@@ -134,14 +143,33 @@ func (e *entry) endFetch(request *replica.PastRequest, past *replica.Past) {
 
 func (e *entry) takePast(past *replica.Past) {
 	e.giveBack()
-	e.state, e.isNew = session.State{}, past.Empty()
-	if e.isFirstTask, e.hasPast = e.isNew, e.isNew || wire.Unmarshal(past.State, &e.state) == nil; !e.hasPast {
+	e.state, e.isNew = session.Compact{}, past.Empty()
+	if e.isFirstTask, e.hasPast = e.isNew, e.isNew || e.state.Decode(past.State) == nil; !e.hasPast {
 		return
 	}
 	e.at, e.pastAt, e.last = past.At, past.At, max(e.last, past.At)
 	if e.keys.add(past); !e.isNew {
-		e.endedBy, e.pastCame, e.stateBytes = past.At, time.Now(), e.state.MemoryBytes()
+		e.endedBy, e.pastCame = past.At, time.Now()
+		e.measure()
 	}
+}
+
+// measure follows any change of the state.
+func (e *entry) measure() {
+	p := e.state.Packed()
+	if e.stateBytes, e.length = e.state.MemoryBytes(), short; e.state.Subjects() > maxShortReads {
+		e.length = long
+	}
+	e.due = e.unchecked || e.state.WantsRepack(p != nil && e.baseline != nil && e.baseline.Pack == p.ID)
+}
+
+// wantsRepack reports whether it is time to tell the packer.
+func (e *entry) wantsRepack() bool {
+	if !e.due || e.packing {
+		return false
+	}
+	e.packing = true
+	return true
 }
 
 // mayLackLateFetch reports whether a commit may have come before an answer whose second record is in the past. A past does not show those.
@@ -178,7 +206,7 @@ func (e *entry) catchUp() {
 	} else if e.pending.events = slices.Delete(e.pending.events, 0, taken); len(e.pending.events) == 0 {
 		e.pending.drop()
 	}
-	if e.stateBytes = e.state.MemoryBytes(); e.state.Empty() {
+	if e.measure(); e.state.Empty() {
 		e.giveBack()
 	}
 }
@@ -206,7 +234,7 @@ func (e *entry) giveBack() {
 	if e.memory != nil {
 		e.memory.TakeFrom(&e.state)
 		spareMemories.Put(e.memory)
-		e.memory, e.endedBy, e.stateBytes = nil, e.at, 0
+		e.memory, e.endedBy, e.stateBytes, e.length = nil, e.at, 0, short
 	}
 }
 

@@ -20,6 +20,7 @@ const (
 type fetcher struct {
 	replicas Replicas
 	table    *table
+	packer   *packer
 
 	mu     sync.Mutex
 	wanted []readgate.ID
@@ -49,7 +50,7 @@ func (f *fetcher) fetch() {
 	var requests []replica.PastRequest
 	for _, session := range wanted {
 		f.table.with(session, false, func(e *entry) {
-			if request, ok := e.pastRequest(); ok && f.fetchedBytes.Load() <= f.table.budgetBytes {
+			if request, ok := e.pastRequest(); ok && f.fetchedBytes.Load() <= f.table.budgets[long].maxBytes {
 				requests = append(requests, request)
 			} else if ok {
 				e.endFetch(&request, nil)
@@ -60,10 +61,15 @@ func (f *fetcher) fetch() {
 		return
 	}
 	f.replicas.Pasts(requests, func(i int, past *replica.Past) {
+		repack := false
 		f.table.with(requests[i].Session, false, func(e *entry) {
 			if e.endFetch(&requests[i], past); past != nil && !past.Empty() {
 				f.fetchedBytes.Add(int64(e.bytes()))
 			}
+			repack = e.wantsRepack()
 		})
+		if repack {
+			f.packer.want(requests[i].Session)
+		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// ways makes a bucket one line of the processor's cache.
 	ways = 5
-	// bytesPerBucket is the budget over the number of buckets. It is that of two small entries, so few buckets are ever full.
+	// bytesPerBucket is the budget for short sessions over the number of buckets. It is that of two small entries, so few buckets are ever full.
 	bytesPerBucket = 2 << 10
 	// keptWhenDone is how many entries stay after their first task, for the case that their sessions go on.
 	keptWhenDone = 512
@@ -21,15 +21,28 @@ const (
 
 // A table finds entries, and keeps them within a budget. It is flat, so that a round's misses in the processor's cache can overlap.
 type table struct {
-	buckets     []bucket
-	budgetBytes int64
-	bytes       atomic.Int64
-	// hand goes round the buckets while they are over the budget. It drops the entries that have not been used since it last came by.
-	hand atomic.Uint64
+	buckets []bucket
+	budgets [lengths]budget
 
 	mu       sync.Mutex
 	done     [keptWhenDone]doneTask // a ring
 	nextDone int
+}
+
+// A length says which budget a session belongs to.
+type length uint8
+
+const (
+	short length = iota
+	long
+	lengths
+)
+
+type budget struct {
+	maxBytes int64
+	bytes    atomic.Int64
+	// hand goes round the buckets while its entries are over maxBytes. It drops those that have not been used since it last came by.
+	hand atomic.Uint64
 }
 
 // A bucket's mutex guards its entries too.
@@ -48,8 +61,9 @@ type doneTask struct {
 
 var spareEntries = sync.Pool{New: func() any { return new(entry) }}
 
-func (t *table) init(budgetBytes int64) {
-	t.buckets, t.budgetBytes = make([]bucket, max(1, budgetBytes/bytesPerBucket)), budgetBytes
+func (t *table) init(shortBytes, longBytes int64) {
+	t.buckets = make([]bucket, max(1, shortBytes/bytesPerBucket))
+	t.budgets[short].maxBytes, t.budgets[long].maxBytes = shortBytes, longBytes
 }
 
 // bucketOf returns a session's bucket, and its tag there.
@@ -99,15 +113,18 @@ func (t *table) with(id readgate.ID, create bool, f func(*entry)) {
 		b.entries[way], b.tags[way] = spareEntries.Get().(*entry), tag
 		b.entries[way].id = id
 	}
-	grown := 0
+	grown, of := 0, short
 	if way >= 0 {
 		e := b.entries[way]
-		f(e)
-		grown = e.bytes() - e.countedBytes
+		if f(e); e.length != e.countedLength {
+			t.budgets[e.countedLength].bytes.Add(-int64(e.countedBytes))
+			e.countedBytes, e.countedLength = 0, e.length
+		}
+		grown, of = e.bytes()-e.countedBytes, e.length
 		e.countedBytes, b.used[way] = e.countedBytes+grown, true
 	}
-	if b.Unlock(); grown != 0 && t.bytes.Add(int64(grown)) > t.budgetBytes {
-		t.shrink()
+	if b.Unlock(); grown != 0 && t.budgets[of].bytes.Add(int64(grown)) > t.budgets[of].maxBytes {
+		t.shrink(of)
 	}
 }
 
@@ -128,27 +145,30 @@ func (t *table) makeRoom(b *bucket, tag uint16) int {
 
 func (t *table) drop(b *bucket, way int) {
 	e := b.entries[way]
-	t.bytes.Add(-int64(e.countedBytes))
+	t.budgets[e.countedLength].bytes.Add(-int64(e.countedBytes))
 	e.giveBack()
 	e.pending.drop()
 	*e, b.entries[way] = entry{}, nil
 	spareEntries.Put(e)
 }
 
-func (t *table) shrink() {
+func (t *table) shrink(of length) {
+	budget := &t.budgets[of]
 	for range 2 * len(t.buckets) {
-		if t.bytes.Load() <= t.budgetBytes {
+		if budget.bytes.Load() <= budget.maxBytes {
 			return
 		}
-		b := &t.buckets[t.hand.Add(1)%uint64(len(t.buckets))]
+		b := &t.buckets[budget.hand.Add(1)%uint64(len(t.buckets))]
 		b.Lock()
 		for way, e := range b.entries {
-			if e != nil && !b.used[way] {
+			if e == nil || e.countedLength != of {
+				continue
+			} else if !b.used[way] {
 				//sim:probe kept views evicted
 				t.drop(b, way)
 			}
+			b.used[way] = false
 		}
-		b.used = [ways]bool{}
 		b.Unlock()
 	}
 }

@@ -7,6 +7,7 @@ const (
 	blobPackage         = "readgate/internal/storage/blob"
 	schedulePackage     = "readgate/internal/server/schedule"
 	sequencerPackage    = "readgate/internal/core/sequencer"
+	sessionPackage      = "readgate/internal/core/session"
 	sessionCachePackage = "readgate/internal/gateway/sessioncache"
 	tombstonePackage    = "readgate/internal/storage/tombstone"
 )
@@ -60,9 +61,21 @@ var thresholdEdits = []edit{
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
 	{sessionCachePackage, "\t\"math/bits\"\n", "\"math/bits\"; \"math/rand/v2\"\n"},
-	{sessionCachePackage, "init(budgetBytes int64) {", "init(budgetBytes int64) { budgetBytes <<= 3 * rand.N(3);"},
+	{sessionCachePackage, "init(shortBytes, longBytes int64) {", "init(shortBytes, longBytes int64) { shortBytes <<= 3 * rand.N(3); longBytes = shortBytes;"},
 	{sessionCachePackage, "keptWhenDone = 512", "keptWhenDone = 1"},
 	{sessionCachePackage, "maxPending = 128", "maxPending = 6"},
+
+	// Any read is packed, and the leader keeps any pack, but not for long. Some gateways have room for the writes of only a few shards.
+	{sessionPackage, "looseReads = 16", "looseReads = 0"},
+	{sessionPackage, "minRepacked = 16", "minRepacked = 1"},
+	{sessionPackage, "blockReads = 16", "blockReads = 2"},
+	{sequencerPackage, "const minKeptBytes = 512", "const minKeptBytes = 1"},
+	{sequencerPackage, "now-k.began >= timing.PackKept", "now-k.began >= timing.PackKept/100"},
+	{sequencerPackage, "const maxToldBytes = 64 << 10", "const maxToldBytes = 64"},
+	{sessionCachePackage, "maxShortReads = 12", "maxShortReads = 2"},
+	{sessionCachePackage, "maxLatest                           = 4096", "maxLatest = 8"},
+	{sessionCachePackage, "make([][slotsPerBucket]uint64, w.maxBuckets)", "make([][slotsPerBucket]uint64, 1<<(told.Through%3*4))"},
+	{sessionCachePackage, "fetchEvery, p.pack", "fetchEvery/5, p.pack"},
 
 	// Any read set is logged as a difference, also if that is larger.
 	{"readgate/internal/gateway/maker", "minBaselineReads = 32", "minBaselineReads = 1"},

@@ -1,0 +1,85 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// A gateway keeps most of a long session's reads in a pack, and never goes through those for a commit. So from version 9 on an
+// entry may have two sets: the loose reads, and the pack. The pack is logged once, and later entries name that entry, their baseline.
+//
+//	packed set  the baseline's position or 0, packedMark, the numbers of the pack's reads that have been taken out,
+//	            the length of the set of loose reads, that set, and without a baseline the pack's set
+
+// packedMark stands where a whole set has the flags of its first read.
+const packedMark = 126
+
+// A PackedSet stands for an encoded read set.
+type PackedSet struct {
+	// Baseline, unless it is 0, has the pack. It is an accept that the session had had, so all those reads are carried.
+	Baseline readgate.Position
+	// Out is sorted.
+	Out         []int
+	Loose, Pack []byte
+}
+
+// AppendTo adds the set to a body that ends with its summary.
+func (s *PackedSet) AppendTo(buf []byte) []byte {
+	buf = binary.AppendUvarint(append(binary.AppendUvarint(buf, uint64(s.Baseline)), packedMark), uint64(len(s.Out)))
+	last := 0
+	for _, number := range s.Out {
+		buf, last = binary.AppendUvarint(buf, uint64(number-last)), number
+	}
+	return append(append(binary.AppendUvarint(buf, uint64(len(s.Loose))), s.Loose...), s.Pack...)
+}
+
+// PackedSetIn returns the one that an entry of KindReadSet has, if it has one.
+func PackedSetIn(body []byte) (s PackedSet, is bool) {
+	var mark uint8
+	c := wire.Reader(body)
+	wire.Int(&c, &s.Baseline)
+	if wire.Int(&c, &mark); mark != packedMark {
+		return PackedSet{}, false
+	}
+	wire.Ints(&c, &s.Out)
+	for i := 1; i < len(s.Out); i++ {
+		s.Out[i] += s.Out[i-1]
+	}
+	c.Bytes(&s.Loose)
+	s.Pack = c.Buffer()
+	return s, true
+}
+
+// Whole returns the encoded read set. baseline is the body of that entry, if the set has one.
+func (s *PackedSet) Whole(baseline []byte) ([]byte, error) {
+	var loose, pack ReadSet
+	encoded := s.Pack
+	if s.Baseline != 0 {
+		first, _ := PackedSetIn(baseline)
+		encoded = first.Pack
+	}
+	if loose.read(s.Loose) != nil || pack.read(encoded) != nil {
+		return nil, wire.ErrMalformed
+	}
+	all, newest := loose.Reads, readgate.Position(0)
+	for number, r := range pack.Reads {
+		//sim:plant record-keeps-unpacked-read true
+		if _, out := slices.BinarySearch(s.Out, number); !out {
+			r.Carried = r.Carried || s.Baseline != 0
+			all = append(all, r)
+		}
+	}
+	slices.SortFunc(all, func(a, b Read) int { return a.Compare(b.Subject) })
+	for i := range all {
+		newest = max(newest, all[i].Version)
+	}
+	w := BeginSet(nil, newest)
+	w.omitted = loose.Omitted
+	for i := range all {
+		w.Add(&all[i].Read, all[i].Answer)
+	}
+	return w.End(loose.Unknown), nil
+}

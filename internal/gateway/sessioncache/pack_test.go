@@ -1,0 +1,196 @@
+package sessioncache
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+)
+
+// An order is a sequencer that only writes shards, and the replicas of those.
+type order struct {
+	mu       sync.Mutex
+	leader   *sequencer.Sequencer
+	versions map[readgate.ID]readgate.Position
+	asked    int // shards whose versions have been asked for
+}
+
+// elect starts a leader that knows of no write up to a position.
+func (o *order) elect(at readgate.Position) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.leader = sequencer.New(at, sequencer.NewWindows(1<<20, at), event.SentSets{})
+	o.leader.Open(event.Header{}, &cluster.Map{Partitions: make([]cluster.Partition, 1)})
+}
+
+func (o *order) submit(op *sequencer.Op) sequencer.Result {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var split sequencer.Split
+	split.Add(op)
+	results, _ := sequencer.DecodeResults(o.leader.Order(new(sequencer.Decoded).Decode(&split), false), nil)
+	if len(op.Events) > 0 {
+		if o.versions == nil {
+			o.versions = map[readgate.ID]readgate.Position{}
+		}
+		o.versions[op.Events[0].Owner] = results[0].Position
+	}
+	return results[0]
+}
+
+func (o *order) write(shard string) readgate.Position {
+	return o.submit(&sequencer.Op{Events: []event.Event{event.New(event.KindRevision, readgate.ShardID(shard), &event.Revision{Shard: shard})}}).Position
+}
+
+func (o *order) writesAfter(after readgate.Position) (*sequencer.Writes, error) {
+	if o.leader == nil {
+		return nil, context.Canceled
+	}
+	return o.submit(&sequencer.Op{Commit: &sequencer.Commit{WritesAfter: after}}).Writes, nil
+}
+
+func (o *order) Versions(_ context.Context, shards []readgate.ID, _ readgate.Position) (versions []readgate.Position) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, shard := range shards {
+		versions, o.asked = append(versions, o.versions[shard]), o.asked+1
+	}
+	return versions
+}
+
+func TestTheTableShowsEveryWrite(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var o order
+		o.elect(1)
+		w, shards := writes{maxBuckets: rapid.IntRange(1, 8).Draw(t, "buckets")}, rapid.IntRange(0, 40)
+		var all []write
+		t.Repeat(map[string]func(*rapid.T){
+			"write": func(t *rapid.T) {
+				for _, n := range rapid.SliceOf(shards).Draw(t, "shards") {
+					all = append(all, write{event.HashOfShard(readgate.ShardID(fmt.Sprint(n))), o.write(fmt.Sprint(n))})
+				}
+			},
+			"hear": func(t *rapid.T) {
+				told, _ := o.writesAfter(max(1, w.through))
+				if _, err := w.add(told); err != nil {
+					t.Fatal(err)
+				}
+			},
+			"elect": func(t *rapid.T) {
+				o.elect(o.leader.Position() + rapid.SampledFrom([]readgate.Position{0, 1, 1 << 41}).Draw(t, "jump"))
+			},
+			"": func(t *rapid.T) {
+				for _, made := range all {
+					if made.at <= w.through && w.spares(made.hash, made.at-1) {
+						t.Fatalf("it lacks the write at %d", made.at)
+					} else if made.at > w.after && made.at <= w.through && !slices.Contains(slices.Collect(w.among(event.ShardHashes{}.Append(made.hash).Append(made.hash), made.at-1)), made.hash) {
+						t.Fatalf("it does not list the write at %d", made.at)
+					}
+				}
+			},
+		})
+	})
+}
+
+// A reader is a session with a cache to itself.
+type reader struct {
+	*replicas
+	cache *Cache
+	last  readgate.Position
+}
+
+func newReader(shards int) *reader {
+	r := &reader{replicas: emptyAt(0)}
+	r.atHand, r.cache = true, r.replicas.cache(64<<20)
+	r.elect(1)
+	for n := range shards {
+		r.read(fmt.Sprint("library/", n))
+	}
+	return r
+}
+
+func (r *reader) read(shard string) {
+	e := event.New(event.KindRead, agent, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, RequestID: event.RequestID(r.last + 1)}, Fetch: true})
+	e.Version, e.Position = r.versions[readgate.ShardID(shard)], r.write("elsewhere")
+	r.cache.Placed(&event.Header{MaxReads: 10_000}, &e, sequencer.Link{Previous: r.last, Recent: r.last != 0})
+	r.last = e.Position
+}
+
+// think lets the cache pack the session's reads and hear of all writes.
+func (r *reader) think() {
+	for range 3 {
+		r.view("plan")
+		r.read("plan")
+		time.Sleep(maxPause + fetchEvery)
+		synctest.Wait()
+	}
+}
+
+func (r *reader) view(writes string) *session.View {
+	v, _ := r.cache.View(&Request{Session: agent, FirstByte: time.Now(), Writes: []readgate.Write{{Shard: writes}}})
+	return &v.View
+}
+
+func shows(v *session.View, shard string) bool {
+	return slices.ContainsFunc(v.Reads, func(r session.Counted) bool { return r.Name == shard })
+}
+
+func TestAViewShowsOnlyThePackedReadsThatMatter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shards = 9000
+		r := newReader(shards)
+		r.write("library/1")
+		r.think()
+		r.write("library/2")
+		for n := range 2 * maxLatest {
+			r.write(fmt.Sprint("other/", n))
+		}
+		r.think()
+		r.write("library/3")
+		r.think()
+		v := r.view("library/4")
+		if v.Packed.Len() != shards-4 {
+			t.Errorf("%d reads are packed", v.Packed.Len())
+		}
+		for n := range 4 {
+			if shard := fmt.Sprint("library/", n+1); !shows(v, shard) {
+				t.Errorf("it does not show %s", shard)
+			}
+		}
+		if bytes := r.cache.table.budgets[long].bytes.Load(); bytes > 32*shards {
+			t.Errorf("they take %d bytes", bytes)
+		}
+		if whole := viewOf(r.cache, agent, readgate.ID{}); whole.Packed != nil || len(whole.Reads) != v.Len() {
+			t.Errorf("a request without writes is shown %d reads", len(whole.Reads))
+		}
+	})
+}
+
+func TestAPackIsCheckedAgainIfSomeWritesWereMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(100)
+		r.think()
+		r.elect(r.write("library/1"))
+		time.Sleep(maxPause)
+		synctest.Wait()
+		if v := r.view("plan"); v.Packed != nil {
+			t.Fatal("the pack is still used")
+		}
+		r.asked = 0
+		r.think()
+		if v := r.view("plan"); v.Packed.Len() != 99 || !shows(v, "library/1") || r.asked != 100 {
+			t.Errorf("%d reads are packed, after %d were asked for", v.Packed.Len(), r.asked)
+		}
+	})
+}
