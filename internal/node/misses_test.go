@@ -41,7 +41,7 @@ func (s *stage) readNotes(n *node.Node, first, end int, every time.Duration) tim
 			ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
 			defer cancel()
 			name, began := fmt.Sprint("note", i), time.Now()
-			doc, _, err := n.Gateway().Read(ctx, gateway.ReadRequest{Session: "reader", Shard: name, Head: true})
+			doc, _, err := n.Gateway().Read(ctx, gateway.ReadRequest{Session: fmt.Sprint("reader", i/10), Shard: name, Head: true}) // a long one would have the node ask for all writes
 			if took[i] = time.Since(began); err != nil || string(doc.Content) != name {
 				s.t.Errorf("%s: got %q, %v", name, doc.Content, err)
 			}

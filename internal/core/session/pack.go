@@ -19,6 +19,8 @@ import (
 type Pack struct {
 	// ID is random, and never 0.
 	ID uint64
+	// Newest is the latest of the reads' versions.
+	Newest readgate.Position
 	// Hashes has that of each read's shard. The read of the hash at some index has the number at that index.
 	Hashes  event.ShardHashes
 	numbers []uint16
@@ -139,9 +141,6 @@ func (p *Pack) from(block int) iter.Seq2[int, *packedRead] {
 	}
 }
 
-// Newest returns a position that no read's version is after.
-func (p *Pack) Newest() readgate.Position { return p.base.first }
-
 // bytes returns about the memory that the pack takes.
 func (p *Pack) bytes() int {
 	return int(unsafe.Sizeof(*p)) + cap(p.Hashes) + 2*cap(p.numbers) + cap(p.data) + 4*cap(p.blocks) +
@@ -179,7 +178,7 @@ func (b *packer) add(name []byte, r *record, hash event.ShardHash) {
 		}
 	}
 	binary.LittleEndian.PutUint16(data[head:], present)
-	b.data, b.cancellable = data, b.cancellable || r.cancellable()
+	b.data, b.Newest, b.cancellable = data, max(b.Newest, r.version), b.cancellable || r.cancellable()
 	if b.sample(borrow(name), r); r.isLateFetch() {
 		b.late = append(b.late, LateFetch{r.first, r.late})
 	}

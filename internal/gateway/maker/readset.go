@@ -57,7 +57,7 @@ func packedSet(p *session.Packed, baseline *record.Baseline) (record.PackedSet, 
 		//sim:probe read set named its pack
 		return record.PackedSet{Baseline: baseline.At, Out: p.NumbersOut()}, nil
 	}
-	pack := record.BeginSet(nil, p.Newest())
+	pack := record.BeginSet(nil, p.Newest)
 	for read := range p.Whole() {
 		pack.Add(&read, "")
 	}

@@ -87,11 +87,15 @@ func (p *packer) repack(session readgate.ID, known versions, lacks func(shard re
 			e.state.UnpackAll()
 		}
 		e.state.Repack(w.through, func(shard readgate.ID, version, asOf readgate.Position) bool {
-			if current, isKnown := known.of[shard]; asOf < w.after && !isKnown {
-				lacks(shard)
+			if asOf < w.after {
+				current, isKnown := known.of[shard]
+				if !isKnown {
+					lacks(shard)
+				}
 				//sim:plant old-read-packed-unchecked true 2
-			} else if asOf < w.after && current <= version {
-				asOf = known.at
+				if isKnown && current <= version {
+					asOf = known.at
+				}
 			}
 			return version <= w.through && w.spares(event.HashOfShard(shard), asOf)
 		})
