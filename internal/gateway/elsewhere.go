@@ -55,7 +55,7 @@ func (w *witness) consult(ctx context.Context) error {
 
 func (w *witness) ask(ctx context.Context) (err error) {
 	if w.shortlistFits = true; w.asked.IsZero() {
-		w.shortlist = w.chooseShortlist()
+		w.shortlist = w.chooseShortlist(false)
 	} else {
 		w.dropShortlist()
 		w.beforeWaiting()
@@ -89,12 +89,10 @@ func (w *witness) askShortlist(ctx context.Context) (err error) {
 	w.beforeWaiting()
 	q := w.inquiry()
 	for {
-		if w.found, err = w.g.roll.AskFor(ctx, q); err != nil {
+		if w.found, err = w.g.roll.AskFor(ctx, &q); err != nil {
 			return err
 		}
-		// Hearsay's witness may know better.
-		if !q.Shortlist.IsAll() && (slices.ContainsFunc(w.found.Doubts, isHearsay) || q.Shortlist.MissesHearsay(&w.found)) {
-			w.dropShortlist()
+		if w.shortlist = q.Shortlist; w.widenShortlist() {
 			q.Shortlist = w.shortlist
 			continue
 		}

@@ -31,7 +31,7 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 	}
 	// The roll call comes before the view, since no node tells of what has reached the log.
 	q := rollcall.Inquiry{Session: id, FirstByte: time.Now(), Tags: []arrival.Tag{{ID: id}}, Brief: true}
-	found, err := g.roll.AskFor(ctx, q)
+	found, err := g.roll.AskFor(ctx, &q)
 	if err != nil {
 		return 0, err
 	}

@@ -65,7 +65,7 @@ func (v *giver) ask(ctx context.Context, g *Gateway) (err error) {
 		return err
 	}
 	q := rollcall.Inquiry{Session: v.id, FirstByte: time.Now(), Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)}
-	if v.found, err = g.roll.AskFor(ctx, q); err == nil && v.found.Slow {
+	if v.found, err = g.roll.AskFor(ctx, &q); err == nil && v.found.Slow {
 		err = g.roll.Trace(ctx, q, q.FirstByte, v.fetches, &v.found)
 	}
 	if err != nil {

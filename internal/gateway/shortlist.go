@@ -9,16 +9,19 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
 )
 
 // A node's mark stands for its answer to a roll call, as far as copies go; see rollcall/marks.go. It cannot for what a client may do
-// just before it commits: cancel a call, or drop an answer. So a commit asks all nodes if a notice could bear on it, and else at least
-// those that may yet take back one of its fetches.
+// just before it commits: cancel a call, or drop an answer. So a commit needs a canvass if a notice could bear on it, and it always
+// asks the nodes that may yet take back one of its fetches.
 
-// chooseShortlist returns the nodes that the commit's view calls for. It never waits.
-func (w *witness) chooseShortlist() rollcall.Shortlist {
-	if w.g.Directory.Version() < 9 || w.needsAll() || w.hasHeardDoubts() {
+// chooseShortlist returns the nodes that the commit's view calls for. It never waits. missed is set if one has not answered it.
+func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
+	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+	isQuick := w.lastChange() > recent
+	if w.g.Directory.Version() < 9 || w.view.Unsettled || isQuick && w.fetchedElsewhere(recent) || w.hasHeardDoubts() {
 		return rollcall.Shortlist{}
 	}
 	var tags [4]arrival.Tag
@@ -30,14 +33,20 @@ func (w *witness) chooseShortlist() rollcall.Shortlist {
 	}
 	return w.g.roll.Shortlist(&rollcall.Needs{
 		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Witnesses: w.view.Forgiven != nil,
+		Notices: w.mayMeetNotice(), Renewals: isQuick, Hearsay: missed,
 	})
 }
 
-// needsAll reports whether the commit could meet a notice, or an answer that some node is only now writing.
-func (w *witness) needsAll() bool {
+func (w *witness) mayMeetNotice() bool {
 	//sim:plant marks-stand-for-notices false 1 2
-	return w.view.Cancellable || w.intent.Call.ID != 0 || w.view.Unsettled ||
-		w.lastChange() > w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+	return w.view.Cancellable || w.intent.Call.ID != 0
+}
+
+// fetchedElsewhere reports whether another node may only now be writing the answer to a fetch from after some position.
+func (w *witness) fetchedElsewhere(after readgate.Position) bool {
+	self := event.ServerOf(w.g.Self)
+	return len(w.view.Late) > 0 || w.view.Renewed.Position > after && w.view.Renewed.Server != self ||
+		slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return r.AsOf > after && r.AsOf != r.Version && r.Server != self })
 }
 
 // lastChange returns a position from which no copy would date the commit (see dateBy), or have been planned on a forgiven read.
@@ -65,7 +74,7 @@ func (w *witness) servers(servers []event.Server) []event.Server {
 	for i := range w.view.Grounds {
 		add(w.view.Grounds[i].By)
 	}
-	if w.view.Renewed.Position != 0 && w.g.Proxies().Any() { // any other has had proof
+	if w.view.Renewed.Position != 0 && (w.view.Cancellable || w.g.Proxies().Any()) { // any other has had proof
 		add(w.view.Renewed.Server)
 	}
 	return servers
@@ -77,16 +86,34 @@ func (w *witness) outgrewShortlist() bool {
 		return false
 	}
 	w.shortlistFits = true
-	next := w.chooseShortlist()
+	next := w.chooseShortlist(false)
 	//sim:plant new-view-keeps-shortlist insert return false
-	return next.IsAll() || w.lastChange() > w.shortlist.UpTo ||
-		slices.ContainsFunc(next.Nodes, func(s event.Server) bool { return !slices.Contains(w.shortlist.Nodes, s) })
+	return !w.shortlist.Covers(&next, w.lastChange(), event.ServerOf(w.g.Self))
+}
+
+// widenShortlist reports whether the commit's findings call for a longer list, and gives it that.
+func (w *witness) widenShortlist() bool {
+	isOverlapped := func(a rollcall.Answer) bool { return a.Written > w.span.FirstByte() }
+	switch list := &w.shortlist; {
+	case list.IsAll():
+		return false
+	case w.found.Flagged,
+		slices.ContainsFunc(w.found.Doubts, isHearsay),                         // whose witness may know better
+		list.IsCanvass() && slices.ContainsFunc(w.found.Answers, isOverlapped): // the verdict then depends on the times of all answers
+		w.dropShortlist()
+	case list.MissesHearsay(&w.found):
+		w.dropShortlist()
+		w.shortlist = w.chooseShortlist(true)
+	default:
+		return false
+	}
+	return true
 }
 
 // dropShortlist has the commit ask all nodes. It keeps the copies that it has found, since that call may not wait for their witnesses.
 func (w *witness) dropShortlist() {
 	if !w.shortlist.IsAll() {
-		w.shortlist, w.keptCopies = rollcall.Shortlist{}, slices.DeleteFunc(slices.Clone(w.found.Doubts), isHearsay)
+		w.shortlist, w.keptCopies = rollcall.Shortlist{}, slices.DeleteFunc(append(w.keptCopies, w.found.Doubts...), isHearsay)
 	}
 }
 
@@ -95,19 +122,21 @@ func isHearsay(d arrival.Doubt) bool { return !d.Dated || d.Call != 0 }
 
 // askCounts counts commits' roll calls by whom they asked.
 type askCounts struct {
-	all, some, self, nobody atomic.Int64
-	unwitnessed             atomic.Int64
-	spell                   atomic.Pointer[spell] // the latest, or nil
+	all, leader, some, self, nobody atomic.Int64
+	unwitnessed                     atomic.Int64
+	spell                           atomic.Pointer[spell] // the latest, or nil
 }
 
 func (c *askCounts) total() int64 {
-	return c.all.Load() + c.some.Load() + c.self.Load() + c.nobody.Load()
+	return c.all.Load() + c.leader.Load() + c.some.Load() + c.self.Load() + c.nobody.Load()
 }
 
 func (c *askCounts) add(list *rollcall.Shortlist, self event.Server) {
 	switch {
 	case list.IsAll():
 		c.all.Add(1)
+	case list.IsCanvass():
+		c.leader.Add(1)
 	case list.IsEmpty():
 		c.nobody.Add(1)
 	case len(list.Nodes) == 1 && list.Nodes[0] == self:
@@ -119,8 +148,8 @@ func (c *askCounts) add(list *rollcall.Shortlist, self event.Server) {
 
 // RollCalls is what the node's commits have needed of the other nodes.
 type RollCalls struct {
-	// These count the calls that asked every node, some other node, only this one, and none.
-	All, Some, Self, Nobody int64
+	// These count the calls that asked every node, the leader for a canvass, some other node, only this one, and none.
+	All, Leader, Some, Self, Nobody int64
 	// MarkLag is how far in the past the node's latest mark lies, or 0 while no commit wants one.
 	MarkLag time.Duration
 	// Unwitnessed counts the rejections that only forgiven reads have caused.
@@ -130,5 +159,5 @@ type RollCalls struct {
 // RollCallsOf returns a gateway's counts since it started.
 func RollCallsOf(g *Gateway) RollCalls {
 	c := &g.askCounts
-	return RollCalls{c.all.Load(), c.some.Load(), c.self.Load(), c.nobody.Load(), g.roll.MarkLag(), c.unwitnessed.Load()}
+	return RollCalls{c.all.Load(), c.leader.Load(), c.some.Load(), c.self.Load(), c.nobody.Load(), g.roll.MarkLag(), c.unwitnessed.Load()}
 }

@@ -64,7 +64,7 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 	}
 }
 
-func TestCommitAsksAllWhileANodeIsAway(t *testing.T) {
+func TestCommitAsksOnlyTheLeaderAndANodeThatIsAway(t *testing.T) {
 	for name, lose := range map[string]func(s *stage, node int){
 		"killed":  func(s *stage, node int) { s.Kill(node) },
 		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
@@ -76,8 +76,10 @@ func TestCommitAsksAllWhileANodeIsAway(t *testing.T) {
 				lose(s, away)
 				s.Run("sleep 3s")
 				s.on(next, "agent get plan => v1 1")
-				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got < 5 || got > 6 {
-					s.t.Errorf("the commit sent %d questions", got)
+				s.wantMarks(next)
+				sent := s.measure(func() { s.on(next, "agent put plan 2 key=k => accepted v5") })
+				if sent[rpc.RollCall].frames > 1 || sent[rpc.Canvass].frames != 1 {
+					s.t.Errorf("the commit sent %+v as questions, and %+v to the leader", sent[rpc.RollCall], sent[rpc.Canvass])
 				}
 				s.Net.Resume(nodetest.Address(away))
 			})

@@ -20,8 +20,16 @@ const maxListed = 1 << 12
 // A Flag says that some node has a doubt with one of the tags that share it.
 type Flag uint32
 
-// Flag returns that of the copies with the tag. It does not depend on a sender, which a node may yet learn to name differently.
-func (t Tag) Flag() Flag { return Flag(binary.LittleEndian.Uint32(t.ID[8:])) }
+// Flag returns that of the doubts with the tag. For a copy it does not depend on a sender, which a node may yet learn to name differently.
+func (t Tag) Flag() Flag {
+	if sender, ok := t.SenderOfNotices(); ok {
+		return ^UnreadFlag(sender)
+	}
+	return Flag(binary.LittleEndian.Uint32(t.ID[8:]))
+}
+
+// RenewalFlag returns that of a session to which a node has just written an answer that may replace a stale read.
+func RenewalFlag(session readgate.ID) Flag { return Tag{ID: session}.Flag() + 1 }
 
 // UndecidedFlag returns that of a session for which Table.Undecided has keys.
 func UndecidedFlag(session readgate.ID) Flag { return ^Tag{ID: session}.Flag() }
@@ -31,8 +39,9 @@ func UnreadFlag(sender uint64) Flag { return Flag(sender) }
 
 // A Flagger is the part of a Table that only marks need. It is safe for concurrent use.
 type Flagger struct {
-	table *Table
-	filed atomic.Pointer[func() time.Time]
+	table  *Table
+	filed  atomic.Pointer[func() time.Time]
+	inHand atomic.Pointer[func() []Tag]
 	// These require the table's lock.
 	listed     []Tag // a sender's requests are under NoticesFrom
 	overflowed bool  // some are missing
@@ -63,10 +72,29 @@ func (f *Flagger) FiledThrough(limit time.Time) time.Time {
 	return limit
 }
 
+// SetInHand gives it the tags of the notices that the server is serving.
+func (f *Flagger) SetInHand(tags func() []Tag) { f.inHand.Store(&tags) }
+
+// Fleeting returns the flags of the requests that are on their way to the table or the log: those that are not read in full, and notices in hand.
+func (f *Flagger) Fleeting() (flags []Flag) {
+	if t := f.table; t.AnyHidden() {
+		t.mu.Lock()
+		for sender := range t.hidden {
+			flags = append(flags, UnreadFlag(sender), NoticesFrom(sender).Flag())
+		}
+		t.mu.Unlock()
+	}
+	//sim:plant canvass-misses-notice-in-hand false
+	if tags := f.inHand.Load(); tags != nil {
+		for _, tag := range (*tags)() {
+			flags = append(flags, tag.Flag())
+		}
+	}
+	return flags
+}
+
 // Flags returns those that the last archive may lack, in order. It leaves out the keys of the commits that came after
 // both a time and a position. It fails if there are too many for anything but a new archive.
-//
-// Notices have no flags, since a commit that one could bear on asks all nodes.
 func (f *Flagger) Flags(now, before time.Time, upTo readgate.Position) (flags []Flag, ok bool) {
 	t := f.table
 	t.mu.Lock()
@@ -98,9 +126,8 @@ func (f *Flagger) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Spa
 	t := f.table
 	if sender, ok := tag.SenderOfNotices(); ok {
 		if _, lost := t.lost.Get(sender); lost || len(t.busy[sender]) > 0 {
-			return append(flags, UnreadFlag(sender)), true
+			flags, has = append(flags, UnreadFlag(sender)), true
 		}
-		return flags, false
 	}
 	_, hasClue := t.clues.Get(tag)
 	first, isNamed := t.named.Get(tag.ID)
@@ -112,7 +139,7 @@ func (f *Flagger) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Spa
 	if first.session != (readgate.ID{}) {
 		flags = append(flags, UndecidedFlag(first.session))
 	}
-	return flags, hasClue || isNamed || isHeard
+	return flags, has || hasClue || isNamed || isHeard
 }
 
 // Archive returns all the table's flags, in order. Flags leaves them out from now on.

@@ -32,10 +32,10 @@ type heardDoubt struct {
 	until time.Duration
 }
 
-// needsFlag reports whether the doubt is a copy.
+// needsFlag reports whether the doubt is a copy, or a notice that is not known to be in the log.
 func (d heardDoubt) needsFlag() bool {
 	//sim:plant heard-copy-has-no-flag false
-	return d.Call == 0
+	return !d.Logged
 }
 
 // hearsayOf keeps the two sorts of tag apart, so that requests with made-up tokens cannot push out those of sessions.
@@ -89,9 +89,8 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 		t.putHeard(h, slot{d.Tag, number}, all[number], now)
 	}
 	h.doubts.Delete(slot{d.Tag, len(all)})
-	if h.until.Store(max(h.until.Load(), int64(until))); d.Call == 0 {
-		t.Flagger.list(d.Tag, now)
-	}
+	h.until.Store(max(h.until.Load(), int64(until)))
+	t.Flagger.list(d.Tag, now)
 }
 
 // MayHaveHeard reports whether Heard could find anything by either sort of tag. It takes no lock.

@@ -3,6 +3,7 @@ package rollcall
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,10 +21,14 @@ import (
 // a second, in a cluster of any size. The commits that come meanwhile share the next call.
 const callGap = 250 * time.Microsecond
 
-// everyNode stands for all, this one included.
-const everyNode = event.UnnamedServer
+const (
+	// everyNode stands for all, this one included.
+	everyNode = event.UnnamedServer
+	// byCanvass stands for the others' word through the leader, and for this one if they read their sockets.
+	byCanvass event.Server = math.MaxUint32
+)
 
-// A call is one question to one node, or to everyNode.
+// A call is one question to one node, to everyNode or byCanvass.
 type call struct {
 	question
 	to     event.Server
@@ -48,6 +53,9 @@ type call struct {
 	patient   bool
 	heard     chan struct{}
 	forgotten readgate.Position
+	// These are for a call byCanvass.
+	motion    motion
+	canvassed *tally
 }
 
 // A queue has the call that has yet to start, or nil. The one before it started at last.
@@ -86,6 +94,8 @@ type Findings struct {
 	Servers []event.Server
 	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
 	Missing, Silent bool
+	// Flagged is set if a canvass has failed, or has shown that the commit must ask all.
+	Flagged bool
 	// Slow is set if one that has not answered is not silent; see Trace.
 	Slow bool
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
@@ -100,14 +110,14 @@ type Findings struct {
 // Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
 // It leaves out a node that takes over timing.RollCallWait, and fails only if ctx ends.
 func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
-	found, err := r.AskFor(ctx, Inquiry{FirstByte: time.Now(), Tags: tags})
+	found, err := r.AskFor(ctx, &Inquiry{FirstByte: time.Now(), Tags: tags})
 	return found.Doubts, err
 }
 
 // AskPatiently is Ask, but waits for a slow node until that is silent.
 func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
 	q := Inquiry{FirstByte: time.Now(), Tags: tags}
-	found, err := r.AskFor(ctx, q)
+	found, err := r.AskFor(ctx, &q)
 	if err != nil || !found.Slow {
 		return found.Doubts, err
 	}
@@ -123,15 +133,29 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 	return found.Doubts, nil
 }
 
-// AskFor is Ask for a session's commit.
-func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) {
+// AskFor is Ask for a session's commit. It adds to the shortlist the nodes that a canvass has missed.
+func (r *Roll) AskFor(ctx context.Context, q *Inquiry) (found Findings, _ error) {
 	nodes := q.Shortlist.Nodes
 	if q.Shortlist.IsAll() {
 		nodes = []event.Server{everyNode}
 	}
 	calls := make([]*call, 0, 4)
 	for _, to := range nodes {
-		calls = append(calls, r.join(q, to, false, nil))
+		calls = append(calls, r.join(*q, to, false, nil))
+	}
+	if q.Shortlist.IsCanvass() {
+		//sim:probe commit had the leader canvass
+		c := r.join(*q, byCanvass, false, nil)
+		select {
+		case <-c.done:
+		case <-ctx.Done():
+			return found, ctx.Err()
+		}
+		missed, ok := r.heedCanvass(c.canvassed, &q.Shortlist)
+		for _, to := range missed {
+			calls = append(calls, r.join(*q, to, false, nil))
+		}
+		calls, found.Flagged = append(calls, c), !ok
 	}
 	for _, c := range calls {
 		var done <-chan struct{} = c.done
@@ -146,14 +170,14 @@ func (r *Roll) AskFor(ctx context.Context, q Inquiry) (found Findings, _ error) 
 	}
 	found.Doubts = r.table.Heard(time.Now(), q.Tags)
 	found.Since = max(q.Shortlist.since, r.knowsSince())
-	if self := event.ServerOf(r.self); !q.Shortlist.IsAll() && !slices.Contains(nodes, self) {
+	if self := event.ServerOf(r.self); !q.Shortlist.Asks(self, self) {
 		found.Servers = append(found.Servers, self) // which has nothing to take back
 	}
 	for _, c := range calls {
 		c.mu.Lock()
 		found.Missing, found.Silent = found.Missing || len(c.answered) < c.nodes, found.Silent || c.silent > 0
 		found.Slow, found.Since = found.Slow || len(c.answered)+c.silent < c.nodes, max(found.Since, c.since)
-		c.addTo(&found, q)
+		c.addTo(&found, *q)
 		c.mu.Unlock()
 	}
 	return found, nil
@@ -216,7 +240,7 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 		c.prompt, c.endPrompt = context.WithCancel(context.Background())
 		calls.next = c
 		at := calls.last.Add(gap)
-		if to != everyNode { // these take turns
+		if to != everyNode && to != byCanvass { // these take turns
 			at = time.Now().Add(max(0, time.Until(r.nextSingle)))
 			r.nextSingle = at.Add(callGap)
 		}
@@ -225,6 +249,10 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 	c.tags, c.sessions, c.fetches = append(c.tags, q.Tags...), append(c.sessions, q.Session), append(c.fetches, fetches...)
 	if q.FirstByte.Before(c.oldest) {
 		c.oldest = q.FirstByte
+	}
+	if to == byCanvass {
+		c.motion.add(q.Shortlist.motion)
+		c.motion.flags = append(c.motion.flags, q.Shortlist.motion.flags...)
 	}
 	return c
 }
@@ -236,12 +264,15 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	r.mu.Lock()
 	calls.next, calls.last = nil, time.Now()
 	peers := r.others()
+	others := len(peers)
 	if c.to != everyNode {
 		peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return event.ServerOf(p.node) != c.to })
 	}
-	asksSelf := c.to == everyNode || c.to == event.ServerOf(r.self)
+	asksSelf := c.to == everyNode || c.motion.needsInput() || c.to == event.ServerOf(r.self)
 	expected := make([]pace, len(peers))
-	c.awaited[prompt] = 1
+	if c.awaited[prompt] = 1; c.to == byCanvass {
+		c.awaited[prompt]++
+	}
 	for i, p := range peers {
 		if expected[i] = p.pace(); expected[i] == absent && c.patient {
 			expected[i] = slow
@@ -264,6 +295,9 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	heard := c.heard
 	for i, p := range peers {
 		r.put(c, p, expected[i])
+	}
+	if c.to == byCanvass {
+		r.requestCanvass(c, others)
 	}
 	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
 	defer cancel()

@@ -12,6 +12,7 @@ package rollcall
 
 import (
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -125,8 +126,11 @@ type marking struct {
 	woken                  chan struct{}
 	markedAt               atomic.Int64 // the time that its latest mark stands for, or 0 while none is wanted
 
+	// mu keeps the archive in step with the table's list of the flags that it lacks.
+	mu      sync.Mutex
+	archive archive
+
 	// Only sendMarks uses these.
-	archive  archive
 	archived time.Time
 	// The order had reached known by knownAt. A node that serves nobody has no other way to place its mark.
 	known   readgate.Position
@@ -188,6 +192,8 @@ func (r *Roll) mark(now time.Time) *mark {
 	if !own.knownAt.After(at) {
 		reached = max(reached, own.known)
 	}
+	own.mu.Lock()
+	defer own.mu.Unlock()
 	flags, fits := r.table.Flagger.Flags(now, at, reached)
 	fits = fits && len(flags) <= max(minFlags, maxFlags/r.nodes())
 	if age := now.Sub(own.archived); !fits && age >= archiveGap*time.Duration(len(own.archive.flags)) || own.archive.id != 0 && age >= archiveLasts {

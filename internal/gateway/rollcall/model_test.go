@@ -226,3 +226,89 @@ func TestCommitThatSkipsItsOwnNodeMissesNoTakeBackInTheModel(t *testing.T) {
 		}, func(s watchModel) bool { return int(s.commit) == len(commit) && !s.asks && !s.logged })
 	}, "a watch begins before the write", "it ends after the take-back is noted", "a commit looks at the watch first")
 }
+
+// The places of a doubt at the node C, in the order in which it passes them.
+const (
+	nowhere uint8 = iota
+	inSocket
+	inHand
+	inTable
+	inArchive
+	inLog
+)
+
+// In a canvassModel the node X does not answer A. It may reach C alone, at any time, with the news of a first copy; or a client sends C
+// a notice. A call to all finds either if it reached C before the commit reached A. Any message may be lost, and C may miss its time.
+type canvassModel struct {
+	doubt            uint8
+	came, isEarly    bool // the commit has come, and the doubt had reached C by then
+	passedOn, merged bool // to a fixed few by C, and its archive by the leader
+
+	canvasses uint8
+	step      uint8 // of the canvass under way, or 0
+	joined    bool  // A waits for it
+	moved     bool  // A waits for the next
+
+	flagged, namesArchive, declared bool
+	// passes is set once the commit has gone on without knowing of the doubt.
+	passes bool
+}
+
+func (s canvassModel) next(lacks string, try func(string, bool, func(*canvassModel))) {
+	try("the doubt reaches C", s.doubt == nowhere, func(t *canvassModel) { t.doubt, t.isEarly = inSocket, !s.came })
+	try("C takes it further", s.doubt != nowhere && s.doubt < inArchive, func(t *canvassModel) { t.doubt++ })
+	try("it is logged", s.doubt > inSocket, func(t *canvassModel) { t.doubt = inLog })
+	try("the leader merges C's archive", s.doubt == inArchive, func(t *canvassModel) { t.merged = true })
+	try("the commit comes", !s.came, func(t *canvassModel) { t.came = true })
+	if lacks == "a question to a fixed few will not do" {
+		try("C passes it on to them", s.doubt >= inTable, func(t *canvassModel) { t.passedOn = true })
+		try("A asks them", s.came, func(t *canvassModel) { t.passes = !s.passedOn && s.doubt != inLog })
+		return
+	}
+
+	try("A moves a canvass", s.came && !s.moved && !s.joined, func(t *canvassModel) {
+		if t.moved = true; s.step != 0 && lacks == "a commit waits for the next canvass" {
+			t.moved, t.joined = false, true
+		}
+	})
+	try("the leader begins one", s.step == 0 && s.canvasses < 2, func(t *canvassModel) {
+		t.step, t.joined, t.moved, t.canvasses = 1, s.moved, false, s.canvasses+1
+		t.flagged, t.namesArchive, t.declared = false, false, false
+	})
+	looks := []func(*canvassModel){
+		func(t *canvassModel) {
+			if t.doubt == inSocket && lacks != "a node reads its sockets" {
+				t.doubt = inHand
+			}
+		},
+		func(t *canvassModel) { t.flagged = t.flagged || t.doubt == inHand },
+		func(t *canvassModel) {
+			t.flagged, t.namesArchive = t.flagged || t.doubt == inTable, t.doubt == inArchive
+		},
+	}
+	switch lacks {
+	case "it looks at its hand before its table":
+		slices.Reverse(looks[1:])
+	case "it takes its flags and its archive together":
+		looks = append(looks[:2],
+			func(t *canvassModel) { t.namesArchive = t.doubt == inArchive },
+			func(t *canvassModel) { t.flagged = t.flagged || t.doubt == inTable })
+	}
+	try("C takes a look", s.step > 0 && int(s.step) <= len(looks), func(t *canvassModel) { looks[s.step-1](t); t.step++ })
+	try("its word reaches the leader", int(s.step) > len(looks), func(t *canvassModel) { t.declared = true })
+	try("the canvass ends", s.step != 0, func(t *canvassModel) {
+		vouches := s.declared && (!s.namesArchive || s.merged || lacks == "a word waits for the merge")
+		asksC := !vouches && lacks != "a node that it misses is asked" || vouches && (s.flagged || s.namesArchive && s.merged)
+		t.step, t.joined, t.passes = 0, false, s.joined && !asksC && s.doubt != inLog
+	})
+}
+
+func TestCanvassMissesNothingThatACallToAllFindsInTheModel(t *testing.T) {
+	checkModel(t, func(lacks string) ([]string, int) {
+		return search(canvassModel{},
+			func(s canvassModel, try func(string, bool, func(*canvassModel))) { s.next(lacks, try) },
+			func(s canvassModel) bool { return s.passes && s.isEarly })
+	},
+		"a commit waits for the next canvass", "a node reads its sockets", "it looks at its hand before its table", "it takes its flags and its archive together",
+		"a word waits for the merge", "a node that it misses is asked", "a question to a fixed few will not do")
+}

@@ -2,9 +2,9 @@
 //
 // A node tells every other of each doubt, and goes on trying until they have it. That costs nothing while there is none, but
 // news takes time. So a commit that could overtake such news also asks every node, and waits for all that answer. They tell it of
-// their answers to its session too; see answers.go. Mostly the nodes' marks show that only a few need be asked; see marks.go.
+// their answers to its session too; see answers.go. Mostly the nodes' marks show that only a few need be asked; see marks.go and canvass.go.
 //
-// Only marks need a leader, since most doubts arise for want of one.
+// Only those need a leader, since most doubts arise for want of one.
 // journal/roll-call.md has the options that lost.
 package rollcall
 
@@ -27,32 +27,33 @@ import (
 
 // A Roll is one node's dealings with the others. It is safe for concurrent use.
 type Roll struct {
-	running   context.Context
-	sequencer *submit.Client
-	endpoint  *rpc.Endpoint
-	directory *cluster.Directory
-	table     *arrival.Table
-	heard     func(arrival.Doubt)
-	self      cluster.NodeID
-	witness   uint64       // stands for this process
-	since     atomic.Int64 // a position by which it had started, and any removed node had left
-	started   atomic.Pointer[start]
-	stray     atomic.Bool // a removed node may still run, and cannot be asked
-	placing   atomic.Bool // see placeLoss
-	answers   answers
-	takeBacks bySession[TakeBack]
-	inFlight  bySession[inFlight]
-	watched   *watched
-	marking   marking
-	counter   counter
-	losses    losses
+	running    context.Context
+	sequencer  *submit.Client
+	endpoint   *rpc.Endpoint
+	directory  *cluster.Directory
+	table      *arrival.Table
+	heard      func(arrival.Doubt)
+	self       cluster.NodeID
+	witness    uint64       // stands for this process
+	since      atomic.Int64 // a position by which it had started, and any removed node had left
+	started    atomic.Pointer[start]
+	stray      atomic.Bool // a removed node may still run, and cannot be asked
+	placing    atomic.Bool // see placeLoss
+	answers    answers
+	takeBacks  bySession[TakeBack]
+	inFlight   bySession[inFlight]
+	watched    *watched
+	marking    marking
+	counter    counter
+	canvassing canvassing
+	losses     losses
 
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
 	peers []*peer
 	outbox
 	calls, traces queue
-	callsTo       map[event.Server]*queue // each to one node
+	callsTo       map[event.Server]*queue // each to one node, or byCanvass
 	nextSingle    time.Time               // when the next of those may start
 }
 
@@ -95,7 +96,7 @@ func (p *peer) pace() pace {
 	return prompt
 }
 
-// New registers a roll's handlers, and starts it. It stops with the sequencer's client. heard is given each doubt that another node tells of.
+// New registers a roll's handlers, and starts it. It stops with the sequencer's client. heard is given each doubt that another node tells of, and must not block.
 func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table, heard func(arrival.Doubt)) *Roll {
 	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
 	r.since.Store(math.MaxInt64)
@@ -103,8 +104,11 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	r.watched, r.losses.at = new(watched), map[string]time.Time{}
 	r.marking.tally.Store(new(tally))
 	rpc.OnCall(endpoint, rpc.Tally, r.takeMark)
+	r.canvassing.owing = map[cluster.NodeID]bool{}
+	rpc.OnCallAsync(endpoint, rpc.Canvass, r.takeMotion)
+	rpc.OnCall(endpoint, rpc.Declare, func(ctx context.Context, m *motion) (*mark, error) { return r.declare(ctx, m, self.Incarnation), nil })
 	endpoint.OnLost(r.noteLoss)
-	rpc.OnCall(endpoint, rpc.Doubts, r.hear)
+	rpc.OnCallAsync(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
 	go r.spread()
 	go r.sendMarks(self.Incarnation)

@@ -7,28 +7,58 @@ import (
 
 	"readgate"
 	"readgate/internal/core/arrival"
-	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
 
-// A Shortlist has the nodes that a commit asks. The others' marks stand for their answers. The zero value is for a call to all.
+// A Shortlist has the nodes that a commit asks. The others' marks, or a canvass, stand for their answers. The zero value is for a call to all.
 type Shortlist struct {
 	Nodes []event.Server
-	// UpTo is the lowest of those marks.
-	UpTo  readgate.Position
-	since readgate.Position // as in Findings
+	// UpTo is the lowest position that those vouch for.
+	UpTo   readgate.Position
+	since  readgate.Position // as in Findings
+	motion *motion           // nil unless it needs a canvass
 }
 
 // IsAll reports whether every node is to be asked.
 func (s *Shortlist) IsAll() bool { return s.UpTo == 0 }
 
 // IsEmpty reports whether none is.
-func (s *Shortlist) IsEmpty() bool { return !s.IsAll() && len(s.Nodes) == 0 }
+func (s *Shortlist) IsEmpty() bool { return !s.IsAll() && len(s.Nodes) == 0 && !s.IsCanvass() }
+
+// IsCanvass reports whether the others give their word through the leader.
+func (s *Shortlist) IsCanvass() bool { return s.motion != nil }
+
+// Asks reports whether a commit at the node self asks some node directly.
+func (s *Shortlist) Asks(server, self event.Server) bool {
+	return s.IsAll() || slices.Contains(s.Nodes, server) || server == self && s.IsCanvass() && s.motion.needsInput()
+}
+
+// Covers reports whether a commit that has asked one shortlist need not ask another. That may want marks up to some position.
+func (s *Shortlist) Covers(other *Shortlist, upTo readgate.Position, self event.Server) bool {
+	if other.IsCanvass() && (!s.IsCanvass() || !s.motion.covers(other.motion)) {
+		return false
+	}
+	return !other.IsAll() && upTo <= s.UpTo && !slices.ContainsFunc(other.Nodes, func(server event.Server) bool { return !s.Asks(server, self) })
+}
+
+// add puts some nodes on the list, unless they are there or are the commit's own.
+func (s *Shortlist) add(servers []event.Server, self event.Server) {
+	for _, server := range servers {
+		if server != self && !slices.Contains(s.Nodes, server) {
+			s.Nodes = append(s.Nodes, server)
+		}
+	}
+}
+
+// isLong reports whether a call to all is cheaper, since many commits share that.
+func (s *Shortlist) isLong(nodes int) bool {
+	return len(s.Nodes) > max(2, nodes/2) || len(s.Nodes) == nodes
+}
 
 // MissesHearsay reports whether a node has not answered. Some other may hear it, even if none did a moment ago, and what it has just told that one is in no mark yet.
 func (s *Shortlist) MissesHearsay(found *Findings) bool {
 	//sim:plant cut-off-node-tells-nobody false
-	return found.Missing && slices.ContainsFunc(s.Nodes, func(server event.Server) bool { return !slices.Contains(found.Servers, server) })
+	return found.Missing && !s.IsCanvass() && slices.ContainsFunc(s.Nodes, func(server event.Server) bool { return !slices.Contains(found.Servers, server) })
 }
 
 // Needs are what a commit must know of each node.
@@ -42,18 +72,79 @@ type Needs struct {
 	Servers []event.Server
 	// Witnesses is set if Findings.Undecided and Findings.Unread matter to it.
 	Witnesses bool
+	// No mark can stand for these: its session's notices, the answers that may have replaced a stale read since it came, and news from a node that has not answered it.
+	Notices, Renewals, Hearsay bool
 }
 
-// Shortlist returns the nodes whose marks do not meet a commit's needs. It never waits.
+// appendFlags adds those of the doubts that may bear on the commit.
+func (n *Needs) appendFlags(flags []arrival.Flag) []arrival.Flag {
+	for _, tag := range n.Tags {
+		sender, isOfSender := tag.SenderOfNotices()
+		if !isOfSender || n.Notices {
+			flags = append(flags, tag.Flag())
+		}
+		if isOfSender && n.Witnesses {
+			flags = append(flags, arrival.UnreadFlag(sender))
+		}
+	}
+	//sim:plant mark-hides-other-copy false
+	if n.Witnesses {
+		flags = append(flags, arrival.UndecidedFlag(n.Session))
+	}
+	if n.Renewals {
+		flags = append(flags, arrival.RenewalFlag(n.Session))
+	}
+	return flags
+}
+
+// Shortlist returns the nodes that a commit must ask. It never waits.
+//
+// A commit with forgiven reads is rejected if its own node cannot reach one that it asks. So no canvass takes the place of such a question.
 func (r *Roll) Shortlist(n *Needs) Shortlist {
-	t, now := r.marking.tally.Load(), time.Now()
-	if r.wantMarks(now); t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.flagsAny(n, r.self) {
+	needsInput := n.Notices || n.Renewals
+	if (needsInput || n.Hearsay) && (n.Witnesses || !r.mayCanvass()) {
 		return Shortlist{}
 	}
+	var room [8]arrival.Flag
+	t, now, flags := r.marking.tally.Load(), time.Now(), n.appendFlags(room[:0])
+	r.wantMarks(now)
+	hasMarks := !t.isOld(now) && t.epoch == r.directory.Map().Epoch
+	if hasMarks && t.hasAny(flags, r.self) {
+		return Shortlist{}
+	}
+	if hasMarks && !needsInput {
+		if list := r.unmarked(t, n, now); !list.isLong(len(t.reaches)) {
+			if n.Hearsay || r.mayMiss(list.Nodes) {
+				return r.canvassed(list, motion{}, flags)
+			}
+			return list
+		}
+	}
+	if n.Witnesses {
+		return Shortlist{}
+	}
+	list, m := Shortlist{UpTo: max(1, n.Changed)}, motion{upTo: max(1, n.Changed)}
+	if list.add(n.Servers, event.ServerOf(r.self)); n.Renewals {
+		m.age = 1 // until its call knows better
+	}
+	return r.canvassed(list, m, flags)
+}
+
+// canvassed gives a shortlist a motion, and the nodes for which no canvass would wait. It returns all if that is cheaper.
+func (r *Roll) canvassed(list Shortlist, m motion, flags []arrival.Flag) Shortlist {
+	if list.add(r.peersAt(slow), event.ServerOf(r.self)); list.isLong(r.nodes()) || !r.mayCanvass() {
+		return Shortlist{}
+	}
+	list.motion = &motion{m.upTo, m.age, slices.Clone(flags)}
+	return list
+}
+
+// unmarked returns the nodes whose marks do not meet a commit's needs.
+func (r *Roll) unmarked(t *tally, n *Needs, now time.Time) Shortlist {
 	list := Shortlist{UpTo: math.MaxInt64, since: t.since}
 	var away []event.Server
 	if n.Witnesses {
-		away = r.absentees()
+		away = r.peersAt(absent)
 	}
 	for _, own := range t.reaches {
 		server := event.ServerOf(own.node)
@@ -68,29 +159,20 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 			list.UpTo = min(list.UpTo, own.upTo)
 		}
 	}
-	if len(list.Nodes) > max(2, len(t.reaches)/2) || len(list.Nodes) == len(t.reaches) { // many commits share a call to all
-		return Shortlist{}
-	}
 	return list
 }
 
-// flagsAny reports whether some other node has flagged a doubt that may bear on a commit.
-func (t *tally) flagsAny(n *Needs, self cluster.NodeID) bool {
-	for _, tag := range n.Tags {
-		if sender, ok := tag.SenderOfNotices(); !ok && t.has(tag.Flag(), self) || ok && n.Witnesses && t.has(arrival.UnreadFlag(sender), self) {
-			return true
-		}
-	}
-	//sim:plant mark-hides-other-copy false
-	return n.Witnesses && t.has(arrival.UndecidedFlag(n.Session), self)
+// mayMiss reports whether one of some nodes has failed to answer this one, and so is likely to again.
+func (r *Roll) mayMiss(servers []event.Server) bool {
+	return len(servers) > 0 && slices.ContainsFunc(r.peersAt(absent), func(away event.Server) bool { return slices.Contains(servers, away) })
 }
 
-// absentees returns the nodes that have failed to answer this one, whatever the leader has heard from them.
-func (r *Roll) absentees() (servers []event.Server) {
+// peersAt returns the nodes that have some pace or a worse one, whatever the leader has heard from them.
+func (r *Roll) peersAt(least pace) (servers []event.Server) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.others() {
-		if p.pace() >= absent {
+		if p.pace() >= least {
 			servers = append(servers, event.ServerOf(p.node))
 		}
 	}

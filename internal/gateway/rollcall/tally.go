@@ -66,11 +66,38 @@ func (f *tallied) Fields(c *wire.Codec) {
 	wire.Int(c, &f.by)
 }
 
+// find returns whose a flag is, if the tally has it.
+func (t *tally) find(flag arrival.Flag) (_ tallied, found bool) {
+	if _, isArchived := slices.BinarySearch(t.archive.flags, flag); isArchived {
+		return tallied{flag, cluster.NoNode}, true
+	}
+	i, found := slices.BinarySearchFunc(t.flags, flag, func(f tallied, flag arrival.Flag) int { return cmp.Compare(f.flag, flag) })
+	if !found {
+		return tallied{}, false
+	}
+	return t.flags[i], true
+}
+
 // has leaves out the flags of one node. A commit looks at its own node's table itself, and a slow one would else find its own flag.
 func (t *tally) has(flag arrival.Flag, except cluster.NodeID) bool {
-	i, isRecent := slices.BinarySearchFunc(t.flags, flag, func(f tallied, flag arrival.Flag) int { return cmp.Compare(f.flag, flag) })
-	_, isArchived := slices.BinarySearch(t.archive.flags, flag)
-	return isRecent && t.flags[i].by != except || isArchived
+	f, found := t.find(flag)
+	return found && f.by != except
+}
+
+func (t *tally) hasAny(flags []arrival.Flag, except cluster.NodeID) bool {
+	return slices.ContainsFunc(flags, func(flag arrival.Flag) bool { return t.has(flag, except) })
+}
+
+// only returns the tally without any flags but some. It sorts those.
+func (t *tally) only(flags []arrival.Flag) *tally {
+	part := &tally{epoch: t.epoch, reaches: t.reaches, since: t.since}
+	slices.Sort(flags)
+	for _, flag := range slices.Compact(flags) {
+		if f, found := t.find(flag); found {
+			part.flags = append(part.flags, f)
+		}
+	}
+	return part
 }
 
 // A counter is the leader's part.
@@ -136,15 +163,22 @@ func (c *counter) merge(nodes *cluster.Map, now time.Time) {
 	c.merged, c.nextMerge = archiveOf(all), now.Add(mergeGap*time.Duration(len(all)*len(nodes.Nodes)))
 }
 
-// count tallies the marks that are fresh, and whose archives have been merged.
+// count tallies the marks that are fresh.
 func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
+	fresh := maps.Clone(c.marks)
+	//sim:plant old-mark-stands skip
+	maps.DeleteFunc(fresh, func(_ cluster.NodeID, m *mark) bool { return now.Sub(m.came) > markLasts })
+	return c.tallyOf(nodes, fresh)
+}
+
+// tallyOf leaves out the marks whose archives have not been merged.
+func (c *counter) tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark) *tally {
 	t := &tally{epoch: nodes.Epoch, archive: c.merged, reaches: make([]reach, len(nodes.Nodes))}
 	flagged := map[arrival.Flag]cluster.NodeID{}
 	for i := range nodes.Nodes {
 		t.reaches[i].node = nodes.Nodes[i].ID
-		m := c.marks[nodes.Nodes[i].ID]
-		//sim:plant old-mark-stands false 2
-		if m == nil || now.Sub(m.came) > markLasts {
+		m := marks[nodes.Nodes[i].ID]
+		if m == nil {
 			continue
 		}
 		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || c.sources[m.archive.id] {

@@ -1,7 +1,6 @@
 package rollcall
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 const (
@@ -139,10 +139,11 @@ func (r *Roll) nextFor(p *peer) (news *report, upTo int, gap time.Duration) {
 	return r.reportOf(doubts, time.Now()), max(p.told, r.dropped) + len(doubts), gap
 }
 
-func (r *Roll) hear(_ context.Context, news *report) (*rpc.None, error) {
+// hear does not wait for a goroutine, so that no question which comes after the news overtakes it.
+func (r *Roll) hear(news *report, answer func(wire.Message, error)) {
 	r.table.Hear(time.Now(), news.doubts...)
 	for _, d := range news.doubts {
 		r.heard(d)
 	}
-	return &rpc.None{}, nil
+	answer(&rpc.None{}, nil)
 }

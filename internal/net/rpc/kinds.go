@@ -109,6 +109,9 @@ const (
 
 	Places // the attempts that a node has let in, to those that are overloaded
 
+	Canvass // a request that the leader ask every node for its flags
+	Declare // that question
+
 	kinds
 )
 
@@ -134,7 +137,9 @@ func (k Kind) lane() transport.Lane {
 
 // haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
 func (k Kind) haste() transport.Haste {
-	if k&^reply == Contents || k&^reply == Search || k&^reply == RollCall || k&^reply == Tally || k == Doubts || k == Stage {
+	switch k {
+	case Contents, Contents | reply, Search, Search | reply, RollCall, RollCall | reply, Tally, Tally | reply,
+		Canvass, Canvass | reply, Declare, Declare | reply, Doubts, Stage:
 		return transport.Now
 	}
 	return transport.Gathered

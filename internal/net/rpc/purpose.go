@@ -84,6 +84,8 @@ var kindNames = map[Kind]string{
 	Doubts:         "doubts",
 	RollCall:       "roll_call",
 	Tally:          "tally",
+	Canvass:        "canvass",
+	Declare:        "canvass",
 	Plea:           "plea",
 	Tokens:         "tokens",
 	Places:         "places",

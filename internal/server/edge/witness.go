@@ -188,3 +188,12 @@ func (n *noticesInHand) under(tags []arrival.Tag) (found []arrival.Doubt) {
 	}
 	return found
 }
+
+func (n *noticesInHand) tags() (tags []arrival.Tag) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for tag := range n.byTag {
+		tags = append(tags, tag)
+	}
+	return tags
+}

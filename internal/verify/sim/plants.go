@@ -48,21 +48,25 @@ var plants = map[string]int{
 	"glance-permits":                1, // a read that showed no content lets its session write
 
 	// Marks; see skips.go.
-	"mark-has-no-flags":             1, // a mark passes its node's first copies, and does not flag them
-	"heard-copy-has-no-flag":        1, // a mark leaves out the copies that its node has been told of
-	"archive-has-no-flags":          1, // the flags that do not fit in a mark are dropped
-	"mark-passes-unparsed-input":    1, // a mark goes by the clock, though input from before then lies unparsed
-	"mark-hides-restart":            1, // a mark does not say from when its node is a witness
-	"mark-hides-other-copy":         1, // an accept ends forgiven reads though a node has flagged another of the session's commits
-	"late-mark-passes":              1, // a mark stands for its node though it is behind the session's last change
-	"old-mark-stands":               1, // a mark stands for a node that has long been silent
-	"broken-connection-keeps-mark":  1, // a mark stands for a node that has just been killed
-	"marks-stand-for-notices":       1, // a commit that a notice could bear on asks only some nodes
-	"marks-stand-for-take-backs":    1, // a commit does not ask the nodes that served its fetches
-	"own-watch-is-not-asked":        1, // nor its own, though that is still watching an answer
-	"new-view-keeps-shortlist":      1, // a commit whose session has changed asks no more nodes
-	"cut-off-node-tells-nobody":     1, // a commit asks only a node that cannot answer, though others hear that one
-	"lone-absent-node-gets-no-time": 1, // a call to one absent node ends before that can answer
+	"mark-has-no-flags":                     1, // a mark passes its node's first copies, and does not flag them
+	"heard-copy-has-no-flag":                1, // a mark leaves out the copies that its node has been told of
+	"archive-has-no-flags":                  1, // the flags that do not fit in a mark are dropped
+	"mark-passes-unparsed-input":            1, // a mark goes by the clock, though input from before then lies unparsed
+	"mark-hides-restart":                    1, // a mark does not say from when its node is a witness
+	"mark-hides-other-copy":                 1, // an accept ends forgiven reads though a node has flagged another of the session's commits
+	"late-mark-passes":                      1, // a mark stands for its node though it is behind the session's last change
+	"old-mark-stands":                       1, // a mark stands for a node that has long been silent
+	"broken-connection-keeps-mark":          1, // a mark stands for a node that has just been killed
+	"marks-stand-for-notices":               1, // a commit that a notice could bear on asks only some nodes
+	"marks-stand-for-take-backs":            1, // a commit does not ask the nodes that served its fetches
+	"own-watch-is-not-asked":                1, // nor its own, though that is still watching an answer
+	"new-view-keeps-shortlist":              1, // a commit whose session has changed asks no more nodes
+	"cut-off-node-tells-nobody":             1, // a commit asks only a node that cannot answer, though others hear that one
+	"canvass-has-no-flags":                  1, // a commit ignores the flags that a canvass brings
+	"canvass-hides-renewal":                 1, // a node does not flag the answers that it has just written
+	"canvass-misses-notice-in-hand":         1, // nor the cancellations that it is serving
+	"node-that-canvass-missed-is-not-asked": 1, // a commit does without a node that has not answered the leader
+	"lone-absent-node-gets-no-time":         1, // a call to one absent node ends before that can answer
 
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.
 	"pipelined-during-download":                2, // a node looks for a pipelined request before an answer waits, and not after

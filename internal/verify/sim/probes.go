@@ -39,6 +39,7 @@ var probes = []string{
 	"commit waited for earlier copies",
 	"commit asked the other nodes",
 	"commit asked nobody",
+	"commit had the leader canvass",
 	"flags archived",
 	"retry dated by a copy at another node",
 	"fetch not yet in a sent set",

@@ -12,7 +12,7 @@ const auditSkips = "audit of skips"
 // auditedPlants are looked for with that audit.
 var auditedPlants = []string{
 	"mark-has-no-flags", "heard-copy-has-no-flag", "archive-has-no-flags", "mark-passes-unparsed-input", "mark-hides-other-copy", "late-mark-passes",
-	"marks-stand-for-notices", "marks-stand-for-take-backs", "own-watch-is-not-asked", "new-view-keeps-shortlist",
+	"marks-stand-for-notices", "marks-stand-for-take-backs", "own-watch-is-not-asked", "new-view-keeps-shortlist", "canvass-has-no-flags",
 }
 
 //go:embed testdata/audit.go.txt
@@ -23,13 +23,17 @@ const (
 	rollcallPackage = "readgate/internal/gateway/rollcall"
 )
 
-// auditEdits call the audit, and note for it when any node came to know of a copy, and whose a witness is.
+// auditEdits call the audit, and note for it when any node came to know of a copy or a notice, and whose a witness is.
 var auditEdits = []edit{
 	{gatewayPackage, "for i := range w.found.Doubts {", "w.auditSkip(ctx); for i := range w.found.Doubts {"},
-	{arrivalPackage, "all := h.under(d.Tag, now)", "SimLastHeard[d.Tag] = t.Time(now); all := h.under(d.Tag, now)"},
+	{arrivalPackage, "all := h.under(d.Tag, now)", "SimLastHeard[d.Tag], SimLastNotice[d.Call] = t.Time(now), t.Time(now); all := h.under(d.Tag, now)"},
 	{arrivalPackage, "t.keysOf[session][key] = struct{}{}", "t.keysOf[session][key], SimLastUndecided[key] = struct{}{}, time.Now()"},
 	{arrivalPackage, "import \"readgate\"\n\n// noteUndecided", "import (\"readgate\"; \"time\")\n\n// noteUndecided"},
 	{arrivalPackage, "func NewTable(", "var SimLastHeard, SimLastUndecided = map[Tag]time.Time{}, map[readgate.ID]time.Time{}; func NewTable("},
+	{arrivalPackage, "var unknown Digest\n", "var unknown Digest; if _, has := t.named.Get(key); !has { SimLastEntered[Tag{ID: key}] = time.Now() }\n"},
+	{arrivalPackage, "t.putClue(c, span)", "if _, has := t.clues.Get(c); !has { SimLastEntered[c] = time.Now() }; t.putClue(c, span)"},
+	{arrivalPackage, "func (d *Doubt) IsShared(", "var SimLastNotice, SimLastEntered = map[event.CallID]time.Time{}, map[Tag]time.Time{}; func (d *Doubt) IsShared("},
+	{"readgate/internal/server/edge", "notices = append(notices, arrival.Doubt{", "arrival.SimLastNotice[call] = time.Now(); notices = append(notices, arrival.Doubt{"},
 	{rollcallPackage, "r.since.Store(math.MaxInt64)", "r.since.Store(math.MaxInt64); SimServers[r.witness] = event.ServerOf(r.self)"},
 	{rollcallPackage, "func (r *Roll) others()", "var SimServers = map[uint64]event.Server{}; func (r *Roll) others()"},
 }

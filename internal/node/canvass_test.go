@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/arrival"
+	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node/nodetest"
+)
+
+// byCanvass plays a commit, which must begin with a canvass. It returns how many questions the commit has put to other nodes.
+func (s *stage) byCanvass(node int, commit string) (questions int) {
+	s.t.Helper()
+	_, _ = s.Nodes[node].Gateway().Sightings(s.t.Context()) // a call to all, so that none is due
+	sent := s.measure(func() { s.on(node, commit) })
+	if sent[rpc.Canvass].frames == 0 {
+		s.t.Errorf("%q had no canvass", commit)
+	}
+	return sent[rpc.RollCall].frames
+}
+
+// fetchByCall has the agent read the plan at some node, by a call that it can cancel.
+func (s *stage) fetchByCall(node int) {
+	g, receipt := s.fetch(node, gateway.ReadRequest{Session: "agent", Shard: "plan", Call: 1})
+	g.Announce(receipt)
+	g.Settle(receipt, true)
+}
+
+func TestCommitThatNoMarkCanServeAsksOnlyTheLeader(t *testing.T) {
+	for name, fetch := range map[string]func(s *stage, node int){
+		"its fetch can be cancelled":   func(s *stage, node int) { s.fetchByCall(node); s.Run("sleep 200ms") },
+		"it follows its fetch at once": func(s *stage, node int) { s.on(node, "agent get plan => v1 1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				_, _, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				s.wantMarks(next)
+				fetch(s, next)
+				if got := s.byCanvass(next, "agent put plan 2 key=k => accepted v5"); got != 0 {
+					s.t.Errorf("the commit sent %d questions", got)
+				}
+			})
+		})
+	}
+}
+
+func TestCanvassBringsANotice(t *testing.T) {
+	refuse := func(s *stage, node int) {
+		s.lose(rpc.Doubts, node, anyNode)
+		s.lose(rpc.Tally, node, anyNode)
+		s.lose(rpc.Submission, node, anyNode)
+		ctx, cancel := context.WithTimeout(s.t.Context(), hop)
+		defer cancel()
+		if s.Nodes[node].Gateway().Cancel(ctx, "agent", 1) == nil {
+			s.t.Error("the notice got through")
+		}
+	}
+	for name, hide := range map[string]func(s *stage, node int){
+		"that was refused":                          refuse,
+		"from a node that the leader does not hear": func(s *stage, node int) { s.lose(rpc.Declare, anyNode, node); refuse(s, node) },
+		"that is being served": func(s *stage, node int) {
+			table, tag := s.Nodes[node].Gateway().Arrivals(), arrival.Tag{ID: readgate.SessionID("agent")}
+			table.Flagger.SetInHand(func() []arrival.Tag { return []arrival.Tag{tag} })
+			table.SetReader(func(context.Context, []arrival.Tag) []arrival.Doubt {
+				return []arrival.Doubt{{Tag: tag, Call: 1, Serial: 1}}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				_, first, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				s.fetchByCall(next)
+				s.wantMarks(next)
+				hide(s, first)
+				s.byCanvass(next, "agent put plan blind => unread_target plan")
+			})
+		})
+	}
+}
+
+func TestCanvassBringsAFirstCopyThatNoMarkHasYet(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.wantMarks(next)
+		s.lose(rpc.Doubts, first, anyNode)
+		s.lose(rpc.Tally, first, anyNode)
+		g := s.Nodes[first].Gateway()
+		g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
+		s.on(next, "agent get plan => v1 1")
+		s.byCanvass(next, "agent put plan blind key=k => unread_target plan")
+	})
+}
+
+// A call to all has always rejected this, since it cannot tell that the later fetch replaces all that the earlier one does.
+func TestCanvassBringsARenewalThatTheSessionHasForgotten(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run(rejectedOnce)
+		s.wantMarks(next)
+		g, receipt := s.fetch(first, agentsPlan)
+		s.on(next, "agent get plan => v2 2", "agent put plan 3 => accepted v6", "sleep 10ms", "agent arrive upload", "sleep 10ms")
+		s.lose(rpc.Submission, first, anyNode)
+		g.Settle(receipt, true)
+		s.on(next, "agent put plan x arrival=upload => stale_read plan:v1>v6")
+	})
+}
+
+func TestCanvassWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, away, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.Net.Pause(nodetest.Address(away))
+		s.wantMarks(next)
+		s.on(next, "agent get plan => v1 1", "sleep 100ms")
+		began := time.Now()
+		if s.byCanvass(next, "agent put plan 2 key=k => accepted v5"); time.Since(began) > 19*time.Millisecond {
+			s.t.Errorf("the commit took %v", time.Since(began))
+		}
+		s.Net.Resume(nodetest.Address(away))
+		s.wantMarks(next)
+		s.on(next, "agent get plan => v5 2")
+		if got := s.byCanvass(next, "agent put plan 3 key=l => accepted v9"); got != 0 {
+			s.t.Errorf("once the node is back, a commit sends %d questions", got)
+		}
+	})
+}
