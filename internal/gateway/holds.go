@@ -18,20 +18,23 @@ import (
 // session that holds the rest. A client's word is not enough: curl keeps the tag of a download that broke.
 
 // Holds reports whether a session is known to have been sent a version of a shard, by a read that still counts.
-func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Shown) (bool, error) {
-	held, err := g.newestHeld(ctx, readgate.SessionID(name), shard, readgate.Position(version))
+// call is that of the request which wants to know, or 0.
+func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Shown, call event.CallID) (bool, error) {
+	held, err := g.newestHeld(ctx, readgate.SessionID(name), shard, readgate.Position(version), call)
 	return held != 0 && g.shown(held) == version, refusal(err)
 }
 
 // newestHeld returns the newest version of a shard, up to a limit, that a session has fetched or written.
 // It returns 0 unless that version is known to have been sent. Like a commit, it waits a little for word of a recent fetch.
-func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, atMost readgate.Position) (readgate.Position, error) {
+func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, atMost readgate.Position, call event.CallID) (readgate.Position, error) {
 	if m := g.Directory.Map(); m != nil && m.Settings.Rules.Merges.Deal(shard) { // its copy may have marks
 		return 0, nil
 	}
-	// The roll call comes before the view, since no node tells of what has reached the log.
+	// The roll call comes before the view, since no node tells of what has reached the log. So it begins with a guess: the session
+	// has fetched at this node, in the same way as now. If the view shows otherwise, both are repeated.
 	q := rollcall.Inquiry{Session: id, FirstByte: time.Now(), Tags: []arrival.Tag{{ID: id}}, Brief: true}
-	found, err := g.roll.AskFor(ctx, &q)
+	needs := rollcall.Needs{Session: id, Tags: q.Tags, Servers: []event.Server{event.ServerOf(g.Self)}, Notices: call != 0}
+	found, err := g.roll.AskOfFetches(ctx, &q, &needs)
 	if err != nil {
 		return 0, err
 	}
@@ -42,6 +45,14 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 		}
 		version, fetches := newestFetches(view.Reads, shard, atMost)
 		grounds := groundsOf(&view.View, func(name string) bool { return name == shard })
+		ofShard := append(answeredAmong(view.Reads, func(r *session.Counted) bool { return r.Name == shard }), grounds...)
+		//sim:plant holder-asks-only-its-own-node false
+		if fetches != nil && needs.Grow(ofShard, view.Cancellable) && !q.Shortlist.IsAll() {
+			if found, err = g.roll.AskOfFetches(ctx, &q, &needs); err != nil {
+				return 0, err
+			}
+			continue
+		}
 		if found.Slow {
 			if err := g.roll.Trace(ctx, q, q.FirstByte, append(answeredAmong(fetches, nil), grounds...), &found); err != nil {
 				return 0, err

@@ -25,7 +25,7 @@ func TestHoldsWaitsToHearOfAFetch(t *testing.T) {
 				if announced {
 					time.AfterFunc(100*time.Millisecond, func() { g.Announce(receipt) })
 				}
-				if held, err := g.Holds(t.Context(), "bob", "plan", doc.Version); held != announced || err != nil {
+				if held, err := g.Holds(t.Context(), "bob", "plan", doc.Version, 0); held != announced || err != nil {
 					t.Errorf("got %v, %v", held, err)
 				}
 			})

@@ -125,7 +125,7 @@ func (r *Reading) enter(ctx context.Context, g *Gateway, request *ReadRequest) e
 		return err
 	}
 	if request.Conditional { // before this read is recorded, or it would count itself
-		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
+		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64, request.Call) // in doubt the content is sent
 	}
 	r.restsOn = event.Held{}
 	if base := max(r.held, readgate.Position(request.DiffFrom)); base != 0 {

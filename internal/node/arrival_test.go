@@ -329,7 +329,7 @@ func TestMergedReadsAreNoBaseForADiffUnlessThatVersionWasSent(t *testing.T) {
 		for i := range 10 {
 			s.Run(fmt.Sprintf("owner put plan x => accepted v%d \n agent get plan => v%[1]d x", i+3))
 		}
-		if held, holdsErr := g.Holds(context.Background(), "agent", "plan", readgate.Shown(glanced.Version)); held || err != nil || holdsErr != nil {
+		if held, holdsErr := g.Holds(context.Background(), "agent", "plan", readgate.Shown(glanced.Version), 0); held || err != nil || holdsErr != nil {
 			s.t.Fatal("it holds a version of which it saw only the head:", held, err, holdsErr)
 		}
 	})

@@ -131,3 +131,30 @@ func TestCanvassWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
 		}
 	})
 }
+
+func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		g, receipt := s.fetch(first, agentsPlan)
+		g.Announce(receipt)
+		g.Settle(receipt, true)
+		version := s.shownVersion(first, "plan")
+		holds := func(node int, want bool, questions int) {
+			s.t.Helper()
+			sent := s.measure(func() {
+				if held, err := s.Nodes[node].Gateway().Holds(s.t.Context(), "agent", "plan", version, 0); held != want || err != nil {
+					s.t.Errorf("node %d says %v, %v", node, held, err)
+				}
+			})
+			if sent[rpc.RollCall].frames != questions {
+				s.t.Errorf("node %d sent %d questions, want %d", node, sent[rpc.RollCall].frames, questions)
+			}
+		}
+		holds(first, true, 0)
+		holds(next, true, 1)
+		s.lose(rpc.Submission, first, anyNode)
+		g.TakeBack(receipt)
+		holds(next, false, 1)
+	})
+}

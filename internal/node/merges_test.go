@@ -354,7 +354,7 @@ func TestAMergedReadIsStaleOnceItsShardIsNotDeclared(t *testing.T) {
 		bob.get("log/a")
 		ann.mustPut("log/a", "one\nann\n", readgate.Accepted)
 		merged := bob.mustPut("log/a", "one\nbob\n", readgate.Accepted)
-		if holds, err := bob.gateway().Holds(s.t.Context(), "bob", "log/a", merged.Position.Made()); holds || err != nil {
+		if holds, err := bob.gateway().Holds(s.t.Context(), "bob", "log/a", merged.Position.Made(), 0); holds || err != nil {
 			s.t.Errorf("bob is taken to have the merged text: %v", err)
 		}
 		s.set(cluster.Merge, "")

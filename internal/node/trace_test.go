@@ -129,7 +129,7 @@ func TestConditionalFetchDoesNotOvertakeATakeBack(t *testing.T) {
 						s.lose(rpc.Submission, a, anyNode)
 						g.TakeBack(receipt)
 					}
-					held, err := s.Nodes[b].Gateway().Holds(s.t.Context(), "agent", "plan", version)
+					held, err := s.Nodes[b].Gateway().Holds(s.t.Context(), "agent", "plan", version, 0)
 					if s.must(err); held == dropped {
 						s.t.Errorf("it is dropped: %t, and held: %t", dropped, held)
 					}

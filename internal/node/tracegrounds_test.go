@@ -14,7 +14,7 @@ func TestRequestWaitsForTheSlowNodeThatServedAGround(t *testing.T) {
 		"put":  func(s *stage, node int) { s.on(node, "agent put plan blind key=k => unread_target plan") },
 		"edit": func(s *stage, node int) { s.on(node, "agent edit plan 1 2 key=k => unread_target plan") },
 		"conditional fetch": func(s *stage, node int) {
-			held, err := s.Nodes[node].Gateway().Holds(s.t.Context(), "agent", "plan", s.shownVersion(node, "plan"))
+			held, err := s.Nodes[node].Gateway().Holds(s.t.Context(), "agent", "plan", s.shownVersion(node, "plan"), 0)
 			if s.must(err); held {
 				s.t.Error("the session passes for holding the plan")
 			}

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -187,4 +188,35 @@ func (r *Roll) mayDoubtWitness(n *Needs, now time.Time) bool {
 // Skip returns the findings of an empty shortlist. It is AskFor for a commit of which the node has heard no doubt, and never waits.
 func (r *Roll) Skip(list *Shortlist) Findings {
 	return Findings{Since: max(list.since, r.knowsSince())}
+}
+
+// Grow adds the nodes of some fetches to the needs, and notices if they matter. It reports whether any of that is new.
+func (n *Needs) Grow(fetches []event.Served, notices bool) (grew bool) {
+	grew, n.Notices = notices && !n.Notices, n.Notices || notices
+	for _, f := range fetches {
+		if !slices.Contains(n.Servers, f.By) {
+			grew, n.Servers = true, append(n.Servers, f.By)
+		}
+	}
+	return grew
+}
+
+// AskOfFetches is AskFor for a request that commits nothing, so that only take-backs and notices bear on it. It chooses the shortlist.
+func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
+	self := event.ServerOf(r.self)
+	q.Shortlist = Shortlist{UpTo: math.MaxInt64}
+	if q.Shortlist.add(n.Servers, self); r.MayTakeBack(n.Session) {
+		q.Shortlist.Nodes = append(q.Shortlist.Nodes, self)
+	}
+	if r.directory.Version() < 9 || slices.Contains(n.Servers, event.UnnamedServer) || q.Shortlist.isLong(r.nodes()) {
+		q.Shortlist = Shortlist{}
+	} else if n.Notices {
+		q.Shortlist = r.Shortlist(n)
+	}
+	found, err := r.AskFor(ctx, q)
+	if err != nil || q.Shortlist.IsAll() || !found.Flagged && found.Doubts == nil {
+		return found, err
+	}
+	q.Shortlist = Shortlist{}
+	return r.AskFor(ctx, q)
 }

@@ -58,7 +58,7 @@ type Gateway interface {
 	ReadChanges(context.Context, gateway.ChangesRequest) ([]gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
-	Holds(ctx context.Context, session, shard string, version readgate.Shown) (bool, error)
+	Holds(ctx context.Context, session, shard string, version readgate.Shown, call event.CallID) (bool, error)
 	Cancel(ctx context.Context, session string, call event.CallID) error
 	CancelFrom(sender uint64, call event.CallID) (again func())
 	Settings(context.Context) (cluster.Settings, error)

@@ -119,7 +119,7 @@ func diffable(d readgate.ShownDocument) bool {
 // heldVersion returns a version of a shard if the session was sent it, that read
 // still counts and it is still kept, and otherwise a Document that does not exist.
 func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate.Shown) (readgate.ShownDocument, *Problem) {
-	held, err := c.Gateway.Holds(ctx, c.Session, shard, version)
+	held, err := c.Gateway.Holds(ctx, c.Session, shard, version, c.Call)
 	if err != nil {
 		return readgate.ShownDocument{}, ProblemOf(err)
 	}

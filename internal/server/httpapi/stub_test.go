@@ -135,7 +135,7 @@ func (s *stub) Cancel(context.Context, string, event.CallID) error { return s.er
 
 func (s *stub) Settings(context.Context) (cluster.Settings, error) { return cluster.Settings{}, s.err }
 
-func (s *stub) Holds(context.Context, string, string, readgate.Shown) (bool, error) {
+func (s *stub) Holds(context.Context, string, string, readgate.Shown, event.CallID) (bool, error) {
 	return false, s.err
 }
 

@@ -158,7 +158,7 @@ func (in *invocation) refuseHeading(w *readgate.Write) *api.Problem {
 		}
 		in.Arrive()
 		in.Caller.GoAlone()
-		held, err := in.Caller.Gateway.Holds(in.ctx, in.Caller.Session, h.Shard, h.Version)
+		held, err := in.Caller.Gateway.Holds(in.ctx, in.Caller.Session, h.Shard, h.Version, in.Caller.Call)
 		if err != nil {
 			return api.ProblemOf(err)
 		} else if !held {

@@ -66,6 +66,7 @@ var plants = map[string]int{
 	"canvass-hides-renewal":                 1, // a node does not flag the answers that it has just written
 	"canvass-misses-notice-in-hand":         1, // nor the cancellations that it is serving
 	"node-that-canvass-missed-is-not-asked": 1, // a commit does without a node that has not answered the leader
+	"holder-asks-only-its-own-node":         1, // a 304 or a diff does not ask the node that served the fetch
 	"lone-absent-node-gets-no-time":         1, // a call to one absent node ends before that can answer
 
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.
