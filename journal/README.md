@@ -27,6 +27,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [roll call](roll-call.md) | How does a commit learn of a first copy or a cancellation at another node? |
 | | [proof by request](proof-by-request.md) | When can a connection stay open, though its answer needs proof? |
 | | [marks](marks.md) | Which nodes can a commit leave out of its roll call? |
+| | [canvass](canvass.md) | How does a commit get every node's word from after its arrival, without asking each? |
 | | [forgetting](forgetting.md) | What happens when a node has lost a first copy or a broken upload, in a flood or at a restart? |
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
 | | [pruning](pruning.md) | How is a session forgotten safely? |

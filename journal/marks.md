@@ -177,4 +177,4 @@ The agents' restarts also found [a bug in snapshots](bugs/ninety-starts-spoil-a-
 ## What is left
 - An agent that fetches at one node and commits at another asks the first, however old the fetch. A mark could say how far its node's watches have ended.
 - A session with a request that waits, such as a long poll, asks all nodes for a commit with forgiven reads.
-- A commit by MCP, a 304 and a diff still ask all nodes.
+- A commit by MCP, a 304, a diff and any commit beside a dead node asked all nodes, until [the canvass](canvass.md).

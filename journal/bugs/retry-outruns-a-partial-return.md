@@ -16,4 +16,6 @@ It overwrote its session's later write, or wrote blindly, in 6 of 18 tries. The 
 | Ask all nodes whenever one does not answer. | One dead node brings back the call to all, and a large cluster nearly always has one. |
 | Have each node pass on at once what it hears from a node that it has reported absent. | After a partition all of them would send that node's whole backlog to all. |
 
+Later the leader's [canvass](../canvass.md) took the place of that call to all, with the same verdicts.
+
 **Test.** `TestCopyOfANodeThatIsJustBackForOnlySomeRejects` in `internal/node`.

@@ -18,7 +18,7 @@ var scripted = map[string]string{
 	"canvass-hides-renewal":                 "node TestCanvassBringsARenewalThatTheSessionHasForgotten",
 	"canvass-misses-notice-in-hand":         "node TestCanvassBringsANotice",
 	"node-that-canvass-missed-is-not-asked": "node TestCanvassBringsANotice",
-	"holder-asks-only-its-own-node":         "node TestHolder",
+	"holder-asks-only-its-own-node":         "node TestHolderAsksOnlyTheNodeOfItsFetch",
 	"lone-absent-node-gets-no-time":         "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
 	"holder-whole-at-once":                  "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
 	"denied-body-given-up":                  "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
