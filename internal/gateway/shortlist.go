@@ -11,6 +11,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
+	"readgate/internal/replica"
 )
 
 // A node's mark stands for its answer to a roll call, as far as copies go; see rollcall/marks.go. It cannot for what a client may do
@@ -21,7 +22,7 @@ import (
 func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
 	isQuick := w.lastChange() > recent
-	if w.g.Directory.Version() < 9 || w.view.Unsettled || isQuick && w.fetchedElsewhere(recent) || w.hasHeardDoubts() {
+	if w.g.Directory.Version() < 9 || w.view.Unsettled || isQuick && fetchedElsewhere(w.view, recent, event.ServerOf(w.g.Self)) || w.hasHeardDoubts() {
 		return rollcall.Shortlist{}
 	}
 	var tags [4]arrival.Tag
@@ -31,23 +32,26 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	if slices.Contains(servers, event.UnnamedServer) {
 		return rollcall.Shortlist{}
 	}
+	//sim:plant marks-stand-for-notices false 1 2
+	notices := w.view.Cancellable || w.intent.Call.ID != 0
 	return w.g.roll.Shortlist(&rollcall.Needs{
 		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Witnesses: w.view.Forgiven != nil,
-		Notices: w.mayMeetNotice(), Renewals: isQuick, Hearsay: missed,
+		Notices: notices, Renewals: isQuick, Hearsay: missed,
 	})
 }
 
-func (w *witness) mayMeetNotice() bool {
-	//sim:plant marks-stand-for-notices false 1 2
-	return w.view.Cancellable || w.intent.Call.ID != 0
+// fetchedElsewhere reports whether another node may only now be writing the answer to a fetch from after some position.
+func fetchedElsewhere(view *replica.View, after readgate.Position, self event.Server) bool {
+	for r := range view.Sample() {
+		if r.AsOf > after && isAnswer(r) && r.Server != self {
+			return true
+		}
+	}
+	return len(view.Late) > 0 || view.Renewed.Position > after && view.Renewed.Server != self
 }
 
-// fetchedElsewhere reports whether another node may only now be writing the answer to a fetch from after some position.
-func (w *witness) fetchedElsewhere(after readgate.Position) bool {
-	self := event.ServerOf(w.g.Self)
-	return len(w.view.Late) > 0 || w.view.Renewed.Position > after && w.view.Renewed.Server != self ||
-		slices.ContainsFunc(w.view.Reads, func(r session.Counted) bool { return r.AsOf > after && r.AsOf != r.Version && r.Server != self })
-}
+// isAnswer reports whether a read is no write of its session. A listing's version is its own position, as a write's is, but it names its node.
+func isAnswer(r *session.Counted) bool { return r.AsOf != r.Version || r.Server != event.UnnamedServer }
 
 // lastChange returns a position from which no copy would date the commit (see dateBy), or have been planned on a forgiven read.
 func (w *witness) lastChange() readgate.Position {
@@ -67,7 +71,7 @@ func (w *witness) servers(servers []event.Server) []event.Server {
 	}
 	for r := range w.view.Sample() {
 		isSettled := r.RequestID == 0 && (r.Fetched || r.Server != event.UnnamedServer)
-		if r.AsOf != r.Version && !r.IsOffered() && (isSettled || w.permits(r)) {
+		if isAnswer(r) && !r.IsOffered() && (isSettled || w.permits(r)) {
 			add(r.Server)
 		}
 	}

@@ -317,3 +317,22 @@ func TestNodeSaysWhatAnotherOnesLossCosts(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeOfAListingIsAskedForItsTakeBack(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		_, first, next := s.roles()
+		s.Run("agent list locks/ => none \n owner put locks/owner 1 => accepted v1 \n agent put notes x => stale_read locks/*>v1")
+		g := s.Nodes[first].Gateway()
+		_, receipt, err := g.List(s.t.Context(), gateway.ListRequest{Session: "agent", Prefix: "locks/", Limit: 10})
+		s.must(err)
+		g.Announce(receipt)
+		g.Settle(receipt, true)
+		s.wantMarks(next)
+		s.lose(rpc.Submission, first, anyNode)
+		s.lose(rpc.Tally, first, anyNode)
+		g.TakeBack(receipt)
+		if got := s.Do(fmt.Sprint("agent put locks/agent x node=", next)); !strings.HasPrefix(got, "stale_read") {
+			s.t.Errorf("the commit got %s", got)
+		}
+	})
+}
