@@ -25,13 +25,17 @@ type adminLines struct {
 	unlogged atomic.Int64
 }
 
+func (x *Exchange) isAudited() bool {
+	return x.Caller.Grant.Admin && x.Caller.Grant.Holder != "" && x.needsSession()
+}
+
 // auditAsAgent logs a request that an admin token makes of an agent's route, before it is served.
 // Its path is given in two parts.
 func (x *Exchange) auditAsAgent(route, name string) {
-	grant := x.Caller.Grant
-	if !grant.Admin || grant.Holder == "" || !x.needsSession() {
+	if !x.isAudited() {
 		return
 	}
+	grant := x.Caller.Grant
 	found, ok := x.server.adminLines.Load(grant.Holder)
 	if !ok {
 		found, _ = x.server.adminLines.LoadOrStore(grant.Holder, &adminLines{limit: rate.NewLimiter(adminLinesPerSecond, adminLinesAtOnce)})

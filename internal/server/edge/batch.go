@@ -189,8 +189,8 @@ func (b *batch) parse(c readyConn) {
 	x.filing.unread = c.unread
 	x.mark(takenUp, b.receivedAt)
 	x.budget.open(c.Conn)
-	if name, ok := c.precedent.repeats(x); ok {
-		b.advance(x, c.precedent.route(x, name))
+	if varies, ok := c.precedent.repeats(x); ok {
+		b.advance(x, c.precedent.route(x, varies))
 		return
 	}
 	p := x.readHead(b.parser)
@@ -303,7 +303,7 @@ func (b *batch) recordAgain() {
 
 func (b *batch) deliverIfPrompt(x *Exchange) {
 	if x.Caller.Delivery.Overdue() && !x.unsent.begun {
-		if x.Event.Kind == KindCalls { // its body may lie in the batch's room
+		if x.inRoom {
 			x.unsent.body = bytes.Clone(x.unsent.body)
 		}
 		b.setAside(x, overdue)

@@ -68,7 +68,7 @@ func (x *Exchange) observe() {
 	if e.Outcome.Stale != nil || e.Outcome.Shards != nil {
 		e.Writes, e.Patience = x.Caller.Writes, x.Caller.Grant.PatienceOr(0)
 	}
-	e.ReceivedBytes = len(x.body.bytes())
+	e.ReceivedBytes += len(x.body.bytes())
 	for _, f := range x.server.observers {
 		f(e)
 	}

@@ -38,9 +38,9 @@ type Exchange struct {
 	batch  *batch // nil while it lies in a queue or a lobby
 	next   step
 
-	// These are from shapeOf.
-	shape     shape
-	nameBytes int
+	// These are from splitRequest.
+	shape       Shape
+	variesBytes int
 
 	body   buffer // see ReadBody
 	filing filing
@@ -57,6 +57,7 @@ type Exchange struct {
 	change change
 
 	unsent unsent
+	inRoom bool    // see Post.Room
 	cohort *cohort // set once an answer that shows reads is being written
 }
 

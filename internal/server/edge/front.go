@@ -32,6 +32,8 @@ type Front interface {
 	Refuse(*Exchange, *api.Problem)
 	// Answered comes once the answer has been written.
 	Answered(*Exchange)
+	// Prefetch may come before any of those. It begins to load what the front keeps into the processor's cache.
+	Prefetch()
 }
 
 // Plain is the Front that adds nothing to a request's steps, and sends a problem as JSON.
@@ -60,6 +62,9 @@ func (Plain) Refuse(x *Exchange, p *api.Problem) {
 
 // Answered implements Front.
 func (Plain) Answered(*Exchange) {}
+
+// Prefetch implements Front.
+func (Plain) Prefetch() {}
 
 // A Client is what fronts keep from one request of a connection to the next.
 type Client struct {

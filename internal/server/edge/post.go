@@ -89,7 +89,10 @@ func (p Post) Operation() (*gateway.Round, *gateway.Reading, *gateway.Committing
 
 // Room returns memory for the body of the answer, which is good until the handler returns. Keep in it what is
 // appended. A batch's posts use it in turn, so it stays in the processor's cache.
-func (p Post) Room() *[]byte { return &p.x.batch.room }
+func (p Post) Room() *[]byte {
+	p.x.inRoom = true
+	return &p.x.batch.room
+}
 
 // AfterRound goes on to the rest of a handler once that read or commit has only to be finished.
 func (p Post) AfterRound(rest Handler) { p.x.next.await(joined, rest) }

@@ -23,6 +23,7 @@ func prefetchAhead(next []*Exchange) {
 		prefetch.Object(x.conn)
 		prefetch.Object(x.Req.Conn())
 		x.Answer.Prefetch()
+		x.Front.Prefetch()
 		x.Caller.Delivery.Prefetch()
 		x.fetch.reading.Prefetch()
 		x.pass.Prefetch()

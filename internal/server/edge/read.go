@@ -15,6 +15,7 @@ type Read struct {
 	Shard    string
 	Question readgate.Question  // names the part, if any
 	Glance   bool               // see IsGlance
+	Encoded  bool               // as in a gateway.ReadRequest
 	Wanted   readgate.Condition // the zero one is always met
 	// Show answers with the version that was recorded, which may not exist. It is not called if Wanted decides the answer.
 	Show func(*Exchange, readgate.ShownDocument) *api.Problem
@@ -37,7 +38,7 @@ func (x *Exchange) Read(r Read) *api.Problem {
 
 func beginRead(x *Exchange) *api.Problem {
 	f := &x.fetch
-	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Conditional: f.Wanted.NoneMatch != nil}
+	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Encoded: f.Encoded, Conditional: f.Wanted.NoneMatch != nil}
 	p := x.Caller.BeginRead(x.Ctx, &x.batch.making, &f.reading, request)
 	if p == nil {
 		x.next.await(joined, answerRead)

@@ -82,12 +82,12 @@ func (r *Request) AllHaveBodies() {
 	r.long = r.Length == Chunked || len(r.Header.RequestURI())+len(r.Header.RawHeaders())+r.Length > maxShortHeadBytes
 }
 
-// IsBare reports whether the request is a short GET with no body that keeps its connection, and nothing has come behind it.
+// IsBare reports whether the request is short and has been read whole, keeps its connection, and nothing has come behind it.
 func (r *Request) IsBare() bool {
-	return r.IsGet && r.IsHTTP11 && !r.long && !r.last && r.Buffered() == 0
+	return r.IsHTTP11 && !r.long && !r.unread && !r.last && r.Buffered() == 0
 }
 
-// SkipHead takes the place of ReadHead, if all that has been received is known to be such a request. It has no Header.
+// SkipHead takes the place of ReadHead, if all that has been received is known to be such a request. It then counts as a GET, and has no Header.
 func (r *Request) SkipHead(c *Conn) {
 	*r = Request{Length: noLength, IsGet: true, IsHTTP11: true, conn: c}
 	c.pending = nil

@@ -9,6 +9,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
@@ -63,4 +64,35 @@ func TestGetThatRepeatsItsConnectionsLastFollowsANewNaming(t *testing.T) {
 	<-naming
 	naming <- cluster.Naming{Header: "X-Task", Changes: 1}
 	get("c").want(http.StatusBadRequest, api.AmbiguousSession)
+}
+
+func TestMCPReadThatRepeatsItsConnectionsLastIsAnsweredLikeAnyOther(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		n.do("PUT /s/a/v1/shards/text", "a \"line\"\n", asAdmin).ok()
+		n.do("PUT /s/a/v1/shards/bytes", "\xff\x00", asAdmin).ok()
+		token := decode[adminapi.IssuedToken](n.do("POST /v1/admin/tokens", `{"holder": "ann", "write": [""]}`, asAdmin).ok()) // an admin's posts are all parsed
+		bearer := "Authorization: Bearer " + token.Secret
+		post := func(c net.Conn, body string) answer {
+			t.Helper()
+			fmt.Fprint(c, head("POST /s/bob/mcp", bearer, fmt.Sprint("Content-Length: ", len(body)))+body)
+			return answerOn(t, c)
+		}
+		kept := n.dial("")
+		defer kept.Close()
+		read := func(id int, shard string) string { return toolCall(id, "read", fmt.Sprintf(`{"shard": %q}`, shard)) }
+		for i, shard := range []string{"absent", "text", "bytes", "absent", "a//b", "", `a"b`, "text"} {
+			fresh := n.dial("")
+			equal(t, "answer for "+shard, post(kept, read(7*i, shard)).ok().body, post(fresh, read(7*i, shard)).ok().body)
+			_ = fresh.Close()
+		}
+		n.do("PUT /s/a/v1/shards/other", "text", asAdmin).ok()
+		post(kept, read(100, "other")).ok()
+		post(kept, `{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 100}}`).want(http.StatusAccepted, "")
+		n.do("PUT /s/bob/v1/shards/other", "a cancelled read permits nothing", bearer).want(http.StatusConflict, api.UnreadTarget)
+		post(kept, read(101, "other")).ok()
+		n.do("PUT /s/bob/v1/shards/other", "the next does", bearer).ok()
+		n.do("DELETE /v1/admin/tokens/"+token.ID, "", asAdmin).want(http.StatusNoContent, "")
+		time.Sleep(time.Second + timing.MaxBlindSpell)
+		post(kept, read(102, "text")).want(http.StatusUnauthorized, api.Unauthorized)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
@@ -14,7 +15,7 @@ import (
 type Memo struct {
 	secret, session string
 	grant           *access.Grant
-	sender          uint64
+	source          arrival.Source
 	namingChanges   uint64
 	named           gateway.Named
 	// proxied is what the cluster's proxies made of the head.
@@ -31,7 +32,7 @@ func (r *Resolver) MemoOf(h *Head, t Token, caller *api.Caller) (Memo, bool) {
 		return Memo{}, false
 	}
 	proxies := r.Cluster.Proxies()
-	return Memo{t.Secret, caller.Session, caller.Grant, caller.Source.Sender, caller.NamingChanges, caller.Named, *proxies, h.isDeclared(proxies, caller.Grant)}, true
+	return Memo{t.Secret, caller.Session, caller.Grant, caller.Source, caller.NamingChanges, caller.Named, *proxies, h.isDeclared(proxies, caller.Grant)}, true
 }
 
 // Recall is Identify for a read, which needs no links. It reports false, and does not wait, if the head has to be identified again.
@@ -47,7 +48,7 @@ func (r *Resolver) Recall(m *Memo, caller *api.Caller, now time.Time) bool {
 	if m.secret != "" && r.Tokens.Known(m.secret, now) != m.grant || r.Tokens.Betrays(m.session) {
 		return false
 	}
-	caller.Session, caller.Named, caller.Source.Sender, caller.Proxied = m.session, m.named, m.sender, m.proxied
+	caller.Session, caller.Named, caller.Source, caller.Proxied = m.session, m.named, m.source, m.proxied
 	caller.Grant, caller.Scope = m.grant, m.grant.ScopeOr(readgate.ScopeOfCluster)
 	return true
 }

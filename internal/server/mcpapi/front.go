@@ -25,6 +25,7 @@ func Route() edge.Route {
 type front struct {
 	edge.Plain
 	answer     *Answer
+	digested   bool   // its head has a digest of its body
 	toolErrors []byte // the body with which it is refused
 	client     string // the Mcp-Session-Id to go with that
 }
@@ -60,6 +61,7 @@ func readPost(x *edge.Exchange) *api.Problem {
 		}
 		return p
 	}
+	frontOf(x).digested = request.HasDigests()
 	return frontOf(x).Serve(x, body)
 }
 
@@ -91,6 +93,9 @@ func (f *front) Serve(x *edge.Exchange, body []byte) *api.Problem {
 			}
 			return f.Serve(x, body)
 		}
+	}
+	if answer.Pending() && answer.pending.isPlainRead && key == "" && !f.digested {
+		offerPrecedent(x, body, answer.pending.message)
 	}
 	if f.answer = answer; answer.Queued() {
 		x.Post().Queue(beginCall)

@@ -328,6 +328,8 @@ type invocation struct {
 	call    *Call
 	// rest is set by a tool that has added an operation to the round. It gives the tool's result.
 	rest func(*invocation) (output, *api.Problem)
+	// isPlainRead is set if that is the read of a whole shard.
+	isPlainRead bool
 	// These spare a read their allocation.
 	readArguments readArguments
 	heading       heading

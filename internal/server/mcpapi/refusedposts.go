@@ -23,16 +23,21 @@ func (*front) TurnedAway(x *edge.Exchange, p *api.Problem, whole bool) {
 	}
 }
 
-// Failed takes the refusal of a call that has been queued. A model sees no Retry-After, so the text says it.
+// Failed takes the refusal of a call that has been queued.
 func (f *front) Failed(x *edge.Exchange, p *api.Problem) {
 	if f.answer == nil || !f.answer.Queued() {
 		return
 	}
-	if seconds := admission.From(x.Ctx).RetryAfterSeconds(); seconds > 1 {
-		p = api.Problemf(p.Code, "This node is too busy and did nothing: wait %d seconds, then make the same call again.", seconds)
-	}
-	f.answer.Refuse(p)
+	f.answer.Refuse(withWait(x, p))
 	f.toolErrors = f.answer.Body
+}
+
+// withWait has a refusal's text say how long to wait, since a model sees no Retry-After.
+func withWait(x *edge.Exchange, p *api.Problem) *api.Problem {
+	if seconds := admission.From(x.Ctx).RetryAfterSeconds(); seconds > 1 {
+		return api.Problemf(p.Code, "This node is too busy and did nothing: wait %d seconds, then make the same call again.", seconds)
+	}
+	return p
 }
 
 // refusePost takes the 429 or 503 of a post that has come whole.

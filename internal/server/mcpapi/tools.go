@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
@@ -172,7 +173,7 @@ func read(in *invocation) (output, *api.Problem) {
 		return in.diff(readgate.Shown(args.Since.Position))
 	}
 	if p = in.Caller.BeginRead(in.ctx, in.Round, in.Reading, gateway.ReadRequest{Shard: in.call.Shard, Question: question, Encoded: true}); p == nil {
-		in.rest = rest
+		in.rest, in.isPlainRead = rest, question == "" && args.Since.Position == 0
 	}
 	return output{}, p
 }
@@ -182,12 +183,17 @@ func (in *invocation) finishRead() (output, *api.Problem) {
 	if p != nil {
 		return output{}, p
 	}
-	if !isLikelyText(&doc) {
-		return show(in.call.Shard, doc)
+	return in.heading.show(in.call.Shard, doc)
+}
+
+// show is the function of that name, but mostly makes this the output's heading.
+func (h *heading) show(shard string, doc readgate.ShownDocument) (output, *api.Problem) {
+	if prefetch.Slice(doc.Content); !isLikelyText(&doc) {
+		return show(shard, doc)
 	}
 	// Escaping the content tells whether it is text, so it need not be read twice.
-	in.heading = heading{Shard: in.call.Shard, Version: doc.Version}
-	return output{about: &in.heading, content: doc.Content, unchecked: doc}, nil
+	h.Shard, h.Version = shard, doc.Version
+	return output{about: h, content: doc.Content, unchecked: doc}, nil
 }
 
 // isLikelyText bounds what is escaped in vain, since other bytes can grow sixfold. Most binary formats have a zero early on.
