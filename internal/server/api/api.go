@@ -127,9 +127,6 @@ func (c *Caller) Withhold() { c.Delivery.Withhold(c.Gateway) }
 // GoAlone must come before every call but BeginRead and FinishRead, if the goroutine may have other requests.
 func (c *Caller) GoAlone() { gateway.GoAlone(c.Sharer) }
 
-// Clear readies a settled Caller for another request.
-func (c *Caller) Clear() { *c = Caller{Delivery: c.Delivery} }
-
 // HasSession refuses a request that names no session.
 func (c *Caller) HasSession() *Problem {
 	if c.Session == "" {

@@ -133,11 +133,10 @@ func (x *Exchange) conclude() {
 
 func (x *Exchange) release() {
 	x.Caller.Arrival.Close()
-	x.Caller.Clear()
 	x.fetch.reading.Release()
 	x.Answer.release()
-	caller, answer := x.Caller, x.Answer
+	delivery, answer := x.Caller.Delivery, x.Answer // which keep their room
 	*x = Exchange{}
-	x.Caller, x.Answer = caller, answer
+	x.Caller.Delivery, x.Answer = delivery, answer
 	exchanges.Put(x)
 }

@@ -19,6 +19,7 @@ type slot int64
 // A timer for each connection would be set and stopped for every fetch.
 type checks struct {
 	began time.Time
+	run   func(func()) // a timer's own goroutine would have to grow its stack each time
 
 	looking sync.Mutex // is held until the connections that have been taken have been looked at
 
@@ -41,7 +42,7 @@ func (k *checks) add(c *Conn, at slot) {
 	i, found := slices.BinarySearchFunc(k.lists, at, func(l checkList, at slot) int { return cmp.Compare(l.at, at) })
 	if !found {
 		k.lists = slices.Insert(k.lists, i, checkList{at: at})
-		time.AfterFunc(time.Duration(at)*slotLength-time.Since(k.began), k.look)
+		time.AfterFunc(time.Duration(at)*slotLength-time.Since(k.began), func() { k.run(k.look) })
 	}
 	k.lists[i].conns = append(k.lists[i].conns, c)
 }

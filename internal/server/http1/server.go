@@ -46,7 +46,7 @@ type Config struct {
 	Own func(*Conn) Owner
 	// Pacing's Ready is given the owners of the connections that have input.
 	Pacing socket.Pacing
-	// Run, if set, stands in for the go statement that starts a handshake. That needs a deep stack, which a worker has already.
+	// Run, if set, stands in for the go statement, for handshakes and other work that needs a deep stack. A worker has that already.
 	Run func(func())
 	// Listening, if set, is called when Serve has taken over a listener.
 	Listening func(onLoopback bool)
@@ -106,7 +106,7 @@ func New(cfg Config) *Server {
 	if cfg.Run == nil {
 		cfg.Run = func(f func()) { go f() }
 	}
-	s := &Server{cfg: cfg, checks: checks{began: time.Now()}}
+	s := &Server{cfg: cfg, checks: checks{began: time.Now(), run: cfg.Run}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }
