@@ -10,16 +10,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timerSlack is how much later than asked the kernel may end a thread's sleep.
-const timerSlack = 2 * time.Millisecond
+const (
+	// timerSlack is how much later than asked the kernel may end a thread's sleep, and usualSlack what Linux allows by default.
+	timerSlack, usualSlack = 2 * time.Millisecond, 50 * time.Microsecond
+	// turn is how long a thread may keep a core for which another waits. Linux's default is about 3 ms, and a read passes through ten threads.
+	turn = 300 * time.Microsecond
+)
 
 // LoosenTimers lets the process's threads sleep longer than they ask to.
 //
 // Go's monitor thread wakes every 20 µs for as long as any goroutine runs after a system
 // call that could block, and a node makes thousands of those a second. On a virtual machine
 // each of those wake-ups is dear, and the slack saves 8% of the CPU under load. The price is
-// that a timer may be late on an idle core, and that a core is taken back later
-// from a slow sync. See journal/cores.md.
+// that a core is taken back later from a slow sync. See journal/cores.md, and TightenTimers for the other threads.
+// It also asks for short turns on a core, which Linux heeds from 6.12 on. They give the process no more CPU.
 //
 // A thread inherits its slack from the one that starts it, and the monitor is already running. So LoosenTimers
 // starts the program again in this process. Call it before the program has read any input or caught any signal.
@@ -31,10 +35,22 @@ func LoosenTimers() {
 	}
 	// Without slack a node is only slower. A real-time thread gets none, and must not start again for ever.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+		attributes.Runtime = uint64(turn)
+		_ = unix.SchedSetAttr(0, attributes, 0)
+	}
 	// os.Executable would give a link's target, and so rename the process, or the dynamic loader if that started it.
 	if program, err := exec.LookPath(os.Args[0]); err == nil && isRunning(program) && hasSlack() {
 		_ = syscall.Exec(program, os.Args, os.Environ())
 	}
+}
+
+// TightenTimers takes the slack from the calling thread. Call it often from work that every thread takes its turn at.
+//
+// Only the monitor is meant to have slack, but only a thread itself may change its own. A thread that has
+// found a goroutine to steal first sleeps for 3 µs, and Go wakes no other meanwhile. With slack, that holds up the hand-over.
+func TightenTimers() {
+	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0) // it is only slower if this fails
 }
 
 func hasSlack() bool {

@@ -16,7 +16,7 @@ import (
 )
 
 // The test runs again in a process whose first argument is that of a node.
-func TestEveryThreadOfANodeHasSlack(t *testing.T) {
+func TestEveryThreadOfANodeHasSlackUntilItGivesThatUp(t *testing.T) {
 	if !slices.Contains(os.Args, "node") {
 		if out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name(), "node").CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
@@ -35,6 +35,10 @@ func TestEveryThreadOfANodeHasSlack(t *testing.T) {
 			locked.Wait()
 			if ns, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || time.Duration(ns) != timerSlack {
 				t.Errorf("a thread has %d ns of slack: %v", ns, err)
+			}
+			TightenTimers()
+			if ns, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || time.Duration(ns) != usualSlack {
+				t.Errorf("it has kept %d ns: %v", ns, err)
 			}
 		})
 	}

@@ -1,6 +1,10 @@
 package schedule
 
-import "sync"
+import (
+	"sync"
+
+	"readgate/internal/base/cores"
+)
 
 // maxIdleWorkers bounds the goroutines that wait for work.
 const maxIdleWorkers = 256
@@ -36,6 +40,7 @@ func (w *Workers) Run(t Task) {
 
 func (w *Workers) work(t Task) {
 	for next := make(chan Task, 1); t != nil; t = <-next {
+		cores.TightenTimers()
 		if t.Serve(); !w.await(next) {
 			return
 		}
