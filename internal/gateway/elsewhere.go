@@ -97,7 +97,7 @@ func (w *witness) askShortlist(ctx context.Context) (err error) {
 			continue
 		}
 		w.found.Doubts = append(w.found.Doubts, w.keptCopies...)
-		if !w.doubtsForgiven() || !w.found.Missing || w.found.Silent || time.Since(w.asked) >= timing.RollCallWait { // a node's slow moment should reject nobody
+		if !w.doubtsForgiven() || !w.mayYetHaveWitness(ctx) {
 			break
 		} else if !wait.For(ctx, timing.MaxDatingError) {
 			return ctx.Err()

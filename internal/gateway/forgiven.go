@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -30,6 +32,20 @@ func (w *witness) lacksWitness() bool {
 	hasUnread := slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From >= f.From }) &&
 		slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From < f.To() })
 	return w.found.Missing || f.From < w.found.Since || hasUnread
+}
+
+// mayYetHaveWitness reports whether it is worth asking again. Neither a node's slow moment nor another call's slow upload should reject a commit.
+func (w *witness) mayYetHaveWitness(ctx context.Context) bool {
+	if w.found.Missing {
+		return !w.found.Silent && time.Since(w.asked) < timing.RollCallWait
+	}
+	f := w.view.Forgiven
+	if deadline, limited := ctx.Deadline(); limited && time.Until(deadline) < timing.WorkMargin || f.From < w.found.Since {
+		return false
+	}
+	return !slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool {
+		return d.From < f.To() && time.Since(w.g.arrivals.Time(d.FirstByte)) > arrival.MaxWait+timing.RollCallWait
+	})
 }
 
 // noteWitnesses says in the commit's decision what becomes of the session's forgiven reads.

@@ -238,6 +238,24 @@ func TestRetryGainsNothingFromAPostThatNeverShowedItsKey(t *testing.T) {
 	}
 }
 
+func TestACommitWaitsForTheKeyOfAPostAtAnotherNode(t *testing.T) {
+	retry := withBody("POST /s/bob/mcp", keyedWrite("budget", "k", 1))
+	for slow, kept := range map[string]bool{retry: true, withBody("POST /s/bob/mcp", keyedWrite("gadget", "n", 1)): false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+			n := pipeNode(t, c.Nodes[1], 0)
+			time.Sleep(time.Second)
+			n.leaveStale(asAdmin)
+			time.Sleep(time.Second)
+			first := pipeNode(t, c.Nodes[0], 0).dial(slow[:len(slow)-50])
+			defer first.Close()
+			time.AfterFunc(1800*time.Millisecond, func() { fmt.Fprint(first, slow[len(slow)-50:]) })
+			equal(t, "whether the budget is the teammate's", n.overtake(retry), kept)
+			answerOn(t, first).ok()
+		})
+	}
+}
+
 func TestRetryOfAPostThatNeverShowedItsKeyGainsNothingFromAnotherCallsRejection(t *testing.T) {
 	stale := withBody("POST /s/bob/mcp", keyedWrite("budget", "k", 1))
 	withOneNode(t, func(t *testing.T, n *pipedNode) {
