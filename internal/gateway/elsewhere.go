@@ -97,7 +97,7 @@ func (w *witness) askShortlist(ctx context.Context) (err error) {
 			continue
 		}
 		w.found.Doubts = append(w.found.Doubts, w.keptCopies...)
-		if !w.doubtsForgiven() || !w.mayYetHaveWitness(ctx) {
+		if !w.doubtsForgiven() || !mayYetHaveWitness(ctx, w) {
 			break
 		} else if !wait.For(ctx, timing.MaxDatingError) {
 			return ctx.Err()

@@ -35,7 +35,7 @@ func (w *witness) lacksWitness() bool {
 }
 
 // mayYetHaveWitness reports whether it is worth asking again. Neither a node's slow moment nor another call's slow upload should reject a commit.
-func (w *witness) mayYetHaveWitness(ctx context.Context) bool {
+func mayYetHaveWitness(ctx context.Context, w *witness) bool {
 	if w.found.Missing {
 		return !w.found.Silent && time.Since(w.asked) < timing.RollCallWait
 	}
