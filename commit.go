@@ -48,6 +48,8 @@ type Write struct {
 	RestsOn *Position
 	// Trash, if set, has the same commit put the version that the write replaces in the trash.
 	Trash Trash
+	// Purge has a forced Delete also erase the content of all earlier versions. It needs PurgeVersion.
+	Purge bool
 }
 
 // A Trash says for how long the trash keeps what a write replaces.

@@ -53,6 +53,8 @@ type Change struct {
 	Deleted bool
 	// Only is set if the shard is known to have had no other version. Otherwise earlier ones may have been trimmed.
 	Only bool
+	// Erased is set if a purge has taken its content.
+	Erased bool
 }
 
 // A Subject is what a read is of: a shard, a part of one, the listing of a prefix, or a search beneath one.

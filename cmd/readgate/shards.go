@@ -117,6 +117,8 @@ func historyCommand() *cobra.Command {
 			amount := size(int64(c.Bytes))
 			if c.Deleted {
 				amount = "deleted"
+			} else if c.Erased {
+				amount = "erased"
 			}
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", c.Version, moment(c.Time), amount, plain(c.By))
 		}

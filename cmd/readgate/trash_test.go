@@ -118,3 +118,18 @@ func TestWhatARevertReplacesOutlastsTheHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOperatorPurgesALeakedSecret(t *testing.T) {
+	serveInMemory(t, nil)
+	leaked := typeIn(t, "password: hunter2", "", "put", "notes")
+	typeIn(t, "", "^Deleted", "rm", "notes")
+	typeIn(t, "", "^password", "get", "notes", "--version", leaked)
+	typeIn(t, "", "no shard", "rm", "--purge", "nodes")
+	typeIn(t, "", "precondition", "rm", "--purge", "notes", "--if-version", leaked)
+	typeIn(t, "", `(?s)^Purged notes at version .*from the trash: 1\..*backup`, "rm", "--purge", "notes")
+	typeIn(t, "", "no longer keeps", "get", "notes", "--version", leaked)
+	typeIn(t, "", "no longer keeps", "revert", "notes", leaked)
+	typeIn(t, "", "No earlier version", "revert", "notes")
+	typeIn(t, "", "^The trash is empty", "trash", "list")
+	typeIn(t, "", `\n`+leaked+` +20.* erased +\(put\)`, "history", "notes")
+}

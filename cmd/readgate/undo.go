@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 
@@ -30,13 +31,20 @@ func rmCommand() *cobra.Command {
 		Short: "Delete shards",
 		Long: `Delete shards, each in a commit of its own. Agents that have read one must read it
 again before they can commit. Its content stays in the trash for the cluster's
---trash-retention, seven days by default, and readgate revert brings it back.`,
-		Example: "  readgate rm plans/q2.md\n  readgate rm budget --if-version 1041",
+--trash-retention, seven days by default, and readgate revert brings it back.
+
+--purge is for a leaked secret. It also erases the content of all the shard's versions,
+from the history and the trash, and cannot be undone. The shard may be deleted already.`,
+		Example: "  readgate rm plans/q2.md\n  readgate rm budget --if-version 1041\n  readgate rm --purge notes/deploy.md",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	condition := ifVersionFlag(cmd, "delete only if the shard is at this `version`")
 	noTrash := cmd.Flags().Bool("no-trash", false, "keep no copy in the trash, as when the disks have no room for one")
+	purge := cmd.Flags().Bool("purge", false, "erase the content of all its versions for good, and keep only who wrote when")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, shards []string) (failed error) {
+		if *purge {
+			return purgeShards(ctx, client, cmd.OutOrStdout(), shards, condition())
+		}
 		for _, shard := range shards {
 			var deleted operator.Written
 			send := func(condition string) error {
@@ -59,6 +67,29 @@ again before they can commit. Its content stays in the trash for the cluster's
 		}
 		return failed
 	})
+}
+
+const afterPurge = `
+No node gives that content out any longer. These still hold it, so change any secret that it had:
+- The nodes' disks and the log, for a minute or so. Until then readgate cluster status names each node that is up and still wiping.
+  A node that is down wipes its disk when it is back. Meanwhile the others keep the log for it, up to --log-budget.
+- Each backup that was taken while a version existed, until you delete it. A continuous one drops it once a later base is older than --keep.
+- Whatever was copied from it: other shards, exports, synced directories, and the memories of the agents that read it.
+`
+
+func purgeShards(ctx context.Context, client *admin.Client, out io.Writer, shards []string, condition string) (failed error) {
+	advice := ""
+	for _, shard := range shards {
+		var erased operator.Erased
+		if err := client.Once().Call(ctx, http.MethodDelete, named(operator.ErasePath, shard)+condition, nil, &erased); err != nil {
+			failed = errors.Join(failed, fmt.Errorf("%s: %w", plain(shard), err))
+			continue
+		}
+		advice = afterPurge
+		fmt.Fprintf(out, "Purged %s at version %d: its history keeps only who wrote when. Entries erased from the trash: %d.\n", plain(shard), erased.Position, erased.Entries)
+	}
+	fmt.Fprint(out, advice)
+	return failed
 }
 
 func revertCommand() *cobra.Command {

@@ -89,22 +89,49 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 		doc, _, err := g.Latest(ctx, shard)
 		return doc, err
 	}
-	stored, err := g.stored(ctx, shard, version)
-	if err != nil {
-		return readgate.Document{}, err
+	doc, stored, err := peekKept(ctx, g, shard, version)
+	if err != nil || g.Directory.Version() < readgate.PurgeVersion {
+		return doc, err
 	}
-	doc, err := g.peek(ctx, readgate.ShardID(shard), stored)
+	// It may have come from a cache or a replica that has yet to hear of a purge.
+	at, err := g.barrier(ctx)
+	//sim:plant purged-version-from-cache false
+	if err == nil {
+		_, err = g.Partitions.Content(ctx, replica.ContentRequest{Shard: readgate.ShardID(shard), Have: stored, Want: stored, AtLeast: at})
+	}
 	if errors.Is(err, replica.ErrGone) {
 		err = errVersionGone
 	}
 	if err != nil {
 		return readgate.Document{}, refusal(err)
 	}
+	return doc, nil
+}
+
+// ForgetTexts drops the content that a gateway keeps outside the arena.
+func ForgetTexts(g *Gateway) {
+	g.texts.Forget()
+	g.makers.Merges.Forget()
+}
+
+// peekKept returns an earlier version that anything still keeps, and the version under which that is stored.
+func peekKept(ctx context.Context, g *Gateway, shard string, version readgate.Position) (readgate.Document, readgate.Position, error) {
+	stored, err := g.stored(ctx, shard, version)
+	if err != nil {
+		return readgate.Document{}, 0, err
+	}
+	doc, err := g.peek(ctx, readgate.ShardID(shard), stored)
+	if errors.Is(err, replica.ErrGone) {
+		err = errVersionGone
+	}
+	if err != nil {
+		return readgate.Document{}, 0, refusal(err)
+	}
 	whole := doc.Owned()
 	if stored != version { // the caller knows it by the floor, and its own version would be a step backward
 		whole.Version = version
 	}
-	return whole, nil
+	return whole, stored, nil
 }
 
 func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (content.Document, error) {

@@ -40,9 +40,9 @@ func (t *teller) shownReads(stale []readgate.Stale, decided readgate.Position) [
 	return reads
 }
 
-// PeekShown is Peek for a version that an agent was shown, which is not 0.
+// PeekShown is Peek for a version that an agent was shown, which is not 0. It may outlast a purge by a moment, since the agent has seen it.
 func (g *Gateway) PeekShown(ctx context.Context, shard string, version readgate.Shown) (readgate.ShownDocument, error) {
-	doc, err := g.Peek(ctx, shard, readgate.Position(version))
+	doc, _, err := peekKept(ctx, g, shard, readgate.Position(version))
 	if err != nil {
 		return readgate.ShownDocument{}, err
 	}

@@ -149,7 +149,7 @@ func (s *Snapshot) eachPage(ctx context.Context, step func(context.Context, *rep
 
 var errSnapshotGone = &readgate.Refusal{
 	Code:   readgate.VersionGone,
-	Detail: "Commits have pushed the versions at this position out of the history; try again on a faster link, or with a larger --history-budget.",
+	Detail: "Commits have pushed the versions at this position out of the history, or one has been purged; try again, if need be on a faster link or with a larger --history-budget.",
 }
 
 // patiently runs one step of a snapshot. One replica may lack an old version

@@ -51,6 +51,7 @@ const (
 	CatchingUp     ReasonCode = "catching_up"
 	Slow           ReasonCode = "slow"
 	WitnessDown    ReasonCode = "witness_down"
+	Wiping         ReasonCode = "wiping"
 	InQuarantine   ReasonCode = "quarantine"
 )
 
@@ -73,7 +74,7 @@ var kinds = map[ReasonCode]struct {
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
-	OutOfRoom: {Notable, true}, Slow: {Notable, true}, LogGrowing: {Notable, true}, WitnessDown: {Notable, false}, InQuarantine: {Notable, false},
+	OutOfRoom: {Notable, true}, Slow: {Notable, true}, LogGrowing: {Notable, true}, WitnessDown: {Notable, false}, Wiping: {Notable, false}, InQuarantine: {Notable, false},
 }
 
 // ReasonCodes returns all the codes.
@@ -190,6 +191,9 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 		down := n.peer.Silent()
 		add(len(down) > 0, WitnessDown, "Node %d has rejected %d of about %d commits in %v, only because the nodes %v are down and may have had their first copies. "+
 			"Start them, or for each that is lost for good run readgate cluster remove NODE, which ends that within ten minutes.", id, rejected, commits, within.Round(time.Second), down)
+	}
+	if awaited := n.wiper.awaits.Load(); awaited != nil {
+		add(true, Wiping, "Node %d may still have purged content on its disk, and is waiting for %s.", id, *awaited)
 	}
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs

@@ -56,6 +56,7 @@ type Node struct {
 	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
 
 	watch        watch
+	wiper        wiper
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
 
@@ -102,6 +103,7 @@ func Start(cfg Config) (*Node, error) {
 	n.watchers.Go(func() { n.speaker.followMap(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
 	n.tendTrash(ctx)
+	n.watchers.Go(func() { n.wiper.run(ctx, n) })
 	n.watchers.Go(func() { n.migrateObserved(ctx) })
 	return n, nil
 }

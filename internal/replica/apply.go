@@ -56,7 +56,7 @@ func (s *Store) follow(ctx context.Context) {
 // apply applies a stretch of the log to each of a cursor's replicas that has yet to, and
 // returns the stamp of its last batch.
 func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
-	var index uint64
+	index, cut := uint64(0), s.wipe.cut.Load()
 	for _, entry := range stretch.Entries {
 		if index = entry.Index; len(entry.Batch) == 0 {
 			continue
@@ -67,8 +67,9 @@ func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
 			s.Env.Fatal(pebbledb.Damaged(err))
 			return stamp
 		}
-		stamp = batch.Header.Stamp
+		stamp, cut = batch.Header.Stamp, max(cut, batch.Header.Cut)
 	}
+	s.wipe.cut.Store(cut)
 	for _, p := range at.progresses {
 		if p.index >= index {
 			continue
@@ -217,6 +218,9 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	r.resize(e.Owner, now, rev.Shard, rev.Form != event.Deleted, rev.Bytes)
 	r.linkBytes -= now.linkBytes()
 	if rev.Form != event.Delta {
+		if rev.Purges {
+			eraser{replica: r}.note(e.Owner, purge{Stamp: cluster.Stamp{Position: e.Position, Time: h.Time}})
+		}
 		r.missAsOld(&now.chain, e.Position)
 		if now.version != 0 {
 			old := r.encode(&oldChain{now.chain, h.Time})

@@ -58,6 +58,7 @@ func (s *Store) collect(r *replica) {
 		s.Env.Fatal(err)
 	}
 	r.dropRevisionPages()
+	erasePurged(r) // last, since the database has what this rewrites only after the next checkpoint
 	r.mergeIndex(&r.pages.sessions)
 	r.mergeIndex(&r.pages.outcomes)
 }

@@ -32,6 +32,7 @@ const (
 	superseded   table = 'q' // position, shard ID → oldChain
 	trimmedTo    table = 't' // → trimmed
 	horizon      table = 'H' // → cluster.Stamp; see horizon.go
+	purges       table = 'P' // shard ID → purge
 	folders      table = 'f' // folder ID → folder
 	observed     table = 'v' // → observe.Report
 	names        table = 'n' // shard name → nothing

@@ -167,7 +167,7 @@ func (r *replica) missAsOld(ch *chain, ended readgate.Position) {
 
 // lack returns a chain's blob, if it has one and that is missing.
 func (r *replica) lack(ch *chain, ended readgate.Position) (missingBlob, bool) {
-	if !ch.staged || r.has(ch.blob) {
+	if !ch.staged || r.purged.covers(ch.blob.Shard, ch.start()) || r.has(ch.blob) {
 		return missingBlob{}, false
 	}
 	return missingBlob{id: ch.blob, version: ch.links[0].version, bytes: ch.bytes, ended: ended}, true
@@ -216,7 +216,7 @@ func (r *replica) reviewMissing(st stage) (due []missingBlob, search bool) {
 		unlisted := earlier(m.sought.earliest, m.later.earliest)
 		earliest, now, denied, waiting := unlisted, time.Now(), true, 0
 		for id, b := range m.listed {
-			if r.has(id) {
+			if r.purged.covers(id.Shard, b.version) || r.has(id) {
 				if delete(m.listed, id); b.denied {
 					m.restUntil = time.Time{}
 				}

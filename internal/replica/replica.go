@@ -67,6 +67,7 @@ type replica struct {
 	// The mutex does not guard the rest.
 	inbox
 	logbook       logbook
+	purged        purgedShards
 	tombstones    *tombstone.Set
 	migration     migration // it changes only at a start
 	hadTombstones bool      // the set was on disk; see migrate.go
@@ -114,6 +115,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadHorizon()
+	eraser{replica: r}.load()
 	r.loadLogbook()
 	r.loadAllKeysListed()
 	if r.openPages(); r.at.unpaged {

@@ -155,7 +155,7 @@ func (r *replica) naming(ids []blob.ID) (named map[blob.ID]missingBlob, err erro
 				r.findAttachments(ids, named)
 			}
 			r.chainsBefore(shard, h, cmp.Or(ended, afterAll), func(ch *chain) bool {
-				if ch.staged && sought[ch.blob] {
+				if ch.staged && sought[ch.blob] && !r.purged.covers(shard, ch.start()) {
 					named[ch.blob] = missingBlob{id: ch.blob, version: ch.start(), bytes: ch.bytes, ended: ended}
 					delete(sought, ch.blob)
 				}

@@ -288,6 +288,8 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	}
 	slices.Reverse(t.Deltas)
 	switch {
+	case q.Want != 0 && r.purged.covers(q.Shard, q.Want): // last, since it may have been erased during the walk
+		err = ErrGone
 	case err != nil:
 	case !found:
 		err = ErrGone
@@ -363,7 +365,7 @@ func (q *historyQuery) answer(r *replica) (*history, error) {
 		}
 		h = append(h, readgate.Change{
 			Version: version, Session: rev.Session, Time: time.UnixMilli(rev.WallMillis),
-			Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted, Only: only,
+			Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted, Only: only, Erased: rev.Form != event.Deleted && r.purged.covers(q.shard, version),
 		})
 		return len(h) < min(q.limit, maxHistory)
 	})
@@ -383,5 +385,10 @@ func (h *history) Fields(c *wire.Codec) {
 		c.Bool(&change.Deleted)
 		c.Bool(&change.Only)
 		change.Time = time.UnixMilli(millis)
+	}
+	if c.Added(1, slices.ContainsFunc(*h, func(change readgate.Change) bool { return change.Erased })) {
+		for i := range *h {
+			c.Bool(&(*h)[i].Erased)
+		}
 	}
 }

@@ -90,6 +90,7 @@ type Store struct {
 	db      *pebble.DB
 	blobs   *blob.Store
 	flusher pebbledb.Flusher
+	wipe    wipeState
 	// pageFilters is the memory for finding records in pages.
 	pageFilters paged.Budget
 
@@ -224,7 +225,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
+	if s.db, err = pebbledb.Open(cfg.Env.In(DatabaseDir), s.wipe.database.Attach(databaseOptions(cfg.DatabaseBytes))); err != nil {
 		return nil, err
 	}
 	s.blobs, err = blob.Open(blob.Options{

@@ -88,6 +88,9 @@ func (h *Holder) Stop() {
 // Close closes the files. Nothing may be using the holder.
 func (h *Holder) Close() error { return h.store.Close() }
 
+// Wipe is bundles.Store.Wipe.
+func (h *Holder) Wipe(ctx context.Context) error { return h.store.Wipe(ctx) }
+
 // onCopy stores a relay's new bundle.
 func (h *Holder) onCopy(relay string, c *protocol.Copy) {
 	if !h.takes(c) {

@@ -445,6 +445,7 @@ const (
 	Inline              // in Data
 	Staged              // in Blob
 	Delta               // Data turns version Base into it
+	purging             // stands in the encoding for Deleted with Purges
 )
 
 // A Revision is one version of a shard. A chain is a revision that is no Delta
@@ -459,6 +460,7 @@ type RevisionOf[T string | []byte] struct {
 	Bytes       int
 	Checksum    uint64 // XXH3 of the content; a delta has its own, and may leave this 0
 	Form        Form
+	Purges      bool // it is Deleted, and erases the content of all earlier versions; this needs version 9
 	Data        []byte
 	Blob        BlobID
 	Base        readgate.Position
@@ -473,10 +475,15 @@ func (r *RevisionOf[T]) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Bytes)
 	wire.Int(c, &r.Checksum)
 	if c.Reading() {
-		r.Data, r.Blob, r.Base, r.Depth, r.DeltaBytes = nil, BlobID{}, 0, 0, 0
+		r.Data, r.Blob, r.Base, r.Depth, r.DeltaBytes, r.Purges = nil, BlobID{}, 0, 0, 0, false
+	} else if r.Purges {
+		wire.Int(c, new(purging))
+		return
 	}
 	switch wire.Int(c, &r.Form); r.Form {
 	case Deleted:
+	case purging:
+		r.Form, r.Purges = Deleted, true
 	case Inline:
 		c.Bytes(&r.Data)
 	case Staged:

@@ -56,6 +56,7 @@ func (e *Encoder) Revise(w *readgate.Write, shard readgate.ID, base *content.Doc
 	v := Version{Shard: shard, Content: made.Content, Revision: event.Revision{Shard: w.Shard, Session: by.Session, Bytes: size, ContentType: made.ContentType}}
 	rev := &v.Revision
 	if w.Kind == readgate.Delete {
+		rev.Purges = w.Purge
 		return v
 	} else if size <= min(MaxInlineBytes, maxBytes) {
 		rev.Form, rev.Data, rev.Checksum = event.Inline, made.Content, xxh3.Hash(made.Content)

@@ -69,6 +69,13 @@ func (ts *Texts) Compiled(spelled cluster.Declaration) *Declaration {
 	return ts.compiled[spelled]
 }
 
+// Forget drops every text.
+func (ts *Texts) Forget() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.young, ts.old = nil, nil
+}
+
 // Find returns the text of a version, or nil.
 func (ts *Texts) Find(d *Declaration, shard readgate.ID, version readgate.Position) *Text {
 	return ts.Keep(d, shard, version, nil)

@@ -28,6 +28,13 @@ type keptText struct {
 	text    func() *Text
 }
 
+// Forget drops every text.
+func (ts *Texts) Forget() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.kept, ts.bytes = nil, 0
+}
+
 // Find returns the text of a version and the size of its content, or nil.
 func (ts *Texts) Find(shard readgate.ID, version readgate.Position) (_ *Text, size int) {
 	ts.mu.Lock()

@@ -556,6 +556,13 @@ paths:
       summary: Delete a shard without having read it, and put it in the trash.
       parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}, {name: trash, in: query, description: With false it keeps no copy., schema: {type: boolean}}]
       responses: *written
+  /v1/admin/shard/versions:
+    delete:
+      operationId: purgeShard
+      tags: *operators
+      summary: Delete a shard, and erase the content of all its versions from the history and the trash. It may be deleted already.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}]
+      responses: *written
   /v1/admin/revert:
     post:
       operationId: revertShard

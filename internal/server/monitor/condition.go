@@ -61,7 +61,7 @@ func conditionOf(o *Overview, reports []*report) Condition {
 			serving++
 		}
 	}
-	faults := slices.DeleteFunc(slices.Clone(reasons), func(r node.Reason) bool { return r.Code.Passes() })
+	faults := slices.DeleteFunc(slices.Clone(reasons), func(r node.Reason) bool { return r.Code.Passes() || r.Code == node.Wiping })
 	still := slices.IndexFunc(o.Nodes, func(n Node) bool { return n.StillSeconds > 0 })
 	switch {
 	case o.Leader < 0:
@@ -82,6 +82,8 @@ func conditionOf(o *Overview, reports []*report) Condition {
 		return Condition{Impaired, failures}
 	case refused*refusedShare > answered:
 		return Condition{Impaired, fmt.Sprintf("%d of %d requests were refused in the last %d s", refused, answered, healthSeconds)}
+	case len(reasons) > 0 && reasons[0].Code == node.Wiping:
+		return Condition{Recovering, reasons[0].Text}
 	case len(reasons) > 0, slices.ContainsFunc(reports, func(r *report) bool { return r.Usage.MissingBlobs > 0 }):
 		return Condition{Recovering, "Catching up"}
 	}

@@ -63,6 +63,7 @@ func Mount(server *adminapi.Router, n *node.Node) {
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })
 	server.MountJSON("POST "+FoundPath, o.found)
 	server.MountJSONWithin("POST "+BeginPath, timeout+clockSkew, o.begin)
+	server.MountJSONWithin("DELETE "+ErasePath, eraseTimeout, func(r *http.Request) (any, error) { return erase(o, r) })
 	server.MountJSONWithin("DELETE "+LostBundlesPath, timeout, o.giveUpBundles)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,

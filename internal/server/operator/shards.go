@@ -155,12 +155,14 @@ type Change struct {
 	Bytes   int               `json:"bytes"`
 	Deleted bool              `json:"deleted,omitzero"`
 	Only    bool              `json:"only,omitzero"`
+	// Erased is set if a purge has taken its content.
+	Erased bool `json:"erased,omitzero"`
 	// session is what By stands for.
 	session string
 }
 
 func changeOf(c readgate.Change) Change {
-	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted, c.Only, c.Session}
+	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted, c.Only, c.Erased, c.Session}
 }
 
 func (o *routes) history(r *http.Request) (any, error) {

@@ -114,7 +114,7 @@ func (o *routes) revertTarget(r *http.Request, name string, history []readgate.C
 // beforeLast returns the latest earlier version of a shard that is kept, in its history or else in the trash. For a deleted shard that is one with content, since tools repeat their deletes.
 func (o *routes) beforeLast(ctx context.Context, name string, history []readgate.Change) (readgate.Change, error) {
 	for _, c := range history[1:] {
-		if !c.Deleted || !history[0].Deleted {
+		if !c.Erased && (!c.Deleted || !history[0].Deleted) {
 			return c, nil
 		}
 	}

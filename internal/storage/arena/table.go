@@ -133,3 +133,27 @@ func (a *Arena) evict(c *chunk) (unused bool) {
 	}
 	return false
 }
+
+// DropIf forgets the versions that a function picks. It calls that with no lock.
+func (a *Arena) DropIf(picks func(shard readgate.ID, version, asOf readgate.Position) bool) {
+	type listing struct {
+		shard         readgate.ID
+		version, asOf readgate.Position
+	}
+	for i := range a.table.lines {
+		l, listed := &a.table.lines[i], make([]listing, 0, len(line{}.slots))
+		l.Lock()
+		for _, s := range &l.slots {
+			if s != 0 {
+				c := a.at(s.place())
+				listed = append(listed, listing{c.shard, c.version, c.asOf})
+			}
+		}
+		l.Unlock()
+		for _, c := range listed {
+			if picks(c.shard, c.version, c.asOf) {
+				a.Drop(c.shard, c.version+1)
+			}
+		}
+	}
+}

@@ -114,13 +114,13 @@ func (s *Store) compact() error {
 func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.err == nil {
-		if len(s.spares) > s.maxSpares() {
-			seg, s.spares = s.spares[0], s.spares[1:]
-			return seg, true
+	for s.compacting = nil; s.err == nil; {
+		if len(s.spares) > s.maxSpares() || len(s.spares) > 0 && !s.reusable(s.spares[0]) {
+			s.compacting, s.spares = s.spares[0], s.spares[1:]
+			return s.compacting, true
 		}
-		if seg := s.sparsest(); seg != nil {
-			return seg, false
+		if s.compacting = s.sparsest(); s.compacting != nil {
+			return s.compacting, false
 		}
 		s.compactable.Wait()
 	}
@@ -129,7 +129,7 @@ func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 
 // worthCompacting requires s.mu. The garbage that makes a segment due may all be in faulty ones, so its own counts too.
 func (s *Store) worthCompacting(seg *segment) bool {
-	return s.relieves(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes)
+	return s.relieves(seg) || s.hasRoomToWipe(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes)
 }
 
 // sparsest returns nil if no segment is worth compacting. It requires s.mu.
@@ -224,7 +224,7 @@ func (s *Store) retire(seg *segment) error {
 	_, faulty := s.faulty[seg.number]
 	delete(s.faulty, seg.number)
 	// An oversized file would make its next segment look sparse even when full.
-	reuse := len(s.spares) < s.maxSpares() && !faulty && seg.fileBytes <= ReusableBytes(s.opts.SegmentBytes)
+	reuse := len(s.spares) < s.maxSpares() && s.reusable(seg) && !faulty && seg.fileBytes <= ReusableBytes(s.opts.SegmentBytes)
 	if reuse {
 		s.spares = append(s.spares, seg)
 	}

@@ -42,6 +42,7 @@ type segment struct {
 	file       *sharedFile // nil unless it is kept open
 	entries    []entry     // its records, or nil if they are left to its index file
 	sealed     bool        // nothing more will be appended
+	doomed     bool        // see Doom
 	fileBytes  int64
 	indexBytes int64
 	liveBytes  int64 // of the records that Store.blobs points to

@@ -88,6 +88,9 @@ type Store struct {
 	segments map[uint32]*segment
 	open     []*segment // those that have a file
 	spares   []*segment // emptied, for the writer to overwrite
+	// compacting is the segment or the spare that the compactor is at. No file up to the number reusableAfter is used again; see Doom.
+	compacting    *segment
+	reusableAfter uint32
 
 	queue        []*write
 	unsynced     map[ID]*write // the puts that are queued or being written

@@ -228,7 +228,7 @@ func (w *writer) answer(group []*write, err error) {
 func (w *writer) begin() error {
 	var spare *segment
 	w.mu.Lock()
-	if n := len(w.spares); n > 0 {
+	if n := len(w.spares); n > 0 && w.reusable(w.spares[n-1]) {
 		spare, w.spares = w.spares[n-1], w.spares[:n-1]
 	}
 	w.mu.Unlock()

@@ -6,6 +6,7 @@
 package bundles
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -145,6 +146,14 @@ func (s *Store) Expire(bornBefore time.Duration) {
 		//sim:probe bundle expired
 		s.blobs.Delete(id)
 	}
+}
+
+// Wipe returns once all the present bundles have expired, and their files have gone.
+func (s *Store) Wipe(ctx context.Context) error {
+	if err := s.blobs.Doom(ctx, nil); err != nil {
+		return err
+	}
+	return s.blobs.AwaitWiped(ctx)
 }
 
 // Empty reports whether the store has no bundle left to expire.

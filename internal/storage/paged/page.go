@@ -1,7 +1,7 @@
 // Package paged packs many small records into pages, in the order in which they were written.
 //
 // A database that sorts records by ID writes each one again whenever it merges its tables, and pays for
-// every key. A page is one value of the database's. It never changes, and pages are dropped whole,
+// every key. A page is one value of the database's. It hardly ever changes, and pages are dropped whole,
 // oldest first. So the database can leave them in the file that it first wrote them to.
 //
 // A [Table] finds a record by its ID, and a [Sequence] by its position. Neither is safe for concurrent use.

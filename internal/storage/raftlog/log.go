@@ -7,6 +7,7 @@
 package raftlog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -172,6 +173,17 @@ func (l *Log) drop(from, to int) {
 		}
 	}
 	l.slots = slices.Delete(l.slots, from, to)
+}
+
+// Wipe returns once the log has been cut past all that it has now, and those files have gone.
+func (l *Log) Wipe(ctx context.Context) error {
+	if err := l.records.blobs.Doom(ctx, nil); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.enqueue(write{unmarked: true}) // an empty log has a record too, which only the next replaces
+	l.mu.Unlock()
+	return l.records.blobs.AwaitWiped(ctx)
 }
 
 // DiskBytes is Bytes, or more if the entries are so small that padding takes most of

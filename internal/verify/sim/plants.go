@@ -279,6 +279,11 @@ var plants = map[string]int{
 	// Storage.
 	"skipped-log-sync":             1, // the log acknowledges what it has not synced
 	"s3-delete-skips-trash":        1, // what an S3 delete removes is not kept
+	"purge-spares-pages":           1, // a purge leaves the content in the pages of revisions
+	"purge-spares-segments":        1, // or in the files of blobs
+	"purge-spares-log":             1, // or in those of the log
+	"purge-spares-trash":           1, // or in the trash
+	"purged-version-from-cache":    1, // a node that has cached a purged version gives it out
 	"skipped-blob-sync":            1, // the blob store does so
 	"reused-file-keeps-salt":       1, // a segment's old records pass for new ones
 	"reused-file-renamed-unsynced": 1, // a power loss gives a reused file its old name, under which its new records do not count

@@ -78,6 +78,8 @@ var probes = []string{
 	"attachment expired",
 	"history trimmed",
 	"horizon logged",
+	"purged versions erased",
+	"node wiped",
 	"body behind the horizon done without",
 	"history kept for its age",
 	"fingerprint of a session made",

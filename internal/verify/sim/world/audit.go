@@ -37,6 +37,7 @@ func (w *world) audit() {
 	w.auditRecord()
 	w.auditHistory()
 	w.auditTrash()
+	w.auditPurges()
 	w.auditMerges()
 	for _, p := range some(30, w.keyed) {
 		w.insist(func() history.Op { return client{world: w}.commit(p) })

@@ -112,7 +112,9 @@ func (d *disk) paths(dir string) (paths []string) {
 	names, _ := d.files.List(dir) // an empty disk has no directory
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		path := d.files.PathJoin(dir, name)
-		if info := must(d.files.Stat(path)); info.IsDir() {
+		if info, err := d.files.Stat(path); err != nil { // a node that runs has just deleted it
+			continue
+		} else if info.IsDir() {
 			paths = append(paths, d.paths(path)...)
 		} else if info.Size() > 0 {
 			paths = append(paths, path)

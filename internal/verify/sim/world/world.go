@@ -66,6 +66,7 @@ type world struct {
 	background sync.WaitGroup
 	keyed      []plan // to send again, much later
 	discarded  []discarded
+	leaks      []*leak
 	merges     *merges // nil unless some agents merge
 	names      int
 	sharedPool *pool
@@ -123,6 +124,9 @@ func run(seed uint64, trace bool) {
 	w.background.Go(w.runCrossing)
 	w.background.Go(w.runLaunchers)
 	w.background.Go(w.runDiscarder)
+	if chance(0.3) {
+		w.background.Go(w.runPurger)
+	}
 	w.background.Go(w.runMergers)
 	for range w.agents {
 		w.background.Go(w.runAgent)

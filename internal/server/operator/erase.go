@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+// ErasePath is DELETE ?name=&if-version=, which purges a shard. It is a path of its own, so that no older node takes it for a plain delete.
+const ErasePath = "/v1/admin/shard/versions"
+
+// eraseTimeout leaves time to go through the names of all shards.
+const eraseTimeout = 110 * time.Second
+
+// Erased is the answer to a purge.
+type Erased struct {
+	Written
+	// Entries counts those that the trash has had for the shard.
+	Entries int `json:"entries"`
+}
+
+func erase(o *routes, r *http.Request) (any, error) {
+	name, err := shardOf(r)
+	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
+		return nil, err
+	}
+	condition, err := conditionOf(r)
+	if err != nil {
+		return nil, err
+	}
+	// This also brings the node's version up to the cluster's.
+	if last, err := o.LastChanges(r.Context(), name, 1); err != nil || len(last) == 0 {
+		return nil, cmp.Or(err, errNoShard(name))
+	}
+	if o.Directory.Version() < readgate.PurgeVersion {
+		return nil, api.Problemf(readgate.PreconditionFailed,
+			"Nothing was changed, because no shard can be purged until the upgrade is finalized: upgrade every node, and run readgate cluster upgrade finalize.")
+	}
+	at, entries, err := o.trash().Erase(r.Context(), name, condition, func(ctx context.Context, writes []readgate.Write) (readgate.Position, error) {
+		return o.overwrite(ctx, authorOf(r, "rm"), writes)
+	})
+	if err != nil && at != 0 {
+		err = api.Problemf(readgate.Unavailable, "The history of %q has been purged, but the trash may still have some of it: purge it again. The cause was: %v", name, err)
+	}
+	return Erased{Written{at}, entries}, err
+}
