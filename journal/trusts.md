@@ -15,6 +15,7 @@ Exchanging each JWT for a token of ours filled the table at 16,709, which 5,000 
 A holder for each subject, made from a claim, was left out. Holders are put in epochs and registered, so they would be the thing stored for each identity. The task names the session, as before.
 
 If two trusts with different holders match, the JWT is refused. Choosing one would move a live session to the other holder, with no reads, on the day when the first was revoked.
+The same move [came with a change of group](bugs/refreshed-jwt-changes-holder.md), so only the claims that name a client may now tell holders apart.
 
 ## Where the keys live
 The library's own key set keeps keys in memory, and fetches them again only for a signature that it cannot check. So a node that restarts while the issuer is down locks everybody out, and a withdrawn key can work for ever.

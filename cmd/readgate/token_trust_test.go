@@ -55,11 +55,36 @@ func TestAgentsWorkWithTheJWTsOfATrustedIssuer(t *testing.T) {
 	want(http.StatusOK, "0", ann, http.MethodGet, "/s/"+sign("a cookie", future)+plan, "")
 
 	for _, other := range [][]string{{"auditors"}, {"planners", "--session", "task"}} {
-		second := trust("^Issued token", other[0], append(other[1:], "--claim", "sub=team:ann")...)[2]
-		want(http.StatusUnauthorized, "two holders or sessions", ann, http.MethodGet, "/s/task"+plan, "")
-		typeIn(t, "", "Revoked", "token", "revoke", second)
+		for _, claim := range []string{"sub=team:ann", "sub=te*", "sub=team:a*", "azp=app", "groups=auditors"} {
+			trust("tell the two apart", other[0], append(other[1:], "--claim", claim)...)
+		}
 	}
+	trust("^Issued token", "auditors", "--claim", "sub=audit:*", "--claim", "groups=auditors")
 	want(http.StatusOK, "0", ann, http.MethodGet, "/s/task"+plan, "")
 	typeIn(t, "", "Revoked", "token", "revoke", id)
 	want(http.StatusUnauthorized, "not trusted", ann, http.MethodGet, "/s/task"+plan, "")
+}
+
+func TestAChangeOfGroupPartsNoAgentFromItsReads(t *testing.T) {
+	public, private, err := ed25519.GenerateKey(nil)
+	must(t, err)
+	keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: public, KeyID: "k", Algorithm: oidc.EdDSA}}}
+	issuer := httptest.NewServer(keys)
+	defer issuer.Close()
+	keys.SetIssuer(issuer.URL)
+	url := upAlone(t)
+	in := func(group, session string) string {
+		claims := fmt.Sprintf(`{"iss":%q,"aud":"gate","sub":"ann","groups":[%q],"exp":9000000000}`, issuer.URL, group)
+		return url + "/t/" + oidctest.SignIDToken(private, "k", oidc.EdDSA, claims) + "/s/" + session + "/v1/shards/"
+	}
+	trust := func(holder, group string) {
+		typeIn(t, "", "^Issued token|tell the two apart", "token", "trust", holder, "--issuer", issuer.URL, "--audience", "gate", "--claim", "groups="+group, "--write", "/")
+	}
+	trust("planners", "planners")
+	expectAnswer(t, http.MethodGet, in("planners", "task")+"budget", "", http.StatusNotFound)
+	expectAnswer(t, http.MethodPut, in("planners", "other")+"budget", "300", http.StatusOK)
+	trust("coders", "coders")
+	expectAnswer(t, http.MethodPut, in("coders", "task")+"plan", "stale", http.StatusUnauthorized)
+	trust("planners", "coders")
+	expectAnswer(t, http.MethodPut, in("coders", "task")+"plan", "stale", http.StatusConflict)
 }

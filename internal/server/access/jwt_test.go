@@ -56,10 +56,14 @@ func (i *issuer) sign(changes claims) string {
 	return oidctest.SignIDToken(i.key, "k", oidc.EdDSA, string(text))
 }
 
+func (i *issuer) trusted(audience, name, value string) access.Trust {
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.Certificate().Raw})
+	return access.Trust{Issuer: i.URL, Audience: audience, Claims: map[string]string{name: value}, CA: string(ca)}
+}
+
 func (i *issuer) trust(tb testing.TB, s *access.Store, grant access.Grant, name, value string) access.Token {
 	tb.Helper()
-	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.Certificate().Raw})
-	token, err := s.Trust(tb.Context(), grant, access.Trust{Issuer: i.URL, Audience: "gate", Claims: map[string]string{name: value}, CA: string(ca)})
+	token, err := s.Trust(tb.Context(), grant, i.trusted("gate", name, value))
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -83,7 +87,9 @@ func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
 	i, stranger, c := newIssuer(t), newIssuer(t), new(cluster)
 	s := access.NewStore(c, "")
 	i.trust(t, s, planners, "sub", "team:*")
-	i.trust(t, s, access.Grant{Holder: "auditors", Read: []string{""}}, "example.org.roles", "audit")
+	if _, err := s.Trust(t.Context(), access.Grant{Holder: "auditors", Read: []string{""}}, i.trusted("audits", "example.org.roles", "audit")); err != nil {
+		t.Fatal(err)
+	}
 	auditing := claims{"roles": []string{"cook", "audit"}}
 	good, table := i.sign(nil), c.doc.Version
 	if g := wantJWT(t, s, good, "planners"); !g.MayWrite("plans/a") || g.MayRead("budget") {
@@ -91,21 +97,23 @@ func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
 	}
 	parts, forged := strings.Split(good, "."), strings.Split(i.sign(claims{"sub": "team:bob"}), ".")
 	for name, c := range map[string]struct{ jwt, want string }{
-		"a nested list":      {i.sign(claims{"sub": "x", "example.org": auditing}), "auditors"},
-		"one audience":       {i.sign(claims{"aud": "gate"}), "planners"},
-		"two holders":        {i.sign(claims{"example.org": auditing}), "two holders"},
-		"another subject":    {i.sign(claims{"sub": "teams"}), "not trusted"},
-		"no subject":         {i.sign(claims{"sub": nil}), "not trusted"},
-		"another audience":   {i.sign(claims{"aud": "other"}), "not trusted"},
-		"another issuer":     {stranger.sign(nil), "not trusted"},
-		"an issuer's list":   {i.sign(claims{"iss": []string{i.URL}}), "not trusted"},
-		"another's key":      {stranger.sign(claims{"iss": i.URL}), "not signed"},
-		"a used signature":   {forged[0] + "." + forged[1] + "." + parts[2], "not signed"},
-		"no signature":       {base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".", "cannot be used"},
-		"expired":            {i.sign(claims{"exp": 1}), "has expired"},
-		"for ever":           {i.sign(claims{"exp": nil}), "no expiry"},
-		"not yet":            {i.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}), "not before"},
-		"only the same form": {"ey.a.b", "no such token"},
+		"a nested list":       {i.sign(claims{"aud": "audits", "example.org": auditing}), "auditors"},
+		"one audience":        {i.sign(claims{"aud": "gate"}), "planners"},
+		"two holders":         {i.sign(claims{"aud": []string{"audits", "gate"}, "example.org": auditing}), "two holders"},
+		"two holders in turn": {i.sign(claims{"aud": []string{"audits", "gate"}}), "two holders"},
+		"another role":        {i.sign(claims{"aud": "audits"}), "not trusted"},
+		"another subject":     {i.sign(claims{"sub": "teams"}), "not trusted"},
+		"no subject":          {i.sign(claims{"sub": nil}), "not trusted"},
+		"another audience":    {i.sign(claims{"aud": "other"}), "not trusted"},
+		"another issuer":      {stranger.sign(nil), "not trusted"},
+		"an issuer's list":    {i.sign(claims{"iss": []string{i.URL}}), "not trusted"},
+		"another's key":       {stranger.sign(claims{"iss": i.URL}), "not signed"},
+		"a used signature":    {forged[0] + "." + forged[1] + "." + parts[2], "not signed"},
+		"no signature":        {base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".", "cannot be used"},
+		"expired":             {i.sign(claims{"exp": 1}), "has expired"},
+		"for ever":            {i.sign(claims{"exp": nil}), "no expiry"},
+		"not yet":             {i.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}), "not before"},
+		"only the same form":  {"ey.a.b", "no such token"},
 	} {
 		t.Run(name, func(t *testing.T) { wantJWT(t, s, c.jwt, c.want) })
 	}

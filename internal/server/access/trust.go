@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -52,12 +53,38 @@ func checkSecure(address string) error {
 
 // matches reports whether the trust is for a JWT that has these claims, going by all but the signature and the times.
 func (t *Trust) matches(claims map[string]any) bool {
+	return t.matchesBy(claims, func(string) bool { return true })
+}
+
+// A client's next JWT may have other groups or roles than its last. If those could choose its holder, a running agent would
+// move to an empty session, and its stale plan would pass. So only the audience and these claims, which name the client, may do that.
+func isLasting(claim string) bool { return claim == "sub" || claim == "azp" || claim == "client_id" }
+
+// sharesSessions reports whether two grants give a name the same session.
+func (g *Grant) sharesSessions(other *Grant) bool {
+	return g.Holder == other.Holder && g.Session == other.Session
+}
+
+// overlaps reports whether one client could have a JWT for this trust, and then one for another.
+func (t *Trust) overlaps(other *Trust) bool {
+	for name, value := range t.Claims {
+		a, aOpen := strings.CutSuffix(value, "*")
+		b, bOpen := strings.CutSuffix(cmp.Or(other.Claims[name], "*"), "*")
+		if isLasting(name) && a != b && (!aOpen || !strings.HasPrefix(b, a)) && (!bOpen || !strings.HasPrefix(a, b)) {
+			return false
+		}
+	}
+	return t.Issuer == other.Issuer && t.Audience == other.Audience
+}
+
+// matchesBy is matches, but goes only by some of the trust's claims.
+func (t *Trust) matchesBy(claims map[string]any, counts func(claim string) bool) bool {
 	if claims["iss"] != t.Issuer || !hasValue(claims["aud"], func(v string) bool { return v == t.Audience }) {
 		return false
 	}
 	for name, want := range t.Claims {
 		prefix, open := strings.CutSuffix(want, "*")
-		if !hasValue(claimAt(claims, name), func(v string) bool { return v == want || open && strings.HasPrefix(v, prefix) }) {
+		if counts(name) && !hasValue(claimAt(claims, name), func(v string) bool { return v == want || open && strings.HasPrefix(v, prefix) }) {
 			return false
 		}
 	}
@@ -101,6 +128,10 @@ func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, err
 	if err := s.update(ctx, func(d *draft) error {
 		e.Epoch = d.Epochs.of(e.Holder)
 		for _, earlier := range d.Entries { // the latest applies, though two come in a second or by different clocks
+			if earlier.Trust != nil && trust.overlaps(earlier.Trust) && !grant.sharesSessions(&earlier.Grant) {
+				return cannot("Nothing was changed, because a client of the trust %s could get a JWT for this one, and would lose its session's reads on the way from %q to %q: "+
+					"tell the two apart by the audience or by sub, azp or client_id, or give both one holder and session.", earlier.ID, earlier.Holder, grant.Holder)
+			}
 			if earlier.Trust != nil && !e.Issued.After(earlier.Issued) {
 				e.Issued = earlier.Issued.Add(time.Millisecond)
 			}
