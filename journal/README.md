@@ -115,6 +115,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
 | | [zones](zones.md) | What crosses between three zones, and what does the loss of one cost? |
 | | [maintenance](maintenance.md) | How long is a stopped node waited for, and what is a drain? |
+| | [session-list](session-list.md) | Where does a list of sessions get their names, if replicas have only hashes? |
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
 | | [waste](waste.md) | Where are wasted attempts counted, and what is the advice drawn from? |
 | Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |

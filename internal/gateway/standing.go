@@ -140,6 +140,7 @@ type Vitals struct {
 	// Progress is the position of the session's latest accepted commit or reset.
 	Progress readgate.Position
 	Room     Room
+	Pruned   bool
 }
 
 // Vitals asks one replica about a session, as of the latest position that this node
@@ -152,5 +153,5 @@ func (g *Gateway) Vitals(ctx context.Context, name string) (Vitals, error) {
 	if err != nil {
 		return Vitals{}, refusal(err)
 	}
-	return Vitals{Progress: view.Progress, Room: g.roomOf(view.Reads)}, nil
+	return Vitals{Progress: view.Progress, Room: g.roomOf(view.Reads), Pruned: view.Pruned}, nil
 }

@@ -33,6 +33,8 @@ type conn struct {
 	habit     habit
 
 	precedent precedent
+	resumed   string // see Event.Resumes
+	resumedAt time.Time
 	peer      identity.Peer
 	client    Client
 

@@ -33,7 +33,9 @@ type Event struct {
 	Began    time.Time
 	Duration time.Duration // from the request's first byte to the answer's last
 	Session  string        // qualified by the token's holder
-	Shard    string        // that was read, or a commit's first
+	// Resumes is set unless the connection has had an event with it set, and with the same session, in the last few seconds.
+	Resumes bool
+	Shard   string // that was read, or a commit's first
 	// Outcome has a Verdict if the request was a commit that got one.
 	Outcome readgate.Outcome
 	// If that names a shard, Writes are the commit's, and Patience is its token's or 0. Writes may not be kept.
@@ -52,6 +54,8 @@ type Event struct {
 // before Serve.
 func (s *Server) Observe(f func(*Event)) { s.observers = append(s.observers, f) }
 
+const resumeEvery = 5 * time.Second
+
 func (x *Exchange) observe() {
 	if x.Caller.Outcome.Verdict > readgate.Accepted {
 		x.pass.Rejected()
@@ -65,6 +69,10 @@ func (x *Exchange) observe() {
 	e := &x.Event
 	e.Began, e.Duration = x.conn.Began(), x.conn.Took()
 	e.Session, e.Outcome = x.Caller.Session, x.Caller.Outcome
+	c := x.conn
+	if e.Resumes = e.Session != "" && (e.Session != c.resumed || e.Began.Sub(c.resumedAt) > resumeEvery); e.Resumes {
+		c.resumed, c.resumedAt = e.Session, e.Began
+	}
 	if e.Outcome.Stale != nil || e.Outcome.Shards != nil {
 		e.Writes, e.Patience = x.Caller.Writes, x.Caller.Grant.PatienceOr(0)
 	}

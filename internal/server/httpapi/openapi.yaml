@@ -613,6 +613,67 @@ paths:
       responses:
         "200": {description: The reads., content: {application/json: {schema: {type: object}}}}
         default: *refusal
+  /v1/admin/sessions:
+    get:
+      operationId: listSessions
+      tags: *operators
+      summary: List the sessions that were used last, as far back as the nodes remember, with their reads and losses.
+      parameters:
+        - {name: holder, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: text, in: query, description: What the name must have., schema: {type: string}}
+        - {name: within, in: query, description: How far back to look., schema: {type: string, example: 10m}}
+        - {name: losing, in: query, description: List those that have lost most., schema: {type: boolean}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
+      responses:
+        "200": {description: The sessions., content: {application/json: {schema: {type: object, required: [sessions, more, since, silent]}}}}
+        default: *refusal
+  /v1/sync/changes:
+    get:
+      operationId: listVersionsToSync
+      tags: *operators
+      summary: Give the latest version of each shard that has changed, for readgate sync. It needs a token for the folder, and is no read of any session.
+      parameters:
+        - {name: prefix, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: origin, in: query, allowEmptyValue: true, description: That of the last answer. With any other it lists every shard., schema: {type: string}}
+        - {name: since, in: query, description: The next of the last answer., schema: {$ref: "#/components/schemas/Position"}}
+        - {name: wait, in: query, allowEmptyValue: true, description: Wait a while for a change., schema: {type: string}}
+      responses:
+        "200": {description: The versions by name., content: {application/json: {schema: {type: object, required: [origin, shards, next, more]}}}}
+        default: *refusal
+  /v1/sync/fetch:
+    post:
+      operationId: fetchToSync
+      tags: *operators
+      summary: Give the current versions of the first few of some shards. This is no read of any session.
+      parameters: &syncOrigin [{name: Sync-Origin, in: header, required: true, description: The origin of the versions that the client has., schema: {type: string}}]
+      requestBody: {content: {application/json: {schema: {type: array, maxItems: 1000, items: {type: string}}}}}
+      responses:
+        "200":
+          description: The versions.
+          content: &copies
+            application/json:
+              schema:
+                type: array
+                maxItems: 1000
+                items:
+                  type: object
+                  required: [shard, version]
+                  properties:
+                    shard: {type: string}
+                    version: {$ref: "#/components/schemas/Position"}
+                    was_absent: {type: boolean, description: In a commit. The version is a deletion.}
+                    absent: {type: boolean}
+                    content_type: {type: string}
+                    content: {type: string, format: byte}
+        default: *refusal
+  /v1/sync/commit:
+    post:
+      operationId: commitToSync
+      tags: *operators
+      summary: Write or delete some shards together, if each is still at the version that is named. What that replaces goes to the trash.
+      parameters: *syncOrigin
+      requestBody: {content: *copies}
+      responses: *written
   /v1/admin/import:
     post:
       operationId: importShards

@@ -62,6 +62,7 @@ func routesOf(operators *adminapi.Router) routes {
 		// Router.Mount has what is beneath these.
 		{path: "/v1/admin", all: admin},
 		{path: "/v1/cluster", all: admin},
+		{path: "/v1/sync", all: admin},
 		{path: adminapi.MetricsPath, all: admin, yields: true},
 		{path: "/dashboard", all: admin, yields: true},
 		{path: "/debug", all: admin, yields: true},

@@ -3,7 +3,7 @@
 // list of troubled sessions and the ledger of waste, and it gathers all of these from the whole cluster.
 //
 // It promises that a read or an accept is observed with no lock and no
-// allocation, and that its memory is bounded. Nothing here is durable, and no
+// allocation, unless it resumes a session, and that its memory is bounded. Nothing here is durable, and no
 // verdict depends on it.
 package monitor
 
@@ -36,6 +36,7 @@ type Monitor struct {
 	counters    counters
 	timeline    timeline
 	rejections  rejections
+	uses        history
 	refusals    refusals
 	troubles    troubles
 	readers     readers
@@ -46,7 +47,7 @@ type Monitor struct {
 // New returns a monitor, which answers other nodes' surveys from now on.
 func New(n *node.Node, logger *slog.Logger) *Monitor {
 	m := &Monitor{node: n, started: time.Now(), waste: waste.New(n.Gateway())}
-	m.rejections.since, m.refusals.table = m.started, refusalTable{}
+	m.rejections.since, m.uses.since, m.refusals.table = m.started, m.started, refusalTable{}
 	m.counters.init()
 	m.troubles.init(logger)
 	m.learnLimit()
@@ -57,6 +58,9 @@ func New(n *node.Node, logger *slog.Logger) *Monitor {
 // Observe takes note of an answered request.
 func (m *Monitor) Observe(e *edge.Event) {
 	m.counters.count(e)
+	if e.Resumes {
+		m.noteUse(e.Session, e.Began)
+	}
 	if refused(e) {
 		m.refusals.note(e)
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"readgate"
@@ -18,11 +17,6 @@ const (
 	maxRows = 50
 	// These bound what is kept of one rejection, which may name thousands. The names may pass maxNamesBytes by one cause's.
 	maxCauses, maxNamesBytes = 50, 4 << 10
-
-	// Rejections are kept encoded, in chunks that together take 16 MiB. That is about
-	// 130,000 of them, which the garbage collector need not scan.
-	chunkBytes = 64 << 10
-	maxChunks  = 256
 )
 
 // A Rejection is a commit that was decided against, or refused for a fault of its own.
@@ -123,33 +117,12 @@ func (r *Rejection) Fields(c *wire.Codec) {
 }
 
 // rejections is the history of one node's rejections.
-type rejections struct {
-	mu sync.Mutex
-	// chunks is oldest first. Bytes are only ever added to the last one, so a search
-	// can go through a copy of this slice without the lock.
-	chunks []chunk
-	since  time.Time // from which none is missing
-}
-
-type chunk struct {
-	encoded  []byte
-	began    time.Time
-	abridged int // its rejections with causes left out
-}
+type rejections struct{ history }
 
 func (h *rejections) add(r *Rejection) {
-	// No rejection takes more than this: it has its names, and a few numbers for each.
-	const maxEncodedBytes = 8 << 10
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.chunks) == 0 || len(h.chunks[len(h.chunks)-1].encoded) > chunkBytes-maxEncodedBytes {
-		h.chunks = append(h.chunks, chunk{encoded: make([]byte, 0, chunkBytes), began: r.Time})
-	}
-	if len(h.chunks) > maxChunks {
-		h.chunks = slices.Delete(h.chunks, 0, 1)
-		h.since = h.chunks[0].began
-	}
-	last := &h.chunks[len(h.chunks)-1]
+	last := h.room(r.Time)
 	last.encoded = wire.Append(last.encoded, r)
 	last.abridged += min(r.More, 1)
 }
@@ -157,9 +130,7 @@ func (h *rejections) add(r *Rejection) {
 // find returns the latest rejections that pass a filter, newest first, the
 // time from which it has looked at them all, and the number that it could not search whole.
 func (h *rejections) find(filter Filter) (found []Rejection, since time.Time, abridged int) {
-	h.mu.Lock()
-	chunks, since := slices.Clone(h.chunks), h.since
-	h.mu.Unlock()
+	chunks, since := h.copy()
 	needle := []byte(cmp.Or(filter.Shard, strings.ToLower(filter.Text)))
 	if filter.Session != "" {
 		// With its length before it, even a short name is seldom found in the wrong chunk.

@@ -25,6 +25,8 @@ type question struct {
 	Failing map[string]readgate.Position `json:"failing,omitempty"`
 	// ObservedUnder, if set, asks only for the Waste of observe mode, under that version of the rules.
 	ObservedUnder *uint64 `json:"observed_under,omitzero"`
+	// Sessions, if set, asks only for those.
+	Sessions *SessionQuery `json:"sessions,omitzero"`
 }
 
 // A report is what one node has seen.
@@ -48,6 +50,7 @@ type report struct {
 	// Unlisted has failures in a row that are too few for the node to list their session.
 	Unlisted []Trouble    `json:"unlisted,omitempty"`
 	Waste    waste.Report `json:"waste"`
+	Sessions *Sessions    `json:"sessions,omitzero"`
 
 	received time.Time // by the clock of the node that asked
 }
@@ -59,6 +62,9 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	}
 	if len(q.Failing) > 0 {
 		return json.Marshal(report{Unlisted: m.troubles.unlisted(q.Failing)})
+	}
+	if q.Sessions != nil {
+		return json.Marshal(report{Sessions: m.sessions(q.Sessions)})
 	}
 	if q.ObservedUnder != nil {
 		return json.Marshal(report{Waste: m.waste.Observed(*q.ObservedUnder)})

@@ -30,6 +30,7 @@ const (
 	NamesPath      = "/v1/admin/names"         // GET ?prefix=&after=
 	HistoryPath    = "/v1/admin/history"       // GET ?name=
 	SessionPath    = "/v1/admin/session"       // GET and DELETE ?name=
+	SessionsPath   = "/v1/admin/sessions"      // GET ?holder=&text=&within=&losing=true&limit=
 	ImportPath     = "/v1/admin/import"        // POST an archive, ?overwrite=true
 	ExportPath     = "/v1/admin/export"        // GET ?prefix=
 	BackupPath     = "/v1/admin/backup"        // GET
@@ -88,6 +89,7 @@ func Mount(server *adminapi.Router, n *node.Node) {
 		"POST " + FinalizePath:     o.finalize,
 		"DELETE " + VersionsPath:   o.giveUpVersions,
 		"PUT " + LeadPath:          o.lead,
+		"GET " + SessionsPath:      func(r *http.Request) (any, error) { return listSessions(n, r) },
 		"GET " + QuotasPath:        o.quotas,
 		"GET " + ObservedPath:      o.observed,
 	} {

@@ -1,14 +1,19 @@
 package operator
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/node"
 	"readgate/internal/server/access"
 	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
@@ -103,6 +108,23 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 		s.redact(grant)
 	}
 	return s, err
+}
+
+func listSessions(n *node.Node, r *http.Request) (any, error) {
+	query := r.URL.Query()
+	if !utf8.ValidString(query.Get("holder") + query.Get("text")) {
+		return nil, api.Problemf(api.BadRequest, "Give the holder and the text in UTF-8, as sessions' names are.")
+	}
+	q := monitor.SessionQuery{Holder: strings.TrimSuffix(query.Get("holder"), "/"), Text: query.Get("text"), Losing: query.Get("losing") == "true"}
+	var err error
+	if q.Limit, err = strconv.Atoi(cmp.Or(query.Get("limit"), "50")); err != nil || q.Limit < 1 || q.Limit > monitor.MaxSessions {
+		return nil, api.Problemf(api.BadRequest, "Give a limit from 1 to %d, and narrow the list by holder or text to see others.", monitor.MaxSessions)
+	}
+	within, err := time.ParseDuration(cmp.Or(query.Get("within"), "0"))
+	if q.WithinMillis = (within + time.Millisecond - 1).Milliseconds(); err != nil || within < 0 {
+		return nil, api.Problemf(api.BadRequest, "Give within a length of time, such as 10m.")
+	}
+	return monitor.ListSessions(r.Context(), n, q), nil
 }
 
 // sessionOf returns the full name of the session that a request asks about. An admin
