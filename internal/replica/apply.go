@@ -20,6 +20,7 @@ import (
 // follow applies the log to the live replicas, until ctx ends.
 func (s *Store) follow(ctx context.Context) {
 	log, at := s.Peer.Feeds().PushedFeed(s.Sequencer.Tick), new(cursor)
+	log.AtLeisure()
 	for log.Decodes(); s.awaitCheckpoints(ctx); {
 		at.point(s.live.Load())
 		if at.index() == 0 {

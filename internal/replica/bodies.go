@@ -34,7 +34,7 @@ func Describe(version, asOf readgate.Position, rev *event.Revision) arena.Body {
 // That is so if the arena has room for all shards, and every node has its own replica of each.
 func (s *Store) servesFromArena() bool {
 	m := s.Directory.Map()
-	return m != nil && len(m.Nodes) <= m.Settings.Replicas && s.Bodies.Bytes() < s.Bodies.LimitBytes()/16*15
+	return m != nil && len(m.Nodes) <= m.Settings.Replicas && s.Bodies.HasRoom()
 }
 
 // followBody applies a revision to the arena, and reports whether that now has it.
@@ -42,6 +42,9 @@ func (s *Store) followBody(e *event.Event) (kept bool) {
 	var rev outline
 	if rev.read(e.Body) != nil {
 		return false // the replica reports it
+	}
+	if m := s.Directory.Map(); m != nil && len(m.Nodes) > m.Settings.Replicas {
+		defer s.Mirror.Note(e.Owner, e.Position, &rev.RevisionOf) // once the arena has it
 	}
 	next := Describe(e.Position, e.Position, &event.Revision{
 		Form: rev.Form, ContentType: s.Bodies.Intern(rev.ContentType), Depth: rev.Depth, DeltaBytes: rev.DeltaBytes,
@@ -104,6 +107,7 @@ func (s *Store) takeInBlob(id blob.ID, data []byte, contentBytes int) (copied ar
 		content.Release()
 		return copied
 	}
+	content.Checksum = delta.ChecksumOf(content.Content) // while it is in the processor's cache; its first delta needs that
 	s.unnamed.add(id, unnamedBlob{content, xxh3.Hash(content.Content)}, s.Bodies.LimitBytes()/unnamedShare)
 	return copied
 }

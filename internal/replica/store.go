@@ -20,7 +20,7 @@
 //	collecting    collect.go, prune.go, cutoff.go, horizon.go, trim.go, reach.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
-// staging moves blobs, and package recovery copies a checkpoint.
+// staging moves blobs, package recovery copies a checkpoint, and package mirror passes new versions to gateways.
 package replica
 
 import (
@@ -39,11 +39,11 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/watermark"
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
+	"readgate/internal/replica/mirror"
 	"readgate/internal/replica/recovery"
 	"readgate/internal/replica/route"
 	"readgate/internal/replica/staging"
@@ -87,6 +87,8 @@ type Budgets struct {
 // A Store is all of one node's replicas.
 type Store struct {
 	Config
+	Mirror *mirror.Mirror
+
 	db      *pebble.DB
 	blobs   *blob.Store
 	flusher pebbledb.Flusher
@@ -103,7 +105,7 @@ type Store struct {
 	membership sync.Mutex
 	// applying is held while a stretch of the log is applied, and for a checkpoint.
 	applying     sync.Mutex
-	applied      watermark.Mark // a position
+	applied      appliedMark
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
 	loadedBytes  atomic.Int64         // the sum of the replicas'
@@ -214,6 +216,7 @@ func endOfSpan(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 // once the endpoint has started.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells()}
+	s.applied.peer = cfg.Peer
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.scanCores = semaphore.NewWeighted(allScanCores)
@@ -221,6 +224,7 @@ func Open(cfg Config) (*Store, error) {
 	s.cycle.Store(new(cycle))
 	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}
+	s.Mirror = mirror.New(mirror.Config{RPC: cfg.RPC, Directory: cfg.Directory, Router: s.router, Bodies: cfg.Bodies, RecentBytes: int(cfg.MemoryBytes / mirrorShare)})
 	err := s.openTombstones()
 	if err != nil {
 		return nil, err
@@ -270,7 +274,7 @@ func (s *Store) loadReplicas() error {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets, s.Mirror.Run} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }

@@ -154,6 +154,10 @@ const (
 	FeedTimeout = IdleBatchEvery + 100*time.Millisecond
 	// FeedHedgeAfter is how long it may withhold what is known to have committed.
 	FeedHedgeAfter = 25 * time.Millisecond
+	// FeedLeisure lies between the pushes to a busy node's replicas, unless a request there waits for the log.
+	FeedLeisure = 16 * time.Millisecond
+	// The node then says so, once in HurryEvery at most, and is pushed to in each tick for HurryFor.
+	HurryEvery, HurryFor = 25 * time.Millisecond, 40 * time.Millisecond
 	// FeedLease is how long a source pushes for one subscription, and so how long it may do so in vain.
 	FeedLease = 500 * time.Millisecond
 	// LagAllowed is how far behind the log's time a node's replicas still answer queries.

@@ -84,6 +84,8 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 
 		// Feeds and questions to replicas.
 		{IdleBatchEvery, FeedTimeout, "an idle cluster's feeds keep changing their source"},
+		{FeedLeisure, FeedHedgeAfter, "a source that pushes at leisure is taken to be slow"},
+		{HurryEvery, HurryFor, "a request that waits for the log may find its source at leisure, and be unable to say so"},
 		{FeedLease + FeedTimeout, ServeTimeout, "a subscription ends in an error, and its source is passed over"},
 		{FeedTimeout + 2*FeedHedgeAfter, LagAllowed, "a node's replicas stop answering whenever its feed's source dies"},
 		{2 * MaxHedge, AskTimeout, "a question starts afresh before the third replica has been asked"},

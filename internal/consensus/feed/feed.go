@@ -45,11 +45,16 @@ const retryAfter = 2 * time.Millisecond
 
 // A Feed follows the committed log. It is for use by one goroutine.
 type Feed struct {
-	local  *Source
-	tick   func() time.Duration // set if it subscribes
-	log    *stream
-	groups []*stream
+	local *Source
+	pace  pace // set if it subscribes
+	// leisurely is set if its reader calls Source.Hurry whenever it is waited for.
+	leisurely bool
+	log       *stream
+	groups    []*stream
 }
+
+// A pace returns the least time between a subscription's pushes, and its leisure.
+type pace func() (every, leisure time.Duration)
 
 // Feed returns a new feed.
 func (p *Source) Feed() *Feed { return p.PushedFeed(nil) }
@@ -59,11 +64,19 @@ func (p *Source) Feed() *Feed { return p.PushedFeed(nil) }
 func (p *Source) PushedFeed(tick func() time.Duration) *Feed {
 	f := &Feed{local: p}
 	if tick != nil {
-		f.tick = func() time.Duration { return pushEvery(tick(), len(f.groups)) }
+		f.pace = func() (every, leisure time.Duration) {
+			if f.leisurely && tick() > 0 && p.Directory.Version() >= 9 {
+				leisure = timing.FeedLeisure
+			}
+			return pushEvery(tick(), len(f.groups)), leisure
+		}
 	}
-	f.log = &stream{local: p, tick: f.tick}
+	f.log = &stream{local: p, pace: f.pace}
 	return f
 }
+
+// AtLeisure lets a busy node's feed be pushed to less often. Whoever waits for its reader must then call Source.Hurry.
+func (f *Feed) AtLeisure() { f.leisurely = true }
 
 // Decodes lets the feed give the events of the node's own log as Entry.Events, which saves encoding them and decoding them again.
 func (f *Feed) Decodes() { f.log.decoded = new(decoded) }
@@ -93,7 +106,7 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 // Rulings tries once for entries after an index, with only their headers and the rulings on some groups' bundles.
 func (f *Feed) Rulings(ctx context.Context, after uint64, groups ...cluster.GroupID) (*Stretch, error) {
 	if err := f.log.fill(ctx, Request{After: after, rulings: filterOf(groups...)}); err != nil {
-		if f.tick == nil { // there may be no next try
+		if f.pace == nil { // there may be no next try
 			f.log.asked.forget(f.local.RPC)
 		}
 		return nil, err
@@ -157,7 +170,7 @@ func (f *Feed) streamOf(group cluster.GroupID) *stream {
 		}
 		return gone
 	})
-	f.groups = append(f.groups, &stream{local: f.local, tick: f.tick, group: group})
+	f.groups = append(f.groups, &stream{local: f.local, pace: f.pace, group: group})
 	return f.groups[len(f.groups)-1]
 }
 

@@ -7,5 +7,5 @@ import (
 )
 
 func FuzzMessages(f *testing.F) {
-	wiretest.Fuzz(f, new(Request), new(Part), new(subscription), new(push), new(Entry), new(Stretch))
+	wiretest.Fuzz(f, new(Request), new(Part), new(subscription), new(hurry), new(push), new(Entry), new(Stretch))
 }

@@ -51,6 +51,8 @@ type subscription struct {
 	id      uint64
 	address string
 	every   time.Duration // the least time between two
+	// leisure is that time while the source is not hurried, or 0. It needs version 9.
+	leisure time.Duration
 }
 
 func (s *subscription) Fields(c *wire.Codec) {
@@ -58,7 +60,15 @@ func (s *subscription) Fields(c *wire.Codec) {
 	wire.Int(c, &s.id)
 	c.String(&s.address)
 	wire.Int(c, &s.every)
+	if c.Added(1, s.leisure != 0) {
+		wire.Int(c, &s.leisure)
+	}
 }
+
+// A hurry names a leisurely subscription, on whose node a request waits for the log.
+type hurry struct{ id uint64 }
+
+func (h *hurry) Fields(c *wire.Codec) { wire.Int(c, &h.id) }
 
 // A push is one stretch of a subscription.
 type push struct {

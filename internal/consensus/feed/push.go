@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 )
@@ -15,9 +14,10 @@ import (
 // That halves the feed's packets. A subscription is one call, which its source answers when
 // it stops pushing. Whatever goes wrong, the feed forgets the subscription and asks as before,
 // so there is nothing to repair and nothing to cancel.
-const (
-	maxPushesWaiting = 256
-)
+//
+// Few requests need what the last milliseconds have committed, and each push costs two wake-ups. So a busy
+// node's replicas subscribe at leisure, and the first request that does wait for them hurries the source.
+const maxPushesWaiting = 256
 
 // pushEvery returns the time between the pushes of each of a feed's streams.
 func pushEvery(tick time.Duration, groups int) time.Duration {
@@ -38,16 +38,48 @@ type pushed struct {
 // A source pushes only one stretch to a feed that is behind. A group's stream subscribes even so, and thus reads one ahead.
 // The streams run out at different entries, so the feed would otherwise wait for each group's round trip in turn.
 func (s *stream) subscribe(source string, last *Stretch) {
-	if s.tick == nil || last.More && s.group == 0 {
+	if s.pace == nil || last.More && s.group == 0 {
 		return
 	}
+	every, leisure := s.pace()
+	if time.Since(s.local.hurriedAt()) < timing.HurryEvery { // a request may still wait, and could not say so again
+		leisure = 0
+	}
 	p := &pushed{
-		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, s.tick()},
+		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, every, leisure},
 		source:       source, pushes: make(chan *Stretch, maxPushesWaiting), ended: make(chan rpc.Reply, 1),
 	}
 	p.After = last.Entries[len(last.Entries)-1].Index
 	s.local.subscribed.Store(p.id, p)
 	p.call, s.pushed = s.local.RPC.Go(source, rpc.Subscribe, &p.subscription, p.ended), p
+}
+
+// Hurry has the node's leisurely feeds pushed to in each tick for a while. It does not block.
+func (p *Source) Hurry() {
+	if time.Since(p.hurriedAt()) < timing.HurryEvery {
+		return
+	}
+	p.hurried.Store(time.Now())
+	for _, s := range p.subscribed.Range {
+		if s := s.(*pushed); s.leisure != 0 {
+			//sim:probe feed hurried
+			p.RPC.NotifyWith(transport.Now, s.source, rpc.Hurry, &hurry{s.id})
+		}
+	}
+}
+
+func (p *Source) hurriedAt() time.Time {
+	at, _ := p.hurried.Load().(time.Time)
+	return at
+}
+
+func (p *Source) onHurry(_ string, m *hurry) {
+	if to, found := p.leisurely.Load(m.id); found {
+		select {
+		case to.(chan struct{}) <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (s *stream) unsubscribe() {
@@ -117,7 +149,10 @@ func (p *Source) onPush(_ string, m *push) {
 
 // serveSubscription pushes stretches until the lease is over, or the subscriber has fallen behind.
 func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.None, error) {
-	for began := time.Now(); time.Since(began) < timing.FeedLease; {
+	hurries := make(chan struct{}, 1)
+	p.leisurely.Store(s.id, hurries)
+	defer p.leisurely.Delete(s.id)
+	for began, hurried := time.Now(), (time.Time{}); time.Since(began) < timing.FeedLease; {
 		stretch, err := p.serveFeed(ctx, &s.Request)
 		if err != nil {
 			return nil, err
@@ -126,8 +161,15 @@ func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.N
 			break
 		}
 		s.After += uint64(len(stretch.Entries))
-		if s.every > 0 {
-			wait.For(ctx, s.every)
+		pause := s.every
+		if time.Since(hurried) >= timing.HurryFor {
+			pause = max(pause, s.leisure)
+		}
+		select {
+		case <-time.After(pause):
+		case <-hurries:
+			hurried = time.Now()
+		case <-ctx.Done():
 		}
 	}
 	return &rpc.None{}, nil

@@ -46,7 +46,9 @@ type Source struct {
 	// ServeGroup answers a request for a group's events. The node's holder sets it, before the endpoint starts.
 	ServeGroup func(context.Context, *Request) (*Stretch, error)
 
-	subscribed sync.Map // the node's own subscriptions: *pushed by ID
+	subscribed sync.Map     // the node's own subscriptions: *pushed by ID
+	leisurely  sync.Map     // those that it serves: a channel for their hurries, by ID
+	hurried    atomic.Value // the time.Time of the last Hurry that was passed on
 	sorted     Cache[outline]
 	unreached  atomic.Pointer[Unreached]
 	catchingUp chan struct{} // has an element for each request from far behind that is being served
@@ -58,6 +60,7 @@ func NewSource(cfg Config) *Source {
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
 	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
 	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
+	rpc.OnNotice(p.RPC, rpc.Hurry, p.onHurry)
 	return p
 }
 

@@ -33,8 +33,8 @@ type stream struct {
 	asked    pulls
 	lacking  []string // the holders that have answered request with ErrLacking
 
-	tick   func() time.Duration // set if it subscribes
-	pushed *pushed              // set while it is subscribed
+	pace   pace    // set if it subscribes
+	pushed *pushed // set while it is subscribed
 }
 
 // ready reports whether the stream has the first entry that a request asks for. It does not wait.

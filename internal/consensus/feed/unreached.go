@@ -37,7 +37,7 @@ func (f *Feed) noteHoldup(h *holdup) {
 	if h.reviewed.IsZero() {
 		h.reviewed = time.Now()
 	}
-	if f.tick == nil || time.Since(h.reviewed) < timing.LagAllowed {
+	if f.pace == nil || time.Since(h.reviewed) < timing.LagAllowed {
 		return
 	}
 	for _, p := range f.log.ahead.Entries[0].Parts {

@@ -28,6 +28,8 @@ var kindNames = map[Kind]string{
 	Feed:           "feed",
 	Subscribe:      "subscribe",
 	Push:           "push",
+	Hurry:          "hurry",
+	Mirror:         "mirror",
 	Command:        "command",
 	Vouch:          "vouch",
 	Found:          "found",

@@ -99,7 +99,10 @@ func (s *space) ResidentBytes() int64 { return int64(s.end.Load()) * granule }
 // LimitBytes returns the most that may be taken now.
 func (s *space) LimitBytes() int64 { return s.limitBytes.Load() }
 
-// Limit sets that, between the budget and a small part of it.
+// HasRoom reports whether the arena is well short of that, so that no body has to make way for another.
+func (s *space) HasRoom() bool { return s.Bytes() < s.LimitBytes()/16*15 }
+
+// Limit sets that limit, between the budget and a small part of it.
 func (a *Arena) Limit(bytes int64) {
 	budget := int64(len(a.memory))
 	a.shrinkTo(min(max(bytes, budget/minLimitShare, int64(a.regionGranules)*granule), budget))
