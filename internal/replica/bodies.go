@@ -43,9 +43,6 @@ func (s *Store) followBody(e *event.Event) (kept bool) {
 	if rev.read(e.Body) != nil {
 		return false // the replica reports it
 	}
-	if m := s.Directory.Map(); m != nil && len(m.Nodes) > m.Settings.Replicas {
-		defer s.Mirror.Note(e.Owner, e.Position, &rev.RevisionOf) // once the arena has it
-	}
 	next := Describe(e.Position, e.Position, &event.Revision{
 		Form: rev.Form, ContentType: s.Bodies.Intern(rev.ContentType), Depth: rev.Depth, DeltaBytes: rev.DeltaBytes,
 	})

@@ -364,9 +364,6 @@ func (r *replica) saveHeads() {
 // each delta that is not with its head costs a read as much as a whole blob from the disk.
 const headShare, sessionShare, loadedShare, filterShare, backlogShare, batchShare, pageFilterShare = 2, 8, 3, 24, 16, 4, 12
 
-// mirrorShare keeps about a second of a busy node's deltas, with the default memory.
-const mirrorShare = 256
-
 // headFilterShare gives each of ten million shards about two bytes, with the default memory. It is part of headShare.
 const headFilterShare = 96
 

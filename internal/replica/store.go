@@ -20,7 +20,7 @@
 //	collecting    collect.go, prune.go, cutoff.go, horizon.go, trim.go, reach.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
-// staging moves blobs, package recovery copies a checkpoint, and package mirror passes new versions to gateways.
+// staging moves blobs, and package recovery copies a checkpoint.
 package replica
 
 import (
@@ -43,7 +43,6 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
-	"readgate/internal/replica/mirror"
 	"readgate/internal/replica/recovery"
 	"readgate/internal/replica/route"
 	"readgate/internal/replica/staging"
@@ -87,8 +86,6 @@ type Budgets struct {
 // A Store is all of one node's replicas.
 type Store struct {
 	Config
-	Mirror *mirror.Mirror
-
 	db      *pebble.DB
 	blobs   *blob.Store
 	flusher pebbledb.Flusher
@@ -224,7 +221,6 @@ func Open(cfg Config) (*Store, error) {
 	s.cycle.Store(new(cycle))
 	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}
-	s.Mirror = mirror.New(mirror.Config{RPC: cfg.RPC, Directory: cfg.Directory, Router: s.router, Bodies: cfg.Bodies, RecentBytes: int(cfg.MemoryBytes / mirrorShare)})
 	err := s.openTombstones()
 	if err != nil {
 		return nil, err
@@ -274,7 +270,7 @@ func (s *Store) loadReplicas() error {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets, s.Mirror.Run} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }

@@ -32,7 +32,6 @@ func New(partitions *replica.Store) *Cache {
 
 // Cached returns some version of a shard, or the zero value.
 func (c *Cache) Cached(shard readgate.ID) Document {
-	c.partitions.Mirror.NoteLookUp()
 	body, _ := c.bodies.Get(shard)
 	return Document{Body: body}
 }
@@ -151,7 +150,7 @@ func (c *Cache) build(shard readgate.ID, have *Document, parts *replica.Content)
 
 // NoteWrite takes in a version that this gateway has written. The log brings only those of local shards.
 func (c *Cache) NoteWrite(shard readgate.ID, version readgate.Position, rev *event.Revision, content []byte) {
-	if c.partitions.Mirror.NoteLookUp(); !c.partitions.Remote(shard) {
+	if !c.partitions.Remote(shard) {
 		return
 	}
 	next := replica.Describe(version, version, rev)

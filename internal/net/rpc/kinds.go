@@ -112,8 +112,7 @@ const (
 	Canvass // a request that the leader ask every node for its flags
 	Declare // that question
 
-	Mirror // the versions that a node has lately applied, for a gateway's arena
-	Hurry  // a request to a feed's source to push without delay
+	Hurry // a request to a feed's source to push without delay
 
 	kinds
 )
@@ -131,7 +130,7 @@ func (k Kind) lane() transport.Lane {
 	switch k {
 	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts, Parcel, Returned, Relay, Relayed, Bundle, Stored:
 		return transport.Control
-	case Stage, Staged, Blob, Copy, Attachment, Bundles, Mirror:
+	case Stage, Staged, Blob, Copy, Attachment, Bundles:
 		return transport.Bulk
 	default:
 		return transport.Query
@@ -142,7 +141,7 @@ func (k Kind) lane() transport.Lane {
 func (k Kind) haste() transport.Haste {
 	switch k {
 	case Contents, Contents | reply, Search, Search | reply, RollCall, RollCall | reply, Tally, Tally | reply,
-		Canvass, Canvass | reply, Declare, Declare | reply, Mirror, Mirror | reply, Doubts, Stage:
+		Canvass, Canvass | reply, Declare, Declare | reply, Doubts, Stage:
 		return transport.Now
 	}
 	return transport.Gathered

@@ -29,7 +29,6 @@ var kindNames = map[Kind]string{
 	Subscribe:      "subscribe",
 	Push:           "push",
 	Hurry:          "hurry",
-	Mirror:         "mirror",
 	Command:        "command",
 	Vouch:          "vouch",
 	Found:          "found",

@@ -124,16 +124,6 @@ func (a *Arena) Get(shard readgate.ID) (b Body, ok bool) {
 	return a.read(c), true
 }
 
-// Peek is Get, but does not count as a use.
-func (a *Arena) Peek(shard readgate.ID) Body {
-	line, slot, c := a.lock(shard)
-	defer line.Unlock()
-	if slot == nil {
-		return Body{}
-	}
-	return a.read(c)
-}
-
 // read requires the lock of the chunk's line.
 func (a *Arena) read(c *chunk) Body {
 	a.pin(c)
@@ -155,20 +145,11 @@ func (a *Arena) Intern(contentType []byte) string {
 	return *known
 }
 
-// Has returns the version of a shard that is here, or 0, and whether it has been read lately.
-func (a *Arena) Has(shard readgate.ID) (version readgate.Position, inUse bool) {
-	line, slot, c := a.lock(shard)
-	defer line.Unlock()
-	if slot == nil {
-		return 0, false
-	}
-	return c.version, c.uses.Load() > 0
-}
-
 // InUse reports whether a shard is here, and has been read lately.
 func (a *Arena) InUse(shard readgate.ID) bool {
-	_, inUse := a.Has(shard)
-	return inUse
+	line, slot, c := a.lock(shard)
+	defer line.Unlock()
+	return slot != nil && c.uses.Load() > 0
 }
 
 // Confirm notes a position at which a version was current.

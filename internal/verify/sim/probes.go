@@ -60,7 +60,6 @@ var probes = []string{
 	"offer waited for a turn",
 	"offer overtaken by a write",
 	"body evicted",
-	"body mirrored",
 	"feed hurried",
 	"body sent from the arena",
 	"body advanced in a copy",

@@ -44,9 +44,6 @@ var thresholdEdits = []edit{
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},
 	{schedulePackage, "func tickFor(", "var SimAlwaysTicks bool; func tickFor("},
 
-	// Any gateway with a request mirrors other nodes' shards.
-	{replicaPackage + "/mirror", "minLookUps = 100", "minLookUps = 1"},
-
 	// A replica's news may be shorter than the time between two fetches.
 	{replicaPackage, "newsShare, itemBytes = 128, 16", "newsShare, itemBytes = 4096, 16"},
 

@@ -34,46 +34,6 @@ func (s *stage) keepReading(n *node.Node) (stop func()) {
 	}
 }
 
-func TestABusyGatewayHasOtherNodesVersionsBeforeItReadsThem(t *testing.T) {
-	playOn(t, []int{6}, nil, func(s *stage) {
-		defer s.keepReading(s.Nodes[4])()
-		for edition := range 4 {
-			writeAll(s, edition)
-			mend := s.lose(rpc.Contents, 4, anyNode)
-			if sent := s.measure(func() { readAll(s.t, s.Nodes[4], edition) }); sent[rpc.Revisions].frames > 0 {
-				s.t.Errorf("%d shards had to be fetched in edition %d", sent[rpc.Revisions].frames, edition)
-			}
-			mend()
-		}
-	})
-}
-
-func TestAMirrorThatHasMissedVersionsGivesNoOldOne(t *testing.T) {
-	playOn(t, []int{6}, nil, func(s *stage) {
-		defer s.keepReading(s.Nodes[4])()
-		writeAll(s, 0)
-		heal := s.lose(rpc.Mirror, 4, anyNode)
-		writeAll(s, 1)
-		readAll(s.t, s.Nodes[4], 1)
-		writeAll(s, 2)
-		heal()
-		time.Sleep(time.Minute / 4)
-		writeAll(s, 3)
-		readAll(s.t, s.Nodes[4], 3)
-	})
-}
-
-func TestAQuietGatewayMirrorsNothing(t *testing.T) {
-	playOn(t, []int{6}, nil, func(s *stage) {
-		s.writeNotes()
-		time.Sleep(time.Second)
-		sent := s.measure(func() { s.readNotes(s.Nodes[4], 0, 100, 50*time.Millisecond) })
-		if calls := sent[rpc.Mirror].frames; calls > 0 {
-			s.t.Errorf("there were %d calls", calls)
-		}
-	})
-}
-
 func TestATickingNodeIsPushedToAtLeisureUntilARequestWaitsForTheLog(t *testing.T) {
 	playOn(t, []int{6}, nil, func(s *stage) {
 		for _, n := range s.Nodes {
