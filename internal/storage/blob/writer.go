@@ -3,6 +3,8 @@ package blob
 import (
 	"slices"
 	"time"
+
+	"readgate/internal/base/timing"
 )
 
 const (
@@ -10,8 +12,10 @@ const (
 	// or one per syncInterval if it has none. An idle store saves up syncBurst of them and does not wait.
 	ticksPerSync, syncInterval = 3, 6 * time.Millisecond
 	syncBurst                  = 4
-	// A blob adds at most maxSyncInterval to its commit's wait, and a disk is spared more syncs than one per minSyncInterval.
+	// That interval lies between these, which spare the disk and the commits that wait.
 	minSyncInterval, maxSyncInterval = 3 * time.Millisecond, 12 * time.Millisecond
+	// Each node of a large cluster gets few blobs. While its CPU is scarce, a sync of under fewPuts is followed by a longer wait.
+	fewPuts, sparseSyncInterval = 6, 20 * time.Millisecond
 	// A queue of worthASync bytes does not wait either, since writing it costs far more than the sync.
 	worthASync = 1 << 20
 
@@ -54,7 +58,9 @@ type writer struct {
 	writtenBytes, reservedBytes int64
 
 	nextSync time.Time // only run uses it
-	leftOver bool      // the last group could not hold the whole queue; mu guards it
+	// These are of the last group, and mu guards them. leftOver is set if it could not hold the whole queue.
+	took, tookBytes int
+	leftOver        bool
 }
 
 // run writes until the store stops, and leaves no write unanswered.
@@ -90,30 +96,46 @@ func (w *writer) writeGroup() {
 	}
 }
 
-// await waits until a group is due. It returns false once the store has
-// stopped and the queue is empty.
+// await waits until a group is due. It returns false once the store has stopped and the queue is empty.
+//
+// It sleeps before it waits for a put, so that a busy writer is woken once for each sync, and not twice.
 func (w *writer) await() bool {
 	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.hurries() {
+		interval := w.interval()
+		if earliest := time.Now().Add(-syncBurst * interval); w.nextSync.Before(earliest) {
+			w.nextSync = earliest
+		}
+		w.nextSync = w.nextSync.Add(interval)
+		w.mu.Unlock()
+		time.Sleep(time.Until(w.nextSync))
+		w.mu.Lock()
+	}
 	for len(w.queue) == 0 && w.err == nil {
 		w.writable.Wait()
 	}
-	queued, hurry := len(w.queue) > 0, w.leftOver || w.waitingBytes >= worthASync || w.opts.Sequential || w.err != nil
-	w.mu.Unlock()
-	if hurry {
-		return queued
-	}
-	interval := syncInterval
+	return len(w.queue) > 0
+}
+
+// hurries reports whether the next sync is not to be rationed. It requires mu, and so does interval.
+func (w *writer) hurries() bool {
+	return w.leftOver || w.tookBytes >= worthASync || w.waitingBytes >= worthASync || w.opts.Sequential || w.err != nil
+}
+
+// interval returns the time that the next sync counts for.
+func (w *writer) interval() time.Duration {
+	var tick time.Duration
 	if w.opts.Tick != nil {
-		if tick := w.opts.Tick(); tick > 0 {
-			interval = min(max(ticksPerSync*tick, minSyncInterval), maxSyncInterval)
-		}
+		tick = w.opts.Tick()
 	}
-	if earliest := time.Now().Add(-syncBurst * interval); w.nextSync.Before(earliest) {
-		w.nextSync = earliest
+	switch {
+	case tick == 0:
+		return syncInterval
+	case tick >= timing.MaxTick && w.took < fewPuts:
+		return sparseSyncInterval
 	}
-	w.nextSync = w.nextSync.Add(interval)
-	time.Sleep(time.Until(w.nextSync))
-	return true
+	return min(max(ticksPerSync*tick, minSyncInterval), maxSyncInterval)
 }
 
 // take moves to group as much of the queue as one sync should cover.
@@ -121,14 +143,15 @@ func (w *writer) take(group []*write) []*write {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	room := min(maxGroupBytes, w.opts.SegmentBytes-w.usedBytes)
+	w.tookBytes = 0
 	for _, next := range w.queue {
-		group = append(group, next)
+		group, w.tookBytes = append(group, next), w.tookBytes+len(next.data)
 		if room -= headerBytes + int64(len(next.data)); room <= 0 {
 			break
 		}
 	}
 	w.queue = slices.Delete(w.queue, 0, len(group))
-	w.leftOver = len(w.queue) > 0
+	w.took, w.leftOver = len(group), len(w.queue) > 0
 	return group
 }
 
