@@ -75,7 +75,15 @@ func findContents(s *Store, requests contentRequests, patient bool) (*lentConten
 	for _, request := range requests {
 		s.Bodies.Expect(request.Shard)
 	}
-	answer, room := &lentContents{contents: make(contents, len(requests))}, maxContentsBytes
+	for _, expect := range []func(*replica, readgate.ID){(*replica).expectSlot, (*replica).expectHead} {
+		for _, request := range requests {
+			if r := s.local(request.Shard, 0); r != nil && r.mu.TryLock() {
+				expect(r, request.Shard)
+				r.mu.Unlock()
+			}
+		}
+	}
+	answer, room := &lentContents{contents: make(contents, len(requests)), bodies: make([]arena.Body, 0, len(requests))}, maxContentsBytes
 	for i := 0; i < len(requests) && room >= 0; i++ {
 		switch t, err := answer.find(s, requests[i], patient); {
 		case err == nil:
@@ -94,45 +102,59 @@ type lentContents struct {
 	bodies []arena.Body
 }
 
-// find is LocalContent, but takes the version whole from the arena if the asker has nothing of its chain.
+// find is LocalContent, but takes the current version whole from the arena if its parts would have to come from the disk.
 func (l *lentContents) find(s *Store, request ContentRequest, patient bool) (*Content, error) {
 	r := s.local(request.Shard, max(request.Want, request.AtLeast))
 	if r == nil {
 		return nil, route.ErrBehind
 	}
-	if !patient {
-		if request.Room = new(Room); !hasHeadAtHand(r, request.Shard) {
-			return nil, blob.ErrWouldWait
+	if now, partsAtHand, ok := peekHead(r, request); ok && cmp.Or(request.Want, now.Version) == now.Version {
+		if now.Version == request.Have {
+			return &Content{Version: now.Version, AsOf: now.AsOf}, nil
 		}
+		if !partsAtHand {
+			if t := l.lendWhole(s.Bodies, request, now); t != nil {
+				return t, nil
+			}
+		}
+	} else if !ok && !patient {
+		return nil, blob.ErrWouldWait
 	}
-	var now Head
-	var needsWhole bool
-	_ = r.with(func() { // LocalContent will meet the same error
-		h := r.head(request.Shard)
-		now = Head{Version: h.version, AsOf: r.asOf(h.version)}
-		needsWhole = h.staged && request.Have < h.links[0].version && cmp.Or(request.Want, h.version) == h.version
-	})
-	if !needsWhole {
-		return s.LocalContent(request)
+	if !patient {
+		request.Room = new(Room)
 	}
-	b, _ := s.Bodies.Get(request.Shard)
-	if b.Version != now.Version || request.MaxBytes > 0 && len(b.Content) > request.MaxBytes {
+	return s.LocalContent(request)
+}
+
+// peekHead returns a shard's version, and whether all its parts after the asker's version are in memory.
+// It reports false if the replica is busy, or would need the database.
+func peekHead(r *replica, request ContentRequest) (now Head, partsAtHand, ok bool) {
+	if !r.mu.TryLock() {
+		return now, false, false
+	}
+	defer r.mu.Unlock()
+	if r.batch == nil || r.err != nil || r.heads.get(request.Shard) == nil && r.storedHeads.has(request.Shard) {
+		return now, false, false
+	}
+	h := r.head(request.Shard)
+	h.sought, partsAtHand = true, !h.staged || request.Have >= h.start()
+	for _, l := range h.links {
+		partsAtHand = partsAtHand && (l.version <= request.Have || l.from < l.to)
+	}
+	return Head{Version: h.version, AsOf: r.asOf(h.version)}, partsAtHand, true
+}
+
+// lendWhole returns nil if the arena lacks the version, or that is too large or does not exist.
+func (l *lentContents) lendWhole(bodies *arena.Arena, request ContentRequest, now Head) *Content {
+	b, _ := bodies.Get(request.Shard)
+	if b.Version != now.Version || !b.Exists || request.MaxBytes > 0 && len(b.Content) > request.MaxBytes {
 		b.Release()
-		return s.LocalContent(request)
+		return nil
 	}
 	//sim:probe body sent from the arena
 	l.bodies = append(l.bodies, b)
 	rev := event.Revision{Form: event.Delta, ContentType: b.ContentType, Bytes: len(b.Content), Depth: b.Depth, DeltaBytes: b.DeltaBytes}
-	return &Content{Version: now.Version, AsOf: now.AsOf, Revision: Revision{Revision: rev}, Whole: true, Base: b.Content}, nil
-}
-
-// hasHeadAtHand reports whether a replica is not busy, and knows a shard's head without the database.
-func hasHeadAtHand(r *replica, shard readgate.ID) bool {
-	if !r.mu.TryLock() {
-		return false
-	}
-	defer r.mu.Unlock()
-	return r.heads.get(shard) != nil || !r.storedHeads.has(shard)
+	return &Content{Version: now.Version, AsOf: now.AsOf, Revision: Revision{Revision: rev}, Whole: true, Base: b.Content}
 }
 
 // Release implements rpc.Lent.
