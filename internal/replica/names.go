@@ -37,12 +37,14 @@ func (q *namesQuery) answer(r *replica) (*namesPage, error) {
 		if existed, kept = r.nameLog.since(q.atLeast); !kept {
 			return
 		}
-		r.scan(r.batch, r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
-			if _, changed := existed[string(key[2:])]; !changed {
-				page.shards = append(page.shards, string(key[2:]))
+		for name := range namesBetween(r, from, to) {
+			if _, changed := existed[string(name)]; !changed {
+				page.shards = append(page.shards, string(name))
 			}
-			return len(page.shards) <= limit
-		})
+			if len(page.shards) > limit {
+				break
+			}
+		}
 	})
 	if err != nil || !kept {
 		return nil, cmp.Or(err, error(ErrGone))
@@ -66,6 +68,7 @@ func (r *replica) createOrDelete(change nameChange) {
 	} else {
 		r.check(r.batch.Delete(key, nil))
 	}
+	r.sortedNames.apply(change, namesBudget(r))
 	r.nameLog.changes = append(r.nameLog.changes, change)
 }
 

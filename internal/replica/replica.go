@@ -53,6 +53,7 @@ type replica struct {
 	checkpointed int        // times, in this incarnation
 	scratch      scratch
 	nameLog      nameLog
+	sortedNames  sortedNames
 	tallies      []*folderTally
 	lineage      lineage
 	folders      [16]*recentFolder // by their IDs

@@ -13,6 +13,7 @@ var plants = map[string]int{
 	"silent-prune":            1, // a session loses its reads and may still commit
 	"ignored-fingerprint":     1, // a pruned session passes for new
 	"stale-listing":           1, // a page of names is served again after its folder has changed
+	"deleted-name-listed":     1, // a name stays in memory after its shard has gone
 	"ended-reads-overlooked":  1, // a view leaves out the reads that have ended since its position
 	"replay-names-no-version": 1, // a replayed refusal guesses the versions that it told of
 	"lost-part":               1, // a checkpoint drops the latest events of a large session

@@ -61,6 +61,7 @@ var probes = []string{
 	"offer overtaken by a write",
 	"body evicted",
 	"feed hurried",
+	"names listed from memory",
 	"body sent from the arena",
 	"body advanced in a copy",
 	"body copied for a client",

@@ -44,6 +44,9 @@ var thresholdEdits = []edit{
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},
 	{schedulePackage, "func tickFor(", "var SimAlwaysTicks bool; func tickFor("},
 
+	// Most listings load their partitions' names.
+	{replicaPackage, "loadOneIn = 32", "loadOneIn = 2"},
+
 	// A replica's news may be shorter than the time between two fetches.
 	{replicaPackage, "newsShare, itemBytes = 128, 16", "newsShare, itemBytes = 4096, 16"},
 
