@@ -55,6 +55,10 @@ func (h heap) leastLimit() int64 {
 
 // reserve returns the memory to set aside for a live heap, given the last such amount.
 //
-// Half is for garbage. With less the collector runs ever more often, the node falls behind, and what
-// is waiting takes more memory still. It falls slowly, since a cache that shrinks loses busy shards too.
-func reserve(lastBytes, liveBytes int64) int64 { return max(2*liveBytes, lastBytes-lastBytes/256) }
+// A small heap gets as much again for garbage. With less the collector runs ever more often, the node falls behind, and what
+// is waiting takes more memory still. Most of a large heap is buffers and tables without pointers, which cost the collector
+// little, so that gets half as much. The amount falls slowly, since a cache that shrinks loses busy shards too.
+func reserve(lastBytes, liveBytes int64) int64 {
+	const smallBytes = 256 << 20
+	return max(liveBytes+(liveBytes+min(liveBytes, smallBytes))/2, lastBytes-lastBytes/256)
+}
