@@ -156,8 +156,10 @@ const (
 	FeedHedgeAfter = 25 * time.Millisecond
 	// FeedLeisure lies between the pushes to a busy node's replicas, unless a request there waits for the log.
 	FeedLeisure = 16 * time.Millisecond
-	// The node then says so, once in HurryEvery at most, and is pushed to in each tick for HurryFor.
-	HurryEvery, HurryFor = 25 * time.Millisecond, 40 * time.Millisecond
+	// HurryEvery is the least time between two of its messages that say so.
+	HurryEvery = 25 * time.Millisecond
+	// HurryFor is how long it is then pushed to in each tick.
+	HurryFor = 40 * time.Millisecond
 	// FeedLease is how long a source pushes for one subscription, and so how long it may do so in vain.
 	FeedLease = 500 * time.Millisecond
 	// LagAllowed is how far behind the log's time a node's replicas still answer queries.
