@@ -230,7 +230,7 @@ func TestSyncsAreImmediateWhenIdleAndRationedUnderLoad(t *testing.T) {
 
 func TestSyncsKeepPaceWithTheNodesTick(t *testing.T) {
 	for tick, want := range map[time.Duration]time.Duration{
-		0: syncInterval, 250 * time.Microsecond: minSyncInterval, 3 * time.Millisecond: 9 * time.Millisecond, 10 * time.Millisecond: sparseSyncInterval,
+		0: syncInterval, 250 * time.Microsecond: minSyncInterval, 3 * time.Millisecond: 9 * time.Millisecond, 10 * time.Millisecond: maxSyncInterval,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s, err := Open(Options{FS: vfs.NewMem(), Dir: testDir, Tick: func() time.Duration { return tick }})

@@ -3,8 +3,6 @@ package blob
 import (
 	"slices"
 	"time"
-
-	"readgate/internal/base/timing"
 )
 
 const (
@@ -12,10 +10,8 @@ const (
 	// or one per syncInterval if it has none. An idle store saves up syncBurst of them and does not wait.
 	ticksPerSync, syncInterval = 3, 6 * time.Millisecond
 	syncBurst                  = 4
-	// That interval lies between these, which spare the disk and the commits that wait.
+	// A blob adds at most maxSyncInterval to its commit's wait, and a disk is spared more syncs than one per minSyncInterval.
 	minSyncInterval, maxSyncInterval = 3 * time.Millisecond, 12 * time.Millisecond
-	// Each node of a large cluster gets few blobs. While its CPU is scarce, a sync of under fewPuts is followed by a longer wait.
-	fewPuts, sparseSyncInterval = 6, 20 * time.Millisecond
 	// A queue of worthASync bytes does not wait either, since writing it costs far more than the sync.
 	worthASync = 1 << 20
 
@@ -59,8 +55,8 @@ type writer struct {
 
 	nextSync time.Time // only run uses it
 	// These are of the last group, and mu guards them. leftOver is set if it could not hold the whole queue.
-	took, tookBytes int
-	leftOver        bool
+	tookBytes int
+	leftOver  bool
 }
 
 // run writes until the store stops, and leaves no write unanswered.
@@ -118,24 +114,19 @@ func (w *writer) await() bool {
 	return len(w.queue) > 0
 }
 
-// hurries reports whether the next sync is not to be rationed. It requires mu, and so does interval.
+// hurries reports whether the next sync is not to be rationed. It requires mu.
 func (w *writer) hurries() bool {
 	return w.leftOver || w.tookBytes >= worthASync || w.waitingBytes >= worthASync || w.opts.Sequential || w.err != nil
 }
 
 // interval returns the time that the next sync counts for.
 func (w *writer) interval() time.Duration {
-	var tick time.Duration
 	if w.opts.Tick != nil {
-		tick = w.opts.Tick()
+		if tick := w.opts.Tick(); tick > 0 {
+			return min(max(ticksPerSync*tick, minSyncInterval), maxSyncInterval)
+		}
 	}
-	switch {
-	case tick == 0:
-		return syncInterval
-	case tick >= timing.MaxTick && w.took < fewPuts:
-		return sparseSyncInterval
-	}
-	return min(max(ticksPerSync*tick, minSyncInterval), maxSyncInterval)
+	return syncInterval
 }
 
 // take moves to group as much of the queue as one sync should cover.
@@ -151,7 +142,7 @@ func (w *writer) take(group []*write) []*write {
 		}
 	}
 	w.queue = slices.Delete(w.queue, 0, len(group))
-	w.took, w.leftOver = len(group), len(w.queue) > 0
+	w.leftOver = len(w.queue) > 0
 	return group
 }
 
