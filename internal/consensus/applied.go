@@ -53,6 +53,7 @@ type applied struct {
 	cutPoints                 []*pb.Snapshot
 	pointTime                 time.Duration
 	pointBytes, maxPointBytes int
+	copied                    copiedPieces
 }
 
 func restore(snapshot *pb.Snapshot, cfg *Config) (*applied, error) {
@@ -100,6 +101,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 		}
 	}
 	a.take(batch)
+	a.copied.add(a.index, batch.Arrears)
 	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= a.maxPointBytes {
 		a.addCutPoint()
 		a.pointTime, a.pointBytes = a.stamp.Time, 0

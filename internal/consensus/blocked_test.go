@@ -78,12 +78,12 @@ func leaderOfAStoppedReplica(t *testing.T) *leaderState {
 func TestTheLogIsNotCutPastAStoppedReplicaForOnesThatAreDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := leaderOfAStoppedReplica(t)
-		if cut := o.cutIndex(); cut != 20 {
+		if cut := o.cutIndex(o.savedIndexes()); cut != 20 {
 			t.Errorf("while it can copy them, the cut is at %d", cut)
 		}
 		time.Sleep(2 * timing.LiveWithin)
 		o.reports[0] = received{Report: o.reports[0].Report, at: time.Now()}
-		if cut := o.cutIndex(); cut != 10 {
+		if cut := o.cutIndex(o.savedIndexes()); cut != 10 {
 			t.Errorf("once they are silent, the cut is at %d", cut)
 		}
 	})
@@ -101,14 +101,14 @@ func TestTheLogIsNotCutForCheckpointsThatWereGivenUp(t *testing.T) {
 			before := o.applied.cluster
 			o.applied.cluster = &next
 			o.applied.noteGiveUp(before)
-			if cut := o.cutIndex(); cut > 10 {
+			if cut := o.cutIndex(o.savedIndexes()); cut > 10 {
 				t.Errorf("with the floor at %d, the cut is at %d", floor, cut)
 			}
 		}
 		for _, r := range o.reports {
 			r.Durable, r.Blocked = 30, false
 		}
-		if cut := o.cutIndex(); cut != 30 {
+		if cut := o.cutIndex(o.savedIndexes()); cut != 30 {
 			t.Errorf("once all have saved the quarantine, the cut is at %d", cut)
 		}
 	})

@@ -7,7 +7,7 @@
 //
 //	the peer    consensus.go, heartbeat.go, tenures.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, overheard.go, voters.go, catchup.go
-//	the leader  intake.go, leader.go, answerer.go, pace.go, lead.go, stall.go; controller.go for the map
+//	the leader  intake.go, leader.go, answerer.go, pace.go, lead.go, stall.go; controller.go for the map; cut.go and arrears.go for the log
 //
 // What runs on other goroutines has its own package. Package submit sends operations to the
 // leader, in the messages of package protocol. Package sentset tells the leader which fetches
@@ -81,7 +81,7 @@ type Config struct {
 	// WindowSize is about the number of shards whose last write the sequencer remembers.
 	WindowSize int
 	// LogBytes is how much log is kept for absent nodes. At twice that, which
-	// means that partitions cannot save what they apply, operations are shed; but see bound.go.
+	// means that partitions cannot save what they apply, operations are shed; but see arrears.go.
 	LogBytes int64
 }
 
@@ -89,22 +89,23 @@ type Config struct {
 type Peer struct {
 	Config
 	// Any goroutine may use these. The fields further down belong to the one that has the baton.
-	baton      baton
-	inbox      chan func()
-	durable    durableQueue
-	intake     intake
-	answerer   *answerer
-	feeds      *feed.Source
-	committed  watermark.Mark // the log index applied here
-	silent     atomic.Pointer[[]cluster.NodeID]
-	lag        atomic.Bool  // see ReplicasLag
-	lifted     atomic.Bool  // see bound.go
-	bundled    atomic.Int64 // see fullestHolder
-	voting     atomic.Bool
-	counted    atomic.Bool
-	waiting    atomic.Pointer[Waiting]
-	stop       context.CancelFunc
-	goroutines sync.WaitGroup
+	baton       baton
+	inbox       chan func()
+	durable     durableQueue
+	intake      intake
+	answerer    *answerer
+	feeds       *feed.Source
+	committed   watermark.Mark // the log index applied here
+	silent      atomic.Pointer[[]cluster.NodeID]
+	lag         atomic.Bool  // see ReplicasLag
+	copiedBytes atomic.Int64 // see copiedPieces
+	bundled     atomic.Int64 // see fullestHolder
+	voting      atomic.Bool
+	counted     atomic.Bool
+	waiting     atomic.Pointer[Waiting]
+	running     context.Context // until Stop
+	stop        context.CancelFunc
+	goroutines  sync.WaitGroup
 
 	offer    cluster.MemberID
 	rejoin   *rejoin.State
@@ -118,6 +119,7 @@ type Peer struct {
 	hosts    *hosts.Register // whose roster and bars any goroutine may ask for
 	stops    stops
 	gaveWay  handover
+	copying  *copying     // perhaps of an earlier term
 	rosterOf *cluster.Map // the last map that has gone into the roster
 	placed   bool         // a map has had this incarnation
 	left     chan struct{}
@@ -202,7 +204,7 @@ func NewPeer(cfg Config) *Peer {
 // Start runs the peer until Stop.
 func (p *Peer) Start() {
 	ctx, stop := context.WithCancel(context.Background())
-	p.stop, p.offer = stop, cluster.NewMemberID(p.Self.ID, rand.Uint64())
+	p.running, p.stop, p.offer = ctx, stop, cluster.NewMemberID(p.Self.ID, rand.Uint64())
 	p.beginSearch()
 	p.answerer = &answerer{rpc: p.RPC, batches: make(chan []*parcel, maxBatchesUnanswered), stopped: ctx.Done()}
 	p.goroutines.Go(func() { p.answerer.run(ctx) })
@@ -221,6 +223,10 @@ func (p *Peer) tick() {
 		p.sendHeartbeats()
 		p.reviewWait()
 		p.reviewQuarantine()
+		if !p.copying.of(p.leaderState()) {
+			p.copying.abandon()
+			p.copying = nil
+		}
 		p.bundled.Store(p.leaderState().fullestHolder())
 	}
 	p.ticks++

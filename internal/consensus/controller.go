@@ -34,9 +34,6 @@ type controller struct {
 	// lag is set while most replicas of some partition say that they lag.
 	lag bool
 
-	// owed is set from when a partition with no majority up keeps the log long, until the log is short again.
-	owed bool
-
 	// These are for reviewDisk.
 	diskBehindTicks int
 	yielding        bool
@@ -135,14 +132,15 @@ func (o *leaderState) tick() {
 		return
 	}
 	o.lag = o.majorityLags()
-	o.reviewBound()
 	o.reviewLead()
 	o.callFounder()
 	if o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
-	o.cut = max(o.cut, o.cutIndex())
+	if o.reviewCut(); o.next != nil {
+		return
+	}
 	// Placement goes by the map's version, which this node speaks only once its label has it.
 	if !o.reconfigure() && !o.dropSpentGroup() && o.Directory.Version() >= o.current.Version {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)

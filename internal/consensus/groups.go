@@ -29,7 +29,9 @@ func (o *leaderState) dropSpentGroup() bool {
 }
 
 // keptBytes returns the most that any one node spends on keeping the log: this member on its entries, or a holder on their bundles.
-func (o *leaderState) keptBytes() int64 { return max(o.Log.DiskBytes(), o.fullestHolder()) }
+func (o *leaderState) keptBytes() int64 {
+	return max(o.Log.DiskBytes()-o.copiedBytes.Load(), o.fullestHolder())
+}
 
 // fullestHolder returns the most bytes of bundles that one node keeps for the log. It is 0 on a node that does not lead.
 func (o *leaderState) fullestHolder() (bytes int64) {

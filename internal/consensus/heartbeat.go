@@ -158,7 +158,9 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
-		e.silences, e.slow, e.lifted = o.silencesFor(to), p.board.Slow(), p.lifted.Load()
+		if e.silences, e.slow = o.silencesFor(to), p.board.Slow(); p.Directory.Version() >= 9 {
+			e.cut = orderedCut{o.appliedCut(), o.applied.cluster.Epoch}
+		}
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
@@ -206,9 +208,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 			p.silent.Store(&e.silent)
 			p.Directory.SetSlow(e.slow)
 			p.lag.Store(e.lag)
-			if e.From != p.Self.ID {
-				p.lifted.Store(e.lifted)
-			}
+			p.Directory.LearnCut(e.cut.index, e.cut.epoch)
 			p.silences = silences{e.silences, time.Now()}
 		}
 	}

@@ -147,7 +147,7 @@ func (o *leaderState) propose() {
 	case time.Now().Before(o.notBefore):
 		o.gathered.Reset(time.Until(o.notBefore))
 		return
-	case o.next != nil, since >= timing.IdleBatchEvery:
+	case o.next != nil, o.copying.hasPiece(o), since >= timing.IdleBatchEvery:
 	case len(o.waiting) > 0:
 		left := o.gathering.Left(time.Now())
 		if left > 0 && o.waitingBytes < maxBatchBytes {
@@ -178,6 +178,7 @@ func (o *leaderState) propose() {
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
 	o.sequencer.Open(header, o.current)
+	o.addPiece()
 	first, began := o.sequencer.Position(), time.Now()
 	parcels := o.order()
 	o.notBefore = began.Add(cluster.TimeOwed(first, o.sequencer.Position(), header.WallMillis))
@@ -200,7 +201,7 @@ func (o *leaderState) propose() {
 
 // order puts waiting parcels through the sequencer until the batch is full, and returns them.
 func (o *leaderState) order() (parcels []*parcel) {
-	shed := o.LogLength() == LogFull
+	shed := o.LogFull()
 	taken, bytes, ordered := 0, 0, 0
 	for ; taken < len(o.waiting) && bytes < maxBatchBytes; taken++ {
 		p := o.waiting[taken]

@@ -304,7 +304,9 @@ func (m *member) apply(msg *pb.Message) error {
 	}
 	if snapshot := m.applied.cutPoint(); snapshot != nil {
 		m.Log.Compact(snapshot)
+		m.applied.copied.dropThrough(snapshot.GetMetadata().GetIndex())
 	}
+	m.copiedBytes.Store(m.applied.copied.bytes)
 	m.voting.Store(m.applied.votes(m.memberID))
 	m.unbroken = m.unbroken || m.Voting() && !m.rejoin.Behind() && m.applied.index > m.lastAtStart && m.applied.term == m.raft.BasicStatus().GetTerm()
 	if m.applied.confIndex > m.rejoin.Voters().At.Index {

@@ -103,7 +103,7 @@ type heartbeatReply struct {
 
 	silences []silence        // from a leader to a member
 	slow     []cluster.NodeID // from a leader; there are none before version 9
-	lifted   bool             // from a leader: the log's bound is, which it never is before version 9
+	cut      orderedCut       // from a leader, from version 9 on
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -140,7 +140,10 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	if c.Added(3, len(e.slow) > 0) {
 		wire.Ints(c, &e.slow)
 	}
-	e.lifted = c.Added(4, e.lifted)
+	if c.Added(4, e.cut != orderedCut{}) {
+		wire.Int(c, &e.cut.index)
+		wire.Int(c, &e.cut.epoch)
+	}
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

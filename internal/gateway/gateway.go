@@ -130,7 +130,7 @@ func (g *Gateway) barrier(ctx context.Context) (readgate.Position, error) {
 
 var (
 	errUnavailable, errPruned = judge.ErrUnavailable, judge.ErrPruned
-	errShed                   = errors.New("the sequencer's log is at its budget")
+	errShed                   = errors.New("the replicas that would have to save this are down, or far behind")
 )
 
 // refusal turns any failure to finish into the refusal that says to try again.

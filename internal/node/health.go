@@ -14,7 +14,6 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
-	"readgate/internal/consensus"
 	"readgate/internal/gateway"
 	"readgate/internal/replica"
 )
@@ -39,7 +38,7 @@ const (
 	AwaitsRestore  ReasonCode = "awaits_restore"
 	NoProgress     ReasonCode = "no_progress"
 	LogFull        ReasonCode = "log_full"
-	LogGrowing     ReasonCode = "log_growing"
+	PartitionsDown ReasonCode = "partitions_down"
 	DiskStalled    ReasonCode = "disk_stalled"
 	DiskBehind     ReasonCode = "disk_behind"
 	DiskFull       ReasonCode = "disk_nearly_full"
@@ -74,7 +73,7 @@ var kinds = map[ReasonCode]struct {
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
-	OutOfRoom: {Notable, true}, Slow: {Notable, true}, LogGrowing: {Notable, true}, WitnessDown: {Notable, false}, Wiping: {Notable, false}, InQuarantine: {Notable, false},
+	OutOfRoom: {Notable, true}, Slow: {Notable, true}, PartitionsDown: {Notable, true}, WitnessDown: {Notable, false}, Wiping: {Notable, false}, InQuarantine: {Notable, false},
 }
 
 // ReasonCodes returns all the codes.
@@ -164,7 +163,7 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	add(!joined || !n.rulesAgree.Load(), NotJoined, "The cluster has yet to take node %d in.", id)
 	add(m.Settings.Awaits != 0, AwaitsRestore, "The cluster is waiting for readgate restore.")
 	add(led && !progresses, NoProgress, "Node %d has a leader, but the log is not moving: most members are down, stalled or very slow.", id)
-	add(n.peer.LogLength() == consensus.LogFull, LogFull, "The log is at twice --log-budget, so reads and commits are refused until a majority of each partition's replicas has saved it. Silent nodes: %v.", n.peer.Silent())
+	add(n.peer.LogFull(), LogFull, "The log is at twice --log-budget, so reads and commits are refused until a majority of each partition's replicas has saved it. Silent nodes: %v.", n.peer.Silent())
 
 	add(n.store.LowDisk(), DiskFull, "The disk of node %d is nearly full, so it takes no more bodies or partitions.", id)
 	add(stalled == 0 && n.log.DiskBehind(), DiskBehind, "The disk of node %d is not keeping up with the log.", id)
@@ -184,8 +183,9 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	add(!held.Whole && !rs.Has(CatchingUp), CatchingUp, "Node %d is catching up on its groups' bundles, and knows of %d that it lacks.", id, held.Missing)
 	needed, out := n.store.OutOfRoom()
 	add(out, OutOfRoom, "Node %d refuses agents' commits, since the disk of node %d is about to fill: make room there.", id, needed)
-	add(n.peer.LogLength() == consensus.LogGrowing, LogGrowing, "The log is past twice --log-budget, and grows until a majority of each partition's replicas has saved it. "+
-		"All requests will be refused once a member's disk is nearly full. Silent nodes: %v.", n.peer.Silent())
+	owed := m.Arrears.Partitions()
+	add(owed.Len() > 0, PartitionsDown, "%d of %d partitions have no majority up, so their sessions' requests and their shards' writes get 503. Silent nodes: %v.",
+		owed.Len(), len(m.Partitions), n.peer.Silent())
 	add(led && n.directory.Slow(id), Slow, "Node %d is much slower than the others: it often stops, is short of CPU, or loses packets.", id)
 	if rejected, commits, within := gateway.AbsenceCost(n.Gateway()); rejected > 0 && led {
 		down := n.peer.Silent()

@@ -172,64 +172,101 @@ func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
 
 func TestAPartitionWithNoReplicaUpStopsNoOther(t *testing.T) {
 	for returning := 1; returning <= 2; returning++ {
-		t.Run(fmt.Sprint(returning, " return"), func(t *testing.T) { playNoReplicaUp(t, returning) })
+		for groups := range 2 {
+			t.Run(fmt.Sprint(returning, " return, ", groups, " groups"), func(t *testing.T) { playNoReplicaUp(t, returning, groups) })
+		}
 	}
 }
 
-func playNoReplicaUp(t *testing.T, returning int) {
+// namer makes names that are new, and whose partitions suit a test.
+type namer struct {
+	m     *cluster.Map
+	named int
+}
+
+func (n *namer) name(id func(string) readgate.ID, suits func(*cluster.Partition) bool) (name string) {
+	for ; name == "" || !suits(&n.m.Partitions[n.m.PartitionOf(id(name))]); n.named++ {
+		name = fmt.Sprint("n", n.named)
+	}
+	return name
+}
+
+func playNoReplicaUp(t *testing.T, returning, groups int) {
 	var full atomic.Bool
 	configure := func(cfg *node.Config) { cfg.LogBytes, cfg.FS = shortageLogBytes, filling{cfg.FS, &full} }
 	play(t, nodetest.Options{Nodes: 6, Configure: configure}, func(stage *stage) {
 		s := stage.shortage()
-		s.on(s.survivor, "owner put "+s.shard+" one => accepted v1")
-		s.Crash(append([]int{s.survivor}, s.lost...)...)
-		m, named := s.Nodes[s.leader].Map(), 0
-		onLeader := func(id func(string) readgate.ID) (name string) {
-			for ; name == "" || !m.Partitions[m.PartitionOf(id(name))].Holds(cluster.NodeID(s.leader)); named++ {
-				name = fmt.Sprint("n", named)
-			}
-			return name
+		_, a, b := s.roles()
+		members, names := []int{s.leader, a, b}, namer{m: s.Nodes[s.leader].Map()}
+		isSound := func(p *cluster.Partition) bool { return p.Holds(cluster.NodeID(s.leader)) }
+		isDown := func(p *cluster.Partition) bool {
+			return !slices.ContainsFunc(members, func(i int) bool { return p.Holds(cluster.NodeID(i)) })
 		}
+		sound := func(id func(string) readgate.ID) string { return names.name(id, isSound) }
 		commit := func() {
 			var writes []string
 			for range 200 {
-				writes = append(writes, fmt.Sprint("put ", onLeader(readgate.ShardID), " ", strings.Repeat("x", 1000)))
+				writes = append(writes, fmt.Sprint("put ", sound(readgate.ShardID), " ", strings.Repeat("x", 1000)))
 			}
-			s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
+			s.mustAccept(fmt.Sprint(sound(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
 		}
-		kept := onLeader(readgate.ShardID)
-		s.mustAccept(fmt.Sprint(onLeader(readgate.SessionID), " put ", kept, " kept node=", s.leader))
-		for range 10 {
-			time.Sleep(10 * time.Second)
-			commit()
+		commitFor := func(budgets int) {
+			for range 2 * budgets {
+				time.Sleep(10 * time.Second)
+				commit()
+			}
 		}
-		_, a, b := s.roles()
-		for _, member := range []int{s.leader, a, b} {
-			if reasons := s.Nodes[member].Reasons(); !reasons.Has(node.LogGrowing) || len(reasons.With(node.Unserving)) > 0 {
+		kept, moved, reader := sound(readgate.ShardID), sound(readgate.ShardID), names.name(readgate.SessionID, isDown)
+		s.mustAccept(fmt.Sprint(sound(readgate.SessionID), " put ", kept, " kept + put ", moved, " old node=", s.leader))
+		s.on(s.survivor, "owner put "+s.shard+" one => accepted v2")
+		s.Crash(append([]int{s.survivor}, s.lost...)...)
+		// Only the log has that commit and this read.
+		s.on(s.leader, reader+" get "+moved+" => v1 old")
+		if groups > 0 {
+			time.Sleep(30 * time.Second)
+			s.choose(s.leader, "groups", fmt.Sprint(groups))
+		}
+
+		commitFor(5)
+		for _, member := range members {
+			if reasons := s.Nodes[member].Reasons(); !reasons.Has(node.PartitionsDown) || len(reasons.With(node.Unserving)) > 0 {
 				s.t.Errorf("node %d has the reasons %q", member, reasons)
 			}
+			if bytes := s.usage(member).LogBytes; bytes > 2*shortageLogBytes {
+				s.t.Errorf("the log of node %d has %d bytes", member, bytes)
+			}
 		}
+		s.on(s.leader, reader+" get "+kept+" => unavailable")
 		s.must(s.Nodes[a].MoveLead(s.t.Context(), cluster.NodeID(a)))
-		commit()
+		commitFor(1)
 
 		full.Store(true)
 		time.Sleep(3 * time.Second)
-		s.unserving(s.leader, node.LogFull)
-		got := s.Do(fmt.Sprint(onLeader(readgate.SessionID), " get ", kept, " node=", s.leader))
-		knownbug.Open(s.t, "one-short-partition-stops-all", strings.HasSuffix(got, " kept"), "a read of a sound partition got %s", got)
+		s.on(s.leader, sound(readgate.SessionID)+" get "+kept+" => v1 kept")
 		full.Store(false)
-		s.eventually("there is room", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
 
-		mend := s.lose(rpc.Feed, anyNode, anyNode)
+		s.Crash(members...)
+		for _, i := range members {
+			s.Restart(i)
+		}
+		time.Sleep(10 * time.Second)
+		writer := sound(readgate.SessionID)
+		s.on(s.leader, writer+" get "+moved+" => v1 old")
+		s.mustAccept(fmt.Sprint(writer, " put ", moved, " new node=", s.leader))
+		commitFor(2)
+
+		mend := s.lose(rpc.Feed, anyNode, s.lost[0])
 		for _, i := range s.lost[:returning] {
 			s.Restart(i)
 		}
-		time.Sleep(5 * time.Second)
-		commit() // while they are up, and have yet to catch up
+		commitFor(2) // while one is up, and has yet to catch up
 		mend()
-		s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull, node.LogGrowing) })
+		s.eventually("the arrears are made up", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull, node.PartitionsDown) })
 		commit()
-		s.on(s.leader, "auditor get "+s.shard+" => v1 one")
+		s.on(s.leader, "auditor get "+s.shard+" => v2 one")
+		if got := s.Do(fmt.Sprint(reader, " put ", sound(readgate.ShardID), " x node=", s.leader)); !strings.HasPrefix(got, "stale_read "+moved+":v1>") {
+			s.t.Error("the commit of a session whose read was in arrears got", got)
+		}
 	})
 }
 

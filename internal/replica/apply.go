@@ -34,11 +34,7 @@ func (s *Store) follow(ctx context.Context) {
 			return
 		case errors.Is(err, feed.ErrCut):
 			//sim:probe replica behind the cut
-			for _, r := range at.replicas {
-				if r != nil && r.progress.Load().index == at.index() {
-					s.withdraw(r) // it will be copied from a peer
-				}
-			}
+			passCut(ctx, s, at)
 		case err == nil:
 			s.applying.Lock()
 			stamp := s.apply(at, stretch)

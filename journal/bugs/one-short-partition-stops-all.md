@@ -1,13 +1,9 @@
 # one-short-partition-stops-all
 
-Status: narrowed, still open.
+Status: fixed.
 
-**What still fails.** A partition has no majority up, and cannot be rebuilt, because no replica is up or those that are lack tombstones. The log then grows with every request. All reads and commits get 503, also those of sound partitions,
-- once the log is past twice `--log-budget`, and the disk of a member or of a holder is nearly full;
-- at twice the budget already, until the cluster has been finalized at version 9;
-- or, by reasoning, if all members restart while the nodes that have returned are still catching up.
-
-It ends once a majority of the partition is up and has saved the log. No data is lost. The rest of this file is the history.
+From version 9 the leader [copies such a partition's unsaved events forward](../short-partitions.md), and only its own requests get 503. Until a cluster is finalized, all are still refused at twice the budget.
+The rest of this file is the history.
 
 **Found by** a tester's run of faults on six nodes, by a model.
 
@@ -32,7 +28,7 @@ On six real processes, two were killed after they had stored bodies that the thi
 
 **Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return.
 
-**If it cannot be rebuilt,** because no replica is up or those that are lack tombstones, [the log's bound is lifted](../short-partitions.md) from version 9. The others are then served for as long as the members' disks have room.
+**If it cannot be rebuilt,** because no replica is up or those that are lack tombstones, we first lifted the log's bound. That served the others only for as long as the members' disks had room.
 
 **An attempt that failed.** We built the likeliest one for a last replica that lacks a body. Its move began all the same, the unfinished copy counted toward the cut in place of the absent node's, and other nodes could copy from it.
 That ended the outage, and survived the loss of the last replica's disk. But when the newcomer was also away for 30 s, its move was called off, and it erased the only copy at its return.
@@ -42,8 +38,8 @@ The other ways lose too.
 - Cutting the log behind the live replicas would leave acknowledged commits on a single disk, or on none.
 - The cure of [lagging-survivor-has-no-partition](lagging-survivor-has-no-partition.md) is to keep the log for longer. Here it has been kept until it is full.
 - Ending the move without the body would erase one of the two copies that the absent nodes may have, unless it leaves a custodian.
-- Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which is a second log.
+- Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which we took to be a second log. It need not be: they can move to the log's own end.
 
 **Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestNoBodyIsGivenUpByAPartitionWithoutAMajority` in `internal/core/placement` has the rule.
-`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the lifted bound, and its read with full disks is marked as expected to fail.
+`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts that commits go on, and that either absent node brings the body back. `TestAPartitionWithNoReplicaUpStopsNoOther` has the copied events. Its read with full disks failed while the bound was only lifted.
 With the tester's script all 40 reads were served 25 s after the log had filled, and the two nodes held no partition.

@@ -18,10 +18,19 @@ type Request struct {
 	Group cluster.GroupID
 	// rulings has the groups on whose bundles a member is to send the rulings too.
 	rulings groupFilter
+	// arrears asks for those in place of each entry's batch.
+	arrears bool
 }
 
 // Fields implements wire.Message.
 func (r *Request) Fields(c *wire.Codec) {
+	r.subscribedFields(c)
+	if c.Added(1, r.arrears) {
+		c.Bool(&r.arrears)
+	}
+}
+
+func (r *Request) subscribedFields(c *wire.Codec) {
 	wire.Int(c, &r.After)
 	c.Array(r.Partitions[:])
 	wire.Int(c, &r.Group)
@@ -56,7 +65,7 @@ type subscription struct {
 }
 
 func (s *subscription) Fields(c *wire.Codec) {
-	s.Request.Fields(c)
+	s.subscribedFields(c)
 	wire.Int(c, &s.id)
 	c.String(&s.address)
 	wire.Int(c, &s.every)

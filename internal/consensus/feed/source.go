@@ -104,19 +104,28 @@ func (p *Source) read(ctx context.Context, r *Request, fillIn func(*Entry, []byt
 		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
 			continue
 		}
-		if r.Partitions == (cluster.PartitionSet{}) {
-			err = fillInRulings(&stretch.Entries[i], e.GetData(), r.rulings)
-		} else {
-			err = fillIn(&stretch.Entries[i], e.GetData(), r)
+		switch out := &stretch.Entries[i]; {
+		case r.arrears:
+			err = fillInArrears(out, e.GetData())
+		case r.Partitions == (cluster.PartitionSet{}):
+			err = fillInRulings(out, e.GetData(), r.rulings)
+			passOverLost(out, m)
+		default:
+			err = fillIn(out, e.GetData(), r)
+			passOverLost(out, m)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if out := &stretch.Entries[i]; m.LostBefore() != 0 && m.Lost(event.Open(out.Batch).Header.Position) {
-			*out = Entry{Index: out.Index} // it has been given up
-		}
 	}
 	return stretch, nil
+}
+
+// passOverLost empties an entry that has been given up.
+func passOverLost(e *Entry, m *cluster.Map) {
+	if m.LostBefore() != 0 && m.Lost(event.Open(e.Batch).Header.Position) {
+		*e = Entry{Index: e.Index}
+	}
 }
 
 // An outline is what a member can make of an entry. Its batch ends before the first bundle that is stored elsewhere.

@@ -94,7 +94,11 @@ func (s *stream) fillIn(e *Entry, data []byte, r *Request) error {
 }
 
 // receive takes a stretch from another node.
-func (s *stream) receive(stretch *Stretch) { s.ahead, s.reached = *stretch, stretch.reaches() }
+func (s *stream) receive(stretch *Stretch) {
+	if s.ahead = *stretch; !s.request.arrears {
+		s.reached = stretch.reaches()
+	}
+}
 
 // take hands over the first few entries.
 func (s *stream) take(entries int) *Stretch {

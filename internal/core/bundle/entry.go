@@ -100,6 +100,8 @@ type Entry struct {
 	Partitions int
 	SentSets   []event.SentSet
 	Bundles    []Ruled
+	// Arrears is a piece of a copy of earlier events, which is no part of the batch; see cluster.Arrears.
+	Arrears []byte
 	// Plain is set in place of Partitions and Bundles if the entry is a batch already.
 	Plain []byte
 }
@@ -110,6 +112,9 @@ func (e *Entry) Fields(c *wire.Codec) {
 	wire.Int(c, &e.Partitions)
 	wire.Slice(c, &e.SentSets)
 	wire.Slice(c, &e.Bundles)
+	if c.Added(1, len(e.Arrears) > 0) {
+		c.Bytes(&e.Arrears)
+	}
 	if e.Partitions < 1 && c.Reading() {
 		c.Fail()
 	}

@@ -77,6 +77,9 @@ func (w *Writer) Wrote(tag Tag, at readgate.Position) {
 	w.open.writes = c.Buffer()
 }
 
+// AddArrears gives the entry its Arrears.
+func (w *Writer) AddArrears(piece []byte) { w.entry.Arrears = piece }
+
 // Bytes returns the size of the entry's bundles.
 func (w *Writer) Bytes() int {
 	if w.open == nil {
@@ -91,6 +94,6 @@ func (w *Writer) Close(header event.Header) []byte {
 	w.dropFruitless()
 	e := &w.entry
 	e.Header = header
-	room := headerBytes + len(header.Map) + bytesPerPart*(len(e.Bundles)+len(e.SentSets)) + w.Bytes()
+	room := headerBytes + len(header.Map) + len(e.Arrears) + bytesPerPart*(len(e.Bundles)+len(e.SentSets)) + w.Bytes()
 	return wire.Append(append(make([]byte, 0, room), prefix...), e)
 }

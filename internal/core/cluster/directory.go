@@ -42,6 +42,7 @@ type Directory struct {
 	position atomic.Uint64
 	logTime  atomic.Int64
 	version  atomic.Uint32
+	cut      atomic.Uint64
 	slow     atomic.Pointer[[]NodeID]
 
 	mu      sync.Mutex
@@ -54,6 +55,19 @@ type Directory struct {
 // NewDirectory returns a directory that knows nothing. The core has no clock, so it is given one.
 func NewDirectory(now func() time.Time) *Directory {
 	return &Directory{now: now, leader: Leader{Node: NoNode}, changed: make(chan struct{})}
+}
+
+// LearnCut takes a leader's word that the log may have been dropped up to an index, unless the map is older than that of an epoch.
+func (d *Directory) LearnCut(index, epoch uint64) {
+	if m := d.Map(); m != nil && m.Epoch >= epoch {
+		d.cut.Store(index)
+	}
+}
+
+// Cut returns that index, which is 0 before version 9, and a map whose arrears go with it.
+func (d *Directory) Cut() (uint64, *Map) {
+	index := d.cut.Load() // first, since it is stored after the map
+	return index, d.Map()
 }
 
 // Map returns the latest map, or nil if none is known.

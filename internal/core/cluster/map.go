@@ -152,6 +152,8 @@ type Map struct {
 	Periods []Period
 	// StrayUntil is the log time up to which a removed node is taken to run; see StrayFor. It is 0 before version 9.
 	StrayUntil time.Duration
+	// Arrears is nil unless some partitions are in arrears, which none is before version 9.
+	Arrears *Arrears
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -382,6 +384,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(90, m.StrayUntil != 0) {
 		wire.Int(c, &m.StrayUntil)
+	}
+	if c.Added(95, m.Arrears != nil) {
+		wire.Optional(c, &m.Arrears)
 	}
 }
 

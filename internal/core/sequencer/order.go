@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"slices"
+
 	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/bundle"
@@ -40,7 +42,7 @@ func (d *Decoded) prefetch() {
 
 // Order decides operations whose payloads the entry is to carry, and returns their encoded results; see DecodeResults.
 // They are good until ops is used again.
-// If shed is set, it refuses reads and commits. It stops at an operation that is malformed, and the client then sees too few results.
+// If shed is set, it refuses reads and commits, as it always does those that would add to arrears. It stops at an operation that is malformed, and the client then sees too few results.
 func (s *Sequencer) Order(ops *Decoded, shed bool) (results []byte) {
 	s.entry.Begin(nil, s.position)
 	return s.order(ops, shed, true)
@@ -91,7 +93,7 @@ func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 		}
 		var r Result
 		var ruling bundle.Ruling
-		if shed && (o.reads || o.commit != nil) {
+		if (shed || s.cluster.Arrears != nil && s.addsToArrears(o)) && (o.reads || o.commit != nil) {
 			r.Status = Shed
 		} else {
 			s.decide(o, &r, &ruling)
@@ -109,6 +111,11 @@ func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 	}
 	ops.results = out.Buffer()
 	return ops.results
+}
+
+// addsToArrears reports whether an operation has an event for a partition that is in arrears.
+func (s *Sequencer) addsToArrears(o *claims) bool {
+	return slices.ContainsFunc(o.marks, func(m mark) bool { return s.cluster.Arrears.Has(m.owner.Partition(s.partitions)) })
 }
 
 // expectedOps operations and their slots fit in the processor's nearest cache.

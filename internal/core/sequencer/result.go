@@ -17,7 +17,7 @@ const (
 	Moved           // the window does not bear out some checks
 	Restage         // a blob is not on a majority of today's replicas
 	Expired         // the commit is older than timing.CommitLifetime
-	Shed            // the log is at its budget
+	Shed            // the log is at its bound, or a partition is in arrears
 	Unheard         // no sent set bears out some fetches
 	Outdated        // the cluster has other rules
 	Lapsed          // the token has expired

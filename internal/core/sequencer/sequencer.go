@@ -92,6 +92,9 @@ func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 // Bytes returns the size of the open batch's bundles.
 func (s *Sequencer) Bytes() int { return s.entry.Bytes() }
 
+// AddArrears has the open batch's entry keep a piece of a copy of arrears.
+func (s *Sequencer) AddArrears(piece []byte) { s.entry.AddArrears(piece) }
+
 // Close ends the batch and returns its entry.
 func (s *Sequencer) Close() []byte {
 	s.header.Position = s.position

@@ -245,6 +245,8 @@ var plants = map[string]int{
 	// Consensus.
 	"early-verdict":            1, // a commit is answered before its batch has committed
 	"early-cut":                1, // the log is cut behind what has been applied, saved or not
+	"earlier-arrears-dropped":  1, // a copy of arrears leaves out what only the last copy had
+	"arrears-released-early":   1, // the copy is given up once a majority is back, and before that has saved it
 	"vote-request-before-term": 1, // a candidate asks for votes before its term is on its disk
 	"vote-below-the-bound":     2, // a node votes for a log that lacks what its disk may have lost
 	"unfenced-twin":            3, // a process is heard though another has been granted a later tenure

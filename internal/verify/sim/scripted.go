@@ -20,6 +20,8 @@ var scripted = map[string]string{
 	"node-that-canvass-missed-is-not-asked": "node TestCanvassBringsANotice",
 	"holder-asks-only-its-own-node":         "node TestHolderAsksOnlyTheNodeOfItsFetch",
 	"lone-absent-node-gets-no-time":         "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
+	"earlier-arrears-dropped":               "node TestAPartitionWithNoReplicaUpStopsNoOther",
+	"arrears-released-early":                "node TestAPartitionWithNoReplicaUpStopsNoOther",
 	"holder-whole-at-once":                  "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
 	"denied-body-given-up":                  "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",
 	"absent-holder-given-up":                "node TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions",

@@ -1,11 +1,14 @@
 package world
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
+	"readgate/internal/node"
 )
 
 // A fault does harm, and returns once it has stopped. Faults overlap freely, within
@@ -27,6 +30,7 @@ var faults = []fault{
 	{"power loss of all", func(w *world) { w.outage(w.hosts, (*host).powerOff) }},
 	{"power loss at a write", (*world).tripDisk},
 	{"shutdown", func(w *world) { w.outage([]*host{w.victim()}, (*host).shutDown) }},
+	{"long absence of a partition", (*world).loseReplicas},
 	{"pause", (*world).pause},
 	{"stutter", (*world).stutter},
 	{"lossy node", (*world).losePackets},
@@ -166,6 +170,34 @@ func (w *world) outage(hosts []*host, stop func(*host)) {
 	for _, h := range hosts {
 		time.Sleep(span() / time.Duration(len(hosts)))
 		h.release()
+	}
+}
+
+// loseReplicas stops as many of a partition's replicas as the sequencer can do without, until the log may have passed its budget.
+func (w *world) loseReplicas() {
+	var m *cluster.Map
+	if w.victim().call(time.Second, func(_ context.Context, n *node.Node) { m = n.Map() }); m == nil {
+		return
+	}
+	var down []*host
+	partition, spareMembers := pick(m.Partitions...), (m.Settings.Replicas-1)/2
+	for _, h := range some(len(w.hosts), w.hosts) {
+		if !partition.Holds(h.id) || m.Node(h.id).MemberID != 0 && spareMembers == 0 {
+			continue
+		}
+		if down = append(down, h); m.Node(h.id).MemberID != 0 {
+			spareMembers--
+		}
+	}
+	w.logf("%v go down for long", down)
+	for _, h := range down {
+		h.hold()
+		h.stopSomehow()
+	}
+	time.Sleep(spread(5*time.Second, 20*time.Second))
+	for _, h := range down {
+		h.release()
+		time.Sleep(span() / 4)
 	}
 }
 
