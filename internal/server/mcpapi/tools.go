@@ -9,7 +9,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
-	"readgate/internal/base/prefetch"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
@@ -188,7 +187,7 @@ func (in *invocation) finishRead() (output, *api.Problem) {
 
 // show is the function of that name, but mostly makes this the output's heading.
 func (h *heading) show(shard string, doc readgate.ShownDocument) (output, *api.Problem) {
-	if prefetch.Slice(doc.Content); !isLikelyText(&doc) {
+	if !isLikelyText(&doc) {
 		return show(shard, doc)
 	}
 	// Escaping the content tells whether it is text, so it need not be read twice.
