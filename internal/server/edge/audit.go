@@ -25,14 +25,14 @@ type adminLines struct {
 	unlogged atomic.Int64
 }
 
-func (x *Exchange) isAudited() bool {
+func isAudited(x *Exchange) bool {
 	return x.Caller.Grant.Admin && x.Caller.Grant.Holder != "" && x.needsSession()
 }
 
 // auditAsAgent logs a request that an admin token makes of an agent's route, before it is served.
 // Its path is given in two parts.
 func (x *Exchange) auditAsAgent(route, name string) {
-	if !x.isAudited() {
+	if !isAudited(x) {
 		return
 	}
 	grant := x.Caller.Grant

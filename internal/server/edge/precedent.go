@@ -102,7 +102,7 @@ func SetPrecedent(x *Exchange, serve ShardHandler) {
 
 // SetPrecedent says that a front may be offered any post which differs from this one only in its body. That must have been read.
 func (p Post) SetPrecedent(front RepeatedPost) {
-	if x := p.x; x.Req.Header.IsPost() && x.variesBytes == x.Req.Length && !x.isAudited() {
+	if x := p.x; x.Req.Header.IsPost() && x.variesBytes == x.Req.Length && !isAudited(x) {
 		precedent{post: front}.set(x)
 	}
 }
