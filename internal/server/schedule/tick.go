@@ -26,6 +26,8 @@ const (
 	tickStep = 250 * time.Microsecond
 	// A tick that gathers fewer requests is not worth a timer.
 	minGathered = 3
+	// A node that fills a batch within fullTick gains little by waiting longer, and its answers then come in larger bursts.
+	fullTick, fullGathered = 2 * time.Millisecond, 64
 	// tickWindow spans an agent's cycle of reading and thinking.
 	tickWindow = time.Second
 )
@@ -90,6 +92,9 @@ func tickFor(requests, conns int64, elapsed time.Duration) time.Duration {
 	tick := min(timing.MaxTick, time.Duration(tickShare*between*float64(conns))).Round(tickStep)
 	if float64(tick) < minGathered*between {
 		return 0
+	}
+	if float64(fullTick) >= fullGathered*between {
+		return min(tick, fullTick)
 	}
 	return tick
 }

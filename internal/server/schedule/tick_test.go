@@ -15,6 +15,7 @@ func TestTickFollowsTheLoad(t *testing.T) {
 	}{
 		"no requests":                        {0, 0, 0},
 		"agents that think":                  {27_000, 1700, timing.MaxTick},
+		"twice as many":                      {54_000, 3400, fullTick},
 		"a tenth as many":                    {2700, 170, timing.MaxTick},
 		"agents that think a fifth as long":  {102_000, 1700, 2 * time.Millisecond},
 		"a node with a few more of those":    {106_000, 1700, 2 * time.Millisecond},
