@@ -43,6 +43,8 @@ type keyed struct {
 
 	view     *replica.View
 	viewRoom *replica.ViewRoom
+	// writes are set for a commit whose views may leave the reads of other shards packed.
+	writes []readgate.Write
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the claim that its token was in force, which the leader checks.

@@ -89,7 +89,7 @@ func (b *obeying) begin(ctx context.Context) error {
 	if err == nil && b.g.Partitions.HoldsAll() { // an order often comes to another node than its session's reads did
 		err = b.takeView(ctx, now)
 	} else if err == nil {
-		err = b.takeLatestView(ctx, now, nil)
+		err = b.takeLatestView(ctx, now)
 	}
 	if err == nil && !b.hasOutcome() && !b.viewFitsSpan() {
 		b.beforeWaiting()

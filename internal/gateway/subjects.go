@@ -144,6 +144,8 @@ func (v *surveyor) versionsOf(ctx context.Context, all []session.Counted, atLeas
 func (c *Config) writesAfter(after readgate.Position) (*sequencer.Writes, error) {
 	if c.Directory.Version() < 9 {
 		return nil, errUnavailable
+	} else if c.Directory.Stamp().Position <= after { // which lets an idle cluster's log rest
+		return &sequencer.Writes{After: after, Through: after}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timing.AnswerWithin)
 	defer cancel()

@@ -17,11 +17,10 @@ const briefThought = 20 * time.Millisecond
 
 // firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
 func (w *witness) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	var writes []readgate.Write
 	if w.intent.Take == nil { // which has yet to choose its writes
-		writes = w.intent.Writes
+		w.writes = w.intent.Writes
 	}
-	err := w.takeLatestView(ctx, atLeast, writes)
+	err := w.takeLatestView(ctx, atLeast)
 	if err == nil {
 		err = w.adoptView(ctx)
 	}
@@ -39,18 +38,20 @@ func (k *keyed) viewFitsSpan() bool {
 }
 
 // takeLatestView uses the gateway's cache of sessions if that will do, and otherwise asks a replica.
-// If it is given a commit's writes, the view may have packed reads.
-func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position, writes []readgate.Write) error {
+func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) error {
 	cached := sessioncache.Request{Session: k.session, NotBefore: k.g.Sequencer.SessionHorizon(), FirstByte: k.g.firstByte(&k.span), Room: k.viewRoom}
-	cached.Floor, cached.Writes = k.g.Directory.Map().Settings.Floor, writes
+	cached.Floor, cached.Writes = k.g.Directory.Map().Settings.Floor, k.writes
 	if k.keyHash != (readgate.ID{}) {
 		cached.Key = k.key
 	}
-	var last readgate.Position
-	if k.view, last = k.g.sessions.View(&cached); k.view != nil {
+	view, last, isLong := k.g.sessions.View(&cached)
+	if k.view = view; view != nil {
 		//sim:probe commit judged by a kept view
 		//sim:plant stale-kept-view-believed insert k.view.At, k.view.KeyAt = max(k.view.At, atLeast), max(k.view.At, atLeast)
 		return k.awaitHangUp(ctx)
+	} else if isLong {
+		k.beforeAsking()
+		return k.takeView(ctx, atLeast)
 	}
 	// A replica that is a moment behind the log is worth a try. It has all that an agent did before it last thought.
 	request := k.viewRequest(min(atLeast, max(last, k.g.Sequencer.ReachedBy(cached.FirstByte.Add(-briefThought)))))
@@ -67,7 +68,7 @@ func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position, w
 func (k *keyed) takeView(ctx context.Context, atLeast readgate.Position) (err error) {
 	k.goAlone()
 	request := k.viewRequest(atLeast)
-	request.Room = k.viewRoom
+	request.Room, request.Writes, request.FirstByte = k.viewRoom, k.writes, k.g.firstByte(&k.span)
 	k.view, err = k.g.view(ctx, request, k.beforeWaiting)
 	if errors.Is(err, replica.ErrGone) || err == nil && k.span.Closed() && k.forgettable() {
 		k.view, err = k.lookAtHeldReads(ctx, atLeast)
@@ -128,7 +129,10 @@ func (g *Gateway) lasts(p timeout) bool {
 
 // view returns a session's reads, once it is known which of them were replaced.
 func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeWaiting func()) (*replica.View, error) {
-	view, err := g.Partitions.View(ctx, request)
+	ask := func(request replica.ViewRequest) (*replica.View, error) {
+		return g.sessions.Ask(ctx, request, g.Directory.Map().Settings.Floor)
+	}
+	view, err := ask(request)
 	if err != nil || !view.Unsettled {
 		return view, err
 	}
@@ -142,10 +146,10 @@ func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeW
 		if err = pause(ctx); err == nil {
 			again := request
 			again.Fenced, again.At, again.AtLeast = true, view.At, view.KeyAt
-			view, err = g.Partitions.View(ctx, again)
+			view, err = ask(again)
 		}
 		if errors.Is(err, replica.ErrGone) && !request.Fenced { // the caller wants the latest reads, which are never gone
-			view, err = g.Partitions.View(ctx, request)
+			view, err = ask(request)
 		}
 	}
 	return view, err

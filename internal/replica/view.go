@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -24,6 +25,8 @@ type View struct {
 	// Partial is set if reads that have ended since the position asked for may be missing. Those that are there did count.
 	Partial bool
 	Late    []session.LateFetch
+	// Unchanged is set, in place of the session.View and Late, if the session is as the request's gateway knows it. A Past would list its keys.
+	Unchanged bool
 
 	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
 	// either Expired or was unused as of KeyAt.
@@ -69,6 +72,7 @@ func (v *View) Fields(c *wire.Codec) {
 	v.ReserveFields(c, 151)
 	session.SendersFields(c, 152, &v.Senders)
 	v.HoldingsFields(c, 160)
+	v.Unchanged = c.Added(170, v.Unchanged)
 }
 
 // A ViewRequest says whose view to take, and when.
@@ -88,6 +92,11 @@ type ViewRequest struct {
 	OrPartial bool
 	// ToCopy asks for the reads that a hand-off copies in reserve too. It needs version 9.
 	ToCopy bool
+	// Known, unless it is 0, is the position of the session's last event that the gateway knows, which is not after AtLeast. It needs version 9.
+	Known readgate.Position
+	// Writes and FirstByte are for the gateway's cache, as in a sessioncache.Request.
+	Writes    []readgate.Write
+	FirstByte time.Time
 	// Room, if it is not nil, is where this node's own replica makes the view.
 	Room *ViewRoom
 }
@@ -103,6 +112,9 @@ func (r *ViewRequest) Arrival(latest readgate.Position) readgate.Position {
 // View returns a session's reads and a key's outcome. It fails with ErrGone if
 // the fence is too far back.
 func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
+	if s.Directory.Version() < 9 {
+		request.Known = 0
+	}
 	q := request.Room.newQuery()
 	*q = viewQuery{s.target(request.Session, request.AtLeast), request}
 	return ask[View](ctx, s, rpc.View, q)
@@ -125,11 +137,26 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 	if c.Added(1, q.ToCopy) {
 		c.Bool(&q.ToCopy)
 	}
+	if c.Added(2, q.Known != 0) {
+		wire.Int(c, &q.Known)
+	}
 }
 
 // inQuarantine reports whether the cluster may be in quarantine. The log can bring a loss before a heartbeat brings its map.
 func (r *replica) inQuarantine(m *cluster.Map) bool {
 	return m.Settings.Restored || r.gaps.latest() > m.LostBefore()
+}
+
+// fill gives a view its session's reads, and reports whether they are complete.
+func (q *viewQuery) fill(v *View, state *session.State, inQuarantine bool) (kept bool) {
+	if v.Quarantined = inQuarantine && state.Active().Position == 0; v.Quarantined {
+		state = new(session.Lost()) // only an event may change the session itself
+	}
+	if kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads); q.ToCopy {
+		state.AddReserves(&v.View, q.Session)
+	}
+	v.Late = state.LateFetches()
+	return kept
 }
 
 func (q *viewQuery) answer(r *replica) (*View, error) {
@@ -148,17 +175,17 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}
-		s := r.session(q.Session, false)
+		r.catchUp(q.Session)
+		s := r.findSession(q.Session, false, nil)
 		defer r.keepOrUnload(q.Session, s)
-		state := &s.State
-		if v.Quarantined = r.inQuarantine(m) && s.Active().Position == 0; v.Quarantined {
-			state = new(session.Lost()) // only an event may change the session itself
+		//sim:plant stale-draft-confirmed true 2
+		if v.Unchanged = q.Known != 0 && q.Known == s.Active().Position && !s.Pruned() && givesPasts(r) && r.listsAllKeys(q.Session); v.Unchanged {
+			kept = true
+		} else {
+			r.loadParts(q.Session, s)
+			kept, ifPruned = q.fill(v, &s.State, r.inQuarantine(m)), s.AsPruned()
 		}
-		if kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads); q.ToCopy {
-			state.AddReserves(&v.View, q.Session)
-		}
-		v.Late = state.LateFetches()
-		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
+		name = r.probeName(q.Session, s)
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)
@@ -170,6 +197,11 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		return nil, err
 	}
 	standing, err := r.standingOf(&name)
+	if v.Unchanged && standing.unlistedKeys { // as it has if the name was ever pruned
+		whole := *q
+		whole.Known = 0
+		return whole.answer(r)
+	}
 	//sim:plant ignored-fingerprint false
 	if standing.pruned {
 		if v.View, kept = ifPruned, true; r.tombstones.IsRetired(q.Session.Epoch()) {

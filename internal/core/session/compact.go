@@ -37,6 +37,9 @@ func (c *Compact) Empty() bool { return c.state.Empty() && c.packed.Len() == 0 }
 // Subjects returns how many different ones it has read.
 func (c *Compact) Subjects() int { return c.state.subjects + c.packed.Len() }
 
+// LastEvent returns the position of the session's last.
+func (c *Compact) LastEvent() readgate.Position { return c.state.active.Position }
+
 // Expect is State.Expect.
 func (c *Compact) Expect() { c.state.Expect() }
 
@@ -100,6 +103,7 @@ func (c *Compact) unpackFor(h *event.Header, e *Event) bool {
 		unpackShown(e.glimpse.Shown)
 	case event.KindDecision:
 		d := &e.Decision
+		c.unpackOffered(e.at, e.at)
 		//sim:plant reset-spares-packed-reads false 1
 		if d.Effect != event.Accepted && d.Effect != event.Rejected || d.View < max(c.state.reset, c.undecided) || !eachNamedBy(d, unpack) {
 			return false
@@ -114,6 +118,15 @@ func (c *Compact) unpackFor(h *event.Header, e *Event) bool {
 		c.undecided, c.decided = 0, e.at
 	}
 	return true
+}
+
+// unpackOffered takes out the reads that an echo could change, in a commit that arrived between two positions.
+func (c *Compact) unpackOffered(from, to readgate.Position) {
+	if o := c.state.offerFor(from, to); o != nil {
+		for i := range o.Shown {
+			c.Unpack(o.Shown[i].Subject.Name)
+		}
+	}
 }
 
 // eachNamedBy calls visit for each subject whose records an accept or a rejection may change. It reports false if those are not known.
@@ -201,14 +214,23 @@ func (c *Compact) Check(written iter.Seq[event.ShardHash], through readgate.Posi
 	c.packed.Since = max(c.packed.Since, through)
 }
 
-// Fill is State.Fill for a position that is no earlier than the last event. The view leaves the packed reads as they are.
-func (c *Compact) Fill(v *View, at readgate.Position, room func(int) []Counted) bool {
-	ok := c.state.Fill(v, at, at, room)
-	if c.packed.Pack != nil {
-		v.Packed = new(c.packed)
-		v.Packed.Accepted, v.Cancellable = c.state.accepted, v.Cancellable || c.packed.cancellable
+// Fill is State.Fill, but leaves the packed reads as they are. It also reports false for a span from before one of those was answered.
+func (c *Compact) Fill(v *View, from, to readgate.Position, room func(int) []Counted) bool {
+	s := &c.state
+	if c.packed.Pack == nil {
+		return s.Fill(v, from, to, room)
 	}
-	return ok
+	c.unpackOffered(from, to)
+	for i := range s.endedAfter(from) {
+		if r := &s.ended[i]; from < r.until {
+			c.Unpack(s.subject(&r.record).Name)
+		}
+	}
+	ok := s.Fill(v, from, to, room)
+	v.Packed = new(c.packed)
+	v.Packed.Accepted, v.Cancellable = s.accepted, v.Cancellable || c.packed.cancellable
+	//sim:plant packed-read-counts-too-early true 2
+	return ok && from >= c.packed.answered
 }
 
 // StakeOf is State.StakeOf.
@@ -244,11 +266,7 @@ func (c *Compact) mayPack(r *record) bool {
 	if r.extra != 0 || r.listing || r.part || r.refusal || r.last >= s.changed {
 		return false
 	}
-	subject := s.subject(r)
-	if o := s.offer; o != nil && o.until == 0 && slices.ContainsFunc(o.Shown, func(f event.Fact) bool { return f.Subject.Name == subject.Name }) {
-		return false
-	}
-	return s.forgiven() == nil || !s.forgiven().Has(subject)
+	return s.forgiven() == nil || !s.forgiven().Has(s.subject(r))
 }
 
 // Repack makes a new pack, of the reads in the old one and any others that can be packed.

@@ -140,9 +140,14 @@ func (w *twins) tell(t *rapid.T) {
 }
 
 func (w *twins) compare(t *rapid.T) {
-	want, _ := w.state.View(w.now)
+	a, b := w.recent(t), w.recent(t)
+	want, wanted := w.state.Between(min(a, b), max(a, b))
 	var got View
-	w.compact.Fill(&got, w.now, func(n int) []Counted { return make([]Counted, n) })
+	if ok := w.compact.Fill(&got, min(a, b), max(a, b), func(n int) []Counted { return make([]Counted, n) }); ok != wanted && (ok || min(a, b) == w.now) {
+		t.Fatalf("it reports %v", ok)
+	} else if !ok {
+		return
+	}
 	if got.Len() != len(want.Reads) || got.Latest() < want.Latest() || want.Cancellable && !got.Cancellable {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}

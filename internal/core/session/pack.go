@@ -34,6 +34,7 @@ type Pack struct {
 	// These stand for the reads in a view. They also cover those that have been taken out since.
 	samples     []Counted // see View.Sample
 	late        []LateFetch
+	answered    readgate.Position // the latest
 	cancellable bool
 	refetched   event.ShardFilter
 }
@@ -178,7 +179,8 @@ func (b *packer) add(name []byte, r *record, hash event.ShardHash) {
 		}
 	}
 	binary.LittleEndian.PutUint16(data[head:], present)
-	b.data, b.Newest, b.cancellable = data, max(b.Newest, r.version), b.cancellable || r.cancellable()
+	b.Newest, b.answered = max(b.Newest, r.version), max(b.answered, r.answered())
+	b.data, b.cancellable = data, b.cancellable || r.cancellable()
 	if b.sample(borrow(name), r); r.isLateFetch() {
 		b.late = append(b.late, LateFetch{r.first, r.late})
 	}

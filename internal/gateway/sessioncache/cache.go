@@ -37,6 +37,7 @@ import (
 // Replicas is what a Cache needs of a replica.Store.
 type Replicas interface {
 	Pasts(requests []replica.PastRequest, done func(i int, past *replica.Past))
+	View(ctx context.Context, request replica.ViewRequest) (*replica.View, error)
 	Versions(ctx context.Context, shards []readgate.ID, atLeast readgate.Position) []readgate.Position
 }
 
@@ -126,7 +127,7 @@ func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
 		}
 		done, wanted, repack = e.add(h, ev, link), e.wantsPast(), e.wantsRepack()
 	})
-	if wanted {
+	if c.table.sweep(h.Time); wanted {
 		c.fetcher.want(ev.Owner)
 	}
 	if repack {
@@ -154,9 +155,10 @@ type Request struct {
 
 // View returns a session's latest reads, if they are known and settled and the key is known to be new. Otherwise it
 // returns nil, and a replica has to be asked. last is the position of the latest event that the session has had here.
-func (c *Cache) View(q *Request) (view *replica.View, last readgate.Position) {
-	c.table.with(q.Session, false, func(e *entry) { view, last = e.view(q, &c.follower), e.last })
-	return view, last
+// isLong is set if Ask may then be far cheaper than a replica's own view.
+func (c *Cache) View(q *Request) (view *replica.View, last readgate.Position, isLong bool) {
+	c.table.with(q.Session, false, func(e *entry) { view, last, isLong = e.view(q, &c.follower), e.last, e.hasPast && e.length == long })
+	return view, last, isLong
 }
 
 func (e *entry) view(q *Request, f *follower) *replica.View {
@@ -173,18 +175,27 @@ func (e *entry) view(q *Request, f *follower) *replica.View {
 	if q.Key != (readgate.ID{}) && !e.keys.lack(q.Key) {
 		return nil
 	}
-	v, mayStayPacked := q.Room.New(), e.state.Packed() != nil && len(q.Writes) > 0 && e.checkPack(q.Writes, f)
-	if !e.state.Fill(&v.View, e.at, q.Room.Reads) || v.Unsettled {
+	v := q.Room.New()
+	if !e.fill(v, e.at, e.at, q.Writes, q.Room, f) || v.Unsettled {
 		return nil
 	}
-	if mayStayPacked {
+	v.At, v.KeyAt, v.Cutoff, e.setbacks = e.at, e.at, e.pastAt, 0
+	return v
+}
+
+// fill is session.State.Fill, and sets Late too. Reads stay packed only for a commit with some writes.
+func (e *entry) fill(v *replica.View, from, to readgate.Position, writes []readgate.Write, room *replica.ViewRoom, f *follower) bool {
+	mayStayPacked := e.state.Packed() != nil && len(writes) > 0 && e.checkPack(writes, f)
+	if !e.state.Fill(&v.View, from, to, room.Reads) {
+		return false
+	}
+	if v.Late = e.state.LateFetches(); mayStayPacked {
 		//sim:probe commit judged with a pack
 		v.Packed.Kept = e.keptPack == v.Packed.ID
 	} else {
 		v.Unpack()
 	}
-	v.At, v.KeyAt, v.Cutoff, v.Late, e.setbacks = e.at, e.at, e.pastAt, e.state.LateFetches(), 0
-	return v
+	return true
 }
 
 // checkPack takes out the packed reads that a commit has to be judged by, and reports whether it could tell which.

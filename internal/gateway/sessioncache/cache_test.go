@@ -35,7 +35,7 @@ func (r *replicas) cache(budgetBytes int64) *Cache {
 }
 
 func viewOf(c *Cache, id, key readgate.ID) *replica.View {
-	view, _ := c.View(&Request{Session: id, Key: key, FirstByte: time.Now()})
+	view, _, _ := c.View(&Request{Session: id, Key: key, FirstByte: time.Now()})
 	return view
 }
 

@@ -16,6 +16,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/replica"
 )
 
 // An order is a sequencer that only writes shards, and the replicas of those.
@@ -138,7 +139,7 @@ func (r *reader) think() {
 }
 
 func (r *reader) view(writes string) *session.View {
-	v, _ := r.cache.View(&Request{Session: agent, FirstByte: time.Now(), Writes: []readgate.Write{{Shard: writes}}})
+	v, _, _ := r.cache.View(&Request{Session: agent, FirstByte: time.Now(), Writes: []readgate.Write{{Shard: writes}}})
 	return &v.View
 }
 
@@ -191,6 +192,45 @@ func TestAPackIsCheckedAgainIfSomeWritesWereMissed(t *testing.T) {
 		r.think()
 		if v := r.view("plan"); v.Packed.Len() != 99 || !shows(v, "library/1") || r.asked != 100 {
 			t.Errorf("%d reads are packed, after %d were asked for", v.Packed.Len(), r.asked)
+		}
+	})
+}
+
+// View answers as a replica does at position 1,000,000, if the session's last event was at 101.
+func (*replicas) View(_ context.Context, q replica.ViewRequest) (*replica.View, error) {
+	return &replica.View{At: 1e6, KeyAt: 1e6, Unchanged: q.Known == 101}, nil
+}
+
+func TestAReplicaRenewsAnEntryOnlyIfThatHasEveryEvent(t *testing.T) {
+	for _, reads := range []int{99, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReader(reads)
+			asked, _ := r.cache.Ask(t.Context(), replica.ViewRequest{Session: agent}, 0)
+			renewed, _, _ := r.cache.View(&Request{Session: agent, NotBefore: 1e6, FirstByte: time.Now()})
+			if hasAll := reads == 100; hasAll != (len(asked.Reads) == 100) || hasAll != (renewed != nil) {
+				t.Errorf("with %d reads it shows %d, and then %v", reads, len(asked.Reads), renewed != nil)
+			}
+			r.think()
+		})
+	}
+}
+
+func TestAThinkingSessionStaysAndAnEndedOneGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(100)
+		pass := func(from, to time.Duration) {
+			for now := from; now < to; now += 50 * time.Millisecond {
+				r.cache.table.sweep(now)
+			}
+		}
+		for i := range time.Duration(5) {
+			if pass(i*idleFor*9/10, (i+1)*idleFor*9/10); viewOf(r.cache, agent, readgate.ID{}) == nil {
+				t.Fatal("it was dropped")
+			}
+		}
+		r.think()
+		if pass(5*idleFor, 8*idleFor); entriesOf(r.cache) != 0 {
+			t.Error("it has stayed")
 		}
 	})
 }

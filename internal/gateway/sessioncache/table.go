@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"readgate"
 	"readgate/internal/base/prefetch"
@@ -15,6 +16,8 @@ const (
 	ways = 5
 	// bytesPerBucket is the budget for short sessions over the number of buckets. It is that of two small entries, so few buckets are ever full.
 	bytesPerBucket = 2 << 10
+	// A long session is dropped once it has been idle for between idleFor and twice that. The hand goes round in sweepSteps.
+	idleFor, sweepSteps = 3 * time.Minute, 1024
 	// keptWhenDone is how many entries stay after their first task, for the case that their sessions go on.
 	keptWhenDone = 512
 )
@@ -23,6 +26,8 @@ const (
 type table struct {
 	buckets []bucket
 	budgets [lengths]budget
+	// nextSweep is the log time at which long sessions are next looked at in any case. Those that have ended would otherwise fill their budget.
+	nextSweep atomic.Int64
 
 	mu       sync.Mutex
 	done     [keptWhenDone]doneTask // a ring
@@ -153,23 +158,37 @@ func (t *table) drop(b *bucket, way int) {
 }
 
 func (t *table) shrink(of length) {
-	budget := &t.budgets[of]
-	for range 2 * len(t.buckets) {
-		if budget.bytes.Load() <= budget.maxBytes {
-			return
+	for left := 2 * len(t.buckets); left > 0 && t.budgets[of].bytes.Load() > t.budgets[of].maxBytes; left-- {
+		t.moveHand(of)
+	}
+}
+
+// sweep moves the hand of the long sessions by one step, if that is due at a log time.
+func (t *table) sweep(now time.Duration) {
+	due := t.nextSweep.Load()
+	if int64(now) < due {
+		return
+	}
+	buckets := 1 + len(t.buckets)/sweepSteps
+	if t.nextSweep.CompareAndSwap(due, int64(now+idleFor*time.Duration(buckets)/time.Duration(len(t.buckets)))) {
+		for range buckets {
+			t.moveHand(long)
 		}
-		b := &t.buckets[budget.hand.Add(1)%uint64(len(t.buckets))]
-		b.Lock()
-		for way, e := range b.entries {
-			if e == nil || e.countedLength != of {
-				continue
-			} else if !b.used[way] {
-				//sim:probe kept views evicted
-				t.drop(b, way)
-			}
-			b.used[way] = false
+	}
+}
+
+func (t *table) moveHand(of length) {
+	b := &t.buckets[t.budgets[of].hand.Add(1)%uint64(len(t.buckets))]
+	b.Lock()
+	defer b.Unlock()
+	for way, e := range b.entries {
+		if e == nil || e.countedLength != of {
+			continue
+		} else if !b.used[way] {
+			//sim:probe kept views evicted
+			t.drop(b, way)
 		}
-		b.Unlock()
+		b.used[way] = false
 	}
 }
 

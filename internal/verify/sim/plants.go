@@ -207,26 +207,29 @@ var plants = map[string]int{
 	"forgotten-keys":              1, // a checkpoint drops the list of a session's keys
 
 	// Large read sets, and rejections that the leader writes.
-	"packed-reads-unclaimed":      1, // the leader is told nothing of a view's packed reads
-	"unchecked-pack":              1, // it tests no write against them
-	"written-read-stays-packed":   1, // a gateway leaves a read in its pack though it has heard of a write
-	"stale-read-packed":           1, // it packs a read that is stale already
-	"old-read-packed-unchecked":   1, // or one from before the writes that it has heard of, whatever the replicas say
-	"gap-in-writes-overlooked":    1, // it takes the writes that the leader no longer lists for none
-	"unheard-writes-ruled-out":    1, // it vouches for a read from before such a gap
-	"unchecked-pack-brought-up":   1, // or for a pack from before it
-	"full-bucket-forgets-a-write": 1, // a write that has been pushed out of its table counts as none
-	"heard-write-overlooked":      1, // a large set of loose reads is taken to be current
-	"unpacking-loses-a-read":      1, // some reads are lost when a pack is undone
-	"reset-spares-packed-reads":   1, // a reset or an accept in scope commit ends only the loose reads
-	"receipt-misses-packed-read":  1, // a receipt does not reach a fetch that has been packed
-	"written-shard-stays-packed":  1, // a commit is not shown its session's read of a shard that it writes
-	"record-keeps-unpacked-read":  1, // the record shows a read that has been taken out of its pack
-	"record-names-an-older-pack":  1, // it shows the reads of the pack that was last logged
-	"unsifted-read-set":           1, // the gateway claims a large read set whatever the replicas say
-	"unchecked-read-set":          1, // the leader does not test the writes since then
-	"leader-rejects-parallel":     1, // it rejects a commit for the session's own parallel write
-	"kept-view-ignores-rejection": 1, // a copy applies the decision that the gateway sent, and not the one placed
+	"stale-draft-confirmed":           1, // a replica confirms a gateway's view of a session that has had other events
+	"confirmation-outlives-its-entry": 1, // the gateway takes that for an entry which has changed since
+	"packed-read-counts-too-early":    1, // a packed fetch permits a commit that arrived before it
+	"packed-reads-unclaimed":          1, // the leader is told nothing of a view's packed reads
+	"unchecked-pack":                  1, // it tests no write against them
+	"written-read-stays-packed":       1, // a gateway leaves a read in its pack though it has heard of a write
+	"stale-read-packed":               1, // it packs a read that is stale already
+	"old-read-packed-unchecked":       1, // or one from before the writes that it has heard of, whatever the replicas say
+	"gap-in-writes-overlooked":        1, // it takes the writes that the leader no longer lists for none
+	"unheard-writes-ruled-out":        1, // it vouches for a read from before such a gap
+	"unchecked-pack-brought-up":       1, // or for a pack from before it
+	"full-bucket-forgets-a-write":     1, // a write that has been pushed out of its table counts as none
+	"heard-write-overlooked":          1, // a large set of loose reads is taken to be current
+	"unpacking-loses-a-read":          1, // some reads are lost when a pack is undone
+	"reset-spares-packed-reads":       1, // a reset or an accept in scope commit ends only the loose reads
+	"receipt-misses-packed-read":      1, // a receipt does not reach a fetch that has been packed
+	"written-shard-stays-packed":      1, // a commit is not shown its session's read of a shard that it writes
+	"record-keeps-unpacked-read":      1, // the record shows a read that has been taken out of its pack
+	"record-names-an-older-pack":      1, // it shows the reads of the pack that was last logged
+	"unsifted-read-set":               1, // the gateway claims a large read set whatever the replicas say
+	"unchecked-read-set":              1, // the leader does not test the writes since then
+	"leader-rejects-parallel":         1, // it rejects a commit for the session's own parallel write
+	"kept-view-ignores-rejection":     1, // a copy applies the decision that the gateway sent, and not the one placed
 
 	// The sequencer.
 	"trusting-window":              1, // what the window has forgotten passes

@@ -18,6 +18,7 @@ var probes = []string{
 	"large read set sifted",
 	"large read set sifted again",
 	"reads packed",
+	"drafted view confirmed",
 	"old reads checked for a pack",
 	"read taken out of a pack",
 	"pack undone by an event",
