@@ -179,9 +179,8 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		s := r.findSession(q.Session, false, nil)
 		defer r.keepOrUnload(q.Session, s)
 		//sim:plant stale-draft-confirmed true 2
-		if v.Unchanged = q.Known != 0 && q.Known == s.Active().Position && !s.Pruned() && givesPasts(r) && r.listsAllKeys(q.Session); v.Unchanged {
-			kept = true
-		} else {
+		v.Unchanged = q.Known != 0 && q.Known == s.Active().Position && !s.Pruned() && givesPasts(r) && r.listsAllKeys(q.Session)
+		if kept = v.Unchanged; !kept {
 			r.loadParts(q.Session, s)
 			kept, ifPruned = q.fill(v, &s.State, r.inQuarantine(m)), s.AsPruned()
 		}

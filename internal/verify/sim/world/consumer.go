@@ -211,6 +211,7 @@ func (c *consumer) checkAccepted(x *exchange, ofSession []*exchange) {
 	}
 	if commit.ReadSet != nil {
 		c.checkReadSet(x, commit.ReadSet, ofSession)
+		c.checkStudied(commit)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/net/transport/memnet"
@@ -72,7 +73,9 @@ type world struct {
 	sharedPool *pool
 	gone       []*host // for good
 	consumers  []*consumer
-	idle       bool // while it is set they send nothing
+	// studied has the shards that a scholar knew, by the position of its accept.
+	studied map[readgate.Position][]string
+	idle    bool // while it is set they send nothing
 
 	clock     history.Clock
 	dialed    []*connection // with every request of the run
@@ -139,6 +142,10 @@ func run(seed uint64, trace bool) {
 	}
 	for range pick(0, 1, 2) {
 		w.background.Go(w.runFiler)
+	}
+	w.studied = map[readgate.Position][]string{}
+	for i := 0; w.scope == readgate.ScopeSession && i < 2; i++ {
+		w.background.Go(w.runScholar)
 	}
 	if chance(0.6) {
 		w.background.Go(w.runSearchers)
