@@ -96,7 +96,7 @@ func New(cfg Config) *Gateway {
 	g.holding, g.seed, g.atHand = newHolding(cfg.ViewBytes), newSeed(), replica.AtHandIn(cfg.Partitions)
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	g.sessions = sessioncache.New(sessioncache.Config{
-		Replicas: cfg.Partitions, AtHand: g.atHand, Writes: cfg.writesAfter, ShortBytes: cfg.ViewBytes, LongBytes: cfg.LongViewBytes,
+		Replicas: cfg.Partitions, AtHand: g.atHand, Floor: cfg.floor, Writes: cfg.writesAfter, ShortBytes: cfg.ViewBytes, LongBytes: cfg.LongViewBytes,
 	})
 	cfg.Sequencer.Watch(g.sessions)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)

@@ -107,7 +107,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 // lookAgain takes a newer view of the session, as after a long wait for a turn. It reports whether
 // the offer can still be made: the session has had no reset, and the stale reads still count.
 func (o *offering) lookAgain(ctx context.Context, atLeast readgate.Position) bool {
-	view, err := o.g.Partitions.View(ctx, replica.ViewRequest{Session: o.session, AtLeast: atLeast})
+	view, err := o.g.sessions.Ask(ctx, replica.ViewRequest{Session: o.session, AtLeast: atLeast})
 	if err != nil || view.Reset != o.view.Reset {
 		return false
 	}

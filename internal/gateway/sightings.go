@@ -29,7 +29,7 @@ func (g *Gateway) IsKeyUsed(ctx context.Context, session, key string) (bool, err
 		return false, refusal(err)
 	}
 	id := readgate.SessionID(session)
-	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: id, Key: readgate.KeyID(id, key).In(readgate.EpochOf(session)), AtLeast: at})
+	view, err := g.sessions.Ask(ctx, replica.ViewRequest{Session: id, Key: readgate.KeyID(id, key).In(readgate.EpochOf(session)), AtLeast: at, Packed: true})
 	if err != nil {
 		return false, refusal(err)
 	}

@@ -82,9 +82,12 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at
 		head *replica.Head
 	}
 	var doubts []*doubt
-	for _, r := range state.Reads {
-		head, local := g.Partitions.LocalHead(r.ID())
-		if !r.IsSearch() && (r.Listing || !local || head.AsOf < at || head.Version > r.Version) {
+	ids := make([]readgate.ID, len(state.Reads))
+	for i := range state.Reads {
+		ids[i] = state.Reads[i].ID()
+	}
+	for i, version := range g.Partitions.Versions(ctx, ids, at) {
+		if r := &state.Reads[i]; !r.IsSearch() && (r.Listing || version > r.Version) {
 			doubts = append(doubts, &doubt{Read: r.Read})
 		}
 	}
@@ -149,9 +152,11 @@ func (g *Gateway) Vitals(ctx context.Context, name string) (Vitals, error) {
 	if err := g.formed(ctx); err != nil {
 		return Vitals{}, refusal(err)
 	}
-	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: readgate.SessionID(name), AtLeast: g.Directory.Stamp().Position})
+	view, err := g.sessions.Ask(ctx, replica.ViewRequest{Session: readgate.SessionID(name), AtLeast: g.Directory.Stamp().Position, Packed: true})
 	if err != nil {
 		return Vitals{}, refusal(err)
 	}
-	return Vitals{Progress: view.Progress, Room: g.roomOf(view.Reads), Pruned: view.Pruned}, nil
+	room := g.roomOf(view.Reads)
+	room.Used += view.Packed.Len()
+	return Vitals{Progress: view.Progress, Room: room, Pruned: view.Pruned}, nil
 }

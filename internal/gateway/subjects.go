@@ -140,6 +140,14 @@ func (v *surveyor) versionsOf(ctx context.Context, all []session.Counted, atLeas
 	return ids, versions, since
 }
 
+// floor returns the cluster's, or 0 before the node has a map.
+func (c *Config) floor() readgate.Position {
+	if m := c.Directory.Map(); m != nil {
+		return m.Settings.Floor
+	}
+	return 0
+}
+
 // writesAfter asks the sequencer for all the writes after a position.
 func (c *Config) writesAfter(after readgate.Position) (*sequencer.Writes, error) {
 	if c.Directory.Version() < 9 {

@@ -8,7 +8,6 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/judge"
-	"readgate/internal/gateway/sessioncache"
 	"readgate/internal/replica"
 )
 
@@ -39,9 +38,8 @@ func (k *keyed) viewFitsSpan() bool {
 
 // takeLatestView uses the gateway's cache of sessions if that will do, and otherwise asks a replica.
 func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) error {
-	cached := sessioncache.Request{Session: k.session, NotBefore: k.g.Sequencer.SessionHorizon(), FirstByte: k.g.firstByte(&k.span), Room: k.viewRoom}
-	cached.Floor, cached.Writes = k.g.Directory.Map().Settings.Floor, k.writes
-	if k.keyHash != (readgate.ID{}) {
+	cached := replica.ViewRequest{Session: k.session, AtLeast: k.g.Sequencer.SessionHorizon()}
+	if k.prepare(&cached); k.keyHash != (readgate.ID{}) {
 		cached.Key = k.key
 	}
 	view, last, isLong := k.g.sessions.View(&cached)
@@ -57,18 +55,23 @@ func (k *keyed) takeLatestView(ctx context.Context, atLeast readgate.Position) e
 	request := k.viewRequest(min(atLeast, max(last, k.g.Sequencer.ReachedBy(cached.FirstByte.Add(-briefThought)))))
 	request.Room = k.viewRoom
 	// But a session that shows nothing since the floor may have been answered in a quarantine, which the leader's check would not tell.
-	if k.view = k.g.atHand.View(request); k.view != nil && !k.view.Unsettled && (k.view.At >= atLeast || k.view.Changed >= cached.Floor) {
+	if k.view = k.g.atHand.View(request); k.view != nil && !k.view.Unsettled && (k.view.At >= atLeast || k.view.Changed >= k.g.floor()) {
 		return k.awaitHangUp(ctx)
 	}
 	k.beforeAsking()
 	return k.takeView(ctx, atLeast)
 }
 
+// prepare adds to a request what only this node needs.
+func (k *keyed) prepare(q *replica.ViewRequest) {
+	q.Room, q.Packed, q.Writes, q.FirstByte = k.viewRoom, k.writes != nil, k.writes, k.g.firstByte(&k.span)
+}
+
 // takeView takes the session's reads and the key's outcome from a replica that has applied a position.
 func (k *keyed) takeView(ctx context.Context, atLeast readgate.Position) (err error) {
 	k.goAlone()
 	request := k.viewRequest(atLeast)
-	request.Room, request.Writes, request.FirstByte = k.viewRoom, k.writes, k.g.firstByte(&k.span)
+	k.prepare(&request)
 	k.view, err = k.g.view(ctx, request, k.beforeWaiting)
 	if errors.Is(err, replica.ErrGone) || err == nil && k.span.Closed() && k.forgettable() {
 		k.view, err = k.lookAtHeldReads(ctx, atLeast)
@@ -129,10 +132,7 @@ func (g *Gateway) lasts(p timeout) bool {
 
 // view returns a session's reads, once it is known which of them were replaced.
 func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeWaiting func()) (*replica.View, error) {
-	ask := func(request replica.ViewRequest) (*replica.View, error) {
-		return g.sessions.Ask(ctx, request, g.Directory.Map().Settings.Floor)
-	}
-	view, err := ask(request)
+	view, err := g.sessions.Ask(ctx, request)
 	if err != nil || !view.Unsettled {
 		return view, err
 	}
@@ -146,10 +146,10 @@ func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeW
 		if err = pause(ctx); err == nil {
 			again := request
 			again.Fenced, again.At, again.AtLeast = true, view.At, view.KeyAt
-			view, err = ask(again)
+			view, err = g.sessions.Ask(ctx, again)
 		}
 		if errors.Is(err, replica.ErrGone) && !request.Fenced { // the caller wants the latest reads, which are never gone
-			view, err = ask(request)
+			view, err = g.sessions.Ask(ctx, request)
 		}
 	}
 	return view, err

@@ -94,7 +94,9 @@ type ViewRequest struct {
 	ToCopy bool
 	// Known, unless it is 0, is the position of the session's last event that the gateway knows, which is not after AtLeast. It needs version 9.
 	Known readgate.Position
-	// Writes and FirstByte are for the gateway's cache, as in a sessioncache.Request.
+	// These are for a gateway's cache. Packed lets it leave reads packed, unless they are of the shards that Writes write or copy.
+	// FirstByte is when the commit came, or zero.
+	Packed    bool
 	Writes    []readgate.Write
 	FirstByte time.Time
 	// Room, if it is not nil, is where this node's own replica makes the view.

@@ -23,7 +23,6 @@ package sessioncache
 
 import (
 	"context"
-	"time"
 
 	"readgate"
 	"readgate/internal/base/prefetch"
@@ -50,6 +49,7 @@ type AtHand interface {
 // A Cache is one gateway's sessions. It is safe for concurrent use, and none of its methods waits.
 type Cache struct {
 	atHand   AtHand
+	floor    func() readgate.Position
 	table    table
 	fetcher  fetcher
 	follower follower
@@ -60,6 +60,8 @@ type Cache struct {
 type Config struct {
 	Replicas Replicas
 	AtHand   AtHand
+	// Floor returns the cluster's. No past from before it is good.
+	Floor func() readgate.Position
 	// Writes asks the sequencer for those after a position.
 	Writes func(after readgate.Position) (*sequencer.Writes, error)
 	// The cache takes about ShortBytes at most for sessions with few reads, and LongBytes for the others. Most
@@ -70,7 +72,7 @@ type Config struct {
 // New returns an empty cache.
 func New(cfg Config) *Cache {
 	const writesShare = 64 // of LongBytes
-	c := &Cache{atHand: cfg.AtHand}
+	c := &Cache{atHand: cfg.AtHand, floor: cfg.Floor}
 	c.table.init(cfg.ShortBytes, cfg.LongBytes)
 	c.follower.ask, c.follower.maxBuckets = cfg.Writes, int(max(1, cfg.LongBytes/writesShare/bytesPerWriteBucket))
 	c.packer = packer{replicas: cfg.Replicas, table: &c.table, follower: &c.follower}
@@ -138,56 +140,44 @@ func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
 	}
 }
 
-// A Request asks for a commit's view.
-type Request struct {
-	Session readgate.ID
-	// Key is zero if the gateway has made it up.
-	Key readgate.ID
-	// NotBefore is the oldest position as of which a view is of any use.
-	NotBefore readgate.Position
-	// Floor is the cluster's. No past from before it is good.
-	Floor     readgate.Position
-	FirstByte time.Time
-	Room      *replica.ViewRoom
-	// Writes are the commit's. If it has some, the view may leave the reads of other shards packed.
-	Writes []readgate.Write
-}
-
-// View returns a session's latest reads, if they are known and settled and the key is known to be new. Otherwise it
-// returns nil, and a replica has to be asked. last is the position of the latest event that the session has had here.
+// View returns a session's latest reads, if they are known and settled as of q.AtLeast or later, and its key is known to be new or is zero.
+// Otherwise it returns nil, and a replica has to be asked. last is the position of the latest event that the session has had here.
 // isLong is set if Ask may then be far cheaper than a replica's own view.
-func (c *Cache) View(q *Request) (view *replica.View, last readgate.Position, isLong bool) {
-	c.table.with(q.Session, false, func(e *entry) { view, last, isLong = e.view(q, &c.follower), e.last, e.hasPast && e.length == long })
+func (c *Cache) View(q *replica.ViewRequest) (view *replica.View, last readgate.Position, isLong bool) {
+	floor := c.floor()
+	c.table.with(q.Session, false, func(e *entry) {
+		view, last, isLong = e.view(q, floor, &c.follower), e.last, e.hasPast && e.length == long
+	})
 	return view, last, isLong
 }
 
-func (e *entry) view(q *Request, f *follower) *replica.View {
+func (e *entry) view(q *replica.ViewRequest, floor readgate.Position, f *follower) *replica.View {
 	prefetch.Object(e)
 	prefetch.Room(e.keys.hashes)
-	if e.hasPast && e.pastAt < q.Floor {
+	if e.hasPast && e.pastAt < floor {
 		e.hasPast = false
 		e.wantPastIfBehind()
 	}
-	if e.catchUp(); !e.hasPast || e.at < max(e.last, q.NotBefore) || e.mayLackLateFetch(q.FirstByte) {
+	if e.catchUp(); !e.hasPast || e.at < max(e.last, q.AtLeast) || e.mayLackLateFetch(q.FirstByte) {
 		return nil
 	}
 	//sim:plant kept-view-ignores-keys false
 	if q.Key != (readgate.ID{}) && !e.keys.lack(q.Key) {
 		return nil
 	}
-	v := q.Room.New()
-	if !e.fill(v, e.at, e.at, q.Writes, q.Room, f) || v.Unsettled {
+	v := e.fill(q, e.at, f)
+	if v == nil || v.Unsettled {
 		return nil
 	}
 	v.At, v.KeyAt, v.Cutoff, e.setbacks = e.at, e.at, e.pastAt, 0
 	return v
 }
 
-// fill is session.State.Fill, and sets Late too. Reads stay packed only for a commit with some writes.
-func (e *entry) fill(v *replica.View, from, to readgate.Position, writes []readgate.Write, room *replica.ViewRoom, f *follower) bool {
-	mayStayPacked := e.state.Packed() != nil && len(writes) > 0 && e.checkPack(writes, f)
-	if !e.state.Fill(&v.View, from, to, room.Reads) {
-		return false
+// fill returns the reads at a position, and the late fetches, or nil if the state no longer has them.
+func (e *entry) fill(q *replica.ViewRequest, at readgate.Position, f *follower) *replica.View {
+	v, mayStayPacked := q.Room.New(), q.Packed && e.state.Packed() != nil && e.checkPack(q.Writes, f)
+	if !e.state.Fill(&v.View, q.Arrival(at), at, q.Room.Reads) {
+		return nil
 	}
 	if v.Late = e.state.LateFetches(); mayStayPacked {
 		//sim:probe commit judged with a pack
@@ -195,7 +185,7 @@ func (e *entry) fill(v *replica.View, from, to readgate.Position, writes []readg
 	} else {
 		v.Unpack()
 	}
-	return true
+	return v
 }
 
 // checkPack takes out the packed reads that a commit has to be judged by, and reports whether it could tell which.

@@ -12,9 +12,10 @@ import (
 // or its partition has been pruned. A long session's reads would be dear to load and to send. So its gateway drafts the view from
 // its entry, and the replica only confirms that the session has had no other event. The entry is then good as of that position too.
 
-// Ask is replica.Store.View. If the request has some Writes, the view may have packed reads. floor is as in a Request.
-func (c *Cache) Ask(ctx context.Context, request replica.ViewRequest, floor readgate.Position) (*replica.View, error) {
+// Ask is replica.Store.View.
+func (c *Cache) Ask(ctx context.Context, request replica.ViewRequest) (*replica.View, error) {
 	var draft *replica.View
+	floor := c.floor()
 	c.table.with(request.Session, false, func(e *entry) {
 		if draft = e.draft(&request, floor, &c.follower); draft != nil {
 			request.Known = e.state.LastEvent()
@@ -48,9 +49,5 @@ func (e *entry) draft(q *replica.ViewRequest, floor readgate.Position, f *follow
 	if !q.Fenced {
 		at = e.at
 	}
-	v := q.Room.New()
-	if !e.fill(v, q.Arrival(at), at, q.Writes, q.Room, f) {
-		return nil
-	}
-	return v
+	return e.fill(q, at, f)
 }

@@ -139,7 +139,7 @@ func (r *reader) think() {
 }
 
 func (r *reader) view(writes string) *session.View {
-	v, _, _ := r.cache.View(&Request{Session: agent, FirstByte: time.Now(), Writes: []readgate.Write{{Shard: writes}}})
+	v, _, _ := r.cache.View(&replica.ViewRequest{Session: agent, FirstByte: time.Now(), Packed: true, Writes: []readgate.Write{{Shard: writes}}})
 	return &v.View
 }
 
@@ -205,8 +205,8 @@ func TestAReplicaRenewsAnEntryOnlyIfThatHasEveryEvent(t *testing.T) {
 	for _, reads := range []int{99, 100} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newReader(reads)
-			asked, _ := r.cache.Ask(t.Context(), replica.ViewRequest{Session: agent}, 0)
-			renewed, _, _ := r.cache.View(&Request{Session: agent, NotBefore: 1e6, FirstByte: time.Now()})
+			asked, _ := r.cache.Ask(t.Context(), replica.ViewRequest{Session: agent})
+			renewed, _, _ := r.cache.View(&replica.ViewRequest{Session: agent, AtLeast: 1e6, FirstByte: time.Now()})
 			if hasAll := reads == 100; hasAll != (len(asked.Reads) == 100) || hasAll != (renewed != nil) {
 				t.Errorf("with %d reads it shows %d, and then %v", reads, len(asked.Reads), renewed != nil)
 			}
