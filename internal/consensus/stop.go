@@ -9,6 +9,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 )
 
 // How a voter stops, so that the cluster can go on with any two of its three members afterwards.
@@ -238,6 +239,6 @@ func (p *Peer) LeaveStopNote() {
 	if heard {
 		farewell.asker, farewell.Farewell = last.Incarnation, true
 		p.RPC.Notify(last.address, rpc.HeartbeatReply, farewell)
-		p.RPC.Flush(rpc.HeartbeatReply, farewellTimeout, []string{last.address})
+		p.RPC.Flush(transport.Control, farewellTimeout, []string{last.address})
 	}
 }

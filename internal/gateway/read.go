@@ -104,11 +104,12 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if err := r.enter(ctx, g, &request); err != nil {
 		return refusal(err)
 	}
-	g.begin(r, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
+	r.name(g, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
 	if !g.Partitions.Remote(r.shard) {
 		round.addLocal(r)
 		return nil
 	}
+	r.takeRequestID()
 	guess, ok := r.firstGuess()
 	r.beginRemote(round, &guess, ok)
 	round.addRead(r, &guess)
@@ -202,6 +203,12 @@ func (r *Reading) content(ctx context.Context) ([]byte, error) {
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
+	r.name(g, session, subject, fetch)
+	r.takeRequestID()
+}
+
+// name says who reads what.
+func (r *Reading) name(g *Gateway, session string, subject readgate.Subject, fetch bool) {
 	r.g, r.session, r.read.Subject = g, readgate.SessionID(session), subject
 	//sim:plant glance-permits insert fetch = fetch || !subject.Listing
 	r.replaces, r.fetch = fetch, fetch && !subject.Listing
@@ -209,12 +216,11 @@ func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fe
 	if r.read.Server = event.UnnamedServer; fetch && g.Directory.Version() >= 9 {
 		r.read.Server = event.ServerOf(g.Self)
 	}
-	r.takeRequestID()
 }
 
 func (r *Reading) takeRequestID() {
 	if r.fetch {
-		r.read.RequestID = r.g.Sequencer.NewFetch()
+		r.read.RequestID = r.g.Sequencer.NewFetches(1)
 	} else {
 		r.read.RequestID = newRequestID()
 	}

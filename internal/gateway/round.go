@@ -49,12 +49,25 @@ func (r *Round) addRead(reading *Reading, guess *replica.Head) {
 // addLocal leaves the read of a local shard to lookUp.
 func (r *Round) addLocal(reading *Reading) { r.local = append(r.local, reading) }
 
-// lookUp gives those reads their guesses and operations. It takes them together, so that their misses in the cache overlap.
+// lookUp gives those reads their request IDs, guesses and operations. It takes them together, so that their misses in the cache overlap.
+// And their IDs then make one run of the sent set, where rounds that took turns would make one for each read.
 func (r *Round) lookUp() {
-	for _, reading := range r.local {
-		reading.g.Partitions.Bodies.ExpectChunk(reading.shard)
+	if len(r.local) == 0 {
+		return
 	}
+	fetches := 0
 	for _, reading := range r.local {
+		if reading.g.Partitions.Bodies.ExpectChunk(reading.shard); reading.fetch {
+			fetches++
+		}
+	}
+	next := r.local[0].g.Sequencer.NewFetches(fetches)
+	for _, reading := range r.local {
+		if reading.fetch {
+			reading.read.RequestID, next = next, next+1
+		} else {
+			reading.takeRequestID()
+		}
 		r.addRead(reading, new(reading.guessLocal()))
 	}
 	clear(r.local)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
@@ -114,5 +115,26 @@ func TestATicksBatchesAndOtherOperationsShareOneSubmission(t *testing.T) {
 		if err := client.SubmitAll(s.t.Context(), new(submit.Ops).Add(&sequencer.Op{}), true); err != nil {
 			s.t.Error(err)
 		}
+	})
+}
+
+func TestATickingNodeTellsAWitnessAtOnceAndTheLeaderWithItsNextSubmission(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		for i := range s.Nodes {
+			s.Nodes[i].Gateway().SetTick(timing.MaxTick)
+		}
+		s.Run("owner put plan 1 + put notes 1 => accepted v1")
+		lost, other := (s.Leader()+1)%3, (s.Leader()+2)%3 // the first one's witness is the second
+		restore := s.lose(rpc.Witness, anyNode, anyNode)
+		s.on(lost, "ann get plan answer=lost => v1 1")
+		s.must(s.Nodes[lost].Gateway().Sequencer.SubmitAll(s.t.Context(), new(submit.Ops).Add(&sequencer.Op{}), true))
+		s.lose(rpc.SentSet, lost, anyNode)
+		s.on(lost, "ann put plan 2 => accepted v2")
+		restore()
+
+		s.on(lost, "bob get notes answer=lost => v1 1")
+		time.Sleep(hop)
+		s.Crash(lost)
+		s.on(other, "bob put notes 2 => accepted v3")
 	})
 }

@@ -68,6 +68,10 @@ type Announcer struct {
 	announced  uint64      // the request IDs in the last sent set that was
 	owed       atomic.Bool // a timer is going to announce
 
+	// Ticking reports whether the node submits by the tick, and so is about to call Accompany.
+	Ticking func() bool
+	untold  atomic.Bool // the last announcement has gone only to witnesses
+
 	// Relay, if it is set, sends sent sets by way of the node's relay. It reports false if there is none.
 	Relay func([]event.SentSet) bool
 
@@ -84,8 +88,10 @@ func NewAnnouncer(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluste
 	return l
 }
 
-// NewFetch returns the request ID for a fetch. It must end up in Account.
-func (l *Announcer) NewFetch() event.RequestID { return event.RequestID(l.next.Add(1) - 1) }
+// NewFetches returns the first of n request IDs for fetches. Each must end up in Account.
+func (l *Announcer) NewFetches(n int) event.RequestID {
+	return event.RequestID(l.next.Add(uint64(n)) - uint64(n))
+}
 
 // Account adds some request IDs to the sent set, for whenever that is next sent.
 func (l *Announcer) Account(requestIDs ...event.RequestID) {
@@ -109,12 +115,9 @@ func (l *Announcer) Announce() {
 	}
 	own := l.snapshot()
 	l.announced = own.Len()
-	if witnesses := l.tellWitnesses(own); witnesses != nil {
-		l.urgeByRelay(own)
-		l.rpc.Flush(rpc.Witness, tellTimeout, witnesses)
-		return
+	if !l.tellWitnesses(&own) {
+		l.rpc.Flush(transport.Query, tellTimeout, l.tell(l.notifyNow, own))
 	}
-	l.rpc.Flush(rpc.SentSet, tellTimeout, l.tell(l.notifyNow, own))
 }
 
 // AnnounceWithin sees to it that the sent set is sent by some time. Mostly another caller has sent it by then.
@@ -149,6 +152,7 @@ func (l *Announcer) Greet(leader cluster.Leader) {
 // Retell sends all sent sets from time to time, in case the leader has missed them.
 func (l *Announcer) Retell() {
 	if time.Since(l.lastTold) < timing.RetellEvery {
+		l.Accompany() // in case no submission has followed
 		l.passOn()
 		return
 	}

@@ -117,7 +117,7 @@ func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 		wake: make(chan struct{}, 1), running: ctx, stop: stop, stopped: make(chan struct{}), dating: dating{epoch: time.Now()},
 	}
 	c.waiters.New = func() any { return new(Ops) }
-	c.Relay = c.relaySentSets
+	c.Relay, c.Ticking = c.relaySentSets, func() bool { return c.Tick() > 0 }
 	endpoint.OnFrame(rpc.Verdicts, c.onVerdicts)
 	rpc.OnNotice(endpoint, rpc.Relayed, c.onRelayed)
 	endpoint.OnLost(func(peer string) {
@@ -300,8 +300,10 @@ func (c *Client) send() {
 	defer c.sending.Unlock()
 	leader, alive := c.directory.Leader()
 	c.Greet(leader)
-	if !c.fill(&c.submission, leader, alive) || c.sendToRelay(c.via, &c.submission) ||
-		c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
+	if !c.fill(&c.submission, leader, alive) {
+		return
+	}
+	if c.Accompany(); c.sendToRelay(c.via, &c.submission) || c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
 		return
 	}
 	c.mu.Lock()

@@ -147,12 +147,17 @@ func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
 	return e.send(transport.Whenever, to, transport.Control, header{kind: kind}, m)
 }
 
-// Flush waits, for timeout at most, until the messages of a kind that were sent to
-// some peers have left the process or been dropped.
-func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
+// Deposit is Notify for a message that must outlive this process. It leaves at once, on a lane that Flush is to be given.
+func (e *Endpoint) Deposit(lane transport.Lane, to string, kind Kind, m wire.Message) bool {
+	return e.send(transport.Now, to, lane, header{kind: kind}, m)
+}
+
+// Flush waits, for timeout at most, until the messages that were sent to
+// some peers on a lane have left the process or been dropped.
+func (e *Endpoint) Flush(lane transport.Lane, timeout time.Duration, peers []string) {
 	var expired <-chan time.Time
 	for _, to := range peers {
-		flushed := e.net.Flush(to, kind.lane())
+		flushed := e.net.Flush(to, lane)
 		if flushed == nil {
 			continue
 		}

@@ -35,3 +35,11 @@ func WriteAll(w io.Writer, parts [][]byte) error {
 	_, err := buffers.WriteTo(w)
 	return err
 }
+
+// WakeOnlyFor keeps less than some bytes of input from waking the reader of a connection from Quick. A read still takes
+// whatever has come, and the connection's end still wakes it. For any other connection it does nothing.
+func WakeOnlyFor(c net.Conn, bytes int) {
+	if quick, ok := c.(interface{ wakeOnlyFor(bytes int) }); ok {
+		quick.wakeOnlyFor(bytes)
+	}
+}

@@ -64,6 +64,12 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 	return true
 }
 
+func (c *conn) wakeOnlyFor(bytes int) {
+	_ = c.raw.Control(func(fd uintptr) { // a failure costs only wake-ups
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
+	})
+}
+
 func (c *conn) Write(p []byte) (int, error) {
 	c.one[0] = p
 	err := c.send(c.one[:])

@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"errors"
 	"net"
+	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"readgate/internal/net/socket"
 )
@@ -13,7 +16,8 @@ import (
 // whatever a full socket has no room for, so that a sender need not wait.
 type bufferedConn struct {
 	net.Conn
-	heard func() // is called when bytes arrive
+	heard  func() // is called when bytes arrive
+	dozing bool
 
 	mu       sync.Mutex // TLS may send an alert while it reads
 	holding  bool
@@ -25,10 +29,26 @@ type bufferedConn struct {
 
 func (c *bufferedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	for c.dozing && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.nap()
+		n, err = c.Conn.Read(p)
+	}
 	if n > 0 {
 		c.heard()
 	}
 	return n, err
+}
+
+// doze has the reader sleep through small input, and look for it once in QuietFor. Only the reader may call it.
+func (c *bufferedConn) doze() {
+	c.dozing = true
+	socket.WakeOnlyFor(c.Conn, bufferBytes/2)
+	c.nap()
+}
+
+// nap ends at the same time for all connections, so that they share a wake-up.
+func (c *bufferedConn) nap() {
+	_ = c.SetReadDeadline(time.Now().Truncate(QuietFor).Add(QuietFor)) // if it is closed, the read says so
 }
 
 // hold keeps writes in the buffer until drain. If they may block, it keeps only about bufferBytes.

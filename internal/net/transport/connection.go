@@ -204,6 +204,9 @@ func (c *connection) reset() {
 func (t *TCP) converse(l *link, c *connection) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	context.AfterFunc(ctx, c.close)
+	if l.to.lane == Quiet {
+		c.socket.doze()
+	}
 	deliver := func(frame []byte) {
 		if ctx.Err() == nil {
 			t.receiver.Receive(c.theirs.address, frame)

@@ -21,7 +21,13 @@ const (
 	Query
 	// Bulk carries bodies and copies of partitions.
 	Bulk
+	// Quiet carries what has only to outlive its sender. A frame leaves as on any lane, but wakes nobody:
+	// its receiver looks once in QuietFor, and when the connection ends. It needs version 9.
+	Quiet
 )
+
+// QuietFor is how long a frame may lie unread on the Quiet lane.
+const QuietFor = 20 * time.Millisecond
 
 // MaxFrameBytes is the size of the largest frame.
 const MaxFrameBytes = 64 << 20

@@ -20,7 +20,7 @@ import (
 	"readgate/internal/net/socket"
 )
 
-const laneCount = Bulk + 1
+const laneCount = Quiet + 1
 
 // Config describes a node to its peers.
 type Config struct {

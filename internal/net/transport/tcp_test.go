@@ -490,3 +490,21 @@ func TestOnlyAConnectionWithFramesInOneDirectionHasBeats(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietLaneIsReadThoughNothingWakesItsReader(t *testing.T) {
+	for name, security := range map[string]*tls.Config{"plain": nil, "TLS": newSecurity(t)} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startOnLoopback(t, "blue", security), startOnLoopback(t, "blue", security)
+			for i := range byte(4) {
+				a.SendWith(b.config.Address, Quiet, []byte{i}, Now)
+				if got := <-b.frames; !bytes.Equal(got.frame, []byte{i}) {
+					t.Fatalf("frame %d came as %v", i, got.frame)
+				}
+				time.Sleep(2 * QuietFor)
+			}
+			if len(b.recorder.lost) > 0 {
+				t.Error("the connection was lost")
+			}
+		})
+	}
+}

@@ -81,6 +81,9 @@ func (e *Endpoint) Send(to string, lane transport.Lane, frame []byte) bool {
 		return true
 	}
 	inOrder := in.turn(c.Delay + upTo(random, c.Jitter))
+	if lane == transport.Quiet {
+		inOrder = inOrder.Truncate(transport.QuietFor).Add(transport.QuietFor)
+	}
 	straggle := cmp.Or(c.Straggle, defaultStraggle)
 	due := inOrder
 	if random.Float64() < c.Reorder {
