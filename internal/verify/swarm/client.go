@@ -188,7 +188,7 @@ func (c *client) connect(n *node) (err error) {
 	if c.conn = c.idle.take(n); c.conn != nil {
 		return c.connect(n)
 	}
-	if c.habits.RandomNode && !c.habits.NewConnections && c.habits.ResetIdle == 0 {
+	if (c.habits.RandomNode || c.habits.Pooled) && !c.habits.NewConnections && c.habits.ResetIdle == 0 {
 		select {
 		case c.conn = <-n.spare:
 			return c.connect(n)
@@ -211,7 +211,7 @@ func (c *client) release(reusable bool) {
 		}
 		c.idle.put(c.conn, c.habits.ResetIdle)
 		c.conn = nil
-	case c.habits.RandomNode:
+	case c.habits.RandomNode || c.habits.Pooled:
 		select {
 		case c.conn.node.spare <- c.conn:
 			c.conn = nil

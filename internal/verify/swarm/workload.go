@@ -96,6 +96,7 @@ type Group struct {
 	Reset          bool          `toml:"reset"`         // after each task
 	RandomNode     bool          `toml:"random_node"`
 	NewConnections bool          `toml:"new_connections"`
+	Pooled         bool          `toml:"pooled"`     // the agents share their connections to each node
 	ResetIdle      time.Duration `toml:"reset_idle"` // a connection that lies idle so long is reset
 	Timeout        time.Duration `toml:"timeout"`    // of one try of a request
 	GiveUp         time.Duration `toml:"give_up"`    // no new try starts after this long
