@@ -218,7 +218,7 @@ func (p *Peer) Stop() {
 }
 
 func (p *Peer) tick() {
-	if p.ticks%timing.ReportTicks == 0 {
+	if p.ticks%timing.ReportTicks == 0 || p.meter.Overdue() {
 		p.board.Review()
 		p.sendHeartbeats()
 		p.reviewWait()

@@ -23,8 +23,8 @@ func (p *Peer) sendHeartbeats() {
 	if p.member != nil {
 		m.report.Node.MemberID, m.report.Hears, m.report.WouldLead = p.member.memberID, p.heardWithin(timing.SilentAfter), p.member.wouldLead()
 	}
-	if p.Directory.Version() >= 9 {
-		m.links = p.meter.Links()
+	if measures := p.meter.Beat(); p.Directory.Version() >= 9 {
+		m.measures = measures
 	}
 	known := p.Directory.Map()
 	if known != nil {
@@ -107,7 +107,9 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 	}
 	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
 	p.hearOfStop(from.ID, from.Stopping)
-	p.board.Post(from.ID, m.links)
+	if p.board.Post(from.ID, m.measures); p.member != nil && from.MemberID == 0 && from.ID != p.Self.ID { // a member's link is measured at its replies
+		p.meter.Heard(from.ID, p.RPC.Packets(from.Address))
+	}
 	if p.Self.ID == Founder && p.Directory.Map() == nil {
 		hearOffer(p, &m.report)
 	}
@@ -214,7 +216,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 	}
 	if e.asker == p.Self.Incarnation && e.From != p.Self.ID {
 		if e.member != 0 {
-			p.meter.Replied(e.From, p.RPC.Packets(from))
+			p.meter.Heard(e.From, p.RPC.Packets(from))
 		}
 		p.hear(from, e)
 	}

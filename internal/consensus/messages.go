@@ -53,8 +53,8 @@ type heartbeat struct {
 	wants      bool // it asks for that tenure to be granted
 	generation raftlog.Generation
 	committed  raftlog.Landmark
-	poll       uint64          // for the reply to repeat
-	links      []lateness.Link // from version 9 on
+	poll       uint64            // for the reply to repeat
+	measures   lateness.Measures // from version 9 on
 }
 
 func (p *heartbeat) Fields(c *wire.Codec) {
@@ -73,8 +73,8 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	if c.Added(3, p.report.Shelved != cluster.PartitionSet{}) {
 		c.Array(p.report.Shelved[:])
 	}
-	if c.Added(4, len(p.links) > 0) {
-		wire.Slice(c, &p.links)
+	if c.Added(4, p.measures.Stops > 0 || len(p.measures.Links) > 0) {
+		p.measures.Fields(c)
 	}
 }
 

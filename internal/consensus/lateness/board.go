@@ -1,6 +1,7 @@
 package lateness
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -10,80 +11,98 @@ import (
 	"readgate/internal/core/cluster"
 )
 
-// A link's score does not say which of its ends is to blame. But a slow node spoils all its links, so a node's score
-// is that of its best link. It is slow if that is Late, and contrast times as bad as both the best link between two
-// members and the score of most nodes. So it takes two prompt members to find a node slow, fewer than half
-// of the nodes can be slow, and none is when all are busy. A node stays slow until it is below half of that limit.
+// A node is slow if its stops, its delay or its loss is Late, and contrast times as bad as that of half of the nodes.
+// So none is when all are busy.
+// The three are judged apart: load delays every node, and that must hide no node's loss.
 const contrast = 4
 
-// Where all links are a little bad, one is prompt now and then by chance, and another Late. So what has been usual
+// It stays slow for slowFor after that. An idle link may lose nothing for seconds, and a node that hardly runs may post nothing.
+const slowFor = 10 * time.Second
+
+// Where all are a little bad, one is prompt now and then by chance, and another Late. So what has been usual
 // goes on counting, and fades over usualMemory. No more than Late/2 of it is kept, so that a bad spell hides no later fault.
 const usualMemory = 2 * time.Minute
 
 // A Board holds the nodes' latest measures, at one member. The zero value is ready for use.
 type Board struct {
-	posts map[cluster.NodeID]post
-	slow  map[cluster.NodeID]time.Time // since when
+	posts  map[cluster.NodeID]post
+	slow   map[cluster.NodeID]spell
+	scales [kinds]scale
+}
 
+// The kinds of score.
+const (
+	stops = iota
+	delay
+	loss
+	kinds
+)
+
+// A spell is the time from a node's first score over the limit to its last.
+type spell struct{ first, last time.Time }
+
+type post struct {
+	Measures
+	at time.Time
+}
+
+// A scale sets the limit for one kind of score.
+type scale struct {
 	usual    float64
 	reviewed time.Time
 }
 
-type post struct {
-	links []Link
-	at    time.Time
+func (s *scale) limit(scores map[cluster.NodeID]Score) Score {
+	s.usual = min(s.usual, float64(Late/2)) * math.Exp(-time.Since(s.reviewed).Seconds()/usualMemory.Seconds())
+	if s.reviewed = time.Now(); len(scores) > 0 {
+		s.usual = max(s.usual, float64(slices.Sorted(maps.Values(scores))[(len(scores)-1)/2]))
+	}
+	return max(Late, Score(contrast*s.usual))
 }
 
 // Post takes a node's measures from its heartbeat.
-func (b *Board) Post(node cluster.NodeID, links []Link) {
+func (b *Board) Post(node cluster.NodeID, m Measures) {
 	if b.posts == nil {
-		b.posts = map[cluster.NodeID]post{}
+		b.posts, b.slow = map[cluster.NodeID]post{}, map[cluster.NodeID]spell{}
 	}
-	b.posts[node] = post{links, time.Now()}
+	b.posts[node] = post{m, time.Now()}
 }
 
 // Review decides anew which nodes are slow.
 func (b *Board) Review() {
 	maps.DeleteFunc(b.posts, func(_ cluster.NodeID, p post) bool { return time.Since(p.at) > timing.LiveWithin })
-	scores, betweenMembers := b.scores()
-	was := b.slow
-	if b.slow = map[cluster.NodeID]time.Time{}; len(betweenMembers) == 0 {
-		return
-	}
-	usual := max(slices.Min(betweenMembers), slices.Sorted(maps.Values(scores))[len(scores)/2])
-	kept := min(b.usual, float64(Late/2)) * math.Exp(-time.Since(b.reviewed).Seconds()/usualMemory.Seconds())
-	b.usual, b.reviewed = max(float64(usual), kept), time.Now()
-	limit := max(Late, Score(contrast*b.usual))
-	for node, score := range scores {
-		if since, slow := was[node]; slow && score >= limit/2 {
-			b.slow[node] = since
-		} else if score >= limit {
-			//sim:probe node found slow
-			b.slow[node] = time.Now()
+	maps.DeleteFunc(b.slow, func(_ cluster.NodeID, s spell) bool { return time.Since(s.last) > slowFor })
+	for kind, scores := range b.scores() {
+		limit := b.scales[kind].limit(scores)
+		for node, score := range scores {
+			if score >= limit {
+				//sim:probe node found slow
+				b.slow[node] = spell{cmp.Or(b.slow[node].first, time.Now()), time.Now()}
+			}
 		}
 	}
 }
 
-// scores returns those of the nodes, and of the links between members. Such a link is measured at both ends, and has
-// the worse measure: an end sees only its own packets lost, and may always happen to ask when the other is running.
-func (b *Board) scores() (nodes map[cluster.NodeID]Score, betweenMembers []Score) {
-	nodes = map[cluster.NodeID]Score{}
+// scores returns those of the nodes. A link has the worse measure of its two ends: one sees only its own packets lost, and may always
+// happen to ask when the other is running. That does not say which is to blame. But a slow node spoils all its links, so it is judged by its best.
+func (b *Board) scores() [kinds]map[cluster.NodeID]Score {
+	scores := [kinds]map[cluster.NodeID]Score{{}, {}, {}}
+	lower := func(kind int, node cluster.NodeID, score Score) {
+		if best, found := scores[kind][node]; !found || score < best {
+			scores[kind][node] = score
+		}
+	}
 	for node, p := range b.posts {
-		for _, l := range p.links {
-			far, live := b.posts[l.Member]
-			if !live {
-				continue
-			}
-			if back := slices.IndexFunc(far.links, func(l Link) bool { return l.Member == node }); back >= 0 {
-				l.Score = max(l.Score, far.links[back].Score)
-				betweenMembers = append(betweenMembers, l.Score)
-			}
-			if best, found := nodes[node]; !found || l.Score < best {
-				nodes[node] = l.Score
+		scores[stops][node] = p.Stops
+		for _, l := range p.Links {
+			far := b.posts[l.Peer].Links
+			if back, measured := slices.BinarySearchFunc(far, node, func(l Link, peer cluster.NodeID) int { return cmp.Compare(l.Peer, peer) }); measured {
+				lower(delay, node, max(l.Delay, far[back].Delay))
+				lower(loss, node, max(l.Loss, far[back].Loss))
 			}
 		}
 	}
-	return nodes, betweenMembers
+	return scores
 }
 
 // Slow returns the nodes that the last review found slow.
@@ -91,6 +110,6 @@ func (b *Board) Slow() []cluster.NodeID { return slices.Sorted(maps.Keys(b.slow)
 
 // SlowSince returns when a node was found slow, and whether it still is.
 func (b *Board) SlowSince(node cluster.NodeID) (time.Time, bool) {
-	since, slow := b.slow[node]
-	return since, slow
+	s, slow := b.slow[node]
+	return s.first, slow
 }

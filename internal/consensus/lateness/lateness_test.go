@@ -12,7 +12,7 @@ import (
 
 const period = 100 * time.Millisecond
 
-func TestWhichLinksAreLate(t *testing.T) {
+func TestWhichMeasuresAreLate(t *testing.T) {
 	every := func(n int, gap time.Duration) func(int) time.Duration {
 		return func(reply int) time.Duration {
 			if reply%n == n-1 {
@@ -40,14 +40,16 @@ func TestWhichLinksAreLate(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var m Meter
 				var packets transport.Packets
+				var last Measures
 				for reply := range 40 {
 					time.Sleep(c.gap(reply))
 					if packets.Sent += uint32(c.sent); reply%c.resentEvery == c.resentEvery-1 {
 						packets.Resent++
 					}
-					m.Replied(1, packets)
+					m.Heard(1, packets)
+					last = m.Beat()
 				}
-				if score := m.Links()[0].Score; score >= Late != c.late {
+				if score := max(last.Links[0].Delay, last.Links[0].Loss); score >= Late != c.late || last.Stops != last.Links[0].Delay {
 					t.Errorf("the score is %d", score)
 				}
 			})
@@ -55,16 +57,16 @@ func TestWhichLinksAreLate(t *testing.T) {
 	}
 }
 
-// review has each node post its links to the members, which are the first three.
-func review(b *Board, nodes cluster.NodeID, score func(from, to cluster.NodeID) Score) []cluster.NodeID {
-	for from := range nodes {
-		var links []Link
-		for to := range min(3, nodes) {
-			if to != from {
-				links = append(links, Link{to, score(from, to)})
+// review has each node post its stops, and its links to the members, which are the first three. Those post their links to all.
+func review(b *Board, stops []Score, loss func(from, to cluster.NodeID) Score) []cluster.NodeID {
+	for from := range cluster.NodeID(len(stops)) {
+		m := Measures{Stops: stops[from]}
+		for to := range cluster.NodeID(len(stops)) {
+			if to != from && min(from, to) < 3 {
+				m.Links = append(m.Links, Link{to, max(stops[from], stops[to]), loss(from, to)})
 			}
 		}
-		b.Post(from, links)
+		b.Post(from, m)
 	}
 	b.Review()
 	return b.Slow()
@@ -75,26 +77,48 @@ func ofEnds(scores ...Score) func(from, to cluster.NodeID) Score {
 	return func(from, to cluster.NodeID) Score { return max(scores[from], scores[to]) }
 }
 
+func noLoss(_, _ cluster.NodeID) Score { return 0 }
+
 func TestWhichNodesAreSlow(t *testing.T) {
+	type nodes = []cluster.NodeID
 	for name, c := range map[string]struct {
-		nodes cluster.NodeID
-		score func(from, to cluster.NodeID) Score
-		slow  []cluster.NodeID
+		scores         []Score
+		stopped, lossy nodes // that are slow if those are the scores of their stops, and of their loss
 	}{
-		"a member":                   {3, ofEnds(0, 100, 0), []cluster.NodeID{1}},
-		"not quite":                  {3, ofEnds(0, 99, 0), nil},
-		"a member and another":       {6, ofEnds(0, 300, 0, 0, 300, 0), []cluster.NodeID{1, 4}},
-		"all are busy":               {3, ofEnds(200, 500, 150), nil},
-		"one is far worse than busy": {3, ofEnds(100, 600, 120), []cluster.NodeID{1}},
-		"all but the members":        {7, ofEnds(0, 0, 0, 200, 300, 200, 400), nil},
-		"two members of three":       {6, ofEnds(300, 300, 0, 0, 0, 0), nil},
-		"one of a pair":              {2, ofEnds(300, 0), nil},
-		"only a link":                {4, func(from, to cluster.NodeID) Score { return 300 * Score(max(0, 2-int(from+to))) }, nil},
-		"only by its own measure":    {3, func(from, _ cluster.NodeID) Score { return 300 * Score(from/2) }, []cluster.NodeID{2}},
+		"a member":                   {[]Score{0, 100, 0}, nodes{1}, nodes{1}},
+		"not quite":                  {[]Score{0, 99, 0}, nil, nil},
+		"a member and another":       {[]Score{0, 300, 0, 0, 300, 0}, nodes{1, 4}, nodes{1, 4}},
+		"all are busy":               {[]Score{200, 500, 150}, nil, nil},
+		"one is far worse than busy": {[]Score{100, 600, 120}, nodes{1}, nodes{1}},
+		"all but the members":        {[]Score{0, 0, 0, 200, 300, 200, 400}, nil, nil},
+		"two members of three":       {[]Score{300, 300, 0, 0, 0, 0}, nodes{0, 1}, nodes{0, 1}},
+		"one of a pair":              {[]Score{300, 0}, nodes{0}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if slow := review(new(Board), c.nodes, c.score); !slices.Equal(slow, c.slow) {
+				stopped, lossy := review(new(Board), c.scores, noLoss), review(new(Board), make([]Score, len(c.scores)), ofEnds(c.scores...))
+				if !slices.Equal(stopped, c.stopped) || !slices.Equal(lossy, c.lossy) {
+					t.Errorf("nodes %v are slow for stops, and %v for loss", stopped, lossy)
+				}
+			})
+		})
+	}
+}
+
+func TestWhichLossMakesANodeSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		stops []Score
+		loss  func(from, to cluster.NodeID) Score
+		slow  []cluster.NodeID
+	}{
+		"only a link":                    {make([]Score, 4), func(from, to cluster.NodeID) Score { return 300 * Score(max(0, 2-int(from+to))) }, nil},
+		"what a member sends":            {make([]Score, 3), func(from, _ cluster.NodeID) Score { return 300 * Score(from/2) }, []cluster.NodeID{2}},
+		"what another node is sent":      {make([]Score, 4), func(_, to cluster.NodeID) Score { return 300 * Score(to/3) }, []cluster.NodeID{3}},
+		"a member's, while all are busy": {[]Score{200, 300, 250}, ofEnds(0, 300, 0), []cluster.NodeID{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if slow := review(new(Board), c.stops, c.loss); !slices.Equal(slow, c.slow) {
 					t.Errorf("nodes %v are slow, want %v", slow, c.slow)
 				}
 			})
@@ -102,14 +126,18 @@ func TestWhichNodesAreSlow(t *testing.T) {
 	}
 }
 
-func TestANodeStaysSlowUntilItIsClearlyNot(t *testing.T) {
+func TestANodeStaysSlowThroughALullOrASilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Board
 		for i, step := range []struct {
-			own, others Score
-			slow        bool
-		}{{60, 0, false}, {100, 0, true}, {60, 0, true}, {40, 0, false}, {400, 0, true}, {400, 300, false}} {
-			if slow := review(&b, 3, ofEnds(step.own, step.others, step.others)); len(slow) > 0 != step.slow {
+			scores []Score
+			slow   bool
+		}{
+			{[]Score{0, 0, 60}, false}, {[]Score{0, 0, 100}, true}, {[]Score{0, 0, 0}, true}, {[]Score{0, 0, 400}, true},
+			{[]Score{0, 0}, true}, {[]Score{0, 0, 0}, false}, {[]Score{300, 300, 400}, false},
+		} {
+			time.Sleep(slowFor * 2 / 3)
+			if slow := review(&b, step.scores, noLoss); len(slow) > 0 != step.slow {
 				t.Errorf("at step %d nodes %v are slow", i, slow)
 			}
 		}
