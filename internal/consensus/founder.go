@@ -25,7 +25,7 @@ import (
 // and is used once. So neither a copy of a disk nor a first map that comes late can found the cluster again.
 //
 // cluster init leaves the settings in a first disk: a directory whose log has a map with node 0 alone. That log is never
-// run, counts as an empty one, and is dropped when the node takes a member ID.
+// run, counts as an empty one, and is dropped when the node takes or resumes a member ID.
 
 // Founder is the node that founds a cluster. There is only one, so two commands cannot found two.
 const Founder cluster.NodeID = 0
@@ -100,6 +100,16 @@ func (p *Peer) discountFirstDisk(disk rejoin.Disk) rejoin.Disk {
 		disk.Members, disk.Voters = nil, rejoin.VoterSet{}
 	}
 	return disk
+}
+
+// dropFirstDisk comes before a node runs Raft, since the real log begins with another map at the same index.
+// It reports false if the node has a first disk's log that is still being written.
+func dropFirstDisk(p *Peer) bool {
+	//sim:plant first-disk-under-the-log insert return true
+	if p.founder.firstDisk != nil && p.Log.Discard(p.rejoin.Voters()) {
+		p.founder.firstDisk = nil
+	}
+	return p.founder.firstDisk == nil
 }
 
 // hearOffer is for a founder that has no map. If it had stored the first, it may have stopped before it could send that.

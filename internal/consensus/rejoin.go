@@ -287,11 +287,8 @@ func (p *Peer) idleVoter() cluster.MemberID {
 }
 
 func (p *Peer) takeMemberID(memberID cluster.MemberID, granting *cluster.Map) {
-	//sim:plant first-disk-under-the-log false
-	if p.founder.firstDisk != nil && granting.Epoch > 1 { // the real log begins with another map, at the same index
-		if p.discardLog(); p.founder.firstDisk != nil {
-			return // it is being written
-		}
+	if granting.Epoch > 1 && !dropFirstDisk(p) {
+		return
 	}
 	//sim:probe new seat taken
 	p.Logger.Info("taking a new seat in the sequencer", "seat", memberID)
@@ -305,6 +302,9 @@ func (p *Peer) takeMemberID(memberID cluster.MemberID, granting *cluster.Map) {
 }
 
 func (p *Peer) resume(memberID cluster.MemberID) {
+	if !dropFirstDisk(p) {
+		return
+	}
 	//sim:probe old seat resumed
 	p.Logger.Info("resuming a seat, as the sequencer has no majority without it", "seat", memberID, "behind", p.rejoin.Behind())
 	if known := p.Directory.Map(); known != nil && p.rejoin.Forgetful() {

@@ -156,7 +156,6 @@ func TestAFounderThatLosesPowerFoundsNoSecondCluster(t *testing.T) {
 	}
 }
 
-// A cluster that the last release has begun to form is in the same state.
 func TestAVouchForAnEmptiedOnlyVoterIsRefused(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 2, Replicas: 1}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
@@ -215,6 +214,26 @@ func TestTheFoundersFirstDiskTakesTheLogOfTheClusterThatItFounded(t *testing.T) 
 		s.must(s.Nodes[0].MoveLead(s.t.Context(), 0))
 		s.Crash(1)
 		s.on(0, "sleep 1s", "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
+	})
+}
+
+// One of a pair cannot take a new member ID, so it resumes its old one.
+func TestTheFoundersFirstDiskTakesTheLogOfAPairAfterAVouch(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2, Replicas: 2}, func(s *stage) {
+		s.empty(s.all()...)
+		s.Disks[0] = s.firstDiskFor(2)
+		s.Restart(0)
+		s.Restart(1)
+		s.must(s.found(0, 2))
+		s.AwaitReady()
+		s.Run("owner put plan 1 => accepted v1")
+		s.Crash(0)
+		s.Disks[0] = s.firstDiskFor(2)
+		s.Restart(0) // before the log has been cut
+		time.Sleep(10 * time.Second)
+		s.must(s.vouch(0, 0))
+		s.AwaitReady()
+		s.on(0, "auditor get plan => v1 1")
 	})
 }
 

@@ -433,9 +433,11 @@ func TestWithTwoReplicasALostNodeIsRebuiltAndRemoved(t *testing.T) {
 }
 
 // foundersFirstDisk returns node 0's directory as it was before any other node had joined.
-func (s *stage) foundersFirstDisk() *vfs.MemFS {
+func (s *stage) foundersFirstDisk() *vfs.MemFS { return s.firstDiskFor(3) }
+
+func (s *stage) firstDiskFor(replicas int) *vfs.MemFS {
 	s.t.Helper()
-	settings, err := cluster.Settings{Replicas: 3}.With(cluster.Defaults())
+	settings, err := cluster.Settings{Replicas: replicas}.With(cluster.Defaults())
 	disk, founder := vfs.NewCrashableMem(), []cluster.Node{{Address: nodetest.Address(0), MemberID: cluster.NewMemberID(0, 0)}}
 	if err == nil {
 		err = node.Format(disk, "/data", "test", 0, placement.Genesis(founder, 16, settings))
