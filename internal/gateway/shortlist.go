@@ -26,17 +26,17 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 		return rollcall.Shortlist{}
 	}
 	var tags [4]arrival.Tag
-	var room [4]event.Server
-	servers := w.servers(room[:0])
-	//sim:plant marks-stand-for-take-backs insert servers = nil
-	if slices.Contains(servers, event.UnnamedServer) {
+	var room [2][4]event.Server
+	servers, others := w.servers(room[0][:0], room[1][:0])
+	//sim:plant marks-stand-for-take-backs insert servers, others = nil, nil
+	if slices.Contains(servers, event.UnnamedServer) || slices.Contains(others, event.UnnamedServer) {
 		return rollcall.Shortlist{}
 	}
 	//sim:plant marks-stand-for-notices false 1 2
 	notices := w.view.Cancellable || w.intent.Call.ID != 0
 	return w.g.roll.Shortlist(&rollcall.Needs{
-		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Witnesses: w.view.Forgiven != nil,
-		Notices: notices, Renewals: isQuick, Hearsay: missed,
+		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Others: others,
+		Witnesses: w.view.Forgiven != nil, Notices: notices, Renewals: isQuick, Hearsay: missed,
 	})
 }
 
@@ -62,26 +62,31 @@ func (w *witness) lastChange() readgate.Position {
 	return changed
 }
 
-// servers appends the nodes whose take-backs could change the commit's verdict. That of a settled fetch leaves a stale read in its place.
-func (w *witness) servers(servers []event.Server) []event.Server {
-	add := func(server event.Server) {
-		if !slices.Contains(servers, server) {
-			servers = append(servers, server)
+// servers appends the nodes of the fetches that the commit rests on, and the others whose take-backs could change its verdict.
+// That of a settled fetch leaves a stale read in its place.
+func (w *witness) servers(servers, others []event.Server) (_, _ []event.Server) {
+	add := func(to []event.Server, server event.Server) []event.Server {
+		if slices.Contains(to, server) {
+			return to
 		}
+		return append(to, server)
 	}
 	for r := range w.view.Sample() {
-		isSettled := r.RequestID == 0 && (r.Fetched || r.Server != event.UnnamedServer)
-		if isAnswer(r) && !r.IsOffered() && (isSettled || w.permits(r)) {
-			add(r.Server)
+		switch {
+		case !isAnswer(r) || r.IsOffered():
+		case w.permits(r):
+			servers = add(servers, r.Server)
+		case r.RequestID == 0 && (r.Fetched || r.Server != event.UnnamedServer):
+			others = add(others, r.Server)
 		}
 	}
 	for i := range w.view.Grounds {
-		add(w.view.Grounds[i].By)
+		servers = add(servers, w.view.Grounds[i].By)
 	}
 	if w.view.Renewed.Position != 0 && (w.view.Cancellable || w.g.Proxies().Any()) { // any other has had proof
-		add(w.view.Renewed.Server)
+		servers = add(servers, w.view.Renewed.Server)
 	}
-	return servers
+	return servers, others
 }
 
 // outgrewShortlist reports whether the commit has a new view, which calls for nodes that it has not asked.
@@ -103,6 +108,7 @@ func (w *witness) widenShortlist() bool {
 		return false
 	case w.found.Flagged,
 		slices.ContainsFunc(w.found.Doubts, isHearsay),                         // whose witness may know better
+		list.IsCanvass() && w.view.Forgiven != nil && !w.found.Missing,         // see rollcall's mayCanvass
 		list.IsCanvass() && slices.ContainsFunc(w.found.Answers, isOverlapped): // the verdict then depends on the times of all answers
 		w.dropShortlist()
 	case list.MissesHearsay(&w.found):

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,4 +159,37 @@ func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
 		g.TakeBack(receipt)
 		holds(next, false, 1)
 	})
+}
+
+func TestCanvassStandsForTheNodesOfOldFetches(t *testing.T) {
+	for want, isTakenBack := range map[string]bool{"accepted": false, "stale_read": true} {
+		t.Run(want, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				_, first, next := s.roles()
+				var takeBack func()
+				for node := range s.Nodes {
+					shard := fmt.Sprint("plan", node)
+					s.begin(node, "agent get "+shard)()
+					s.begin(node, "owner put "+shard+" 1")()
+					s.begin(node, "agent put notes x")() // which is rejected, so that no read is forgiven
+					g, receipt := s.fetch(node, gateway.ReadRequest{Session: "agent", Shard: shard})
+					g.Announce(receipt)
+					if g.Settle(receipt, true); node == first {
+						takeBack = func() { g.TakeBack(receipt) }
+					}
+				}
+				s.wantMarks(next)
+				_, _ = s.Nodes[next].Gateway().Sightings(s.t.Context())
+				if s.lose(rpc.Submission, first, anyNode); isTakenBack {
+					s.lose(rpc.Tally, first, anyNode)
+					takeBack()
+				}
+				var got string
+				sent := s.measure(func() { got = s.Do(fmt.Sprint("agent put notes x node=", next)) })
+				if !strings.HasPrefix(got, want) || sent[rpc.Canvass].frames != 1 || !isTakenBack && sent[rpc.RollCall].frames > 0 {
+					s.t.Errorf("the commit got %s, after %+v as questions and %+v to the leader", got, sent[rpc.RollCall], sent[rpc.Canvass])
+				}
+			})
+		})
+	}
 }

@@ -72,7 +72,7 @@ func (f *Flagger) FiledThrough(limit time.Time) time.Time {
 	return limit
 }
 
-// SetInHand gives it the tags of the notices that the server is serving.
+// SetInHand gives it the tags of the notices that the server is serving, and of the sessions whose answers lie behind a pipelined request.
 func (f *Flagger) SetInHand(tags func() []Tag) { f.inHand.Store(&tags) }
 
 // Fleeting returns the flags of the requests that are on their way to the table or the log: those that are not read in full, and notices in hand.

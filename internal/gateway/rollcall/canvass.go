@@ -61,7 +61,12 @@ func (m *motion) covers(other *motion) bool {
 }
 
 // mayCanvass reports whether a canvass would be cheaper than a call to all.
-func (r *Roll) mayCanvass() bool {
+//
+// A commit with forgiven reads is rejected if its own node cannot reach one that it asks. A canvass would hide that, so it serves only if one is missing anyway.
+func (r *Roll) mayCanvass(n *Needs) bool {
+	if n.Witnesses && r.peersAt(absent) == nil {
+		return false
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, hasLeader := r.directory.Leader()

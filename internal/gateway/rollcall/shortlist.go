@@ -69,8 +69,8 @@ type Needs struct {
 	Tags []arrival.Tag
 	// Changed is a position from which no copy would date it.
 	Changed readgate.Position
-	// Servers are the nodes whose take-backs could change its verdict.
-	Servers []event.Server
+	// Servers are the nodes of the fetches that it rests on. Only a take-back matters of the Others, so a canvass can stand for them.
+	Servers, Others []event.Server
 	// Witnesses is set if Findings.Undecided and Findings.Unread matter to it.
 	Witnesses bool
 	// No mark can stand for these: its session's notices, the answers that may have replaced a stale read since it came, and news from a node that has not answered it.
@@ -98,12 +98,13 @@ func (n *Needs) appendFlags(flags []arrival.Flag) []arrival.Flag {
 	return flags
 }
 
+// maxSingles is the most nodes that a commit asks one by one, if a canvass can stand for them.
+const maxSingles = 2
+
 // Shortlist returns the nodes that a commit must ask. It never waits.
-//
-// A commit with forgiven reads is rejected if its own node cannot reach one that it asks. So no canvass takes the place of such a question.
 func (r *Roll) Shortlist(n *Needs) Shortlist {
 	needsInput := n.Notices || n.Renewals
-	if (needsInput || n.Hearsay) && (n.Witnesses || !r.mayCanvass()) {
+	if (needsInput || n.Hearsay) && !r.mayCanvass(n) {
 		return Shortlist{}
 	}
 	var room [8]arrival.Flag
@@ -114,26 +115,28 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 		return Shortlist{}
 	}
 	if hasMarks && !needsInput {
-		if list := r.unmarked(t, n, now); !list.isLong(len(t.reaches)) {
-			if n.Hearsay || r.mayMiss(list.Nodes) {
-				return r.canvassed(list, motion{}, flags)
-			}
+		list := r.unmarked(t, n, now)
+		switch away := r.awayAmong(list.Nodes); {
+		case len(list.Nodes)-away > maxSingles && r.mayCanvass(n):
+		case away > 0 || n.Hearsay:
+			return r.canvassed(n, list, motion{}, flags)
+		case list.isLong(len(t.reaches)):
+			return Shortlist{}
+		default:
 			return list
 		}
 	}
-	if n.Witnesses {
-		return Shortlist{}
-	}
-	list, m := Shortlist{UpTo: max(1, n.Changed)}, motion{upTo: max(1, n.Changed)}
+	upTo := max(1, n.Changed, r.sequencer.ReachedBy(now.Add(-markBehind))) // as far as a mark would go, for the sake of a later view
+	list, m := Shortlist{UpTo: upTo}, motion{upTo: upTo}
 	if list.add(n.Servers, event.ServerOf(r.self)); n.Renewals {
 		m.age = 1 // until its call knows better
 	}
-	return r.canvassed(list, m, flags)
+	return r.canvassed(n, list, m, flags)
 }
 
 // canvassed gives a shortlist a motion, and the nodes for which no canvass would wait. It returns all if that is cheaper.
-func (r *Roll) canvassed(list Shortlist, m motion, flags []arrival.Flag) Shortlist {
-	if list.add(r.peersAt(slow), event.ServerOf(r.self)); list.isLong(r.nodes()) || !r.mayCanvass() {
+func (r *Roll) canvassed(n *Needs, list Shortlist, m motion, flags []arrival.Flag) Shortlist {
+	if list.add(r.peersAt(slow), event.ServerOf(r.self)); list.isLong(r.nodes()) || !r.mayCanvass(n) {
 		return Shortlist{}
 	}
 	list.motion = &motion{m.upTo, m.age, slices.Clone(flags)}
@@ -149,7 +152,7 @@ func (r *Roll) unmarked(t *tally, n *Needs, now time.Time) Shortlist {
 	}
 	for _, own := range t.reaches {
 		server := event.ServerOf(own.node)
-		mayKnowMore := slices.Contains(n.Servers, server) || slices.Contains(away, server)
+		mayKnowMore := slices.Contains(n.Servers, server) || slices.Contains(n.Others, server) || slices.Contains(away, server)
 		if own.node == r.self {
 			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
 		}
@@ -163,9 +166,12 @@ func (r *Roll) unmarked(t *tally, n *Needs, now time.Time) Shortlist {
 	return list
 }
 
-// mayMiss reports whether one of some nodes has failed to answer this one, and so is likely to again.
-func (r *Roll) mayMiss(servers []event.Server) bool {
-	return len(servers) > 0 && slices.ContainsFunc(r.peersAt(absent), func(away event.Server) bool { return slices.Contains(servers, away) })
+// awayAmong returns how many of some nodes have failed to answer this one, and so are likely to again.
+func (r *Roll) awayAmong(servers []event.Server) int {
+	if len(servers) == 0 {
+		return 0
+	}
+	return len(slices.DeleteFunc(r.peersAt(absent), func(away event.Server) bool { return !slices.Contains(servers, away) }))
 }
 
 // peersAt returns the nodes that have some pace or a worse one, whatever the leader has heard from them.

@@ -159,7 +159,7 @@ func New(cfg Config) *Server {
 	s.unwatched.current.Store(newCohort())
 	s.arrivals.SetReader(s.testify)
 	s.arrivals.Flagger.SetFiled(s.FiledThrough)
-	s.arrivals.Flagger.SetInHand(s.inHand.tags)
+	s.arrivals.Flagger.SetInHand(s.inHandTags)
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.IsNamed}
 	s.denials.lines.Interval = denialGap
 	return s

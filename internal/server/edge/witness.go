@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -189,11 +190,15 @@ func (n *noticesInHand) under(tags []arrival.Tag) (found []arrival.Doubt) {
 	return found
 }
 
-func (n *noticesInHand) tags() (tags []arrival.Tag) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for tag := range n.byTag {
-		tags = append(tags, tag)
+// inHandTags returns the tags of the notices in hand, and of the sessions whose resets only a question about them would bring to light.
+func (s *Server) inHandTags() []arrival.Tag {
+	s.inHand.mu.Lock()
+	tags := slices.Collect(maps.Keys(s.inHand.byTag))
+	s.inHand.mu.Unlock()
+	s.pipelines.mu.Lock()
+	defer s.pipelines.mu.Unlock()
+	for session := range s.pipelines.bySession {
+		tags = append(tags, arrival.Tag{ID: session})
 	}
 	return tags
 }

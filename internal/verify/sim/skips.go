@@ -35,7 +35,8 @@ var auditEdits = []edit{
 	{arrivalPackage, "func (d *Doubt) IsShared(", "var SimLastNotice, SimLastEntered = map[event.CallID]time.Time{}, map[Tag]time.Time{}; func (d *Doubt) IsShared("},
 	{"readgate/internal/server/edge", "notices = append(notices, arrival.Doubt{", "arrival.SimLastNotice[call] = time.Now(); notices = append(notices, arrival.Doubt{"},
 	{rollcallPackage, "r.since.Store(math.MaxInt64)", "r.since.Store(math.MaxInt64); SimServers[r.witness] = event.ServerOf(r.self)"},
-	{rollcallPackage, "func (r *Roll) others()", "var SimServers = map[uint64]event.Server{}; func (r *Roll) others()"},
+	{rollcallPackage, "b.all[session] = append(b.all[session], &item)", "b.all[session], SimLastAdded[session] = append(b.all[session], &item), time.Now()"},
+	{rollcallPackage, "func (r *Roll) others()", "var SimLastAdded = map[readgate.ID]time.Time{}; var SimServers = map[uint64]event.Server{}; func (r *Roll) others()"},
 }
 
 func (s *sources) auditSkips() error {
