@@ -77,7 +77,7 @@ func (r *Roll) mayCanvass(n *Needs) bool {
 // requestCanvass gives a call the tally of a canvass that has yet to begin. It leaves that nil if it fails.
 func (r *Roll) requestCanvass(c *call, peers int) {
 	leader, _ := r.directory.Leader()
-	patience := time.Duration(peers)*callGap + timing.RollCallWait
+	patience := time.Duration(peers)*callGap + timing.BriefRollCall + stragglerWait
 	if c.motion.age > 0 { // a node counts it from when its question comes
 		c.motion.age = time.Since(c.oldest) + patience + timing.MaxDatingError
 	}

@@ -110,11 +110,10 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	var room [8]arrival.Flag
 	t, now, flags := r.marking.tally.Load(), time.Now(), n.appendFlags(room[:0])
 	r.wantMarks(now)
-	hasMarks := !t.isOld(now) && t.epoch == r.directory.Map().Epoch
-	if hasMarks && t.hasAny(flags, r.self) {
+	if t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.hasAny(flags, r.self) { // an old tally is the first sign of a lost leader
 		return Shortlist{}
 	}
-	if hasMarks && !needsInput {
+	if !needsInput {
 		list := r.unmarked(t, n, now)
 		switch away := r.awayAmong(list.Nodes); {
 		case len(list.Nodes)-away > maxSingles && r.mayCanvass(n):
