@@ -62,6 +62,10 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		if err := pause(ctx); err != nil {
 			return err
 		}
+		// A first view from the cache may have been out of date. But a commit with forgiven reads must find out whom it cannot reach.
+		if w.outgrown == 1 && w.view.Forgiven == nil {
+			w.shortlist, w.outgrown = w.chooseShortlist(false), 2
+		}
 	}
 	w.asked = time.Now()
 	if w.g.askCounts.add(&w.shortlist, event.ServerOf(w.g.Self)); w.shortlist.IsEmpty() {

@@ -97,7 +97,11 @@ func (w *witness) outgrewShortlist() bool {
 	w.shortlistFits = true
 	next := w.chooseShortlist(false)
 	//sim:plant new-view-keeps-shortlist insert return false
-	return !w.shortlist.Covers(&next, w.lastChange(), event.ServerOf(w.g.Self))
+	if w.shortlist.Covers(&next, w.lastChange(), event.ServerOf(w.g.Self)) {
+		return false
+	}
+	w.outgrown++
+	return true
 }
 
 // widenShortlist reports whether the commit's findings call for a longer list, and gives it that.

@@ -14,6 +14,9 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
+// canvassed is the size of the smallest cluster that has canvasses.
+const canvassed = 8
+
 // byCanvass plays a commit, which must begin with a canvass. It returns how many questions the commit has put to other nodes.
 func (s *stage) byCanvass(node int, commit string) (questions int) {
 	s.t.Helper()
@@ -38,7 +41,7 @@ func TestCommitThatNoMarkCanServeAsksOnlyTheLeader(t *testing.T) {
 		"it follows its fetch at once": func(s *stage, node int) { s.on(node, "agent get plan => v1 1") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 				_, _, next := s.roles()
 				s.Run("owner put plan 1 => accepted v1")
 				s.wantMarks(next)
@@ -74,7 +77,7 @@ func TestCanvassBringsANotice(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 				_, first, next := s.roles()
 				s.Run("owner put plan 1 => accepted v1")
 				s.fetchByCall(next)
@@ -87,7 +90,7 @@ func TestCanvassBringsANotice(t *testing.T) {
 }
 
 func TestCanvassBringsAFirstCopyThatNoMarkHasYet(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		s.wantMarks(next)
@@ -102,7 +105,7 @@ func TestCanvassBringsAFirstCopyThatNoMarkHasYet(t *testing.T) {
 
 // A call to all has always rejected this, since it cannot tell that the later fetch replaces all that the earlier one does.
 func TestCanvassBringsARenewalThatTheSessionHasForgotten(t *testing.T) {
-	playOn(t, []int{3, 6}, nil, func(s *stage) {
+	playOn(t, []int{3, canvassed}, nil, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run(rejectedOnce)
 		s.wantMarks(next)
@@ -115,7 +118,7 @@ func TestCanvassBringsARenewalThatTheSessionHasForgotten(t *testing.T) {
 }
 
 func TestCanvassWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 		_, away, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		s.Net.Pause(nodetest.Address(away))
@@ -135,7 +138,7 @@ func TestCanvassWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
 }
 
 func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		g, receipt := s.fetch(first, agentsPlan)
@@ -164,7 +167,7 @@ func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
 func TestCanvassStandsForTheNodesOfOldFetches(t *testing.T) {
 	for want, isTakenBack := range map[string]bool{"accepted": false, "stale_read": true} {
 		t.Run(want, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 				_, first, next := s.roles()
 				var takeBack func()
 				for node := range s.Nodes {
@@ -186,7 +189,7 @@ func TestCanvassStandsForTheNodesOfOldFetches(t *testing.T) {
 				}
 				var got string
 				sent := s.measure(func() { got = s.Do(fmt.Sprint("agent put notes x node=", next)) })
-				if !strings.HasPrefix(got, want) || sent[rpc.Canvass].frames != 1 || !isTakenBack && sent[rpc.RollCall].frames > 0 {
+				if !strings.HasPrefix(got, want) || sent[rpc.Canvass].frames != 1 || !isTakenBack && sent[rpc.RollCall].frames > 2 {
 					s.t.Errorf("the commit got %s, after %+v as questions and %+v to the leader", got, sent[rpc.RollCall], sent[rpc.Canvass])
 				}
 			})

@@ -70,7 +70,7 @@ func TestCommitAsksOnlyTheLeaderAndANodeThatIsAway(t *testing.T) {
 		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
 				_, away, next := s.roles()
 				s.Run("owner put plan 1 => accepted v1")
 				lose(s, away)
@@ -170,7 +170,7 @@ func (s *stage) retryPastLateNews(first, next int) string {
 func TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects(t *testing.T) {
 	for name, losesMarks := range map[string]bool{"its node's mark is held back": false, "its node's marks are lost": true} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+			playOn(t, []int{6, canvassed}, nil, func(s *stage) {
 				_, first, next := s.roles()
 				if losesMarks {
 					s.lose(rpc.Tally, first, anyNode)
@@ -184,7 +184,7 @@ func TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects(t *testing.T) {
 }
 
 func TestCopyOfANodeThatIsJustBackForOnlySomeRejects(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	playOn(t, []int{6, canvassed}, nil, func(s *stage) {
 		_, first, next := s.roles()
 		s.lose(rpc.Tally, first, anyNode)
 		s.lose(rpc.Doubts, anyNode, first)
@@ -225,7 +225,7 @@ func TestFlagEndsWithItsCopy(t *testing.T) {
 }
 
 func TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	playOn(t, []int{6, canvassed}, nil, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		s.lose(rpc.Tally, first, anyNode)
@@ -265,7 +265,7 @@ func TestMarkDoesNotHideThatItsNodeIsNoWitness(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+			playOn(t, []int{6, canvassed}, nil, func(s *stage) {
 				_, lost, next := s.roles()
 				if s.Run(readAndDecided); c.beforeFetch != nil {
 					c.beforeFetch(s, lost)

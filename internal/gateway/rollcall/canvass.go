@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// minCanvassed is the smallest cluster in which a canvass takes fewer messages than it saves.
-	minCanvassed = 5
+	// minCanvassed is about the smallest cluster in which a canvass is no slower than a call to all.
+	minCanvassed = 8
 	// stragglerWait is how long a canvass goes on once most nodes have answered.
 	stragglerWait = 20 * time.Millisecond
 	// shunCanvass is how long a node does without canvasses after one has failed.

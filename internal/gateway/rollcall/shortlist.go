@@ -113,19 +113,26 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	if t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.hasAny(flags, r.self) { // an old tally is the first sign of a lost leader
 		return Shortlist{}
 	}
-	if !needsInput {
-		list := r.unmarked(t, n, now)
-		switch away := r.awayAmong(list.Nodes); {
-		case len(list.Nodes)-away > maxSingles && r.mayCanvass(n):
-		case away > 0 || n.Hearsay:
-			return r.canvassed(n, list, motion{}, flags)
-		case list.isLong(len(t.reaches)):
-			return Shortlist{}
-		default:
-			return list
-		}
+	if needsInput {
+		return r.canvassedInFull(n, flags)
 	}
-	upTo := max(1, n.Changed, r.sequencer.ReachedBy(now.Add(-markBehind))) // as far as a mark would go, for the sake of a later view
+	var shared Shortlist
+	list := r.unmarked(t, n, now)
+	switch away := r.awayAmong(list.Nodes); {
+	case len(list.Nodes)-away > maxSingles:
+		shared = r.canvassedInFull(n, flags)
+	case away > 0 || n.Hearsay:
+		shared = r.canvassed(n, list, motion{}, flags)
+	}
+	if shared.IsCanvass() || n.Hearsay || list.isLong(len(t.reaches)) {
+		return shared
+	}
+	return list // also if a node is away, since a call to all would give that no time to answer
+}
+
+// canvassedInFull returns a shortlist that rests on no marks.
+func (r *Roll) canvassedInFull(n *Needs, flags []arrival.Flag) Shortlist {
+	upTo := max(1, n.Changed, r.sequencer.ReachedBy(time.Now().Add(-markBehind))) // as far as a mark would go, for the sake of a later view
 	list, m := Shortlist{UpTo: upTo}, motion{upTo: upTo}
 	if list.add(n.Servers, event.ServerOf(r.self)); n.Renewals {
 		m.age = 1 // until its call knows better
@@ -135,7 +142,9 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 
 // canvassed gives a shortlist a motion, and the nodes for which no canvass would wait. It returns all if that is cheaper.
 func (r *Roll) canvassed(n *Needs, list Shortlist, m motion, flags []arrival.Flag) Shortlist {
-	if list.add(r.peersAt(slow), event.ServerOf(r.self)); list.isLong(r.nodes()) || !r.mayCanvass(n) {
+	if !r.mayCanvass(n) {
+		return Shortlist{}
+	} else if list.add(r.peersAt(slow), event.ServerOf(r.self)); list.isLong(r.nodes()) {
 		return Shortlist{}
 	}
 	list.motion = &motion{m.upTo, m.age, slices.Clone(flags)}

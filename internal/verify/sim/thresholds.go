@@ -63,7 +63,7 @@ var thresholdEdits = []edit{
 	// Half of the processes put every flag in an archive.
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
 	// Three nodes have canvasses.
-	{rollcallPackage, "minCanvassed = 5", "minCanvassed = 3"},
+	{rollcallPackage, "minCanvassed = 8", "minCanvassed = 3"},
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
 	{sessionCachePackage, "\t\"encoding/binary\"\n", "\"encoding/binary\"; \"math/rand/v2\"\n"},
 	{sessionCachePackage, "init(shortBytes, longBytes int64) {", "init(shortBytes, longBytes int64) { shortBytes <<= 3 * rand.N(3); longBytes = shortBytes;"},
