@@ -65,7 +65,17 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]Listed, 
 }
 
 func (g *Gateway) recordGlances(ctx context.Context, all []*glance, at readgate.Position) error {
-	err := parallel.Each(all, func(r *glance) (err error) {
+	shards := make([]readgate.ID, len(all))
+	for i, r := range all {
+		shards[i] = r.shard
+	}
+	var left []*glance // have changed since, or their replicas did not answer
+	for i, latest := range replica.Latest(ctx, g.Partitions, shards, at) {
+		if all[i].change = latest; latest.Version == 0 || latest.Version > at {
+			left = append(left, all[i])
+		}
+	}
+	err := parallel.Each(left, func(r *glance) (err error) {
 		r.change, err = g.changeAt(ctx, r.shard, at)
 		return err
 	})
@@ -102,6 +112,9 @@ func (g *Gateway) changeAt(ctx context.Context, shard readgate.ID, at readgate.P
 // Written returns when the version of a finished read was made. If no replica can tell, it fails:
 // tools compare dates, and skip copies on the strength of them.
 func (g *Gateway) Written(ctx context.Context, r *Reading) (time.Time, error) {
+	if r.doc.Version == r.result.Version && r.doc.WallMillis != 0 {
+		return time.UnixMilli(r.doc.WallMillis), nil
+	}
 	if head, ok := g.Partitions.LocalHead(r.shard); !ok || head.Version != r.result.Version || head.AsOf == head.Version {
 		r.goAlone()
 	}

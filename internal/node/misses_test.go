@@ -119,3 +119,37 @@ func TestReadsStayWithinTheirPromiseWhenASourceFallsSilent(t *testing.T) {
 		})
 	}
 }
+
+// S3 shows each object's date and size, which took a call and a look-up in the database for each.
+func TestAListingsDatesAndSizesTakeAFewCalls(t *testing.T) {
+	playOn(t, []int{3, 12}, nil, func(s *stage) {
+		s.writeNotes()
+		read(s.t, s.Nodes[0], "editor", "note1")
+		put(s.t, s.Nodes[0], "editor", "note1", text(1), readgate.Accepted)
+		g := s.Nodes[len(s.Nodes)-1].Gateway()
+		page, _, err := g.List(s.t.Context(), gateway.ListRequest{Session: "lister", Limit: notes})
+		if err != nil || len(page.Shards) != notes {
+			s.t.Fatalf("it listed %d names: %v", len(page.Shards), err)
+		}
+		var want []gateway.Listed
+		for _, name := range page.Shards {
+			history, err := g.History(s.t.Context(), name)
+			if err != nil {
+				s.t.Fatal(err)
+			}
+			want = append(want, gateway.Listed{Version: readgate.Shown(history[0].Version), Time: history[0].Time, Bytes: history[0].Bytes})
+		}
+		read(s.t, s.Nodes[0], "editor", "note0")
+		put(s.t, s.Nodes[0], "editor", "note0", text(2), readgate.Accepted) // which the page is too early to show
+		var got []gateway.Listed
+		sent := s.measure(func() {
+			got, _, err = g.Glance(s.t.Context(), gateway.GlanceRequest{Session: "lister", Shards: page.Shards, At: page.Position})
+		})
+		if err != nil || !slices.Equal(got, want) {
+			s.t.Errorf("got %v, and %v; want %v", got[:min(3, len(got))], err, want[:3])
+		}
+		if calls := sent[rpc.Latest].frames + sent[rpc.History].frames; calls > 6 {
+			s.t.Errorf("it made %d calls", calls)
+		}
+	})
+}

@@ -123,7 +123,7 @@ func (s *Store) applyEvents(at *cursor, h *event.Header) {
 		if e.Kind.OfSession() || e.Kind == event.KindCommit {
 			continue
 		}
-		served := e.Kind == event.KindRevision && s.followBody(e) && s.servesFromArena()
+		served := e.Kind == event.KindRevision && s.followBody(e, h.WallMillis) && s.servesFromArena()
 		if r.lock() == nil {
 			r.apply(h, e, served)
 			r.mu.Unlock()
@@ -234,6 +234,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 			r.miss(missingBlob{id: rev.Blob, version: e.Position, bytes: int64(rev.Bytes), due: time.Now().Add(repairAfter)})
 		}
 	}
+	now.wallMillis = h.WallMillis
 	now.only = now.version == 0
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
 	var room [2 << 10]byte

@@ -125,6 +125,7 @@ func (s *Store) serveQueries() {
 	rpc.OnCall(s.RPC, rpc.Pasts, s.servePasts)
 	rpc.OnCallAsync(s.RPC, rpc.EmptyPast, AtHandIn(s).serveEmptyPast)
 	rpc.OnCall(s.RPC, rpc.Versions, s.serveVersions)
+	rpc.OnCall(s.RPC, rpc.Latest, latestServer(s))
 	rpc.OnCall(s.RPC, rpc.Search, s.serveScan)
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)

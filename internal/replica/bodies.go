@@ -30,6 +30,13 @@ func Describe(version, asOf readgate.Position, rev *event.Revision) arena.Body {
 	}
 }
 
+// Describe returns the version that the parts make, without its content.
+func (t *Content) Describe() arena.Body {
+	b := Describe(t.Version, t.AsOf, &t.Revision.Revision)
+	b.WallMillis = t.Revision.WallMillis
+	return b
+}
+
 // servesFromArena reports whether hardly anyone will need the deltas of a version that is in the arena.
 // That is so if the arena has room for all shards, and every node has its own replica of each.
 func (s *Store) servesFromArena() bool {
@@ -38,7 +45,7 @@ func (s *Store) servesFromArena() bool {
 }
 
 // followBody applies a revision to the arena, and reports whether that now has it.
-func (s *Store) followBody(e *event.Event) (kept bool) {
+func (s *Store) followBody(e *event.Event, wallMillis int64) (kept bool) {
 	var rev outline
 	if rev.read(e.Body) != nil {
 		return false // the replica reports it
@@ -46,7 +53,7 @@ func (s *Store) followBody(e *event.Event) (kept bool) {
 	next := Describe(e.Position, e.Position, &event.Revision{
 		Form: rev.Form, ContentType: s.Bodies.Intern(rev.ContentType), Depth: rev.Depth, DeltaBytes: rev.DeltaBytes,
 	})
-	if rev.Form == event.Delta {
+	if next.WallMillis = wallMillis; rev.Form == event.Delta {
 		return s.Bodies.Advance(e.Owner, rev.Base, rev.Data, next)
 	}
 	if rev.Form == event.Inline {
@@ -55,7 +62,7 @@ func (s *Store) followBody(e *event.Event) (kept bool) {
 	} else if o, ok := s.unnamed.take(rev.Blob); ok {
 		if kept = o.checksum == rev.Checksum; kept {
 			next.Content = o.Content
-			o.Document, o.AsOf = next.Document, next.AsOf
+			o.Document, o.AsOf, o.WallMillis = next.Document, next.AsOf, wallMillis
 			s.Bodies.Keep(e.Owner, &o.Body)
 		}
 		o.Release()
@@ -182,7 +189,7 @@ func (t *Content) Build(target, have []byte) (sum delta.Checksum, ok bool) {
 
 // Document builds a version on the heap, from parts that were asked for with no version at hand.
 func (t *Content) Document() (readgate.Document, error) {
-	doc := Describe(t.Version, t.AsOf, &t.Revision.Revision).Document
+	doc := t.Describe().Document
 	doc.Content = make([]byte, t.Revision.Bytes)
 	if _, ok := t.Build(doc.Content, nil); !ok {
 		return readgate.Document{}, t.Mismatch()
@@ -241,7 +248,7 @@ func (s *Store) fillBody(r *replica, shard readgate.ID) (size int, full bool) {
 	if err != nil || parts.Revision.Form == event.Deleted {
 		return 0, false
 	}
-	b, size := Describe(parts.Version, parts.AsOf, &parts.Revision.Revision), parts.Revision.Bytes
+	b, size := parts.Describe(), parts.Revision.Bytes
 	if !s.Bodies.Allot(&b, size, arena.IfSpare) {
 		return 0, s.Bodies.Bytes() > s.Bodies.LimitBytes()/2
 	}

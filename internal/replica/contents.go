@@ -154,7 +154,7 @@ func (l *lentContents) lendWhole(bodies *arena.Arena, request ContentRequest, no
 	//sim:probe body sent from the arena
 	l.bodies = append(l.bodies, b)
 	rev := event.Revision{Form: event.Delta, ContentType: b.ContentType, Bytes: len(b.Content), Depth: b.Depth, DeltaBytes: b.DeltaBytes}
-	return &Content{Version: now.Version, AsOf: now.AsOf, Revision: Revision{Revision: rev}, Whole: true, Base: b.Content}
+	return &Content{Version: now.Version, AsOf: now.AsOf, Revision: Revision{b.WallMillis, rev}, Whole: true, Base: b.Content}
 }
 
 // Release implements rpc.Lent.

@@ -149,6 +149,8 @@ type head struct {
 	sought bool
 	// sizePlusOne is of the current content, or 0 if that was written before format 7.
 	sizePlusOne int32
+	// wallMillis is when the current version was made, or 0. It is not stored.
+	wallMillis int64
 	chain
 }
 
@@ -238,7 +240,7 @@ func (ch *chain) Fields(c *wire.Codec) {
 }
 
 // bytesPerHead is roughly the memory that a head takes without its links.
-const bytesPerHead = 192
+const bytesPerHead = 200
 
 func (ch *chain) linkBytes() int { return cap(ch.cached) + 16*cap(ch.links) }
 

@@ -129,7 +129,7 @@ func (c *Cache) build(shard readgate.ID, have *Document, parts *replica.Content)
 		return doc, nil
 	}
 	size := parts.Revision.Bytes
-	doc.Replace(Document{Body: replica.Describe(parts.Version, parts.AsOf, &parts.Revision.Revision)})
+	doc.Replace(Document{Body: parts.Describe()})
 	if parts.WithheldBytes > 0 {
 		doc.withheldSize, doc.loadBytes = size, parts.WithheldBytes
 		return doc, nil

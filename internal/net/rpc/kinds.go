@@ -114,6 +114,8 @@ const (
 
 	Hurry // a request to a feed's source to push without delay
 
+	Latest // many shards' current versions, with their dates and sizes
+
 	kinds
 )
 

@@ -44,6 +44,7 @@ type Body struct {
 	AsOf              readgate.Position // the latest at which it is known to be current
 	Depth, DeltaBytes int               // of its chain
 	Checksum          delta.Checksum
+	WallMillis        int64 // when it was made, or 0 if that is not known
 
 	arena *Arena
 	chunk *chunk // nil if the content is in Go's heap
@@ -129,7 +130,7 @@ func (a *Arena) read(c *chunk) Body {
 	a.pin(c)
 	return Body{
 		Document: readgate.Document{Version: c.version, Exists: c.exists, ContentType: a.Intern(c.contentType()), Content: c.room()[:c.size:c.size]},
-		AsOf:     c.asOf, Depth: int(c.depth), DeltaBytes: int(c.deltaBytes), Checksum: c.checksum,
+		AsOf:     c.asOf, Depth: int(c.depth), DeltaBytes: int(c.deltaBytes), Checksum: c.checksum, WallMillis: c.wallMillis,
 		arena: a, chunk: c,
 	}
 }

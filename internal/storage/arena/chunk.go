@@ -11,7 +11,7 @@ import (
 const (
 	// granule is the unit of all places and sizes: a line of the processor's cache.
 	granule = 64
-	// minHeadBytes has room for a content type of 48 bytes.
+	// minHeadBytes has room for a content type of 40 bytes.
 	minHeadBytes = 2 * granule
 	// growthShare is the part of its size, as a divisor, by which a body can grow in place.
 	growthShare = 32
@@ -41,6 +41,7 @@ type chunk struct {
 	exists           bool
 	shard            readgate.ID
 	version, asOf    readgate.Position
+	wallMillis       int64
 	size, deltaBytes uint32
 	checksum         delta.Checksum
 	depth, typeBytes uint16
@@ -68,7 +69,7 @@ func (c *chunk) suits(contentType string, size int) bool {
 
 func (c *chunk) describe(b *Body, size int) {
 	c.version, c.asOf, c.exists, c.size = b.Version, b.AsOf, b.Exists, uint32(size)
-	c.depth, c.deltaBytes, c.checksum = uint16(b.Depth), uint32(b.DeltaBytes), b.Checksum
+	c.depth, c.deltaBytes, c.checksum, c.wallMillis = uint16(b.Depth), uint32(b.DeltaBytes), b.Checksum, b.WallMillis
 	c.typeBytes = uint16(copy(c.memory()[chunkBytes:], b.ContentType))
 }
 
