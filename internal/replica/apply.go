@@ -168,7 +168,10 @@ func (s *Store) postpone(events []routedEvent, h *event.Header) {
 	}
 	s.backlogs.Unlock()
 	for _, r := range full {
-		_ = r.with(r.emptyBacklog) // a replica that has gone is given no more
+		_ = r.with(func() { // a replica that has gone is given no more
+			warm(r.backlog.entries)
+			r.emptyBacklog()
+		})
 	}
 }
 
