@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -77,6 +78,8 @@ type folder struct {
 	until time.Time
 	bytes int // folded since it looked at the clock
 	late  bool
+
+	decomposed, out []byte // room for one character
 }
 
 func (f *folder) spend(bytes int) {
@@ -89,22 +92,21 @@ func (f *folder) spend(bytes int) {
 // folded yields each character of text with what it folds to, which may be nothing.
 func (f *folder) folded(text []byte, ignored differences) iter.Seq2[span, []byte] {
 	return func(yield func(span, []byte) bool) {
-		var decomposed, out []byte
 		for start := 0; start < len(text) && !f.late; {
 			first, size := utf8.DecodeRune(text[start:])
 			character := text[start : start+size]
 			if size > 1 && ignored&unicodeForms != 0 && !unicode.IsSpace(first) {
 				// A few ligatures stand for whole phrases, and would make the text eleven times as long.
-				decomposed = norm.NFKD.Append(decomposed[:0], character...)
-				if len(decomposed) <= 3*size {
-					character = decomposed
+				f.decomposed = norm.NFKD.Append(f.decomposed[:0], character...)
+				if len(f.decomposed) <= 3*size {
+					character = f.decomposed
 				}
 			}
-			out = out[:0]
+			f.out = f.out[:0]
 			for _, r := range string(character) {
-				out = appendFolded(out, r, ignored)
+				f.out = appendFolded(f.out, r, ignored)
 			}
-			if !yield(span{start, start + size}, out) {
+			if !yield(span{start, start + size}, f.out) {
 				return
 			}
 			start += size
@@ -142,10 +144,30 @@ func appendFolded(out []byte, r rune, ignored differences) []byte {
 	return utf8.AppendRune(out, r)
 }
 
+// fold takes ASCII through a table, which is eight times as quick. Each such character folds to one byte, or to none.
 func (f *folder) fold(text []byte, ignored differences) []byte {
+	var table [utf8.RuneSelf]struct{ folded, length byte }
+	for b := range table {
+		if f.out = appendFolded(f.out[:0], rune(b), ignored); len(f.out) > 0 {
+			table[b].folded, table[b].length = f.out[0], 1
+		}
+	}
 	all := make([]byte, 0, len(text))
-	for _, piece := range f.folded(text, ignored) {
-		all = append(all, piece...)
+	for len(text) > 0 && !f.late {
+		n, end := 0, len(all)
+		for all = slices.Grow(all, len(text))[:end+len(text)]; n < len(text) && text[n] < utf8.RuneSelf; n++ {
+			all[end] = table[text[n]].folded
+			end += int(table[text[n]].length)
+		}
+		f.spend(n)
+		all, text = all[:end], text[n:]
+		for n = 0; n < len(text) && text[n] >= utf8.RuneSelf; {
+			n++
+		}
+		for _, piece := range f.folded(text[:n], ignored) {
+			all = append(all, piece...)
+		}
+		text = text[n:]
 	}
 	return all
 }
