@@ -162,8 +162,8 @@ func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.N
 		}
 		s.After += uint64(len(stretch.Entries))
 		pause := s.every
-		if time.Since(hurried) >= timing.HurryFor {
-			pause = max(pause, s.leisure)
+		if now := time.Now(); now.Sub(hurried) >= timing.HurryFor {
+			pause = max(pause, now.Truncate(s.leisure).Add(s.leisure).Sub(now)) // so that one wake-up serves all subscribers
 		}
 		select {
 		case <-time.After(pause):
