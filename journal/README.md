@@ -123,6 +123,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [flat](flat.md) | How does a commit allocate nothing, and what do sessions without pointers gain? |
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [mirror](mirror.md) | Why do twelve nodes cost more than three, and should a gateway take every write? |
+| | [routes](routes.md) | What do listings, S3, searches, large shards and backups cost, and which gap was worst? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
 | | [few-servers](few-servers.md), [many-servers](many-servers.md) | How few separate servers carry the peak, and does the rate grow with their number? |
 | | [fleet-target](fleet-target.md) | What does a real fleet look like, and what did it cost on one machine? |

@@ -94,3 +94,10 @@ In it `mallocgc` fell from 5.7% of the profile to 4.3%, and marking from 1.1% to
 
 About 35 KB of garbage are left for each attempt, on three nodes together. The largest parts are frames as they arrive (17%), events that replicas keep undecoded (11%), and Raft's copies of an entry (12%).
 Reusing arriving frames would save about 1% of the CPU. It was not built, since a handler that kept a slice of one would then store another's bytes.
+
+## Room for garbage beside a full arena
+
+At the published scale the shards take 3.1 GB, and a node's live heap is 0.8 GB. The heap was given as much again for garbage, which left the arena 3.2 GB at best, and less as soon as the heap grew.
+In one profile after 20 s of load the shards no longer fitted. Rebuilding them took 30 µs for each accept, 22 of that in finding their deltas in the database, while all collections took 8.
+
+Most of such a heap has no pointers, so a heap over 256 MB now gets only half as much again for its part beyond that. This gives the arena 280 MB more. It changes nothing while the arena has room, since the heap may use whatever that leaves.
