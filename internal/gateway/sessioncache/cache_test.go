@@ -24,6 +24,7 @@ type replicas struct {
 	calls  int
 	atHand bool
 	order
+	meanwhile func() // is called while a view is on its way
 }
 
 func (r *replicas) EmptyPast(replica.PastRequest) (replica.Past, bool) { return *r.past, r.atHand }

@@ -197,7 +197,10 @@ func TestAPackIsCheckedAgainIfSomeWritesWereMissed(t *testing.T) {
 }
 
 // View answers as a replica does at position 1,000,000, if the session's last event was at 101.
-func (*replicas) View(_ context.Context, q replica.ViewRequest) (*replica.View, error) {
+func (r *replicas) View(_ context.Context, q replica.ViewRequest) (*replica.View, error) {
+	if r.meanwhile != nil {
+		r.meanwhile()
+	}
 	return &replica.View{At: 1e6, KeyAt: 1e6, Unchanged: q.Known == 101}, nil
 }
 
@@ -232,5 +235,25 @@ func TestAThinkingSessionStaysAndAnEndedOneGoes(t *testing.T) {
 		if pass(5*idleFor, 8*idleFor); entriesOf(r.cache) != 0 {
 			t.Error("it has stayed")
 		}
+	})
+}
+
+func TestAConfirmationDoesNotRenewAnEntryThatHasChanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(100)
+		r.meanwhile = func() { // the entry is dropped, and begins again from an older past
+			b, tag := r.cache.table.bucketOf(agent)
+			r.cache.table.drop(b, b.find(agent, tag))
+			r.last = 0
+			r.read("plan")
+			viewOf(r.cache, agent, readgate.ID{})
+		}
+		if _, err := r.cache.Ask(t.Context(), replica.ViewRequest{Session: agent}); err != nil {
+			t.Fatal(err)
+		}
+		if v, _, _ := r.cache.View(&replica.ViewRequest{Session: agent, AtLeast: 1e6, FirstByte: time.Now()}); v != nil {
+			t.Errorf("it shows %d reads as of %d", len(v.Reads), v.At)
+		}
+		r.think()
 	})
 }

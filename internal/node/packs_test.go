@@ -1,0 +1,153 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"readgate"
+	"readgate/internal/core/record"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node/nodetest"
+)
+
+// study has the session agent read some shards through a node, and think until that has packed them.
+func (s *stage) study(node, first, end int) {
+	for i := first; i < end; i++ {
+		read(s.t, s.Nodes[node], "agent", fmt.Sprint("doc", i))
+	}
+	s.Run("sleep 600ms")
+}
+
+// onPacked plays a test in which the session agent has 200 packed reads at a node that is no member.
+func onPacked(t *testing.T, test func(s *stage, home, other int)) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		leader, a, b := s.roles()
+		home := slices.IndexFunc(s.all(), func(n int) bool { return n != leader && n != a && n != b })
+		s.study(home, 0, 200)
+		s.on(home, "agent put plan 0 key=first => accepted v1", think)
+		test(s, home, a)
+	})
+}
+
+func TestALongSessionsCommitSendsLittleMoreThanAShortOnes(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		commits := 0
+		commit := func() (bytes int) {
+			commits++
+			sent := s.measure(func() { s.on(5, fmt.Sprintf("agent put plan %d key=k%[1]d => accepted v%[1]d", commits), think) })
+			return sent[rpc.Submission].bytes + sent[rpc.Versions].bytes + sent[rpc.View].bytes + sent[rpc.Pasts].bytes
+		}
+		s.study(5, 0, 8)
+		commit()
+		short := commit()
+		s.study(5, 8, 3000)
+		for range 3 { // which log the pack, and give the leader its hashes
+			commit()
+		}
+		if long := commit(); long > 2*short {
+			s.t.Errorf("it sent %d bytes with 8 reads, and %d with 3,000", short, long)
+		}
+	})
+}
+
+func TestAPackedReadRejectsOnceItIsStale(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		s.on(other, "owner put doc7 1 => accepted v2", think, think)
+		s.on(home, "agent put plan 1 key=a => stale_read doc7:v0>v2", think)
+		s.study(home, 200, 400) // which makes a new pack
+		s.on(home, "agent put plan 1 key=b => stale_read doc7:v0>v2", "agent get doc7 => v2 1", think)
+		s.on(home, "agent put doc7 2 key=c => accepted v3", think)
+		s.study(home, 400, 700)
+		s.on(home, "agent put doc7 3 key=d => accepted v4")
+	})
+}
+
+func TestAPackedReadMeetsAWriteAfterItsGatewayHasChecked(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		mend := s.lose(rpc.Stage, home, anyNode)
+		commit := s.begin(home, "agent put plan LONG key=k")
+		s.on(other, "owner put doc7 1 => accepted v2")
+		mend()
+		s.expect(commit, "stale_read doc7:v0>v2")
+	})
+}
+
+func TestAPackOutlastsItsLeader(t *testing.T) {
+	onPacked(t, func(s *stage, home, _ int) {
+		leader := s.Leader()
+		s.Stop(leader)
+		s.restart(leader)
+		s.Run("sleep 600ms")
+		sent := s.measure(func() { s.on(home, "agent put plan 1 key=a => accepted v2") })
+		if sent[rpc.Versions].frames+sent[rpc.Pasts].frames > 0 || sent[rpc.View].bytes > 500 {
+			s.t.Errorf("it sent %v", sent)
+		}
+	})
+}
+
+func TestAPackIsCheckedAgainAfterWritesThatItsGatewayCannotHearOf(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		leader, a, b := s.roles()
+		mend := s.lose(rpc.Submission, home, anyNode)
+		s.on(other, "owner put doc7 1 => accepted v2", "sleep 30s")
+		s.Kill(leader, a, b)
+		mend()
+		s.restart(leader, a, b)
+		for i := range 3 {
+			s.on(home, think, think, fmt.Sprintf("agent put plan 1 key=k%d => stale_read doc7:v0>v2", i))
+		}
+	})
+}
+
+func TestADraftedViewIsNotConfirmedIfItLacksARead(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		s.on(other, "agent get spec => v0 absent", "owner put spec 1 => accepted v2", think)
+		s.on(home, "agent put plan 1 key=a => stale_read spec:v0>v2")
+	})
+}
+
+func TestAPastIsPackedOnlyAsFarAsItIsCurrent(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		s.on(other, "owner put doc7 1 => accepted v2")
+		s.study(other, 200, 210) // its node has heard of no write so far
+		s.on(other, "agent put plan 1 key=a => stale_read doc7:v0>v2")
+	})
+}
+
+func TestTheRecordHasEveryPackedRead(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		want := map[readgate.Position][]record.Read{}
+		commit := func(line string) {
+			state, err := s.Nodes[other].Gateway().Session(s.t.Context(), "agent")
+			s.must(err)
+			s.on(home, line, think)
+			commits := s.recorded(other, record.Query{}).Commits
+			at := commits[len(commits)-1].Position
+			for _, r := range state.Reads {
+				want[at] = append(want[at], record.Read{Read: r.Read})
+			}
+		}
+		commit("agent put doc7 1 key=a => accepted v2")
+		s.study(home, 200, 205)
+		commit("agent put doc7 2 key=b => accepted v3")
+		s.study(home, 205, 400)
+		commit("agent put doc300 1 key=c => accepted v4")
+		commit("agent put plan 1 key=d => accepted v5")
+		for _, c := range s.recorded(other, record.Query{ReadSets: true}).Commits[1:] {
+			if c.ReadSet == nil || !slices.Equal(c.ReadSet.Reads, want[c.Position]) {
+				s.t.Errorf("commit %d has %v in place of %v", c.Position, c.ReadSet, want[c.Position])
+			}
+		}
+	})
+}
+
+func TestALargeSetOfLooseReadsMeetsAWriteThatItsGatewayHasHeardOf(t *testing.T) {
+	onPacked(t, func(s *stage, home, other int) {
+		for i := range 100 { // a shard with two records is never packed
+			s.on(home, fmt.Sprintf("agent head note%d => v0 absent", i), fmt.Sprintf("agent get note%d => v0 absent", i))
+		}
+		s.on(other, "owner put note7 1 => accepted v2", think, think)
+		s.on(home, "agent put plan 1 key=a => stale_read note7:v0>v2")
+	})
+}
