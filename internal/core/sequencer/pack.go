@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -90,6 +91,7 @@ func (s *Sequencer) checkPack(c *evidence) (proved, kept bool) {
 		return true, false
 	}
 	hashes, kept := s.packs.hashesOf(c.session.tag.Head, c.pack)
+	prefetch.Slice(hashes)
 	return len(hashes) > 0 && s.recent.spares(c.pack.Since, func(w *recentWrite) bool {
 		i, found := hashes.Find(event.HashOfHead(w.shard.Head))
 		//sim:plant unchecked-pack false

@@ -115,16 +115,19 @@ func TestALongThinkOutlastsTheWindowOfKeys(t *testing.T) {
 	}
 }
 
-// BenchmarkPack times the leader's decoding and checking of 9,000 reads whose hashes it keeps, 200 writes after the gateway's own check.
+// BenchmarkPack times the leader's decoding and checking of 1,000 reads whose hashes it keeps among many, 100 writes after the gateway's own check.
 func BenchmarkPack(b *testing.B) {
-	s := openSequencer(1 << 20)
-	p := packOf(0, 9000)
-	claimPack(b, s, 0, p)
-	for n := range 200 {
-		writeShard(b, s, 9000+n)
+	s := openSequencer(1 << 22)
+	p, all := packOf(0, 1000), make([]*Split, 12_000)
+	for session := range all {
+		claimPack(b, s, session, p)
+		all[session] = splitOf(&Op{Commit: &Commit{Session: Check{Subject: id(session)}, Fenced: true, Pack: &Pack{ID: p.ID}}})
 	}
-	ops := splitOf(&Op{Commit: &Commit{Session: Check{Subject: id(0)}, Fenced: true, Key: Check{AsOf: s.Position()}, Pack: &Pack{ID: p.ID}}})
-	for b.Loop() {
+	for n := range 100 {
+		writeShard(b, s, 1000+n)
+	}
+	for i := 0; b.Loop(); i++ {
+		ops := all[i*7919%len(all)]
 		if r := resultsOf(b, ops, s.Order(decode(ops), false))[0]; r.Status != Placed {
 			b.Fatal(r)
 		}

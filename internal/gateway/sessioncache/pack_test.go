@@ -3,6 +3,7 @@ package sessioncache
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -256,4 +257,35 @@ func TestAConfirmationDoesNotRenewAnEntryThatHasChanged(t *testing.T) {
 		}
 		r.think()
 	})
+}
+
+// BenchmarkCheck times one commit's look at its packed reads, with a node's default memory and many other sessions.
+func BenchmarkCheck(b *testing.B) {
+	const written = 240_000 // in 30 s at the peak
+	w := writes{buckets: make([][slotsPerBucket]uint64, 330_000), through: written}
+	for at := range readgate.Position(written) {
+		w.note(write{event.ShardHash(rand.Uint32()), at + 1})
+	}
+	for _, reads := range []int{1000, 9000} {
+		sessions := make([]event.ShardHashes, 500)
+		for i := range sessions {
+			for n := range uint64(reads) {
+				sessions[i] = sessions[i].Append(event.ShardHash((n<<32 + rand.Uint64N(1<<32)) / uint64(reads)))
+			}
+		}
+		for _, since := range []readgate.Position{written, 800} {
+			b.Run(fmt.Sprint(reads, " reads, ", since, " writes"), func(b *testing.B) {
+				found := 0
+				for i := 0; b.Loop(); i++ {
+					hashes := sessions[i%len(sessions)]
+					for hash := range w.among(hashes, written-since) {
+						if _, has := hashes.Find(hash); has {
+							found++
+						}
+					}
+				}
+				b.ReportMetric(float64(found)/float64(b.N), "needless/op")
+			})
+		}
+	}
 }

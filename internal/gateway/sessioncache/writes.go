@@ -122,6 +122,9 @@ func (w *writes) among(hashes event.ShardHashes, since readgate.Position) iter.S
 	return func(yield func(event.ShardHash) bool) {
 		later := w.latest[sort.Search(len(w.latest), func(i int) bool { return w.latest[i].at > since }):]
 		if since >= w.latestAfter && len(later) < hashes.Len() {
+			if len(later) > hashes.Len()/128 { // their searches would wait for most of it, line by line
+				prefetch.Slice(hashes)
+			}
 			for _, written := range later {
 				if !yield(written.hash) {
 					return
