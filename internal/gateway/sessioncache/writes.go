@@ -3,6 +3,7 @@ package sessioncache
 import (
 	"iter"
 	"math/bits"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -77,7 +78,8 @@ func (w *writes) add(told *sequencer.Writes) (n int, err error) {
 
 func (w *writes) note(next write) {
 	if half := maxLatest / 2; len(w.latest) == maxLatest {
-		w.latestAfter, w.latest = w.latest[half-1].at, w.latest[:copy(w.latest, w.latest[half:])]
+		w.latestAfter = w.latest[half-1].at
+		w.latest = slices.Delete(w.latest, 0, half)
 	}
 	w.latest = append(w.latest, next)
 	b, end := w.bucketOf(next.hash), uint64(next.hash)%(1<<hashBits)
