@@ -46,6 +46,17 @@ A wrong guess: that a node which is no member has no log to wait for. Its empty 
 Three real nodes, of which one was killed before the purge and started again 26 s after it. The two others had no trace in their blobs or databases within 10 s.
 Their logs kept the password for the absent node. No file of any node had it 25 s after that node's return.
 
+Under 1,080 accepts a second on three nodes and eight cores of their own, each node had 32 MB of database and 322 MB of blobs. All three were wiped 36 s after the purge.
+That is one run, and a database a hundred times as large was not tried.
+
+| the p99, in ms | the 35 s before | the 45 s with the wipe | the 35 s after |
+|---|---|---|---|
+| of a read | 7.6 | 11.0 | 10.2 |
+| of a commit | 10.2 | 13.4 | 11.9 |
+
+A continuous backup that had yet to copy a purged version got a gap, and took a new base by itself. We left it so: the alternative is to copy the secret after its purge.
+A cluster that was restored from it then wiped itself for nothing, so backups now leave the system shard out.
+
 ## What is left
 - The trash's entries have no index, so they are found by a pass over all names and purged in commits of their own. If the node dies in between, the command fails and has to be run again.
 - A session that has merged a PUT into a declared shard keeps its own changes until it is reset or pruned. They are never shown.

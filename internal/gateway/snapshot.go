@@ -52,7 +52,7 @@ func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (
 	return shards, bytes, err
 }
 
-// EachShard calls visit on the shards that match, system shards included but for readgate.SignersShard, from
+// EachShard calls visit on the shards that match, system shards included but for those that stay in the cluster, from
 // many goroutines. Those that had been deleted come too, and do not exist.
 func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool, visit func(string, readgate.Document) error) error {
 	return s.eachEntry(ctx, match, func(ctx context.Context, e replica.Entry) error {
@@ -102,7 +102,7 @@ func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit
 			return false, err
 		}
 		for _, e := range page.Entries {
-			if err == nil && e.Shard != readgate.SignersShard && match(e.Shard) {
+			if err == nil && !readgate.StaysInCluster(e.Shard) && match(e.Shard) {
 				err = visit(ctx, e)
 			}
 		}

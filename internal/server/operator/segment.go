@@ -105,7 +105,7 @@ func (o *routes) pageAfter(ctx context.Context, q SegmentQuery, now Lineage) (he
 		return header, nil, err
 	}
 	for i, c := range page.Commits {
-		page.Commits[i].Writes = slices.DeleteFunc(c.Writes, func(w record.Write) bool { return backups.Owns(w.Shard) || w.Shard == readgate.SignersShard })
+		page.Commits[i].Writes = slices.DeleteFunc(c.Writes, func(w record.Write) bool { return backups.Owns(w.Shard) || readgate.StaysInCluster(w.Shard) })
 	}
 	return archive.Header{
 		ID: now.ID, Position: page.Through, WallMillis: now.Time.UnixMilli(), Partitions: len(o.Directory.Map().Partitions),
