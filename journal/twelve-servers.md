@@ -20,3 +20,25 @@ These limits were set before the first run. One node is dead and another stutter
 
 Agents take 1 GB/s, and [such machines' links](few-servers.md#why) have carried 65 to 201 MB/s each. So plain downloads are timed first.
 If the slowest gateway carries less than one and a half times its share, the hour uses documents of 2 to 4 KB, and says nothing about links.
+
+## The machines
+The members had 4 cores and 16 GiB, the gateways 8 and 32, and the agents' machines 4 and 16. They were virtual, and their hosts took up to two cores from each. Round trips were 1 to 5 ms between any two, in one zone or not.
+Plain downloads from seven gateways at once ran at 440 to 750 MB/s each, so the documents had their full size.
+
+A process there may have only 20,000 open files, and that limit could not be raised. So the agents of one machine shared a pool of connections to each node. **250,000 connections were not tested.**
+
+## The first run: a collapse
+The build was "Keep the witness within its size". It had passed at 7% of the size on one machine. The agents start over 300 s, which makes 1,000 forks a second.
+
+| seconds | what happened |
+|---|---|
+| to 190 | 5,400 attempts a second were reached. An attempt took 74 KB between nodes, most of it for forks, and the leader sent 107 MB/s. |
+| 195 to 205 | The replicas fell behind the log, and nothing slowed the forks. Gateways stopped being ready, so their agents went to the three members. |
+| from 225 | The members spent half of their CPU on TLS handshakes, and there was an election every 5 to 10 s. |
+| from 245 | Fewer than 30 attempts a second were made. Each agent that gave up began a new session, so the cluster refused 650 forks for each attempt. |
+| 420 | We stopped the agents, and the cluster was well within 20 s. |
+
+A commit whose session was in no cache asked for each of its 1,000 heads on a goroutine of its own. One member had 37,000 of those waiting for one lock.
+`/metrics` also failed on any node that had both led and followed, since two kinds of message had one name.
+
+**The wrong guess** was that a run at 7% with the same share of forks would show this. It has the same costs for each attempt, but 7% of the log's bytes, and the log is what all nodes share.
