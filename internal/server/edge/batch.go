@@ -56,6 +56,11 @@ type work struct {
 	received queue[readyConn] // its first bytes are in the inbox
 	inbox    http1.Inbox
 	in       [batchStates]queue[*Exchange]
+
+	// Judging a commit takes as long as beginning ten reads, and the leader waits for every node's. So
+	// writes are put off until the round has left, and go with the next. They wait in one of these.
+	putOff queue[readyConn] // in the inbox
+	writes *batch           // which has taken that over
 }
 
 func (s *Server) newBatch() any {
@@ -98,9 +103,14 @@ func (b *batch) Serve() {
 		switch {
 		case b.answer():
 		case !b.in[joined].empty():
-			if b.order() { // which puts the requests on a majority of disks, and then has Serve called again
+			writes := b.writes
+			if b.writes = nil; b.order() { // which puts the requests on a majority of disks, and then has Serve called again
+				if writes != nil {
+					writes.Serve()
+				}
 				return
 			}
+			writes.start()
 		case !b.in[overdue].empty():
 			b.recordAgain()
 		default:
@@ -114,15 +124,51 @@ func (b *batch) Serve() {
 
 // begin takes each request as far as it can go without the sequencer.
 func (b *batch) begin() {
-	for !b.ready.empty() || !b.received.empty() {
+	for b.unparsed() {
 		b.receive()
 		b.receivedAt = time.Now()
 		for c := range b.received.drain() {
-			b.parse(c) // check its rights, and add its read to the round
+			if b.polled && looksLikeWrite(c.Received()) {
+				b.putOff.push(c)
+			} else {
+				b.parse(c) // check its rights, and add its read to the round
+			}
+		}
+		b.handOnWrites()
+		for c := range b.putOff.drain() {
+			b.parse(c)
 		}
 		b.inbox.Empty()
 	}
 	b.each(returning, (*batch).resume)
+}
+
+// looksLikeWrite takes the first bytes of a request. A wrong guess costs only time.
+func looksLikeWrite(input []byte) bool {
+	if bytes.HasPrefix(input, []byte("GET ")) || bytes.HasPrefix(input, []byte("HEAD ")) {
+		return false
+	}
+	line, _, _ := bytes.Cut(input, []byte("\n"))
+	return bytes.Contains(line, []byte(ShardsPath))
+}
+
+// handOnWrites gives the requests that have been put off a batch of their own, if there is a round that they would hold up.
+func (b *batch) handOnWrites() {
+	if b.putOff.empty() || b.in[joined].empty() {
+		return
+	}
+	//sim:probe writes put off
+	b.writes.start()
+	own := b.server.batches.Get().(*batch)
+	own.received, b.putOff, own.inbox, b.inbox = b.putOff, own.received, b.inbox, own.inbox
+	own.polled, b.writes = false, own
+}
+
+// start has another goroutine serve a batch, unless it is nil.
+func (b *batch) start() {
+	if b != nil {
+		b.wake()
+	}
 }
 
 // order starts the round of the requests that have joined, and reports whether the batch is now waiting
@@ -368,5 +414,7 @@ func (w *work) idle() bool {
 			return false
 		}
 	}
-	return w.ready.empty() && w.received.empty()
+	return !w.unparsed()
 }
+
+func (w *work) unparsed() bool { return !w.ready.empty() || !w.received.empty() || !w.putOff.empty() }

@@ -3,7 +3,7 @@ package http1
 import "sync"
 
 // inboxBytes holds a batch of usual requests, besides the room that each Receive must find.
-const inboxBytes = 64 << 10
+const inboxBytes = 256 << 10
 
 var spareInboxes = sync.Pool{New: func() any { return new([inboxBytes]byte) }}
 

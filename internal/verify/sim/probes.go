@@ -31,6 +31,7 @@ var probes = []string{
 	"blob staged again",
 	"read older than the window",
 	"request left a batch of several",
+	"writes put off",
 	"commit was parked",
 	"delivery proved",
 	"answer taken back",
