@@ -62,7 +62,7 @@ func (w *world) checkStudied(commit *record.Commit) {
 	for _, shard := range w.studied[commit.Position] {
 		found := 0
 		for _, r := range commit.ReadSet.Reads {
-			if r.Name == shard {
+			if r.Subject == (readgate.Subject{Name: shard}) {
 				found++
 			}
 		}
