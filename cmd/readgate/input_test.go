@@ -74,6 +74,8 @@ func TestAValueThatCouldBeMisreadIsRefused(t *testing.T) {
 	}
 	t.Setenv("READGATE_URL", "nowhere")
 	typeIn(t, "", "plain decimal", "cluster", "join", "--id", "010")
+	typeIn(t, "", "plain decimal", "swarm", "review", "none", "--except-nodes", "10,011")
+	typeIn(t, "", "no such file", "swarm", "review", "none", "--except-nodes", "10,11")
 	typeIn(t, "", "plain decimal", "rm", "plan", "--if-version", "0x10")
 	typeIn(t, "", "--url is empty", "rm", "plan", "--url", "")
 	typeIn(t, "", "--token is empty", "rm", "plan", "--token", "")

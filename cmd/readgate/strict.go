@@ -43,8 +43,10 @@ type amountValue struct {
 var decimal = regexp.MustCompile(`^(0|-?[1-9][0-9_]*)$`)
 
 func (a amountValue) Set(text string) error {
-	if a.Type() != "duration" && !decimal.MatchString(text) {
-		return errors.New("write a plain decimal number, with no leading zeros")
+	for number := range strings.SplitSeq(text, ",") { // a flag may take a list
+		if a.Type() != "duration" && !decimal.MatchString(number) {
+			return errors.New("write a plain decimal number, with no leading zeros")
+		}
 	}
 	if err := a.Value.Set(text); err != nil {
 		return err

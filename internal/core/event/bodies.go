@@ -426,6 +426,8 @@ type Prune struct {
 	Idle readgate.Position
 	// All is set if the log may have lost reads, so that even a session with none is pruned.
 	All bool
+	// Marked has the sequencer take note of Idle, so that it can tell gateways which sessions were spared. It needs version 9.
+	Marked bool
 }
 
 // Fields implements wire.Message.
@@ -433,6 +435,9 @@ func (p *Prune) Fields(c *wire.Codec) {
 	wire.Int(c, &p.Idle)
 	if c.Added(1, p.All) {
 		c.Bool(&p.All)
+	}
+	if c.Added(2, p.Marked) {
+		c.Bool(&p.Marked)
 	}
 }
 

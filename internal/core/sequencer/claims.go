@@ -55,7 +55,12 @@ type mark struct {
 	owner     bundle.Tag
 	// names are those of a revision's shard and session, as its body begins with them.
 	names []byte
+	// idle is that of a cutoff which is Marked, or 0.
+	idle readgate.Position
 }
+
+// markedCutoff is the kind under which a mark with an idle position is coded. No event has it.
+const markedCutoff event.Kind = 127
 
 // A claimCodec codes the claims of operations, one after the other. It gives each position by its distance from the one before.
 type claimCodec struct {
@@ -175,7 +180,19 @@ func (c *claimCodec) check(k *check) {
 
 func (c *claimCodec) mark(m *mark) {
 	w := &c.Codec
-	switch wire.Int(w, &m.kind); {
+	kind := m.kind
+	if m.idle != 0 {
+		kind = markedCutoff
+	}
+	if wire.Int(w, &kind); c.Reading() {
+		m.kind, m.idle = kind, 0
+	}
+	switch {
+	case kind == markedCutoff:
+		if wire.Int(w, &m.idle); c.Reading() {
+			m.kind = event.KindPrune
+		}
+		m.owner.ShortFields(w)
 	case m.kind == event.KindRevision:
 		m.owner.Fields(w)
 		c.Bytes(&m.names)

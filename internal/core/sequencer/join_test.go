@@ -282,7 +282,7 @@ func TestANewLeaderKnowsEnoughOfSessions(t *testing.T) {
 func TestDividedResultsAreThoseOfTheWhole(t *testing.T) {
 	all := []Result{
 		{Position: 8, Version: 3, Replaceable: true, Decided: 2}, {Status: Moved, Position: 8, Moved: []int{1, 4}},
-		{Position: 9, Link: Link{Previous: 8, Recent: true}}, {Position: 10, stale: []byte("stale")}, {Status: Behind, Position: 10},
+		{Position: 9, Link: Link{Previous: 8, Recent: true, Spared: 5}}, {Position: 10, stale: []byte("stale")}, {Status: Behind, Position: 10},
 	}
 	out := resultCodec{count: len(all), position: 7}
 	out.begin()

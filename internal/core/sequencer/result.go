@@ -72,7 +72,7 @@ func (c *resultCodec) result(r *Result) {
 	w := &c.Codec
 	flags := bit(r.Position > c.position, 0) | bit(r.Replaceable, 1) | bit(r.Link.Recent, 2) |
 		bit(r.Version != 0, 3) | bit(r.Decided != 0, 4) | bit(r.Link.Previous != 0, 5) | bit(r.Status != Placed || len(r.stale) > 0, 6) | bit(r.Written != nil, 7) |
-		bit(r.PackKept, 8) | bit(r.Writes != nil, 9)
+		bit(r.PackKept, 8) | bit(r.Writes != nil, 9) | bit(r.Link.Spared != 0, 10)
 	wire.Int(w, &flags)
 	c.position += readgate.Position(flags & 1)
 	r.Position, r.Renamings, r.Replaceable, r.Link.Recent = c.position, c.renamings, has(flags, 1), has(flags, 2)
@@ -88,6 +88,9 @@ func (c *resultCodec) result(r *Result) {
 	}
 	if has(flags, 5) {
 		c.earlier(&r.Link.Previous)
+	}
+	if has(flags, 10) {
+		c.earlier(&r.Link.Spared)
 	}
 	if has(flags, 6) {
 		wire.Int(w, &r.Status)

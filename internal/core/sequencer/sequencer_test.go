@@ -11,6 +11,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 )
 
 func id(n int) readgate.ID { return readgate.ShardID(fmt.Sprint(n)) }
@@ -172,6 +173,34 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 		}
 		if orderOne(t, s, op).Status == Placed {
 			t.Errorf("%s: it was placed when sent again", name)
+		}
+	}
+}
+
+func TestALinkSaysWhichSessionsACutoffHasSpared(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind       event.Kind
+		body       wire.Message
+		wantSpared bool
+	}{
+		"a cutoff":         {event.KindPrune, &event.Prune{Idle: 1, Marked: true}, true},
+		"one of version 8": {event.KindPrune, &event.Prune{Idle: 1}, false},
+		"a loss":           {event.KindPrune, &event.Prune{Idle: 1, Marked: true, All: true}, false},
+		"spent keys":       {event.KindSpent, new(event.Spent), false},
+	} {
+		s := New(0, NewWindows(64, 0), event.SentSets{})
+		s.Open(event.Header{}, threeNodes())
+		read := func(session int) Result {
+			return orderOne(t, s, &Op{Events: []event.Event{event.New(event.KindRead, id(session), new(event.Read))}})
+		}
+		read(1)
+		active := read(2).Position
+		pruned := orderOne(t, s, &Op{Events: []event.Event{event.New(c.kind, id(0), c.body)}}).Position
+		if idle := read(1).Link; idle != (Link{Previous: pruned, Recent: true}) {
+			t.Errorf("%s: the idle session gets %+v", name, idle)
+		}
+		if link := read(2).Link; link.Previous != pruned || (link.Spared == active) != c.wantSpared {
+			t.Errorf("%s: the active session gets %+v", name, link)
 		}
 	}
 }

@@ -66,6 +66,9 @@ type Link struct {
 	Previous readgate.Position
 	// Recent is set if the window had an earlier event of the session. It is only a hint.
 	Recent bool
+	// Spared, unless it is 0, can stand for Previous if the session's own last event was just there. Only cutoffs have come
+	// since, and they did not reach so far. The sequencer cannot tell by itself, since sessions may share a tag.
+	Spared readgate.Position
 }
 
 // SessionHorizon returns the oldest position from which a view of an idle session can be confirmed.
@@ -74,9 +77,13 @@ func (s *Sequencer) SessionHorizon() readgate.Position { return s.sessions.horiz
 // placeInSession takes an operation's event of a session, and adds to its result what that session's past shows.
 func (s *Sequencer) placeInSession(o *claims, m *mark, r *Result) {
 	p, at := s.pastOf(m.owner), s.position
-	r.Link = Link{p.linked, p.recent}
+	r.Link = Link{Previous: p.linked, Recent: p.recent}
 	//sim:plant kept-view-outlives-prune skip
 	r.Link.Previous = max(p.linked, s.pruned[m.owner.Partition(s.partitions)])
+	//sim:plant cutoff-spares-every-session true 2
+	if r.Link.Previous > p.linked && p.linked > s.idle[m.owner.Partition(s.partitions)] && p.recent {
+		r.Link.Spared = p.linked
+	}
 	if c := o.commit; c != nil {
 		// A decision since the commit's view may have marked reads that it does not retire.
 		p.emptied, p.decided = c.retires && p.decided <= c.session.asOf, at

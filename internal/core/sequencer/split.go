@@ -106,6 +106,11 @@ func markOf(e *event.Event) mark {
 	switch e.Kind {
 	case event.KindRevision:
 		m.names = event.RevisionNames(e.Body)
+	case event.KindPrune:
+		var prune event.Prune
+		if wire.Unmarshal(e.Body, &prune) == nil && prune.Marked && !prune.All {
+			m.idle = prune.Idle
+		}
 	case event.KindBroken, event.KindLate:
 		var receipt event.Receipt
 		if wire.Unmarshal(e.Body, &receipt) == nil {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"readgate"
@@ -18,7 +19,8 @@ type Windows struct {
 	sessions *window[pastNote]
 	recent   recentWrites
 	// pruned has each partition's last event that may have changed any of its sessions: a prune, or the end of some keys or epochs.
-	pruned [cluster.MaxPartitions]readgate.Position
+	// All of them have spared each session that had an event after the partition's idle position.
+	pruned, idle [cluster.MaxPartitions]readgate.Position
 	// aging is a stamp that has yet to become timing.ActivityKept old, and aged the position of the last that did.
 	aging cluster.Stamp
 	aged  readgate.Position
@@ -184,7 +186,8 @@ func (w *Windows) placeOutsideSessions(m *mark, at readgate.Position, partition 
 	case event.KindRevision:
 		w.recent.add(m, at)
 	case event.KindPrune, event.KindSpent:
-		w.pruned[uint(partition)%cluster.MaxPartitions] = at
+		number := uint(partition) % cluster.MaxPartitions
+		w.pruned[number], w.idle[number] = at, max(w.idle[number], cmp.Or(m.idle, at))
 	}
 }
 

@@ -175,3 +175,24 @@ func TestSessionsThatAreTooLargeAreNotFetchedAgainAndAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEntryOutlastsACutoffOnlyIfItsOwnEventWasSpared(t *testing.T) {
+	// The past is as of 15, where another session with the same tag may have had an event.
+	for spared, wantView := range map[readgate.Position]bool{10: true, 15: false, 0: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, state := emptyAt(15), new(session.State)
+			state.Read(&event.Header{MaxReads: 10}, 10, 0, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}}})
+			r.past.State = wire.Marshal(state)
+			cache := r.cache(1 << 20)
+			placeRead(cache, agent, 10, 0)
+			awaitFetch()
+			time.Sleep(time.Minute)
+			e := event.New(event.KindRead, agent, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: "spec"}}})
+			e.Position = 30
+			cache.Placed(&event.Header{MaxReads: 10}, &e, sequencer.Link{Previous: 20, Recent: true, Spared: spared})
+			if view := viewOf(cache, agent, readgate.ID{}); (view != nil) != wantView {
+				t.Errorf("with the event at %d spared, it shows %+v", spared, view)
+			}
+		})
+	}
+}

@@ -75,6 +75,13 @@ func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done
 	if ev.Position <= e.at {
 		return false // the past had it
 	}
+	if link.Spared != 0 {
+		//sim:plant shared-tag-spares-a-session true 2
+		if e.catchUp(); e.hasPast && e.state.LastEvent() == link.Spared {
+			//sim:probe kept view outlasted a cutoff
+			link.Previous = link.Spared
+		}
+	}
 	if link.Previous > e.last || !e.hasPast && e.last == 0 {
 		e.noteGap(link)
 	}

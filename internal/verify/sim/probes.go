@@ -10,6 +10,7 @@ var probes = []string{
 	"arrival in doubt",
 	"commit judged by a kept view",
 	"kept view missed an event",
+	"kept view outlasted a cutoff",
 	"kept views evicted",
 	"read set logged as a difference",
 	"read set made from a difference",

@@ -141,6 +141,8 @@ var scripted = map[string]string{
 	"record-names-an-older-pack":            "node TestTheRecordHasEveryPackedRead",
 	"stale-draft-confirmed":                 "node TestADraftedViewIsNotConfirmedIfItLacksARead",
 	"confirmation-outlives-its-entry":       "gateway/sessioncache TestAConfirmationDoesNotRenewAnEntryThatHasChanged",
+	"cutoff-spares-every-session":           "node TestKeptViewLearnsThatItsSessionWasPruned",
+	"shared-tag-spares-a-session":           "gateway/sessioncache TestAnEntryOutlastsACutoffOnlyIfItsOwnEventWasSpared",
 	"kept-view-outlives-prune":              "node TestKeptViewLearnsThatItsSessionWasPruned",
 	"expired-history-kept":                  "node TestOldVersionsAreKeptForTheRetentionWhileTheDiskHasRoom",
 	"early-sweep":                           "node TestOrphanBlobsAreSweptAndNamedOnesKept",
