@@ -21,9 +21,13 @@ func (s scrape) waste(recent waste.Report) {
 			kind = "listing"
 		}
 		s.gauge("shard_wasted_attempts", "Those that name this shard or listing, for the ten that have most.", int64(shard.Wasted), "name", shard.Name, "kind", kind)
+		shares := map[waste.Remedy]float64{} // a remedy may be advised twice, and a series that came twice would fail the whole scrape
 		for _, a := range shard.Advice {
-			advice := describe("shard_waste_advice", "The share of those that speak for this remedy.", "name", shard.Name, "kind", kind, "remedy", string(a.Remedy))
-			s <- prometheus.MustNewConstMetric(advice, prometheus.GaugeValue, a.Share)
+			shares[a.Remedy] = max(shares[a.Remedy], a.Share)
+		}
+		for remedy, share := range shares {
+			advice := describe("shard_waste_advice", "The share of those that speak for this remedy.", "name", shard.Name, "kind", kind, "remedy", string(remedy))
+			s <- prometheus.MustNewConstMetric(advice, prometheus.GaugeValue, share)
 		}
 	}
 }
