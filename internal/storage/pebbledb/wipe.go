@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -30,6 +31,7 @@ func (w *Wiper) Attach(options *pebble.Options) *pebble.Options {
 	usual := options.Experimental.ValueSeparationPolicy
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		policy := usual()
+		policy.RewriteMinimumAge = math.MinInt64 // a file from before the clock went back is younger than 0
 		if w.wiping.Load() {
 			policy.TargetGarbageRatio = 0
 		}
