@@ -74,3 +74,41 @@ I first meant to let a replica answer a stake without decoding the session. But 
 
 I expected the disk to halve, but Pebble's compression had found most of that. What halves is what crosses the network: a fork's event, a past that a gateway fetches, and a rebuild.
 A first version allocated each name as it read it, and cost a fifth more CPU.
+
+### With packs and the canvass
+
+Gateways then kept long sessions in packs, within a quarter of their memory, and the leader canvassed in place of a roll call. With seven cores, one run kept the limits in all five windows.
+
+| | first run | with those |
+|---|---|---|
+| the others' p99 in a window, reads | 110–4,189 ms | 14–40 ms |
+| commits | 332–4,718 ms | 90–139 ms |
+| between nodes, for each attempt | 158 KB | 59 KB, of which 12 were the rebuild |
+| CPU for each accept | 10.9 ms, on full cores | 9.4 ms |
+
+The commits' p99 is the stutter: each commit waits for what every live node knows. The CPU is that of 85 writes to other nodes for each attempt, since so light a load batches nothing.
+Three nodes at 2,236 attempts a second, with the same agents thinking a quarter as long, took 1.5 ms and 11 KB for each attempt. That is the better guide to a busy server.
+
+The check of 2.6 million requests took 0.7 GB with `GOGC=25`, of which 165 bytes grow with each request. So an eighth of the hour should take about 7 GB.
+
+### A prune voided every cached session
+
+A run of minutes never reaches the budget for sessions. So I tried six nodes at 1,400 attempts a second, with sessions that end after 12 tasks and a budget of 260 or 300 MiB.
+The leader treated a cutoff as an event of every session in its partition, since it did not know which were idle. So each cached session was loaded by a replica, sent, packed and logged again, all within one think time.
+
+| build, one run each | read p99 in windows of 5 s once pruning had begun, ms | commit p99 |
+|---|---|---|
+| before | 346 and rising to 37,000, with no recovery in 45 s | 247 and rising to 33,000 |
+| a replica confirms a commit's cached view, without loading the session | 28, 40, 51, 70 | 50, 70, 99, 157 |
+| **also, the leader names the last event of a session that the cutoff has spared** | 23, 28, 28, 32 | 44, 50, 56, 63 |
+
+The last two runs ended 20 s into the pruning. The start of pruning is inferred from the sessions' size and the waits, since nodes do not log it. In the last run, the first half minute had p99s of up to 88 ms with no pruning, while other work loaded the machine.
+
+The confirmation helps only a session whose next event is a commit. One that reads first still saw a gap. For those there were two options:
+
+| option | verdict |
+|---|---|
+| The leader leaves the cutoff out of the link if its window shows a later event. | Unsound. Two sessions can share a tag, and the event may be the other's. |
+| **The leader names that event, and the gateway checks that it is its session's own last one.** | Chosen. It costs one position in one result, and no call. |
+
+The first commit after a cutoff is still sent back once, for a replica's confirmation. That doubles the median commit for one think time.
