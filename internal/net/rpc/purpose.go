@@ -87,11 +87,11 @@ var kindNames = map[Kind]string{
 	RollCall:       "roll_call",
 	Tally:          "tally",
 	Canvass:        "canvass",
-	Declare:        "canvass",
+	Declare:        "declare",
 	Plea:           "plea",
 	Tokens:         "tokens",
 	Places:         "places",
 	Consult:        "consult",
 	Deal:           "deal",
-	Undeal:         "deal",
+	Undeal:         "undeal",
 }

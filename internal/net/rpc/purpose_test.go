@@ -13,3 +13,18 @@ func TestAFramesFirstByteNamesItsPurpose(t *testing.T) {
 		}
 	}
 }
+
+// A node that had sent two kinds with one name could show no metrics at all.
+func TestPurposesAreDistinct(t *testing.T) {
+	seen := map[string]int{}
+	for i := range 256 {
+		if Kind(i) == Heartbeat|reply { // a heartbeat is no call
+			continue
+		}
+		purpose := Purpose(byte(i))
+		if other, found := seen[purpose]; found {
+			t.Errorf("the kinds %d and %d are both called %s", other, i, purpose)
+		}
+		seen[purpose] = i
+	}
+}
