@@ -60,3 +60,20 @@ This run had the full scale, 12 cores for the nodes, and load 3.2.
 | a tick of 3.5 ms, with ten cores for each node in place of six | 149,000 | 65.4 | 10.8 / 19.3 |
 
 So a node that fills a batch within 2 ms keeps its tick to that. A tick of 1 ms took 11% more CPU at this load, and reads were slower.
+
+## What is left between the socket and the round
+These are µs for each accept at the full scale, of 580 in all, beside [the flat prototype](loops.md). Calls were counted in another run, at a third of the scale.
+
+| | µs | the prototype | system calls |
+|---|---|---|---|
+| sending | 124 | 133 | 11, with the messages between nodes |
+| receiving and polling | 48 | 28 | 11 to receive, 10 to look, and 2 to poll |
+| accepting and closing | 19 | 14 | 1.4 |
+| the edge, admission and metrics | 88 | 26 | 5 questions to TCP |
+| Go's scheduler | 26 | 6 | 3.5 |
+
+The nodes made 49 calls in all. By its code the prototype makes about 24 for its agents, since it neither looks at each socket nor asks how packets came.
+Entering the kernel is only about 8 µs of that, so `io_uring` was not tried: the time is in sockets that another core touched last, and in waking the client.
+
+No function of the edge has more than 6 µs, and most have under one. We added up the steps that a second, flat path for plain GETs could skip, and got 22 µs, or 4% of an accept.
+That path would have every step of a read twice, and was not built.
