@@ -42,6 +42,9 @@ So a disk that has no room for one segment hides the content at once, and wipes 
 
 A wrong guess: that a node which is no member has no log to wait for. Its empty log has one record, which only the next replaces, so its wipe never ended. It now writes one.
 
+Another, which the simulation found: a node took the cut from the batches that it applied. One that lost its last partition during the wait heard of no more, and never finished.
+It now takes the cut from the leader's heartbeats. It also waits until no partition is in arrears, since their events are copied forward past the cut.
+
 ## What was measured
 Three real nodes, of which one was killed before the purge and started again 26 s after it. The two others had no trace in their blobs or databases within 10 s.
 Their logs kept the password for the absent node. No file of any node had it 25 s after that node's return.

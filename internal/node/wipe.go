@@ -92,7 +92,13 @@ func (w *wiper) wipe(ctx context.Context, n *Node, purged readgate.Position) err
 	}
 	uncache() // a load that was under way may have put a version back
 	// Until the cut has passed the purge, the node may be sent those entries again, as a new member or holder.
-	await("the log to be cut, which a node that is down puts off", purgeLookEvery, func() bool { return store.Cut() >= index })
+	await("the log to be cut, which a node that is down puts off", purgeLookEvery, func() bool {
+		cut, m := n.directory.Cut()
+		if m.Arrears != nil { // whose copy may have them too
+			index = max(index, m.Arrears.Last)
+		}
+		return cut >= index && m.Arrears == nil
+	})
 	//sim:plant purge-spares-log true
 	if ctx.Err() != nil {
 		return ctx.Err()

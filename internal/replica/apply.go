@@ -53,7 +53,7 @@ func (s *Store) follow(ctx context.Context) {
 // apply applies a stretch of the log to each of a cursor's replicas that has yet to, and
 // returns the stamp of its last batch.
 func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
-	index, cut := uint64(0), s.wipe.cut.Load()
+	var index uint64
 	for _, entry := range stretch.Entries {
 		if index = entry.Index; len(entry.Batch) == 0 {
 			continue
@@ -64,9 +64,8 @@ func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
 			s.Env.Fatal(pebbledb.Damaged(err))
 			return stamp
 		}
-		stamp, cut = batch.Header.Stamp, max(cut, batch.Header.Cut)
+		stamp = batch.Header.Stamp
 	}
-	s.wipe.cut.Store(cut)
 	for _, p := range at.progresses {
 		if p.index >= index {
 			continue

@@ -25,8 +25,6 @@ func WiperOf(s *Store) Wiper { return Wiper{s} }
 type wipeState struct {
 	database pebbledb.Wiper
 	erasures atomic.Int64
-	// cut is the index up to which the log may be dropped.
-	cut atomic.Uint64
 }
 
 // wipedKey follows the keys of all partitions. Its value is the position of the last purge for which the node has been wiped.
@@ -86,9 +84,6 @@ func (w Wiper) Erased(purged readgate.Position) (index uint64, _ bool) {
 	}
 	return index, true
 }
-
-// Cut returns the index up to which the members may drop the log.
-func (w Wiper) Cut() uint64 { return w.store.wipe.cut.Load() }
 
 // maybePurged reports whether a blob may have been staged for a shard that has since been purged.
 func (w Wiper) maybePurged(id blob.ID) bool {
