@@ -36,7 +36,7 @@ const (
 	// A link is Late if lateLoss of its packets are sent again. TCP mends most losses at once, and takes 200 ms over
 	// the others. Those are enough to set the p99, and too few to be timed within seconds.
 	// An idle link counts as having sent leastPackets, so that one or two losses do not make it Late.
-	lateLoss, leastPackets = 0.015, 200
+	lateLoss, leastPackets = 0.012, 200
 )
 
 // Measures are what one node has found.
