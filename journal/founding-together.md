@@ -35,10 +35,15 @@ That opened another gap, which the first run on real processes hit: a founder th
 
 The founder also dropped its first disk's log in one write, and stored the map in the next. A power cut between them lost the settings of `cluster init`, and a bare command then took the defaults. One write now does both.
 
+A node that resumed its old member ID [kept its first disk's log](bugs/first-disk-under-a-resumed-seat.md). The simulation found that later.
+
+## The old rules
+Placement, the cut, copying and the gateway each had a rule for a cluster that was still gathering its members. Only a cluster that version 8 has begun can be one, and it has no data.
+So those rules went. A node ignores such a map, which it may still meet when it replays an old log. A leader whose latest map is one stops, and says to found the cluster again.
+
 ## What is left
 - A founder that is emptied at the founding obeys a second command, if no node that it hears knows of the first. Its note does not show whether the others have gone on. Listing every node in its seeds prevents that.
 - If two of three first members are lost within the milliseconds before they have written the map, the status asks for a vouch, as after any loss of a majority.
-- The rules for a cluster that has not formed remain, for one that the last release began.
 
 ## Tests
 `TestAClusterFormsThoughAnyFirstMemberIsEmptiedAtAnyMoment` empties each of three nodes at ten moments from 0 to 3 s. The other two must accept a commit with no command and no copy of a partition.

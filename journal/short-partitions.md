@@ -19,13 +19,15 @@ We first turned down every form of keeping the events, for two reasons that were
 "Every entry's header applies to every partition": a replica uses a header only with an event, and for its position. So the copy has the entries with events, and the last header.
 
 ## The design
-Once the log is a quarter over its budget and a partition has no majority with a copy, the leader stops the cut and reads that partition's events from its own feed. They go into later entries, 256 KiB to a batch, and then the map names the copy.
+Once the log is a quarter over its budget and a partition has no majority with a copy, the leader reads that partition's events from its own feed. They go into later entries, 256 KiB to a batch, and then the map names the copy.
 From that map on, the sequencer refuses any read or commit with an event for the partition, and the cut may go as far as the copy reaches. When the log is long again, the next copy is made from the last one and the log since.
 
 A replica that returns finds the log cut, reads the copy, and goes on with the log. Once a majority has saved it, the map drops the partition from the arrears. One replica is enough to start that, since placement rebuilds from it.
 
 **A replica must not give itself up on an old map.** It learns of the cut from any member's feed, and of the copy from a heartbeat's reply. In the wrong order it would take itself for useless, and might erase its checkpoint to copy a peer's.
 It is one of the majority that the cut relied on, so one lost disk could then lose commits. We thought of a barrier, and of loading the checkpoint again later. Instead the leader's replies give the cut with the epoch of a map that is as new, and a replica acts only on that pair.
+
+The cut at first stood still during a copy. But a copy may wait for a bundle that is lost, and only the cut gets replicas past that. Now it moves as the old map allows, and a copy that it overtakes starts again.
 
 Copies do not count toward the log's bound, or a large one would refuse everybody. They are bounded by themselves: a partition adds to them only what the log held when it joined.
 

@@ -99,8 +99,6 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	case len(s.Nodes) == 0:
 		_, err := fmt.Fprintf(out, "Node %d has not found its cluster. Its log says which nodes it cannot reach. If the cluster is new, run: readgate cluster found\n", s.Node)
 		return err
-	case !s.Formed:
-		fmt.Fprintf(out, "Not serving yet: %d of %d nodes have joined.\n\n", len(s.Nodes), s.Replicas)
 	case s.Leader == cluster.NoNode:
 		fmt.Fprintf(out, "Node %d hears no leader. This is the last that it knew.\n\n", s.Node)
 	case s.Restoring:
@@ -243,7 +241,7 @@ func printReasons(out io.Writer, reasons node.Reasons) {
 		if r.Code == node.WitnessDown && reasons[:i].Has(r.Code) { // every node that serves agents has much the same to say
 			continue
 		}
-		if !slices.Contains(lines, r.Text) && !slices.Contains([]node.ReasonCode{node.NotFormed, node.AwaitsRestore, node.InQuarantine}, r.Code) {
+		if !slices.Contains(lines, r.Text) && !slices.Contains([]node.ReasonCode{node.AwaitsRestore, node.InQuarantine}, r.Code) {
 			lines = append(lines, r.Text)
 		}
 	}

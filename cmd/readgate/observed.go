@@ -149,7 +149,7 @@ func printObserving(ctx context.Context, out io.Writer, client *admin.Client, s 
 		fmt.Fprint(out, observeWarning, "\n\n")
 		return
 	}
-	if s.Leader == cluster.NoNode || !s.Formed {
+	if s.Leader == cluster.NoNode {
 		return // the tokens cannot be read, and no commit is applied
 	}
 	var list adminapi.TokenList

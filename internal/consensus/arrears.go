@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 )
 
@@ -18,7 +20,7 @@ import (
 // The invariants are:
 //
 //  1. For each partition, a majority of its replicas can go on from their checkpoints with the log and the copy in the committed map.
-//     So the cut stands still while a copy is made, and never passes Arrears.Through.
+//     So the cut waits at Arrears.Through. A copy that it overtakes is begun again.
 //  2. A copy is only ever in the log, and is as safe as any entry. One that no map names is garbage.
 //  3. A replica is given up as behind the cut only by a map that is as new as that cut; see cluster.Directory.Cut.
 
@@ -137,7 +139,9 @@ func (o *leaderState) reviewCopying() {
 	next, err := o.copying.next, <-o.copying.ended
 	o.copying.abandon()
 	if o.copying = nil; err != nil {
-		o.Logger.Error("the events of partitions with no majority up could not be copied", "error", err)
+		if !errors.Is(err, feed.ErrCut) {
+			o.Logger.Error("the events of partitions with no majority up could not be copied", "error", err)
+		}
 		return
 	}
 	//sim:probe arrears copied

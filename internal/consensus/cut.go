@@ -17,17 +17,14 @@ func (o *leaderState) appliedCut() uint64 {
 	return max(o.applied.cut, first-1)
 }
 
-// reviewCut moves the cut as far as the replicas allow, unless it takes a step with the arrears.
+// reviewCut moves the cut as far as the replicas allow, and takes any next step with the arrears.
 func (o *leaderState) reviewCut() {
-	if o.copying.of(o) {
-		o.reviewCopying()
-		return
-	}
 	saved := o.savedIndexes()
-	if o.releaseArrears(saved.majorities) {
-		return
-	}
-	if o.cut = max(o.cut, o.cutIndex(saved)); o.cut <= o.appliedCut() {
+	switch o.cut = max(o.cut, o.cutIndex(saved)); {
+	case o.releaseArrears(saved.majorities):
+	case o.copying.of(o):
+		o.reviewCopying()
+	case o.cut <= o.appliedCut():
 		o.considerCopying(saved.byMajority)
 	}
 }
@@ -60,8 +57,6 @@ func (o *leaderState) cutIndex(s saved) uint64 {
 		index = min(index, s.byPresent)
 	case bytes > o.LogBytes/2:
 		index = min(index, s.byStoring)
-	case !o.current.Formed: // the founder may have the only copies, and makes them again from the log if it loses them
-		index = 0
 	default:
 		index = min(index, s.byAll)
 	}

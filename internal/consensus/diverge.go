@@ -30,8 +30,7 @@ func (p *Peer) landmark() raftlog.Landmark {
 // serving reports whether the node's side of the cluster is taking commits.
 func (p *Peer) serving() bool {
 	_, alive := p.Directory.Leader()
-	known := p.Directory.Map()
-	return alive && known != nil && known.Formed
+	return alive && p.Directory.Map() != nil
 }
 
 // diverged takes in that a peer has another history, and whether that one is being served.

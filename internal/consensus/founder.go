@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,6 +38,9 @@ const (
 	// ErrOtherSettings means that the founder's first disk has other settings than the command.
 	ErrOtherSettings rpc.Error = "readgate cluster init has chosen other settings for this cluster"
 )
+
+// errUnformed stops the leader of a cluster that version 8 has founded with one node, and that never got its other members.
+var errUnformed = errors.New("an earlier release began this cluster, which never formed and has no data; empty its nodes' data and their --note-dir, start them, and run readgate cluster found")
 
 // A Founding is an operator's command to found a cluster.
 type Founding struct {

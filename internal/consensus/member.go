@@ -381,6 +381,10 @@ func (m *member) reviewLeaderState() {
 		m.leaderState = nil
 	}
 	if m.leaderState == nil && leads && m.applied.term == status.GetTerm() && !m.owesQuarantine() {
+		if !m.applied.cluster.Formed {
+			m.Fatal(errUnformed)
+			return
+		}
 		m.Logger.Info("leading", "term", status.GetTerm())
 		m.leaderState = openLeaderState(m)
 		for _, n := range m.applied.cluster.Nodes {

@@ -97,7 +97,7 @@ type heartbeatReply struct {
 	committed raftlog.Landmark
 	unproven  bool // it withholds its vote for want of proof
 	differs   bool // its log contradicts the asker's
-	serving   bool // it has a leader, and the cluster has formed
+	serving   bool // it has a leader and a map
 	unbroken  bool // as in member
 	lag       bool // as in controller, if it leads
 

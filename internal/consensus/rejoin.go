@@ -124,7 +124,7 @@ func (p *Peer) outdate() {
 // lead to another host on each side of a network partition.
 //
 // There is no exception for a cluster of two: every majority has the other node in it, but that node can be two hosts
-// as well. Nor is there one for a cluster that has not formed, since the map that says so may be an old disk's.
+// as well.
 func (p *Peer) mayHaveMoved() bool {
 	known := p.Directory.Map()
 	return known == nil || known.Node(p.Self.ID) == nil || p.mappedElsewhere(&p.Self)

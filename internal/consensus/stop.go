@@ -101,7 +101,7 @@ func (m *member) awaitsPair() bool {
 // excusedThird returns the member ID of a third member that has no vote while the other two go on
 // as a pair, or 0. See shouldExcuse.
 func excusedThird(known *cluster.Map, voters []cluster.MemberID) cluster.MemberID {
-	if known == nil || !known.Formed || known.Settings.Replicas != stopReplicas || len(voters) != 2 {
+	if known == nil || known.Settings.Replicas != stopReplicas || len(voters) != 2 {
 		return 0
 	}
 	for _, n := range known.Nodes {

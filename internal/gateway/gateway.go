@@ -104,16 +104,15 @@ func New(cfg Config) *Gateway {
 	return g
 }
 
-// Serving reports whether the cluster has formed and has a leader.
+// Serving reports whether the node knows its cluster, and a leader.
 func (g *Gateway) Serving() bool {
-	m := g.Directory.Map()
 	_, alive := g.Directory.Leader()
-	return alive && m != nil && m.Formed
+	return alive && g.Directory.Map() != nil
 }
 
 // formed waits until the cluster serves agents. It has done so if it ever did.
 func (g *Gateway) formed(ctx context.Context) error {
-	if m := g.Directory.Map(); m != nil && m.Formed {
+	if g.Directory.Map() != nil {
 		return nil
 	}
 	_, err := g.Directory.Serving(ctx)

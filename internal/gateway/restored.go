@@ -41,10 +41,10 @@ func (g *Gateway) Restoring() error {
 // isOpen reports whether the cluster serves every agent.
 func (g *Gateway) isOpen() bool {
 	m := g.Directory.Map()
-	return m != nil && m.Formed && m.Settings.Awaits == 0
+	return m != nil && m.Settings.Awaits == 0
 }
 
-// open waits until the cluster has formed, and refuses all but the restore while it has only
+// open waits until the node knows its cluster, and refuses all but the restore while it has only
 // part of a backup.
 func (g *Gateway) open(ctx context.Context, session string) error {
 	if err := g.formed(ctx); err != nil {

@@ -34,7 +34,6 @@ type ReasonCode string
 const (
 	NoLeader       ReasonCode = "no_leader"
 	NotJoined      ReasonCode = "not_joined"
-	NotFormed      ReasonCode = "not_formed"
 	AwaitsRestore  ReasonCode = "awaits_restore"
 	NoProgress     ReasonCode = "no_progress"
 	LogFull        ReasonCode = "log_full"
@@ -69,7 +68,7 @@ var kinds = map[ReasonCode]struct {
 	effect Effect
 	logged bool // it is a fault that nothing else logs
 }{
-	NoLeader: {Unserving, false}, NotJoined: {Unserving, false}, NotFormed: {Unserving, false}, AwaitsRestore: {Unserving, false},
+	NoLeader: {Unserving, false}, NotJoined: {Unserving, false}, AwaitsRestore: {Unserving, false},
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
@@ -115,7 +114,7 @@ const readyTimeout = time.Second
 
 // Check returns the reasons that have an effect, as of a barrier that it sends.
 func (n *Node) Check(effect Effect) Reasons {
-	if known := n.Reasons(); known.Has(NoLeader, NotJoined, NotFormed, DiskStalled) {
+	if known := n.Reasons(); known.Has(NoLeader, NotJoined, DiskStalled) {
 		return known.With(effect)
 	}
 	timeout := readyTimeout
@@ -159,7 +158,6 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	}
 	known := m.Node(id)
 	joined := known != nil && known.Incarnation == n.self.Incarnation
-	add(!m.Formed, NotFormed, "The cluster is not complete: %d of %d nodes have joined.", len(m.Nodes), m.Settings.Replicas)
 	add(!joined || !n.rulesAgree.Load(), NotJoined, "The cluster has yet to take node %d in.", id)
 	add(m.Settings.Awaits != 0, AwaitsRestore, "The cluster is waiting for readgate restore.")
 	add(led && !progresses, NoProgress, "Node %d has a leader, but the log is not moving: most members are down, stalled or very slow.", id)

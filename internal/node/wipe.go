@@ -37,7 +37,7 @@ func (w *wiper) run(ctx context.Context, n *Node) {
 	stop := func() {}
 	for wait.For(ctx, every) {
 		m := n.directory.Map()
-		if m == nil || !m.Formed || n.directory.Version() < readgate.PurgeVersion {
+		if m == nil || n.directory.Version() < readgate.PurgeVersion {
 			continue
 		}
 		every = purgeLookEvery * time.Duration(1+len(m.Nodes)/nodesPerLook)

@@ -15,7 +15,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/consensus"
 	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica/recovery"
@@ -199,15 +198,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 			denials++
 		}
 	}
-	m := s.Directory.Map()
-	nowhere := err != nil && denials >= s.otherReplicas(&m.Partitions[number])
-	if nowhere && !m.Formed && slices.Contains(m.Partitions[number].Replicas, s.Self.ID) {
-		// Every partition was empty where the log begins, and the log is whole until the cluster has formed.
-		events.finish()
-		into.Began(consensus.GenesisIndex)
-		nowhere, err = false, writeEmptyReplica(s.db, number)
-	}
-	s.searches[number].copy.note(nowhere)
+	s.searches[number].copy.note(err != nil && denials >= s.otherReplicas(&s.Directory.Map().Partitions[number]))
 	var r *replica
 	if err == nil {
 		r, err = s.loadReplica(number)

@@ -37,7 +37,8 @@ func newLoneStore(t rapid.TB) *loneStore {
 
 func newStoreOf(t rapid.TB, partitions int, budgets Budgets) *loneStore {
 	genesis := &cluster.Map{
-		Epoch: 1, Nodes: []cluster.Node{{}}, Settings: cluster.Settings{Replicas: 1, MaxReads: 10_000},
+		Formed: true,
+		Epoch:  1, Nodes: []cluster.Node{{}}, Settings: cluster.Settings{Replicas: 1, MaxReads: 10_000},
 		Partitions: slices.Repeat([]cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}}, partitions),
 	}
 	cfg := Config{

@@ -9,7 +9,7 @@ import (
 
 func TestNodesAreFedInTheirZoneAndElseNotByTheRelay(t *testing.T) {
 	for _, zones := range [][]string{{""}, {"a", "b", "c"}} {
-		m := &cluster.Map{Epoch: 1, Groups: []cluster.Group{{ID: 1, Partition: cluster.Partition{Replicas: []cluster.NodeID{27, 28, 29}, Incoming: cluster.NoNode}}}}
+		m := &cluster.Map{Epoch: 1, Formed: true, Groups: []cluster.Group{{ID: 1, Partition: cluster.Partition{Replicas: []cluster.NodeID{27, 28, 29}, Incoming: cluster.NoNode}}}}
 		m.Settings.Replicas = 3
 		for id := range 30 {
 			m.Nodes = append(m.Nodes, cluster.Node{ID: cluster.NodeID(id), Zone: zones[id%len(zones)]})

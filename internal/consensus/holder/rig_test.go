@@ -97,7 +97,7 @@ func newRig(t testing.TB, partitions int, groups ...cluster.Group) *rig {
 	check(t, err)
 	t.Cleanup(func() { check(t, log.Close()) })
 	log.Append(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1))}}, nil, nil, func() {})
-	r := &rig{TB: t, log: log, stored: make(chan protocol.Stored, 1<<16), cluster: &cluster.Map{Partitions: make([]cluster.Partition, partitions), Groups: groups}}
+	r := &rig{TB: t, log: log, stored: make(chan protocol.Stored, 1<<16), cluster: &cluster.Map{Formed: true, Partitions: make([]cluster.Partition, partitions), Groups: groups}}
 	r.committed.Raise(1)
 	return r
 }

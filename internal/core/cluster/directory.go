@@ -111,11 +111,11 @@ func (d *Directory) Changed() <-chan struct{} {
 	return d.changed
 }
 
-// Serving returns the map as soon as the cluster has formed and has a leader.
+// Serving returns the map as soon as there is one, and a leader.
 func (d *Directory) Serving(ctx context.Context) (*Map, error) {
 	for {
 		changed := d.Changed()
-		if _, alive := d.Leader(); alive && d.Map() != nil && d.Map().Formed {
+		if _, alive := d.Leader(); alive && d.Map() != nil {
 			return d.Map(), nil
 		}
 		select {
@@ -127,7 +127,7 @@ func (d *Directory) Serving(ctx context.Context) (*Map, error) {
 }
 
 // Learn records a committed point of the log and, unless it is nil, the map in
-// force there. Old news is ignored.
+// force there. Old news is ignored, and so is a map that is not Formed.
 func (d *Directory) Learn(stamp Stamp, m *Map) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -137,7 +137,7 @@ func (d *Directory) Learn(stamp Stamp, m *Map) {
 		d.learned = d.now()
 	}
 	d.logTime.Store(max(d.logTime.Load(), int64(stamp.Time)))
-	if old := d.Map(); m != nil && (old == nil || m.Epoch > old.Epoch) {
+	if old := d.Map(); m != nil && m.Formed && (old == nil || m.Epoch > old.Epoch) {
 		d.current.Store(m)
 		d.announce()
 	}

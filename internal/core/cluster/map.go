@@ -132,8 +132,7 @@ type Map struct {
 	// Epoch rises with every change.
 	Epoch    uint64
 	Settings Settings
-	// Formed is set once every partition and the sequencer have had their full
-	// number of replicas. Until then the cluster serves no agent.
+	// Formed is false only in a first disk's map, and in the first maps of a cluster that version 8 founded. A Directory takes no such map.
 	Formed     bool
 	Nodes      []Node // by ID
 	Partitions []Partition

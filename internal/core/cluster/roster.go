@@ -62,11 +62,7 @@ type Roster struct {
 
 // Roster returns the map's. A voter has a seat though the map has taken its member ID away.
 func (m *Map) Roster(votes func(NodeID) bool) Roster {
-	r := Roster{Replaced: m.Replaced, Removed: m.Removed, Formed: m.Formed}
-	if !m.Formed {
-		return r // its first map has no key for the founder
-	}
-	r.Epoch = m.Epoch
+	r := Roster{Replaced: m.Replaced, Removed: m.Removed, Formed: true, Epoch: m.Epoch}
 	for _, n := range m.Nodes {
 		if n.MemberID != 0 || votes(n.ID) {
 			r.Seats = append(r.Seats, Seat{n.ID, n.Host, n.Address})

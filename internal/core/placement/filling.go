@@ -49,9 +49,6 @@ func (m *member) fills(i int) bool {
 
 // noteFilling brings each node's Filling up to date.
 func (p *plan) noteFilling() {
-	if !p.Formed {
-		return
-	}
 	for i := range p.Partitions {
 		for _, id := range p.Partitions[i].Replicas {
 			if m := p.member(id); m.fills(i) {

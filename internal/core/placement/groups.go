@@ -31,7 +31,7 @@ func (p *plan) arrangeGroups() {
 
 // openGroup adds a group, if there are nodes for it. It has no bundle yet, so they have nothing to copy.
 func (p *plan) openGroup() {
-	if !p.Formed || count(p.members, (*member).takes) < p.Settings.Replicas {
+	if count(p.members, (*member).takes) < p.Settings.Replicas {
 		return
 	}
 	var ids []cluster.NodeID

@@ -275,12 +275,11 @@ func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
 }
 
 // move starts to copy partition i to a node, in place of another unless from is
-// nil. It reports false if the nodes are too busy with other moves. A cluster
-// that has not formed has no data, and so no pace to keep.
+// nil. It reports false if the nodes are too busy with other moves.
 func (p *plan) move(i int, from, to *member) bool {
 	// Any replica may be the source, so each bears a fraction of the move.
 	busy := func(m *member) bool { return m.live && m.loadFor(from).serving >= p.movesPerNode*p.Settings.Replicas }
-	if p.Formed && !p.founding && (to.loadFor(from).copying >= p.movesPerNode || slices.ContainsFunc(p.holders[i], busy)) {
+	if !p.founding && (to.loadFor(from).copying >= p.movesPerNode || slices.ContainsFunc(p.holders[i], busy)) {
 		return false
 	}
 	if p.sparesTheRest(i, from, to) {

@@ -90,7 +90,6 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 		p.mend(i)
 	}
 	p.balance()
-	p.form()
 	p.remove()
 	if !p.changed {
 		return nil
@@ -192,14 +191,11 @@ func Obstacle(m *cluster.Map, health map[cluster.NodeID]cluster.Health, r *clust
 	answersThere := func(n cluster.Node) bool {
 		return n.Address == r.Node.Address && health[n.ID].Silent < timing.LiveWithin
 	}
-	//sim:plant second-founding insert r = &cluster.Report{Node: r.Node}
 	switch {
 	case slices.Contains(m.Removed, r.Node.ID):
 		return "its number has been removed from the cluster"
 	case slices.ContainsFunc(m.Nodes, answersThere):
 		return "a live node has its address"
-	case !m.Formed && (r.Formed || r.Stored != cluster.PartitionSet{}):
-		return "it has been in this cluster, so this is a second founding of it"
 	}
 	return ""
 }
@@ -234,8 +230,8 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		r := h.Report
 		m.reborn, m.running, m.offer, m.epoch = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch
 		m.stuck, m.stranded, m.wholeGroups = r.Stuck, r.Stranded, r.WholeGroups
-		m.full = r.Full && p.Formed // until then there are no bodies to make room for
-		if !h.BehindCut {           // or a move would give up a durable copy for one that is not
+		m.full = r.Full
+		if !h.BehindCut { // or a move would give up a durable copy for one that is not
 			m.whole, m.current, m.saved = r.Whole, r.Current, r.Stored
 			m.unshelve(r.Shelved)
 		}
@@ -254,16 +250,6 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		if now != *n {
 			*n, p.changed = now, true
 		}
-	}
-}
-
-// form opens the cluster to agents once everything has its full number of copies.
-func (p *plan) form() {
-	if p.Formed || count(p.members, p.votes) < p.Settings.Replicas {
-		return
-	}
-	if !slices.ContainsFunc(p.Partitions, func(part cluster.Partition) bool { return len(part.Replicas) < p.Settings.Replicas }) {
-		p.Formed, p.changed = true, true
 	}
 }
 

@@ -32,7 +32,7 @@ type log struct {
 
 func newLog(failures float64, kept readgate.Position) *log {
 	l := &log{directory: cluster.NewDirectory(time.Now), failures: failures, kept: kept}
-	l.directory.Learn(cluster.Stamp{}, &cluster.Map{Epoch: 1, Partitions: make([]cluster.Partition, partitions)})
+	l.directory.Learn(cluster.Stamp{}, &cluster.Map{Epoch: 1, Formed: true, Partitions: make([]cluster.Partition, partitions)})
 	return l
 }
 

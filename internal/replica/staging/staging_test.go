@@ -53,7 +53,8 @@ func TestBlobIsSentAgainOnlyIfItWasLost(t *testing.T) {
 			}
 			s := &Stager{Config: Config{Directory: cluster.NewDirectory(time.Now), RPC: gateway}}
 			s.Directory.Learn(cluster.Stamp{}, &cluster.Map{
-				Epoch: 1, Nodes: []cluster.Node{{Address: "holder", Incarnation: 1}},
+				Formed: true,
+				Epoch:  1, Nodes: []cluster.Node{{Address: "holder", Incarnation: 1}},
 				Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode}},
 			})
 			if incarnations, err := s.Stage(t.Context(), blob.ID{}, []byte("plan")); err != nil || len(incarnations) != 1 || sent.Load() != test.wantSent {

@@ -256,7 +256,7 @@ var plants = map[string]int{
 	"vote-below-the-bound":     2, // a node votes for a log that lacks what its disk may have lost
 	"unfenced-twin":            3, // a process is heard though another has been granted a later tenure
 	"swap-beside-a-twin":       4, // and a member ID is swapped in one entry, though it may be running on another host
-	"second-founding":          2, // the founder's first disk forms another cluster
+	"second-founding":          1, // the founder's first disk forms another cluster
 	"first-disk-under-the-log": 1, // the founder keeps its first disk's map beneath the real log's entries
 	"trusted-old-disk":         2, // a node votes with a disk that has forgotten something
 

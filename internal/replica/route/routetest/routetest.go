@@ -39,7 +39,7 @@ func Among[M any, P interface {
 }](t *testing.T, replicas cluster.NodeID, kind rpc.Kind, serve func(node cluster.Node, reply func(wire.Message, error))) *route.Router {
 	net := memnet.New(1)
 	t.Cleanup(net.Close)
-	m := &cluster.Map{Epoch: 1, Partitions: []cluster.Partition{{Incoming: cluster.NoNode}}}
+	m := &cluster.Map{Epoch: 1, Formed: true, Partitions: []cluster.Partition{{Incoming: cluster.NoNode}}}
 	s := &route.Router{Directory: cluster.NewDirectory(time.Now), Silent: func() []cluster.NodeID { return nil }}
 	for id := range replicas + 1 {
 		node := cluster.Node{ID: id, Address: fmt.Sprint(id), Incarnation: uint64(id)}
