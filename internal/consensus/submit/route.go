@@ -56,6 +56,7 @@ type route struct {
 	taken, trial watched
 	trials       uint64 // the number of the last
 	shunned      map[way]time.Duration
+	failures     map[way]int // in a row
 	clock        time.Duration
 	term         uint64
 }
@@ -63,6 +64,7 @@ type route struct {
 // offer says which relays there are.
 func (r *route) offer(ways []way) {
 	r.ways = ways
+	maps.DeleteFunc(r.failures, func(w way, _ int) bool { return !slices.Contains(ways, w) })
 	r.leave(func(w way) bool { return !slices.Contains(ways, w) })
 }
 
@@ -97,6 +99,7 @@ func (r *route) review(owed bool) (try bool) {
 func (r *route) pass(number uint64) {
 	if number == r.trials && r.trial.relayed() {
 		r.taken, r.trial = watched{way: r.trial.way}, watched{}
+		delete(r.failures, r.taken.way)
 	}
 }
 
@@ -109,11 +112,16 @@ func (r *route) lose(address string) {
 	}
 }
 
+// maxDoublings is how often the time for which a relay is shunned doubles. Each trial leaves a bundle on its holders,
+// so trials at a steady pace could keep them too full to pass one.
+const maxDoublings = 3
+
 func (r *route) shun(failed way) {
 	if r.shunned == nil {
-		r.shunned = map[way]time.Duration{}
+		r.shunned, r.failures = map[way]time.Duration{}, map[way]int{}
 	}
-	r.shunned[failed] = r.clock + timing.ShunRelay
+	r.shunned[failed] = r.clock + timing.ShunRelay<<min(r.failures[failed], maxDoublings)
+	r.failures[failed]++
 	r.leave(func(w way) bool { return w == failed })
 }
 

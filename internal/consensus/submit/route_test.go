@@ -51,6 +51,15 @@ func TestRequestsWaitForOneSilentRelayAtMost(t *testing.T) {
 	r.expect(t, third, second)
 }
 
+func TestARelayThatKeepsFailingIsTriedLessOften(t *testing.T) {
+	r := new(route)
+	r.offer([]way{first})
+	r.wait(time.Minute, false)
+	if r.trials < 8 || r.trials > 12 {
+		t.Errorf("it had %d trials in a minute", r.trials)
+	}
+}
+
 func TestASlowLeaderMovesNoGateway(t *testing.T) {
 	r := settledRoute(t)
 	const reviewsPerVerdict = int(timing.ResendAfter/timing.SubmitReview) - 1
