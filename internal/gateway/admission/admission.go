@@ -32,8 +32,8 @@
 //   - Waits cannot form a cycle. A request that waits for the usual work holds none of any size,
 //     and one that holds buffers never waits for more.
 //
-// While a pool has room, a charge is a few atomic operations, with no allocation or timer. One request in
-// about 30 takes a lock as it ends, to measure the node's speed.
+// While a pool has room, a charge is a few atomic operations on lines that are its session's or its core's, with no allocation or timer.
+// A few hundred requests a second take a lock as they end, to measure the node's speed.
 package admission
 
 import (
@@ -141,8 +141,10 @@ type Controller struct {
 	// heldBuffers is what has been granted. The pool's demand also counts a request that is only asking.
 	heldBuffers atomic.Int64
 
-	seed   maphash.Seed
-	slots  slots
+	seed  maphash.Seed
+	slots slots
+	// shares has the demand on each pool of the session in each slot, in one line of memory.
+	shares *[sessionSlots][8]atomic.Int64
 	places places
 	gossip gossip
 	// reads holds the mark of each session that was last seen to have many reads, and their number.
@@ -161,16 +163,16 @@ func New(cfg Config) *Controller {
 		cfg.Serving = func() bool { return true }
 	}
 	const maxBufferBytes = 256 << 20
-	c := &Controller{cfg: cfg, seed: maphash.MakeSeed()}
-	c.present.init(c, cfg.MemoryBytes/4, 4)
-	c.buffers.init(c, min(max(cfg.MemoryBytes/8, 2*readgate.MaxCommitBytes), maxBufferBytes), 4)
+	c := &Controller{cfg: cfg, seed: maphash.MakeSeed(), shares: new([sessionSlots][8]atomic.Int64)}
+	c.present.init(c, sizes, cfg.MemoryBytes/4, 4)
+	c.buffers.init(c, sizes+1, min(max(cfg.MemoryBytes/8, 2*readgate.MaxCommitBytes), maxBufferBytes), 4)
 	c.buffers.node.assumedTurn = time.Duration(c.buffers.node.limit) * time.Second / assumedTransferRate
-	c.work[light].init(c, min(max(int64(cfg.Cores)*lightWorkPerCore, minLightWork), maxLightWorkInAll), 16)
-	c.work[medium].init(c, mediumWork, 4)
-	c.work[heavy].init(c, heavyWork, 2)
+	c.work[light].init(c, light, min(max(int64(cfg.Cores)*lightWorkPerCore, minLightWork), maxLightWorkInAll), 16)
+	c.work[medium].init(c, medium, mediumWork, 4)
+	c.work[heavy].init(c, heavy, heavyWork, 2)
 	c.work[medium].sessionTurn, c.work[heavy].sessionTurn = sessionTurn, sessionTurn
-	c.places.init(cfg.MemoryBytes)
-	c.work[light].node.gate = newGate(&c.places, cfg.Saturated)
+	c.places.init(&cfg)
+	c.work[light].node.gate = newGate(&c.places, &cfg)
 	if cfg.Peers != nil {
 		c.gossip.peers, c.gossip.askers = cfg.Peers, map[string]time.Time{}
 		cfg.Peers.Listen(c.hear)
@@ -192,7 +194,7 @@ func (c *Controller) extraRoom(p *pool) int64 {
 // crowded reports whether a line takes so much of the room for requests that it must leave the rest to others.
 func (c *Controller) crowded(waiters int) bool {
 	limit := c.present.node.limit
-	return c.present.demand.Load() > limit/4*3 && int64(waiters)*requestBytes > limit/8
+	return c.present.demand.sum.Load() > limit/4*3 && int64(waiters)*requestBytes > limit/8
 }
 
 // The errors of a Pass.

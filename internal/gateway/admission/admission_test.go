@@ -30,8 +30,8 @@ func simulate(t *testing.T, lasting time.Duration, start func(*model), check fun
 		m.wg.Wait()
 		check()
 		for _, p := range []*pool{&m.present, &m.buffers, &m.work[light], &m.work[medium], &m.work[heavy]} {
-			if p.demand.Load() != 0 || len(p.sessions)+len(p.node.lines) != 0 {
-				t.Errorf("a pool ends with a demand of %d, and %d queues of sessions", p.demand.Load(), len(p.sessions))
+			if p.demand.total() != 0 || len(p.sessions)+len(p.node.lines) != 0 {
+				t.Errorf("a pool ends with a demand of %d, and %d queues of sessions", p.demand.total(), len(p.sessions))
 			}
 		}
 	})
@@ -322,6 +322,26 @@ func BenchmarkUsualRead(b *testing.B) {
 	for b.Loop() {
 		usualRead(c, p)
 	}
+}
+
+// BenchmarkUsualReadsOnAllCores has each core take its requests in batches, as a server does.
+func BenchmarkUsualReadsOnAllCores(b *testing.B) {
+	const sessions, batch = 4096, 16
+	c := New(Config{MemoryBytes: 8 << 30, Saturated: func() bool { return false }})
+	c.work[light].node.gate.window.size.Store(maxLightWorkInAll)
+	b.RunParallel(func(pb *testing.PB) {
+		var passes [batch]Pass
+		var names [sessions]string
+		for i := range names {
+			names[i] = fmt.Sprintf("%p/%d", pb, i)
+		}
+		for i := 0; pb.Next(); i++ {
+			p := &passes[i%batch]
+			p.Leave()
+			c.Enter(p, "", names[i%sessions])
+			p.TryWork(ReadWork)
+		}
+	})
 }
 
 func BenchmarkUsualCommit(b *testing.B) {

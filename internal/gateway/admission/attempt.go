@@ -87,7 +87,7 @@ func (p *Pass) count() {
 		}
 	case committing:
 		_, p.began = p.standing()
-		c.places.learn(c.change(p.key, newcomer, 0))
+		c.places.learn(p.stripe, c.change(p.key, newcomer, 0))
 	case resetting:
 		c.change(p.key, newcomer, 0)
 	case watching:

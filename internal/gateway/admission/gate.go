@@ -29,9 +29,9 @@ type gate struct {
 	window    window
 }
 
-func newGate(places *places, saturated func() bool) *gate {
+func newGate(places *places, cfg *Config) *gate {
 	g := &gate{places: places, bySession: map[uint64][]*waiter{}}
-	g.window.init(saturated)
+	g.window.init(cfg)
 	return g
 }
 

@@ -13,6 +13,7 @@ func (c *Controller) Load() Load {
 	pool := &c.work[light]
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
+	pool.demand.gather()
 	load := Load{WorkBytes: pool.node.held(), RoomBytes: pool.node.room()}
 	for _, l := range pool.node.due {
 		load.Newcomers += len(l.starting.byAge)

@@ -21,6 +21,7 @@ type Pass struct {
 	key        uint64 // and by a function that all nodes share
 	slot       int    // in which the session's shares are counted
 	ownsSlot   bool
+	stripe     stripe
 	role       role
 	counted    bool      // see count
 	began      time.Time // of the attempt that it has ended
@@ -40,7 +41,7 @@ type Pass struct {
 // Enter starts a request's pass, unless the node has no memory left for it or for its session.
 // Call Leave when the request has been answered.
 func (c *Controller) Enter(p *Pass, holder, session string) bool {
-	*p = Pass{controller: c, carrier: p.carrier, holder: holder, hash: maphash.String(c.seed, session), key: xxh3.HashString(session)}
+	*p = Pass{controller: c, carrier: p.carrier, holder: holder, stripe: ownStripe(c.cfg.Cores), hash: maphash.String(c.seed, session), key: xxh3.HashString(session)}
 	p.slot, p.ownsSlot = c.slots.take(p.hash)
 	p.present = c.present.chargeOf(requestBytes)
 	if !c.present.try(p, p.present) {
@@ -60,7 +61,7 @@ func (p *Pass) Leave() {
 	if p.buffers.node > 0 {
 		p.Holding(0)
 	}
-	p.controller.present.give(p.slot, p.present)
+	p.controller.present.give(p, p.present)
 	p.end()
 }
 
@@ -86,7 +87,7 @@ func (p *Pass) TryWork(cost int) bool {
 	if p.cost > 0 && sizeOf(p.cost) == sizeOf(cost) {
 		// It has had its turn among requests of this size.
 		c = charge{max(c.session, p.work.session), max(c.node, p.work.node)}
-		pool.force(p.slot, charge{c.session - p.work.session, c.node - p.work.node})
+		pool.force(p, charge{c.session - p.work.session, c.node - p.work.node})
 	} else {
 		p.endWork()
 		if p.skipsGate(cost) || !pool.try(p, c) {
@@ -175,13 +176,13 @@ func (p *Pass) RetryAfterSeconds() int { return max(1, int(p.recall/time.Second)
 func (p *Pass) Rest() {
 	if !p.free() {
 		p.endWork()
-		p.controller.work[light].give(p.slot, p.atGate)
+		p.controller.work[light].give(p, p.atGate)
 		p.atGate = charge{}
 	}
 }
 
 func (p *Pass) endWork() {
-	p.controller.work[sizeOf(p.cost)].give(p.slot, p.work)
+	p.controller.work[sizeOf(p.cost)].give(p, p.work)
 	p.work, p.cost = charge{}, 0
 }
 
@@ -286,8 +287,8 @@ func (p *Pass) Holding(bytes int) {
 	pool, before := &p.controller.buffers, p.buffers
 	p.buffers = pool.chargeOf(int64(bytes))
 	p.controller.heldBuffers.Add(p.buffers.node - before.node)
-	pool.force(p.slot, charge{max(0, p.buffers.session-before.session), max(0, p.buffers.node-before.node)})
-	pool.give(p.slot, charge{max(0, before.session-p.buffers.session), max(0, before.node-p.buffers.node)})
+	pool.force(p, charge{max(0, p.buffers.session-before.session), max(0, p.buffers.node-before.node)})
+	pool.give(p, charge{max(0, before.session-p.buffers.session), max(0, before.node-p.buffers.node)})
 }
 
 func (c *charge) add(more charge) {

@@ -16,6 +16,7 @@ const (
 	// placeLife is how long a place lasts, and how long a refusal or a place that has been used up is remembered.
 	placeLife = 2 * time.Minute
 	// The longest attempt counts for 1/lengthMemory less after each commit. It is kept in that many parts of a read.
+	// Every read looks at it, so each core takes that off for several commits at once.
 	lengthMemory = 256
 	// The table has an entry for so many bytes of the node's memory, up to maxPlaces.
 	bytesPerPlace, maxPlaces = 2 << 10, 1 << 22
@@ -72,13 +73,16 @@ func unpack(word uint64) place {
 
 // places is the table. It has no lock: a session whose entry is overwritten, or lost in a race, only waits once more.
 type places struct {
-	entries []atomic.Uint64
-	epoch   time.Time
-	longest atomic.Int64 // of recent attempts; see lengthMemory
+	entries   []atomic.Uint64
+	epoch     time.Time
+	longest   atomic.Int64 // of recent attempts; see lengthMemory
+	fadeEvery int64        // commits of one core
+	commits   striped
 }
 
-func (ps *places) init(memoryBytes int64) {
-	entries := min(max(memoryBytes/bytesPerPlace, 1), maxPlaces)
+func (ps *places) init(cfg *Config) {
+	ps.fadeEvery = int64(min(cfg.Cores, stripes))
+	entries := min(max(cfg.MemoryBytes/bytesPerPlace, 1), maxPlaces)
 	ps.entries, ps.epoch = make([]atomic.Uint64, 1<<(bits.Len64(uint64(entries))-1)), time.Now()
 }
 
@@ -153,9 +157,13 @@ func (ps *places) read(key uint64) (begins bool) {
 }
 
 // learn notes the reads of an attempt that has come to its commit.
-func (ps *places) learn(reads int) {
+func (ps *places) learn(s stripe, reads int) {
 	longest := ps.longest.Load()
-	if now := max(longest-longest/lengthMemory, int64(min(reads, maxPlaceReads))*lengthMemory); now != longest {
+	kept := longest
+	if ps.commits.parts[s].Add(1)%ps.fadeEvery == 0 {
+		kept -= longest * ps.fadeEvery / lengthMemory
+	}
+	if now := max(kept, int64(min(reads, maxPlaceReads))*lengthMemory); now != longest {
 		ps.longest.Store(now)
 	}
 }

@@ -27,8 +27,8 @@ type pool struct {
 	share      int64
 	// sessionTurn is the assumedTurn of sessions' queues.
 	sessionTurn time.Duration
-	demand      atomic.Int64
-	bySession   [sessionSlots]atomic.Int64
+	index       int // in a session's shares
+	demand      striped
 	coming      atomic.Int64 // the cost of the uploads that will ask for it
 	uploading   sync.Mutex   // held to decide on one more, so that those of a burst count each other
 
@@ -41,9 +41,17 @@ type pool struct {
 // A charge is what one request holds of a pool.
 type charge struct{ session, node int64 }
 
-func (p *pool) init(c *Controller, limit, shares int64) {
-	p.controller, p.share, p.sessions = c, limit/shares, map[int]*queue{}
-	p.node = queue{demand: &p.demand, limit: limit}
+func (p *pool) init(c *Controller, index int, limit, shares int64) {
+	p.controller, p.index, p.share, p.sessions = c, index, limit/shares, map[int]*queue{}
+	p.node = queue{demand: &p.demand.sum, limit: limit}
+}
+
+// ofSession returns the demand of the session in a slot.
+func (p *pool) ofSession(slot int) *atomic.Int64 { return &p.controller.shares[slot][p.index] }
+
+// demandMore adds to the node's demand, and returns it.
+func (p *pool) demandMore(pass *Pass, cost int64) int64 {
+	return p.demand.add(pass.stripe, cost, p.node.room())
 }
 
 // chargeOf caps a cost at each limit, so that any one request fits if it is alone.
@@ -62,31 +70,31 @@ func (p *pool) workOf(cost int) charge {
 }
 
 // force takes a charge whether or not there is room, and returns the demands with it.
-func (p *pool) force(slot int, c charge) (ofSession, ofNode int64) {
-	return p.bySession[slot].Add(c.session), p.demand.Add(c.node)
+func (p *pool) force(pass *Pass, c charge) (ofSession, ofNode int64) {
+	return p.ofSession(pass.slot).Add(c.session), p.demandMore(pass, c.node)
 }
 
 // try takes a charge if there is room now.
 func (p *pool) try(pass *Pass, c charge) bool {
-	if ofSession, ofNode := p.force(pass.slot, c); ofSession <= p.share && p.node.admits(ofNode, pass) {
+	if ofSession, ofNode := p.force(pass, c); ofSession <= p.share && p.node.admits(ofNode, pass) {
 		return true
 	}
-	p.withdraw(pass.slot, c)
+	p.withdraw(pass, c)
 	return false
 }
 
 // give returns a charge that has been used, and withdraw one that was never granted.
-func (p *pool) give(slot int, c charge)     { p.release(slot, c, true) }
-func (p *pool) withdraw(slot int, c charge) { p.release(slot, c, false) }
+func (p *pool) give(pass *Pass, c charge)     { p.release(pass, c, true) }
+func (p *pool) withdraw(pass *Pass, c charge) { p.release(pass, c, false) }
 
-func (p *pool) release(slot int, c charge, used bool) {
+func (p *pool) release(pass *Pass, c charge, used bool) {
 	if c == (charge{}) {
 		return
 	}
-	sessionWasOver := p.bySession[slot].Add(-c.session)+c.session > p.share
-	nodeWasOver, g := p.node.mayHaveWaiters(p.demand.Add(-c.node)+c.node), p.node.gate
+	sessionWasOver := p.ofSession(pass.slot).Add(-c.session)+c.session > p.share
+	nodeWasOver, g := p.node.mayHaveWaiters(p.demandMore(pass, -c.node)+c.node), p.node.gate
 	finished := used && g != nil
-	look := finished && g.window.finish(c.node)
+	look := finished && g.window.finish(pass.stripe, c.node)
 	if !sessionWasOver && !nodeWasOver && !look {
 		return
 	}
@@ -96,10 +104,11 @@ func (p *pool) release(slot int, c charge, used bool) {
 		g.finished++
 	}
 	if look {
+		p.demand.gather()
 		g.window.look(p.node.held(), g.shut(), p.node.queued > g.waiting.Load()+pileUp*p.node.room())
 	}
 	p.node.dispatch()
-	p.dispatchSession(slot)
+	p.dispatchSession(pass.slot)
 }
 
 // promote is for a session that has been given a place, for an attempt that began so long ago.
@@ -126,20 +135,19 @@ func (p *pool) dispatchSession(slot int) {
 
 // take waits for a charge. It takes nothing if it fails.
 func (p *pool) take(ctx context.Context, pass *Pass, c charge, beforeWaiting func()) error {
-	slot := pass.slot
 	var err error
-	if p.bySession[slot].Add(c.session) > p.share {
+	if p.ofSession(pass.slot).Add(c.session) > p.share {
 		err = p.wait(ctx, pass, c.session, true, beforeWaiting)
 	}
 	if err != nil {
 		c.node = 0
-	} else if !p.node.admits(p.demand.Add(c.node), pass) {
+	} else if !p.node.admits(p.demandMore(pass, c.node), pass) {
 		err = p.wait(ctx, pass, c.node, false, beforeWaiting)
 	}
 	if err == nil {
 		return nil
 	}
-	p.withdraw(slot, c)
+	p.withdraw(pass, c)
 	return p.controller.refuse(ctx)
 }
 
@@ -217,7 +225,7 @@ func (p *pool) giveUp(w *waiter) {
 func (p *pool) queueOf(slot int) *queue {
 	q := p.sessions[slot]
 	if q == nil {
-		q = &queue{demand: &p.bySession[slot], limit: p.share, assumedTurn: p.sessionTurn}
+		q = &queue{demand: p.ofSession(slot), limit: p.share, assumedTurn: p.sessionTurn}
 		p.sessions[slot] = q
 	}
 	return q

@@ -14,8 +14,7 @@ func (p *Pass) Account() Account { return Account{p.key, p.slot} }
 // Prefetch begins to load what a usual request of a session is charged to.
 func (c *Controller) Prefetch(a Account) {
 	prefetch.Object(&c.slots[a.slot])
-	prefetch.Object(&c.present.bySession[a.slot])
-	prefetch.Object(&c.work[light].bySession[a.slot])
+	prefetch.Object(&c.shares[a.slot])
 	prefetch.Object(c.places.entry(a.key))
 }
 

@@ -23,7 +23,7 @@ func (p *Pass) MustQueue(cost int) bool {
 		return false
 	}
 	pool := &p.controller.work[light]
-	return !pool.node.admits(pool.demand.Load()+int64(cost), p)
+	return !pool.node.admits(pool.demand.sum.Load()+int64(cost), p)
 }
 
 // Queue asks for the first work of a request that MustQueue. If it reports that the request
@@ -32,13 +32,13 @@ func (p *Pass) MustQueue(cost int) bool {
 // with no charge, and waits in Work.
 func (p *Pass) Queue(ctx context.Context, cost int, s Sleeper) (asleep bool, err error) {
 	pool, c := &p.controller.work[light], p.queuedWork(cost)
-	if pool.bySession[p.slot].Add(c.session) > pool.share {
-		pool.withdraw(p.slot, charge{session: c.session})
+	if pool.ofSession(p.slot).Add(c.session) > pool.share {
+		pool.withdraw(p, charge{session: c.session})
 		return false, nil
 	}
 	p.cost, p.work = cost, c
 	var w *waiter
-	if !pool.node.admits(pool.demand.Add(c.node), p) {
+	if !pool.node.admits(pool.demandMore(p, c.node), p) {
 		w, err = pool.join(ctx, p, c.node, false, s)
 	}
 	if w != nil {
@@ -53,7 +53,7 @@ func (p *Pass) Woken() error { return p.settle(p.endWait(p.waiter)) }
 // settle keeps the work that Queue asked for, or gives it back if it was refused.
 func (p *Pass) settle(refused error) error {
 	if refused != nil {
-		p.controller.work[light].withdraw(p.slot, p.work)
+		p.controller.work[light].withdraw(p, p.work)
 		p.work, p.cost = charge{}, 0
 		return p.controller.refusal()
 	}

@@ -86,7 +86,7 @@ func (s *Stall) End() {
 
 func (all *stalls) remove(s *Stall) {
 	if s.idleIn != nil {
-		s.idleIn.give(0, charge{node: s.bytes})
+		s.idleIn.give(new(Pass), charge{node: s.bytes})
 	}
 	all.requests.Remove(s.place)
 	all.bytes, s.place = all.bytes-s.bytes, nil

@@ -60,7 +60,7 @@ func (p *Pass) HoldUpload(ctx context.Context, bytes, likelyBytes int, beforeWai
 		return c.refuse(ctx)
 	}
 	// One that waits for its own session's share is in nobody's way, and nor is one that comes slowly.
-	if c.buffers.bySession[p.slot].Load() < c.buffers.share {
+	if c.buffers.ofSession(p.slot).Load() < c.buffers.share {
 		pool.coming.Add(cost)
 		arrived := sync.OnceFunc(func() { pool.coming.Add(-cost) })
 		slow := time.AfterFunc(minSample, arrived)

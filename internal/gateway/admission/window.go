@@ -18,7 +18,7 @@ const (
 	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
 	firstWindow = 1 << 20
 
-	// The work in progress is looked at whenever lookEvery has been done, and the window is set anew after windowSample.
+	// The work in progress is looked at whenever lookEvery has been done for each core, and the window is set anew after windowSample.
 	lookEvery, windowSample = 256 << 10, 200 * time.Millisecond
 	// For each sample the window may grow by growth, or take the root of its excess. The aim comes down by aimDecay.
 	growth, shrinkPower, aimDecay = 1.25, 0.25, 0.99
@@ -33,7 +33,9 @@ const (
 // Its pool's lock guards it, except for size and done.
 type window struct {
 	saturated  func() bool
-	size, done atomic.Int64
+	lookAfter  int64
+	size       atomic.Int64
+	done       striped
 	aim, least float64 // seconds: of work in the window, and that requests have lately taken at best
 
 	// The sample.
@@ -41,17 +43,18 @@ type window struct {
 	doneBefore, held, looks int64
 }
 
-// init takes Config.Saturated. Without that the window never binds.
-func (w *window) init(saturated func() bool) {
-	w.saturated, w.aim, w.least, w.began = saturated, quickWork.Seconds(), math.Inf(1), time.Now()
-	if w.size.Store(firstWindow); saturated == nil {
+// Without Config.Saturated the window never binds.
+func (w *window) init(cfg *Config) {
+	w.lookAfter = lookEvery * int64(min(cfg.Cores, stripes))
+	w.saturated, w.aim, w.least, w.began = cfg.Saturated, quickWork.Seconds(), math.Inf(1), time.Now()
+	if w.size.Store(firstWindow); w.saturated == nil {
 		w.size.Store(maxLightWorkInAll)
 	}
 }
 
 // finish counts work that has been done, and reports whether it is time to look.
-func (w *window) finish(cost int64) bool {
-	return w.saturated != nil && w.done.Add(cost)%lookEvery < cost
+func (w *window) finish(s stripe, cost int64) bool {
+	return w.saturated != nil && w.done.parts[s].Add(cost)%w.lookAfter < cost
 }
 
 // look notes the work in progress, whether newcomers wait, and whether attempts that have begun are piling up.
@@ -62,7 +65,7 @@ func (w *window) look(held int64, shut, behind bool) {
 	if sample < windowSample {
 		return
 	}
-	done, saturated := w.done.Load(), w.saturated()
+	done, saturated := w.done.total(), w.saturated()
 	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
 	takes := mean / rate // by Little's law
 	w.least = max(min(takes, w.least*leastDrift), time.Millisecond.Seconds())
