@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
@@ -29,6 +31,7 @@ func (h *handoff) digestBy(by hasher) [16]byte { return h.only.digestBy(by, even
 // Copy adds to a session the reads that count for another, with all that were answered before the call.
 // A fork and a join differ only in which session is the parent.
 func (g *Gateway) Copy(ctx context.Context, request CopyRequest) (readgate.Outcome, error) {
+	admission.From(ctx).Copying()
 	h := &handoff{from: readgate.SessionID(request.From), only: namesOf(request.Only)}
 	outcome, err := g.newObeying(&request.ResetRequest, h).run(ctx)
 	return outcome, refusal(err)
@@ -56,6 +59,10 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 		if err != nil {
 			return r, err
 		}
+	}
+	k.bill.copies = min(len(h.source.Reads), cmp.Or(len(h.only), math.MaxInt)) * admission.CopyWork
+	if err := k.pay(ctx); err != nil {
+		return r, err
 	}
 	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads); r.objection != nil {
 		return r, nil

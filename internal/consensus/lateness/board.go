@@ -16,12 +16,15 @@ import (
 // The three are judged apart: load delays every node, and that must hide no node's loss.
 const contrast = 4
 
-// It stays slow for slowFor after that. An idle link may lose nothing for seconds, and a node that hardly runs may post nothing.
+// It stays slow until it is below half of that limit. One that hardly runs may post nothing for seconds, so silence ends that only after slowFor.
 const slowFor = 10 * time.Second
 
 // Where all are a little bad, one is prompt now and then by chance, and another Late. So what has been usual
-// goes on counting, and fades over usualMemory. No more than Late/2 of it is kept, so that a bad spell hides no later fault.
+// goes on counting, and fades over usualMemory. No more than maxUsual of it is kept, so that a bad spell hides no later fault.
 const usualMemory = 2 * time.Minute
+
+// maxUsual is higher for loss, which no load causes, and which an idle link shows less than a leader's.
+var maxUsual = [kinds]Score{stops: Late / 2, delay: Late / 2, loss: Late}
 
 // A Board holds the nodes' latest measures, at one member. The zero value is ready for use.
 type Board struct {
@@ -38,7 +41,7 @@ const (
 	kinds
 )
 
-// A spell is the time from a node's first score over the limit to its last.
+// A spell is the time from a node's first score over the limit to its last that kept it slow.
 type spell struct{ first, last time.Time }
 
 type post struct {
@@ -52,8 +55,8 @@ type scale struct {
 	reviewed time.Time
 }
 
-func (s *scale) limit(scores map[cluster.NodeID]Score) Score {
-	s.usual = min(s.usual, float64(Late/2)) * math.Exp(-time.Since(s.reviewed).Seconds()/usualMemory.Seconds())
+func (s *scale) limit(scores map[cluster.NodeID]Score, maxKept Score) Score {
+	s.usual = min(s.usual, float64(maxKept)) * math.Exp(-time.Since(s.reviewed).Seconds()/usualMemory.Seconds())
 	if s.reviewed = time.Now(); len(scores) > 0 {
 		s.usual = max(s.usual, float64(slices.Sorted(maps.Values(scores))[(len(scores)-1)/2]))
 	}
@@ -71,16 +74,21 @@ func (b *Board) Post(node cluster.NodeID, m Measures) {
 // Review decides anew which nodes are slow.
 func (b *Board) Review() {
 	maps.DeleteFunc(b.posts, func(_ cluster.NodeID, p post) bool { return time.Since(p.at) > timing.LiveWithin })
-	maps.DeleteFunc(b.slow, func(_ cluster.NodeID, s spell) bool { return time.Since(s.last) > slowFor })
+	now := time.Now()
 	for kind, scores := range b.scores() {
-		limit := b.scales[kind].limit(scores)
+		limit := b.scales[kind].limit(scores, maxUsual[kind])
 		for node, score := range scores {
-			if score >= limit {
+			if s, slow := b.slow[node]; slow && score >= limit/2 {
+				b.slow[node] = spell{s.first, now}
+			} else if score >= limit {
 				//sim:probe node found slow
-				b.slow[node] = spell{cmp.Or(b.slow[node].first, time.Now()), time.Now()}
+				b.slow[node] = spell{now, now}
 			}
 		}
 	}
+	maps.DeleteFunc(b.slow, func(node cluster.NodeID, s spell) bool {
+		return now.Sub(s.last) > slowFor || s.last != now && len(b.posts[node].Links) > 0
+	})
 }
 
 // scores returns those of the nodes. A link has the worse measure of its two ends: one sees only its own packets lost, and may always

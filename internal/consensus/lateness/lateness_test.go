@@ -126,15 +126,15 @@ func TestWhichLossMakesANodeSlow(t *testing.T) {
 	}
 }
 
-func TestANodeStaysSlowThroughALullOrASilence(t *testing.T) {
+func TestANodeStaysSlowUntilItIsClearlyNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Board
 		for i, step := range []struct {
 			scores []Score
 			slow   bool
 		}{
-			{[]Score{0, 0, 60}, false}, {[]Score{0, 0, 100}, true}, {[]Score{0, 0, 0}, true}, {[]Score{0, 0, 400}, true},
-			{[]Score{0, 0}, true}, {[]Score{0, 0, 0}, false}, {[]Score{300, 300, 400}, false},
+			{[]Score{0, 0, 60}, false}, {[]Score{0, 0, 100}, true}, {[]Score{0, 0, 60}, true}, {[]Score{0, 0, 40}, false}, {[]Score{0, 0, 400}, true},
+			{[]Score{0, 0}, true}, {[]Score{0, 0}, false}, {[]Score{0, 0, 400}, true}, {[]Score{300, 300, 400}, false},
 		} {
 			time.Sleep(slowFor * 2 / 3)
 			if slow := review(&b, step.scores, noLoss); len(slow) > 0 != step.slow {

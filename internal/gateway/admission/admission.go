@@ -53,6 +53,8 @@ const (
 	CommitWork = 16 << 10 // of a commit, besides its content
 	// ItemWork is for each name or read that a request goes through.
 	ItemWork = 128
+	// CopyWork is for each read that a fork or a join copies, which goes through the log and is applied by every replica.
+	CopyWork = 3 * ItemWork
 	// EventWork is for each event that a commit adds to the log, and so to every replica's index.
 	EventWork = 1 << 10
 
@@ -95,6 +97,9 @@ const (
 	lightWorkPerCore, minLightWork, maxLightWorkInAll = 2 << 20, 8 << 20, 32 << 20
 	// maxMediumWork is the most that a long document, a listing or a wide commit costs.
 	maxMediumWork, mediumWork = 1 << 20, 8 << 20
+	// apartMediumWork is the room for that on a gateway of a large cluster, for each of up to apartCores.
+	// It lets a core have 60 commits of sessions with 1,000 reads, which mostly wait for other nodes.
+	apartMediumWork, apartCores = 8 << 20, 8
 	// heavyWork is two of the largest shards. More would only queue at the disks, ahead of small commits.
 	heavyWork = 2 * readgate.MaxShardBytes
 
@@ -129,6 +134,8 @@ type Config struct {
 	Apart func() bool
 	// Saturated, if it is set, reports whether the cores that the node may use have no time to spare.
 	Saturated func() bool
+	// Lagging, if it is set, reports whether the replicas have fallen behind the log.
+	Lagging func() bool
 	// Peers, if it is set, carries places between nodes.
 	Peers Peers
 }
@@ -182,11 +189,14 @@ func New(cfg Config) *Controller {
 
 // extraRoom returns how far a pool's limit is raised just now.
 //
-// A gateway of a large cluster waits several times as long for other nodes, so the usual limit on light work
+// A gateway of a large cluster waits several times as long for other nodes, so the usual limits on work
 // would have it refuse requests while its cores are mostly idle. And no election depends on those cores.
 func (c *Controller) extraRoom(p *pool) int64 {
-	if p != &c.work[light] || c.cfg.Apart == nil || !c.cfg.Apart() {
+	switch {
+	case p.index > medium || c.cfg.Apart == nil || !c.cfg.Apart():
 		return 0
+	case p.index == medium:
+		return int64(min(c.cfg.Cores, apartCores))*apartMediumWork - p.node.limit
 	}
 	return maxLightWorkInAll - p.node.limit
 }

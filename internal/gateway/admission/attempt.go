@@ -9,6 +9,7 @@ type role uint8
 
 const (
 	reading    role = iota // it begins one, unless its session has a place
+	copying                // so does this, though it is made like a commit
 	committing             // it ends one
 	resetting              // it ends one, and does not wait for usual work
 	watching               // it is no part of one
@@ -16,13 +17,16 @@ const (
 
 // Committing says that the request ends an attempt, so that it needs no place.
 func (p *Pass) Committing() {
-	if p != nil && p.role != resetting {
+	if p != nil && p.role != resetting && p.role != copying {
 		p.take(committing)
 	}
 }
 
 // Resetting is Committing for a reset, which the node's limit on usual work does not hold up.
 func (p *Pass) Resetting() { p.take(resetting) }
+
+// Copying says that the request is a fork or a join, and so new work like an attempt's first read.
+func (p *Pass) Copying() { p.take(copying) }
 
 // Watching says that the request only looks at a session or at the feed, so that it needs no place and takes none.
 // It does nothing for a request that is part of an attempt already.
@@ -53,7 +57,7 @@ func (p *Pass) Rejected() {
 
 // starts reports whether the request would add to the attempts under way.
 func (p *Pass) starts() bool {
-	if p.role != reading || p.counted {
+	if p.role > copying || p.counted {
 		return false
 	}
 	s, _ := p.controller.places.standing(p.key)
@@ -64,7 +68,7 @@ func (p *Pass) starts() bool {
 func (p *Pass) standing() (standing, time.Time) {
 	s, age := p.controller.places.standing(p.key)
 	switch {
-	case p.role == reading && !p.counted:
+	case p.role <= copying && !p.counted:
 		return s, time.Now().Add(-age)
 	case p.role == committing && p.counted:
 		return begun, p.began
@@ -80,7 +84,7 @@ func (p *Pass) count() {
 		return
 	}
 	switch c := p.controller; p.role {
-	case reading:
+	case reading, copying:
 		if c.places.read(p.key) {
 			c.work[light].promote(p.key, 0)
 			c.gossip.tell(p.key, begun, 0)

@@ -12,6 +12,8 @@ const (
 	pileUp = 8
 	// minPassedOver is the fewest requests that are finished before a newcomer is overdue.
 	minPassedOver = 16
+	// trickle is the room for newcomers while the replicas lag. It is not 0, since the lag may have nothing to do with them.
+	trickle = 64 << 10
 )
 
 // A gate keeps newcomers out of the node's queue for usual work, so that the attempts under way are few and quick.
@@ -20,28 +22,42 @@ const (
 // A newcomer waits for as long as its deadline allows, even if that is hopeless. Its agent would come back
 // a second after a refusal, or sooner, and refusing tens of thousands a second takes a good part of a node.
 //
-// Its pool's lock guards it, except for waiting.
+// It also shuts while the replicas lag. Requests that do not need them would stay quick, and put them ever further behind.
+//
+// Its pool's lock guards it, except for what is atomic.
 type gate struct {
 	places    *places
 	waiting   atomic.Int64 // the cost of the newcomers, returning or not
 	bySession map[uint64][]*waiter
 	finished  int64 // requests, at least while any waited
 	window    window
+	lags      func() bool // or nil
+	lagging   atomic.Bool // as of the last look
 }
 
 func newGate(places *places, cfg *Config) *gate {
-	g := &gate{places: places, bySession: map[uint64][]*waiter{}}
+	g := &gate{places: places, lags: cfg.Lagging, bySession: map[uint64][]*waiter{}}
 	g.window.init(cfg)
 	return g
 }
 
 func (g *gate) shut() bool { return g.waiting.Load() > 0 }
 
+// lookAtLag shrinks the window when a lag ends, so that the newcomers who have waited do not all begin at once. g may be nil.
+func (g *gate) lookAtLag() {
+	if g == nil || g.lags == nil || g.lags() == g.lagging.Load() {
+		return
+	}
+	if wasLagging := g.lagging.Swap(!g.lagging.Load()); wasLagging {
+		g.window.size.Store(min(g.window.size.Load(), firstWindow))
+	}
+}
+
 // admits is queue.admits. Attempts that have begun pass the newcomers without taking the lock.
 func (g *gate) admits(demand, room, begunRoom int64, pass *Pass) bool {
 	waiting := g.waiting.Load()
 	switch {
-	case waiting == 0 && demand <= room, pass.role == resetting:
+	case waiting == 0 && demand <= room && (demand <= trickle || !g.lagging.Load()), pass.role == resetting:
 		return true
 	case pass.starts():
 		return false

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -155,6 +156,45 @@ func TestAListingDoesNotBeginAnAttemptAheadOfTheLine(t *testing.T) {
 			t.Error("a look at a session had to wait")
 		}
 		b.expectLine("stranger", "lister")
+	})
+}
+
+func TestAForkWaitsAsANewcomer(t *testing.T) {
+	withBusy(t, func(b *busy) {
+		b.fill()
+		b.ask("stranger", ReadWork)
+		b.working[0].Leave() // which leaves room for work that has begun
+		fork, commit := b.enter("child"), b.enter("writer")
+		fork.Copying()
+		fork.Committing()
+		if commit.Committing(); fork.TryWork(ReadWork) || !commit.TryWork(ReadWork) {
+			t.Error("a fork went ahead of the line, or a commit did not")
+		}
+		b.expectLine("stranger")
+	})
+}
+
+func TestNewcomersTrickleInWhileTheReplicasLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lagging atomic.Bool
+		b := &busy{Controller: New(Config{Cores: 1, Lagging: lagging.Load, Saturated: func() bool { return false }}), t: t}
+		b.attempt("writer", 7).Leave()
+		b.read("thinker")
+		lagging.Store(true)
+		for i := range lookEvery / ReadWork { // one at a time they go on
+			b.read(fmt.Sprint(i))
+		}
+		commit := b.enter("committer")
+		commit.Committing()
+		commit.TryWork(trickle)
+		b.ask("stranger", ReadWork)
+		if b.read("thinker"); b.Load().Newcomers != 1 {
+			t.Errorf("the load is %+v", b.Load())
+		}
+		lagging.Store(false)
+		if b.ask("another", ReadWork); b.Load().Newcomers != 0 {
+			t.Errorf("after the lag the load is %+v", b.Load())
+		}
 	})
 }
 

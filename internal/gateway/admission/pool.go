@@ -105,6 +105,7 @@ func (p *pool) release(pass *Pass, c charge, used bool) {
 	}
 	if look {
 		p.demand.gather()
+		g.lookAtLag()
 		g.window.look(p.node.held(), g.shut(), p.node.queued > g.waiting.Load()+pileUp*p.node.room())
 	}
 	p.node.dispatch()
@@ -187,6 +188,7 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 	if extra := p.controller.extraRoom(p); p.node.extra.Swap(extra) != extra {
 		p.node.dispatch()
 	}
+	p.node.gate.lookAtLag()
 	now := time.Now()
 	q, w := &p.node, &waiter{holder: pass.holder, cost: cost, key: pass.key, began: now, joined: now}
 	if forSession {

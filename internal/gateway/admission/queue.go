@@ -92,7 +92,7 @@ func (q *queue) held() int64 { return q.demand.Load() - q.queued }
 // room returns the limit as it is now.
 func (q *queue) room() int64 {
 	if q.gate == nil {
-		return q.limit
+		return q.limit + q.extra.Load()
 	}
 	return min(q.limit+q.extra.Load(), q.gate.window.size.Load())
 }
@@ -117,8 +117,12 @@ func (q *queue) mayHaveWaiters(demand int64) bool {
 
 // roomFor returns the most that may be held once a waiter has been granted.
 func (q *queue) roomFor(w *waiter) int64 {
-	if g := q.gate; g != nil && (w.standing == begun || q.queued > g.waiting.Load() || g.overdue(w.line, len(q.lines))) {
+	switch g := q.gate; {
+	case g == nil:
+	case w.standing == begun || q.queued > g.waiting.Load() || g.overdue(w.line, len(q.lines)):
 		return q.begunRoom() // it is work that has begun, or competes with such work
+	case g.lagging.Load():
+		return max(trickle, w.cost)
 	}
 	return q.room()
 }

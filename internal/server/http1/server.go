@@ -66,8 +66,9 @@ type Config struct {
 
 // A Server accepts connections, and ends them when it is shut down.
 type Server struct {
-	cfg    Config
-	checks checks
+	cfg       Config
+	checks    checks
+	greetings chan struct{} // see greeting
 
 	draining atomic.Bool    // each answer ends its connection
 	closing  atomic.Bool    // idle connections end too
@@ -106,7 +107,7 @@ func New(cfg Config) *Server {
 	if cfg.Run == nil {
 		cfg.Run = func(f func()) { go f() }
 	}
-	s := &Server{cfg: cfg, checks: checks{began: time.Now(), run: cfg.Run}}
+	s := &Server{cfg: cfg, greetings: newGreetings(), checks: checks{began: time.Now(), run: cfg.Run}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }

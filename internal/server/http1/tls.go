@@ -14,9 +14,10 @@ import (
 )
 
 func (c *Conn) handshake() bool {
-	c.shaking = true
+	c.shaking, c.records.greeting.turns = true, c.server.greetings
 	err := c.stream.(*tls.Conn).Handshake()
 	c.shaking = false
+	c.records.greeting.end()
 	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
 		_, _ = c.socket.Write(c.server.cfg.NotTLS)
 	}
@@ -44,11 +45,12 @@ const (
 // crypto/tls shows nothing of one until it is whole, and a commit arrives with its first byte.
 type records struct {
 	net.Conn
-	ahead   []byte       // has been taken from the socket with a PROXY header
-	sending *sendBuffers // during send
-	drained bool         // TLS has handed on all the whole records that it has been given
-	began   time.Time    // when the first bytes came that have been read since it was cleared
-	reader  *Conn        // while it waits for more of a request. Part of a record is progress too
+	ahead    []byte       // has been taken from the socket with a PROXY header
+	sending  *sendBuffers // during send
+	drained  bool         // TLS has handed on all the whole records that it has been given
+	began    time.Time    // when the first bytes came that have been read since it was cleared
+	greeting greeting
+	reader   *Conn // while it waits for more of a request. Part of a record is progress too
 
 	header       [recordHeaderBytes]byte
 	headerBytes  int // of the record that is coming in
@@ -56,6 +58,7 @@ type records struct {
 }
 
 func (r *records) Read(p []byte) (n int, err error) {
+	r.greeting.pause()
 	if n = copy(p, r.ahead); n > 0 {
 		r.ahead = r.ahead[n:]
 	} else {
@@ -77,6 +80,9 @@ func (r *records) Read(p []byte) (n int, err error) {
 			r.headerBytes, r.missingBytes = 0, int(binary.BigEndian.Uint16(r.header[3:]))
 		}
 	}
+	if err == nil {
+		err = r.greeting.resume()
+	}
 	return n, err
 }
 
@@ -88,6 +94,7 @@ func (r *records) mayHoldInput() bool { return r != nil && !r.drained }
 
 // Write is given each record.
 func (r *records) Write(p []byte) (int, error) {
+	r.greeting.end()
 	b := r.sending
 	switch {
 	case b == nil:

@@ -103,7 +103,7 @@ func (c *client) send(r *request) {
 }
 
 func (c *client) willing(n *node) bool {
-	return !n.spared.Load() && (!c.habits.Balanced || !n.down.Load())
+	return !n.spared.Load() && (!c.habits.Balanced || !n.unrouted.Load())
 }
 
 // anyWilling draws one of the nodes that want agents, or any node if none does.
@@ -124,7 +124,7 @@ func (c *client) anyWilling() int {
 // firstUp returns the first node from i on that is up and wants agents, or i if there is none.
 func (c *client) firstUp(i int) int {
 	for step := range c.nodes {
-		if at := (i + step) % len(c.nodes); !c.nodes[at].down.Load() && !c.nodes[at].spared.Load() {
+		if at := (i + step) % len(c.nodes); c.willing(c.nodes[at]) && (c.habits.Balanced || !c.nodes[at].down.Load()) {
 			return at
 		}
 	}
@@ -142,7 +142,7 @@ func (c *client) try(n *node, r *request) {
 	}
 	c.retryAfter = 0
 	if c.lastErr = c.connect(n); c.lastErr != nil {
-		n.down.Store(true)
+		n.fail()
 		op.EndNanos = c.clock.Nanos()
 		c.onFailure(r, "unreachable") // nothing left, so there is nothing to record
 		return
@@ -164,7 +164,7 @@ func (c *client) try(n *node, r *request) {
 	switch {
 	case errors.Is(err, errHungUp):
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
-		n.down.Store(true)
+		n.fail()
 		c.onFailure(r, "timeout")
 	case err != nil:
 		c.onFailure(r, "lost")

@@ -36,11 +36,16 @@ type node struct {
 	url   *url.URL
 	tls   *tls.Config // nil for plain HTTP
 	spare chan *connection
-	// down steers requests away, as a load balancer would, from the moment the
-	// node is out of reach until it says that it is ready.
-	down atomic.Bool
-	// spared is set while the node is ready, but tells load balancers to send agents elsewhere.
+	// down steers requests away from the moment the node is out of reach until it says that it is ready.
+	// A load balancer asks only whether it can serve, so balanced agents go by unrouted.
+	down, unrouted atomic.Bool
+	// spared is set from when the node is ready, but tells load balancers to send agents elsewhere, until it stops telling them so.
 	spared atomic.Bool
+}
+
+func (n *node) fail() {
+	n.down.Store(true)
+	n.unrouted.Store(true)
 }
 
 type connection struct {
@@ -132,12 +137,21 @@ func (n *node) watch(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; wait.For(ctx, probeInterval) {
 		if n.down.Load() {
-			n.closeSpares()
+			if n.unrouted.Load() {
+				n.closeSpares()
+			}
 			n.down.Store(status("readyz") != http.StatusOK)
-		} else if time.Since(asked) >= routeInterval {
+			n.unrouted.Store(n.down.Load() && status("routez") != http.StatusOK)
+		} else {
+			n.unrouted.Store(false)
+		}
+		if !n.unrouted.Load() && time.Since(asked) >= routeInterval {
 			// The second look at /routez tells a node that is spared from one that has only just become ready.
-			refuses := func() bool { return status("routez") == http.StatusServiceUnavailable }
-			n.spared.Store(refuses() && status("readyz") == http.StatusOK && refuses())
+			if route := status("routez"); route == http.StatusOK {
+				n.spared.Store(false)
+			} else if route == http.StatusServiceUnavailable && status("readyz") == http.StatusOK && status("routez") == route {
+				n.spared.Store(true)
+			}
 			asked = time.Now()
 		}
 	}
