@@ -7,12 +7,12 @@ import (
 
 	"readgate"
 	"readgate/internal/base/parallel"
-	"readgate/internal/base/timing"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/commit"
+	"readgate/internal/gateway/sessioncache"
 	"readgate/internal/replica"
 )
 
@@ -101,42 +101,59 @@ func (v *surveyor) sift(ctx context.Context, all []session.Counted, atLeast read
 }
 
 // versionsOf returns the ID and the version of each shard among some reads, as of a position or later. That is atLeast or later.
-// It asks replicas only about those that the writes which this node has heard of do not show to be current.
+//
+// Mostly the writes that this node has heard of show a read to be current. For a read from before those, they
+// leave only its version at their start to be asked for, which a replica can tell though it lags.
 func (v *surveyor) versionsOf(ctx context.Context, all []session.Counted, atLeast readgate.Position) (ids []readgate.ID, versions []readgate.Position, since readgate.Position) {
 	ids, versions = make([]readgate.ID, 0, len(all)), make([]readgate.Position, 0, len(all))
-	var asked []readgate.ID
-	list := func(through readgate.Position, unwritten func(sequencer.Check) bool) {
-		since = through
+	var old, doubtful []int
+	var oldAsOf readgate.Position
+	list := func(heard sessioncache.Heard) {
+		oldAsOf, since = heard.After, heard.Through
 		for reads := range judge.ByShard(all) {
-			oldest, version := sequencer.Check{Subject: reads[0].ID(), AsOf: reads[0].AsOf}, judge.OldestVersion(reads)
+			id, asOf := reads[0].ID(), reads[0].AsOf
 			for i := range reads {
-				oldest.AsOf = min(oldest.AsOf, reads[i].AsOf)
+				asOf = min(asOf, reads[i].AsOf)
 			}
-			//sim:plant heard-write-overlooked false 2
-			if !reads[0].Listing && !unwritten(oldest) {
-				asked, version = append(asked, oldest.Subject), replica.Unknown
+			//sim:plant heard-write-overlooked true
+			spared := heard.Spares(id, max(asOf, heard.After))
+			if !spared && !reads[0].Listing {
+				doubtful = append(doubtful, len(ids))
+			} else if asOf < heard.After && !reads[0].Listing {
+				//sim:plant old-read-taken-for-current skip
+				old = append(old, len(ids))
 			}
-			ids, versions = append(ids, oldest.Subject), append(versions, version)
+			ids, versions = append(ids, id), append(versions, judge.OldestVersion(reads))
 		}
 	}
 	applied, atHand := v.g.atHand.Applied()
-	if atHand = atHand && applied >= max(atLeast, v.g.Sequencer.Horizon()); !v.g.sessions.Sift(atLeast, list) {
-		if !atHand {
-			applied = max(atLeast, v.g.Directory.Stamp().Position)
-		}
-		list(applied, func(sequencer.Check) bool { return false })
-	}
-	if asked == nil {
-		return ids, versions, since
-	} else if !atHand || applied < since {
+	atHand = atHand && applied >= max(atLeast, v.g.Sequencer.Horizon())
+	switch writes := v.g.sessions; {
+	case writes.WithWrites(atLeast, list):
+	case atHand:
+		list(sessioncache.Heard{Through: applied})
+	default:
 		v.request.beforeWaiting()
-	}
-	answers := v.g.Partitions.Versions(ctx, asked, since)
-	for i := range versions {
-		if versions[i] == replica.Unknown {
-			versions[i], answers = answers[0], answers[1:]
+		if writes.Hear(ctx, atLeast); !writes.WithWrites(atLeast, list) {
+			list(sessioncache.Heard{Through: max(atLeast, v.g.Directory.Stamp().Position)})
 		}
 	}
+	ask := func(shards []int, asOf readgate.Position) {
+		if len(shards) == 0 {
+			return
+		} else if !atHand || applied < asOf {
+			v.request.beforeWaiting()
+		}
+		asked := make([]readgate.ID, len(shards))
+		for i, shard := range shards {
+			asked[i] = ids[shard]
+		}
+		for i, version := range v.g.Partitions.Versions(ctx, asked, asOf) {
+			versions[shards[i]] = version
+		}
+	}
+	ask(old, oldAsOf)
+	ask(doubtful, since)
 	return ids, versions, since
 }
 
@@ -149,14 +166,12 @@ func (c *Config) floor() readgate.Position {
 }
 
 // writesAfter asks the sequencer for all the writes after a position.
-func (c *Config) writesAfter(after readgate.Position) (*sequencer.Writes, error) {
+func (c *Config) writesAfter(ctx context.Context, after readgate.Position) (*sequencer.Writes, error) {
 	if c.Directory.Version() < 9 {
 		return nil, errUnavailable
 	} else if c.Directory.Stamp().Position <= after { // which lets an idle cluster's log rest
 		return &sequencer.Writes{After: after, Through: after}, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timing.AnswerWithin)
-	defer cancel()
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{WritesAfter: after}}, nil)
 	if err == nil && answer.Writes == nil {
 		err = errShed
@@ -192,7 +207,7 @@ func (v *surveyor) listAsOf(ctx context.Context, atLeast readgate.Position) erro
 			behind = append(behind, i)
 		}
 	}
-	return v.refresh(ctx, behind, atLeast)
+	return v.refreshMany(ctx, behind, atLeast)
 }
 
 // findHeads is refresh, but asks only for those heads that this node does not have at hand.
@@ -210,6 +225,42 @@ func (v *surveyor) findHeads(ctx context.Context, subjects []int, atLeast readga
 		s.SetHead(judge.Head(*head), v.f.At)
 	}
 	return nil
+}
+
+// refreshMany is refresh, but may leave out the writers. It asks for many versions in a few calls.
+//
+// Replicas that lag leave those unknown. The commit then waits for a few of them, and asks for the rest
+// again. A call for each would bury the replicas just when they are behind.
+func (v *surveyor) refreshMany(ctx context.Context, subjects []int, atLeast readgate.Position) error {
+	const awaited = 4
+	var others []int // which need a call each
+	for len(subjects) > cmp.Or(v.g.MaxCheckedReads, maxCheckedReads) {
+		//sim:probe many subjects refreshed together
+		ids := make([]readgate.ID, len(subjects))
+		for i, subject := range subjects {
+			ids[i] = v.f.Subjects[subject].ID
+		}
+		var left []int
+		for i, version := range v.g.Partitions.Versions(ctx, ids, atLeast) {
+			switch s := &v.f.Subjects[subjects[i]]; {
+			case s.Listing || !s.Known || version < s.Head.Version:
+				others = append(others, subjects[i])
+			case version == replica.Unknown:
+				left = append(left, subjects[i])
+			case version > s.Head.Version:
+				//sim:plant batch-overlooks-a-write insert version = s.Head.Version
+				s.Head = judge.Head{Version: version, AsOf: max(atLeast, version)}
+			default:
+				s.Head.AsOf = max(s.Head.AsOf, atLeast)
+			}
+		}
+		few := min(len(left), awaited)
+		if err := v.refresh(ctx, left[:few], atLeast); err != nil {
+			return err
+		}
+		subjects = left[few:]
+	}
+	return v.refresh(ctx, append(others, subjects...), atLeast)
 }
 
 // refresh asks the replicas of some subjects for their versions, as of atLeast or later.
@@ -252,7 +303,7 @@ func (v *surveyor) catchUp(ctx context.Context, answer *submit.Answer) (err erro
 		for _, i := range answer.Moved {
 			v.f.Subjects[i].SentBack = true
 		}
-		err = v.refresh(ctx, answer.Moved, answer.Position)
+		err = v.refreshMany(ctx, answer.Moved, answer.Position)
 	}
 	v.f.Checked = true
 	return err

@@ -151,3 +151,29 @@ func TestALargeSetOfLooseReadsMeetsAWriteThatItsGatewayHasHeardOf(t *testing.T) 
 		s.on(home, "agent put plan 1 key=a => stale_read note7:v0>v2")
 	})
 }
+
+func TestManyChecksThatAreSentBackTakeFewCalls(t *testing.T) {
+	playOn(t, []int{6}, tinyWindow, func(s *stage) {
+		s.study(4, 0, 500)
+		s.on(4, "owner put doc7 1 => accepted v1")
+		s.writeNotes() // so the leader can prove none of the reads
+		mend := s.lose(rpc.Versions, 5, anyNode)
+		sent := s.measure(func() {
+			commit := s.begin(5, "agent put plan 1 key=a")
+			s.Run("sleep 1200ms")
+			mend()
+			s.expect(commit, "stale_read doc7:v0>v1")
+		})
+		if sent[rpc.Heads].frames > 100 {
+			s.t.Errorf("it asked for %d heads", sent[rpc.Heads].frames)
+		}
+	})
+}
+
+func TestAMissAsksAboutTheReadsFromBeforeTheWritesThatItsGatewayHasHeardOf(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		s.study(4, 0, 100)
+		s.on(4, "owner put doc7 1 => accepted v1", think)
+		s.on(5, "agent put plan 1 key=a => stale_read doc7:v0>v1")
+	})
+}

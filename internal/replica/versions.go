@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"readgate"
@@ -41,6 +42,9 @@ func (s *Store) versionsFrom(ctx context.Context, source string, q *versionsQuer
 		return s.versionsHere(ctx, q)
 	}
 	if s.RPC.Call(ctx, timing.AskTimeout, source, rpc.Versions, q, &answer) == nil && len(answer) == len(q.shards) {
+		if slices.Contains(answer, Unknown) { // it lags, so the next call should go to another
+			s.router.Failed(source)
+		}
 		return answer
 	}
 	s.router.Failed(source)

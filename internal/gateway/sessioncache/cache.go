@@ -63,7 +63,7 @@ type Config struct {
 	// Floor returns the cluster's. No past from before it is good.
 	Floor func() readgate.Position
 	// Writes asks the sequencer for those after a position.
-	Writes func(after readgate.Position) (*sequencer.Writes, error)
+	Writes func(ctx context.Context, after readgate.Position) (*sequencer.Writes, error)
 	// The cache takes about ShortBytes at most for sessions with few reads, and LongBytes for the others. Most
 	// of the former have ended, and with one budget they would take all of it.
 	ShortBytes, LongBytes int64
@@ -75,6 +75,7 @@ func New(cfg Config) *Cache {
 	c := &Cache{atHand: cfg.AtHand, floor: cfg.Floor}
 	c.table.init(cfg.ShortBytes, cfg.LongBytes)
 	c.follower.ask, c.follower.maxBuckets = cfg.Writes, int(max(1, cfg.LongBytes/writesShare/bytesPerWriteBucket))
+	c.follower.asking = make(chan struct{}, 1)
 	c.packer = packer{replicas: cfg.Replicas, table: &c.table, follower: &c.follower}
 	c.fetcher = fetcher{replicas: cfg.Replicas, table: &c.table, packer: &c.packer}
 	return c

@@ -55,7 +55,7 @@ func (o *order) write(shard string) readgate.Position {
 	return o.submit(&sequencer.Op{Events: []event.Event{event.New(event.KindRevision, readgate.ShardID(shard), &event.Revision{Shard: shard})}}).Position
 }
 
-func (o *order) writesAfter(after readgate.Position) (*sequencer.Writes, error) {
+func (o *order) writesAfter(_ context.Context, after readgate.Position) (*sequencer.Writes, error) {
 	if o.leader == nil {
 		return nil, context.Canceled
 	}
@@ -84,7 +84,7 @@ func TestTheTableShowsEveryWrite(t *testing.T) {
 				}
 			},
 			"hear": func(t *rapid.T) {
-				told, _ := o.writesAfter(max(1, w.through))
+				told, _ := o.writesAfter(t.Context(), max(1, w.through))
 				if _, err := w.add(told); err != nil {
 					t.Fatal(err)
 				}

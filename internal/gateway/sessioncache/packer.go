@@ -62,7 +62,7 @@ func (p *packer) pack() {
 	}
 	//sim:probe old reads checked for a pack
 	p.follower.RLock()
-	known.at = p.follower.through
+	known.at = p.follower.after // so a replica that lags can answer
 	p.follower.RUnlock()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timing.AskTimeout)
 	defer cancel()

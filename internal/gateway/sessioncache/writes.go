@@ -1,7 +1,9 @@
 package sessioncache
 
 import (
+	"context"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -11,6 +13,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/prefetch"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -23,7 +26,7 @@ import (
 type writes struct {
 	sync.RWMutex
 	after, through readgate.Position
-	heard          time.Time // when through was the end of the order
+	heard          time.Time // when it last was told
 
 	// Each bucket has the latest write of up to eight hashes, newest first. A slot is the write's distance from base, and below that the hash's end.
 	buckets    [][slotsPerBucket]uint64
@@ -56,17 +59,17 @@ func (w *writes) add(told *sequencer.Writes) (n int, err error) {
 	w.Lock()
 	defer w.Unlock()
 	//sim:plant gap-in-writes-overlooked false
-	if told.After != w.through {
+	if told.After > w.through {
 		//sim:probe gateway missed some writes
-		w.after, w.latestAfter, w.latest = max(w.through, told.After), max(w.through, told.After), w.latest[:0]
+		w.after, w.latestAfter, w.latest = told.After, told.After, w.latest[:0]
 	}
-	if w.buckets == nil || (told.Through-w.base)>>(64-hashBits) != 0 {
+	if w.buckets == nil || told.Through >= w.base+1<<(64-hashBits) {
 		w.buckets, w.base = make([][slotsPerBucket]uint64, w.maxBuckets), told.Through
-		w.after, w.through, w.latestAfter, w.latest = told.Through, told.Through, told.Through, w.latest[:0]
+		w.after, w.through, w.latestAfter, w.latest, w.heard = told.Through, told.Through, told.Through, w.latest[:0], time.Now()
 		return 0, nil
 	}
 	err = told.Each(func(hash event.ShardHash, at readgate.Position) {
-		if n++; at > w.after {
+		if n++; at > w.through {
 			w.note(write{hash, at})
 		}
 	})
@@ -157,7 +160,9 @@ const (
 // A follower keeps its writes up to date for as long as they are needed.
 type follower struct {
 	writes
-	ask             func(after readgate.Position) (*sequencer.Writes, error)
+	ask func(ctx context.Context, after readgate.Position) (*sequencer.Writes, error)
+	// asking has an element while a question is on its way.
+	asking          chan struct{}
 	needed, running atomic.Bool
 }
 
@@ -171,16 +176,13 @@ func (f *follower) need() {
 	}
 }
 
-// follow asks once. Only it changes f.through.
 func (f *follower) follow(lastNeeded time.Time, pause time.Duration) {
 	if f.needed.Swap(false) {
 		lastNeeded = time.Now()
 	}
-	n := 0
-	told, err := f.ask(max(1, f.through))
-	if err == nil {
-		n, err = f.add(told)
-	}
+	ctx, cancel := context.WithTimeout(context.Background(), timing.AnswerWithin)
+	defer cancel()
+	n, err := f.hear(ctx, math.MaxUint64)
 	if err != nil || time.Since(lastNeeded) > followFor {
 		time.AfterFunc(maxPause, func() { f.running.Store(false) })
 		return
@@ -189,16 +191,54 @@ func (f *follower) follow(lastNeeded time.Time, pause time.Duration) {
 	time.AfterFunc(pause, func() { f.follow(lastNeeded, pause) })
 }
 
-// Sift calls do with a position that is at least some other, and a test of whether a shard is known not to have been written
-// between another position and that one. It reports false, and does not call do, if the node has not heard of the writes so far.
-func (c *Cache) Sift(atLeast readgate.Position, do func(through readgate.Position, unwritten func(sequencer.Check) bool)) bool {
+// hear asks once, unless another's question has meanwhile brought the writes through a position. It returns the number of writes.
+func (f *follower) hear(ctx context.Context, through readgate.Position) (int, error) {
+	select {
+	case f.asking <- struct{}{}: // only its holder changes the writes
+		defer func() { <-f.asking }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if f.reaches(through) {
+		return 0, nil
+	}
+	told, err := f.ask(ctx, max(1, f.through))
+	if err != nil {
+		return 0, err
+	}
+	return f.add(told)
+}
+
+// reaches reports whether the writes go as far as a position, and are fresh enough for the sequencer to test the rest.
+func (w *writes) reaches(position readgate.Position) bool {
+	return w.through >= position && time.Since(w.heard) <= 2*maxPause
+}
+
+// Heard is what a gateway has heard of the writes after one position, up to and including another.
+type Heard struct {
+	After, Through readgate.Position
+	writes         *writes
+}
+
+// Spares reports whether a shard is known not to have been written between a position and h.Through.
+func (h Heard) Spares(shard readgate.ID, since readgate.Position) bool {
+	return h.writes != nil && h.writes.spares(event.HashOfShard(shard), since)
+}
+
+// WithWrites calls do with what the node has heard, if that goes as far as a position, and reports whether it has.
+func (c *Cache) WithWrites(atLeast readgate.Position, do func(Heard)) bool {
 	w := &c.follower
 	w.need()
 	w.RLock()
 	defer w.RUnlock()
-	if w.through < atLeast || time.Since(w.heard) > 2*maxPause {
+	if !w.reaches(atLeast) {
 		return false
 	}
-	do(w.through, func(k sequencer.Check) bool { return w.spares(event.HashOfShard(k.Subject), k.AsOf) })
+	do(Heard{w.after, w.through, &w.writes})
 	return true
+}
+
+// Hear asks the sequencer for the latest writes, unless the node has heard of those through a position.
+func (c *Cache) Hear(ctx context.Context, atLeast readgate.Position) {
+	_, _ = c.follower.hear(ctx, atLeast) // WithWrites shows whether that has helped
 }

@@ -212,6 +212,8 @@ var plants = map[string]int{
 	"stale-draft-confirmed":           1, // a replica confirms a gateway's view of a session that has had other events
 	"confirmation-outlives-its-entry": 1, // the gateway takes that for an entry which has changed since
 	"packed-read-counts-too-early":    1, // a packed fetch permits a commit that arrived before it
+	"old-read-taken-for-current":      1, // nobody is asked about a loose read from before the writes that its gateway has heard of
+	"batch-overlooks-a-write":         1, // a commit whose many checks were sent back takes them all to be current
 	"packed-reads-unclaimed":          1, // the leader is told nothing of a view's packed reads
 	"unchecked-pack":                  1, // it tests no write against them
 	"written-read-stays-packed":       1, // a gateway leaves a read in its pack though it has heard of a write
