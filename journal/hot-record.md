@@ -100,6 +100,8 @@ Of those 151 KB, 81 ask replicas for versions, 37 are the filter for the leader,
 So I would have a gateway with long sessions follow the tags of all writes, at about 100 KB a second, and mark the entries that have read them. A view would then have only the marked reads and the written shards, and the leader would keep each session's filter between commits.
 An entry has the state in place, and a read's event costs it no copy or scan of the other reads.
 
+[Packs](packs.md) have since done that, with a table in place of the marks. The 27 KB turned out to be the monitor's.
+
 ## In the simulation
 Hosts get one of three budgets, a finished task is dropped at once, and six events may wait. Each of these plants is found within two seeds: a commit that claims a stale entry to be current, an entry that goes on past a gap, one that takes every key for new, and a stored session that is taken for new.
 Every read set there is logged as a difference, and another plant gives a commit its baseline in place of its own.

@@ -108,7 +108,7 @@ func TestADraftedViewIsNotConfirmedIfItLacksARead(t *testing.T) {
 }
 
 func TestAPastIsPackedOnlyAsFarAsItIsCurrent(t *testing.T) {
-	onPacked(t, func(s *stage, home, other int) {
+	onPacked(t, func(s *stage, _, other int) {
 		s.on(other, "owner put doc7 1 => accepted v2")
 		s.study(other, 200, 210) // its node has heard of no write so far
 		s.on(other, "agent put plan 1 key=a => stale_read doc7:v0>v2")
