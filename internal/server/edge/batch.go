@@ -399,6 +399,7 @@ func (x *Exchange) GoAlone() {
 	assert.That(b != nil, "a request waits only while it is being served")
 	x.filing.noteLeaving(x)
 	if x.filing.release(x); b.idle() {
+		b.inbox.Empty() // or thousands of requests that wait for a leader would each keep one
 		return
 	}
 	//sim:probe request left a batch of several
