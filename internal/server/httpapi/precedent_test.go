@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/adminapi"
@@ -95,4 +97,17 @@ func TestMCPReadThatRepeatsItsConnectionsLastIsAnsweredLikeAnyOther(t *testing.T
 		time.Sleep(time.Second + timing.MaxBlindSpell)
 		post(kept, read(102, "text")).want(http.StatusUnauthorized, api.Unauthorized)
 	})
+}
+
+func TestMCPReadThatRepeatsItsConnectionsLastIsRefusedAsAToolsResult(t *testing.T) {
+	var requests atomic.Int32
+	s := serveNode(t, httpapi.Config{AdminToken: "root", WithinRate: func(string) bool { return requests.Add(1) != 2 }})
+	bearer, c := s.bearer(`{"holder": "team", "write": [""]}`), s.dial("")
+	for id, want := range []readgate.Code{api.NotFound, readgate.Overloaded, api.NotFound} {
+		body := toolCall(id, "read", readBudget)
+		fmt.Fprint(c, head("POST "+mcpPath, bearer, fmt.Sprint("Content-Length: ", len(body)))+body)
+		if got := decode[toolResponse](answerOn(t, c).ok()); got.ID != id || got.code() != want {
+			t.Errorf("call %d got %+v, want %q", id, got, want)
+		}
+	}
 }
