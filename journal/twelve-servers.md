@@ -42,3 +42,9 @@ A commit whose session was in no cache asked for each of its 1,000 heads on a go
 `/metrics` also failed on any node that had both led and followed, since two kinds of message had one name.
 
 **The wrong guess** was that a run at 7% with the same share of forks would show this. It has the same costs for each attempt, but 7% of the log's bytes, and the log is what all nodes share.
+
+## The second run: the log again
+To see the steady state, the agents were started over 900 s, on the same machines and the build "Explain an edit that does not fit eight times as fast". It collapsed in the same way at 4,400 attempts a second, after 540 s.
+
+So the forks were not the cause. At 4,000 attempts a second they made 2.3 KB of each attempt's 13.8 in the log.
+That figure had fallen to 8.5 KB, and began to rise when the record of commits reached its budget of 512 MiB. The machines were then given back.
