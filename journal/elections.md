@@ -37,3 +37,29 @@ On 3 nodes the test did not show it.
 
 On real processes, nine pauses each, alternately: the longest wait was 339 to 405 ms before and 319 to 339 after, and the gap 290 to 320 in both.
 No timeout of the election was touched, so false elections are no likelier.
+
+## A silent leader: from 300 ms to 120
+[The check of the promises](promises.md) missed the p99s in every run in which the leader was paused or cut off. The cause is only arithmetic. Such a fault lasted 5 to 7 s, and nothing is answered in its first 0.32 s.
+That holds more than one commit in a hundred, since a thinking agent's next request is its commit. A killed leader costs 30 to 50 ms, because its connections break. So an election is cheap, and the wait for it is not.
+
+| option | verdict |
+|---|---|
+| Count the p99 over a longer fault. | It would pass from about 30 s on, and help no agent. |
+| Shorten the timeout for all. | Not built. A loaded host, or a distant zone, has gaps of 100 ms, and would elect again and again. |
+| **Give up after 90 ms, and stand after 120, if the leader has had no gap of 80 ms in the last 3 s, and the follower none of 40.** | A stall that recurs costs one election at most. The pre-vote needs a majority that thinks the same. |
+
+The leader of real nodes was paused for the 5 s that were measured, with the agents on the other nodes. Each figure is one run on eight cores of its own, and is the commits' p99 and longest wait, in ms.
+
+| | before | after |
+|---|---|---|
+| Three nodes, 96 agents that think for 200 ms | 278, 307 | 123, 156 |
+| The same by MCP | 283, 307 | 153, 173 |
+| 400 paced attempts a second | 262, 360 | 95, 176 |
+| Six nodes, 96 agents | 257, 301 | 78, 156 |
+| The same by MCP, whose commits then wait 150 ms for the lost node | 262, 301 | 228, 233 |
+| Six nodes, paced. The pause seems to have missed the leader in both runs | 103, 169 | 101, 176 |
+
+The longest read fell from about 310 ms to about 120. Reads' p99 was under 12 ms in all these runs, so they do not show the miss for reads that the check had. It would now be about 120 ms at worst, which is still over 100.
+Three nodes that shared 16 cores with a load of 70 to 100 held no election in 160 s, though commits took up to 0.6 s. Nor did three on two cores, in five bursts of 4,000 agents after 4 s of calm.
+
+The check's commit p99s of over 500 ms fit another wait, which stays: a commit waits 500 ms for the node that served its fetch, and some agents had fetched at the lost leader. We did not trace them.

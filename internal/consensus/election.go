@@ -31,8 +31,13 @@ func (m *member) tick() {
 		}
 		return
 	}
-	if lead := cluster.MemberID(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick {
+	switch lead, early := cluster.MemberID(m.raft.BasicStatus().Lead), m.vigil.givesUp(time.Now(), m.lastLed); {
+	case lead == 0:
+	case time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick:
 		m.standIn += m.forget(lead)
+	case early:
+		//sim:probe punctual leader given up early
+		m.standIn = 1 + timing.TimeoutTicks - timing.LeaseTicks + m.forget(lead) // by when the others have given it up too
 	}
 	if m.storingVote() {
 		return // the election has not had its time
@@ -70,6 +75,7 @@ func (m *member) receive(msg *pb.Message) {
 	switch status := m.raft.BasicStatus(); {
 	case msg.GetFrom() == uint64(m.memberID) && status.GetTerm() == before.GetTerm():
 	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
+		m.vigil.hear(time.Now(), m.lastLed)
 		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timing.TimeoutTicks
 	case status.GetTerm() > before.GetTerm():
 		m.election = status.GetTerm()

@@ -45,6 +45,7 @@ type member struct {
 	chosen    time.Time
 	appended  time.Time // when a batch last reached its log, or it began to run
 	lastLed   time.Time // when it last heard from a leader
+	vigil     vigil
 }
 
 func newMember(p *Peer) (*member, error) {

@@ -148,3 +148,36 @@ func TestARollingRestartIsInvisible(t *testing.T) {
 		}
 	})
 }
+
+func TestPunctualLeaderIsReplacedEarly(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run("sleep 4s")
+		leader := s.Leader()
+		if wait := s.longestWait(leader, func() { s.Net.Pause(nodetest.Address(leader)) }); wait > 250*time.Millisecond {
+			s.t.Errorf("a request took %v", wait)
+		}
+		s.Net.Resume(nodetest.Address(leader))
+	})
+}
+
+// Its first gap is too short for an election, and shows that the longer ones are usual.
+func TestLeaderWhoseGapsAreUsualKeepsItsLease(t *testing.T) {
+	stall := func(s *stage, node int, d time.Duration) {
+		s.Net.Pause(nodetest.Address(node))
+		time.Sleep(d)
+		s.Net.Resume(nodetest.Address(node))
+	}
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("sleep 4s")
+		leader := s.Leader()
+		term := s.Nodes[leader].Status().Term
+		s.longestWait(leader, func() {
+			stall(s, leader, 85*time.Millisecond)
+			time.Sleep(time.Second)
+			stall(s, leader, 200*time.Millisecond)
+		})
+		if got := s.Nodes[leader].Status().Term; got != term {
+			s.t.Errorf("a leader whose gaps are usual has lost term %d to %d", term, got)
+		}
+	})
+}

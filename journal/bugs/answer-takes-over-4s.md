@@ -12,4 +12,6 @@ Three nodes that shared one core, and were all restarted under 15,000 waiting ag
 
 **What was tried.** [deadline-starts-at-parse](deadline-starts-at-parse.md) removed one cause. Counting a pipelined request from its arrival lost there, since it has the date of the one ahead of it, however old. A node that does not run cannot answer at all.
 
+One 503 after 4.005 s, from a node that was cut off, has no known cause either. In simulated time such a node answered a GET, the feed and `?wait` within 3.84 s. `?wait=3` took 3.955 s, which would fit, but a stated wait is outside the promise.
+
 **Test.** `TestAPipelinedRequestIsAnsweredInTime` in `internal/server/httpapi` is marked as expected to fail. It shows only the pipelined case.

@@ -96,7 +96,7 @@ const (
 // RaftTick is how often a member looks at its timers.
 const RaftTick = 10 * time.Millisecond
 
-// Elections, in RaftTicks. One starts 300 ms after the leader's last word, or at once if its connections break.
+// Elections, in RaftTicks. One starts 300 ms after the leader's last word, sooner if it has been punctual, and at once if its connections break.
 const (
 	// HeartbeatTicks lies between a leader's heartbeats.
 	HeartbeatTicks = 5
@@ -118,6 +118,13 @@ const (
 	// NewLeaderSlowdown stretches a leader's lease, and the time between its heartbeats, until its first entry
 	// has committed. That lease must cover a whole round trip, and a later one only the gap between two answers.
 	NewLeaderSlowdown = 3
+)
+
+// A follower gives up on a leader after PunctualLease, if it has heard that one every PunctualGap for the last PunctualFor.
+const (
+	PunctualGap   = (HeartbeatTicks + 3) * RaftTick
+	PunctualLease = (2*HeartbeatTicks - 1) * RaftTick
+	PunctualFor   = 3 * time.Second
 )
 
 // Who is alive.

@@ -43,6 +43,7 @@ var probes = []string{
 	"commit waited for earlier copies",
 	"commit asked the other nodes",
 	"commit asked nobody",
+	"punctual leader given up early",
 	"commit had the leader canvass",
 	"flags archived",
 	"retry dated by a copy at another node",
