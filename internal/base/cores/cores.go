@@ -31,8 +31,8 @@ const (
 	sprintCores = 16
 	// Cores are added above busyShare of their time, and not cut back to more than calmShare.
 	busyShare, calmShare = 0.8, 0.6
-	// A goroutine that waits longWait for a core is delayed. That also shows a
-	// shortage when other processes are taking the cores' time.
+	// A goroutine that waits longWait for a core is delayed, which shows a shortage too. But where the host's cores
+	// are scarce, more threads only take them from each other. Three nodes that grew so spent a fifth more CPU on a read.
 	longWait, delayedShare = 8 * time.Millisecond, 0.02
 )
 
@@ -51,6 +51,7 @@ func Govern(ctx context.Context) {
 		}
 		now := measure()
 		s := now.since(last)
+		s.crowded = scarce.Load()
 		cores := min(g.limit, long.widen(g.observe(s)))
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
 			collectOn(sprint, now)
@@ -72,6 +73,7 @@ func collectOn(cores int, since reading) {
 type sample struct {
 	used    float64 // cores
 	delayed float64 // the share of goroutines that were
+	crowded bool    // the host has few cores to spare
 	// collected is set if a garbage collection ended, and collecting if one is running or about to.
 	collected, collecting bool
 	// due is set if it is time for one, and the heap fills slowly enough to tell.
@@ -89,12 +91,16 @@ func (g *governor) observe(s sample) int {
 	if g.busy++; s.used <= busyShare*float64(g.cores) {
 		g.busy = 0
 	}
+	most := g.limit
+	if s.crowded {
+		most = min(most, max(collectorCores, int(s.used/calmShare)+1))
+	}
 	switch {
-	case s.delayed > delayedShare, g.busy == busySamples:
-		g.grow()
+	case s.delayed > delayedShare && g.cores <= most, g.busy == busySamples:
+		g.grow(most)
 	case s.collected, s.collecting: // that takes every idle core, so their use says nothing of the load
 	case g.busy > 0:
-		g.grow()
+		g.grow(most)
 	case s.used > calmShare*float64(g.cores-1):
 		g.calm, g.peak = 0, 0
 	default:
@@ -108,6 +114,6 @@ func (g *governor) observe(s sample) int {
 	return g.cores
 }
 
-func (g *governor) grow() { g.set(min(g.limit, g.cores+(g.cores+1)/2)) }
+func (g *governor) grow(most int) { g.set(min(most, g.cores+(g.cores+1)/2)) }
 
 func (g *governor) set(cores int) { g.cores, g.calm, g.busy, g.peak = cores, 0, 0, 0 }
