@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,8 +14,9 @@ import (
 const (
 	// timerSlack is how much later than asked the kernel may end a thread's sleep, and usualSlack what Linux allows by default.
 	timerSlack, usualSlack = 2 * time.Millisecond, 50 * time.Microsecond
-	// turn is how long a thread may keep a core for which another waits. Linux's default is about 3 ms, and a read passes through ten threads.
-	turn = 300 * time.Microsecond
+	// turn is how long a thread may keep a core for which another waits. It is the least that Linux allows, since a read passes
+	// through ten threads, and a sync sleeps three times. longTurn is about Linux's default; see Lengthy.
+	turn, longTurn = 100 * time.Microsecond, 3 * time.Millisecond
 )
 
 // LoosenTimers lets the process's threads sleep longer than they ask to.
@@ -35,9 +37,8 @@ func LoosenTimers() {
 	}
 	// Without slack a node is only slower. A real-time thread gets none, and must not start again for ever.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
-	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
-		attributes.Runtime = uint64(turn)
-		_ = unix.SchedSetAttr(0, attributes, 0)
+	if attributes, ok := attributesOf(0); ok {
+		setTurn(0, attributes, turn)
 	}
 	// os.Executable would give a link's target, and so rename the process, or the dynamic loader if that started it.
 	if program, err := exec.LookPath(os.Args[0]); err == nil && isRunning(program) && hasSlack() {
@@ -51,6 +52,29 @@ func LoosenTimers() {
 // found a goroutine to steal first sleeps for 3 µs, and Go wakes no other meanwhile. With slack, that holds up the hand-over.
 func TightenTimers() {
 	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0) // it is only slower if this fails
+}
+
+// Lengthy runs work that keeps a core for a millisecond or so, on a thread that has long turns meanwhile. Linux lets a thread
+// with a shorter turn take the core as soon as it wakes. So a round of Raft, which many requests wait for, goes before that work.
+// On a full host that gave 4% more answers; see journal/waits.md.
+func Lengthy(work func()) {
+	thread := unix.Gettid() // the goroutine may end on another
+	if attributes, ok := attributesOf(thread); ok && attributes.Runtime == uint64(turn) {
+		setTurn(thread, attributes, longTurn)
+		defer setTurn(thread, attributes, turn)
+	}
+	work()
+}
+
+// attributesOf reports false for a thread that does not take turns as usual. Neither call can block, so Go need not hear of them.
+func attributesOf(thread int) (a unix.SchedAttr, ok bool) {
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SCHED_GETATTR, uintptr(thread), uintptr(unsafe.Pointer(&a)), unix.SizeofSchedAttr, 0, 0, 0)
+	return a, errno == 0 && a.Policy == unix.SCHED_NORMAL
+}
+
+func setTurn(thread int, a unix.SchedAttr, turn time.Duration) {
+	a.Runtime = uint64(turn)
+	_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_SETATTR, uintptr(thread), uintptr(unsafe.Pointer(&a)), 0) // it is only slower if this fails
 }
 
 func hasSlack() bool {

@@ -36,6 +36,13 @@ func TestEveryThreadOfANodeHasSlackUntilItGivesThatUp(t *testing.T) {
 			if ns, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || time.Duration(ns) != timerSlack {
 				t.Errorf("a thread has %d ns of slack: %v", ns, err)
 			}
+			if a, _ := attributesOf(0); a.Runtime != 0 { // Linux has turns from 6.12 on
+				var during unix.SchedAttr
+				Lengthy(func() { during, _ = attributesOf(0) })
+				if after, _ := attributesOf(0); during.Runtime != uint64(longTurn) || after.Runtime != uint64(turn) {
+					t.Errorf("its turns were %d ns for lengthy work, and then %d", during.Runtime, after.Runtime)
+				}
+			}
 			TightenTimers()
 			if ns, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || time.Duration(ns) != usualSlack {
 				t.Errorf("it has kept %d ns: %v", ns, err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate/internal/base/assert"
+	"readgate/internal/base/cores"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -93,8 +94,20 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 	s.ticker.CountRequests(len(owners))
 }
 
-// Serve is the life of every request. It can be called again at any point, and goes on from there.
+// lengthyBatch requests take far longer than the system calls that let rounds go before them.
+const lengthyBatch = 24
+
+// Serve implements schedule.Task.
 func (b *batch) Serve() {
+	if len(b.ready.waiting())+len(b.in[heard].waiting()) >= lengthyBatch {
+		cores.Lengthy(b.serve)
+	} else {
+		b.serve()
+	}
+}
+
+// serve is the life of every request. It can be called again at any point, and goes on from there.
+func (b *batch) serve() {
 	if b.ordering {
 		b.round.Hear()
 		b.ordering, b.polled, b.orderedAt = false, false, time.Now()
@@ -106,7 +119,7 @@ func (b *batch) Serve() {
 			writes := b.writes
 			if b.writes = nil; b.order() { // which puts the requests on a majority of disks, and then has Serve called again
 				if writes != nil {
-					writes.Serve()
+					writes.serve()
 				}
 				return
 			}

@@ -1,5 +1,5 @@
 // Package edge is the path that every request takes, whatever its protocol: connections, batches, identity and admission,
-// the arrival of commits, and the delivery of reads. Follow one request in batch.Serve, and in Exchange.route.
+// the arrival of commits, and the delivery of reads. Follow one request in batch.serve, and in Exchange.route.
 //
 // It knows no protocol and no route. A front turns a request into a Read or an Intent, and renders the result; see front.go.
 //

@@ -172,7 +172,7 @@ func (w *writer) append(group []*write) error {
 	}
 	//sim:plant skipped-log-sync skip if w.opts.Sequential
 	//sim:plant skipped-blob-sync skip if !w.opts.Sequential
-	if err := syncData(w.file); err != nil {
+	if err := w.file.SyncData(); err != nil {
 		return err
 	}
 
