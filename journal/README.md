@@ -101,6 +101,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [full-scale](full-scale.md) | What did the marks, the states and the flat rounds gain together on twelve cores? |
 | | [shared-poller](shared-poller.md) | Why did reads wait while cores were idle? |
 | | [repeated-posts](repeated-posts.md) | What do MCP, TLS and the other routes add to a read or a commit? |
+| | [waits](waits.md) | Where does a round wait, and why does Raft have no threads of its own? |
 | | [rounds](rounds.md) | Why is a commit not judged when the log is applied, and what does a round cost? |
 | | [round](round.md) | What limits the rate, which goroutine runs Raft, and what makes twelve nodes cheaper? |
 | | [watchers](watchers.md) | How is a launcher that waits told of a write, and what do a million idle sessions cost? |

@@ -58,8 +58,9 @@ func TightenTimers() {
 // with a shorter turn take the core as soon as it wakes. So a round of Raft, which many requests wait for, goes before that work.
 // On a full host that gave 4% more answers; see journal/waits.md.
 func Lengthy(work func()) {
-	thread := unix.Gettid() // the goroutine may end on another
-	if attributes, ok := attributesOf(thread); ok && attributes.Runtime == uint64(turn) {
+	// Work that blocks leaves its thread with long turns, until it ends on any thread, or other such work has had that one.
+	thread := unix.Gettid()
+	if attributes, ok := attributesOf(thread); ok {
 		setTurn(thread, attributes, longTurn)
 		defer setTurn(thread, attributes, turn)
 	}
