@@ -28,6 +28,8 @@ const (
 	minGathered = 3
 	// A node that fills a batch within fullTick gains little by waiting longer, and its answers then come in larger bursts.
 	fullTick, fullGathered = 2 * time.Millisecond, 64
+	// A node with cores to spare takes quickTick if that still gathers a few. It saves a read 0.4 ms, for 8% more CPU.
+	quickTick, quickGathered = 500 * time.Microsecond, 8
 	// tickWindow spans an agent's cycle of reading and thinking.
 	tickWindow = time.Second
 )
@@ -71,12 +73,18 @@ func (t *Ticker) Tick() time.Duration {
 		return t.tick
 	}
 	t.window.Add(1)
-	t.began, t.tick = now, t.Agree(min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle(), t.Spare())))
+	requests, spare := t.requests.Swap(0), t.Spare()
+	tick := min(tickFor(requests, t.conns.Swap(0), elapsed), longestTick(t.Idle(), spare))
+	// The quick tick itself takes a quarter of a spare core, so it is kept down to fewer than it is begun at.
+	if time.Duration(requests)*quickTick >= quickGathered*elapsed && (spare > 1.85 || spare > 1.6 && t.tick == quickTick) {
+		tick = min(tick, quickTick)
+	}
+	t.began, t.tick = now, t.Agree(tick)
 	return t.tick
 }
 
 // longestTick has few steps, so that nodes which are about as busy keep the same beat.
-// The shortest costs a node up to half a core, which three nodes on a busy host can afford, and twelve cannot.
+// One of 1 ms costs a node up to half a core, which three nodes on a busy host can afford, and twelve cannot.
 func longestTick(idle, spare float64) time.Duration {
 	switch {
 	case idle > 0.6, spare > 1.6:
