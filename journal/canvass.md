@@ -36,6 +36,27 @@ Its answer has the form of a mark, but is never kept as one. A mark is held back
 
 A commit with a flag asks all nodes, as before. The leader waits 20 ms for stragglers once most nodes have answered, and not at all for one that was late the last time. The commit asks those itself.
 
+A long session behind a balancer has fetched at most nodes, and a commit asks each of those for take-backs. If that is over two, a canvass stands for all but the nodes of the fetches that the commit rests on.
+
+## Results
+Nodes and agents shared eight cores of their own, beside a machine whose load was about 100. There were 2,000 attempts a second for 6 s, and two runs of each build in turn. The other build differs only in never canvassing.
+
+| | call to all | canvass |
+|---|---|---|
+| Twelve nodes, one killed: the messages of both sorts for each attempt | 14.2, 14.9 | 4.4, 4.4 |
+| All messages there | 24.6, 25.4 | 14.6, 15.0 |
+| The median commit less the median read, ms | 8.6, 10.4 | 8.9, 8.6 |
+| CPU for each attempt, µs | 1,776, 2,424 | 2,192, 2,060 |
+| Twelve nodes by MCP: the messages of both sorts | 15.2, 14.6 | 8.6, 8.2 |
+| The median commit less the median read | 10.4, 12.0 | 11.3, 13.1 |
+| Six nodes by MCP: the messages of both sorts | 7.7, 7.3 | 5.4, 5.4 |
+| The median commit less the median read | 8.3, 8.7 | 10.2, 10.7 |
+
+So it saves messages, and no time. The CPU's noise is larger than any gain at this size. At six nodes it was 2 ms slower, so canvasses begin at eight. A sixth of the commits by MCP still asked all; we did not find out why.
+With a dead node and a stuttering one, the commits' p99 is still the stutter: 126 ms against 128, in one run each. Every commit then needs the stutterer's word.
+
+**On three nodes a commit by MCP asks as before.** That was 109 µs of an accept's 1,179 in one profile: 37 to ask, 38 to answer, and most of the rest for the commit's goroutine and barrier. Waiting for marks would take 25 to 65 ms.
+
 ## What it must not hide
 A commit with [forgiven reads](forgetting.md) is rejected if its own node cannot reach one that it asks. That node's word through the leader would show the rejection to be needless, but nothing that was rejected may be accepted.
 So such a commit has a canvass only while a node is away, and else asks as before.
@@ -53,4 +74,13 @@ The simulation's audit now holds a canvass, and any commit that misses a node, t
 ## Wrong turns
 - A node started its marks only when it was asked. With canvasses nobody asked it, so its mark stayed late and every commit needed a canvass.
 - Each node read its sockets for every canvass at first. For news from an absent node that is not needed, and the median commit fell from 18 to 15 ms without it, in one run each.
+- Where no canvass was to be had, a commit beside an absent node went straight to the call to all, and so gave that node no time to answer. A test then failed once in eight runs.
+- A canvass at first vouched only up to the session's last change. Any newer view then cost a call to all.
+- Both of its messages had one name among the metrics, so a node that had sent both answered `/metrics` with 500. Only real servers showed that, since a sender of both must have lost the lead or won it.
+- The audit then found [a bug in the marks](bugs/mark-stands-for-a-listings-node.md).
 - The audit's first finding was its own fault, as far as we can tell: it took a copy that was entered after the canvass for one that the canvass had missed.
+
+## What is left
+- A commit with forgiven reads asks all nodes if it comes by MCP or follows a fetch at once, unless a node is away. A canvass would be safe, and would only spare it a needless rejection in a partial cut.
+- A commit within 70 ms of a fetch at another node asks all.
+- A mark could say how far its node's watches have ended. A long session's old fetches would then need no canvass.
