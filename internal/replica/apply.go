@@ -133,9 +133,6 @@ func (s *Store) applyEvents(at *cursor, h *event.Header) {
 	at.events = at.events[:0]
 }
 
-// maxBacklogBytes bounds a backlog, and so the time that applying it all takes.
-const maxBacklogBytes = 1 << 20
-
 // postpone puts the sessions' events in their replicas' backlogs, and all events in their news and logbooks.
 func (s *Store) postpone(events []routedEvent, h *event.Header) {
 	limit, newsLimit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare))), s.newsLimit()
@@ -161,16 +158,13 @@ func (s *Store) postpone(events []routedEvent, h *event.Header) {
 		if e.to.news.add(&e.Event, newsLimit); !e.Kind.OfSession() {
 			continue
 		}
-		if e.to.backlog.add(h, &e.Event); e.to.backlog.bytes > limit && !slices.Contains(full, e.to) {
+		if e.to.backlog.add(h, &e.Event); s.fullBacklogs.review(e.to, limit) && !slices.Contains(full, e.to) {
 			full = append(full, e.to)
 		}
 	}
 	s.backlogs.Unlock()
 	for _, r := range full {
-		_ = r.with(func() { // a replica that has gone is given no more
-			warm(r.backlog.entries)
-			r.emptyBacklog()
-		})
+		_ = r.with(r.emptyBacklog) // a replica that has gone is given no more
 	}
 }
 

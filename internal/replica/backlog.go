@@ -17,17 +17,18 @@ import (
 //
 // Applying an event is mostly a wait for its session to come from memory, and of a
 // partition's replicas only one is asked. Here an event is just appended. Later a
-// session's events are applied together, on demand or at the next checkpoint.
+// session's events are applied together, on demand, at the next checkpoint, or when the backlog is full: see drain.go.
 //
 // The replica's mutex does not guard it, since taking that for each event would make the processor finish one trip to
 // memory before it began the next. One mutex, Store.backlogs, guards all backlogs, and is taken once for a batch. An entry
 // never changes until the backlog is emptied, which needs the replica's mutex too, so holding either is enough to read one.
 type backlog struct {
-	free    []byte // the rest of the last block
-	buckets *[backlogBuckets]bucket
-	end     uint32 // the offset of free
-	bytes   int    // of the events
-	entries entries
+	free     []byte // the rest of the last block
+	buckets  *[backlogBuckets]bucket
+	end      uint32 // the offset of free
+	bytes    int    // of the events
+	entries  entries
+	drainage drainage
 }
 
 // entries are blocks of events, each an entry and then its body. All replicas share a pool of blocks, so a
@@ -178,5 +179,5 @@ func (r *replica) emptyBacklog() {
 		}
 	}
 	clear(b.entries)
-	b.free, b.end, b.bytes, b.entries = nil, 0, 0, b.entries[:0]
+	b.free, b.end, b.bytes, b.entries, b.drainage = nil, 0, 0, b.entries[:0], undrained
 }

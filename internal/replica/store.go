@@ -13,7 +13,7 @@
 //
 //	its state     replica.go, keys.go, pages.go, sessions.go, records.go, revisions.go, parts.go, names.go
 //	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, epochs.go, mend.go, migrate.go
-//	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
+//	applying      apply.go, progress.go, backlog.go, drain.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	the record    logbook.go, logbooksearch.go, logbooktrim.go
 //	placing       copy.go, spool.go, missing.go, stages.go, repair.go, rebuild.go, scrub.go
@@ -111,7 +111,8 @@ type Store struct {
 	plea         atomic.Pointer[plea] // the last that was heard from a node that is needed
 	historyLimit atomic.Value         // the HistoryLimit that was last met
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
-	backlogs sync.Mutex
+	backlogs     sync.Mutex
+	fullBacklogs fullBacklogs
 	// cycle is where the present cycle of checkpoints began, and wakeKeepAt the Store.cycleUsed at which the next one is due.
 	cycle      atomic.Pointer[cycle]
 	wakeKeepAt atomic.Int64
@@ -212,7 +213,7 @@ func endOfSpan(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 // Open loads the replicas on disk and registers the store's handlers. Call Start
 // once the endpoint has started.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells()}
+	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells(), fullBacklogs: newFullBacklogs()}
 	s.applied.peer = cfg.Peer
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
@@ -272,6 +273,9 @@ func (s *Store) loadReplicas() error {
 func (s *Store) Start() {
 	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets} {
 		s.workers.Go(func() { work(s.running) })
+	}
+	for range drainers {
+		s.workers.Go(func() { s.fullBacklogs.drain(s.running) })
 	}
 }
 

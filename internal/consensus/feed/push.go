@@ -35,10 +35,10 @@ type pushed struct {
 
 // subscribe asks a source to push what follows a stretch that it has sent.
 //
-// A source pushes only one stretch to a feed that is behind. A group's stream subscribes even so, and thus reads one ahead.
-// The streams run out at different entries, so the feed would otherwise wait for each group's round trip in turn.
+// A source pushes only one stretch to a feed that is behind. The stream subscribes even so, and thus reads one ahead.
+// Its node would otherwise take turns at waiting for a stretch and at applying one, and might never catch up.
 func (s *stream) subscribe(source string, last *Stretch) {
-	if s.pace == nil || last.More && s.group == 0 {
+	if s.pace == nil {
 		return
 	}
 	every, leisure := s.pace()
@@ -98,7 +98,7 @@ func (s *stream) accept(next *Stretch) bool {
 		return false
 	}
 	p.After += uint64(len(next.Entries))
-	if s.receive(next); next.More && s.group != 0 {
+	if s.receive(next); next.More {
 		s.unsubscribe()
 		s.subscribe(p.source, next)
 	}

@@ -66,6 +66,7 @@ var probes = []string{
 	"offer overtaken by a write",
 	"body evicted",
 	"feed hurried",
+	"backlog drained beside the log",
 	"names listed from memory",
 	"body sent from the arena",
 	"body advanced in a copy",
