@@ -71,6 +71,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [bodies](bodies.md) | Where does content live, and in what form? |
 | | [disk](disk.md) | What does an accept cost in syncs and bytes, and should bodies go through the log? |
 | | [applying](applying.md) | What does applying the log cost, and should heads be one flat table? |
+| | [catching-up](catching-up.md) | Why did replicas fall behind on separate servers, with half their cores idle? |
 | | [arena](arena.md) | How is a shard read with no lock of a replica, no system call and no copy? |
 | | [large-shards](large-shards.md) | What does a small write or question cost on a shard of megabytes? |
 | | [rebuilds](rebuilds.md), [many-shards](many-shards.md) | What makes a rebuild end, and how do ten million shards fit the memory? |

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 )
 
@@ -54,6 +55,39 @@ func TestATickingNodeIsPushedToAtLeisureUntilARequestWaitsForTheLog(t *testing.T
 		}
 		if longest > 10*hop {
 			s.t.Errorf("the read of a new version took %v", longest)
+		}
+	})
+}
+
+func TestANodeThatIsBehindHasSeveralStretchesOnTheirWay(t *testing.T) {
+	playOn(t, []int{4}, func(cfg *node.Config) { cfg.LogBytes, cfg.MemoryBytes = 1<<30, 2<<30 }, func(s *stage) {
+		const commits, roundTrip = 54, 40 * time.Millisecond
+		mendPulls, mendPushes := s.lose(rpc.Feed, 3, anyNode), s.lose(rpc.Push, anyNode, 3)
+		time.Sleep(time.Second)
+		for i := range commits {
+			request := gateway.CommitRequest{Session: fmt.Sprint("writer", i)}
+			for j := range notes {
+				request.Writes = append(request.Writes, readgate.Write{Shard: fmt.Sprint(i, "-", j), Content: make([]byte, 900)})
+			}
+			if outcome, err := s.Nodes[0].Gateway().Commit(s.t.Context(), request); err != nil || outcome.Verdict != readgate.Accepted {
+				s.t.Fatalf("got %+v, %v", outcome, err)
+			}
+		}
+		applied := func() readgate.Position { return s.Nodes[3].Status().Usage.Applied }
+		before, end := applied(), s.Nodes[0].Status().Usage.Applied
+		s.Net.SetConditions(memnet.Conditions{Delay: roundTrip / 2})
+		mendPulls()
+		for mendPushes(); applied() == before; {
+			time.Sleep(hop)
+		}
+		began := time.Now()
+		stretches := s.measure(func() {
+			for applied() < end {
+				time.Sleep(hop)
+			}
+		})[rpc.Push].frames
+		if took := time.Since(began); stretches < 6 || took > time.Duration(stretches)*roundTrip/2 {
+			s.t.Errorf("%d stretches took %v", stretches, took)
 		}
 	})
 }

@@ -62,6 +62,8 @@ type subscription struct {
 	every   time.Duration // the least time between two
 	// leisure is that time while the source is not hurried, or 0. It needs version 9.
 	leisure time.Duration
+	// behind asks for up to stretchesAhead at once, and another for each hurry. It needs version 9 too.
+	behind bool
 }
 
 func (s *subscription) Fields(c *wire.Codec) {
@@ -72,9 +74,12 @@ func (s *subscription) Fields(c *wire.Codec) {
 	if c.Added(1, s.leisure != 0) {
 		wire.Int(c, &s.leisure)
 	}
+	if c.Added(2, s.behind) {
+		c.Bool(&s.behind)
+	}
 }
 
-// A hurry names a leisurely subscription, on whose node a request waits for the log.
+// A hurry names a subscription whose node waits for the log: a request does, or the node is behind and has taken a stretch.
 type hurry struct{ id uint64 }
 
 func (h *hurry) Fields(c *wire.Codec) { wire.Int(c, &h.id) }

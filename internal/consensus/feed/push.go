@@ -17,7 +17,11 @@ import (
 //
 // Few requests need what the last milliseconds have committed, and each push costs two wake-ups. So a busy
 // node's replicas subscribe at leisure, and the first request that does wait for them hurries the source.
-const maxPushesWaiting = 256
+const (
+	maxPushesWaiting = 256
+	// stretchesAhead are on their way to a node that is behind: one each for its source, the link and the node to work on.
+	stretchesAhead = 3
+)
 
 // pushEvery returns the time between the pushes of each of a feed's streams.
 func pushEvery(tick time.Duration, groups int) time.Duration {
@@ -35,18 +39,18 @@ type pushed struct {
 
 // subscribe asks a source to push what follows a stretch that it has sent.
 //
-// A source pushes only one stretch to a feed that is behind. The stream subscribes even so, and thus reads one ahead.
-// Its node would otherwise take turns at waiting for a stretch and at applying one, and might never catch up.
+// A stream that is behind subscribes too, and thus reads ahead. The source's work, the link and the
+// node's own work would otherwise take turns, and together they may be slower than the log.
 func (s *stream) subscribe(source string, last *Stretch) {
 	if s.pace == nil {
 		return
 	}
 	every, leisure := s.pace()
-	if time.Since(s.local.hurriedAt()) < timing.HurryEvery { // a request may still wait, and could not say so again
+	if last.More || time.Since(s.local.hurriedAt()) < timing.HurryEvery { // a request may still wait, and could not say so again
 		leisure = 0
 	}
 	p := &pushed{
-		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, every, leisure},
+		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, every, leisure, last.More && s.local.Directory.Version() >= 9},
 		source:       source, pushes: make(chan *Stretch, maxPushesWaiting), ended: make(chan rpc.Reply, 1),
 	}
 	p.After = last.Entries[len(last.Entries)-1].Index
@@ -74,7 +78,7 @@ func (p *Source) hurriedAt() time.Time {
 }
 
 func (p *Source) onHurry(_ string, m *hurry) {
-	if to, found := p.leisurely.Load(m.id); found {
+	if to, found := p.served.Load(m.id); found {
 		select {
 		case to.(chan struct{}) <- struct{}{}:
 		default:
@@ -98,7 +102,10 @@ func (s *stream) accept(next *Stretch) bool {
 		return false
 	}
 	p.After += uint64(len(next.Entries))
-	if s.receive(next); next.More {
+	switch s.receive(next); {
+	case next.More && p.behind:
+		s.local.RPC.NotifyWith(transport.Now, p.source, rpc.Hurry, &hurry{p.id})
+	case next.More:
 		s.unsubscribe()
 		s.subscribe(p.source, next)
 	}
@@ -147,22 +154,29 @@ func (p *Source) onPush(_ string, m *push) {
 	}
 }
 
-// serveSubscription pushes stretches until the lease is over, or the subscriber has fallen behind.
+// serveSubscription pushes stretches until the lease is over, or a subscriber that had caught up has fallen behind.
 func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.None, error) {
-	hurries := make(chan struct{}, 1)
-	p.leisurely.Store(s.id, hurries)
-	defer p.leisurely.Delete(s.id)
-	for began, hurried := time.Now(), (time.Time{}); time.Since(began) < timing.FeedLease; {
+	hurries := make(chan struct{}, stretchesAhead)
+	p.served.Store(s.id, hurries)
+	defer p.served.Delete(s.id)
+	ends, ahead := time.Now().Add(timing.FeedLease), 0
+	for hurried := (time.Time{}); time.Now().Before(ends); {
 		stretch, err := p.serveFeed(ctx, &s.Request)
 		if err != nil {
 			return nil, err
 		}
-		if !p.RPC.NotifyWith(transport.Now, s.address, rpc.Push, &push{*stretch, s.id}) || stretch.More {
+		if !p.RPC.NotifyWith(transport.Now, s.address, rpc.Push, &push{*stretch, s.id}) || stretch.More && !s.behind {
 			break
 		}
 		s.After += uint64(len(stretch.Entries))
 		pause := s.every
-		if now := time.Now(); now.Sub(hurried) >= timing.HurryFor {
+		switch now := time.Now(); {
+		case stretch.More && ahead < stretchesAhead-1:
+			ahead++
+			continue
+		case stretch.More:
+			pause = ends.Sub(now)
+		case now.Sub(hurried) >= timing.HurryFor:
 			pause = max(pause, now.Truncate(s.leisure).Add(s.leisure).Sub(now)) // so that one wake-up serves all subscribers
 		}
 		select {

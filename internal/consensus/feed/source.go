@@ -47,7 +47,7 @@ type Source struct {
 	ServeGroup func(context.Context, *Request) (*Stretch, error)
 
 	subscribed sync.Map     // the node's own subscriptions: *pushed by ID
-	leisurely  sync.Map     // those that it serves: a channel for their hurries, by ID
+	served     sync.Map     // those that it serves: a channel for their hurries, by ID
 	hurried    atomic.Value // the time.Time of the last Hurry that was passed on
 	sorted     Cache[outline]
 	unreached  atomic.Pointer[Unreached]
