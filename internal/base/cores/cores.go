@@ -10,6 +10,7 @@ package cores
 
 import (
 	"context"
+	"readgate/internal/base/xt"
 	"runtime"
 	"time"
 )
@@ -56,7 +57,7 @@ func Govern(ctx context.Context) {
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
 			collectOn(sprint, now)
 		}
-		runtime.GOMAXPROCS(cores)
+		runtime.GOMAXPROCS(xt.P("procs", cores))
 		last = now
 	}
 }

@@ -1,6 +1,7 @@
 package sentset
 
 import (
+	"readgate/internal/base/xt"
 	"slices"
 
 	"readgate/internal/core/cluster"
@@ -31,7 +32,7 @@ func (l *Announcer) tellWitnesses(own *event.SentSet) bool {
 		return false
 	}
 	lane, large := transport.Query, m.Large()
-	if l.Ticking() && l.directory.Version() >= 9 {
+	if xt.P("quiet", 1) > 0 && l.Ticking() && l.directory.Version() >= 9 {
 		lane = transport.Quiet
 	} else if !large {
 		return false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"net"
+	"readgate/internal/base/xt"
 	"syscall"
 
 	"readgate/internal/net/socket/kernel"
@@ -22,6 +23,8 @@ type conn struct {
 	unsent            [][]byte
 	one               [1][]byte
 	readErr, writeErr error
+	isControl         bool
+	pin               xt.Pin
 	offering          bool // the write is not to wait for room
 }
 
@@ -47,6 +50,10 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	c.into, c.received, c.readErr = p, 0, nil
 	err := c.raw.Read(c.read)
+	for err == nil && c.received == -1 {
+		c.received = 0
+		err = c.raw.Read(c.read)
+	}
 	c.into = nil
 	return c.received, cmp.Or(err, c.readErr)
 }
@@ -55,6 +62,11 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 	var errno syscall.Errno
 	switch c.received, errno = kernel.Receive(int(fd), c.into); {
 	case errno == syscall.EAGAIN:
+		if c.isControl && c.pin.Want("pump") {
+			xt.Poll(int(fd))
+			c.received = -1
+			return true
+		}
 		return false
 	case errno != 0:
 		c.readErr = errno
@@ -99,3 +111,5 @@ func (c *conn) tryWrite(fd uintptr) (done bool) {
 	}
 	return errno != syscall.EAGAIN || c.offering
 }
+
+func (c *conn) MarkControl() { c.isControl = true }

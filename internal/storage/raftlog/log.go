@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"readgate/internal/base/xt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,9 @@ type Log struct {
 	cached   int    // bytes of those in memory
 	queue    []write
 	writable sync.Cond
+	asleep   bool
+	word     uint32
+	pin      xt.Pin
 	writing  bool
 	closed   bool
 }
