@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os/signal"
-	"readgate/internal/base/xt"
 	"runtime"
 	"slices"
 	"syscall"
@@ -147,7 +146,6 @@ func (t *tuning) resolveMemory(nodes int) error {
 }
 
 func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
-	xt.Start()
 	memory.Enforce(int64(o.memoryBytes))
 	usableCores := cmp.Or(o.procs, runtime.GOMAXPROCS(0))
 	if o.procs > 0 {

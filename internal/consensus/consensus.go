@@ -22,7 +22,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"readgate/internal/base/xt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,14 +171,7 @@ func NewPeer(cfg Config) *Peer {
 	p.stops = stops{heard: map[cluster.NodeID]time.Time{}, answers: map[cluster.NodeID]heard{}}
 	p.founder.offers = map[cluster.NodeID]*cluster.Report{}
 	p.silent.Store(new([]cluster.NodeID))
-	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
-		if es := e.message.GetEntries(); len(es) > 0 {
-			xt.Ev(8, int64(es[len(es)-1].GetIndex()))
-		} else if e.message.GetType().String() == "MsgAppResp" {
-			xt.Ev(10, int64(e.message.GetIndex()))
-		}
-		p.bring(func() { p.onRaft(from, e) })
-	})
+	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) { p.bring(func() { p.onRaft(from, e) }) })
 	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.bring(func() { p.onHeartbeat(m) }) })
 	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.bring(func() { p.onHeartbeatReply(from, m) }) })
 	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })

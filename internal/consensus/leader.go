@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"maps"
-	"readgate/internal/base/xt"
 	"slices"
 	"time"
 
@@ -129,7 +128,7 @@ func (o *leaderState) flightLimit() int {
 	if o.current.Large() {
 		return maxBatchesFlying
 	}
-	return xt.P("fly", fewBatchesFlying)
+	return fewBatchesFlying
 }
 
 // full reports whether the next batch has to wait for one that is in Raft. It never waits long
@@ -185,7 +184,6 @@ func (o *leaderState) propose() {
 	o.notBefore = began.Add(cluster.TimeOwed(first, o.sequencer.Position(), header.WallMillis))
 	o.proposed = time.Now()
 	for _, p := range parcels {
-		xt.Ev(6, int64(p.Submissions[0].Client), int64(p.Submissions[0].Number), p.received.UnixNano(), began.UnixNano(), int64(o.Log.Standing().LastIndex+1))
 		for i := range p.answer.Verdicts {
 			v := &p.answer.Verdicts[i]
 			v.Stamp, v.Barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
@@ -244,7 +242,6 @@ func (o *leaderState) release() {
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
 		parcels, now := o.flying[0].parcels, o.logTime(time.Now())
-		xt.Ev(7, int64(o.flying[0].index))
 		spared := protocol.MaxExactMarks
 		for _, p := range parcels {
 			for i := range p.answer.Verdicts {

@@ -10,7 +10,6 @@ package cores
 
 import (
 	"context"
-	"readgate/internal/base/xt"
 	"runtime"
 	"time"
 )
@@ -57,7 +56,7 @@ func Govern(ctx context.Context) {
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
 			collectOn(sprint, now)
 		}
-		runtime.GOMAXPROCS(xt.P("procs", cores))
+		runtime.GOMAXPROCS(cores)
 		last = now
 	}
 }

@@ -12,7 +12,6 @@ package gather
 
 import (
 	"maps"
-	"readgate/internal/base/xt"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -45,9 +44,6 @@ func (g *Wait) Add(client uint64, ticking bool, now time.Time) {
 			}
 		}
 	}
-	if last, ok := g.ticked[client]; ok && xt.P("second", 0) > 0 && !last.Before(g.began) {
-		g.hurried = true
-	}
 	if !ticking {
 		g.hurried = true
 		return
@@ -63,7 +59,7 @@ func (g *Wait) Left(now time.Time) time.Duration {
 	if g.hurried || g.awaited == 0 {
 		return 0
 	}
-	return xt.D("gather", timing.MaxGathering) - now.Sub(g.began)
+	return timing.MaxGathering - now.Sub(g.began)
 }
 
 // End is called when the waiting submissions are taken.

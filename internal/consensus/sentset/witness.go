@@ -1,7 +1,6 @@
 package sentset
 
 import (
-	"readgate/internal/base/xt"
 	"slices"
 
 	"readgate/internal/core/cluster"
@@ -32,7 +31,7 @@ func (l *Announcer) tellWitnesses(own *event.SentSet) bool {
 		return false
 	}
 	lane, large := transport.Query, m.Large()
-	if xt.P("quiet", 1) > 0 && l.Ticking() && l.directory.Version() >= 9 {
+	if l.Ticking() && l.directory.Version() >= 9 {
 		lane = transport.Quiet
 	} else if !large {
 		return false

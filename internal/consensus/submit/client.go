@@ -6,7 +6,6 @@ package submit
 import (
 	"context"
 	"math/rand/v2"
-	"readgate/internal/base/xt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -398,7 +397,6 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 	s.Stream = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}
 	s.Dated = c.dating.end()
 	s.Ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < timing.TickSlack
-	xt.Ev(4, int64(c.id), int64(c.number), int64(s.Ops.Count), int64(c.Tick()))
 	c.sent = append(c.sent, sent{s.Stream, c.lastSent, shares})
 	return true
 }

@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"readgate/internal/base/xt"
 	"slices"
 	"sync"
 
@@ -28,7 +27,6 @@ func (c *Client) onVerdicts(from string, message []byte) {
 		c.steer(func(r *route) { r.pass(v.Number) })
 		return
 	}
-	xt.Ev(5, int64(v.Client), int64(v.Number))
 	c.asked.Store(int64(v.Tick))
 	c.directory.Learn(v.Stamp, nil)
 	c.answered.Store(uint64(v.Stamp.Position))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"io"
 	"net"
-	"readgate/internal/base/xt"
 	"syscall"
 
 	"readgate/internal/net/socket/kernel"
@@ -23,8 +22,6 @@ type conn struct {
 	unsent            [][]byte
 	one               [1][]byte
 	readErr, writeErr error
-	isControl         bool
-	pin               xt.Pin
 	offering          bool // the write is not to wait for room
 }
 
@@ -50,10 +47,6 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	c.into, c.received, c.readErr = p, 0, nil
 	err := c.raw.Read(c.read)
-	for err == nil && c.received == -1 {
-		c.received = 0
-		err = c.raw.Read(c.read)
-	}
 	c.into = nil
 	return c.received, cmp.Or(err, c.readErr)
 }
@@ -62,11 +55,6 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 	var errno syscall.Errno
 	switch c.received, errno = kernel.Receive(int(fd), c.into); {
 	case errno == syscall.EAGAIN:
-		if c.isControl && c.pin.Want("pump") {
-			xt.Poll(int(fd))
-			c.received = -1
-			return true
-		}
 		return false
 	case errno != 0:
 		c.readErr = errno
@@ -111,5 +99,3 @@ func (c *conn) tryWrite(fd uintptr) (done bool) {
 	}
 	return errno != syscall.EAGAIN || c.offering
 }
-
-func (c *conn) MarkControl() { c.isControl = true }

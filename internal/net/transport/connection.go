@@ -207,9 +207,6 @@ func (t *TCP) converse(l *link, c *connection) {
 	if l.to.lane == Quiet {
 		c.socket.doze()
 	}
-	if m, ok := c.socket.Conn.(interface{ MarkControl() }); ok && l.to.lane == Control {
-		m.MarkControl()
-	}
 	deliver := func(frame []byte) {
 		if ctx.Err() == nil {
 			t.receiver.Receive(c.theirs.address, frame)

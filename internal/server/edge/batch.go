@@ -3,7 +3,6 @@ package edge
 import (
 	"bytes"
 	"context"
-	"readgate/internal/base/xt"
 	"slices"
 	"time"
 
@@ -34,13 +33,12 @@ const maxBatch = 64
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
 //     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
-	server            *Server
-	parser            *http1.Parser
-	ordering          bool     // its round has been started, and not yet heard
-	parts             [][]byte // of one write
-	room              []byte   // see Post.Room
-	t0, t1, t2, t3, n int64
-	wake              func() // serves it again, and is bound once
+	server   *Server
+	parser   *http1.Parser
+	ordering bool     // its round has been started, and not yet heard
+	parts    [][]byte // of one write
+	room     []byte   // see Post.Room
+	wake     func()   // serves it again, and is bound once
 
 	work
 	announcement gateway.Announcement
@@ -68,7 +66,7 @@ type work struct {
 
 func (s *Server) newBatch() any {
 	b := &batch{server: s, parser: http1.NewParser()}
-	b.wake = func() { b.t3 = xt.Now(); s.workers.Run(b) }
+	b.wake = func() { s.workers.Run(b) }
 	return b
 }
 
@@ -80,7 +78,7 @@ type readyConn struct {
 
 // serveReady is told of connections that have something to read.
 func (s *Server) serveReady(owners []any, since time.Time) {
-	batches := max(1, (len(owners)+xt.P("batch", maxBatch)-1)/xt.P("batch", maxBatch))
+	batches := max(1, (len(owners)+maxBatch-1)/maxBatch)
 	if batches > 1 {
 		s.cfg.Gateway.Expect(batches)
 	}
@@ -88,7 +86,6 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
 		b := s.batches.Get().(*batch)
 		b.polled = true
-		b.t0, b.t1, b.n = xt.Now(), 0, int64(len(chunk))
 		for _, c := range chunk {
 			b.ready.push(readyConn{c.(*conn), unread})
 		}
@@ -102,7 +99,7 @@ const lengthyBatch = 24
 
 // Serve implements schedule.Task.
 func (b *batch) Serve() {
-	if len(b.ready.waiting())+len(b.in[heard].waiting()) >= xt.P("lengthy", lengthyBatch) {
+	if len(b.ready.waiting())+len(b.in[heard].waiting()) >= lengthyBatch {
 		cores.Lengthy(b.serve)
 	} else {
 		b.serve()
@@ -111,15 +108,7 @@ func (b *batch) Serve() {
 
 // serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) serve() {
-	if b.t1 == 0 {
-		b.t1 = xt.Now()
-	}
 	if b.ordering {
-		if b.t0 != 0 {
-			t0, t1, t2, t3, t4, n := b.t0, b.t1, b.t2, b.t3, xt.Now(), b.n
-			defer func() { xt.Ev(3, t0, t1, t2, t3, t4, n) }()
-			b.t0 = 0
-		}
 		b.round.Hear()
 		b.ordering, b.polled, b.orderedAt = false, false, time.Now()
 	}
@@ -143,7 +132,6 @@ func (b *batch) serve() {
 			b.in[heard], b.in[fetching] = b.in[fetching], b.in[heard]
 		}
 	}
-	b.t0 = 0
 	b.server.batches.Put(b)
 }
 
@@ -153,7 +141,7 @@ func (b *batch) begin() {
 		b.receive()
 		b.receivedAt = time.Now()
 		for c := range b.received.drain() {
-			if b.polled && xt.P("late", 1) > 0 && looksLikeWrite(c.Received()) {
+			if b.polled && looksLikeWrite(c.Received()) {
 				b.putOff.push(c)
 			} else {
 				b.parse(c) // check its rights, and add its read to the round
@@ -209,7 +197,6 @@ func (b *batch) order() bool {
 	deadline := b.deadline
 	b.round, b.making, b.in[heard], b.in[joined], b.deadline = b.making, b.round, b.in[joined], b.in[heard], nil
 	b.ordering, b.submittedAt = true, time.Now()
-	b.t2 = xt.Now()
 	if b.round.Start(deadline, b.polled, b.wake) {
 		return true
 	}
@@ -432,8 +419,6 @@ func (x *Exchange) GoAlone() {
 	rest := b.server.batches.Get().(*batch)
 	rest.work, b.work = b.work, rest.work
 	b.polled = false
-	rest.t0, rest.t1, rest.n, b.t0 = b.t0, b.t1, b.n, 0
-	xt.Ev(11)
 	b.server.workers.Run(rest)
 }
 

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"readgate/internal/base/xt"
 	"time"
 
 	"readgate"
@@ -69,10 +68,6 @@ func (x *Exchange) observe() {
 	}
 	e := &x.Event
 	e.Began, e.Duration = x.conn.Began(), x.conn.Took()
-	if e.ID%8 == 0 && e.trail[ordered] != 0 {
-		xt.Reads.Add(8)
-		xt.Ev(2, map[bool]int64{false: 1}[e.Kind == KindRead], int64(e.Began.Sub(x.conn.Arrived())), int64(e.trail[submitted]), int64(e.trail[ordered]), int64(e.trail[answerBegun]), int64(e.Duration))
-	}
 	e.Session, e.Outcome = x.Caller.Session, x.Caller.Outcome
 	c := x.conn
 	if e.Resumes = e.Session != "" && (e.Session != c.resumed || e.Began.Sub(c.resumedAt) > resumeEvery); e.Resumes {

@@ -4,7 +4,6 @@
 package schedule
 
 import (
-	"readgate/internal/base/xt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,10 +68,6 @@ func (t *Ticker) Tick() time.Duration {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if d := xt.D("tick", -time.Microsecond); d >= 0 {
-		return t.Agree(d)
-	}
-	t.Agree(t.tick)
 	elapsed := now.Sub(t.began)
 	if elapsed < tickWindow {
 		return t.tick

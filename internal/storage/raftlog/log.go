@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"readgate/internal/base/xt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,9 +55,6 @@ type Log struct {
 	cached   int    // bytes of those in memory
 	queue    []write
 	writable sync.Cond
-	asleep   bool
-	word     uint32
-	pin      xt.Pin
 	writing  bool
 	closed   bool
 }

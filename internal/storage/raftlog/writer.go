@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
-	"readgate/internal/base/xt"
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
@@ -44,24 +43,13 @@ func (l *Log) enqueue(w write) {
 	w.base, w.last, w.commit = l.first()-1, l.last(), l.meta.commit
 	l.queue = append(l.queue, w)
 	l.writable.Signal()
-	if l.asleep {
-		l.asleep = false
-		xt.Wake(&l.word)
-	}
 }
 
 // writeLoop stores the queue, as much at a time as it can, until the log is closed.
 func (l *Log) writeLoop() {
 	defer close(l.stopped)
 	for writes := l.take(); len(writes) > 0; writes = l.take() {
-		t0 := xt.Now()
-		err := l.store(writes)
-		for _, w := range writes {
-			for _, e := range w.entries {
-				xt.Ev(9, int64(e.GetIndex()), t0)
-			}
-		}
-		if err != nil {
+		if err := l.store(writes); err != nil {
 			l.env.Fatal(err)
 			return // and acknowledge nothing, ever
 		}
@@ -78,15 +66,6 @@ func (l *Log) take() []write {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.writing = false; len(l.queue) == 0 && !l.closed; {
-		if l.pin.Want("pump") {
-			old := l.word
-			l.asleep = true
-			l.mu.Unlock()
-			xt.Wait(&l.word, old)
-			l.mu.Lock()
-			l.asleep = false
-			continue
-		}
 		l.writable.Wait()
 	}
 	n := 0
