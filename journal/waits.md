@@ -1,6 +1,6 @@
 # Where a round waits
 
-Chosen: **a busy node announces to a witness that sleeps, a batch judges its writes once its reads have left, a round goes before batches on a core, and a node on a full host takes no more cores than it uses.**
+Chosen: **the tick is 0.5 ms while cores are spare, a busy node announces to a witness that sleeps, a batch judges its writes once its reads have left, a round goes before batches on a core, and a node on a full host takes no more cores than it uses.**
 Not chosen: threads of their own for Raft, and any way of not gathering. [The waits above the round](shared-poller.md) were worked on at the same time.
 
 ## The problem
@@ -72,7 +72,21 @@ The two runs that compared this with turns of 0.3 ms had p99s that were 1.5 and 
 ### Cores on a full host
 The governor took goroutines' waits for a shortage of cores. But three nodes that share a full host wait for the kernel, and each grew to between eight and twelve.
 At five times the peak a read then cost 90 µs, against 70 and 73 on five and six cores. While the host has under a quarter of its cores idle, a node now grows only by what it uses.
+One pair of whole runs at that load did not bear out this change and the last: 905 µs an accept before them, and 926 after.
 The price is that it takes no more threads to win time from another program.
+
+### A tick of half a millisecond
+With all of the above, the peak had twelve cores to itself. An answer then left just after the second tick from its request, so the agent's next request waited nearly all of the third.
+These are medians in ms, from a request's arrival to its answer's last byte. The swarm sees about 0.3 more.
+
+| tick | read | commit | in the kernel | µs a request | rounds a second |
+|---|---|---|---|---|---|
+| 1 ms | 3.1 | 4.0 | 0.87 | 86 | 870 |
+| 0.75 ms, with three batches in Raft | 2.9 | 3.5 | 0.70 | 91 | 1,120 |
+| **0.5 ms** | 2.7 | 3.1 | 0.51 | 93 | 1,320 |
+
+[This tick had lost](rounds.md#where-a-rounds-time-goes) when it was tried without gathering. A node takes it only while it has cores to spare, and 16,000 requests a second or more.
+The other variants of that run were spoilt, since they left the tick to the node, which changed it meanwhile.
 
 ## Tried, and not kept
 | idea | a read's mean, without / with, ms | |
