@@ -70,15 +70,15 @@ func (o *orderer) Stage(ctx context.Context, j *judge.Judgement) (err error) {
 	return nil
 }
 
-// baseline returns the session's, unless the record may have lost that or may soon drop it.
+// baseline returns the session's, unless it is too old or the record has lost it.
+//
+// A record that is over its budget may have dropped it too. Logging the set again for that would only fill the record faster.
 func (o *orderer) baseline() *record.Baseline {
-	const youngest = 4 // it must be in this part of what is kept, as a divisor
-	w, now := o.request, o.facts.At
-	b, dropped := w.g.sessions.Baseline(w.session), min(now, max(o.facts.Floor, w.g.atHand.ReadSetsDropped()))
-	if b == nil || w.born-b.Born >= record.MaxBaselineAge || dropped != 0 && b.At <= now-(now-dropped)/youngest {
-		return nil
+	w := o.request
+	if b := w.g.sessions.Baseline(w.session); b != nil && w.born-b.Born < record.MaxBaselineAge && b.At > o.facts.Floor {
+		return b
 	}
-	return b
+	return nil
 }
 
 // noteAccept takes the position of an accepted commit.

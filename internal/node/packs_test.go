@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/record"
 	"readgate/internal/net/rpc"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -175,5 +177,26 @@ func TestAMissAsksAboutTheReadsFromBeforeTheWritesThatItsGatewayHasHeardOf(t *te
 		s.study(4, 0, 100)
 		s.on(4, "owner put doc7 1 => accepted v1", think)
 		s.on(5, "agent put plan 1 key=a => stale_read doc7:v0>v1")
+	})
+}
+
+func TestAFullRecordLosesPackedReadsAndDoesNotHaveThemLoggedAgain(t *testing.T) {
+	full := func(cfg *node.Config) { cfg.RecordBytes, cfg.CheckpointEvery = 1<<10, time.Second }
+	playOn(t, []int{3}, full, func(s *stage) {
+		const reads = 1000
+		_, a, _ := s.roles()
+		s.study(a, 0, reads)
+		s.on(a, "agent put plan 0 key=first => accepted v1")
+		for i := range 3 {
+			s.Run("sleep 30s")
+			sent := s.measure(func() { s.on(a, fmt.Sprintf("agent put plan 1 key=k%d => accepted v%d", i, i+2)) })
+			if sent[rpc.Submission].bytes > reads {
+				s.t.Fatalf("commit %d sent %d bytes", i, sent[rpc.Submission].bytes)
+			}
+		}
+		commits := s.recorded(a, record.Query{After: s.recordReach(a).Since, ReadSets: true}).Commits
+		if set := commits[len(commits)-1].ReadSet; set.Omitted == 0 || set.Omitted+len(set.Reads) != reads+1 {
+			s.t.Errorf("the record has %d reads, and counts %d more", len(set.Reads), set.Omitted)
+		}
 	})
 }

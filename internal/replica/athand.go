@@ -49,11 +49,6 @@ func (a AtHand) Applied() (_ readgate.Position, answers bool) {
 	return readgate.Position(a.store.applied.Get()), a.store.HoldsAll()
 }
 
-// ReadSetsDropped returns the position of the latest read set that this node has cut from the record of commits since it started, or 0.
-func (a AtHand) ReadSetsDropped() readgate.Position {
-	return readgate.Position(a.store.readSetsDropped.Load())
-}
-
 // Stake is Store.Stake, or reports false.
 func (a AtHand) Stake(request *StakeRequest) (stake session.Stake, ok bool) {
 	r := a.store.local(request.Session, request.Decided)

@@ -205,7 +205,7 @@ func (sh *shelf) run() (*record.Found, error) {
 	return found, err
 }
 
-// completeReadSets makes a whole set of each difference and each packed set. It leaves out one whose baseline is no longer kept.
+// completeReadSets makes a whole set of each difference and each packed set. It leaves out a difference whose baseline is no longer kept.
 func (sh *shelf) completeReadSets(hits []record.Hit) []record.Hit {
 	kept := hits[:0]
 	for _, h := range hits {

@@ -143,9 +143,6 @@ func (r *replica) dropSheets(t record.Track, through time.Duration) {
 		if t == record.Decisions {
 			l.raiseHorizon(last.Horizon)
 		}
-		if dropped := &r.store.readSetsDropped; t == record.ReadSets {
-			dropped.Store(max(dropped.Load(), uint64(last.Position)))
-		}
 		for _, key := range keys {
 			r.delete(key)
 		}

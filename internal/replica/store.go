@@ -139,7 +139,6 @@ type Store struct {
 	firstStageAdvanced atomic.Pointer[time.Time]
 	// droppedSheetBytes have been dropped since reclaimSheets was last told. Store.collectAll owns it.
 	droppedSheetBytes int64
-	readSetsDropped   atomic.Uint64 // see AtHand.ReadSetsDropped
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
 	unknownLosses atomic.Int64
 	claims        [cluster.MaxPartitions]blob.Claim // the last of each partition; see sweep.go

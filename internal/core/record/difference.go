@@ -62,10 +62,11 @@ type Baseline struct {
 	At readgate.Position
 	// Born is a log time from before that, and Newest is as in BeginSet.
 	Born time.Duration
-	// Pack is the ID of the pack that it has, or 0. If it has one, the fields below are not set; see PackedSet.
-	Pack    uint64
-	Newest  readgate.Position
-	Encoded []byte
+	// Pack is the ID of the pack that it has, or 0; see PackedSet. It then has PackBytes in place of Newest and Encoded.
+	Pack      uint64
+	PackBytes int
+	Newest    readgate.Position
+	Encoded   []byte
 	// SpentBytes is the size of all the differences from it so far.
 	SpentBytes int
 }

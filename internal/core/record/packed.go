@@ -11,7 +11,7 @@ import (
 // A gateway keeps most of a long session's reads in a pack, and never goes through those for a commit. So from version 9 on an
 // entry may have two sets: the loose reads, and the pack. The pack is logged once, and later entries name that entry, their baseline.
 //
-//	packed set  the baseline's position or 0, packedMark, the numbers of the pack's reads that have been taken out,
+//	packed set  the baseline's position or 0, packedMark, the pack's size, the numbers of its reads that have been taken out,
 //	            the length of the set of loose reads, that set, and without a baseline the pack's set
 
 // packedMark stands where a whole set has the flags of its first read.
@@ -21,14 +21,16 @@ const packedMark = 126
 type PackedSet struct {
 	// Baseline, unless it is 0, has the pack. It is an accept that the session had had, so all those reads are carried.
 	Baseline readgate.Position
-	// Out is sorted.
+	// The pack has so many Reads. Out is sorted.
+	Reads       int
 	Out         []int
 	Loose, Pack []byte
 }
 
 // AppendTo adds the set to a body that ends with its summary.
 func (s *PackedSet) AppendTo(buf []byte) []byte {
-	buf = binary.AppendUvarint(append(binary.AppendUvarint(buf, uint64(s.Baseline)), packedMark), uint64(len(s.Out)))
+	buf = append(binary.AppendUvarint(buf, uint64(s.Baseline)), packedMark)
+	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(s.Reads)), uint64(len(s.Out)))
 	last := 0
 	for _, number := range s.Out {
 		buf, last = binary.AppendUvarint(buf, uint64(number-last)), number
@@ -44,6 +46,7 @@ func PackedSetIn(body []byte) (s PackedSet, is bool) {
 	if wire.Int(&c, &mark); mark != packedMark {
 		return PackedSet{}, false
 	}
+	wire.Int(&c, &s.Reads)
 	wire.Ints(&c, &s.Out)
 	for i := 1; i < len(s.Out); i++ {
 		s.Out[i] += s.Out[i-1]
@@ -54,6 +57,7 @@ func PackedSetIn(body []byte) (s PackedSet, is bool) {
 }
 
 // Whole returns the encoded read set. baseline is the body of that entry, if the set has one.
+// If it is no longer kept, the packed reads are only counted.
 func (s *PackedSet) Whole(baseline []byte) ([]byte, error) {
 	var loose, pack ReadSet
 	encoded := s.Pack
@@ -61,7 +65,12 @@ func (s *PackedSet) Whole(baseline []byte) ([]byte, error) {
 		first, _ := PackedSetIn(baseline)
 		encoded = first.Pack
 	}
-	if loose.read(s.Loose) != nil || pack.read(encoded) != nil {
+	if loose.read(s.Loose) != nil {
+		return nil, wire.ErrMalformed
+	} else if s.Baseline != 0 && baseline == nil {
+		//sim:probe read set outlived its pack
+		loose.Omitted += max(0, s.Reads-len(s.Out))
+	} else if pack.read(encoded) != nil {
 		return nil, wire.ErrMalformed
 	}
 	all, newest := loose.Reads, readgate.Position(0)

@@ -41,7 +41,7 @@ type Write struct {
 type ReadSet struct {
 	// Reads has the oldest read of each subject, in the order of readgate.Subject.Compare.
 	Reads []Read
-	// Omitted counts the last reads, for which there was no room.
+	// Omitted counts the reads for which there was no room, or no longer is.
 	Omitted int
 	// Unknown is set if the session may have had other reads. Only observe mode accepts such a commit.
 	Unknown bool

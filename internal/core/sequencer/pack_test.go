@@ -45,7 +45,7 @@ func TestAPackIsSentBackOnlyIfItWasWrittenSince(t *testing.T) {
 }
 
 func TestHashesMayBeLeftOutOnlyWhileTheyAreKept(t *testing.T) {
-	s := openSequencer(100) // which has room for one
+	s := openSequencer(2000 / packBytesPerSize) // which has room for one
 	whole, bare := packOf(0, 300), &Pack{ID: 300}
 	expect := func(what string, session int, p *Pack, status Status, kept bool) {
 		t.Helper()

@@ -45,8 +45,8 @@ const (
 	// size/activityShare, and the list of recent writes size/recentShare. Each must hold what all agents do while
 	// one thinks. A node's default memory gives a size of 3.4 million, which is enough for a million agents.
 	activityShare, recentShare = 2, 4
-	// packBytesPerSize is the part of BytesPerSize that is for keptPacks.
-	packBytesPerSize = 16
+	// A leader may take packBytesPerSize besides, for keptPacks. By default that is enough for 250 million reads.
+	packBytesPerSize = 320
 )
 
 // NewWindows returns windows that know of nothing up to a position. They take memory only as they fill.

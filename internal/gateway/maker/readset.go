@@ -28,8 +28,7 @@ func (e *Encoder) appendReadSet(summary []byte, in *judge.Intent, f *judge.Facts
 	}
 	reads, unknown, setAt := f.View.Reads, f.View.Pruned || f.Partial, len(body)
 	if f.View.Packed != nil {
-		set, next := packedSet(f.View.Packed, baseline)
-		set.Loose = appendSet(nil, reads, newestOf(reads), unknown)
+		set, next := packedSet(f.View.Packed, appendSet(nil, reads, newestOf(reads), unknown), baseline)
 		return e.keep(set.AppendTo(body)), next
 	}
 	if baseline != nil && baseline.Pack == 0 {
@@ -50,18 +49,22 @@ func (e *Encoder) appendReadSet(summary []byte, in *judge.Intent, f *judge.Facts
 	return body, &record.Baseline{Newest: newest, Encoded: bytes.Clone(body[setAt:])}
 }
 
-// packedSet returns a set that lacks its loose reads, and the new baseline if it makes one.
-func packedSet(p *session.Packed, baseline *record.Baseline) (record.PackedSet, *record.Baseline) {
+// packedSet returns the set of some packed and some loose reads, and the next baseline.
+func packedSet(p *session.Packed, loose []byte, baseline *record.Baseline) (record.PackedSet, *record.Baseline) {
+	set := record.PackedSet{Reads: p.Hashes.Len(), Out: p.NumbersOut(), Loose: loose}
 	//sim:plant record-names-an-older-pack true 2
-	if baseline != nil && baseline.Pack == p.ID && baseline.At <= p.Accepted {
+	if baseline != nil && baseline.Pack == p.ID && baseline.At <= p.Accepted && baseline.SpentBytes < baseline.PackBytes {
 		//sim:probe read set named its pack
-		return record.PackedSet{Baseline: baseline.At, Out: p.NumbersOut()}, nil
+		next := *baseline
+		set.Baseline, next.SpentBytes = baseline.At, next.SpentBytes+len(loose)+len(set.Out)
+		return set, &next
 	}
 	pack := record.BeginSet(nil, p.Newest)
 	for read := range p.Whole() {
 		pack.Add(&read, "")
 	}
-	return record.PackedSet{Out: p.NumbersOut(), Pack: pack.End(false)}, &record.Baseline{Pack: p.ID}
+	set.Pack = pack.End(false)
+	return set, &record.Baseline{Pack: p.ID, PackBytes: len(set.Pack)}
 }
 
 func newestOf(reads []session.Counted) (newest readgate.Position) {

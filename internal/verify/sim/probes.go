@@ -19,6 +19,7 @@ var probes = []string{
 	"large read set sifted",
 	"large read set sifted again",
 	"reads packed",
+	"read set outlived its pack",
 	"many subjects refreshed together",
 	"drafted view confirmed",
 	"old reads checked for a pack",

@@ -83,6 +83,7 @@ var thresholdEdits = []edit{
 	{sessionCachePackage, "fetchEvery, p.pack", "fetchEvery/5, p.pack"},
 
 	// Any read set is logged as a difference, also if that is larger.
+	{"readgate/internal/gateway/maker", "baseline.SpentBytes < baseline.PackBytes", "baseline.SpentBytes < 200+baseline.PackBytes"},
 	{"readgate/internal/gateway/maker", "minBaselineReads = 32", "minBaselineReads = 1"},
 	{"readgate/internal/gateway/maker", "len(baseline.Encoded)-baseline.SpentBytes", "200+len(baseline.Encoded)-baseline.SpentBytes"},
 

@@ -59,6 +59,9 @@ func (w *world) revise() {
 
 // checkStudied looks in a scholar's read set for each shard that it knew, once.
 func (w *world) checkStudied(commit *record.Commit) {
+	if commit.ReadSet.Omitted > 0 && w.config.RecordBytes < 1<<20 { // the budget has pushed out its pack
+		return
+	}
 	for _, shard := range w.studied[commit.Position] {
 		found := 0
 		for _, r := range commit.ReadSet.Reads {
