@@ -235,6 +235,7 @@ func TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked(t *testing.T) {
 		s.on(next, "agent get plan => v1 1")
 		s.wantMarks(next)
 		mend()
+		s.Net.SetPath(nodetest.Address(first), nodetest.Address(next), slow(7*hop)) // so that all the others answer first
 		s.on(next, "agent put plan blind key=k => unread_target plan")
 	})
 }
