@@ -104,7 +104,7 @@ var quickFlags = map[string]string{
 
 // fleetFlags are what --fleet stands for, with a scale at which one process can hold all the agents' connections.
 var fleetFlags = map[string]string{
-	"quick": "true", "workloads": "fleet", "read-scope": "session", "nodes": "12", "zones": "3", "bad-nodes": "true", "duration": "60s", "warmup": "90s",
+	"quick": "true", "workloads": "fleet", "read-scope": "session", "nodes": "12", "zones": "3", "bad-nodes": "true", "duration": "60s", "warmup": "120s",
 }
 
 const fleetScale = "0.07"
