@@ -112,3 +112,14 @@ The confirmation helps only a session whose next event is a commit. One that rea
 | **The leader names that event, and the gateway checks that it is its session's own last one.** | Chosen. It costs one position in one result, and no call. |
 
 The first commit after a cutoff is still sent back once, for a replica's confirmation. That doubles the median commit for one think time.
+
+### The leader's loss, and the last run
+
+With the leader of those six nodes killed, accepts stopped for 80 ms. For the next 18 s the worst two seconds had p99s of 70 ms for reads and 157 ms for commits, against about 10 and 15 before. The history had no violation.
+
+With all of the above, twelve nodes again kept the limits in each of six windows: 20 to 44 ms for reads and 88 to 139 ms for commits, and no wait of over 1.2 s. That run was stopped before its history had been checked.
+
+## What the small run cannot show
+
+It passed on a build that then failed on [twelve servers](twelve-servers.md). At 7% the log carries a few megabytes a second, no link or budget for the record is near its limit, and in three minutes a session gains only a dozen reads on its 900.
+So use it to find what one attempt costs, and multiply. I should have held its bytes for each attempt against the followers' links before I called it a pass.
