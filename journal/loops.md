@@ -1,5 +1,7 @@
 # Loops, and what a request costs above the round
 
+[Later changes](shared-poller.md) took the poller's lock off an answer's path, and gave [MCP's reads](repeated-posts.md) a precedent too.
+
 Chosen: **batches stay, on any goroutine. A commit is a state in its batch, a GET that repeats its connection's last is not parsed, and an answer is written as soon as it is composed.**
 A few fixed loops that own the connections were built for [the second time](one-loop.md#loops), and again gained nothing.
 

@@ -29,10 +29,14 @@ The host was quicker in the second run, as the last row shows. Allowing for that
 Beside a profile of plain HTTP from the same minute, MCP then added 263: the roll call took 115 of that with its messages and wake-ups, and the server's own code 103.
 Of those 103, 32 escape the content, at 5 GB/s, and 51 decode commits, a third of that in first touches of memory.
 
+A later pair, at load 2, was worse: MCP added 382, of which the roll call's own code had 90, the server's 133, and first touches of memory 32. Its swarm was nearly full, so its batches were smaller.
+At load 1 with the leader killed, whole runs took 1,455 before and 1,427 after. So the gain shows in its rows, and not yet in the whole, and **the aim is missed**.
+What is left here is that each commit's content becomes a new string. Decoding it into pooled memory has not been tried.
+
 We guessed that escaping waits for memory, and prefetched the content. It took 30 before and 27 after, and the prefetch 1.5, so that was taken out again.
 
 ## TLS
-Once the agents' connections are [steady](proof-by-request.md), TLS added 51 in one pair of profiles. Its records took 114 and tokens 5, and it spared 23 for closes and some of the kernel's copy.
+Once the agents' connections are [steady](proof-by-request.md), TLS added 51 in one pair of profiles, and 71 in another. In the first its records took 114 and tokens 5, and it spared 23 for closes and some of the kernel's copy.
 An earlier figure of 160 came from runs so short that they probably still had handshakes. Nothing was changed.
 
 Proof by the next request would save plain HTTP those 23 too. It was left, since an agent that changes its habits would meet a rejection that it does not meet today.
