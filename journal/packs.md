@@ -63,13 +63,25 @@ The gateway is some milliseconds behind, and the leader must test those writes a
 | **Sorted hashes, which the leader keeps while it has room** | Chosen. A later commit sends an ID, and the indexes of the reads that it has taken out. |
 
 The leader admits packs, and evicts none that is in use. With more sessions than fit, a cache that evicted would miss every time, and each miss costs a round. A session that is not admitted sends its 4 bytes a read.
-By default there is room for 13,000 packs of 1,000 reads, so most of the fleet does that.
+I first gave that room for 13,000 packs of 1,000 reads. On twelve servers the other sessions' hashes were then 4 or 5 KB of each attempt, all into the leader. It now has up to a fifth of its memory, which holds the fleet.
 
 A binary search took 70 ns for each write. Three guesses by interpolation take 25. With the hashes cold, 100 writes take 8.4 µs, or 7.0 after a prefetch. That is more than the rest of ordering a commit, but 6% of a core at the fleet's rate.
 At ten times that rate, with every session long, it would be the leader's limit.
 
 ## The record
 An entry has the loose reads, and names the earlier entry that has the pack. A replica puts the two together when it is asked, so `why` shows what it did. A view without a pack still logs a delta of bytes, as before.
+On a small fleet a session's first accept logged 9 KB, and its later ones 0.4.
+
+**A full record made the log grow.** A baseline had to be in the newest quarter of what the record kept, so that the latest commits would have whole sets. On twelve servers the record had 512 MiB, and that quarter became shorter than a think.
+Every commit then logged its pack, which filled the record faster. The log came to about 55 MB a second at half the target's rate, and the cluster collapsed. By arithmetic the default budget was near the same edge.
+
+| option | result |
+|---|---|
+| Keep each session's pack outside the record's budget | Not built. It is 500 MB or more on each node, and a second copy of every session. |
+| Have a replica make the set from the session's present state | Not built. That lacks the versions which have been replaced since. |
+| **Never look at the budget, and count the reads whose pack has been dropped** | Chosen. |
+
+So a record that holds less than ten minutes has some sets only in part, and says so. A delta of bytes whose baseline has gone shows no set at all.
 
 ## What each step gained
 
@@ -97,6 +109,7 @@ Followers already kept the window of sessions. An election loses the kept hashes
 - **An idle cluster never came to rest.** Each question about the writes is an entry of the log, and gateways asked four times a second for five minutes. The simulation's budget for an idle log found that. They now ask only if the order has moved.
 - **A miss buried the replicas.** On twelve real servers they fell behind, and left versions unknown. Each commit then made a call for each of its reads, with 37,000 goroutines on one node.
   A miss now needs replicas only as of the start of the table, which one that lags can answer. If many checks are sent back all the same, the commit waits for four of them and asks for the rest together.
+- **A new leader's answer was taken for a check,** which [shortened a rejection](bugs/lost-hashes-shortened-a-rejection.md).
 - **The list of the latest writes was hardly used,** since an assignment read one of its elements after moving them. That erred on the safe side, and only a benchmark showed it.
 
 ## In the simulation

@@ -84,7 +84,9 @@ func (g *gatherer) Follow(ctx context.Context, a *commit.Attempt) error {
 	if g.chooser != nil {
 		g.chooser.NoteAnswer(a.Position)
 	}
-	if g.surveyor.followPack(a); a.Status == sequencer.Moved {
+	if g.surveyor.followPack(a) {
+		return nil
+	} else if a.Status == sequencer.Moved {
 		return g.surveyor.catchUp(ctx, &a.Answer)
 	} else if a.Status == sequencer.Placed && len(a.Rejection) == 0 && a.Judgement.Claims.Folders != nil {
 		g.surveyor.noteCurrent(g.surveyor.g, max(1, a.Position)-1) // its own writes have yet to be checked

@@ -180,22 +180,24 @@ func (c *Config) writesAfter(ctx context.Context, after readgate.Position) (*seq
 }
 
 // followPack learns what the sequencer's answer says of the view's packed reads. If one may have moved, they are all looked at.
-func (v *surveyor) followPack(a *commit.Attempt) {
+// It reports whether the sequencer had lost their hashes. It has then checked none, and the commit has to be sent again as it is.
+func (v *surveyor) followPack(a *commit.Attempt) (lost bool) {
 	p, claim := v.f.View.Packed, a.Judgement.Claims.Pack
 	if p == nil || claim == nil || a.Status != sequencer.Placed && a.Status != sequencer.Moved {
-		return
+		return false
 	}
 	if p.Kept != a.PackKept {
 		p.Kept = a.PackKept
 		v.g.sessions.NoteKept(v.in.SessionID, p)
 	}
-	if a.ReadSetMoved && claim.Hashes == nil && !a.PackKept { // it has lost them, and so has found nothing
+	if a.ReadSetMoved && claim.Hashes == nil && !a.PackKept {
 		//sim:probe pack sent again
-		a.ReadSetMoved = false
+		return true
 	} else if a.ReadSetMoved {
 		//sim:probe pack sent back
 		v.f.View.Unpack()
 	}
+	return false
 }
 
 // listAsOf is list, but knows every subject as of a position.

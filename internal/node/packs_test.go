@@ -200,3 +200,13 @@ func TestAFullRecordLosesPackedReadsAndDoesNotHaveThemLoggedAgain(t *testing.T) 
 		}
 	})
 }
+
+func TestARejectionNamesAPackedReadThoughTheLeaderHadLostTheHashes(t *testing.T) {
+	onPacked(t, func(s *stage, home, _ int) {
+		leader := s.Leader()
+		s.Stop(leader)
+		s.restart(leader)
+		s.on(home, "owner put doc3 1 => accepted v2", think, think, think, "owner put doc7 1 => accepted v3")
+		s.on(home, "agent put plan 1 key=a => stale_read doc3:v0>v2 doc7:v0>v3")
+	})
+}

@@ -134,6 +134,9 @@ func (w *Writes) Each(visit func(event.ShardHash, readgate.Position)) error {
 	}
 }
 
+// Cut reports whether there may have been more writes than one list holds.
+func (w *Writes) Cut() bool { return len(w.list) >= maxToldBytes }
+
 // maxToldBytes bounds the leader's work for one list of writes.
 const maxToldBytes = 64 << 10
 
@@ -142,7 +145,7 @@ func (r *recentWrites) tell(after, now readgate.Position) *Writes {
 	told := &Writes{After: min(max(after, r.horizon), now), Through: now}
 	last := told.After
 	r.after(told.After, func(_ *writeBlock, w *recentWrite) bool {
-		if len(told.list) >= maxToldBytes && w.at > last {
+		if told.Cut() && w.at > last {
 			told.Through = last
 			return false
 		}

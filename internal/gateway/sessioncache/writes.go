@@ -191,22 +191,22 @@ func (f *follower) follow(lastNeeded time.Time, pause time.Duration) {
 	time.AfterFunc(pause, func() { f.follow(lastNeeded, pause) })
 }
 
-// hear asks once, unless another's question has meanwhile brought the writes through a position. It returns the number of writes.
-func (f *follower) hear(ctx context.Context, through readgate.Position) (int, error) {
+// hear asks for all the latest writes, unless another's question has meanwhile brought the writes through a position. It returns the number in the last list.
+func (f *follower) hear(ctx context.Context, through readgate.Position) (n int, err error) {
 	select {
 	case f.asking <- struct{}{}: // only its holder changes the writes
 		defer func() { <-f.asking }()
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	if f.reaches(through) {
-		return 0, nil
+	for cut := true; cut && err == nil && !f.reaches(through); {
+		var told *sequencer.Writes
+		if told, err = f.ask(ctx, max(1, f.through)); err == nil {
+			n, err = f.add(told)
+			cut = told.Cut()
+		}
 	}
-	told, err := f.ask(ctx, max(1, f.through))
-	if err != nil {
-		return 0, err
-	}
-	return f.add(told)
+	return n, err
 }
 
 // reaches reports whether the writes go as far as a position, and are fresh enough for the sequencer to test the rest.
