@@ -23,6 +23,7 @@ The first is measured. The other two are inferred, from a profile of six nodes o
 |---|---|
 | A node that is behind subscribes, and its source sends three stretches at once, and another for each that it takes. | In simulated time, with a round trip of 40 ms, the same stretches took 120 ms, and 320 with one at a time. |
 | A full backlog goes to one of four goroutines, and takes further events meanwhile. The log waits only for one of twice that size. | Not timed alone. On one quiet machine no backlog became full, even at 550 forks a second for each node. |
+| A checkpoint encodes its sessions before it holds up the log. | That was half to four fifths of the hold, which took 8% of the time at that rate. It was not timed afterwards. |
 
 Reading just one stretch ahead came first, since groups' streams did that already. It overlaps only the applying, which was the smaller part. A version 8 source is still asked in that way.
 
@@ -30,4 +31,4 @@ On one machine, a node that was stopped for 3 s under that load had caught up wi
 
 ## Not changed
 
-A checkpoint still holds up the log while it saves a replica's sessions, which was 8% of the time at that rate. And a fork is decoded twice, at a tenth of its cost.
+A fork is decoded twice, at a tenth of its cost.
