@@ -460,3 +460,27 @@ func TestAgentThatReadsAgainForOtherWorkGetsThroughWhileANodeIsSilent(t *testing
 		knownbug.Open(s.t, "other-commit-takes-the-second-attempt", passed, "all %d attempts were rejected", attempts)
 	})
 }
+
+func TestReadThatStoodInForADroppedFetchIsOnlyAsOldAsThoseItReplaced(t *testing.T) {
+	for restarts, want := range map[bool]string{false: "accepted", true: "stale_read"} {
+		t.Run(want, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				_, lost, next := s.roles()
+				s.Run("sleep 1s \n owner put plan 1 => accepted v1 \n agent get plan => v1 1 \n agent put notes x => accepted v2")
+				if restarts {
+					s.Kill(lost)
+					s.Restart(lost)
+					s.AwaitReady()
+					s.Run("sleep 2s")
+				}
+				g, fetch := s.answerFetch(next, agentsPlan)
+				s.Run("sleep 100ms")
+				g.TakeBack(fetch)
+				s.on(next, "sleep 100ms", "agent get plan => v1 1")
+				if got := s.begin(next, "agent put notes y key=k")(); !strings.HasPrefix(got, want) {
+					s.t.Errorf("the commit got %s", got)
+				}
+			})
+		})
+	}
+}

@@ -303,7 +303,8 @@ func (s *State) forgive(receipt *event.Receipt) {
 		known := s.wasRejectedFor(old)
 		if !known || s.isOtherWork(subject) {
 			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
-			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, min(old.first, old.held()), receipt.Renewal.Position)
+			from := min(cmp.Or(old.first, old.last), old.held()) // one that stands in for a dropped fetch has only its last position
+			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, from, receipt.Renewal.Position)
 		}
 		if known {
 			s.rejected.unheeded = false
