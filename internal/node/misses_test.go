@@ -34,6 +34,10 @@ func (s *stage) writeNotes() {
 // readNotes begins a read of each note in a range at a steady pace, each in a round of
 // its own, and returns the longest that one took.
 func (s *stage) readNotes(n *node.Node, first, end int, every time.Duration) time.Duration {
+	return s.readNotesInSessionsOf(notes, n, first, end, every)
+}
+
+func (s *stage) readNotesInSessionsOf(reads int, n *node.Node, first, end int, every time.Duration) time.Duration {
 	var readers sync.WaitGroup
 	took := make([]time.Duration, end)
 	for i := first; i < end; i++ {
@@ -41,7 +45,7 @@ func (s *stage) readNotes(n *node.Node, first, end int, every time.Duration) tim
 			ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
 			defer cancel()
 			name, began := fmt.Sprint("note", i), time.Now()
-			doc, _, err := n.Gateway().Read(ctx, gateway.ReadRequest{Session: fmt.Sprint("reader", i/10), Shard: name, Head: true}) // a long one would have the node ask for all writes
+			doc, _, err := n.Gateway().Read(ctx, gateway.ReadRequest{Session: fmt.Sprint("reader", i/reads), Shard: name, Head: true})
 			if took[i] = time.Since(began); err != nil || string(doc.Content) != name {
 				s.t.Errorf("%s: got %q, %v", name, doc.Content, err)
 			}
@@ -89,9 +93,9 @@ func TestReadsOfWhatTheWindowHasForgottenTakeOneRound(t *testing.T) {
 	playOn(t, []int{12}, tinyWindow, func(s *stage) {
 		s.writeNotes()
 		writeAll(s, 1)
-		s.readNotes(s.Nodes[11], 0, notes/2, hop)
-		const reads = 50
-		sent := s.measure(func() { s.readNotes(s.Nodes[11], notes-reads, notes, 50*hop) })
+		const reads, short = 50, 10 // a long session would have the node ask for all writes, in further rounds
+		s.readNotesInSessionsOf(short, s.Nodes[11], 0, notes/2, hop)
+		sent := s.measure(func() { s.readNotesInSessionsOf(short, s.Nodes[11], notes-reads, notes, 50*hop) })
 		if rounds := sent[rpc.Submission].frames; rounds != reads {
 			s.t.Errorf("%d reads took %d rounds", reads, rounds)
 		}

@@ -199,7 +199,9 @@ func s3Bodies(t *testing.T, ann, _ signer) {
 	a := ann.do("GET", "/bodies/a", "", "X-Amz-Checksum-Mode: ENABLED").ok()
 	equal(t, "the object", a.body+" "+a.header.Get("X-Amz-Checksum-Crc32"), "123456789 y/Q5Jg==")
 	// A client that is slow to close after such a refusal casts a doubt on its next stream for that shard.
+	ann.do("PUT", "/bodies/largest", "small").ok()
 	ann.do("PUT", "/bodies/largest", chunk(readgate.MaxShardBytes), streamed[:2]...).ok()
+	equal(t, "the largest size", len(ann.do("GET", "/bodies/largest", "").ok().body), readgate.MaxShardBytes)
 }
 
 func s3NotServed(t *testing.T, ann, _ signer) {
