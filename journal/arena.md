@@ -104,3 +104,11 @@ No one of them is far from its own limit. The next step would be to stage a batc
 
 Tests and the simulation overwrite freed memory, and two seeds in three have an arena of 16 or 128 KiB. An idle node must hold no pins. Three planted bugs are each found within three seeds:
 a read that releases before it answers, a chunk that is freed under its reader, and a delta that is applied under one.
+
+## Touching memory ahead
+
+A gateway of a large cluster fills its arena for minutes, and the first touch of each huge page came under the arena's lock. On this virtual machine that takes up to 10 ms, unless the host has the page at hand.
+An arena that opens a region now has another goroutine touch the next. This saves no CPU, and takes up to 32 MB before they are counted.
+
+A scratch test stored 11,500 bodies of 15 KB at about 50 MB/s, three times each in turn. Before, 86, 0 and 74 of them took over a millisecond, and the longest 9.7 ms. Afterwards none did, and the longest took 0.1 ms.
+It was not timed in a whole cluster.

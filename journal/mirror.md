@@ -73,3 +73,8 @@ So no kind of message is the gap. Twelve nodes make three times as many ticks as
 
 - **"A message costs a wake-up."** Only one that comes between ticks does. The others cost their two system calls, about 20 µs.
 - **"The gap is content."** Content is a quarter of it.
+
+## Where it stands
+
+The target is missed. A later run of the whole peak, like the first above, took 1,355 µs on a host that was busier still, with no violation. Applying had fallen from 65 to 52 µs.
+But first touches of memory took 69, and the leader canvassed the nodes 260 times a second, which took the roll call from 23 to 92. My guess is that [those touches](arena.md#touching-memory-ahead) made nodes late with their marks.

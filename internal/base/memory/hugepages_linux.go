@@ -3,6 +3,7 @@ package memory
 import (
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,4 +34,12 @@ func preferHugeHeap(heapBytes int64) {
 // PreferHugePages asks for some memory to be backed by huge pages.
 func PreferHugePages(memory []byte) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // without them the node is only slower
+}
+
+// Touch has the system supply the pages of some memory, and changes none of it. That may be unmapped meanwhile.
+func Touch(memory []byte) {
+	const hugePageBytes = 2 << 20
+	for page := range slices.Chunk(memory, hugePageBytes) { // each call holds up any change to the process's mappings
+		_ = unix.Madvise(page, unix.MADV_POPULATE_WRITE) // before Linux 5.14 a page's first user waits for it
+	}
 }

@@ -150,6 +150,10 @@ func (s *space) openRegion() bool {
 			s.link(c)
 		}
 	}
+	// The first touch of a huge page takes milliseconds on a virtual machine, and would come under the lock. So an arena that is growing stays a region ahead.
+	if next := s.ResidentBytes(); start > 0 && s.regionGranules*granule == maxRegionBytes && next+maxRegionBytes <= s.LimitBytes() {
+		go memory.Touch(s.memory[next:][:maxRegionBytes])
+	}
 	return true
 }
 
