@@ -73,7 +73,7 @@ The two runs that compared this with turns of 0.3 ms had p99s that were 1.5 and 
 The governor took goroutines' waits for a shortage of cores. But three nodes that share a full host wait for the kernel, and each grew to between eight and twelve.
 At five times the peak a read then cost 90 µs, against 70 and 73 on five and six cores. While the host has under a quarter of its cores idle, a node now grows only by what it uses.
 One pair of whole runs at that load did not bear out this change and the last: 905 µs an accept before them, and 926 after.
-The price is that it takes no more threads to win time from another program.
+A node whose threads get under a quarter of their time still grows, to win some back from other programs.
 
 ### A tick of half a millisecond
 With all of the above, the peak had twelve cores to itself. An answer then left just after the second tick from its request, so the agent's next request waited nearly all of the third.

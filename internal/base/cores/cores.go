@@ -34,6 +34,8 @@ const (
 	// A goroutine that waits longWait for a core is delayed, which shows a shortage too. But where the host's cores
 	// are scarce, more threads only take them from each other. Three nodes that grew so spent a fifth more CPU on a read.
 	longWait, delayedShare = 8 * time.Millisecond, 0.02
+	// Threads that get less than starvedShare of their time are losing it to other programs, and more of them win some back.
+	starvedShare = 0.25
 )
 
 // Govern sets GOMAXPROCS, never above what it is now, until ctx ends.
@@ -92,7 +94,7 @@ func (g *governor) observe(s sample) int {
 		g.busy = 0
 	}
 	most := g.limit
-	if s.crowded {
+	if s.crowded && s.used >= starvedShare*float64(g.cores) {
 		most = min(most, max(collectorCores, int(s.used/calmShare)+1))
 	}
 	switch {
