@@ -100,6 +100,19 @@ The other variants of that run were spoilt, since they left the tick to the node
 We had guessed that the hand-overs between goroutines were the waits, and that leaving Go's scheduler would remove them. A trace of the kernel's showed that a thread which wakes on an idle core runs within 4 µs.
 With the machine's other cores full, one in ten woke on a busy core, and a tenth of those waited over 1.2 ms.
 
+## What is left
+One profile at 3.2 times the peak, on ten cores, gave these µs for each attempt. The first column is the full-scale profile from before.
+
+| | before | after |
+|---|---|---|
+| Raft, the sequencer, submitting and sent sets | 44 | 43 |
+| messages between nodes | 19 | 16 |
+| the log | 15 | 18 |
+| Go's scheduler, and the rest | 29 | 22 |
+
+So the rows hardly fell. That run had a busier host and a tick of 2 ms, where the first had 3.5. No function beneath Raft's row has more than 5 µs: the largest are the followers' windows and the gateway's record of its sessions.
+Syncing on only two of the three members would save a third of the log's row. It was not built, since a round would then wait for the slower of two disks, and not for the middle one of three.
+
 ## A commit without a key keeps its two rounds
 Its barrier shows that the leader has a majority after the commit came. [We had thought](hot-record.md) that any recent answer would do as well, and for a fault at a random time it would.
 But a client that sends a commit just after a link is cut, and hangs up, is now sure that it is never applied. An answer from just before the cut would end that.
