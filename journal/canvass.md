@@ -55,6 +55,9 @@ Nodes and agents shared eight cores of their own, beside a machine whose load wa
 So it saves messages, and no time. The CPU's noise is larger than any gain at this size. At six nodes it was 2 ms slower, so canvasses begin at eight. A sixth of the commits by MCP still asked all; we did not find out why.
 With a dead node and a stuttering one, the commits' p99 is still the stutter: 126 ms against 128, in one run each. Every commit then needs the stutterer's word.
 
+With no fault, the messages for each attempt at 48 nodes were 0.91 times those at six under a load that is spread, and 1.44 times with two busy gateways, in one run. That is mostly the gain of other work on the feed.
+Of the 18.6 in the second case, marks were 1.6 and the nodes' declarations 2.0. Marks still cost the same at any load. To send them less often would lengthen the time in which a silent node passes for a witness.
+
 **On three nodes a commit by MCP asks as before.** That was 109 µs of an accept's 1,179 in one profile: 37 to ask, 38 to answer, and most of the rest for the commit's goroutine and barrier. Waiting for marks would take 25 to 65 ms.
 
 ## What it must not hide
