@@ -111,4 +111,4 @@ A gateway of a large cluster fills its arena for minutes, and the first touch of
 An arena that opens a region now has another goroutine touch the next. This saves no CPU, and takes up to 32 MB before they are counted.
 
 A scratch test stored 11,500 bodies of 15 KB at about 50 MB/s, three times each in turn. Before, 86, 0 and 74 of them took over a millisecond, and the longest 9.7 ms. Afterwards none did, and the longest took 0.1 ms.
-It was not timed in a whole cluster.
+One [run of twelve nodes](mirror.md#where-it-stands) followed.

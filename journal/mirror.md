@@ -78,3 +78,4 @@ So no kind of message is the gap. Twelve nodes make three times as many ticks as
 
 The target is missed. A later run of the whole peak, like the first above, took 1,355 µs on a host that was busier still, with no violation. Applying had fallen from 65 to 52 µs.
 But first touches of memory took 69, and the leader canvassed the nodes 260 times a second, which took the roll call from 23 to 92. My guess is that [those touches](arena.md#touching-memory-ahead) made nodes late with their marks.
+With them done ahead, one more run had no canvass, took 1,248 µs, and had a read p99 of 13 ms where that one had 32. The host was quieter too, and other changes had come in between.
