@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,14 +158,18 @@ func TestALargeSetOfLooseReadsMeetsAWriteThatItsGatewayHasHeardOf(t *testing.T) 
 func TestManyChecksThatAreSentBackTakeFewCalls(t *testing.T) {
 	playOn(t, []int{6}, tinyWindow, func(s *stage) {
 		s.study(4, 0, 500)
-		s.on(4, "owner put doc7 1 => accepted v1")
+		var writes, stale []string
+		for i := 70; i < 90; i++ { // node 5 lacks some of these
+			writes, stale = append(writes, fmt.Sprintf("put doc%d 1", i)), append(stale, fmt.Sprintf("doc%d:v0>v1", i))
+		}
+		s.on(4, "owner "+strings.Join(writes, " + ")+" => accepted v1")
 		s.writeNotes() // so the leader can prove none of the reads
 		mend := s.lose(rpc.Versions, 5, anyNode)
 		sent := s.measure(func() {
 			commit := s.begin(5, "agent put plan 1 key=a")
 			s.Run("sleep 1200ms")
 			mend()
-			s.expect(commit, "stale_read doc7:v0>v1")
+			s.expect(commit, "stale_read "+strings.Join(stale, " "))
 		})
 		if sent[rpc.Heads].frames > 100 {
 			s.t.Errorf("it asked for %d heads", sent[rpc.Heads].frames)
