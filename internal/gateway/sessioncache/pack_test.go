@@ -56,7 +56,9 @@ func (o *order) write(shard string) readgate.Position {
 }
 
 func (o *order) writesAfter(_ context.Context, after readgate.Position) (*sequencer.Writes, error) {
-	if o.leader == nil {
+	o.mu.Lock()
+	leader := o.leader
+	if o.mu.Unlock(); leader == nil {
 		return nil, context.Canceled
 	}
 	return o.submit(&sequencer.Op{Commit: &sequencer.Commit{WritesAfter: after}}).Writes, nil
