@@ -36,6 +36,8 @@ I left that, since a commit that came just after a cut would then be sent, which
 What is left of judging is 50 µs without the view, and is flat: 7 send blobs, 7 add operations to the round, 5 make the delta, 4 the digest, 4 each list the subjects, decide and consult the marks. Nothing else is over 3.
 So that row has hardly moved, and is still far from the prototype's 13, which has no blobs and one rule.
 
+A later profile, with a name for each task, had 57 µs in that row and 12 for stakes. Sending blobs took 13, the delta 8, the view 9, a new session's empty past 5, and deciding 3. No function took over 4 by itself, and I found nothing more worth changing.
+
 ## The cache of sessions
 An entry is a replica's state at some position, and the leader checks it like one. That was so for the copies of large clusters already, so the work was to make them cheaper than a local replica.
 
