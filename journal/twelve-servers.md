@@ -48,3 +48,10 @@ To see the steady state, the agents were started over 900 s, on the same machine
 
 So the forks were not the cause. At 4,000 attempts a second they made 2.3 KB of each attempt's 13.8 in the log.
 That figure had fallen to 8.5 KB, and began to rise when the record of commits reached its budget of 512 MiB. The machines were then given back.
+
+**The cause** was a spiral. A commit logged its reads as a difference from a whole set, but only while that set was among the newest in the record. A full record made every set too old within one think, so each commit logged its whole set, which filled the record faster.
+The leader also had room for the hashes of only 13,000 long sessions, so the others sent theirs with each commit. And a replica that had fallen behind [could not catch up](catching-up.md) at that rate.
+
+## The third run
+Those causes have been mended, and admission now slows forks while replicas lag. **Does the first run's collapse come back, and if not, are the limits kept?** The machines and the limits are the same.
+This run lasts 35 minutes after the usual warm-up, with a record of 2 GiB. A node is wiped after 12 minutes, and the leader loses power after 24.
