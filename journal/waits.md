@@ -63,7 +63,8 @@ A round also numbers its fetches together. Batches that ran side by side used to
 
 ### Writes after the reads
 It takes the time before the round from 680 to 350 µs at high load, and from 360 to 240 at the peak. The writes then go with the next tick, so a commit's mean rose by 0.3 ms at the peak, and by 1.1 with a tick of 3.5 ms.
-An attempt has eight reads or more, and gains. The first try gained nothing, since two PUTs filled the inbox and most of a batch was parsed as before. The inbox is now four times as large.
+An attempt has eight reads or more, and gains. But on twelve nodes the median commit rose from 6.6 to 9.8 ms, which is one tick there, so writes are now put off only at ticks of up to 2 ms.
+The first try gained nothing, since two PUTs filled the inbox and most of a batch was parsed as before. The inbox is now four times as large.
 
 ### Turns on a core
 Linux lets a waking thread take the core from one whose turn is longer. Equal turns for all threads favour none, and Go's threads all do every job. So a thread has long turns just while it serves a large batch, which takes four system calls.

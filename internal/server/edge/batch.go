@@ -59,7 +59,7 @@ type work struct {
 	in       [batchStates]queue[*Exchange]
 
 	// Judging a commit takes as long as beginning ten reads, and the leader waits for every node's. So
-	// writes are put off until the round has left, and go with the next. They wait in one of these.
+	// while the tick is short, writes are put off until the round has left, and go with the next. They wait in one of these.
 	putOff queue[readyConn] // in the inbox
 	writes *batch           // which has taken that over
 }
@@ -137,11 +137,12 @@ func (b *batch) serve() {
 
 // begin takes each request as far as it can go without the sequencer.
 func (b *batch) begin() {
+	putsOff := b.polled && !b.server.ticker.Long()
 	for b.unparsed() {
 		b.receive()
 		b.receivedAt = time.Now()
 		for c := range b.received.drain() {
-			if b.polled && looksLikeWrite(c.Received()) {
+			if putsOff && looksLikeWrite(c.Received()) {
 				b.putOff.push(c)
 			} else {
 				b.parse(c) // check its rights, and add its read to the round

@@ -43,6 +43,7 @@ type Ticker struct {
 
 	window          atomic.Uint32 // counts them
 	requests, conns atomic.Int64  // in this window
+	long            atomic.Bool
 
 	mu    sync.Mutex // each listener has a poller of its own, which reviews once for each poll
 	began time.Time
@@ -80,8 +81,12 @@ func (t *Ticker) Tick() time.Duration {
 		tick = min(tick, quickTick)
 	}
 	t.began, t.tick = now, t.Agree(tick)
+	t.long.Store(t.tick > fullTick)
 	return t.tick
 }
+
+// Long reports whether the tick is so long that no request should be made to wait for the next.
+func (t *Ticker) Long() bool { return t.long.Load() }
 
 // longestTick has few steps, so that nodes which are about as busy keep the same beat.
 // One of 1 ms costs a node up to half a core, which three nodes on a busy host can afford, and twelve cannot.

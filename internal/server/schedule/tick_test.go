@@ -44,6 +44,9 @@ func TestTickIsShortWhileCoresAreIdle(t *testing.T) {
 			if time.Sleep(tickWindow); ticker.Tick() != want {
 				t.Errorf("on a host with %+v: got %v, want %v", h, ticker.Tick(), want)
 			}
+			if ticker.Long() != (want == timing.MaxTick) {
+				t.Errorf("whether %v is long: got %t", want, ticker.Long())
+			}
 		}
 	})
 }
