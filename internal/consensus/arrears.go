@@ -68,34 +68,45 @@ func (o *leaderState) releaseArrears(majorities []uint64) bool {
 }
 
 // considerCopying begins a copy if the log is too long, and a partition has lost its majority or only the last copy holds the cut back.
+// The cut waits, as for any other, for a partition in arrears that has only to save. Or each copy could reach past its next checkpoint, without end.
 func (o *leaderState) considerCopying(byMajority uint64) {
 	if !o.overlong() || min(o.Directory.Version(), o.current.Version) < 9 || !o.current.Covers(nil) {
 		return
 	}
 	old := o.current.Arrears
 	next := cluster.Arrears{After: make([]uint64, len(o.current.Partitions)), Through: o.applied.index}
-	helps := old != nil && byMajority == old.Through
+	renews, grows := old != nil && byMajority == old.Through, false
 	for i := range next.After {
 		if old.Has(i) {
-			next.After[i] = old.After[i]
+			next.After[i], renews = old.After[i], renews && !o.majorityKeepsUp(i)
 		} else if o.lacksMajority(i) {
-			next.After[i], helps = o.appliedCut(), true
+			next.After[i], grows = o.appliedCut(), true
 		}
 	}
-	if helps {
+	if renews || grows {
 		o.beginCopying(next)
 	}
 }
 
 // lacksMajority reports whether most of a partition's replicas are down or have no copy of it.
 func (o *leaderState) lacksMajority(partition int) bool {
-	replicas, able := o.current.Partitions[partition].Replicas, 0
+	return !o.mostAreUp(partition, func(r *cluster.Report) bool { return r == nil || r.Stored.Has(partition) })
+}
+
+// majorityKeepsUp reports whether most of them have a copy, and are close behind the log.
+func (o *leaderState) majorityKeepsUp(partition int) bool {
+	return o.mostAreUp(partition, func(r *cluster.Report) bool { return r != nil && r.Stored.Has(partition) && !r.Lags })
+}
+
+// mostAreUp counts only the replicas whose reports pass a test. One that has yet to report has nil.
+func (o *leaderState) mostAreUp(partition int, passes func(*cluster.Report) bool) bool {
+	replicas, up := o.current.Partitions[partition].Replicas, 0
 	for _, id := range replicas {
-		if h := o.healthOf(id); h.Silent < timing.LiveWithin && (h.Report == nil || h.Report.Stored.Has(partition)) {
-			able++
+		if h := o.healthOf(id); h.Silent < timing.LiveWithin && passes(h.Report) {
+			up++
 		}
 	}
-	return 2*able <= len(replicas)
+	return 2*up > len(replicas)
 }
 
 func (o *leaderState) beginCopying(next cluster.Arrears) {

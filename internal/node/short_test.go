@@ -293,3 +293,45 @@ func TestAnOldVersionOutlivesTheAbsenceOfTheMajorityThatHasIt(t *testing.T) {
 		s.eventually("both have it again", func() bool { return s.copies(left[0], "old") > 0 && s.copies(left[1], "old") > 0 })
 	})
 }
+
+func TestArrearsEndUnderLoadThoughTheirReplicasSaveLate(t *testing.T) {
+	var late atomic.Bool
+	configure := func(cfg *node.Config) {
+		if cfg.LogBytes = shortageLogBytes; late.Load() {
+			cfg.LogBytes, cfg.CheckpointEvery = 0, 2*time.Minute
+		}
+		cfg.Placement.GoneAfter = time.Hour
+	}
+	play(t, nodetest.Options{Nodes: 6, Configure: configure}, func(stage *stage) {
+		s := stage.shortage()
+		leader, away := s.Nodes[s.leader], append([]int{s.survivor}, s.lost...)
+		names := namer{m: leader.Map()}
+		sound := func(id func(string) readgate.ID) string {
+			return names.name(id, func(p *cluster.Partition) bool {
+				return len(slices.DeleteFunc(slices.Clone(away), func(i int) bool { return !p.Holds(cluster.NodeID(i)) })) < 2
+			})
+		}
+		commitUntil := func(owed bool) {
+			for began := time.Now(); leader.Reasons().Has(node.PartitionsDown) != owed; time.Sleep(5 * time.Second) {
+				if time.Since(began) > 5*time.Minute {
+					s.t.Fatalf("the leader still says %q", leader.Reasons())
+				}
+				var writes []string
+				for range 100 {
+					writes = append(writes, fmt.Sprint("put ", sound(readgate.ShardID), " ", strings.Repeat("x", 1000)))
+				}
+				s.Do(fmt.Sprint(sound(readgate.SessionID), " ", strings.Join(writes, " + "), " node=", s.leader))
+			}
+		}
+		s.on(s.survivor, "owner put "+s.shard+" one => accepted v1", "sleep 30s")
+		s.Crash(away...)
+		commitUntil(true)
+		late.Store(true)
+		for _, i := range away {
+			s.Restart(i)
+		}
+		commitUntil(false)
+		s.eventually("the log has room", func() bool { return !leader.Reasons().Has(node.LogFull) })
+		s.on(s.leader, "auditor get "+s.shard+" => v1 one")
+	})
+}
