@@ -29,7 +29,7 @@ More frequent probes would not help: each would bring about the quick repair of 
 
 Round trips' times were not used. They need a baseline for each link, or a distant zone would be slow.
 
-## The rule
+## The first rule
 A link's score adds its late time and its share of repeated packets, each over a limit, and fades over 5 s. A node's score is that of its best link to a member, since a slow node spoils all of them.
 It is slow if that is over the limit, and four times both the median node's score and the best link between two members.
 
@@ -76,7 +76,39 @@ The other nodes' agents then had p99s of at most 6 ms for reads and 104 ms for c
 As the control, the workload `closed` overloaded three sound nodes to p99s of 0.3 to 1.2 s, on one shared core and on a core each. No node was named, and the lead stayed. Nor did either happen at the final limits, with three nodes on a core each, or six on two cores.
 With all agents on the leader and the other two idle, the leader was named once, and the lead went to an idle member.
 
+## An independent test
+Three to six real nodes shared one core, unless a row says otherwise. The limits were set beforehand: the lead moves within 5 s, the node is named for as long as it is slow, and nothing moves when all are busy.
+Stops of 250 ms in 300, 50 in 60, 25 in 30 and at random lost the lead in 1.6 to 2.8 s, and 5% of loss in 1.2 to 2.8 s. So they did with five members, and just after an overload. Floods moved no lead. These cases failed:
+
+| case | what happened | cause | now |
+|---|---|---|---|
+| 5% of loss during a flood | The leader stayed, and commits had a p99 of 2.9 s. | Delay and loss were one score, and the flood made all links late. | They are judged apart. The lead moved in 1.3 s and 2.4 s. |
+| stops of 280 ms in 290, or 250 in 300 during a flood | The name came and went, and `/routez` answered 200 in between. | Ten ticks took over 2 s, so the node's measures expired between its heartbeats. | A heartbeat goes once a second at least, and silence ends a name only after 10 s. |
+| a stutter while the third member is dead | Nobody was named. | One link cannot say which end is slow. | A node also measures its own stops. It was named in 1.6 s. |
+| 5% of inbound loss | The name was withdrawn after 7 s and after 18 s. | Our rule dropped packets by port, and the transport dialled around it. | The test drops them on any connection. |
+
+Members now also measure their links to the other nodes. So each link has two ends, the best link between members is no longer needed as a yardstick, and a node that only loses what it is sent is found.
+Without its delay added, a lossy leader took 2.5 to 3.7 s to lose the lead, so the limit of loss is 1.2%. Eight runs at 2 to 1,000 attempts a second then took 1.4 to 3.8 s. With 1% of loss everywhere nothing moved in two runs of 45 s.
+With 3% the lead moved three times in 45 s, since the followers' idle link shows less loss than the leader's. So twice as much of the usual loss is now remembered; that was not run again.
+
+Two ways lost.
+
+- **Own stops in place of the links' delay** is simpler. It misses a node whose network freezes while it runs, as an existing test showed at once.
+- **A name that lasts 10 s after the last bad score,** in place of one that lasts down to half of the limit. It kept the lead from returning to a zone that had been steady for 7 s.
+
+**Starvation in small slices is not found while the node keeps up.** A leader that stops for 10 ms of 12, or shares its core with five busy loops, misses few ticks. It kept the lead, and agents on the other nodes had p99s of 37 to 74 ms for reads and 44 to 94 ms for commits.
+With its own share of 1,500 attempts a second, the one beside the loops lost the lead in 3.8 s and 5.1 s. We measured how late each tick is served, as a share of the time:
+
+| node | late |
+|---|---|
+| sound, idle or busy | 6 to 13% |
+| stopped for 5 ms of 6; for 10 ms of 12 | 26%; 49% |
+| beside five busy loops | 43 to 63% |
+| sound, in a flood | 20 to 60% |
+
+So that measure would find them. But it cannot tell them from a leader that is merely the first node to fill up, and turning agents away from that one takes a third of a small cluster's capacity at its peak. The waits are within the promised ones, so we left it.
+
 ## What is left
-- A node that is no member, and loses only what it is sent, is found only by its late replies.
 - A node whose every packet is delayed by the same time is far, and not slow.
+- With two members up and no other node, loss on their link names neither.
 - Nothing is measured until the cluster speaks version 9.
