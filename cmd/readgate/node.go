@@ -198,7 +198,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), monitor.Check(n), n.Spared, logger
 	config.Naming, config.WithinRate = n.Naming, n.Gateway().WithinRate
 	go n.ShareRates(ctx)
-	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving, Apart: n.Apart, Saturated: cores.Saturated, Lagging: n.Gateway().Partitions.Peer.ReplicasLag, Peers: node.PeersOf(n)}
+	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving, Apart: n.Apart, Saturated: cores.Saturated, Lagging: node.LagOf(n), Peers: node.PeersOf(n)}
 	go memory.Yield(ctx, n.Bodies())
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }

@@ -98,6 +98,7 @@ type Peer struct {
 	committed   watermark.Mark // the log index applied here
 	silent      atomic.Pointer[[]cluster.NodeID]
 	lag         atomic.Bool  // see ReplicasLag
+	backedUp    atomic.Bool  // see Strained
 	copiedBytes atomic.Int64 // see copiedPieces
 	bundled     atomic.Int64 // see fullestHolder
 	voting      atomic.Bool

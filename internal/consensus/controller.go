@@ -33,6 +33,8 @@ type controller struct {
 
 	// lag is set while most replicas of some partition say that they lag.
 	lag bool
+	// backedUp counts the reviews in a row at which more than a batch of operations was waiting.
+	backedUp int
 
 	// These are for reviewDisk.
 	diskBehindTicks int
@@ -132,6 +134,9 @@ func (o *leaderState) tick() {
 		return
 	}
 	o.lag = o.majorityLags()
+	if o.backedUp++; o.waitingBytes <= maxBatchBytes {
+		o.backedUp = 0
+	}
 	o.reviewLead()
 	o.callFounder()
 	if o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
@@ -177,6 +182,10 @@ func (o *leaderState) majorityLags() bool {
 
 // ReplicasLag reports whether the leader last said that most replicas of some partition are well behind the log.
 func (p *Peer) ReplicasLag() bool { return p.lag.Load() }
+
+// Strained reports whether the leader last said that the cluster is given more than its log or its replicas can take.
+// A log that is only slow, as on slow disks, takes all that waits with each batch.
+func Strained(p *Peer) bool { return p.lag.Load() || p.backedUp.Load() }
 
 // reconfigure takes one step to make Raft's members those of the map. It reports
 // whether the map should wait for that step.

@@ -161,7 +161,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
 		if e.silences, e.slow = o.silencesFor(to), p.board.Slow(); p.Directory.Version() >= 9 {
-			e.cut = orderedCut{o.appliedCut(), o.applied.cluster.Epoch}
+			e.cut, e.backedUp = orderedCut{o.appliedCut(), o.applied.cluster.Epoch}, o.backedUp > 1
 		}
 	}
 	if _, led := p.Directory.Leader(); !led {
@@ -210,6 +210,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 			p.silent.Store(&e.silent)
 			p.Directory.SetSlow(e.slow)
 			p.lag.Store(e.lag)
+			p.backedUp.Store(e.backedUp)
 			p.Directory.LearnCut(e.cut.index, e.cut.epoch)
 			p.silences = silences{e.silences, time.Now()}
 		}

@@ -104,6 +104,7 @@ type heartbeatReply struct {
 	silences []silence        // from a leader to a member
 	slow     []cluster.NodeID // from a leader; there are none before version 9
 	cut      orderedCut       // from a leader, from version 9 on
+	backedUp bool             // likewise; see Strained
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -143,6 +144,9 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	if c.Added(4, e.cut != orderedCut{}) {
 		wire.Int(c, &e.cut.index)
 		wire.Int(c, &e.cut.epoch)
+	}
+	if c.Added(5, e.backedUp) {
+		c.Bool(&e.backedUp)
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"sync/atomic"
 
+	"readgate/internal/consensus"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/rpc"
 )
@@ -15,6 +16,9 @@ type places struct {
 
 // PeersOf returns the other nodes, for the admission of a node's server.
 func PeersOf(n *Node) admission.Peers { return &n.places }
+
+// LagOf returns the Lagging of a node's admission.
+func LagOf(n *Node) func() bool { return func() bool { return consensus.Strained(n.peer) } }
 
 func (p *places) serve(n *Node) {
 	p.node = n

@@ -134,7 +134,7 @@ type Config struct {
 	Apart func() bool
 	// Saturated, if it is set, reports whether the cores that the node may use have no time to spare.
 	Saturated func() bool
-	// Lagging, if it is set, reports whether the replicas have fallen behind the log.
+	// Lagging, if it is set, reports whether the log has fallen behind its gateways, or the replicas behind the log.
 	Lagging func() bool
 	// Peers, if it is set, carries places between nodes.
 	Peers Peers
