@@ -60,6 +60,7 @@ type bill struct {
 	writes, reads, parts int
 	search               int // of a take, or of checking searches
 	made                 int // by its maker
+	copies               int // of a fork or a join
 	// resent is set if the commit may be in the log without the gateway having heard.
 	resent bool
 }
@@ -101,7 +102,7 @@ func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
 // pay returns when the request may do all the work on its bill.
 func (k *keyed) pay(ctx context.Context) error {
 	b := &k.bill
-	work := b.writes + b.reads + b.parts + b.search + b.made
+	work := b.writes + b.reads + b.parts + b.search + b.made + b.copies
 	if b.mayStay(work) {
 		return nil
 	}

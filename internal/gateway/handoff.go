@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -59,10 +60,13 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 			return r, err
 		}
 	}
+	k.bill.copies = min(len(h.source.Reads), cmp.Or(len(h.only), math.MaxInt)) * admission.CopyWork
+	if err := k.pay(ctx); err != nil {
+		return r, err
+	}
 	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads); r.objection != nil {
 		return r, nil
 	}
-	k.bill.pass.Copies(len(r.handoff.Copies))
 	var listings []readgate.Read
 	for _, c := range r.handoff.Copies {
 		if c.Subject.Listing && !hasReadBy(&k.view.View, c.Subject, c.Version) {

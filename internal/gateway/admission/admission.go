@@ -53,6 +53,8 @@ const (
 	CommitWork = 16 << 10 // of a commit, besides its content
 	// ItemWork is for each name or read that a request goes through.
 	ItemWork = 128
+	// CopyWork is for each read that a fork or a join copies, which goes through the log and is applied by every replica.
+	CopyWork = 3 * ItemWork
 	// EventWork is for each event that a commit adds to the log, and so to every replica's index.
 	EventWork = 1 << 10
 
@@ -98,9 +100,6 @@ const (
 	// apartMediumWork is the room for that on a gateway of a large cluster, for each of up to apartCores.
 	// It lets a core have 60 commits of sessions with 1,000 reads, which mostly wait for other nodes.
 	apartMediumWork, apartCores = 8 << 20, 8
-	// copyWork is for each read that a fork or a join copies, which goes through the log and is applied by every replica.
-	// A node goes by about the last copyMemory of them.
-	copyWork, maxCopyWork, copyMemory = 3 * ItemWork, 512 << 10, 8
 	// heavyWork is two of the largest shards. More would only queue at the disks, ahead of small commits.
 	heavyWork = 2 * readgate.MaxShardBytes
 
@@ -156,11 +155,10 @@ type Controller struct {
 	places places
 	gossip gossip
 	// reads holds the mark of each session that was last seen to have many reads, and their number.
-	reads    [sessionSlots]atomic.Uint64
-	copyWork atomic.Int64 // see chargeFor
-	debts    debts
-	stalls   stalls
-	turns    heldForTurns
+	reads  [sessionSlots]atomic.Uint64
+	debts  debts
+	stalls stalls
+	turns  heldForTurns
 }
 
 // New returns a controller with nothing charged.
@@ -180,7 +178,6 @@ func New(cfg Config) *Controller {
 	c.work[medium].init(c, medium, mediumWork, 4)
 	c.work[heavy].init(c, heavy, heavyWork, 2)
 	c.work[medium].sessionTurn, c.work[heavy].sessionTurn = sessionTurn, sessionTurn
-	c.copyWork.Store(maxCopyWork / 4)
 	c.places.init(&cfg)
 	c.work[light].node.gate = newGate(&c.places, &cfg)
 	if cfg.Peers != nil {

@@ -28,14 +28,6 @@ func (p *Pass) Resetting() { p.take(resetting) }
 // Copying says that the request is a fork or a join, and so new work like an attempt's first read.
 func (p *Pass) Copying() { p.take(copying) }
 
-// Copies notes how many reads the fork or join copies.
-func (p *Pass) Copies(reads int) {
-	if !p.free() {
-		usual := &p.controller.copyWork
-		usual.Add((int64(min(reads*copyWork, maxCopyWork)) - usual.Load()) / copyMemory)
-	}
-}
-
 // Watching says that the request only looks at a session or at the feed, so that it needs no place and takes none.
 // It does nothing for a request that is part of an attempt already.
 func (p *Pass) Watching() {

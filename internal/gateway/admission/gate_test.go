@@ -163,9 +163,7 @@ func TestAForkWaitsAsANewcomer(t *testing.T) {
 	withBusy(t, func(b *busy) {
 		b.fill()
 		b.ask("stranger", ReadWork)
-		for _, p := range b.working[:4] { // which leaves room for work that has begun
-			p.Leave()
-		}
+		b.working[0].Leave() // which leaves room for work that has begun
 		fork, commit := b.enter("child"), b.enter("writer")
 		fork.Copying()
 		fork.Committing()
@@ -173,30 +171,6 @@ func TestAForkWaitsAsANewcomer(t *testing.T) {
 			t.Error("a fork went ahead of the line, or a commit did not")
 		}
 		b.expectLine("stranger")
-	})
-}
-
-func TestForksAreLetInByWhatTheyCopy(t *testing.T) {
-	withBusy(t, func(b *busy) {
-		for reads, want := range map[int]int{0: minLightWork / CommitWork, 1000: minLightWork / (CommitWork + 1000*copyWork)} {
-			var forks []*Pass
-			for range 20 * copyMemory {
-				p := b.enter("child")
-				p.Copies(reads)
-				p.Leave()
-			}
-			for admitted := true; admitted; {
-				p := b.enter(fmt.Sprint(reads, "/", len(forks)))
-				p.Copying()
-				admitted, forks = p.TryWork(CommitWork), append(forks, p)
-			}
-			if got := len(forks) - 1; got < want-1 || got > want {
-				t.Errorf("%d forks of %d reads were let in, want %d", got, reads, want)
-			}
-			for _, p := range forks {
-				p.Leave()
-			}
-		}
 	})
 }
 

@@ -83,7 +83,7 @@ func (p *Pass) TryWork(cost int) bool {
 		return true
 	}
 	pool := &p.controller.work[sizeOf(cost)]
-	c := p.chargeFor(cost)
+	c := pool.workOf(cost)
 	if p.cost > 0 && sizeOf(p.cost) == sizeOf(cost) {
 		// It has had its turn among requests of this size.
 		c = charge{max(c.session, p.work.session), max(c.node, p.work.node)}
@@ -132,21 +132,12 @@ func (p *Pass) skipsGate(cost int) bool {
 
 // queuedWork returns the charge for work that has to wait.
 func (p *Pass) queuedWork(cost int) charge {
+	pool := &p.controller.work[sizeOf(cost)]
 	if sizeOf(cost) == light && p.starts() {
 		// A newcomer brings a commit in its wake. Charged for itself alone, it would be let in with too many others.
 		cost += CommitWork
 	}
-	return p.chargeFor(cost)
-}
-
-// chargeFor adds to the cost of a fork what forks have lately copied. Its own size is known only after its turn.
-// If it then waited for medium work, forks would pile up there, ahead of long sessions' commits.
-func (p *Pass) chargeFor(cost int) charge {
-	c := p.controller.work[sizeOf(cost)].workOf(cost)
-	if p.role == copying {
-		c.node += p.controller.copyWork.Load()
-	}
-	return c
+	return pool.workOf(cost)
 }
 
 // timeout returns when the request must stop waiting for a cost, so as to be done by its deadline,

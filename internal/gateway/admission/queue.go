@@ -124,7 +124,7 @@ func (q *queue) roomFor(w *waiter) int64 {
 	case g.lagging.Load():
 		return max(trickle, w.cost)
 	}
-	return max(q.room(), w.cost)
+	return q.room()
 }
 
 // waitersLike returns how many requests of the same holder and kind are waiting.
