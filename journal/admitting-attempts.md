@@ -101,3 +101,49 @@ The first had worked off its backlog 30 s after the load fell to 60%. The other 
 Every answer came within 4 s, and every refusal was a tool error. A fourth run made 68%, and its profile showed no single cause; 12% went to clearing new pages. The `Retry-After` that grows with the backlog is still untried.
 
 At about half of the capacity, over plain HTTP, nobody got 429 or 503 after a cold start, or when the leader was killed or paused. In the first 3 s after the cold start reads had a p99 of 190 ms, against 55 ms with release 8, in one run each.
+
+## What a flood cost, and why the backlog lasts
+Profiles of a flood, beside those of the same cluster at its capacity, gave these shares of the core:
+
+| cost | share | what was done |
+|---|---|---|
+| receiving, queueing and refusing each waiting agent every 4.5 s | about 10% | `Retry-After` now spaces returns as far apart as attempts start, up to 10 s. Refusals fell from 2,600 to between 500 and 1,200 a second. |
+| an MCP call that waited kept a goroutine and a batch, and then had a round of its own | 5% or more, and 150 MB a node | It waits in the queue as a GET does. |
+| after an outage, each request that waited for a leader kept its batch's inbox of 256 KiB | 13%, and 0.5 to 1 GB a node | The inbox is given back. |
+| attempts that are rejected, timers of idle connections, marks and new pages | 2 to 4% each | nothing |
+
+Spacing returns took the model's usual fleet from 87% to 93% of its capacity. We first thought of a back-off by each agent's own wait, which leaves the node idle at the backlog's end, and of
+the difference to the oldest waiter's, which is nothing after an outage. To refuse at once would be cheaper still, but clients that ignore the header would then cost four times as much.
+
+These are all the runs on real nodes, three on one core, with as many agents as ten seconds of capacity. The host's other cores were full, and one build's capacity ranged from 1,080 to 1,470 attempts a second by HTTP.
+
+| at five times the load | before | after | the backlog was gone, before | after |
+|---|---|---|---|---|
+| HTTP | 74%, 76%, 64% | 94%, 68%, 82% | by 30 s, 40 s, just after 40 s | by 30 s, not by 40 s, by 40 s |
+| MCP | 85%, 67%, 74%, 52% | 95%, 84%, 67% | by 20 s, not by 30 s, by 40 s, not by 40 s | by 20 s, by 40 s, not by 40 s |
+| clients that come back after a second whatever they are told | | HTTP 100%; MCP 73%, 89% | | by 30 s; just after 40 s, by 30 s |
+
+So the mean is about 81% for both, where it was 70%, and **single runs still miss 80%.** The last row shows that the host's noise is as large as the gain.
+
+A backlog of B seconds of capacity takes B ÷ (e − 0.6) seconds, if the cluster makes a share e of its capacity and is offered 60%. With B = 10 that is 25 s at e = 1, 33 s at 0.9 and 50 s at 0.8.
+A 15 s outage leaves B = 9, and the restart adds to it. Ten seconds would need B under 4. **So that target cannot be met for the agents in the backlog.** New tasks go first, and in the second ten seconds their reads had a p99 of 0.1 to 1.3 s.
+
+## Counts that all cores wrote
+A usual request changed three of the node's counts five times. Each core now changes a stripe, and a count is exact only from half of its limit on. A session's shares of all pools lie on one line.
+On eight cores a read's admission took 396 to 489 ns of the wall clock, and now 136 to 146 ns. On one core the difference was lost in the noise.
+To look at the window by the clock, in place of by the work done, failed the model: it then sees the work in progress at its peaks. The model's slow link also fails if a place's length fades in steps of 16 commits.
+The window's law is that sensitive there, and a floor of a half, three quarters or all of the link's time under its aim only moved the failure to the outages.
+
+## A fleet's warm-up
+Twelve servers collapsed while 1,000 sessions a second were forked, each with 900 reads. Their cores were not full, so admission saw nothing.
+
+| cause | now |
+|---|---|
+| A fork passed as a commit, at a commit's price. | It is a newcomer, is charged for each read that it copies, and keeps its room at the gate until it ends. |
+| Only full cores shut the gate. | So do replicas that lag, and a leader at which over a batch has been waiting for two reviews. Newcomers then trickle in. |
+| A commit with 1,000 reads is medium work, and there was room for 62. So 1,000 a second needed commits of under 62 ms. | A large cluster's gateways have up to eight times the room. |
+| The swarm's balancer waited for `/readyz`, so lag moved agents to the members. Their handshakes starved Raft. | It goes by `/routez`, and handshakes get a quarter of the cores. |
+
+On one machine neither the old build nor the new one stayed collapsed. With a warm-up of 35 s, twelve nodes on five cores were back within their waits after 20 s and 30 s, and gave up on 26 requests and on 1. So none of this has been shown to cure the servers.
+
+"Charge a fork at the gate for what forks have lately copied" lost. The smallest window then holds one fork, and three nodes on a full host made 85 attempts a second in place of about 500.

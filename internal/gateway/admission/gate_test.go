@@ -174,6 +174,19 @@ func TestAForkWaitsAsANewcomer(t *testing.T) {
 	})
 }
 
+func TestAForkKeepsItsRoomAtTheGateWhileItCopies(t *testing.T) {
+	withBusy(t, func(b *busy) {
+		fork := b.enter("child")
+		fork.Copying()
+		if !fork.TryWork(CommitWork) || !fork.TryWork(1000*CopyWork) || b.Load().WorkBytes != CommitWork {
+			t.Errorf("the load is %+v", b.Load())
+		}
+		if fork.Leave(); b.Load().WorkBytes != 0 {
+			t.Errorf("after it the load is %+v", b.Load())
+		}
+	})
+}
+
 func TestNewcomersTrickleInWhileTheReplicasLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lagging atomic.Bool

@@ -89,6 +89,9 @@ func (p *Pass) TryWork(cost int) bool {
 		c = charge{max(c.session, p.work.session), max(c.node, p.work.node)}
 		pool.force(p, charge{c.session - p.work.session, c.node - p.work.node})
 	} else {
+		if p.role == copying && p.cost > 0 && sizeOf(p.cost) == light { // or the gate would let in the next fork at once
+			p.atGate, p.work, p.cost = p.work, charge{}, 0
+		}
 		p.endWork()
 		if p.skipsGate(cost) || !pool.try(p, c) {
 			return false
