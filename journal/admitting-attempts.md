@@ -147,3 +147,4 @@ Twelve servers collapsed while 1,000 sessions a second were forked, each with 90
 On one machine neither the old build nor the new one stayed collapsed. With a warm-up of 35 s, twelve nodes on five cores were back within their waits after 20 s and 30 s, and gave up on 26 requests and on 1. So none of this has been shown to cure the servers.
 
 "Charge a fork at the gate for what forks have lately copied" lost. The smallest window then holds one fork, and three nodes on a full host made 85 attempts a second in place of about 500.
+With their followers' links limited to 100 Mbit/s and 1,200 forks a second offered, they made 252 a second with the fork's room kept at the gate, and 169 without. That is one run each, on a host with several times more work than cores.
