@@ -45,7 +45,8 @@ func (g *Gateway) inputs(ctx context.Context, c *record.Commit, at readgate.Posi
 	inputs := make([]readgate.Stale, len(c.ReadSet.Reads))
 	for i, read := range c.ReadSet.Reads {
 		inputs[i] = readgate.Stale{Read: read.Read, Current: read.Version}
-		if head, changed := moved[read.Subject]; changed {
+		// A declared shard may have moved before the commit, and left its read current.
+		if head, changed := moved[read.Subject]; changed && (head.Version > c.Position || c.Observed != 0) {
 			inputs[i].Current, inputs[i].By = head.Version, head.By
 		}
 	}
