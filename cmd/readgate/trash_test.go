@@ -12,6 +12,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/server/operator"
+	"readgate/internal/verify/knownbug"
 )
 
 func withoutHistory(c *node.Config) { c.HistoryBytes = 1 }
@@ -132,4 +133,19 @@ func TestAnOperatorPurgesALeakedSecret(t *testing.T) {
 	typeIn(t, "", "No earlier version", "revert", "notes")
 	typeIn(t, "", "^The trash is empty", "trash", "list")
 	typeIn(t, "", `\n`+leaked+` +20.* erased +\(put\)`, "history", "notes")
+}
+
+func TestAPurgeErasesALineThatWasTaken(t *testing.T) {
+	url := upAlone(t, "--parts", "tasks")
+	typeIn(t, "- [ ] Log in with hunter2\n", "", "put", "tasks")
+	take, err := http.NewRequest(http.MethodPost, url+"/s/ann/v1/takes", strings.NewReader(`{"shard": "tasks", "old": "[ ]", "new": "[ann]"}`))
+	must(t, err)
+	take.Header.Set("Idempotency-Key", "1")
+	answer, err := http.DefaultClient.Do(take)
+	must(t, err)
+	must(t, answer.Body.Close())
+	typeIn(t, "", `\[ann\]`, "get", "tasks")
+	typeIn(t, "", "^Purged tasks", "rm", "--purge", "tasks")
+	said := typeIn(t, "", "tasks", "why", "ann")
+	knownbug.Open(t, "purge-spares-taken-line", !strings.Contains(said, "hunter2"), "why said: %s", said)
 }
