@@ -183,7 +183,7 @@ func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
 		}
 		change, shown := Change{Now: o.g.shownDocument(now)}, event.Fact{Subject: read.Subject, Version: head.Version}
 		switch {
-		case read.Whole() && read.Holding != nil: // its next PUT is compared with this text, so it had better have all of it
+		case read.Whole() && (read.Holding != nil || o.g.rules().Merges.Declare(read.Name)): // its next PUT is compared with this text, so it had better have all of it
 			if o.dealt && o.g.rules().Merges.Deal(read.Name) {
 				change.Now.Content = o.g.dealing.show(ctx, o.g.rules(), read.Name, o.session, &now)
 			}

@@ -456,3 +456,15 @@ func TestNoMarkIsStoredAfterDealingHasChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestARejectionShowsADeclaredShardWholeThoughItsReadHasNoHolding(t *testing.T) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		s.Run(`owner put log a\n => accepted v1
+			agent get log => v1 a\n`)
+		s.choose(0, "merge", "log=log")
+		s.Run(`sleep 1s
+			owner get log => v1 a\n
+			owner put log a\nb\n => accepted v2
+			agent put notes x offer=o => stale_read log:v1>v2 shows a\nb\n`)
+	})
+}
