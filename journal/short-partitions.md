@@ -34,6 +34,7 @@ Copies do not count toward the log's bound, or a large one would refuse everybod
 ## What is left
 - Receipts, cancellations and the feed's records of that partition's sessions are not refused, since a lost one could let a stale commit through. They add to the copy.
 - Creating a shard writes to each folder above it, so it is refused if one of those lies in such a partition.
+- No copy can be made while [all of a group's holders are down too](bugs/down-group-fills-the-log.md).
 - A copy that a change of leader breaks off stays in the log until the next one is complete.
 - A partition with one replica up is served until the log is a quarter over its budget, where it was served up to twice the budget and beyond. It is usually rebuilt long before.
 

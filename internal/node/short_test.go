@@ -178,6 +178,37 @@ func TestAPartitionWithNoReplicaUpStopsNoOther(t *testing.T) {
 	}
 }
 
+func TestAPartitionThatIsDownWithAWholeGroupStopsNoOther(t *testing.T) {
+	playShortage(t, func(s shortage) {
+		s.setGroups(1)
+		down := s.holdersOfFirstGroup(s.leader)
+		if slices.Sort(down); !slices.Equal(down, append([]int{s.survivor}, s.lost...)) {
+			s.t.Fatal("the holders are", down)
+		}
+		s.on(s.survivor, "owner put "+s.shard+" one => accepted v1")
+		time.Sleep(300 * time.Millisecond) // so that the other replicas have its bundle's events, and no checkpoint has
+		s.Crash(down...)
+		names, got := namer{m: s.Nodes[s.leader].Map()}, "accepted"
+		isSound := func(p *cluster.Partition) bool { return p.Holds(cluster.NodeID(s.leader)) }
+		for i := 0; i < 10 && strings.HasPrefix(got, "accepted"); i++ {
+			time.Sleep(10 * time.Second)
+			var writes []string
+			for range 200 {
+				writes = append(writes, fmt.Sprint("put ", names.name(readgate.ShardID, isSound), " ", strings.Repeat("x", 1000)))
+			}
+			if got = s.Do(fmt.Sprint(names.name(readgate.SessionID, isSound), " ", strings.Join(writes, " + "), " node=", s.leader)); i == 0 && !strings.HasPrefix(got, "accepted") {
+				s.t.Fatal("before the log was full, a commit got", got)
+			}
+		}
+		knownbug.Open(s.t, "down-group-fills-the-log", strings.HasPrefix(got, "accepted"), "a commit to sound partitions got %s: %s", got, s.Nodes[s.leader].Reasons())
+		for _, i := range down {
+			s.Restart(i)
+		}
+		s.eventually("the log has room", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull, node.PartitionsDown) })
+		s.on(s.leader, "auditor get "+s.shard+" => v1 one")
+	})
+}
+
 // namer makes names that are new, and whose partitions suit a test.
 type namer struct {
 	m     *cluster.Map
