@@ -283,3 +283,91 @@ Every stale accept of the eight runs but the late creates was sorted by its hist
 | A commit left while a fetch's answer was held up in the network. | Yes, as [kb8](bugs/kb8-first-byte-window.md). |
 
 Not checked: TLS, a slow disk, overload, backups and more than six nodes.
+
+## With the canvass, witnesses, early elections and purges
+
+Since then a leader asks the nodes for a commit [in one round](canvass.md), a busy node [announces to a witness](waits.md), and a punctual leader is [replaced after 120 ms](elections.md#a-silent-leader-from-300-ms-to-120).
+A model that had written none of it ran the same checker, unchanged, with [the same limits](#on-version-9). It added faults for the witnesses, and two promises that the manual now makes.
+
+| new promise | limit, fixed before the first run |
+|---|---|
+| [A purge](../docs/backup.md#erasing-a-secret) erases all of a shard's versions. | Once it has succeeded, no node gives one out. No node's files hold one 180 s after all are up. Nothing else is lost. |
+| [`--behind-http-proxy=LIST`](../docs/installing.md#behind-an-http-proxy) excepts only those that it names. | At every node, a request with a proxy's header is served if its holder is named, and else gets 400. |
+
+Build A is the commit "Let replicas save their arrears before those are copied again". Build B is "Record that a whole group's loss keeps arrears from being copied", ten commits later.
+Each scenario ran once, on eight cores of its own, while tests filled the other cores. A probe on the same disk saw no sync of over 83 ms.
+
+**There was no loss, and no wrong accept of a new kind, in 4.92 million requests. Every answer came within 4 s. The p99s still miss their limit, and eight commits were flagged for a refusal that the check does not allow.**
+
+| scenario | agents, and mean think time in ms | build | requests | flagged commits | slowest answer, s | longest gap in accepts, s | p99 of reads and commits, ms | after the failover |
+|---|---|---|---|---|---|---|---|---|
+| faults | 16, 12 | A | 424,096 | 0 | 3.88 | 0.35 | **325, 297** | 32, 39 |
+| | | B | 444,737 | 0 | 3.88 | 0.34 | **325, 340** | 20, 23 |
+| faults | 96, 200 | A | 440,243 | **5** | 3.98 | 0.36 | **351, 456** | 74, 96 |
+| | | B | 413,829 | 0 | 3.94 | 0.47 | **327, 512** | 25, 64 |
+| upgrade from `7a78ec15`, back, up and `finalize` | 16, 12 | A | 376,445 | 0 | 3.90 | 0.33 | **218, 265** | 34, 54 |
+| | | B | 386,254 | **1** | 3.91 | 0.33 | **268, 263** | 35, 45 |
+| the same on six nodes with groups | 96, 200 | B | 417,924 | **1** | 3.89 | 0.39 | **235, 403** | 92, 127 |
+| eight nodes | 96, 200 | A | 407,220 | 0 | 3.89 | 0.38 | **350, 356** | **288, 262** |
+| | | B | 421,291 | 0 | 3.89 | 0.43 | **367, 407** | 72, 89 |
+| power cuts | 96, 200 | B | 188,935 | 0 | 3.89 | 0.33 | **280, 508** | 75, 80 |
+| witnesses | 16, 12 | A | 349,776 | 0 | 2.10 | | | |
+| | | B | 382,401 | 0 | 2.57 | | | |
+| the leader cut off or paused, each time after about 6 s of calm | 16, 12 | A | 268,263 | **1** | 3.97 | 0.20 | **116**, 154 | 27, 51 |
+
+On eight nodes 53% of the roll calls were canvasses. In 24 faults a node's witness was paused, cut off or made deaf to it, and the node was killed within 0.6 s.
+On three nodes each sent its witness about 250 messages a second. On eight the nodes were less busy, so those four faults say little.
+
+### Why the early election does not mend the p99s
+
+We expected it to, and most gaps were 0.31 to 0.43 s as before. A follower counts a leader as punctual only once it has heard it for 3 s, and an election on three replicas needs both followers.
+The check begins each fault about a second after the last has healed, so one follower has mostly just come back. The rule therefore helps with a first fault, and not with one that follows another.
+
+The table's last row was added to show that, and replaces no other. Its four gaps were 0.12 to 0.20 s, and its commits met their limit. Its reads had 28, 38, 83 and 116 ms.
+Letting a follower that has just started count its leader as punctual might close most of the rest. We did not try it. Reads that wait 120 ms for an election can miss 100 ms in any case.
+
+### What was traced
+
+| seen | cause |
+|---|---|
+| Two whole PUTs got the 400 for the rest of a stream. | Each session had given up an upload of that shard to a paused node, which found it broken on waking. [The design](../docs/design/input.md#writes-that-mean-something-else) refuses one body then. |
+| A PUT of 100 kB got `unread_target`. | Its node had been started 0.4 s before the fetch, and was not ready yet. The last record has the same case. |
+| A read seemed to outlive a reset, twice. | After one reset, the session repeated an old key whose outcome was `unread_target`, and the answer was lost. [Such a replay is a read](bugs/replayed-refusal-is-no-read.md). Before the other, a GET had timed out at a paused node, which woke just as the reset was made. That fits [KB16](bugs/KB16.md). |
+| On six nodes a rejection named two replaced reads. | One was of a diff that got 503, and the other had been fetched at a node that was then cut off. The check allows each, but not both in one rejection. |
+| A rejection just after a restart of all nodes named a replaced read. | The newer read of that shard was stale too, so the rejection was due. |
+| **With no fault, a session's own append left its HEAD of that shard counting, and its next commit was rejected once.** | **Not found.** The append came 3 ms after the HEAD's answer, at a node whose cut had healed 5 s before. That is what a span which begins too early does. See below. |
+| On eight nodes the p99s missed after the failover too. | Once the slow requests were mostly for a few hot shards, which fits waiting for turns. Once all kinds were slow for half a second, when the clients of the node that was cut off timed out together. Neither was proved. |
+| The check printed a gap of 0.47 s for a killed leader, and one of 2.89 s beside a deaf witness. | It counts the wait of a commit that began during a fault and ended after it. Neither node went 0.1 s without an accept. |
+| One forgery of 48 was reported as missed. | It was caught by four other checks than the one that it expects. |
+
+We tried three ways to draw the rejection with no fault again. A HEAD and an append at another node, with no pause between them, passed 46,000 times.
+They passed 37,000 times more when the append's connection had just carried another answer, which we had suspected of passing for a pipeline. Builds from before these changes did the same.
+A build that logs each commit whose session changed within its span served 505,000 requests under five cuts, and did not show it. It had one more 400 for the rest of a stream, just as a cut healed.
+
+### Purges and the list of proxies
+
+A script on four nodes of build A purged four shards, each with three versions and an entry in the trash, while six clients wrote. One node was dead for the first purge, another paused for each of the next two, and all were killed right after the last.
+A node then came back with a disk from before the purges and the list. Each node that returned was asked at once.
+
+None of 210 reads by `get`, `diff`, `history` and `trash list` showed a purged byte. The files were clean 65 s after all were up, and the old disk after 10 s. All 17,841 acknowledged writes, and a version that had not been purged, were whole.
+Nine requests of a named holder with a proxy's header were served, and nine of another got 400. The checker itself knows neither feature, so no record shows that the other holders keep rule 11 beside a named one.
+
+### The excuses
+
+| the check only counts | faults: last record | A | B | upgrade: last record | A | B | thinking: last record | A | B |
+|---|---|---|---|---|---|---|---|---|---|
+| a late parallel create in scope `commit` | 78 | 62 | 81 | 94 | 102 | 99 | 74 | 70 | 81 |
+| a stale retry after a failed first copy | 13 | 3 | 16 | 43 | 27 | 31 | 12 | 6 | 7 |
+| a retried PUT over its sibling | 5 | 4 | 6 | 27 | 9 | 16 | 6 | 3 | 7 |
+| an accept after a failed cancellation | 6 | 0 | 0 | 8 | 7 | 9 | 2 | 1 | 3 |
+| an accept on an answer that the network delayed | 1 | 0 | 0 | 0 | 0 | 0 | 0 | 1 | 0 |
+| a rejection for a replaced read | 29 | 20 | 31 | 64 | 57 | 55 | 82 | 79 | 116 |
+| a rejection after a failed fetch, or a lost report of one | 58 | 67 | 51 | 17 | 10 | 25 | 53 | 89 | 57 |
+| a rejection after a reset or a commit whose arrival was in doubt | 0 | 0 | 0 | 2 | 0 | 3 | 0 | 0 | 0 |
+| another needless rejection of a planning agent near a fault | 6 | 2 | 8 | 3 | 6 | 5 | 21 | 10 | 11 |
+
+**The counts are not shown to have fallen.** A and B differ as much from each other as from the last record. No excuse was added.
+A script sorted every stale accept but the late creates by its history. They fit [the last record's table](#the-excuses-1), except for one retried PUT whose sibling the script did not find.
+The stale retries and cancelled reads with no rejection before them all came while a node of `7a78ec15` was stopped for its upgrade.
+
+Not checked: TLS, a slow disk, overload, backups, pruning, sessions long enough for packs, and more than eight nodes.
