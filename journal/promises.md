@@ -367,7 +367,7 @@ Nine requests of a named holder with a proxy's header were served, and nine of a
 | another needless rejection of a planning agent near a fault | 6 | 2 | 8 | 3 | 6 | 5 | 21 | 10 | 11 |
 
 **The counts are not shown to have fallen.** A and B differ as much from each other as from the last record. No excuse was added.
-A script sorted every stale accept but the late creates by its history. They fit [the last record's table](#the-excuses-1), except for one retried PUT whose sibling the script did not find.
+A script sorted every stale accept but the late creates by its history. They fit the table of histories in [the last record](#with-the-marks-again-and-the-work-on-speed), except for one retried PUT whose sibling the script did not find.
 The stale retries and cancelled reads with no rejection before them all came while a node of `7a78ec15` was stopped for its upgrade.
 
 Not checked: TLS, a slow disk, overload, backups, pruning, sessions long enough for packs, and more than eight nodes.
