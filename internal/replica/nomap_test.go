@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 )
 
@@ -12,5 +13,12 @@ func TestANodeWithNoMapHoldsNothing(t *testing.T) {
 	s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now)}}
 	if s.HoldsAll() {
 		t.Error("it holds every partition")
+	}
+}
+
+func TestANodeWithNoMapHoldsNoShard(t *testing.T) {
+	s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now)}}
+	if at, held := s.Horizon(readgate.ShardID("plan")); held {
+		t.Errorf("it has the horizon %d", at)
 	}
 }

@@ -307,7 +307,11 @@ func (s *Store) replicas() (live []*replica) {
 
 // local returns this node's replica of an ID's partition, if it has one that has applied a position.
 func (s *Store) local(id readgate.ID, atLeast readgate.Position) *replica {
-	if r := s.live.Load()[s.Directory.Map().PartitionOf(id)]; r != nil && r.position() >= atLeast {
+	m := s.Directory.Map()
+	if m == nil { // it has just started on an empty disk
+		return nil
+	}
+	if r := s.live.Load()[m.PartitionOf(id)]; r != nil && r.position() >= atLeast {
 		return r
 	}
 	return nil
