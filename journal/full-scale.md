@@ -31,6 +31,10 @@ The cost now rises with the load from load 2 on, where batching should make it f
 
 Profile at full scale before the next change.
 
+### The profile
+A later profile on twelve cores bore none of them out. After 20 s of warm-up an accept took 627 and 721 µs there, and 811 at a third of the scale, with alike rows. So the earlier 550 to 690 may have come from short warm-ups or a quiet host.
+At load 3.2 only nine or ten cores were busy, and [the waits](waits.md) set the rate. A cache line takes 240 ns to pass between most pairs of cores, and arithmetic is 28% slower with all 32 busy than with one.
+
 ## Other workloads at load 1
 These are three later runs of 5 to 14 s in turn, once `crypto/tls` framed the records again. The figures are µs an accept, unless a row says otherwise.
 
@@ -44,3 +48,23 @@ These are three later runs of 5 to 14 s in turn, once `crypto/tls` framed the re
 | its gap, ms | 90, 60, 40 | 40, 50, 30 |
 
 MCP gained nothing, since its commits still ask all nodes. The runs with the leader killed came before a dead node made every commit ask all again.
+
+## After the work on waits
+These are three runs in turn of the same commands, on "Record that a whole group's loss keeps arrears from being copied" or just before it. The figures are µs an accept, unless a row says otherwise. No history had a violation.
+
+| | release 8 | now |
+|---|---|---|
+| accepts a second at load 2 | 10,930, 11,248, 11,905 | 12,356, 12,932, 12,918 |
+| at load 4 | 11,605, 12,918, 13,654 | 14,676, 14,899, 15,577 |
+| load 3.2 | 906, 814, 861 | 785, 733, 725 |
+| load 1 | 932, 926, 977 | 936, 947, 899 |
+| load 1, in the runs of the rows below | 1,065, 954, 816 | 861, 907, 857 |
+| `closed-tls` | 1,239, 1,256, 1,153 | 1,057, 989, 994 |
+| `closed-mcp` | 1,307, 1,305, 1,190 | 1,280, 1,211, 1,277 |
+| `closed-random-node` | 904, 912, 874 | **1,101, 1,065, 1,138** |
+| `peak` on twelve nodes | 1,447, 1,406, 1,389 | 1,093, 1,065, 1,133 |
+| `peak` in scope `session`, with the leader killed | 819, 910, 862 | **1,010, 1,032, 1,026** |
+| its median read and commit, ms | 6.2–7.1, 13–15 | 3.6–4.4, 5.3–6.5 |
+| its gap, ms | 60, 70, 70 | 60, 40, 60 |
+
+So the rate has risen, and the waits are shorter. But at the peak, where cores are spare, CPU has risen too, and two workloads now cost a fifth more than in release 8. Shorter ticks, which make smaller batches, are the likely cause.

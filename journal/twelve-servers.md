@@ -47,7 +47,7 @@ A commit whose session was in no cache asked for each of its 1,000 heads on a go
 To see the steady state, the agents were started over 900 s, on the same machines and the build "Explain an edit that does not fit eight times as fast". It collapsed in the same way at 4,400 attempts a second, after 540 s.
 
 So the forks were not the cause. At 4,000 attempts a second they made 2.3 KB of each attempt's 13.8 in the log.
-That figure had fallen to 8.5 KB, and began to rise when the record of commits reached its budget of 512 MiB. The machines were then given back.
+That figure had been about 9 KB, and began to rise when the record of commits reached its budget of 512 MiB. The machines were then given back.
 
 **The cause** was a spiral. A commit logged its reads as a difference from a whole set, but only while that set was among the newest in the record. A full record made every set too old within one think, so each commit logged its whole set, which filled the record faster.
 The leader also had room for the hashes of only 13,000 long sessions, so the others sent theirs with each commit. And a replica that had fallen behind [could not catch up](catching-up.md) at that rate.
@@ -55,3 +55,33 @@ The leader also had room for the hashes of only 13,000 long sessions, so the oth
 ## The third run
 Those causes have been mended, and admission now slows forks while replicas lag. **Does the first run's collapse come back, and if not, are the limits kept?** The machines and the limits are the same.
 This run lasts 35 minutes after the usual warm-up, with a record of 2 GiB. A node is wiped after 12 minutes, and the leader loses power after 24.
+
+**It came back, later and less deep.** The build was "Record the last run of twelve nodes". The run never got past its warm-up, so no node was wiped and no power was cut.
+
+| | first run | third run | fourth run |
+|---|---|---|---|
+| the agents start over | 300 s | 300 s | 720 s |
+| KB between nodes for each attempt, before the collapse | 74 | 46 | not taken |
+| attempts a second that were reached | 5,400 | 6,700 | 5,700 |
+| what began it | replicas fell behind | three hand-overs of the lead in 8 s | two in 4 s |
+| attempts a second afterwards | under 30 | 500 to 1,300 | about 600 |
+
+The fourth run used the same build and machines, to see the steady state without so many forks. It rode out one hand-over, at 417 s. The machines were given back when it collapsed.
+
+## The answer
+**No. Twelve servers did not reach 8,000 attempts a second in any of four runs**, so none of the limits was met, and no history was checked. [The bug](bugs/fleet-collapses.md) is open.
+
+Until the collapse neither cores nor links were full. A gateway used 2 to 3 of its 8 cores and sent 130 MB/s, and the leader 1.2 of its 4 and 67 MB/s.
+
+### What was seen, and what to try
+The causes in this table are inferred from samples ten seconds apart.
+
+| seen | likely cause | to try |
+|---|---|---|
+| A leader with most of its cores idle is found slow, and so is each heir. | The rule takes it that no load causes loss. But the leader sends most, and these links lose packets when they are busy. Its heap is also four times a follower's. | Log which score made a node slow. Hand over only if the fault was there without the lead. |
+| Just after a hand-over, a gateway submits more bytes for fewer attempts. | A new leader has no hashes of packs, so every commit sends its own and takes a second round. | Let followers keep the hashes, or check against a replica until the leader has them. |
+| In the fourth run some agents were on the members 25 s before the hand-overs. | They had been moved off their gateways, for a reason that is not known. A session that moves is in no cache. | Sample `/routez` each second. |
+| In the collapse a gateway uses 5 to 6 cores, and views are a third of all bytes. A third of its heap is sessions' records. | Agents that get 429 or 503 try another node, which fetches their 27 KB before it can refuse or serve them. | Admit a request by the session that it would have to fetch. |
+| An agent that gives up forks a new session, and forks outnumber commits by 15 to 1. | That is the workload, and real launchers do the same. | Make a fork cheap: name the parent's reads in the log, and do not copy them. |
+
+**The wrong guess** after the second run was that the log's bytes were the only limit. They were the first.
