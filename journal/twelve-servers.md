@@ -85,3 +85,9 @@ The causes in this table are inferred from samples ten seconds apart.
 | An agent that gives up forks a new session, and forks outnumber commits by 15 to 1. | That is the workload, and real launchers do the same. | Make a fork cheap: name the parent's reads in the log, and do not copy them. |
 
 **The wrong guess** after the second run was that the log's bytes were the only limit. They were the first.
+
+## The fifth run
+The causes above were inferred, and the samples were too coarse to prove them. **Which score makes the leader slow, and what moves agents off their gateways?** No link on one machine shows that.
+This run has the same machines and limits, a node that logs both reasons, a sample of `/routez` each second, and profiles from before and during the collapse.
+
+The same machines first run the customer's `peak`, to show where its time goes when each node has its own disk and link.
