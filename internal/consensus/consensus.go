@@ -220,7 +220,7 @@ func (p *Peer) Stop() {
 
 func (p *Peer) tick() {
 	if p.ticks%timing.ReportTicks == 0 || p.meter.Overdue() {
-		p.board.Review()
+		p.board.Review(p.Logger)
 		p.sendHeartbeats()
 		p.reviewWait()
 		p.reviewQuarantine()

@@ -117,6 +117,7 @@ func (m *member) onLost(peer string) {
 
 // forget gives up on the leader, and returns the ticks to leave to those who stand first.
 func (m *member) forget(lead cluster.MemberID) int {
+	m.Logger.Info("giving up on the leader", "peer", lead.Node(), "silent", time.Since(m.lastLed).Round(time.Millisecond))
 	_ = m.raft.ForgetLeader() // it cannot fail
 	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.MemberID) bool { return s == lead })
 	if known := m.applied.cluster; known != nil {

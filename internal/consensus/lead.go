@@ -133,7 +133,8 @@ func (o *leaderState) passLead(heir cluster.MemberID, why string) bool {
 		return false
 	}
 	//sim:probe lead passed on
-	o.Logger.Info("handing over the lead, as "+why, "peer", heir.Node())
+	o.Logger.Info("handing over the lead, as "+why, "peer", heir.Node(), "led", time.Since(o.opened).Round(time.Millisecond), "slow", o.board.Slow(),
+		"hears", o.heardWithin(timing.LiveWithin))
 	o.raft.TransferLeader(uint64(heir))
 	return true
 }

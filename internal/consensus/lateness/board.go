@@ -2,9 +2,12 @@ package lateness
 
 import (
 	"cmp"
+	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -26,6 +29,8 @@ const usualMemory = 2 * time.Minute
 // maxUsual is higher for loss, which no load causes, and which an idle link shows less than a leader's.
 var maxUsual = [kinds]Score{stops: Late / 2, delay: Late / 2, loss: Late}
 
+const logScoresEvery = 10 * time.Second
+
 // A Board holds the nodes' latest measures, at one member. The zero value is ready for use.
 type Board struct {
 	posts  map[cluster.NodeID]post
@@ -41,6 +46,8 @@ const (
 	kinds
 )
 
+var kindNames = [kinds]string{stops: "stops", delay: "delay", loss: "loss"}
+
 // A spell is the time from a node's first score over the limit to its last that kept it slow.
 type spell struct{ first, last time.Time }
 
@@ -53,6 +60,7 @@ type post struct {
 type scale struct {
 	usual    float64
 	reviewed time.Time
+	logged   time.Time
 }
 
 func (s *scale) limit(scores map[cluster.NodeID]Score, maxKept Score) Score {
@@ -71,24 +79,53 @@ func (b *Board) Post(node cluster.NodeID, m Measures) {
 	b.posts[node] = post{m, time.Now()}
 }
 
-// Review decides anew which nodes are slow.
-func (b *Board) Review() {
+// Review decides anew which nodes are slow, and logs each change with its figures.
+func (b *Board) Review(log *slog.Logger) {
 	maps.DeleteFunc(b.posts, func(_ cluster.NodeID, p post) bool { return time.Since(p.at) > timing.LiveWithin })
 	now := time.Now()
 	for kind, scores := range b.scores() {
 		limit := b.scales[kind].limit(scores, maxUsual[kind])
 		for node, score := range scores {
+			if s := &b.scales[kind]; score >= Late/2 && now.Sub(s.logged) > logScoresEvery {
+				s.logged = now
+				log.Info("some nodes are late", "kind", kindNames[kind], "limit", limit, "scores", scores)
+			}
 			if s, slow := b.slow[node]; slow && score >= limit/2 {
 				b.slow[node] = spell{s.first, now}
 			} else if score >= limit {
 				//sim:probe node found slow
 				b.slow[node] = spell{now, now}
+				log.Info("a node has turned slow", "peer", node, "kind", kindNames[kind], "score", score, "limit", limit,
+					"usual", int(b.scales[kind].usual), "stops", b.posts[node].Stops, "links", b.describeLinks(node))
 			}
 		}
 	}
 	maps.DeleteFunc(b.slow, func(node cluster.NodeID, s spell) bool {
-		return now.Sub(s.last) > slowFor || s.last != now && len(b.posts[node].Links) > 0
+		over := now.Sub(s.last) > slowFor || s.last != now && len(b.posts[node].Links) > 0
+		if over {
+			log.Info("a node is no longer slow", "peer", node, "lasted", now.Sub(s.first).Round(time.Millisecond))
+		}
+		return over
 	})
+}
+
+// describeLinks gives the first of a node's links, each as the node and then its peer have measured it.
+func (b *Board) describeLinks(node cluster.NodeID) string {
+	const described = 12
+	var texts []string
+	links := b.posts[node].Links
+	for _, l := range links[:min(len(links), described)] {
+		back, _ := b.posts[l.Peer].linkTo(node)
+		texts = append(texts, fmt.Sprintf("%d: delay %d/%d loss %d/%d", l.Peer, l.Delay, back.Delay, l.Loss, back.Loss))
+	}
+	return strings.Join(texts, ", ")
+}
+
+func (m Measures) linkTo(peer cluster.NodeID) (Link, bool) {
+	if i, measured := slices.BinarySearchFunc(m.Links, peer, func(l Link, peer cluster.NodeID) int { return cmp.Compare(l.Peer, peer) }); measured {
+		return m.Links[i], true
+	}
+	return Link{}, false
 }
 
 // scores returns those of the nodes. A link has the worse measure of its two ends: one sees only its own packets lost, and may always
@@ -103,10 +140,9 @@ func (b *Board) scores() [kinds]map[cluster.NodeID]Score {
 	for node, p := range b.posts {
 		scores[stops][node] = p.Stops
 		for _, l := range p.Links {
-			far := b.posts[l.Peer].Links
-			if back, measured := slices.BinarySearchFunc(far, node, func(l Link, peer cluster.NodeID) int { return cmp.Compare(l.Peer, peer) }); measured {
-				lower(delay, node, max(l.Delay, far[back].Delay))
-				lower(loss, node, max(l.Loss, far[back].Loss))
+			if back, measured := b.posts[l.Peer].linkTo(node); measured {
+				lower(delay, node, max(l.Delay, back.Delay))
+				lower(loss, node, max(l.Loss, back.Loss))
 			}
 		}
 	}

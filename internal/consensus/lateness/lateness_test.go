@@ -1,6 +1,7 @@
 package lateness
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -68,7 +69,7 @@ func review(b *Board, stops []Score, loss func(from, to cluster.NodeID) Score) [
 		}
 		b.Post(from, m)
 	}
-	b.Review()
+	b.Review(slog.New(slog.DiscardHandler))
 	return b.Slow()
 }
 

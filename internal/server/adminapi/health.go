@@ -35,6 +35,9 @@ func (s *Router) freeOf(x *edge.Exchange, effect node.Effect) *api.Problem {
 		return api.Problemf(readgate.Unavailable, "This node is stopping: use another node.")
 	}
 	reasons := s.cfg.Check(effect)
+	if effect == node.Unserving {
+		s.noteRoute(x, reasons.String())
+	}
 	if len(reasons) == 0 {
 		return s.Alive(x)
 	}
@@ -50,10 +53,25 @@ func (s *Router) freeOf(x *edge.Exchange, effect node.Effect) *api.Problem {
 // Routable answers a load balancer's health check.
 func (s *Router) Routable(x *edge.Exchange) *api.Problem {
 	if spared := s.cfg.Spared; spared != nil && spared() {
-		return api.Problemf(readgate.Unavailable, "This node is drained, slow, or best left to its work for the cluster: send agents to the other nodes.")
+		return s.unroutable(x, "This node is drained, slow, or best left to its work for the cluster")
 	}
 	if x.Req.Conn().Surplus() || s.server.Full() {
-		return api.Problemf(readgate.Unavailable, "This node has all the connections that it may have: send agents to the other nodes.")
+		return s.unroutable(x, "This node has all the connections that it may have")
 	}
 	return s.freeOf(x, node.Unserving)
+}
+
+func (s *Router) unroutable(x *edge.Exchange, why string) *api.Problem {
+	s.noteRoute(x, why)
+	return api.Problemf(readgate.Unavailable, "%s: send agents to the other nodes.", why)
+}
+
+// noteRoute logs a change in the answer to balancers, once a second at most. why is empty if the node passes.
+func (s *Router) noteRoute(x *edge.Exchange, why string) {
+	if fails := why != ""; fails != s.unrouted.Load() {
+		s.routeChanges.Do(func() {
+			s.unrouted.Store(fails)
+			x.Server().Config().Logger.Info("the answer of /routez has changed", "passes", !fails, "why", why)
+		})
+	}
 }

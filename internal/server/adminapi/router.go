@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
@@ -38,6 +40,9 @@ type Router struct {
 	forLaunchers []string    // patterns of mux
 	forPeople    []string    // the same
 	caughtUp     atomic.Bool // since the node started
+
+	unrouted     atomic.Bool // as last logged
+	routeChanges rate.Sometimes
 }
 
 // Config is what a Router knows of its node.
@@ -51,7 +56,7 @@ type Config struct {
 
 // New returns the router of a server.
 func New(server *edge.Server, cfg Config) *Router {
-	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux()}
+	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux(), routeChanges: rate.Sometimes{Interval: time.Second}}
 	s.mountAdmin()
 	return s
 }
