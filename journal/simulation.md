@@ -143,3 +143,16 @@ With that change the seed takes the same course, the newcomer's replica is still
 Our first change to the checker was wrong too: it judged the version by the latest overlapping fetch, and so failed seed 9328 with "an acknowledged commit is missing".
 At `e85ec43` that was the only failure in the same 10,080 seeds. At `da7c6de` it passes, as do 10,200 new seeds from 20,001. All 36 planted bugs were found at `e85ec43`.
 A model's review found both changes to the tests looser than they had to be. They were tightened in `32481b2`, where the first 10,080 seeds all pass.
+
+## What a seed costs
+
+Seeds 1 to 12 took 1.3 to 35 s of CPU, 15 s on average. We expected the checker, compression or checksums to stand out, and none does.
+The profile is flat: allocating 11%, collecting 9%, the checker about 5%, Pebble's reads 4% and its compactions 3%. A seed allocates 1.9 GB and walks it seldom, so much of its time is misses of the cache and the TLB.
+
+| CPU seconds for seeds 2, 4, 6 and 11, all variants side by side on a busy machine | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| as it was | 48.6 | 43.1 | 42.4 |
+| the heap on huge pages | 40.6 | 39.6 | 33.3 |
+| **that, with no shrinking of stacks and no sampling of allocations** | 42.9 | 37.8 | 31.6 |
+
+All three give the same logs, byte for byte. The last step's gain is within the noise.

@@ -79,7 +79,7 @@ func (c *campaign) runSeed(ctx context.Context, binary string, seed uint64) resu
 	cmd := exec.CommandContext(ctx, binary, fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", c.trace))
 	// One goroutine runs at a time, and the run itself says when to collect garbage,
 	// unless it has run away. Killed processes keep their memory, so a sound run may need 2 GB.
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB", "GOTRACEBACK=single"}
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB", "GOTRACEBACK=single", "GODEBUG=gcshrinkstackoff=1,memprofilerate=0"}
 	log, err := cmd.CombinedOutput()
 
 	r := result{seed: seed, log: log, reached: map[string]int{}}

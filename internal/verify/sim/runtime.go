@@ -38,6 +38,9 @@ var runtimeEdits = []edit{
 	after("runtime", "func retake(now int64) uint32 {\n", "if now != 0 { return 0 }\n"),
 	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
 
+	// The heap is large and seldom collected, so it gets huge pages.
+	{"runtime", "\tif debug.disablethp != 0 {\n\t\tsysNoHugePageOS(v, n)\n", "if debug.disablethp == 0 { sysHugePageOS(v, n)\n"},
+
 	// A run that spins is ended, with the stack of the goroutine that does.
 	{"runtime", `{_SigNotify, "SIGXCPU:`, `{_SigThrow, "FAILED: one simulated second costs too much:`},
 }
