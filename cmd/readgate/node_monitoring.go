@@ -20,9 +20,11 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	m := monitor.New(n, logger)
 	go m.Run(ctx)
 	server.Observe(m.Observe)
+	steps := new(metrics.Steps)
+	server.Observe(steps.Observe)
 	server.Admin.Mount("GET /metrics", metrics.Handler(metrics.Config{
 		Node: n, Monitor: m, Traffic: traffic, Admission: server.Admission(), Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
-		CertificateExpiry: o.certificateExpiry, Timings: metrics.Time(ctx, n),
+		CertificateExpiry: o.certificateExpiry, Timings: metrics.Time(ctx, n), Steps: steps,
 	}))
 	dashboard.Mount(server.Admin, n)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/core/judge"
 	"readgate/internal/gateway/commit"
 	"readgate/internal/gateway/convoy"
@@ -119,6 +120,8 @@ func (g *Gateway) newCommit(request *CommitRequest) *commitParts {
 	c.teller = teller{g: g, request: w, surveyor: &c.surveyor, in: in, facts: f, call: request.Call, arrived: request.Arrived}
 	c.orderer = orderer{sequencer: g.Sequencer, request: w, parking: &c.parking, room: &c.room, teller: &c.teller, facts: f, maker: &c.maker, rider: &c.rider}
 	l := &c.loop
+	l.Trail, w.trail = request.Trail, request.Trail
+	l.Trail.End(trail.Prepare)
 	l.Intent, l.Facts, l.Witness, l.Gatherer, l.Orderer, l.Teller = in, f, w, &c.gatherer, &c.orderer, &c.teller
 	return c
 }

@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/trail"
 	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
@@ -90,6 +91,8 @@ func (w *witness) inquiry() rollcall.Inquiry {
 }
 
 func (w *witness) askShortlist(ctx context.Context) (err error) {
+	w.trail.End(trail.Session)
+	defer w.trail.End(trail.RollCall)
 	w.beforeWaiting()
 	q := w.inquiry()
 	for {

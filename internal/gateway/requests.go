@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
@@ -122,6 +123,8 @@ type CommitRequest struct {
 	// Sharer is as in a ReadRequest. Without a Waker the commit is parked only in rounds.
 	Sharer Sharer
 	Waker  Waker
+	// Trail, if set, is told where the time goes.
+	Trail *trail.Trail
 }
 
 // A Connection is one on which the network may have held a request back.

@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/prefetch"
+	"readgate/internal/base/trail"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/content"
@@ -24,6 +25,7 @@ type Round struct {
 	local        []*Reading // have yet to be looked up, and to become participants
 
 	submitted time.Time
+	Trip      trail.Trip // once it has been heard
 
 	asked   time.Time           // when it asked for content, or zero
 	lacking []*content.Prefetch // what its reads lack, and has yet to be asked for
@@ -131,6 +133,7 @@ func (r *Round) Hear() {
 		r.g.sessions.Expect(r.sessions)
 	}
 	err, took := r.ops.Err(), now.Sub(r.submitted)
+	r.Trip = r.ops.Trip
 	for i, m := range r.participants {
 		answer, reading := r.ops.Answer(i), m.reading
 		if reading == nil {

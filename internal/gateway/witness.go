@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
@@ -21,6 +22,7 @@ import (
 // and asks the other nodes (elsewhere.go). It knows nothing of the shards' versions or content, and decides nothing.
 type witness struct {
 	keyed
+	trail  *trail.Trail
 	intent judge.Intent
 	room   *room
 

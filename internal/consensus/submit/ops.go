@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"readgate/internal/base/trail"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 )
@@ -34,6 +35,7 @@ type outcome struct {
 	results []sequencer.Result
 	resent  bool
 	placed  time.Time
+	Trip    trail.Trip
 	err     error
 }
 

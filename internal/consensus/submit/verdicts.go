@@ -3,8 +3,10 @@ package submit
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -37,13 +39,14 @@ func (c *Client) onVerdicts(from string, message []byte) {
 		return
 	}
 	placed := c.dating.hear(v, answered.at)
+	trip := trail.Trip{Sent: answered.at, Link: time.Since(answered.at) - (v.Released - v.Received), Gather: v.Stamp.Time - v.Received, Order: v.Released - v.Stamp.Time}
 	for _, part := range answered.shares {
 		w := part.waiter
 		if w == nil {
 			continue
 		}
 		w.header, w.watcher = event.Header{Stamp: v.Stamp, Barrier: v.Barrier, MaxReads: v.MaxReads}, c.watcher
-		if w.failed != 0 {
+		if w.Trip = trip; w.failed != 0 {
 			c.Account(w.failed)
 		}
 		if !w.resent {

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/assert"
+	"readgate/internal/base/trail"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
@@ -72,6 +73,7 @@ type Loop struct {
 	Gatherer Gatherer
 	Orderer  Orderer
 	Teller   Teller
+	Trail    *trail.Trail // may be nil
 
 	next      step
 	judgement judge.Judgement
@@ -95,7 +97,8 @@ const (
 // the node knows, and the sequencer places it only if that is still true. Mostly it is, and each step but deciding is taken once.
 func (l *Loop) Advance(ctx context.Context) (parked bool) {
 	for l.next != ended {
-		switch next, err := l.take(ctx, l.next); {
+		next, err := l.take(ctx, l.next)
+		switch l.time(); {
 		case err == nil:
 			l.next = next
 		case errors.Is(err, ErrParked):
@@ -108,6 +111,18 @@ func (l *Loop) Advance(ctx context.Context) (parked bool) {
 		}
 	}
 	return false
+}
+
+// time tells the trail of the step that has just been taken.
+func (l *Loop) time() {
+	switch j := &l.judgement; {
+	case l.next != deciding:
+		l.Trail.End([...]trail.Step{testifying: trail.Session, staging: trail.Stage, submitting: trail.OwnRound}[l.next])
+	case j.Need&(judge.NeedBases|judge.NeedContent) != 0:
+		l.Trail.End(trail.Content)
+	default:
+		l.Trail.End(trail.Heads)
+	}
 }
 
 // take takes one step, and returns the one that follows.

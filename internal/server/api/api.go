@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -96,6 +97,7 @@ type Caller struct {
 	Source arrival.Source
 	Sharer gateway.Sharer
 	Waker  gateway.Waker
+	Trail  *trail.Trail
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
 	// AskForVersions and MayBeRest are as in a gateway.CommitRequest.

@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/goccy/go-json/jsontext"
 	"github.com/goccy/go-json/v2"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/meaning"
@@ -89,7 +89,7 @@ func (x *Exchange) Begin(status int) {
 	x.Event.Status = status
 	x.Answer.Start(status, everyAnswer, x.budget.date)
 	x.Answer.SetNumber("Request-Id", x.Event.ID)
-	x.Event.trail[answerBegun] = time.Since(x.conn.Began())
+	x.Event.Trail.End(trail.Finish)
 }
 
 // Send finishes the answer. The type is empty for a status that has no body.

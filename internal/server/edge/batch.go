@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/base/assert"
 	"readgate/internal/base/cores"
+	"readgate/internal/base/trail"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -50,8 +51,8 @@ type work struct {
 	round    gateway.Round   // is in Raft, or has been heard
 	deadline context.Context // of the first request that has joined
 	polled   bool            // the requests have waited for the tick
-	// When the last first bytes were taken, and when the round began and ended.
-	receivedAt, submittedAt, orderedAt time.Time
+	// When the last first bytes were taken, and when the round began.
+	receivedAt, submittedAt time.Time
 
 	ready    queue[readyConn] // a request has begun to arrive
 	received queue[readyConn] // its first bytes are in the inbox
@@ -110,7 +111,7 @@ func (b *batch) Serve() {
 func (b *batch) serve() {
 	if b.ordering {
 		b.round.Hear()
-		b.ordering, b.polled, b.orderedAt = false, false, time.Now()
+		b.ordering, b.polled = false, false
 	}
 	for b.begin(); !b.idle(); {
 		switch {
@@ -201,7 +202,7 @@ func (b *batch) order() bool {
 	if b.round.Start(deadline, b.polled, b.wake) {
 		return true
 	}
-	b.ordering, b.orderedAt = false, b.submittedAt
+	b.ordering = false
 	return false
 }
 
@@ -247,7 +248,7 @@ func (b *batch) parse(c readyConn) {
 	x.init(c.conn)
 	b.turnTo(x)
 	x.filing.unread = c.unread
-	x.mark(takenUp, b.receivedAt)
+	x.Event.Trail.EndAt(trail.Poll, b.receivedAt)
 	x.budget.open(c.Conn)
 	if varies, ok := c.precedent.repeats(x); ok {
 		b.advance(x, c.precedent.route(x, varies))
@@ -266,7 +267,7 @@ func (b *batch) parse(c readyConn) {
 // resume calls the rest of a request's handler.
 func (b *batch) resume(x *Exchange) {
 	if x.next.state == queued {
-		x.mark(admitted, time.Now())
+		x.Event.Trail.End(trail.Admission)
 		b.advance(x, x.afterQueue(x.pass.Woken()))
 		return
 	}
@@ -281,9 +282,12 @@ func (b *batch) resume(x *Exchange) {
 
 // finish takes a request on from the sequencer's answer.
 func (b *batch) finish(x *Exchange) {
-	x.mark(submitted, b.submittedAt)
-	x.mark(ordered, b.orderedAt)
-	if x.fetch.reading.Fetching() {
+	x.Event.Trail.EndAt(trail.Prepare, b.submittedAt)
+	x.Event.Trail.EndTrip(&b.round.Trip)
+	if x.fetch.waited {
+		x.Event.Trail.End(trail.Fetch)
+	}
+	if x.fetch.waited = x.fetch.reading.Fetching(); x.fetch.waited {
 		b.setAside(x, fetching)
 	} else {
 		b.resume(x)

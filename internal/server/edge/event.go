@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 )
 
 // A Kind is a class of requests. There are few, so it can label a metric.
@@ -45,8 +46,8 @@ type Event struct {
 	ReceivedBytes, SentBytes int
 	// TraceParent is the request's header of that name.
 	TraceParent string
-
-	trail trail
+	// Trail divides the Duration. Most of its times are the batch's, which reads the clock once for all its requests.
+	Trail trail.Trail
 }
 
 // Observe has f called after every answer, on the request's goroutine. f must
@@ -68,6 +69,7 @@ func (x *Exchange) observe() {
 	}
 	e := &x.Event
 	e.Began, e.Duration = x.conn.Began(), x.conn.Took()
+	e.Trail.EndAfter(trail.Write, e.Duration)
 	e.Session, e.Outcome = x.Caller.Session, x.Caller.Outcome
 	c := x.conn
 	if e.Resumes = e.Session != "" && (e.Session != c.resumed || e.Began.Sub(c.resumedAt) > resumeEvery); e.Resumes {

@@ -25,6 +25,7 @@ type Read struct {
 type fetch struct {
 	Read
 	reading gateway.Reading
+	waited  bool // for content
 }
 
 // Read serves a request as a read. That joins its batch's round once the node has room, and is answered after the round.

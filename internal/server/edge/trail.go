@@ -3,32 +3,9 @@ package edge
 import (
 	"iter"
 	"time"
+
+	"readgate/internal/base/trail"
 )
-
-// A mark is the end of one step in a request's life.
-type mark uint8
-
-const (
-	takenUp mark = iota
-	admitted
-	submitted
-	ordered
-	answerBegun
-	marks
-)
-
-// stepNames has the step that ends at each mark, and then the last.
-var stepNames = [marks + 1]string{"poll", "admission", "prepare", "order", "finish", "write"}
-
-// A trail has the time from a request's first byte to each mark, or 0 for one that it did not pass.
-// Most are its batch's, which reads the clock once for all its requests.
-type trail [marks]time.Duration
-
-func (x *Exchange) mark(m mark, at time.Time) {
-	if x.Event.trail[m] == 0 {
-		x.Event.trail[m] = at.Sub(x.conn.Began())
-	}
-}
 
 // A Step is a part of the time that a request took. Both ends count from Event.Began.
 type Step struct {
@@ -36,15 +13,15 @@ type Step struct {
 	From, To time.Duration
 }
 
-// Steps returns those that the request took. They follow each other, and make up its Duration.
+// Steps returns those that the request took, end to end. One that it took several times has their sum.
 func (e *Event) Steps() iter.Seq[Step] {
 	return func(yield func(Step) bool) {
 		var from time.Duration
-		for m, to := range append(e.trail[:], e.Duration) {
-			if to > from && !yield(Step{stepNames[m], from, to}) {
+		for s, spent := range e.Trail.Spent {
+			if spent > 0 && !yield(Step{trail.Step(s).String(), from, from + spent}) {
 				return
 			}
-			from = max(from, to)
+			from += spent
 		}
 	}
 }

@@ -39,6 +39,7 @@ type Config struct {
 	CertificateExpiry func() time.Time
 	// Timings are from Time.
 	Timings []prometheus.Collector
+	Steps   *Steps
 }
 
 // Handler serves the node's metrics, and those of its process and the Go runtime.
@@ -51,6 +52,7 @@ func Handler(cfg Config) http.Handler {
 			s, status := scrape(out), cfg.Node.Status()
 			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
 			s.requests(cfg.Monitor)
+			s.steps(cfg.Steps)
 			s.admission(cfg.Admission)
 			s.waste(cfg.Monitor.Waste(maxWasteful))
 			s.cluster(&status, cfg.Node.Map(), cfg.Node.Lacking())

@@ -16,6 +16,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
@@ -39,8 +40,11 @@ func scrape(t *testing.T, events ...edge.Event) (text string) {
 func scrapeNewNode(t *testing.T, events []edge.Event) string {
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
+	steps := new(metrics.Steps)
 	for _, e := range events {
 		e.Began = time.Now()
+		e.Trail.EndAfter(trail.Order, e.Duration)
+		steps.Observe(&e)
 		m.Observe(&e)
 	}
 	for _, kind := range []backups.Kind{backups.Whole, backups.Continuous, backups.Gap} {
@@ -54,7 +58,7 @@ func scrapeNewNode(t *testing.T, events []edge.Event) string {
 	var traffic transport.Traffic
 	traffic[rpc.Raft].Frames.Add(3)
 	traffic[rpc.Raft].Writes.Add(2)
-	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Traffic: &traffic, Version: "v1", FS: vfs.Default, Dir: t.TempDir(), CertificateExpiry: time.Now})
+	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Traffic: &traffic, Version: "v1", FS: vfs.Default, Dir: t.TempDir(), CertificateExpiry: time.Now, Steps: steps})
 	w := httptest.NewRecorder()
 	handler.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
 	if w.Code != 200 {
@@ -86,6 +90,8 @@ func TestFigures(t *testing.T) {
 	)
 	for _, line := range []string{
 		`readgate_requests_total{code="ok",kind="read"} 1`,
+		`readgate_sampled_requests_total{kind="read",within="0.032"} 2`,
+		`readgate_sampled_step_seconds_total{kind="read",step="order",within="0.032"} 0.051`,
 		`readgate_requests_total{code="not_found",kind="read"} 1`,
 		`readgate_requests_total{code="ok",kind="commit"} 2`,
 		`readgate_request_duration_seconds_bucket{kind="read",le="0.01"} 0`,
