@@ -220,7 +220,8 @@ func (p *Peer) Stop() {
 
 func (p *Peer) tick() {
 	if p.ticks%timing.ReportTicks == 0 || p.meter.Overdue() {
-		p.board.Review(p.Logger)
+		leader, _ := p.Directory.Leader()
+		p.board.Review(leader.Node, p.Logger)
 		p.sendHeartbeats()
 		p.reviewWait()
 		p.reviewQuarantine()

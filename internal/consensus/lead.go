@@ -15,8 +15,9 @@ import (
 // The lead never goes to a slow member on any ground.
 //
 // A fault may come with the lead: its work may slow any member, and a node with a slow link may jam its connection
-// to whoever leads. The lead would then go round for ever. So a member that has given way does not do so again
-// within giveWayEvery, unless its new fault shows itself to be another. Nor does a wish bring the lead back in that time.
+// to whoever leads. The lead would then go round for ever. So it stays with an heir that is as late as the last leader was
+// (see Burdened). And a member that has given way does not do so again within giveWayEvery,
+// unless its new fault shows itself to be another. Nor does a wish bring the lead back in that time.
 const giveWayEvery = 5 * time.Minute
 
 const (
@@ -44,7 +45,7 @@ const groundCount = 3
 var grounds = [groundCount]ground{
 	{"this node is slow, and another member is not", true, reviewTicks * timing.RaftTick, func(o *leaderState, heir *cluster.Report) bool {
 		since, slow := o.board.SlowSince(o.Self.ID)
-		return slow && o.unheard(heir) >= 0 && (!o.hasGivenWay() || since.Before(o.opened) || since.Sub(o.opened) > slowedWithin)
+		return slow && !o.board.Burdened() && o.unheard(heir) >= 0 && (!o.hasGivenWay() || since.Before(o.opened) || since.Sub(o.opened) > slowedWithin)
 	}},
 	// A node that has just come back may reach one member a little before another, so this takes a lasting difference.
 	{"another member hears nodes that this one does not", true, timing.LiveWithin, func(o *leaderState, heir *cluster.Report) bool {

@@ -152,7 +152,7 @@ func TestWorkThatSlowsAnyLeaderDoesNotKeepTheLeadMoving(t *testing.T) {
 				}
 			}
 		}
-		if mend(); moves == 0 || moves > 3 {
+		if mend(); moves != 1 {
 			t.Errorf("the lead moved %d times in four minutes", moves)
 		}
 	})

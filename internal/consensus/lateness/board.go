@@ -16,7 +16,7 @@ import (
 
 // A node is slow if its stops, its delay or its loss is Late, and contrast times as bad as that of half of the nodes.
 // So none is when all are busy.
-// The three are judged apart: load delays every node, and that must hide no node's loss.
+// The three are judged apart: a flood delays every node, and that must hide no node's loss.
 const contrast = 4
 
 // It stays slow until it is below half of that limit. One that hardly runs may post nothing for seconds, so silence ends that only after slowFor.
@@ -26,7 +26,7 @@ const slowFor = 10 * time.Second
 // goes on counting, and fades over usualMemory. No more than maxUsual of it is kept, so that a bad spell hides no later fault.
 const usualMemory = 2 * time.Minute
 
-// maxUsual is higher for loss, which no load causes, and which an idle link shows less than a leader's.
+// maxUsual is higher for loss, which an idle link shows less than a leader's.
 var maxUsual = [kinds]Score{stops: Late / 2, delay: Late / 2, loss: Late}
 
 const logScoresEvery = 10 * time.Second
@@ -36,6 +36,8 @@ type Board struct {
 	posts  map[cluster.NodeID]post
 	slow   map[cluster.NodeID]spell
 	scales [kinds]scale
+	worst  map[cluster.NodeID]Score // of each node's scores, as of the last review
+	burden burden
 }
 
 // The kinds of score.
@@ -80,12 +82,14 @@ func (b *Board) Post(node cluster.NodeID, m Measures) {
 }
 
 // Review decides anew which nodes are slow, and logs each change with its figures.
-func (b *Board) Review(log *slog.Logger) {
+func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 	maps.DeleteFunc(b.posts, func(_ cluster.NodeID, p post) bool { return time.Since(p.at) > timing.LiveWithin })
 	now := time.Now()
+	b.worst = map[cluster.NodeID]Score{}
 	for kind, scores := range b.scores() {
 		limit := b.scales[kind].limit(scores, maxUsual[kind])
 		for node, score := range scores {
+			b.worst[node] = max(b.worst[node], score)
 			if s := &b.scales[kind]; score >= Late/2 && now.Sub(s.logged) > logScoresEvery {
 				s.logged = now
 				log.Info("some nodes are late", "kind", kindNames[kind], "limit", limit, "scores", scores)
@@ -107,6 +111,10 @@ func (b *Board) Review(log *slog.Logger) {
 		}
 		return over
 	})
+	shown := b.burden.shown
+	if b.burden.review(leader, b.worst, b.slow); b.burden.shown && !shown {
+		log.Info("lateness has moved with the lead, which will not be passed on for that", "from", b.burden.former, "to", leader, "score", b.worst[leader])
+	}
 }
 
 // describeLinks gives the first of a node's links, each as the node and then its peer have measured it.

@@ -2,6 +2,7 @@ package lateness
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -69,7 +70,7 @@ func review(b *Board, stops []Score, loss func(from, to cluster.NodeID) Score) [
 		}
 		b.Post(from, m)
 	}
-	b.Review(slog.New(slog.DiscardHandler))
+	b.Review(cluster.NoNode, slog.New(slog.DiscardHandler))
 	return b.Slow()
 }
 
@@ -143,4 +144,78 @@ func TestANodeStaysSlowUntilItIsClearlyNot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWhichLossOnABusyLinkIsLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		added func(reply int) transport.Packets
+		late  bool
+	}{
+		"one in twenty": {func(int) transport.Packets { return transport.Packets{Sent: 500, Resent: 25} }, true},
+		"one in forty":  {func(int) transport.Packets { return transport.Packets{Sent: 500, Resent: 12} }, false},
+		"overtaken":     {func(int) transport.Packets { return transport.Packets{Sent: 500, Resent: 50, Doubled: 48} }, false},
+		"a burst every two seconds": {func(reply int) transport.Packets {
+			return transport.Packets{Sent: 500, Resent: uint32(reply % 20 / 19 * 400)}
+		}, false},
+		"heavy, before six idle seconds": {func(reply int) transport.Packets {
+			if reply < 40 {
+				return transport.Packets{Sent: 500, Resent: 25}
+			}
+			return transport.Packets{Sent: 10}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var m Meter
+				var all transport.Packets
+				for reply := range 100 {
+					time.Sleep(period)
+					added := c.added(reply)
+					all = transport.Packets{Sent: all.Sent + added.Sent, Resent: all.Resent + added.Resent, Doubled: all.Doubled + added.Doubled}
+					m.Heard(1, all)
+				}
+				if score := m.Beat().Links[0].Loss; score >= Late != c.late {
+					t.Errorf("the score is %d", score)
+				}
+			})
+		})
+	}
+}
+
+func TestWhenAnHeirKeepsTheLead(t *testing.T) {
+	const never = time.Hour
+	// Node 0 is slow, and node 1 takes the lead from it. Scores tend to their levels as a meter's do.
+	for name, c := range map[string]struct {
+		formerUntil, heirFrom, worseFrom time.Duration
+		passesAfter                      time.Duration
+	}{
+		"the lateness moves with the lead": {0, 0, never, burdenKept},
+		"and then a fault comes":           {0, 0, time.Minute, time.Minute},
+		"the former leader stays slow":     {never, 0, never, 0},
+		"the heir's fault comes later":     {0, 3 * time.Second, never, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var b Board
+				scores, since := [5]float64{120}, time.Duration(0)
+				for leader := cluster.NodeID(0); since < never; leader, since = 1, since+period {
+					for node, score := range scores {
+						b.Post(cluster.NodeID(node), Measures{Stops: Score(score)})
+					}
+					b.Review(leader, slog.New(slog.DiscardHandler))
+					if _, slow := b.SlowSince(1); slow && !b.Burdened() {
+						break
+					}
+					level := func(holds bool, score float64) float64 { return map[bool]float64{true: score}[holds] }
+					for node, level := range []float64{level(since < c.formerUntil, 200), level(since >= c.heirFrom, 200) + level(since >= c.worseFrom, 500)} {
+						scores[node] = level + (scores[node]-level)*math.Exp(-period.Seconds()/memory.Seconds())
+					}
+					time.Sleep(period)
+				}
+				if since < c.passesAfter || since > c.passesAfter+5*time.Second {
+					t.Errorf("it would pass the lead on after %v", since)
+				}
+			})
+		})
+	}
 }

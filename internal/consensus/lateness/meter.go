@@ -37,6 +37,10 @@ const (
 	// the others. Those are enough to set the p99, and too few to be timed within seconds.
 	// An idle link counts as having sent leastPackets, so that one or two losses do not make it Late.
 	lateLoss, leastPackets = 0.012, 200
+	// A link is busy with more than busyPackets between two heartbeats. Each such spell weighs the same, so that an old load hides no
+	// later calm, and counts for maxResent at most, so that one burst makes no link Late. Load causes loss, and the
+	// packets that follow have it mended within a round trip. So busyLoss of the packets beyond busyPackets do not count.
+	busyPackets, maxResent, busyLoss = 20, 4, 0.02
 )
 
 // Measures are what one node has found.
@@ -105,7 +109,12 @@ func (m *Meter) Heard(peer cluster.NodeID, packets transport.Packets) {
 		m.links[peer] = l
 	}
 	kept, added := l.heard.end(), packets.Since(l.packets)
-	l.sent, l.resent, l.packets = l.sent*kept+float64(added.Sent), l.resent*kept+float64(added.Resent), packets
+	// A packet that has come twice was only late, or overtaken.
+	sent, lost := float64(added.Sent), float64(added.Resent)-float64(added.Doubled)
+	if sent > busyPackets {
+		sent, lost = busyPackets, (lost-busyLoss*(sent-busyPackets))*busyPackets/sent
+	}
+	l.sent, l.resent, l.packets = l.sent*kept+sent, max(0, l.resent*kept+min(lost, maxResent)), packets
 }
 
 // Overdue reports whether a heartbeat must go now, though its ticks have not all come. A node that hardly runs would otherwise seem to be down.

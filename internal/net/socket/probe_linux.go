@@ -55,11 +55,11 @@ func FlightOf(c net.Conn) (flight Flight) {
 	return flight
 }
 
-// PacketsOut counts the packets with data that c has sent, and those of them that repeated another.
-func PacketsOut(c net.Conn) (sent, resent uint32) {
+// PacketsOut counts the packets with data that c has sent, those of them that repeated another, and those that its peer has had twice.
+func PacketsOut(c net.Conn) (sent, resent, doubled uint32) {
 	_ = control(c, func(fd uintptr) { // a closed connection has no counts
 		info, _ := kernel.InfoOf(int(fd))
-		sent, resent = info.PacketsOut, info.PacketsResent
+		sent, resent, doubled = info.PacketsOut, info.PacketsResent, info.PacketsDoubled
 	})
-	return sent, resent
+	return sent, resent, doubled
 }

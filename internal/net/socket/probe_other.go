@@ -24,4 +24,4 @@ func Ending(net.Conn) (unacknowledged, reset bool) { return false, false }
 func FlightOf(net.Conn) Flight { return Flight{} }
 
 // PacketsOut counts none.
-func PacketsOut(net.Conn) (sent, resent uint32) { return 0, 0 }
+func PacketsOut(net.Conn) (sent, resent, doubled uint32) { return 0, 0, 0 }

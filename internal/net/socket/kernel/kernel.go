@@ -62,7 +62,8 @@ type Info struct {
 	PacketsIn uint32
 	BytesIn   uint64
 	// PacketsOut counts the packets with data that have left, and PacketsResent those of them that repeated another.
-	PacketsOut, PacketsResent uint32
+	// PacketsDoubled are those that the peer says it has had twice.
+	PacketsOut, PacketsResent, PacketsDoubled uint32
 	// UnsentBytes have been written, and have not left. The last that did left SinceSent ago.
 	UnsentBytes int
 	SinceSent   time.Duration

@@ -153,7 +153,7 @@ func InfoOf(fd int) (_ Info, ok bool) {
 		Established: info.State == unix.BPF_TCP_ESTABLISHED, PacketsIn: info.Data_segs_in, BytesIn: info.Bytes_received,
 		AcknowledgedBytes: info.Bytes_acked, UnsentBytes: int(info.Notsent_bytes), SinceSent: time.Duration(info.Last_data_sent) * time.Millisecond,
 		RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, BackingOff: info.Retransmits > 0, Queued: int(info.Unacked),
-		PacketsOut: info.Data_segs_out, PacketsResent: info.Total_retrans,
+		PacketsOut: info.Data_segs_out, PacketsResent: info.Total_retrans, PacketsDoubled: info.Dsack_dups,
 	}, true
 }
 
