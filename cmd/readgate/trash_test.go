@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -137,15 +138,32 @@ func TestAnOperatorPurgesALeakedSecret(t *testing.T) {
 
 func TestAPurgeErasesALineThatWasTaken(t *testing.T) {
 	url := upAlone(t, "--parts", "tasks")
+	asAnn := func(method, path, body string) string {
+		request, err := http.NewRequest(method, url+"/s/ann/v1/"+path, strings.NewReader(body))
+		must(t, err)
+		request.Header.Set("Idempotency-Key", path)
+		answer, err := http.DefaultClient.Do(request)
+		must(t, err)
+		defer answer.Body.Close()
+		said, err := io.ReadAll(answer.Body)
+		must(t, err)
+		return string(said)
+	}
+	const take = `{"shard": "tasks", "old": "[ ]", "new": "[ann]"}`
 	typeIn(t, "- [ ] Log in with hunter2\n", "", "put", "tasks")
-	take, err := http.NewRequest(http.MethodPost, url+"/s/ann/v1/takes", strings.NewReader(`{"shard": "tasks", "old": "[ ]", "new": "[ann]"}`))
-	must(t, err)
-	take.Header.Set("Idempotency-Key", "1")
-	answer, err := http.DefaultClient.Do(take)
-	must(t, err)
-	must(t, answer.Body.Close())
-	typeIn(t, "", `\[ann\]`, "get", "tasks")
+	asAnn(http.MethodPost, "takes", take)
+	var plan struct{ Position json.Number }
+	must(t, json.Unmarshal([]byte(asAnn(http.MethodPut, "shards/plan", "log in")), &plan))
+	typeIn(t, "another secret", "", "put", "note")
+	typeIn(t, "", "^Purged note", "rm", "--purge", "note")
+	typeIn(t, "", "hunter2", "why", "ann")
+
 	typeIn(t, "", "^Purged tasks", "rm", "--purge", "tasks")
-	said := typeIn(t, "", "tasks", "why", "ann")
-	knownbug.Open(t, "purge-spares-taken-line", !strings.Contains(said, "hunter2"), "why said: %s", said)
+	for _, command := range []string{"why ann", "why --commit " + plan.Position.String(), "outdated"} {
+		if said := typeIn(t, "", `tasks \(line\)`, strings.Fields(command)...); strings.Contains(said, "hunter2") {
+			t.Errorf("%s said: %s", command, said)
+		}
+	}
+	said := asAnn(http.MethodPost, "takes", take)
+	knownbug.Open(t, "purge-spares-taken-line", !strings.Contains(said, "hunter2"), "the take's repeat got: %s", said)
 }

@@ -3,7 +3,9 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"readgate"
@@ -47,4 +49,30 @@ func erase(o *routes, r *http.Request) (any, error) {
 		err = api.Problemf(readgate.Unavailable, "The history of %q has been purged, but the trash may still have some of it: purge it again. The cause was: %v", name, err)
 	}
 	return Erased{Written{at}, entries}, err
+}
+
+// hidePurged leaves only the kind of each question about a version that a purge has taken, since the question for a line is that line.
+// A version that was merely dropped from the history before some purge is treated alike.
+func hidePurged(ctx context.Context, o *routes, reads []Read) error {
+	isPart := func(r Read) bool { return r.Part != "" && !r.Listing && r.Read != 0 }
+	if !slices.ContainsFunc(reads, isPart) || o.Directory.Version() < readgate.PurgeVersion {
+		return nil
+	}
+	last, err := o.LastChanges(ctx, readgate.PurgesShard, 1)
+	if err != nil || len(last) == 0 {
+		return err
+	}
+	for i, r := range reads {
+		if !isPart(r) || r.Read > last[0].Version {
+			continue
+		}
+		_, err := o.Peek(ctx, r.Name, r.Read)
+		if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.VersionGone {
+			kind, _ := r.Part.Split()
+			reads[i].Part = readgate.Question(kind)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -68,7 +69,7 @@ func (o *routes) grounds(r *http.Request) (any, error) {
 	}
 	inputs, err := o.Inputs(ctx, c)
 	grounds.Reads, grounds.Omitted, grounds.Unknown = readsOf(inputs), c.ReadSet.Omitted, c.ReadSet.Unknown
-	return grounds, err
+	return grounds, cmp.Or(err, hidePurged(ctx, o, grounds.Reads))
 }
 
 // readsBesides returns the reads that are not among some others. Both are in a read set's order.
@@ -136,8 +137,12 @@ func (o *routes) outdated(r *http.Request) (any, error) {
 		for _, origin := range origins {
 			switch c, shown := origin.Commit, min(len(origin.Changed), maxInputs); {
 			case shown > 0:
+				inputs := readsOf(origin.Changed[:shown])
+				if err := hidePurged(r.Context(), o, inputs); err != nil {
+					return nil, err
+				}
 				found.Shards = append(found.Shards, OutdatedShard{
-					origin.Shard, c.Position, readgate.ShowSession(c.Session), c.Time.UTC(), readsOf(origin.Changed[:shown]), len(origin.Changed) - shown,
+					origin.Shard, c.Position, readgate.ShowSession(c.Session), c.Time.UTC(), inputs, len(origin.Changed) - shown,
 				})
 			case c == nil || c.ReadSet.Omitted > 0 || c.ReadSet.Unknown || c.Session == gateway.RestoreSession:
 				found.Unknown++

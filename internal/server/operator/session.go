@@ -103,7 +103,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 			})
 		}
 	}
-	err = group.Wait()
+	err = cmp.Or(group.Wait(), hidePurged(ctx, o, s.Reads))
 	if !grant.Admin {
 		s.redact(grant)
 	}
