@@ -39,7 +39,7 @@ func newRuleFlags() ruleFlags {
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
 	f.Duration(cluster.TrashRetention, cluster.DefaultTrashRetention, "how long the cluster's trash keeps what an S3 delete or rm has removed")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
-	f.StringSlice(cluster.BehindHTTPProxy, nil, "the `holders` and proxies' networks whose requests come through an HTTP proxy, behind which a dropped answer can let a stale commit through; true for all, false for none")
+	f.StringSlice(cluster.BehindHTTPProxy, nil, "a `list` such as 10.0.9.0/24,holder:planners of the HTTP proxies' networks and the holders behind them, for whom a dropped answer can let a stale commit through; true for all, false for none")
 	f.Lookup(cluster.BehindHTTPProxy).NoOptDefVal = "true"
 	f.StringSlice(cluster.Parts, nil, "a `prefix` of the names of shards that agents may read in parts, or * for all; repeatable, and empty for none")
 	f.StringSlice(cluster.Valid, nil, "a `prefix` whose .json, .yaml and .yml shards must stay valid, or with =json or =yaml all its shards; repeatable, and empty for none")

@@ -54,6 +54,12 @@ func TestAWrongSubcommandFails(t *testing.T) {
 	typeIn(t, "", "revoke.*error: name one of", "token")
 }
 
+func TestASwitchsValueAfterASpaceIsExplained(t *testing.T) {
+	typeIn(t, "", `error: "10.0.9.0/24" .*write --behind-http-proxy=VALUE, with`, "cluster", "set", "--behind-http-proxy", "10.0.9.0/24")
+	typeIn(t, "", `error: "false" .*write --observe=VALUE, with`, "up", "--turns=false", "--observe", "false")
+	typeIn(t, "", `error: .*"off" is neither`, "cluster", "set", "--behind-http-proxy=off")
+}
+
 func TestAValueThatCouldBeMisreadIsRefused(t *testing.T) {
 	for setting, want := range map[string]string{
 		"memory = '1,5GiB'":     "not a size",

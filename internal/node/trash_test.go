@@ -207,7 +207,7 @@ func TestTheTrashGetsWhatANodeOfVersion8Deletes(t *testing.T) {
 		if _, err := s.Nodes[1].Choose(s.t.Context(), cluster.Choices{cluster.TrashRetention: "1h"}); err == nil || !strings.Contains(err.Error(), "finalize") {
 			s.t.Fatalf("setting the retention gave %v", err)
 		}
-		if _, err := s.Nodes[1].Choose(s.t.Context(), cluster.Choices{cluster.BehindHTTPProxy: "ann"}); err == nil || !strings.Contains(err.Error(), "finalize") {
+		if _, err := s.Nodes[1].Choose(s.t.Context(), cluster.Choices{cluster.BehindHTTPProxy: "holder:ann"}); err == nil || !strings.Contains(err.Error(), "finalize") {
 			s.t.Fatalf("naming a proxy's holder gave %v", err)
 		}
 

@@ -36,9 +36,16 @@ func (p *Proxies) HasHolder(holder string) bool {
 
 const maxProxiesBytes = 4096
 
+// holderMark comes before a holder in the setting's text. Without it, "off" and "10.0.9" would be holders' names.
+const holderMark = "holder:"
+
 var proxiesRule = rule{BehindHTTPProxy, func(s *Settings) string {
 	p := &s.Rules.Proxies
-	return cmp.Or(strings.Trim(p.Holders+","+string(p.Networks), ","), strconv.FormatBool(p.All))
+	list := string(p.Networks)
+	if p.Holders != "" {
+		list += strings.ReplaceAll(","+p.Holders, ",", ","+holderMark)
+	}
+	return cmp.Or(strings.TrimPrefix(list, ","), strconv.FormatBool(p.All))
 }, func(s *Settings, text string) error {
 	if all, err := strconv.ParseBool(cmp.Or(text, "false")); err == nil {
 		s.Rules.Proxies = Proxies{All: all}
@@ -47,16 +54,16 @@ var proxiesRule = rule{BehindHTTPProxy, func(s *Settings) string {
 	var holders, nets []string
 	for item := range strings.SplitSeq(text, ",") {
 		item = strings.TrimSpace(item)
-		_, notSwitch := strconv.ParseBool(item)
+		holder, isHolder := strings.CutPrefix(item, holderMark)
 		switch {
 		case len(text) > maxProxiesBytes:
 			return fmt.Errorf("give at most %d bytes", maxProxiesBytes)
 		case item != "" && networks.List(item).Validate() == nil:
 			nets = append(nets, item)
-		case notSwitch != nil && readgate.IsHolder(item):
-			holders = append(holders, item)
+		case isHolder && readgate.IsHolder(holder):
+			holders = append(holders, holder)
 		default:
-			return fmt.Errorf("%.40q is neither a holder nor a network: give true, false, or a list such as planners,10.0.9.0/24", item)
+			return fmt.Errorf("%.40q is neither a network nor a holder: give true, false, or a list such as 10.0.9.0/24,holder:planners", item)
 		}
 	}
 	slices.Sort(holders)

@@ -153,8 +153,8 @@ func TestAProxyIsDeclaredOnlyForTheHoldersAndNetworksThatAreNamed(t *testing.T) 
 		return w.answer().ok().closes
 	}
 	for proxies, want := range map[string][2]bool{
-		"true": {true, true}, "false": {}, "": {}, "planners": {true, false}, "10.0.9.0/24, plan": {},
-		"10.0.9.0/24,planners": {true, false}, "127.0.0.1": {true, true}, "others,127.0.0.0/8": {true, true},
+		"true": {true, true}, "false": {}, "": {}, "holder:planners": {true, false}, "10.0.9.0/24, holder:plan": {},
+		"holder:zed,10.0.9.0/24,holder:planners": {true, false}, "127.0.0.1": {true, true}, "holder:others,127.0.0.0/8": {true, true},
 	} {
 		for i, bearer := range []string{planner, coder} {
 			equal(t, fmt.Sprint("proof from holder ", i, " under ", proxies), asksForProof(proxies, bearer), !want[i])
@@ -165,7 +165,7 @@ func TestAProxyIsDeclaredOnlyForTheHoldersAndNetworksThatAreNamed(t *testing.T) 
 			}
 		}
 	}
-	for _, wrong := range []string{"10.0.9.0/33", "true,planners", "planners,", "two words"} {
+	for _, wrong := range []string{"10.0.9.0/33", "true,holder:planners", "holder:planners,", "holder:two words", "holder:", "off", "no", "10.0.9"} {
 		s.do("PATCH", operator.SettingsPath, fmt.Sprintf("{%q: %q}", cluster.BehindHTTPProxy, wrong), asAdmin).want(http.StatusBadRequest, api.BadRequest)
 	}
 }
