@@ -105,10 +105,10 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	for st := range stages {
 		r.missing[st].listed = map[blob.ID]missingBlob{}
 	}
-	r.backlog.buckets = new([backlogBuckets]bucket)
 	if !r.get(r.key(checkpoints), &r.at) {
 		return nil, r.err
 	}
+	r.backlog.buckets = new([backlogBuckets]bucket)
 	r.claim, r.unknownLosses = s.newClaim(number), s.unknownLosses.Load()
 	r.progress.Store(&progress{index: r.at.index})
 	r.progress.Load().reach(r.at.stamp)

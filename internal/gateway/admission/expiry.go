@@ -55,6 +55,7 @@ func (p *pool) refuse(w *waiter) {
 	}
 	w.queue.leave(w)
 	p.controller.noteRefusal(w)
+	//sim:probe wait for room ran out
 	w.refused = true
 	w.wake()
 	p.dispatchSession(w.slot)

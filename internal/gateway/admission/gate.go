@@ -77,6 +77,7 @@ func (g *gate) join(w *waiter) {
 		w.line.lastStart = g.finished
 	}
 	w.line.starting.add(w)
+	//sim:probe newcomer waited at the gate
 	g.waiting.Add(w.cost)
 	g.bySession[w.key] = append(g.bySession[w.key], w)
 }

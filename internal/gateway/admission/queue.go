@@ -185,6 +185,7 @@ func (q *queue) schedule(l *line, cost int64) {
 func (q *queue) promote(key uint64, began time.Time) {
 	for _, w := range slices.Clone(q.gate.bySession[key]) {
 		q.gate.leave(w)
+		//sim:probe newcomer promoted
 		w.standing, w.began = begun, began
 		heap.Push(&w.line.begun, w)
 	}

@@ -1,6 +1,7 @@
 package main
 
 const (
+	admissionPackage    = "readgate/internal/gateway/admission"
 	clusterPackage      = "readgate/internal/core/cluster"
 	replicaPackage      = "readgate/internal/replica"
 	routePackage        = "readgate/internal/replica/route"
@@ -43,6 +44,10 @@ var thresholdEdits = []edit{
 	// A node keeps a tick, however few requests that gathers.
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},
 	{schedulePackage, "func tickFor(", "var SimAlwaysTicks bool; func tickFor("},
+
+	// A node has room for the work of a few requests, so that newcomers wait at its gate.
+	after(admissionPackage, "\tc.places.init(&cfg)\n", "if SimRoom > 0 { c.work[light].node.limit = SimRoom }\n"),
+	{admissionPackage, "func New(", "var SimRoom int64; func New("},
 
 	// Most listings load their partitions' names.
 	{replicaPackage, "loadOneIn = 32", "loadOneIn = 2"},

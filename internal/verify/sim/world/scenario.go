@@ -24,6 +24,7 @@ type scenario struct {
 	grown                             bool     // node 0 begins alone, as it does there
 	soonLarge, alwaysTicks, shortTags bool     // see thresholds.go in command sim
 	fewKeepers                        bool     // likewise
+	roomBytes                         int64    // likewise; 0 for the usual
 	zones                             []string // of the nodes, in turn
 	groups                            int      // at first
 	regroups                          bool
@@ -68,7 +69,7 @@ func newScenario() scenario {
 		network: memnet.Conditions{Delay: spread(50*time.Microsecond, 3*time.Millisecond), Jitter: spread(10*time.Microsecond, 3*time.Millisecond)},
 
 		hasKeys: chance(0.7), grown: chance(0.3), soonLarge: chance(0.6), alwaysTicks: chance(0.3), shortTags: chance(0.2),
-		groups: pick(0, 1, 2), regroups: chance(0.3),
+		groups: pick(0, 1, 2), regroups: chance(0.3), roomBytes: pick[int64](0, 0, 0, 0, 0, 0, 24<<10, 96<<10),
 
 		scope:  pick(readgate.ScopeSession, readgate.ScopeCommit),
 		agents: 2 + rand.IntN(7), shards: pick(3, 10, 40), pace: spread(30*time.Millisecond, 300*time.Millisecond),
@@ -102,8 +103,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t, version %d",
+		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t, version %d, room %d",
 		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
 		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.HistoryRetention, c.RecordBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
-		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers, s.version)
+		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers, s.version, s.roomBytes)
 }

@@ -104,7 +104,7 @@ func run(seed uint64, trace bool) {
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags
-	*fewKeepers = w.fewKeepers
+	*fewKeepers, *room = w.fewKeepers, w.roomBytes
 	kernel.Start()
 	w.sharedPool = w.newPool()
 	w.found()
