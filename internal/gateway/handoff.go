@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
@@ -33,7 +34,9 @@ func (h *handoff) digestBy(by hasher) [16]byte { return h.only.digestBy(by, even
 func (g *Gateway) Copy(ctx context.Context, request CopyRequest) (readgate.Outcome, error) {
 	admission.From(ctx).Copying()
 	h := &handoff{from: readgate.SessionID(request.From), only: namesOf(request.Only)}
-	outcome, err := g.newObeying(&request.ResetRequest, h).run(ctx)
+	b := g.newObeying(&request.ResetRequest, h)
+	g.sessions.Foresee([]readgate.ID{b.session}) // or the copies would come back as its past
+	outcome, err := b.run(ctx)
 	return outcome, refusal(err)
 }
 
@@ -64,7 +67,7 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 	if err := k.pay(ctx); err != nil {
 		return r, err
 	}
-	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads); r.objection != nil {
+	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads, k.g.Directory.Version()); r.objection != nil {
 		return r, nil
 	}
 	var listings []readgate.Read
@@ -101,7 +104,7 @@ func subjectsWith(v *session.View, copies []event.Copy) (n int) {
 	return n
 }
 
-func (h *handoff) copyInto(into *session.View, maxReads int) ruling {
+func (h *handoff) copyInto(into *session.View, maxReads int, version cluster.Version) ruling {
 	if h.source.Changed == 0 && !h.source.Pruned {
 		return refused(errUnknownSource)
 	}
@@ -116,7 +119,11 @@ func (h *handoff) copyInto(into *session.View, maxReads int) ruling {
 			counted++
 		}
 	}
-	if len(wire.Marshal(e)) > maxCopiedBytes {
+	if version >= 9 {
+		e.Plain, e.Copies = event.SplitCopies(copies)
+		e.IsBaseline = len(into.Reads) == 0 && session.IsWorthPacking(e.Plain.Len())
+	}
+	if len(wire.Marshal(e))+len(e.Plain) > maxCopiedBytes {
 		return refused(&readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
 			`Nothing was copied, because those %d reads come to over %d bytes: send several requests, each with some of their names in "only".`, counted, maxCopiedBytes)})
 	}

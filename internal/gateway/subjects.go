@@ -138,22 +138,28 @@ func (v *surveyor) versionsOf(ctx context.Context, all []session.Counted, atLeas
 			list(sessioncache.Heard{Through: max(atLeast, v.g.Directory.Stamp().Position)})
 		}
 	}
-	ask := func(shards []int, asOf readgate.Position) {
+	ask := func(shards []int, asOf readgate.Position, versionsOf func(context.Context, []readgate.ID, readgate.Position, func()) []readgate.Position) {
 		if len(shards) == 0 {
 			return
-		} else if !atHand || applied < asOf {
-			v.request.beforeWaiting()
 		}
 		asked := make([]readgate.ID, len(shards))
 		for i, shard := range shards {
 			asked[i] = ids[shard]
 		}
-		for i, version := range v.g.Partitions.Versions(ctx, asked, asOf) {
+		beforeAsking := func() {
+			if !atHand || applied < asOf {
+				v.request.beforeWaiting()
+			}
+		}
+		for i, version := range versionsOf(ctx, asked, asOf, beforeAsking) {
 			versions[shards[i]] = version
 		}
 	}
-	ask(old, oldAsOf)
-	ask(doubtful, since)
+	ask(old, oldAsOf, v.g.sessions.OlderVersions)
+	ask(doubtful, since, func(ctx context.Context, shards []readgate.ID, asOf readgate.Position, beforeAsking func()) []readgate.Position {
+		beforeAsking()
+		return v.g.Partitions.Versions(ctx, shards, asOf)
+	})
 	return ids, versions, since
 }
 

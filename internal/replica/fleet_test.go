@@ -36,10 +36,11 @@ func BenchmarkFleet(b *testing.B) {
 		copies[i] = event.Copy{Subject: readgate.Subject{Name: name(i * i / 9)}, Version: readgate.Position(rng.IntN(1 << 20)), AsOf: 1<<20 + readgate.Position(rng.IntN(1<<20))}
 	}
 	slices.SortFunc(copies, func(a, b event.Copy) int { return a.Subject.Compare(b.Subject) })
+	plain, _ := event.SplitCopies(slices.CompactFunc(copies, func(a, b event.Copy) bool { return a.Subject == b.Subject }))
 	ids := make([]readgate.ID, agents)
 	begin := func(agent int) {
 		ids[agent] = readgate.SessionID(fmt.Sprint(f.header.Position))
-		decide(ids[agent], event.Decision{Effect: event.Copied, Handoff: &event.Handoff{Copies: copies}})
+		decide(ids[agent], event.Decision{Effect: event.Copied, Handoff: &event.Handoff{Plain: plain, IsBaseline: true}})
 	}
 	think := func() {
 		f.header.Time += 15 * time.Second

@@ -144,6 +144,9 @@ func (l *logbook) note(h *event.Header, e *event.Event, sheetBytes int) {
 		if keyed {
 			add(record.Decisions, record.KindKey, key[:])
 		}
+		if copies := record.CopiedSet(e.Body); copies != nil {
+			add(record.ReadSets, record.KindReadSet, copies)
+		}
 	case event.KindSpent:
 		if spent := new(event.Spent); wire.Unmarshal(e.Body, spent) == nil && len(spent.Retired) > 0 {
 			add(record.Decisions, record.KindRetirement, record.EncodeEpochs(spent.Retired))

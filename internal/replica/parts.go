@@ -133,6 +133,16 @@ func (s *cachedSession) appendToParts(events []deferred) bool {
 	return true
 }
 
+// beginInParts is for a session that is about to get a long one's reads. If it is new its first part is empty, so that the fork is only stored until somebody asks.
+func (r *replica) beginInParts(id readgate.ID, s *cachedSession, forkBytes int) {
+	if s.Active().Position == 0 && !s.Pruned() && s.parts == nil {
+		//sim:probe fork stored as a part
+		r.set(r.partKey(id, 0), emptyState)
+		moved := int64(forkBytes) // to the first part's count, or the session would be due to be written whole
+		s.parts = &parts{count: 1, firstBytes: recordBytes(len(emptyState)) + moved, laterBytes: -moved, summary: true}
+	}
+}
+
 func (r *replica) partKey(id readgate.ID, number uint8) []byte {
 	return append(r.key(sessionParts, id[:]...), number)
 }

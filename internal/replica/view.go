@@ -34,11 +34,19 @@ type View struct {
 	Decided readgate.Position
 	Expired bool
 	KeyAt   readgate.Position
+
+	isShort bool // it is to be sent with session.View.ShortFields
 }
 
 // Fields implements wire.Message.
 func (v *View) Fields(c *wire.Codec) {
-	v.View.Fields(c)
+	if v.isShort && !c.Reading() {
+		rest := v.View
+		rest.Reads = nil
+		rest.Fields(c)
+	} else {
+		v.View.Fields(c)
+	}
 	wire.Int(c, &v.At)
 	wire.Int(c, &v.Cutoff)
 	c.Bool(&v.Quarantined)
@@ -47,7 +55,10 @@ func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Expired)
 	wire.Int(c, &v.KeyAt)
 	wire.Optional(c, &v.Outcome) // last, because it has added fields
-	v.Renewed.Added(c, 128)      // a number that those will not reach
+	if c.Added(127, v.isShort) { // a number that those will not reach
+		v.ShortFields(c)
+	}
+	v.Renewed.Added(c, 128)
 	v.Cancellable = c.Added(129, v.Cancellable)
 	if c.Added(130, v.Forgiven != nil) {
 		if c.Reading() {
@@ -211,7 +222,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	} else if q.Arrival(v.At) < standing.revivedAt && !v.Pruned {
 		kept = false // the session then had reads that it has lost
 	}
-	if err == nil {
+	if v.isShort = v.IsLong() && r.store.Directory.Version() >= 9; err == nil {
 		v.Expired, err = key.used(standing)
 	}
 	switch {

@@ -15,6 +15,9 @@ type Handoff struct {
 	// Copies are the reads that a Copied decision adds. Pruned is set instead if their session has lost some.
 	Copies []Copy
 	Pruned bool
+	// Plain has more of them. If IsBaseline, those begin a long session, and the record of commits keeps them. Both need version 9.
+	Plain      PlainCopies
+	IsBaseline bool
 	// Inherited, unless it is 0, is a position up to which an earlier memory of the session may have changed a copied listing.
 	Inherited readgate.Position
 }
@@ -60,36 +63,14 @@ func (h *Handoff) Fields(c *wire.Codec) {
 	wire.Int(c, &h.Inherited)
 }
 
-// copiesFields codes the copies of a decision of version 9, as a group of its added fields. Each is given by how
-// it differs from the one before, which takes two fifths of the bytes. The Handoff has been coded without them.
-func (h *Handoff) copiesFields(c *wire.Codec) {
-	var names SortedTexts
-	before := new(Copy)
-	for i := range wire.Len(c, &h.Copies) {
-		r := &h.Copies[i]
-		names.string(c, &r.Subject.Name)
-		SubjectKind(c, &r.Subject)
-		NumberAfter(c, &r.Version, before.Version)
-		NumberAfter(c, &r.AsOf, before.AsOf)
-		Answer(c, r.Subject, &r.Answer)
-		c.Bool(&r.Empty)
-		before = r
-	}
-}
-
 // handoffFields codes a decision's Handoff, as groups of its added fields.
-func (d *Decision) handoffFields(c *wire.Codec, group, copiesGroup uint8) {
-	first, apart := d.Handoff, d.Handoff != nil && len(d.Handoff.Copies) > 0 && d.Version >= 9
-	if apart {
-		first = &Handoff{Kept: first.Kept, Pruned: first.Pruned, Inherited: first.Inherited}
+func (d *Decision) handoffFields(c *wire.Codec, group, plainGroup uint8) {
+	if c.Added(group, d.Handoff != nil) {
+		wire.Optional(c, &d.Handoff)
 	}
-	if c.Added(group, first != nil) {
-		if wire.Optional(c, &first); c.Reading() {
-			d.Handoff = first
-		}
-	}
-	if d.Handoff != nil && c.Added(copiesGroup, apart) {
-		d.Handoff.copiesFields(c)
+	if h := d.Handoff; h != nil && c.Added(plainGroup, h.Plain != nil) {
+		h.Plain.Fields(c)
+		c.Bool(&h.IsBaseline)
 	}
 }
 

@@ -3,10 +3,10 @@ package event
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
 
@@ -16,16 +16,34 @@ func TestAForkIsShorterInVersion9AndCopiesTheSame(t *testing.T) {
 		h.Copies = append(h.Copies, Copy{Subject: readgate.Subject{Name: fmt.Sprintf("library/reports/%05d.md", 7*i)}, Version: 1<<30 + i*i, AsOf: 1<<31 + i})
 	}
 	h.Copies = append(h.Copies, Copy{Subject: readgate.Subject{Name: "plan", Question: "q"}, Answer: "a", Reserve: &Reserve{Call: 3}})
-	bytes := map[cluster.Version]int{}
+	split := *h
+	split.Plain, split.Copies = SplitCopies(h.Copies)
+	split.IsBaseline = true
+	var bytes []int
 	var got Decision
-	for _, version := range []cluster.Version{9, 0} {
-		encoded := wire.Marshal(&Decision{Effect: Copied, Handoff: h, Version: version})
+	for _, h := range []*Handoff{&split, h} {
+		encoded := wire.Marshal(&Decision{Effect: Copied, Handoff: h})
 		if err := wire.Unmarshal(encoded, &got); err != nil || !reflect.DeepEqual(got.Handoff, h) {
-			t.Errorf("version %d is read back with %v, or differs", version, err)
+			t.Errorf("it is read back with %v, or differs", err)
 		}
-		bytes[version] = len(encoded)
+		bytes = append(bytes, len(encoded))
 	}
-	if 2*bytes[9] > bytes[0] {
+	if 2*bytes[0] > bytes[1] {
 		t.Errorf("it takes %v bytes", bytes)
+	}
+	copies := slices.Clone(split.Copies[:1])
+	for r := range split.Plain.All() {
+		copies = append(copies, Copy{Subject: readgate.Subject{Name: string(r.Name)}, Version: r.Version, AsOf: r.AsOf})
+	}
+	if !slices.Equal(append(copies, split.Copies[1:]...), h.Copies) || split.Plain.Len() != 900 {
+		t.Error("it has other copies")
+	}
+}
+
+func TestPlainCopiesOutOfOrderAreMalformed(t *testing.T) {
+	for _, list := range []PlainCopies{{2, 0, 1, 'b', 0, 0, 0, 1, 'a', 0, 0}, {2, 0, 1, 'a', 0, 0, 1, 0, 0, 0}, {2, 0, 1, 'a', 0, 0}} {
+		if wire.Unmarshal(wire.Marshal(&list), new(PlainCopies)) == nil {
+			t.Errorf("%v is taken", list)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"readgate"
@@ -14,13 +15,14 @@ import (
 //	packed set  the baseline's position or 0, packedMark, the pack's size, the numbers of its reads that have been taken out,
 //	            the length of the set of loose reads, that set, and without a baseline the pack's set
 
-// packedMark stands where a whole set has the flags of its first read.
-const packedMark = 126
+// packedMark stands where a whole set has the flags of its first read, and firstMark does for a set that is First.
+const packedMark, firstMark = 126, 125
 
 // A PackedSet stands for an encoded read set.
 type PackedSet struct {
-	// Baseline, unless it is 0, has the pack. It is an accept that the session had had, so all those reads are carried.
+	// Baseline, unless it is 0, has the pack. None of those reads is carried if the set is of its session's First accept, and otherwise all are.
 	Baseline readgate.Position
+	First    bool
 	// The pack has so many Reads. Out is sorted.
 	Reads       int
 	Out         []int
@@ -29,7 +31,11 @@ type PackedSet struct {
 
 // AppendTo adds the set to a body that ends with its summary.
 func (s *PackedSet) AppendTo(buf []byte) []byte {
-	buf = append(binary.AppendUvarint(buf, uint64(s.Baseline)), packedMark)
+	mark := byte(packedMark)
+	if s.First {
+		mark = firstMark
+	}
+	buf = append(binary.AppendUvarint(buf, uint64(s.Baseline)), mark)
 	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(s.Reads)), uint64(len(s.Out)))
 	last := 0
 	for _, number := range s.Out {
@@ -43,9 +49,10 @@ func PackedSetIn(body []byte) (s PackedSet, is bool) {
 	var mark uint8
 	c := wire.Reader(body)
 	wire.Int(&c, &s.Baseline)
-	if wire.Int(&c, &mark); mark != packedMark {
+	if wire.Int(&c, &mark); mark != packedMark && mark != firstMark {
 		return PackedSet{}, false
 	}
+	s.First = mark == firstMark
 	wire.Int(&c, &s.Reads)
 	wire.Ints(&c, &s.Out)
 	for i := 1; i < len(s.Out); i++ {
@@ -60,24 +67,24 @@ func PackedSetIn(body []byte) (s PackedSet, is bool) {
 // If it is no longer kept, the packed reads are only counted.
 func (s *PackedSet) Whole(baseline []byte) ([]byte, error) {
 	var loose, pack ReadSet
-	encoded := s.Pack
-	if s.Baseline != 0 {
-		first, _ := PackedSetIn(baseline)
-		encoded = first.Pack
-	}
-	if loose.read(s.Loose) != nil {
-		return nil, wire.ErrMalformed
-	} else if s.Baseline != 0 && baseline == nil {
+	err := loose.read(s.Loose)
+	switch {
+	case s.Baseline == 0:
+		err = errors.Join(err, pack.read(s.Pack))
+	case baseline != nil:
+		err = errors.Join(err, pack.readPack(baseline))
+	default:
 		//sim:probe read set outlived its pack
 		loose.Omitted += max(0, s.Reads-len(s.Out))
-	} else if pack.read(encoded) != nil {
+	}
+	if err != nil {
 		return nil, wire.ErrMalformed
 	}
 	all, newest := loose.Reads, readgate.Position(0)
 	for number, r := range pack.Reads {
 		//sim:plant record-keeps-unpacked-read true
 		if _, out := slices.BinarySearch(s.Out, number); !out {
-			r.Carried = r.Carried || s.Baseline != 0
+			r.Carried = !s.First && (r.Carried || s.Baseline != 0)
 			all = append(all, r)
 		}
 	}

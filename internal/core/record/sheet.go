@@ -24,7 +24,7 @@ type Kind uint8
 // The kinds. Their numbers are part of the disk format.
 const (
 	KindCommit     Kind = iota // a summary
-	KindReadSet                // the read set of the commit at its position
+	KindReadSet                // the read set of the commit at its position, or the copies of a fork
 	KindKey                    // a key's ID
 	KindRetirement             // epochs, as wire.Ints codes them
 

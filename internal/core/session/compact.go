@@ -68,8 +68,37 @@ func (c *Compact) Apply(h *event.Header, e *Event) {
 		//sim:probe pack undone by an event
 		c.UnpackAll()
 	}
-	c.state.Apply(h, e)
+	if e.kind != event.KindDecision || !c.packCopies(h, e) {
+		c.state.Apply(h, e)
+	}
 	c.left = min(c.left, c.state.subjects)
+}
+
+// IsWorthPacking reports whether a session that begins with so many plain copies should have them in a pack.
+func IsWorthPacking(copies int) bool { return copies >= looseReads+minRepacked }
+
+// packCopies applies a fork that begins a long session, and reports whether the decision is one. The plain copies
+// go straight into a pack, where they have the numbers that the record of commits gives them. It has yet to be checked.
+func (c *Compact) packCopies(h *event.Header, e *Event) bool {
+	s, fork := &c.state, e.Decision.Handoff
+	if e.Decision.Effect != event.Copied || !fork.IsBaseline || fork.Pruned || !c.Empty() || s.forgiven() != nil ||
+		fork.Plain.Len()+len(fork.Copies) > min(h.MaxReads, maxPacked) {
+		return false
+	}
+	b := packer{Pack: Pack{base: record{first: e.at}, data: make([]byte, 0, 2*len(fork.Plain))}, keys: make([]uint64, 0, fork.Plain.Len())}
+	for r := range fork.Plain.All() {
+		b.add(r.Name, new(recordOfCopy(e.at, r.Version, r.AsOf)), event.HashOfShard(readgate.ShardID(borrow(r.Name))))
+	}
+	if len(b.keys) == 0 || b.nameBytes > maxPackedNameBytes {
+		return false
+	}
+	//sim:probe fork packed
+	rest := *fork
+	rest.Plain, e.Decision.Handoff = nil, &rest
+	s.Apply(h, e)
+	//sim:plant fork-taken-for-checked insert defer func() { c.packed.Since = e.at }()
+	e.Decision.Handoff, c.packed, c.undecided = fork, Packed{Pack: b.finish()}, e.at
+	return true
 }
 
 // unpackFor takes out the reads that an event can touch. It reports false if that may be any.

@@ -28,9 +28,13 @@ type twins struct {
 func (w *twins) apply(t *rapid.T, kind event.Kind, body wire.Message) {
 	w.now++
 	w.header.Barrier, w.header.Time = w.recent(t), w.header.Time+rapid.SampledFrom([]time.Duration{0, time.Second, time.Minute}).Draw(t, "later")
-	e := event.New(kind, readgate.ID{}, body)
-	e.Position, e.Version = w.now, w.now/16
 	for _, apply := range []func(*event.Header, *Event){w.state.Apply, w.compact.Apply} {
+		e := event.New(kind, readgate.ID{}, body)
+		e.Position, e.Version = w.now, w.now/16
+		if d, is := body.(*event.Decision); is && d.Effect == event.Copied && d.Handoff.Plain == nil { // the plain state gets the form of version 8
+			d.Handoff.Plain, d.Handoff.Copies = event.SplitCopies(d.Handoff.Copies)
+			d.Handoff.IsBaseline = !seldom(t, "no baseline")
+		}
 		var decoded Event
 		if err := decoded.Decode(&e); err != nil {
 			t.Fatal(err)
@@ -128,6 +132,18 @@ func (w *twins) decide(t *rapid.T) {
 	w.apply(t, event.KindDecision, &d)
 }
 
+// fork copies many reads, mostly into a session that has none.
+func (w *twins) fork(t *rapid.T) {
+	if !seldom(t, "join") {
+		w.apply(t, event.KindDecision, &event.Decision{Effect: event.Reset, Dated: true, View: w.now, Version: 9})
+	}
+	h := &event.Handoff{Pruned: seldom(t, "pruned") && seldom(t, "really")}
+	for _, subject := range slices.SortedFunc(slices.Values(rapid.SliceOfN(anySubject, 1, 20).Draw(t, "copies")), readgate.Subject.Compare) {
+		h.Copies = append(h.Copies, event.Copy{Subject: subject, Version: w.now / 16, AsOf: w.recent(t)})
+	}
+	w.apply(t, event.KindDecision, &event.Decision{Effect: event.Copied, View: w.recent(t), Handoff: h, Version: 9})
+}
+
 func (w *twins) tell(t *rapid.T) {
 	switch choice := rapid.IntRange(0, 6).Draw(t, "kind"); {
 	case choice < 3:
@@ -173,7 +189,7 @@ func TestACompactSessionHasWhatAPlainOneDoes(t *testing.T) {
 		w := &twins{header: event.Header{MaxReads: rapid.SampledFrom([]int{100, 100, 15}).Draw(t, "limit")}}
 		for range 4 {
 			t.Repeat(map[string]func(*rapid.T){
-				"read": w.read, "read more": w.read, "settle": w.settle, "decide": w.decide, "tell": w.tell, "": w.compare,
+				"read": w.read, "read more": w.read, "settle": w.settle, "decide": w.decide, "fork": w.fork, "tell": w.tell, "": w.compare,
 				"pack": func(t *rapid.T) {
 					w.compact.Repack(w.now, func(readgate.ID, readgate.Position, readgate.Position) bool { return !seldom(t, "stale") })
 				},

@@ -22,6 +22,7 @@ func Names(list []readgate.Subject, subject readgate.Subject) bool {
 // Copies returns the reads to give another session, so that it is stale whenever one of this session's
 // wanted reads is. That takes only the oldest read of each subject, each different answer of a part, and each search.
 func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) {
+	copies = slices.Grow(copies, len(v.Reads))
 	for i := range v.Reads {
 		r := &v.Reads[i]
 		next := event.Copy{Subject: r.Subject, Version: r.Version, AsOf: r.AsOf, Answer: r.Answer, Empty: r.Fact && r.Listing, Reserve: r.Reserve}
@@ -48,28 +49,55 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 	if h.Pruned {
 		s.Lose()
 	}
-	for _, c := range h.Copies {
-		r := s.about(c.Subject, record{version: c.Version, first: c.AsOf, last: at})
-		s.setAnswer(&r, c.Answer)
-		//sim:plant copy-permits insert r.fetched = true
-		if c.Empty {
-			s.setNames(&r, noNames(c.Subject.Name))
+	if s.subjects == 0 && h.Plain != nil {
+		beginWith(s, at, h.Plain)
+	} else {
+		for c := range h.Plain.All() {
+			adoptCopy(s, at, d, &event.Copy{Subject: readgate.Subject{Name: borrow(c.Name)}, Version: c.Version, AsOf: c.AsOf})
 		}
-		if d.View < s.reset { // its gateway did not know of that reset
-			s.inherit(&r, s.reset)
-		}
-		if c.Reserve != nil {
-			s.adoptReserve(r, &c)
-			continue
-		}
-		// Each child that joins its parent brings back the reads that it got at the fork. If each copy had its
-		// own record, the subject would run out of room, and they would be merged with the parent's own fetches.
-		records := s.recordsOf(c.Subject)
-		if i := slices.IndexFunc(records, func(old record) bool { return s.sameCopy(&old, &r) }); i >= 0 {
-			records[i].last = at
-		} else {
-			s.insert(r)
-		}
+	}
+	for i := range h.Copies {
+		adoptCopy(s, at, d, &h.Copies[i])
+	}
+}
+
+// recordOfCopy returns that of a copy which came at a position, without its subject.
+func recordOfCopy(at, version, asOf readgate.Position) record {
+	//sim:plant copy-permits insert return record{version: version, first: asOf, last: at, fetched: true}
+	return record{version: version, first: asOf, last: at}
+}
+
+// beginWith gives some copies to a session that has no record. They need no search for their places.
+func beginWith(s *State, at readgate.Position, copies event.PlainCopies) {
+	records := make([]record, 0, copies.Len())
+	s.labels = slices.Grow(s.labels, cap(records)*usualLabelBytes/usualRecords)
+	for c := range copies.All() {
+		records = append(records, s.about(readgate.Subject{Name: borrow(c.Name)}, recordOfCopy(at, c.Version, c.AsOf)))
+	}
+	s.pages, s.subjects, s.limitBytes = pages{first: page{records: records}}, len(records), 2*s.annexBytes()+slackBytes
+	s.split(0)
+}
+
+func adoptCopy(s *State, at readgate.Position, d *event.Decision, c *event.Copy) {
+	r := s.about(c.Subject, recordOfCopy(at, c.Version, c.AsOf))
+	s.setAnswer(&r, c.Answer)
+	if c.Empty {
+		s.setNames(&r, noNames(c.Subject.Name))
+	}
+	if d.View < s.reset { // its gateway did not know of that reset
+		s.inherit(&r, s.reset)
+	}
+	if c.Reserve != nil {
+		s.adoptReserve(r, c)
+		return
+	}
+	// Each child that joins its parent brings back the reads that it got at the fork. If each copy had its
+	// own record, the subject would run out of room, and they would be merged with the parent's own fetches.
+	records := s.recordsOf(c.Subject)
+	if i := slices.IndexFunc(records, func(old record) bool { return s.sameCopy(&old, &r) }); i >= 0 {
+		records[i].last = at
+	} else {
+		s.insert(r)
 	}
 }
 

@@ -265,6 +265,23 @@ func (p *Packed) Whole() iter.Seq[readgate.Read] {
 	}
 }
 
+// A Claim says that a shard had a version at a position.
+type Claim struct {
+	Shard         readgate.ID
+	Version, AsOf readgate.Position
+}
+
+// Claims yields what is known of each read.
+func (p *Packed) Claims() iter.Seq[Claim] {
+	return func(yield func(Claim) bool) {
+		for _, r := range p.all() {
+			if !yield(Claim{readgate.ShardID(borrow(r.name)), r.version, max(r.first, p.Since)}) {
+				return
+			}
+		}
+	}
+}
+
 // all yields the reads, with their numbers. Each is good until the next.
 func (p *Packed) all() iter.Seq2[int, *packedRead] {
 	return func(yield func(int, *packedRead) bool) {

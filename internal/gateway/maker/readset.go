@@ -51,9 +51,9 @@ func (e *Encoder) appendReadSet(summary []byte, in *judge.Intent, f *judge.Facts
 
 // packedSet returns the set of some packed and some loose reads, and the next baseline.
 func packedSet(p *session.Packed, loose []byte, baseline *record.Baseline) (record.PackedSet, *record.Baseline) {
-	set := record.PackedSet{Reads: p.Hashes.Len(), Out: p.NumbersOut(), Loose: loose}
+	set := record.PackedSet{Reads: p.Hashes.Len(), First: p.Accepted == 0, Out: p.NumbersOut(), Loose: loose}
 	//sim:plant record-names-an-older-pack true 2
-	if baseline != nil && baseline.Pack == p.ID && baseline.At <= p.Accepted && baseline.SpentBytes < baseline.PackBytes {
+	if baseline != nil && baseline.Pack == p.ID && (set.First || baseline.At <= p.Accepted) && baseline.SpentBytes < baseline.PackBytes {
 		//sim:probe read set named its pack
 		next := *baseline
 		set.Baseline, next.SpentBytes = baseline.At, next.SpentBytes+len(loose)+len(set.Out)

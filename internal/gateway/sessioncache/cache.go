@@ -201,7 +201,7 @@ func (e *entry) checkPack(writes []readgate.Write, f *follower) bool {
 	f.need()
 	f.RLock()
 	defer f.RUnlock()
-	e.unchecked = !f.check(&e.state)
+	e.unchecked = !f.checkAfresh(&e.state, func(readgate.ID) {})
 	e.measure()
 	return !e.unchecked
 }

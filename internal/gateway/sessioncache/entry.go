@@ -41,7 +41,7 @@ type entry struct {
 	baseline *record.Baseline // or nil
 	// keptPack is the ID of the pack whose hashes the sequencer keeps, or 0.
 	keptPack uint64
-	// unchecked is set if the gateway has missed some of the writes since the pack was last checked.
+	// unchecked is set if the pack was last checked before the writes that the gateway has heard of, or never.
 	unchecked bool
 }
 
@@ -163,11 +163,15 @@ func (e *entry) takePast(past *replica.Past) {
 
 // measure follows any change of the state.
 func (e *entry) measure() {
-	p := e.state.Packed()
 	if e.stateBytes, e.length = e.state.MemoryBytes(), short; e.state.Subjects() > maxShortReads {
 		e.length = long
 	}
-	e.due = e.unchecked || e.state.WantsRepack(p != nil && e.baseline != nil && e.baseline.Pack == p.ID)
+	e.due = e.unchecked || e.wantsNewPack()
+}
+
+func (e *entry) wantsNewPack() bool {
+	p := e.state.Packed()
+	return e.state.WantsRepack(p != nil && e.baseline != nil && e.baseline.Pack == p.ID)
 }
 
 // wantsRepack reports whether it is time to tell the packer.
@@ -232,6 +236,10 @@ func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
 		d := &decoded.Decision
 		if e.isFirstTask = e.isFirstTask && d.Effect == event.Rejected; d.Keyed() {
 			e.keys.use(d.Key)
+		}
+		if pack := e.state.Packed(); pack != nil && d.Effect == event.Copied { // which has made that pack
+			e.unchecked, e.baselineBytes = true, 0
+			e.baseline = &record.Baseline{At: p.position, Born: p.time, Pack: pack.ID, PackBytes: len(d.Handoff.Plain)}
 		}
 	}
 }

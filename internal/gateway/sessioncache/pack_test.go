@@ -199,6 +199,43 @@ func TestAPackIsCheckedAgainIfSomeWritesWereMissed(t *testing.T) {
 	})
 }
 
+func TestOlderVersionsAreAskedForOnceBetweenTwoGaps(t *testing.T) {
+	var o order
+	w, shards := writes{maxBuckets: 8}, []readgate.ID{readgate.ShardID("spec")}
+	missWrite := func() {
+		o.elect(o.write("spec"))
+		told, _ := o.writesAfter(t.Context(), max(1, w.through))
+		if _, err := w.add(told); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect := func(asked int, meanwhile func()) {
+		t.Helper()
+		want := o.versions[shards[0]]
+		if got := w.olderVersions(t.Context(), slowReplicas{order: &o, meanwhile: meanwhile}, shards, w.after, func() {}); got[0] != want || o.asked != asked {
+			t.Fatalf("it has %d in place of %d, and has asked %d times", got[0], want, o.asked)
+		}
+	}
+	o.elect(1)
+	missWrite()
+	expect(1, func() {})
+	expect(1, func() {})
+	missWrite()
+	expect(2, missWrite)
+	expect(3, func() {})
+}
+
+type slowReplicas struct {
+	Replicas
+	order     *order
+	meanwhile func()
+}
+
+func (r slowReplicas) Versions(ctx context.Context, shards []readgate.ID, atLeast readgate.Position) []readgate.Position {
+	defer r.meanwhile()
+	return r.order.Versions(ctx, shards, atLeast)
+}
+
 // View answers as a replica does at position 1,000,000, if the session's last event was at 101.
 func (r *replicas) View(_ context.Context, q replica.ViewRequest) (*replica.View, error) {
 	if r.meanwhile != nil {

@@ -2,12 +2,13 @@ package sessioncache
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/core/event"
 )
 
 // A packer packs long sessions' reads while their agents think.
@@ -30,75 +31,53 @@ func (p *packer) want(sessions ...readgate.ID) {
 	p.wanted = append(p.wanted, sessions...)
 }
 
-// versions are those of some shards, each as of a position or later.
-type versions struct {
-	of map[readgate.ID]readgate.Position
-	at readgate.Position
-}
-
-// pack packs what the node's own writes show to be current. It asks replicas about the reads from before those, and then packs these too.
+// pack packs what the node knows to be current. It asks replicas about the other reads from before its writes, and then packs these too.
 func (p *packer) pack() {
 	p.mu.Lock()
 	wanted := p.wanted
 	p.wanted = nil
 	p.mu.Unlock()
 
-	known := versions{of: map[readgate.ID]readgate.Position{}}
-	var again, unknown []readgate.ID
+	// again says of each session whether it has been given a pack that may lack some reads.
+	again, unknown := map[readgate.ID]bool{}, map[readgate.ID]struct{}{}
 	for _, session := range wanted {
 		lacking := false
-		p.repack(session, versions{}, func(shard readgate.ID) {
-			if _, listed := known.of[shard]; !listed {
-				known.of[shard], unknown = 0, append(unknown, shard)
-			}
-			lacking = true
-		})
+		repacked := p.repack(session, false, func(shard readgate.ID) { unknown[shard], lacking = struct{}{}, true })
 		if lacking {
-			again = append(again, session)
+			again[session] = repacked
 		}
 	}
-	if again == nil {
+	if len(again) == 0 {
 		return
 	}
 	//sim:probe old reads checked for a pack
 	p.follower.RLock()
-	known.at = p.follower.after // so a replica that lags can answer
+	after := p.follower.after // so a replica that lags can answer
 	p.follower.RUnlock()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timing.AskTimeout)
 	defer cancel()
-	for i, version := range p.replicas.Versions(ctx, unknown, known.at) {
-		known.of[unknown[i]] = version
-	}
-	for _, session := range again {
-		p.repack(session, known, func(readgate.ID) {})
+	p.follower.olderVersions(ctx, p.replicas, slices.Collect(maps.Keys(unknown)), after, func() {})
+	for session, repacked := range again {
+		p.repack(session, repacked, func(readgate.ID) {})
 	}
 }
 
-// repack makes a session's new pack. It calls lacks for each read that is too old for the node's writes, and whose version is not known.
-func (p *packer) repack(session readgate.ID, known versions, lacks func(shard readgate.ID)) {
+// repack checks a session's pack. It makes a new one if it must or that is due, and reports whether it has tried. lacks is as in writes.isCurrent.
+func (p *packer) repack(session readgate.ID, must bool, lacks func(shard readgate.ID)) (tried bool) {
 	p.table.with(session, false, func(e *entry) {
 		w := &p.follower.writes
 		w.RLock()
 		defer w.RUnlock()
+		e.catchUp()
 		if e.packing, e.unchecked = false, false; w.buckets == nil || !e.hasPast {
 			return
 		}
-		if e.catchUp(); !w.check(&e.state) {
-			e.state.UnpackAll()
+		if tried = w.checkAfresh(&e.state, lacks) && (must || e.wantsNewPack()); tried {
+			e.state.Repack(w.through, func(shard readgate.ID, version, asOf readgate.Position) bool {
+				return w.isCurrent(shard, version, asOf, lacks)
+			})
 		}
-		e.state.Repack(w.through, func(shard readgate.ID, version, asOf readgate.Position) bool {
-			if asOf < w.after {
-				current, isKnown := known.of[shard]
-				if !isKnown {
-					lacks(shard)
-				}
-				//sim:plant old-read-packed-unchecked true 2
-				if isKnown && current <= version {
-					asOf = known.at
-				}
-			}
-			return version <= w.through && w.spares(event.HashOfShard(shard), asOf)
-		})
 		e.measure()
 	})
+	return tried
 }

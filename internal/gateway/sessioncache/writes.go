@@ -35,6 +35,8 @@ type writes struct {
 	// latest lists the writes after latestAfter, in order.
 	latest      []write
 	latestAfter readgate.Position
+	// older has about maxBuckets shards' versions at most, each as of after or later; see older.go.
+	older map[readgate.ID]readgate.Position
 }
 
 type write struct {
@@ -62,9 +64,11 @@ func (w *writes) add(told *sequencer.Writes) (n int, err error) {
 	if told.After > w.through {
 		//sim:probe gateway missed some writes
 		w.after, w.latestAfter, w.latest = told.After, told.After, w.latest[:0]
+		//sim:plant older-versions-outlast-a-gap skip
+		w.older = nil
 	}
 	if w.buckets == nil || told.Through >= w.base+1<<(64-hashBits) {
-		w.buckets, w.base = make([][slotsPerBucket]uint64, w.maxBuckets), told.Through
+		w.buckets, w.base, w.older = make([][slotsPerBucket]uint64, w.maxBuckets), told.Through, nil
 		w.after, w.through, w.latestAfter, w.latest, w.heard = told.Through, told.Through, told.Through, w.latest[:0], time.Now()
 		return 0, nil
 	}

@@ -219,6 +219,10 @@ var plants = map[string]int{
 	"written-read-stays-packed":       1, // a gateway leaves a read in its pack though it has heard of a write
 	"stale-read-packed":               1, // it packs a read that is stale already
 	"old-read-packed-unchecked":       1, // or one from before the writes that it has heard of, whatever the replicas say
+	"old-pack-keeps-stale-reads":      1, // it leaves such a read in a pack that it has
+	"fork-taken-for-checked":          1, // it takes a fork's copies to have been current at the fork
+	"older-versions-outlast-a-gap":    1, // it goes on using the replicas' answers after it has missed some writes
+	"old-answer-outlasts-a-gap":       1, // or one that was on its way then
 	"gap-in-writes-overlooked":        1, // it takes the writes that the leader no longer lists for none
 	"unheard-writes-ruled-out":        1, // it vouches for a read from before such a gap
 	"unchecked-pack-brought-up":       1, // or for a pack from before it

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/record"
+	"readgate/internal/verify/history"
 )
 
 // librarySize is more shards than a bucket of a gateway's writes has room for.
@@ -24,6 +25,9 @@ func (w *world) runScholar() {
 	for a.forget(); !w.stopping; {
 		if chance(0.03) {
 			a.via = pick(w.hosts...)
+		}
+		if chance(0.08) && a.scope == readgate.ScopeSession {
+			a.succeed()
 		}
 		for range pick(0, 1, 1, 3) {
 			a.fetch(volume())
@@ -47,6 +51,13 @@ func (w *world) runScholar() {
 			pick(a.forget, a.startAgain)()
 		}
 	}
+}
+
+// succeed has a fork of the scholar's session go on in its place.
+func (a *agent) succeed() {
+	parent := a.session
+	a.forget()
+	a.copyFrom("fork", history.Handoff{From: parent, All: true})
 }
 
 // revise has a new session rewrite one shard of the library.
