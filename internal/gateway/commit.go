@@ -108,7 +108,7 @@ func (g *Gateway) newCommit(request *CommitRequest) *commitParts {
 	w, in, f := &c.witness, &c.witness.intent, &c.facts
 	c.parking = parking{sharer: request.Sharer, waker: request.Waker}
 	w.init(g, request, &c.room)
-	w.sharer = &c.parking
+	w.sharer, w.parking = &c.parking, &c.parking
 	c.surveyor = surveyor{g: g, request: w, in: in, f: f}
 	c.maker.Begin(&g.makers, maker.Commit{Caller: &c.gatherer, Intent: in, Facts: f, OverDamage: request.OverDamage, AnyFormat: request.Session == RestoreSession})
 	c.rider.Rider = convoy.Rider{Station: &g.convoys, Caller: &c.gatherer, Intent: in, Facts: f, HungUp: request.HungUp}

@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/commit"
 	"readgate/internal/gateway/rollcall"
 )
 
@@ -22,14 +23,21 @@ import (
 // an answer, and when an answer was written. Package rollcall brings those here. A retry is then dated by its first copy, and
 // a notice or a take-back is logged before the commit.
 
-// consult comes before each judgement, since a new view may give new cause. It may take another view.
+// consult comes before each judgement, since a new view may give new cause. It may take another view, or park the commit.
 func (w *witness) consult(ctx context.Context) error {
 	if w.intent.Policy == judge.Force {
 		return nil
 	}
+	if w.asking != nil { // it has been parked
+		if err := w.hearOut(ctx); err != nil {
+			return err
+		}
+	}
 	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
-		if w.awaitsAcknowledgement() && !wait.For(ctx, timing.MaxDatingError/2) {
-			return ctx.Err()
+		if w.awaitsAcknowledgement() {
+			if w.goAlone(); !wait.For(ctx, timing.MaxDatingError/2) {
+				return ctx.Err()
+			}
 		}
 		//sim:probe commit asked the other nodes
 		if err := w.ask(ctx); err != nil {
@@ -72,9 +80,21 @@ func (w *witness) ask(ctx context.Context) (err error) {
 	if w.g.askCounts.add(&w.shortlist, event.ServerOf(w.g.Self)); w.shortlist.IsEmpty() {
 		//sim:probe commit asked nobody
 		w.found = w.g.roll.Skip(&w.shortlist)
-	} else if err := w.askShortlist(ctx); err != nil {
-		return err
+		return w.heed(ctx)
 	}
+	w.trail.End(trail.Session)
+	w.endSpanSoon()
+	w.asking = w.g.roll.Begin(new(w.inquiry()))
+	if waker := w.parking.untilWoken(); waker != nil {
+		//sim:probe commit was parked for its roll call
+		w.asking.Then(waker)
+		return commit.ErrParked
+	}
+	return w.hearOut(ctx)
+}
+
+// heed acts on the findings.
+func (w *witness) heed(ctx context.Context) error {
 	if err := w.logNotices(ctx); err != nil || !w.doubtsForgiven() {
 		return err
 	}
@@ -90,15 +110,16 @@ func (w *witness) inquiry() rollcall.Inquiry {
 	}
 }
 
-func (w *witness) askShortlist(ctx context.Context) (err error) {
-	w.trail.End(trail.Session)
-	defer w.trail.End(trail.RollCall)
-	w.beforeWaiting()
-	q := w.inquiry()
-	for {
-		if w.found, err = w.g.roll.AskFor(ctx, &q); err != nil {
+// hearOut takes the findings of the calls that are under way, and asks again until they will do.
+func (w *witness) hearOut(ctx context.Context) (err error) {
+	asking := w.asking
+	w.asking = nil
+	var q rollcall.Inquiry
+	for ; ; asking = w.g.roll.Begin(&q) {
+		if w.found, err = w.g.roll.Finish(ctx, asking, w.goAlone); err != nil {
 			return err
 		}
+		q = asking.Inquiry
 		if w.shortlist = q.Shortlist; w.widenShortlist() {
 			q.Shortlist = w.shortlist
 			continue
@@ -106,14 +127,18 @@ func (w *witness) askShortlist(ctx context.Context) (err error) {
 		w.found.Doubts = append(w.found.Doubts, w.keptCopies...)
 		if !w.doubtsForgiven() || !mayYetHaveWitness(ctx, w) {
 			break
-		} else if !wait.For(ctx, timing.MaxDatingError) {
+		} else if w.goAlone(); !wait.For(ctx, timing.MaxDatingError) {
 			return ctx.Err()
 		}
 	}
 	if w.found.Slow && !w.hasOutcome() {
-		return w.g.roll.Trace(ctx, q, w.asked, w.restsOn(), &w.found)
+		w.goAlone()
+		if err := w.g.roll.Trace(ctx, q, w.asked, w.restsOn(), &w.found); err != nil {
+			return err
+		}
 	}
-	return nil
+	w.trail.End(trail.RollCall)
+	return w.heed(ctx)
 }
 
 // awaitsLateAnswer is awaitsAnswer for a fetch that is recent only by its second record.
@@ -232,6 +257,7 @@ func (w *witness) logNotices(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
+	w.goAlone()
 	if err := w.g.Sequencer.SubmitAll(ctx, &ops, false); err != nil {
 		return err
 	}

@@ -22,9 +22,10 @@ import (
 // and asks the other nodes (elsewhere.go). It knows nothing of the shards' versions or content, and decides nothing.
 type witness struct {
 	keyed
-	trail  *trail.Trail
-	intent judge.Intent
-	room   *room
+	trail   *trail.Trail
+	intent  judge.Intent
+	room    *room
+	parking *parking
 
 	// These are a CommitRequest's Key, Unread, Source and MayBeRest.
 	clientKey string
@@ -37,8 +38,9 @@ type witness struct {
 	restoreFloor readgate.Position // as in a CommitRequest
 
 	// asked is when the other nodes last were, and found is what they know; see elsewhere.go.
-	asked time.Time
-	found rollcall.Findings
+	asked  time.Time
+	found  rollcall.Findings
+	asking *rollcall.Asking // is set while the commit is parked for that
 	// shortlist has those that it asked, and shortlistFits is set until its next view; see shortlist.go.
 	shortlist     rollcall.Shortlist
 	shortlistFits bool

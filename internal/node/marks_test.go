@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
@@ -56,12 +57,40 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 				if s.on(fetchAt, "agent get plan => v1 1"); c.isLate {
 					s.lose(rpc.Tally, other, anyNode)
 				}
-				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != c.want {
+				if got := s.questions(next, "agent put plan 2 key=k alone=never => accepted v5"); got != c.want {
 					s.t.Errorf("the commit sent %d questions, want %d", got, c.want)
 				}
 			})
 		})
 	}
+}
+
+func TestCommitsOfOneTickShareTheirQuestion(t *testing.T) {
+	const agents = 20
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		_, other, next := s.roles()
+		for i := range agents {
+			s.begin(other, fmt.Sprintf("owner%d put plan%[1]d 1", i))()
+			s.begin(other, fmt.Sprintf("agent%d get plan%[1]d", i))()
+		}
+		s.wantMarks(next)
+		s.Nodes[next].Gateway().SetTick(timing.MaxTick)
+		sent := s.measure(func() {
+			var answers []func() string
+			for i := range agents {
+				answers = append(answers, s.Go(fmt.Sprintf("agent%d put plan%[1]d 2 key=k alone=never node=%d", i, next)))
+				time.Sleep(timing.MaxTick / agents)
+			}
+			for _, answer := range answers {
+				if got := answer(); !strings.HasPrefix(got, "accepted") {
+					s.t.Errorf("a commit got %s", got)
+				}
+			}
+		})
+		if got := sent[rpc.RollCall].frames; got < 1 || got > 2 {
+			s.t.Errorf("the commits sent %d questions", got)
+		}
+	})
 }
 
 func TestCommitAsksOnlyTheLeaderAndANodeThatIsAway(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package commit is the loop that takes one commit to its answer: it gathers facts, decides, stages and submits.
 //
 // The rules are in package judge, and all that waits is behind the four interfaces here. So this is the whole of a commit's order of events.
-// The loop can stop where an Orderer would wait, and go on later on any goroutine. A commit that waits is then only a state.
+// The loop can stop where a Witness or an Orderer would wait, and go on later on any goroutine. A commit that waits is then only a state.
 package commit
 
 import (
@@ -19,6 +19,7 @@ import (
 // A Witness finds out which of its session's reads count for the commit, and whether its key has been used.
 type Witness interface {
 	// Testify puts that in the facts, with the cluster's rules. It holds a roll call first if other nodes may know more than the log.
+	// It may then fail with ErrParked, and is called again once that is over.
 	Testify(context.Context, *judge.Facts) error
 	// KeyIsUsed reports whether the key has an outcome, or had one that is no longer kept.
 	KeyIsUsed() bool

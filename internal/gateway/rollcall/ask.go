@@ -32,11 +32,10 @@ const (
 type call struct {
 	question
 	to     event.Server
-	oldest time.Time     // the earliest first byte of its commits
-	done   chan struct{} // closed once the fields below are final
-	// prompt ends once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
-	prompt    context.Context
-	endPrompt context.CancelFunc
+	oldest time.Time // the earliest first byte of its commits
+	done   end       // comes once the fields below are final
+	// prompt comes once the nodes that are usually prompt have answered, or have had timing.BriefRollCall to do so.
+	prompt end
 
 	mu             sync.Mutex
 	awaited        [paces]int
@@ -123,7 +122,7 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 	}
 	c := r.join(q, everyNode, true, nil)
 	select {
-	case <-c.done:
+	case <-c.done.come:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -131,56 +130,6 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 	defer c.mu.Unlock()
 	c.addTo(&found, q)
 	return found.Doubts, nil
-}
-
-// AskFor is Ask for a session's commit. It adds to the shortlist the nodes that a canvass has missed.
-func (r *Roll) AskFor(ctx context.Context, q *Inquiry) (found Findings, _ error) {
-	nodes := q.Shortlist.Nodes
-	if q.Shortlist.IsAll() {
-		nodes = []event.Server{everyNode}
-	}
-	calls := make([]*call, 0, 4)
-	for _, to := range nodes {
-		calls = append(calls, r.join(*q, to, false, nil))
-	}
-	if q.Shortlist.IsCanvass() {
-		//sim:probe commit had the leader canvass
-		c := r.join(*q, byCanvass, false, nil)
-		select {
-		case <-c.done:
-		case <-ctx.Done():
-			return found, ctx.Err()
-		}
-		missed, ok := r.heedCanvass(c.canvassed, &q.Shortlist)
-		for _, to := range missed {
-			calls = append(calls, r.join(*q, to, false, nil))
-		}
-		calls, found.Flagged = append(calls, c), !ok
-	}
-	for _, c := range calls {
-		var done <-chan struct{} = c.done
-		if q.Brief {
-			done = c.prompt.Done()
-		}
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return found, ctx.Err()
-		}
-	}
-	found.Doubts = r.table.Heard(time.Now(), q.Tags)
-	found.Since = max(q.Shortlist.since, r.knowsSince())
-	if self := event.ServerOf(r.self); !q.Shortlist.Asks(self, self) {
-		found.Servers = append(found.Servers, self) // which has nothing to take back
-	}
-	for _, c := range calls {
-		c.mu.Lock()
-		found.Missing, found.Silent = found.Missing || len(c.answered) < c.nodes, found.Silent || c.silent > 0
-		found.Slow, found.Since = found.Slow || len(c.answered)+c.silent < c.nodes, max(found.Since, c.since)
-		c.addTo(&found, *q)
-		c.mu.Unlock()
-	}
-	return found, nil
 }
 
 // addTo adds what the nodes have said of one inquiry. It requires c.mu.
@@ -236,15 +185,15 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 	}
 	c := calls.next
 	if c == nil {
-		c = &call{to: to, oldest: q.FirstByte, patient: patient, done: make(chan struct{}), heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
-		c.prompt, c.endPrompt = context.WithCancel(context.Background())
+		c = &call{to: to, oldest: q.FirstByte, patient: patient, heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		c.done.come, c.prompt.come = make(chan struct{}), make(chan struct{})
 		calls.next = c
 		at := calls.last.Add(gap)
 		if to != everyNode && to != byCanvass { // these take turns
 			at = time.Now().Add(max(0, time.Until(r.nextSingle)))
 			r.nextSingle = at.Add(callGap)
 		}
-		go r.start(calls, c, at)
+		go r.start(calls, c, r.lateInTick(at))
 	}
 	c.tags, c.sessions, c.fetches = append(c.tags, q.Tags...), append(c.sessions, q.Session), append(c.fetches, fetches...)
 	if q.FirstByte.Before(c.oldest) {
@@ -255,6 +204,19 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 		c.motion.flags = append(c.motion.flags, q.Shortlist.motion.flags...)
 	}
 	return c
+}
+
+// lateInTick puts the start of a call off until two thirds of a tick have passed. A busy node testifies only after its next
+// beat, and all beat together. So an earlier question would have its answer no sooner, and this way a tick's commits share one.
+func (r *Roll) lateInTick(at time.Time) time.Time {
+	tick := r.sequencer.Tick()
+	if tick == 0 {
+		return at
+	}
+	if now := time.Now(); at.Before(now) {
+		at = now
+	}
+	return at.Add((tick + tick*2/3 - time.Duration(at.UnixNano())%tick) % tick)
 }
 
 func (r *Roll) start(calls *queue, c *call, at time.Time) {
@@ -286,7 +248,9 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	began := time.Now()
 	brief := time.AfterFunc(timing.BriefRollCall, func() {
 		if time.Since(began) < timing.BriefRollCall+timing.MaxDatingError { // or this node has stalled itself
-			c.endPrompt()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.prompt.reach()
 		}
 	})
 	defer brief.Stop()
@@ -309,7 +273,7 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 		awaitGrace(heard)
 	}
 	c.take(r.self, own, r.table.Since(came), r.table.Since(came), prompt)
-	<-c.prompt.Done()
+	<-c.prompt.come
 }
 
 // grace is how long a call to one node lasts if that is not waited for. A call to all lasts up to so long anyway, and hears a node that is just back.
@@ -397,8 +361,8 @@ func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest tim
 		c.silent--
 	}
 	if c.awaited[expected]--; c.awaited[prompt] == 0 {
-		if c.endPrompt(); c.awaited[slow] == 0 {
-			close(c.done)
+		if c.prompt.reach(); c.awaited[slow] == 0 {
+			c.done.reach()
 		}
 	}
 }

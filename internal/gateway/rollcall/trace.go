@@ -46,7 +46,7 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 		}
 		select {
 		case <-heard:
-		case <-c.done:
+		case <-c.done.come:
 			over = true
 		case <-usual.C:
 			overdue = true

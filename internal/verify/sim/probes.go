@@ -39,6 +39,7 @@ var probes = []string{
 	"request left a batch of several",
 	"writes put off",
 	"commit was parked",
+	"commit was parked for its roll call",
 	"delivery proved",
 	"answer taken back",
 	"last write held up",
