@@ -28,8 +28,6 @@ const (
 	minGathered = 3
 	// A node that fills a batch within fullTick gains little by waiting longer, and its answers then come in larger bursts.
 	fullTick, fullGathered = 2 * time.Millisecond, 64
-	// A node with cores to spare takes quickTick if that still gathers a few. It saves a read 0.4 ms, for 8% more CPU.
-	quickTick, quickGathered = 500 * time.Microsecond, 8
 	// tickWindow spans an agent's cycle of reading and thinking.
 	tickWindow = time.Second
 )
@@ -74,12 +72,7 @@ func (t *Ticker) Tick() time.Duration {
 		return t.tick
 	}
 	t.window.Add(1)
-	requests, spare := t.requests.Swap(0), t.Spare()
-	tick := min(tickFor(requests, t.conns.Swap(0), elapsed), longestTick(t.Idle(), spare))
-	// The quick tick itself takes a quarter of a spare core, so it is kept down to fewer than it is begun at.
-	if time.Duration(requests)*quickTick >= quickGathered*elapsed && (spare > 1.85 || spare > 1.6 && t.tick == quickTick) {
-		tick = min(tick, quickTick)
-	}
+	tick := min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle(), t.Spare()))
 	t.began, t.tick = now, t.Agree(tick)
 	t.long.Store(t.tick > fullTick)
 	return t.tick

@@ -50,25 +50,3 @@ func TestTickIsShortWhileCoresAreIdle(t *testing.T) {
 		}
 	})
 }
-
-func TestABusyNodeWithCoresToSpareTakesTheQuickTick(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var spare float64
-		ticker := Ticker{Agree: func(tick time.Duration) time.Duration { return tick }, Idle: func() float64 { return 0.4 }, Spare: func() float64 { return spare }}
-		ticker.Tick()
-		for _, step := range []struct {
-			requests int
-			spare    float64
-			want     time.Duration
-		}{{27_000, 1.7, time.Millisecond}, {27_000, 2, quickTick}, {27_000, 1.7, quickTick}, {27_000, 1.5, 2 * time.Millisecond}, {9000, 2, time.Millisecond}} {
-			spare = step.spare
-			ticker.CountRequests(step.requests)
-			for range 1700 {
-				ticker.CountConn(new(Window))
-			}
-			if time.Sleep(tickWindow); ticker.Tick() != step.want {
-				t.Errorf("at %+v: got %v", step, ticker.Tick())
-			}
-		}
-	})
-}
