@@ -57,7 +57,7 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 				if s.on(fetchAt, "agent get plan => v1 1"); c.isLate {
 					s.lose(rpc.Tally, other, anyNode)
 				}
-				if got := s.questions(next, "agent put plan 2 key=k alone=never => accepted v5"); got != c.want {
+				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != c.want {
 					s.t.Errorf("the commit sent %d questions, want %d", got, c.want)
 				}
 			})
@@ -65,9 +65,9 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 	}
 }
 
-func TestCommitsOfOneTickShareTheirQuestion(t *testing.T) {
+func TestCommitsOfOneTickAreParkedForOneQuestion(t *testing.T) {
 	const agents = 20
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		_, other, next := s.roles()
 		for i := range agents {
 			s.begin(other, fmt.Sprintf("owner%d put plan%[1]d 1", i))()
