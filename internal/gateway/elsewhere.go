@@ -80,7 +80,7 @@ func (w *witness) ask(ctx context.Context) (err error) {
 	if w.g.askCounts.add(&w.shortlist, event.ServerOf(w.g.Self)); w.shortlist.IsEmpty() {
 		//sim:probe commit asked nobody
 		w.found = w.g.roll.Skip(&w.shortlist)
-		return w.heed(ctx)
+		return heedFindings(ctx, w)
 	}
 	w.trail.End(trail.Session)
 	w.endSpanSoon()
@@ -93,8 +93,8 @@ func (w *witness) ask(ctx context.Context) (err error) {
 	return w.hearOut(ctx)
 }
 
-// heed acts on the findings.
-func (w *witness) heed(ctx context.Context) error {
+// heedFindings logs what the other nodes have yet to, and takes a new view if that or their silence calls for one.
+func heedFindings(ctx context.Context, w *witness) error {
 	if err := w.logNotices(ctx); err != nil || !w.doubtsForgiven() {
 		return err
 	}
@@ -138,7 +138,7 @@ func (w *witness) hearOut(ctx context.Context) (err error) {
 		}
 	}
 	w.trail.End(trail.RollCall)
-	return w.heed(ctx)
+	return heedFindings(ctx, w)
 }
 
 // awaitsLateAnswer is awaitsAnswer for a fetch that is recent only by its second record.
