@@ -122,6 +122,20 @@ func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
 	}
 }
 
+func TestAJWTThatFitsTwoSessionsOfOneHolderIsRefused(t *testing.T) {
+	t.Parallel()
+	i, s := newIssuer(t), access.NewStore(new(cluster), "")
+	for audience, session := range map[string]string{"gate": "", "tasks": "task"} {
+		if _, err := s.Trust(t.Context(), access.Grant{Holder: "planners", Write: []string{""}, Session: session}, i.trusted(audience, "sub", "*")); err != nil {
+			t.Fatal(err)
+		}
+		if g := wantJWT(t, s, i.sign(claims{"aud": audience}), "planners"); g == nil || g.Session != session {
+			t.Errorf("a JWT for %s got %+v", audience, g)
+		}
+	}
+	wantJWT(t, s, i.sign(claims{"aud": []string{"gate", "tasks"}}), "two holders or sessions")
+}
+
 func TestAJWTEndsWithItsExpiryOrItsTrust(t *testing.T) {
 	t.Parallel()
 	i, s := newIssuer(t), access.NewStore(new(cluster), "")
