@@ -97,6 +97,7 @@ func New(cfg Config) *Gateway {
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	g.sessions = sessioncache.New(sessioncache.Config{
 		Replicas: cfg.Partitions, AtHand: g.atHand, Floor: cfg.floor, Writes: cfg.writesAfter, ShortBytes: cfg.ViewBytes, LongBytes: cfg.LongViewBytes,
+		Term: func() uint64 { leader, _ := cfg.Directory.Leader(); return leader.Term },
 	})
 	cfg.Sequencer.Watch(g.sessions)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)

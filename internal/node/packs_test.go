@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/record"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
@@ -85,6 +86,20 @@ func TestAPackOutlastsItsLeader(t *testing.T) {
 		sent := s.measure(func() { s.on(home, "agent put plan 1 key=a => accepted v2") })
 		if sent[rpc.Versions].frames+sent[rpc.Pasts].frames > 0 || sent[rpc.View].bytes > 500 {
 			s.t.Errorf("it sent %v", sent)
+		}
+	})
+}
+
+func TestAPackTakesOneRoundAtANewLeader(t *testing.T) {
+	onPacked(t, func(s *stage, home, heir int) {
+		rounds := func(line string) int {
+			s.Run("sleep 1s")
+			return s.measure(func() { s.on(home, line) })[rpc.Submission].frames
+		}
+		usual := rounds("agent put plan 1 key=a => accepted v2")
+		s.must(s.Nodes[home].MoveLead(s.t.Context(), cluster.NodeID(heir)))
+		if first := rounds("agent put plan 2 key=b => accepted v3"); first > usual {
+			s.t.Errorf("it took %d rounds, and %d before", first, usual)
 		}
 	})
 }

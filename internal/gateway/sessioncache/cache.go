@@ -64,6 +64,8 @@ type Config struct {
 	Floor func() readgate.Position
 	// Writes asks the sequencer for those after a position.
 	Writes func(ctx context.Context, after readgate.Position) (*sequencer.Writes, error)
+	// Term returns the leader's.
+	Term func() uint64
 	// The cache takes about ShortBytes at most for sessions with few reads, and LongBytes for the others. Most
 	// of the former have ended, and with one budget they would take all of it.
 	ShortBytes, LongBytes int64
@@ -75,7 +77,7 @@ func New(cfg Config) *Cache {
 	c := &Cache{atHand: cfg.AtHand, floor: cfg.Floor}
 	c.table.init(cfg.ShortBytes, cfg.LongBytes)
 	c.follower.ask, c.follower.maxBuckets = cfg.Writes, int(max(1, cfg.LongBytes/writesShare/bytesPerWriteBucket))
-	c.follower.asking = make(chan struct{}, 1)
+	c.follower.asking, c.follower.term = make(chan struct{}, 1), cfg.Term
 	c.packer = packer{replicas: cfg.Replicas, table: &c.table, follower: &c.follower}
 	c.fetcher = fetcher{replicas: cfg.Replicas, table: &c.table, packer: &c.packer}
 	return c
@@ -182,7 +184,7 @@ func (e *entry) fill(q *replica.ViewRequest, at readgate.Position, f *follower) 
 	}
 	if v.Late = e.state.LateFetches(); mayStayPacked {
 		//sim:probe commit judged with a pack
-		v.Packed.Kept = e.keptPack == v.Packed.ID
+		v.Packed.Kept = e.keptPack == v.Packed.ID && e.keptIn == f.term()
 	} else {
 		v.Unpack()
 	}
@@ -210,7 +212,7 @@ func (e *entry) checkPack(writes []readgate.Write, f *follower) bool {
 func (c *Cache) NoteKept(session readgate.ID, p *session.Packed) {
 	c.table.with(session, false, func(e *entry) {
 		if e.keptPack = 0; p.Kept {
-			e.keptPack = p.ID
+			e.keptPack, e.keptIn = p.ID, c.follower.term()
 		}
 	})
 }

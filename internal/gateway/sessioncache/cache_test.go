@@ -32,7 +32,8 @@ func (r *replicas) EmptyPast(replica.PastRequest) (replica.Past, bool) { return 
 func (*replicas) AskIfEmpty(readgate.ID, func(*replica.Past)) {}
 
 func (r *replicas) cache(budgetBytes int64) *Cache {
-	return New(Config{Replicas: r, AtHand: r, Floor: func() readgate.Position { return 0 }, Writes: r.writesAfter, ShortBytes: budgetBytes, LongBytes: budgetBytes})
+	return New(Config{Replicas: r, AtHand: r, Floor: func() readgate.Position { return 0 }, Writes: r.writesAfter,
+		Term: func() uint64 { return 1 }, ShortBytes: budgetBytes, LongBytes: budgetBytes})
 }
 
 func viewOf(c *Cache, id, key readgate.ID) *replica.View {

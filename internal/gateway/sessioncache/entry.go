@@ -39,8 +39,8 @@ type entry struct {
 	pastCame time.Time
 	state    session.Compact
 	baseline *record.Baseline // or nil
-	// keptPack is the ID of the pack whose hashes the sequencer keeps, or 0.
-	keptPack uint64
+	// keptPack is the ID of the pack whose hashes the sequencer of the term keptIn keeps, or 0.
+	keptPack, keptIn uint64
 	// unchecked is set if the pack was last checked before the writes that the gateway has heard of, or never.
 	unchecked bool
 }

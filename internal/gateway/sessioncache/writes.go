@@ -164,7 +164,8 @@ const (
 // A follower keeps its writes up to date for as long as they are needed.
 type follower struct {
 	writes
-	ask func(ctx context.Context, after readgate.Position) (*sequencer.Writes, error)
+	ask  func(ctx context.Context, after readgate.Position) (*sequencer.Writes, error)
+	term func() uint64
 	// asking has an element while a question is on its way.
 	asking          chan struct{}
 	needed, running atomic.Bool
