@@ -20,6 +20,7 @@ const (
 
 // tick drives a leader's Raft, and counts down to a follower's standing for election.
 func (m *member) tick() {
+	m.reviewHaste()
 	if m.raft.BasicStatus().RaftState == raft.StateLeader {
 		m.tickRaft()
 		m.lastLed = time.Now()
@@ -33,11 +34,11 @@ func (m *member) tick() {
 	}
 	switch lead, early := cluster.MemberID(m.raft.BasicStatus().Lead), m.vigil.givesUp(time.Now(), m.lastLed); {
 	case lead == 0:
-	case time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick:
+	case time.Since(m.lastLed) > lease:
 		m.standIn += m.forget(lead)
 	case early:
 		//sim:probe punctual leader given up early
-		m.standIn = 1 + timing.TimeoutTicks - timing.LeaseTicks + m.forget(lead) // by when the others have given it up too
+		m.standIn = 1 + timing.TimeoutTicks - timing.LeaseTicks + m.giveUpEarly(lead) // by when the others have given it up too
 	}
 	if m.storingVote() {
 		return // the election has not had its time
@@ -75,7 +76,7 @@ func (m *member) receive(msg *pb.Message) {
 	switch status := m.raft.BasicStatus(); {
 	case msg.GetFrom() == uint64(m.memberID) && status.GetTerm() == before.GetTerm():
 	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
-		m.vigil.hear(time.Now(), m.lastLed)
+		m.vigil.hear(time.Now(), m.lastLed, status.GetTerm())
 		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timing.TimeoutTicks
 	case status.GetTerm() > before.GetTerm():
 		m.election = status.GetTerm()

@@ -73,7 +73,7 @@ func newMember(p *Peer) (*member, error) {
 // leader returns the member ID that this member follows, or 0.
 func (m *member) leader() cluster.MemberID {
 	status := m.raft.BasicStatus()
-	if status.RaftState != raft.StateLeader && time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick {
+	if status.RaftState != raft.StateLeader && time.Since(m.lastLed) > lease {
 		return 0
 	}
 	return cluster.MemberID(status.Lead)
@@ -128,6 +128,9 @@ func (p *Peer) onRaft(from string, e *envelope) {
 			return // its consent would leave just as it wins, and depose it
 		}
 		if msg.GetTerm() > m.raft.BasicStatus().GetTerm() {
+			if lead := m.leader(); lead != 0 && lead != m.memberID && m.vigil.agrees(time.Now(), m.lastLed, timing.PunctualGap) {
+				m.standIn = 1 + m.giveUpEarly(lead)
+			}
 			m.makeWay(msg)
 			m.onLost(from) // a leader that stands for election has stepped down
 		}

@@ -4,21 +4,36 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 )
 
 // A vigil lets a follower give up early on a leader that has always been punctual. An election costs agents about 30 ms, and a
 // silent leader's whole lease ten times that. On a busy or distant cluster gaps are usual, so there it waits for the lease.
-// It is wrong at most once in timing.PunctualFor, and an election needs a majority to be wrong at once. See journal/elections.md.
+//
+// One follower that has kept watch is enough. Another, which may only just have come back, agrees unless it has itself seen the leader late.
+// If the leader turns out only to have stalled, leaders get their whole lease for timing.HastyFor. See journal/elections.md.
 type vigil struct {
 	ticked time.Time
-	upset  time.Time // when the leader was last late, or the follower itself was
+	term   uint64    // of the last word
+	upset  time.Time // when the leader was last late or away, or the follower itself was
+	late   time.Time // when the leader was last late, within its lease
+	hasty  time.Time // when it last gave one up that would have kept its lease
+
+	// givenUp was last heard as a leader at lastLed, which is zero once that has been reviewed.
+	givenUp cluster.NodeID
+	lastLed time.Time
 }
 
+const lease = timing.LeaseTicks * timing.RaftTick
+
 // hear is told of each word from a leader, and of when the one before came.
-func (v *vigil) hear(now, before time.Time) {
-	if now.Sub(before) > timing.PunctualGap {
-		v.upset = now
+func (v *vigil) hear(now, before time.Time, term uint64) {
+	if gap := now.Sub(before); gap > timing.PunctualGap {
+		if v.upset = now; term == v.term && gap < lease {
+			v.late = now
+		}
 	}
+	v.term = term
 }
 
 // givesUp is called on each tick.
@@ -27,5 +42,26 @@ func (v *vigil) givesUp(now, lastLed time.Time) bool {
 		v.upset = now
 	}
 	v.ticked = now
-	return now.Sub(lastLed) > timing.PunctualLease && now.Sub(v.upset) > timing.PunctualFor
+	return v.agrees(now, lastLed, timing.PunctualLease) && now.Sub(v.upset) > timing.PunctualFor
+}
+
+// agrees reports whether the leader has been silent for some time, and nothing shows that to be usual.
+func (v *vigil) agrees(now, lastLed time.Time, silence time.Duration) bool {
+	return now.Sub(lastLed) > silence && now.Sub(v.late) > timing.PunctualFor && now.Sub(v.hasty) > timing.HastyFor
+}
+
+// giveUpEarly returns the ticks to leave to those who stand first.
+func (m *member) giveUpEarly(lead cluster.MemberID) int {
+	m.vigil.givenUp, m.vigil.lastLed = lead.Node(), m.lastLed
+	return m.forget(lead)
+}
+
+// reviewHaste looks, when the lease of a leader that was given up would have ended, whether that has spoken and yet lost the lead.
+func (m *member) reviewHaste() {
+	if v := &m.vigil; !v.lastLed.IsZero() && time.Since(v.lastLed) > lease {
+		if m.hosts.Last(v.givenUp).At.Sub(v.lastLed) > timing.PunctualGap && (m.leader() == 0 || m.leader().Node() != v.givenUp) {
+			v.hasty = time.Now()
+		}
+		v.lastLed = time.Time{}
+	}
 }

@@ -160,6 +160,40 @@ func TestPunctualLeaderIsReplacedEarly(t *testing.T) {
 	})
 }
 
+func TestPunctualLeaderIsReplacedEarlyThoughAFollowerHasJustComeBack(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, away, _ := s.roles()
+		for range 4 {
+			s.Net.Pause(nodetest.Address(away))
+			time.Sleep(4 * time.Second)
+			s.Net.Resume(nodetest.Address(away))
+			time.Sleep(time.Second)
+			away = s.Leader()
+			if wait := s.longestWait(away, func() { s.Net.Pause(nodetest.Address(away)) }); wait > 250*time.Millisecond {
+				s.t.Errorf("a request took %v", wait)
+			}
+		}
+		s.Net.Resume(nodetest.Address(away))
+	})
+}
+
+func TestBriefStallsOfEveryLeaderCostOneElection(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		term := s.Nodes[s.Leader()].Status().Term
+		for range 10 {
+			time.Sleep(6 * time.Second)
+			leader := nodetest.Address(s.Leader())
+			s.Net.Pause(leader)
+			time.Sleep(170 * time.Millisecond)
+			s.Net.Resume(leader)
+		}
+		time.Sleep(time.Second)
+		if elections := s.Nodes[s.Leader()].Status().Term - term; elections > 1 {
+			s.t.Errorf("there were %d elections", elections)
+		}
+	})
+}
+
 // Its first gap is too short for an election, and shows that the longer ones are usual.
 func TestLeaderWhoseGapsAreUsualKeepsItsLease(t *testing.T) {
 	stall := func(s *stage, node int, d time.Duration) {

@@ -125,6 +125,8 @@ const (
 	PunctualGap   = (HeartbeatTicks + 3) * RaftTick
 	PunctualLease = (2*HeartbeatTicks - 1) * RaftTick
 	PunctualFor   = 3 * time.Second
+	// HastyFor is how long it does not, after that has deposed a leader which had only stalled.
+	HastyFor = 5 * time.Minute
 )
 
 // Who is alive.
