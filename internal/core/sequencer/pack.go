@@ -92,14 +92,14 @@ func (s *Sequencer) checkPack(c *evidence) (proved, kept bool) {
 	}
 	hashes, kept := s.packs.hashesOf(c.session.tag.Head, c.pack)
 	prefetch.Slice(hashes)
-	return len(hashes) > 0 && s.recent.spares(c.pack.Since, func(w *recentWrite) bool {
-		i, found := hashes.Find(event.HashOfHead(w.shard.Head))
-		//sim:plant unchecked-pack false
-		if found {
-			_, excepted := slices.BinarySearch(c.pack.Except, uint16(i))
-			return !excepted
-		}
-		return false
+	written := s.recent.countAfter(c.pack.Since)
+	if len(hashes) == 0 || c.pack.Since < s.recent.horizon || written > maxWritesToTest {
+		return false, kept
+	}
+	//sim:plant unchecked-pack insert written = 0
+	return written == 0 || !s.recent.hashed.anyIn(hashes, written, func(i int) bool {
+		_, excepted := slices.BinarySearch(c.pack.Except, uint16(i))
+		return !excepted
 	}), kept
 }
 

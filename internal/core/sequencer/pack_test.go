@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -9,10 +12,12 @@ import (
 	"readgate/internal/core/event"
 )
 
-func packOf(since readgate.Position, shards int) *Pack {
+func packOf(since readgate.Position, shards int) *Pack { return packFrom(since, 0, shards) }
+
+func packFrom(since readgate.Position, first, shards int) *Pack {
 	p, hashes := &Pack{Since: since, ID: uint64(shards)}, []event.ShardHash{}
 	for n := range shards {
-		hashes = append(hashes, event.HashOfShard(id(n)))
+		hashes = append(hashes, event.HashOfShard(id(first+n)))
 	}
 	for _, h := range slices.Sorted(slices.Values(hashes)) {
 		p.Hashes = p.Hashes.Append(h)
@@ -41,6 +46,29 @@ func TestAPackIsSentBackOnlyIfItWasWrittenSince(t *testing.T) {
 		if p.Since, p.Except = p.Since+1, nil; claimPack(t, s, 0, p).Status != Placed {
 			t.Fatalf("shard %d counted, though it was written before the claim", n)
 		}
+	}
+}
+
+func TestAPackMeetsEveryWriteHoweverManyHaveFollowed(t *testing.T) {
+	const shards = 200_000
+	s, random := openSequencer(1<<20), rand.New(rand.NewPCG(1, 2))
+	s.recent.hashed = &hashedWrites{count: math.MaxUint32 - 50_000}
+	written, outcomes := make([]readgate.Position, shards), map[bool]int{}
+	for n := range 100_000 {
+		shard := random.IntN(shards)
+		writeShard(t, s, shard)
+		if written[shard] = s.Position(); n%20 != 0 {
+			continue
+		}
+		age, size := min(n, random.IntN(2<<random.IntN(16))), 1+random.IntN(2<<random.IntN(10))
+		first, since := random.IntN(shards-size), s.Position()-readgate.Position(age)
+		want := age <= maxWritesToTest && slices.Max(written[first:first+size]) <= since
+		if outcomes[want]++; (claimPack(t, s, n, packFrom(since, first, size)).Status == Placed) != want {
+			t.Fatalf("%d reads, %d writes ago: want placed to be %t", size, age, want)
+		}
+	}
+	if outcomes[true] < 500 || outcomes[false] < 500 {
+		t.Error(outcomes)
 	}
 }
 
@@ -115,21 +143,24 @@ func TestALongThinkOutlastsTheWindowOfKeys(t *testing.T) {
 	}
 }
 
-// BenchmarkPack times the leader's decoding and checking of 1,000 reads whose hashes it keeps among many, 100 writes after the gateway's own check.
+// BenchmarkPack times the leader's decoding and checking of 1,000 reads whose hashes it keeps among many, some writes after the gateway's own check.
 func BenchmarkPack(b *testing.B) {
-	s := openSequencer(1 << 22)
-	p, all := packOf(0, 1000), make([]*Split, 12_000)
-	for session := range all {
-		claimPack(b, s, session, p)
-		all[session] = splitOf(&Op{Commit: &Commit{Session: Check{Subject: id(session)}, Fenced: true, Pack: &Pack{ID: p.ID}}})
-	}
-	for n := range 100 {
-		writeShard(b, s, 1000+n)
-	}
-	for i := 0; b.Loop(); i++ {
-		ops := all[i*7919%len(all)]
-		if r := resultsOf(b, ops, s.Order(decode(ops), false))[0]; r.Status != Placed {
-			b.Fatal(r)
-		}
+	for _, writes := range []int{30, 100, 1000, 8000} {
+		b.Run(fmt.Sprint(writes), func(b *testing.B) {
+			s := openSequencer(1 << 22)
+			all := make([]*Split, 12_000)
+			for session := range all {
+				p := packFrom(0, writes+session%100*1000, 1000)
+				claimPack(b, s, session, p)
+				all[session] = splitOf(&Op{Commit: &Commit{Session: Check{Subject: id(session)}, Fenced: true, Pack: &Pack{ID: p.ID}}})
+			}
+			for n := range writes {
+				writeShard(b, s, n)
+			}
+			for i := 0; b.Loop(); i++ {
+				ops := all[i*7919%len(all)]
+				resultsOf(b, ops, s.Order(decode(ops), false))
+			}
+		})
 	}
 }

@@ -78,15 +78,12 @@ func (s *ReadSet) Fields(c *wire.Codec) {
 // proves reports whether the list shows a claim to be true. False means that it is false or that the list cannot tell.
 func (r *recentWrites) proves(s *ReadSet) bool {
 	//sim:plant unchecked-read-set insert return s.Since >= r.horizon
-	return r.spares(s.Since, func(w *recentWrite) bool { return s.mayHave(w.shard) })
-}
-
-// spares reports whether the list shows that no write since a position matches.
-func (r *recentWrites) spares(since readgate.Position, matches func(*recentWrite) bool) bool {
-	proved, tested := since >= r.horizon, 0
-	r.after(since, func(_ *writeBlock, w *recentWrite) bool {
-		tested++
-		proved = proved && tested <= maxWritesToTest && !matches(w)
+	if s.Since < r.horizon || r.countAfter(s.Since) > maxWritesToTest {
+		return false
+	}
+	proved := true
+	r.after(s.Since, func(_ *writeBlock, w *recentWrite) bool {
+		proved = !s.mayHave(w.shard)
 		return proved
 	})
 	return proved

@@ -15,11 +15,13 @@ type recentWrites struct {
 	maxBlocks int
 	horizon   readgate.Position
 	needless  readgate.Position // as in a window
+	hashed    *hashedWrites     // nil until the first write
 }
 
 // A writeBlock is some consecutive writes. Blocks are used again, so a full list allocates nothing.
 type writeBlock struct {
 	first, last readgate.Position
+	before      uint32 // how many writes came before its first, as hashedWrites counts
 	writes      []recentWrite
 	names       []byte
 }
@@ -61,9 +63,14 @@ func (b *writeBlock) full() bool {
 
 // add notes a revision.
 func (r *recentWrites) add(m *mark, at readgate.Position) {
+	if r.hashed == nil {
+		r.hashed = new(hashedWrites)
+	}
 	if len(r.blocks) == 0 || r.blocks[len(r.blocks)-1].full() {
 		r.blocks = append(r.blocks, r.emptyBlock(at))
+		r.blocks[len(r.blocks)-1].before = r.hashed.count
 	}
+	r.hashed.add(event.HashOfHead(m.owner.Head))
 	b := &r.blocks[len(r.blocks)-1]
 	b.last = at
 	b.writes, b.names = append(b.writes, recentWrite{m.owner, at, len(b.names)}), append(b.names, m.names...)
@@ -78,9 +85,23 @@ func (r *recentWrites) emptyBlock(first readgate.Position) writeBlock {
 	return writeBlock{first: first, writes: b.writes[:0], names: b.names[:0]}
 }
 
+// blockAfter returns the index of the first block that has a write after a position, or else the number of blocks.
+func (r *recentWrites) blockAfter(position readgate.Position) int {
+	return sort.Search(len(r.blocks), func(n int) bool { return r.blocks[n].last > position })
+}
+
+// countAfter returns the number of listed writes after a position.
+func (r *recentWrites) countAfter(position readgate.Position) uint32 {
+	n := r.blockAfter(position)
+	if n == len(r.blocks) {
+		return 0
+	}
+	return r.hashed.count - r.blocks[n].before - uint32(r.blocks[n].after(position))
+}
+
 // after calls visit for the listed writes after a position, in order, until it returns false.
 func (r *recentWrites) after(position readgate.Position, visit func(*writeBlock, *recentWrite) bool) {
-	for n := sort.Search(len(r.blocks), func(n int) bool { return r.blocks[n].last > position }); n < len(r.blocks); n++ {
+	for n := r.blockAfter(position); n < len(r.blocks); n++ {
 		b := &r.blocks[n]
 		for i := b.after(position); i < len(b.writes); i++ {
 			if !visit(b, &b.writes[i]) {
