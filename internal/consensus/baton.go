@@ -32,7 +32,10 @@ type baton struct {
 	free   chan struct{} // holds it while nobody does
 	wanted atomic.Bool   // work has been queued since the last step began
 	wake   chan struct{} // for the peer's own goroutine
-	broken bool          // Raft has panicked, and makes no more steps
+	ticked chan struct{} // the same
+	// pulses counts the ticks in which the process ran. A peer that is busy makes one step for several.
+	pulses atomic.Int64
+	broken bool // Raft has panicked, and makes no more steps
 }
 
 // pass leaves the next step to the peer's own goroutine.
@@ -68,17 +71,30 @@ func (p *Peer) drive() {
 	}
 }
 
-// run is the peer's own goroutine.
-func (p *Peer) run(ctx context.Context) {
+// pulse never waits for the baton. So it misses a tick only if the process does not run, and not for a long step.
+func (b *baton) pulse(ctx context.Context) {
 	ticker := time.NewTicker(timing.RaftTick)
 	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			b.pulses.Add(1)
+			signal(b.ticked)
+		}
+	}
+}
+
+// run is the peer's own goroutine.
+func (p *Peer) run(ctx context.Context) {
 	for ticked := false; ctx.Err() == nil; <-p.baton.free {
 		p.stepAndRelease(ticked)
 		select {
 		case <-ctx.Done():
 		case <-p.baton.wake:
 			ticked = false
-		case <-ticker.C:
+		case <-p.baton.ticked:
 			ticked = true
 		}
 	}

@@ -42,7 +42,7 @@ func BenchmarkAttempts(b *testing.B) {
 			batches[i] = append(batches[i], someAttempts(attemptsPerBatch))
 		}
 	}
-	before, _ := clients[0].directory.Leader()
+	before, _ := clients[0].peer.Directory.Leader()
 	var attempts, waited atomic.Int64
 	var running sync.WaitGroup
 	b.ReportAllocs()
@@ -67,7 +67,7 @@ func BenchmarkAttempts(b *testing.B) {
 	}
 	running.Wait()
 	b.StopTimer()
-	if after, _ := clients[0].directory.Leader(); after != before {
+	if after, _ := clients[0].peer.Directory.Leader(); after != before {
 		b.Error("the load caused an election")
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "attempts/s")
@@ -104,7 +104,7 @@ func someAttempts(attempts int) *submit.Ops {
 
 type benchNode struct {
 	*submit.Client
-	directory *cluster.Directory
+	peer *Peer
 }
 
 // startNodes starts a cluster whose nodes have only a peer and a client, and returns the clients once it has a leader.
@@ -124,7 +124,7 @@ func startNodes(b *testing.B, count int) (clients []benchNode) {
 	for i, self := range nodes {
 		self.MemberID, self.Incarnation = 0, 1
 		network := transport.NewTCP(listeners[i], transport.Config{ClusterID: "bench", Address: self.Address, TLS: func() *tls.Config { return security }})
-		clients = append(clients, startNode(b, self, genesis, rpc.New(self.Address, network)))
+		clients = append(clients, startNode(b, vfs.Default, self, genesis, rpc.New(self.Address, network)))
 	}
 	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
 	defer cancel()
@@ -136,9 +136,9 @@ func startNodes(b *testing.B, count int) (clients []benchNode) {
 	return clients
 }
 
-func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *rpc.Endpoint) benchNode {
+func startNode(b testing.TB, disk vfs.FS, self cluster.Node, genesis *cluster.Map, endpoint *rpc.Endpoint) benchNode {
 	logger, fatal := slog.New(slog.DiscardHandler), func(err error) { b.Error(err) }
-	log, err := raftlog.Open(pebbledb.Env{FS: vfs.Default, Dir: b.TempDir(), Logger: logger, Fatal: fatal}, 128<<20)
+	log, err := raftlog.Open(pebbledb.Env{FS: disk, Dir: b.TempDir(), Logger: logger, Fatal: fatal}, 128<<20)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -170,7 +170,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 			b.Error(err)
 		}
 	})
-	return benchNode{client, directory}
+	return benchNode{client, peer}
 }
 
 func newSecurity(b *testing.B) *tls.Config {

@@ -129,6 +129,8 @@ type Peer struct {
 	heard    event.SentSets   // since it last led
 	retiring bool             // it is shutting down and will not stand for election
 	ticks    int
+	// reportAfter is the count of pulses after which its next heartbeat is due.
+	reportAfter int64
 
 	strays, refusals, obstacles, divergences rate.Sometimes // for the log
 }
@@ -168,7 +170,7 @@ func NewPeer(cfg Config) *Peer {
 		refusals: rate.Sometimes{Interval: time.Minute}, obstacles: rate.Sometimes{Interval: time.Minute},
 		strays: rate.Sometimes{Interval: time.Minute}, divergences: rate.Sometimes{Interval: time.Minute},
 	}
-	p.baton.free, p.baton.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.baton.free, p.baton.wake, p.baton.ticked = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	p.stops = stops{heard: map[cluster.NodeID]time.Time{}, answers: map[cluster.NodeID]heard{}}
 	p.founder.offers = map[cluster.NodeID]*cluster.Report{}
 	p.silent.Store(new([]cluster.NodeID))
@@ -209,6 +211,7 @@ func (p *Peer) Start() {
 	p.beginSearch()
 	p.answerer = &answerer{rpc: p.RPC, batches: make(chan []*parcel, maxBatchesUnanswered), stopped: ctx.Done()}
 	p.goroutines.Go(func() { p.answerer.run(ctx) })
+	p.goroutines.Go(func() { p.baton.pulse(ctx) })
 	p.goroutines.Go(func() { p.run(ctx) })
 }
 
@@ -219,7 +222,8 @@ func (p *Peer) Stop() {
 }
 
 func (p *Peer) tick() {
-	if p.ticks%timing.ReportTicks == 0 || p.meter.Overdue() {
+	if pulses := p.baton.pulses.Load(); pulses > p.reportAfter || p.meter.Overdue() {
+		p.reportAfter = (pulses + timing.ReportTicks - 1) / timing.ReportTicks * timing.ReportTicks
 		leader, _ := p.Directory.Leader()
 		p.board.Review(leader.Node, p.Logger)
 		p.sendHeartbeats()
