@@ -90,7 +90,7 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 		limit := b.scales[kind].limit(scores, maxUsual[kind])
 		for node, score := range scores {
 			b.worst[node] = max(b.worst[node], score)
-			if s := &b.scales[kind]; score >= Late/2 && now.Sub(s.logged) > logScoresEvery {
+			if s := &b.scales[kind]; score >= Late/2 && b.slow[node].last.IsZero() && now.Sub(s.logged) > logScoresEvery {
 				s.logged = now
 				log.Info("some nodes are late", "kind", kindNames[kind], "limit", limit, "scores", scores)
 			}
