@@ -13,7 +13,7 @@ And the smallest limit on work, 8 MiB, is half a second of work for a third of a
   but then an agent that thinks holds one, and no timeout suits both 20 ms and 30 s of thought. What is bounded is still the work in progress, and a place only says who goes first.
 - **The oldest attempt first.** Thinkers come back in waves, which no limit at the start can foresee. An order by age finishes some attempts quickly, where an order by arrival slows all of them.
 - **A gate** holds newcomers until their deadlines. A refusal costs about 28 µs, and an agent is back a second later, so a quick refusal is the dear one. Real nodes refuse about 3,000 a second where they refused 6,000.
-- **Nodes tell each other of places,** but only those that have asked, because newcomers wait there. News that comes late moves a waiting request forward.
+- **Nodes tell each other of places,** but only those that have asked, because newcomers wait there. News that comes late moves a waiting request forward. Each node at first sent up to 1,000 messages of news a second, which on [120 servers](a-million-sessions.md) made 90,000 in all, just when packets were short. The gap now grows with the square of the nodes: it is the same up to 12, and 1.4 s at 120.
 - **A window** fits the work in progress to the node's speed.
 
 A commit's waiting used to be reviewed after 0.7 s, by its position in the queue. That went, with the overdue rule, the second estimate of speed in each line, the check before a commit's body was read, and each waiter's timer.

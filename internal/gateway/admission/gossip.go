@@ -15,13 +15,20 @@ import (
 // News that is late or lost makes a request wait longer, and does no other harm.
 
 const (
-	// A node asks again after askEvery, and is told for askLasts.
-	askEvery, askLasts = 500 * time.Millisecond, 2 * time.Second
-	// Changes gather for minNewsGap, or for newsGapPerPeer times the nodes that have asked.
-	minNewsGap, newsGapPerPeer = 5 * time.Millisecond, time.Millisecond
+	// A node is told for as long as it would take to ask so many times.
+	asksToLapse = 4
 	// maxChanges is the most that one message has. Further ones are dropped.
 	maxChanges = 1 << 14
 )
+
+// newsGap is how long changes gather for some number of nodes. When all of a large cluster is overloaded, all ask,
+// and packets are what it lacks. So up to 140 nodes, all together send at most 10,000 messages of news a second.
+func newsGap(nodes int) time.Duration {
+	return min(max(5*time.Millisecond, time.Duration(nodes*nodes)*100*time.Microsecond), 2*time.Second)
+}
+
+// askGap is how long a node with so many peers waits before it asks them again.
+func askGap(peers int) time.Duration { return max(500*time.Millisecond, 2*newsGap(peers)) }
 
 // Peers are the cluster's other nodes. No method may block.
 type Peers interface {
@@ -64,7 +71,7 @@ type gossip struct {
 
 	mu      sync.Mutex
 	askers  map[string]time.Time // when each last asked
-	asked   time.Time            // when this node did
+	nextAsk time.Time            // when this node may again
 	changes []change
 }
 
@@ -75,12 +82,13 @@ func (g *gossip) ask() {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Since(g.asked) < askEvery {
+	if time.Now().Before(g.nextAsk) {
 		return
 	}
-	g.asked = time.Now()
+	peers := g.peers.Addresses()
+	g.nextAsk = time.Now().Add(askGap(len(peers)))
 	go func() {
-		for _, to := range g.peers.Addresses() {
+		for _, to := range peers {
 			g.peers.Send(to, &News{asks: true})
 		}
 	}()
@@ -93,7 +101,7 @@ func (g *gossip) tell(key uint64, s standing, age time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.changes) == 0 {
-		time.AfterFunc(max(minNewsGap, time.Duration(len(g.askers))*newsGapPerPeer), g.send)
+		time.AfterFunc(newsGap(len(g.askers)), g.send)
 	}
 	if len(g.changes) < maxChanges {
 		g.changes = append(g.changes, change{key, s, uint32(age.Milliseconds())})
@@ -101,6 +109,7 @@ func (g *gossip) tell(key uint64, s standing, age time.Duration) {
 }
 
 func (g *gossip) send() {
+	askLasts := asksToLapse * askGap(len(g.peers.Addresses()))
 	g.mu.Lock()
 	maps.DeleteFunc(g.askers, func(_ string, asked time.Time) bool { return time.Since(asked) > askLasts })
 	g.wanted.Store(len(g.askers) > 0)
