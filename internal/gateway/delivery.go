@@ -73,6 +73,7 @@ func (d *Delivery) Withhold(log DeliveryLog) {
 // Write completes the answer with write, which must not have to wait for the client.
 // It fails, and does not call write, if the reads had to be recorded again and could not be.
 func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, route delivery.Route, write func() delivery.Write) error {
+	d.beginWatch()
 	if d.answer.Begin(time.Since(d.receipts[0].placedAt), route) == delivery.Overdue {
 		GoAlone(sharer)
 		if err := log.Late(ctx, d.receipts...); d.answer.RecordedAgain(err == nil) == delivery.Failed {
@@ -83,7 +84,6 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 	for i := range d.receipts {
 		d.receipts[i].beginWrite()
 	}
-	d.beginWatch()
 	//sim:plant kb10-node-dies-answering insert log.Announce(d.receipts...)
 	if d.answer.Wrote(write()) == delivery.Stalled {
 		//sim:probe last write held up
@@ -96,11 +96,12 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 	return nil
 }
 
-// beginWatch has the session's commits at this node ask it for take-backs, until endWatch for each read.
+// beginWatch has the session's commits ask this node for take-backs, until endWatch for each read.
 func (d *Delivery) beginWatch() {
 	for i := range d.receipts {
 		if r := &d.receipts[i]; r.again.Fetch && !d.watched {
 			r.roll.BeginWatch(r.session)
+			r.undoable = r.roll.BeginUndoable(max(r.again.First, r.lastRecord))
 		}
 	}
 	d.watched = true
@@ -109,6 +110,14 @@ func (d *Delivery) beginWatch() {
 func (r *Receipt) endWatch() {
 	if r.again.Fetch {
 		r.roll.EndWatch(r.session)
+		r.makeFinal()
+	}
+}
+
+func (r *Receipt) makeFinal() {
+	if r.undoable != nil {
+		r.undoable.End()
+		r.undoable = nil
 	}
 }
 
@@ -243,6 +252,22 @@ func (w *Watch) Unacknowledged(still func() bool) {
 			r.forget = r.roll.NoteUnacknowledged(r.asAnswer(), still)
 		}
 	}
+}
+
+// Acknowledged says that the client's host has all the answers, and had not reset the connection at some time.
+// It returns how much longer that must last until more of them are final, or 0.
+func (w *Watch) Acknowledged(open time.Time) (rest time.Duration) {
+	for i := range w.reads {
+		r := &w.reads[i]
+		switch left := r.answer.DroppableFor() - open.Sub(r.written); {
+		case r.answer.State() != delivery.Settled:
+		case left < 0:
+			r.makeFinal()
+		default:
+			rest = max(rest, left+1)
+		}
+	}
+	return rest
 }
 
 // End gives the watched answers their fate.

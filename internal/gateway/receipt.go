@@ -39,7 +39,8 @@ type Receipt struct {
 	renews     bool
 	writeBegan time.Time
 	lastRecord readgate.Position
-	roll       *rollcall.Roll // is told of that write. It is set with again
+	roll       *rollcall.Roll     // is told of that write. It is set with again
+	undoable   *rollcall.Undoable // is set from then until the fetch is final
 	// The request came no earlier than arrived, and its latest record counts from placedAt. round is how long its first record took.
 	arrived, placedAt time.Time
 	round             time.Duration

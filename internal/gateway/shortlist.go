@@ -15,7 +15,7 @@ import (
 )
 
 // A node's mark stands for its answer to a roll call, as far as copies go; see rollcall/marks.go. It cannot for what a client may do
-// just before it commits: cancel a call, or drop an answer. So a commit needs a canvass if a notice could bear on it, and it always
+// just before it commits: cancel a call, or drop an answer. So a commit needs a canvass if a notice could bear on it, and it
 // asks the nodes that may yet take back one of its fetches.
 
 // chooseShortlist returns the nodes that the commit's view calls for. It never waits. missed is set if one has not answered it.
@@ -35,7 +35,7 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	//sim:plant marks-stand-for-notices false 1 2
 	notices := w.view.Cancellable || w.intent.Call.ID != 0
 	return w.g.roll.Shortlist(&rollcall.Needs{
-		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Others: others,
+		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Others: others, Fetched: max(w.lastChange(), w.view.Latest()),
 		Witnesses: w.view.Forgiven != nil, Notices: notices, Renewals: isQuick, Hearsay: missed,
 	})
 }

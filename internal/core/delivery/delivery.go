@@ -156,15 +156,18 @@ func (a *Answer) End(fate Fate, after time.Duration) State {
 	if a.state == Unproved {
 		return a.move(Unproved, [...]State{Unknown: Failed, Taken: Written, Reset: TakenBack, Lost: TakenBack}[fate])
 	}
-	if fate == Lost || fate == Reset && a.route.dropped(after) {
+	if fate == Lost || fate == Reset && after <= a.DroppableFor() && !a.route.Proxied {
 		return a.move(Settled, TakenBack)
 	}
 	return a.move(Settled, Delivered)
 }
 
-// dropped reports whether a reset at some time after an answer means that the client dropped it.
-func (r Route) dropped(after time.Duration) bool {
-	return !r.Proxied && (after <= timing.DroppedWithin || r.Download && after <= timing.DownloadDroppedWithin)
+// DroppableFor returns for how long after a settled answer a reset may mean that the client dropped it.
+func (a *Answer) DroppableFor() time.Duration {
+	if a.route.Download {
+		return timing.DownloadDroppedWithin
+	}
+	return timing.DroppedWithin
 }
 
 func (a *Answer) move(from, to State) State {

@@ -89,11 +89,17 @@ type reach struct {
 	node cluster.NodeID
 	// Whatever came to the node before the order had reached upTo is decided or flagged.
 	upTo readgate.Position
+	// Its fetches up to final can no longer be taken back, or have been.
+	final readgate.Position
 }
 
 func (r *reach) Fields(c *wire.Codec) {
 	wire.Int(c, &r.node)
 	wire.Int(c, &r.upTo)
+	behind := r.upTo - r.final // which is shorter
+	if wire.Int(c, &behind); c.Reading() {
+		r.final = r.upTo - behind
+	}
 }
 
 type mark struct {
@@ -192,6 +198,7 @@ func (r *Roll) mark(now time.Time) *mark {
 	if !own.knownAt.After(at) {
 		reached = max(reached, own.known)
 	}
+	final := r.undoables.final(now, reached)
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	flags, fits := r.table.Flagger.Flags(now, at, reached)
@@ -205,7 +212,7 @@ func (r *Roll) mark(now time.Time) *mark {
 	m.archive = own.archive
 	if flags = r.takeBacks.appendFlags(r.inFlight.appendFlags(flags)); fits && len(flags) <= maxFlags {
 		//sim:plant mark-has-no-flags insert flags = nil
-		m.upTo, m.flags = reached, flags
+		m.upTo, m.final, m.flags = reached, final, flags
 		//sim:plant mark-hides-restart skip
 		m.since = r.knowsSince()
 		own.markedAt.Store(int64(r.table.Since(at)))

@@ -43,6 +43,7 @@ type Roll struct {
 	takeBacks  bySession[TakeBack]
 	inFlight   bySession[inFlight]
 	watched    *watched
+	undoables  undoables
 	marking    marking
 	counter    counter
 	canvassing canvassing

@@ -17,6 +17,7 @@ type Shortlist struct {
 	// UpTo is the lowest position that those vouch for.
 	UpTo   readgate.Position
 	since  readgate.Position // as in Findings
+	spared []event.Server    // have served its fetches, which their marks call final
 	motion *motion           // nil unless it needs a canvass
 }
 
@@ -71,6 +72,8 @@ type Needs struct {
 	Changed readgate.Position
 	// Servers are the nodes of the fetches that it rests on. Only a take-back matters of the Others, so a canvass can stand for them.
 	Servers, Others []event.Server
+	// Fetched is a position by which all of those had their last records.
+	Fetched readgate.Position
 	// Witnesses is set if Findings.Undecided and Findings.Unread matter to it.
 	Witnesses bool
 	// No mark can stand for these: its session's notices, the answers that may have replaced a stale read since it came, and news from a node that has not answered it.
@@ -161,8 +164,12 @@ func (r *Roll) unmarked(t *tally, n *Needs, now time.Time) Shortlist {
 	for _, own := range t.reaches {
 		server := event.ServerOf(own.node)
 		mayKnowMore := slices.Contains(n.Servers, server) || slices.Contains(n.Others, server) || slices.Contains(away, server)
-		if own.node == r.self {
+		switch {
+		case own.node == r.self:
 			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
+		case mayKnowMore && n.Fetched <= own.final && !n.Witnesses: // or else the question may show that the node is no witness
+			//sim:probe node of a final fetch spared
+			mayKnowMore, list.spared = false, append(list.spared, server)
 		}
 		//sim:plant late-mark-passes false 1
 		if own.upTo < n.Changed || own.upTo == 0 || mayKnowMore {

@@ -238,7 +238,7 @@ func (r *Roll) withoutLost(t *tally) *tally {
 	for i, own := range rest.reaches {
 		if n := m.Node(own.node); n != nil && !r.losses.at[n.Address].IsZero() {
 			//sim:plant broken-connection-keeps-mark skip
-			rest.reaches[i].upTo = 0
+			rest.reaches[i] = reach{node: own.node}
 		}
 	}
 	return &rest

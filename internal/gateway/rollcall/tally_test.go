@@ -40,13 +40,13 @@ func TestTallyVouchesForNoMoreThanItsMarksDo(t *testing.T) {
 			c.take(nodes, step.first, now)
 		}
 		now = now.Add(recountEvery)
-		got := c.take(nodes, &mark{reach: reach{1, 20}, incarnation: 2, has: held.id}, now)
+		got := c.take(nodes, &mark{reach: reach{1, 20, 0}, incarnation: 2, has: held.id}, now)
 		if got.archive.id == held.id && len(got.archive.flags) > 0 || !got.archive.fill(held) {
 			t.Errorf("after %s the archive is sent twice, or not at all", step.name)
 		}
 		held = got.archive
 		flagged := slices.DeleteFunc([]arrival.Flag{2, 4, 5, 7}, func(flag arrival.Flag) bool { return !got.has(flag, 1) })
-		if !slices.Equal(got.reaches, []reach{{0, step.want}, {1, 20}}) || !slices.Equal(flagged, step.flagged) {
+		if !slices.Equal(got.reaches, []reach{{0, step.want, 0}, {1, 20, 0}}) || !slices.Equal(flagged, step.flagged) {
 			t.Errorf("after %s the marks reach %v and flag %v, want %d and %v", step.name, got.reaches, flagged, step.want, step.flagged)
 		}
 	}

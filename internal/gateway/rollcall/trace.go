@@ -21,7 +21,10 @@ const traceGap = 5 * time.Millisecond
 // Trace completes the findings of a call that began at some time, and has left out a slow node. It returns once
 // the nodes that served some fetches have answered, or no node is left to wait for. It fails only if ctx ends.
 func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []event.Served, found *Findings) error {
-	if fetches = slices.DeleteFunc(fetches, func(f event.Served) bool { return isTraced(f, found.Servers, found.Answers) }); len(fetches) == 0 {
+	fetches = slices.DeleteFunc(fetches, func(f event.Served) bool {
+		return isTraced(f, found.Servers, found.Answers) || slices.Contains(q.Shortlist.spared, f.By)
+	})
+	if len(fetches) == 0 {
 		return nil
 	}
 	var unnamed []readgate.Position

@@ -70,6 +70,14 @@ func (c *conn) settle(caller *api.Caller) {
 // Unacknowledged implements http1.Owner.
 func (c *conn) Unacknowledged(still func() bool) { c.watched.Unacknowledged(still) }
 
+// Acknowledged implements http1.Owner. The answers of a pipeline share the fate of one that is yet to come.
+func (c *conn) Acknowledged() time.Duration {
+	if len(c.pipelined) > 0 {
+		return 0
+	}
+	return c.watched.Acknowledged(c.LastSeenOpen())
+}
+
 // Learn implements http1.Owner.
 func (c *conn) Learn(fate http1.Fate) {
 	defer c.server.pipelines.remove(c, len(c.pipelined)) // until then a roll call waits for this

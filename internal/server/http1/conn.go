@@ -45,6 +45,8 @@ type Owner interface {
 	// Unacknowledged says that the client's host is slow to acknowledge those answers. still reports whether that
 	// is overdue, and may be called on any goroutine. The rules for Learn hold here too, and the two never run at the same time.
 	Unacknowledged(still func() bool)
+	// Acknowledged says that it has all of them, by the same rules. It is called again after the time that it returns, unless that is 0.
+	Acknowledged() time.Duration
 }
 
 // The states of a Conn. Shutdown may close only an idle one.

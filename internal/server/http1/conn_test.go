@@ -51,4 +51,6 @@ func (*owner) EndWait()                     {}
 func (*owner) Idle()                        {}
 func (o *owner) Unacknowledged(func() bool) {}
 
+func (o *owner) Acknowledged() time.Duration { return 0 }
+
 func (o *owner) Learn(fate Fate) { o.fates <- fate }

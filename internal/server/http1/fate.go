@@ -60,6 +60,7 @@ type watch struct {
 	mu     sync.Mutex
 	on     bool
 	early  bool          // the next look is the first, which is too soon to find the answer lost
+	landed bool          // a look has found it acknowledged
 	flight socket.Flight // at the last look
 	// The next look is due in one slot, and the connection is listed for that or an earlier one, or for none.
 	due, listed slot
@@ -74,7 +75,7 @@ func (c *Conn) Watch(keep func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	keep()
-	w.on, w.early, w.flight = true, true, socket.Flight{}
+	w.on, w.early, w.landed, w.flight = true, true, false, socket.Flight{}
 	c.checkAt(c.began.Add(c.Took() + usuallyAcknowledgedWithin))
 }
 
@@ -128,8 +129,15 @@ func (c *Conn) checkAcknowledged(now slot) {
 		c.listCheck()
 		return
 	}
-	switch flight := socket.FlightOf(c.socket); {
-	case !flight.Unacknowledged:
+	var flight socket.Flight
+	if !w.landed {
+		flight = socket.FlightOf(c.socket)
+	}
+	switch w.landed = !flight.Unacknowledged; {
+	case w.landed:
+		if rest := c.owner.Acknowledged(); rest > 0 {
+			c.checkAt(time.Now().Add(rest + usuallyAcknowledgedWithin))
+		}
 	case w.early:
 		w.early = false
 		looked := time.Now()

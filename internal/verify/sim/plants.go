@@ -60,6 +60,7 @@ var plants = map[string]int{
 	"broken-connection-keeps-mark":          1, // a mark stands for a node that has just been killed
 	"marks-stand-for-notices":               1, // a commit that a notice could bear on asks only some nodes
 	"marks-stand-for-take-backs":            1, // a commit does not ask the nodes that served its fetches
+	"undoable-fetch-is-final":               1, // a mark passes a fetch that its node may yet take back
 	"own-watch-is-not-asked":                1, // nor its own, though that is still watching an answer
 	"new-view-keeps-shortlist":              1, // a commit whose session has changed asks no more nodes
 	"cut-off-node-tells-nobody":             1, // a commit asks only a node that cannot answer, though others hear that one

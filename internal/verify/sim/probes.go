@@ -43,6 +43,7 @@ var probes = []string{
 	"delivery proved",
 	"answer taken back",
 	"last write held up",
+	"node of a final fetch spared",
 	"answers shared a second record",
 	"retry dated by its first copy",
 	"commit waited for earlier copies",

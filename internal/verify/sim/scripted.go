@@ -12,6 +12,7 @@ import (
 // scripted names the ordinary tests that fail under some plants. Unlike a seed, such a test stays the same run when the product changes.
 var scripted = map[string]string{
 	"mark-hides-restart":                    "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
+	"undoable-fetch-is-final":               "node TestNodeOfAFetchIsAskedOnlyWhileItCanTakeThatBack",
 	"old-mark-stands":                       "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"broken-connection-keeps-mark":          "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"cut-off-node-tells-nobody":             "node TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects",

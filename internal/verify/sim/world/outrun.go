@@ -122,6 +122,7 @@ func (o *outrunning) dropLate() {
 	x := o.other.write(conn, readRequest(history.Get, o.fetched))
 	conn.AwaitInput()
 	if o.awaitMarks(); chance(0.4) {
+		time.Sleep(pick(0, spread(400*time.Millisecond, time.Second))) // about when the fetch becomes final
 		var committing sync.WaitGroup
 		committing.Go(func() { o.put(o.target) })
 		time.Sleep(spread(time.Microsecond, 300*time.Microsecond))
