@@ -55,7 +55,7 @@ func (p *period) steps(kind string, from, to float64) values {
 
 // natures says what each step mostly is.
 var natures = [trail.Steps]string{
-	trail.Poll: "waiting for the tick, or a core", trail.Admission: "waiting for room", trail.Prepare: "computing",
+	trail.Poll: "waiting for the tick, or a core", trail.Admission: "waiting for room", trail.Prepare: "computing", trail.Turn: "waiting for other sessions",
 	trail.Session: "computing, or waiting for a replica", trail.RollCall: "waiting for other nodes", trail.Heads: "computing, or waiting for a replica",
 	trail.Content: "computing, or waiting for a replica", trail.Stage: "disk", trail.Tick: "waiting for the node's other batches", trail.Link: "sending",
 	trail.Gather: "waiting at the leader", trail.Order: "disk, and the quorum", trail.OwnRound: "a round outside a batch", trail.Fetch: "waiting for a replica",

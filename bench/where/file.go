@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 )
@@ -76,7 +75,7 @@ func readHistory(path string) (*history, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	h, decoder := &history{name: filepath.Join(filepath.Base(filepath.Dir(path)), filepath.Base(path))}, gob.NewDecoder(zip)
+	h, decoder := &history{name: path}, gob.NewDecoder(zip)
 	for last := []int64(nil); ; {
 		var r record
 		if err := decoder.Decode(&r); errors.Is(err, io.ErrUnexpectedEOF) && len(h.times) > 0 {

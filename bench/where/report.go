@@ -15,7 +15,7 @@ import (
 	"readgate/internal/base/trail"
 )
 
-var kinds = []string{"read", "commit", "reset"}
+var kinds = []string{"read", "commit", "session"}
 
 // report writes tables in Markdown.
 func report(w io.Writer, paths []string, from, to, row time.Duration) error {

@@ -77,7 +77,9 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	w.bill.pass.Rest() // a rejection may now be held
 	g.runs.noteStale(w.session, outcome.Stale)
 	w.noteOutcome(&outcome)
+	w.trail.End(trail.Finish)
 	c.turn.report(ctx, &outcome, err)
+	w.trail.End(trail.Turn)
 	return outcome, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -58,6 +59,9 @@ type Reading struct {
 	doubtful bool
 	// charged is set once the request has been given the memory for its content.
 	charged bool
+
+	trail  *trail.Trail
+	waited bool // see endWait
 }
 
 // A readResult is the part of a sequencer.Result that a read can have.
@@ -97,7 +101,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Shown
 // BeginRead adds a read to a round, with a guess at the shard's version for the sequencer
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
-	r.arrived, r.named, r.sharer = orNow(request.Arrived), request.Named, request.Sharer
+	r.arrived, r.named, r.sharer, r.trail = orNow(request.Arrived), request.Named, request.Sharer, request.Trail
 	r.call, r.senders = g.call(request.Call, request.Arrived), request.Senders
 	r.shard, r.encoded, r.dealt, r.proxied = readgate.ShardID(request.Shard), request.Encoded, request.Dealt, request.Proxied
 	g.Partitions.Bodies.Expect(r.shard)
@@ -163,12 +167,13 @@ func (r *Reading) Prefetch() { r.doc.Prefetch() }
 // whose content is good until Release. The read's Receipt must then be announced and settled.
 func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.ShownDocument, error) {
 	content, err := r.content(ctx)
-	if err != nil {
+	if r.endWait(trail.Fetch); err != nil {
 		g.retract(r.Receipt, event.KindWithdrawn)
 		return readgate.ShownDocument{}, refusal(err)
 	}
 	r.describe(r.result.Version)
 	r.weigh(func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
+	r.endWait(trail.Session)
 	r.Held = r.held != 0 && r.held == r.result.Version
 	//sim:plant tag-taken-on-trust insert r.Held = true
 	shown := g.shownDocument(r.doc.Document)

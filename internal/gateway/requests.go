@@ -40,6 +40,8 @@ type ReadRequest struct {
 	Arrived time.Time
 	// Sharer is set if the goroutines that call BeginRead and FinishRead have other requests.
 	Sharer Sharer
+	// Trail, if set, is told where the time goes.
+	Trail *trail.Trail
 }
 
 // A ListRequest asks for one page of the names under a prefix.
@@ -120,11 +122,10 @@ type CommitRequest struct {
 	Right submit.Right
 	// Revokes are the tokens that the writes withdraw. No change that one of them allows is placed afterwards.
 	Revokes []sequencer.Token
-	// Sharer is as in a ReadRequest. Without a Waker the commit is parked only in rounds.
+	// Sharer and Trail are as in a ReadRequest. Without a Waker the commit is parked only in rounds.
 	Sharer Sharer
 	Waker  Waker
-	// Trail, if set, is told where the time goes.
-	Trail *trail.Trail
+	Trail  *trail.Trail
 }
 
 // A Connection is one on which the network may have held a request back.

@@ -1,5 +1,7 @@
 package gateway
 
+import "readgate/internal/base/trail"
+
 // A Sharer is a request whose goroutine serves other requests too. The usual one waits only for what they
 // share, or is parked. One that has to wait for anything else, or to compute for long, first leaves them.
 //
@@ -17,7 +19,18 @@ func GoAlone(s Sharer) {
 	}
 }
 
-func (r *Reading) goAlone() { GoAlone(r.sharer) }
+func (r *Reading) goAlone() {
+	r.waited = true
+	GoAlone(r.sharer)
+}
+
+// endWait gives a step the time so far, if the read has had to wait in it.
+func (r *Reading) endWait(step trail.Step) {
+	if r.waited {
+		r.trail.End(step)
+		r.waited = false
+	}
+}
 
 func (k *keyed) goAlone() { GoAlone(k.sharer) }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/trail"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
@@ -34,6 +35,7 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *Read
 		return nil
 	}
 	GoAlone(request.Sharer)
+	defer request.Trail.End(trail.Turn)
 	admission.From(ctx).Rest()
 	// Settle needs to know where the order stood when the fetch came. So an idle node sends a barrier early in the
 	// hold. If it asked only afterwards it would learn that position only roughly, and the fetch might replace nothing.
@@ -79,6 +81,7 @@ func (t *turnTaker) mayWait() bool {
 // commits, the sequencer finds this one stale; if it walks away, this one is still good.
 func (t *turnTaker) await(ctx context.Context) error {
 	w := t.request
+	defer w.trail.End(trail.Turn)
 	w.beforeAsking()
 	w.bill.pass.Rest()
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.

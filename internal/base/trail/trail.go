@@ -11,6 +11,7 @@ const (
 	Poll Step = iota
 	Admission
 	Prepare
+	Turn
 	Session
 	RollCall
 	Heads
@@ -28,7 +29,7 @@ const (
 )
 
 var names = [Steps]string{
-	"poll", "admission", "prepare", "session", "roll_call", "heads", "content", "stage", "tick", "link", "gather", "order", "own_round", "fetch", "finish", "write",
+	"poll", "admission", "prepare", "turn", "session", "roll_call", "heads", "content", "stage", "tick", "link", "gather", "order", "own_round", "fetch", "finish", "write",
 }
 
 func (s Step) String() string { return names[s] }

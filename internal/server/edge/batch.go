@@ -286,6 +286,8 @@ func (b *batch) finish(x *Exchange) {
 	x.Event.Trail.EndTrip(&b.round.Trip)
 	if x.fetch.waited {
 		x.Event.Trail.End(trail.Fetch)
+	} else if x.change.committing != (gateway.Committing{}) {
+		x.Event.Trail.End(trail.Finish) // or its loop would take the wait for this batch for a round
 	}
 	if x.fetch.waited = x.fetch.reading.Fetching(); x.fetch.waited {
 		b.setAside(x, fetching)

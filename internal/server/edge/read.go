@@ -39,7 +39,7 @@ func (x *Exchange) Read(r Read) *api.Problem {
 
 func beginRead(x *Exchange) *api.Problem {
 	f := &x.fetch
-	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Encoded: f.Encoded, Conditional: f.Wanted.NoneMatch != nil}
+	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Encoded: f.Encoded, Conditional: f.Wanted.NoneMatch != nil, Trail: &x.Event.Trail}
 	p := x.Caller.BeginRead(x.Ctx, &x.batch.making, &f.reading, request)
 	if p == nil {
 		x.next.await(joined, answerRead)

@@ -16,10 +16,10 @@ import (
 // One request in sampleEvery is counted. Requests are classed by how long they took, since slow ones spend their time otherwise than typical ones.
 const (
 	sampleEvery = 8
-	classes     = 28
+	classes     = 32
 )
 
-// classBounds rise by the root of two, from 0.5 ms to 4 s. The last class has no bound.
+// classBounds rise by the root of two, from 0.5 ms to 16 s. The last class has no bound.
 var classBounds = func() (bounds [classes - 1]time.Duration) {
 	for i := range bounds {
 		bounds[i] = time.Duration(500*math.Pow(2, float64(i)/2)) * time.Microsecond
@@ -27,7 +27,7 @@ var classBounds = func() (bounds [classes - 1]time.Duration) {
 	return bounds
 }()
 
-var sampledKinds = [...]edge.Kind{edge.KindRead, edge.KindCommit, edge.KindReset}
+var sampledKinds = [...]edge.Kind{edge.KindRead, edge.KindCommit, edge.KindSession}
 
 // Steps says where requests spend their time. The zero value is ready.
 type Steps [len(sampledKinds)][classes]struct {
