@@ -235,8 +235,14 @@ func (r *Roll) endCanvass(c *canvass, nodes *cluster.Map) {
 	for node := range c.awaited {
 		r.canvassing.owing[node] = true
 	}
+	wanted := map[arrival.Flag]bool{} // which are few of all
+	for _, a := range c.askers {
+		for _, flag := range a.flags {
+			wanted[flag] = true
+		}
+	}
 	r.counter.mu.Lock()
-	t := r.counter.tallyOf(nodes, c.marks)
+	t := r.counter.tallyOf(nodes, c.marks, func(flag arrival.Flag) bool { return wanted[flag] })
 	r.counter.mu.Unlock()
 	c.marks = nil
 	for _, a := range c.askers {

@@ -168,13 +168,12 @@ func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
 	fresh := maps.Clone(c.marks)
 	//sim:plant old-mark-stands skip
 	maps.DeleteFunc(fresh, func(_ cluster.NodeID, m *mark) bool { return now.Sub(m.came) > markLasts })
-	return c.tallyOf(nodes, fresh)
+	return c.tallyOf(nodes, fresh, func(arrival.Flag) bool { return true })
 }
 
 // tallyOf leaves out the marks whose archives have not been merged.
-func (c *counter) tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark) *tally {
+func (c *counter) tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark, isWanted func(arrival.Flag) bool) *tally {
 	t := &tally{epoch: nodes.Epoch, archive: c.merged, reaches: make([]reach, len(nodes.Nodes))}
-	flagged := map[arrival.Flag]cluster.NodeID{}
 	for i := range nodes.Nodes {
 		t.reaches[i].node = nodes.Nodes[i].ID
 		m := marks[nodes.Nodes[i].ID]
@@ -184,18 +183,28 @@ func (c *counter) tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark) *t
 		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || c.sources[m.archive.id] {
 			t.reaches[i], t.since = m.reach, max(t.since, m.since)
 			for _, flag := range m.flags {
-				if by, known := flagged[flag]; !known {
-					flagged[flag] = m.node
-				} else if by != m.node {
-					flagged[flag] = cluster.NoNode
+				if isWanted(flag) {
+					t.flags = append(t.flags, tallied{flag, m.node})
 				}
 			}
 		}
 	}
-	for _, flag := range slices.Sorted(maps.Keys(flagged)) {
-		t.flags = append(t.flags, tallied{flag, flagged[flag]})
-	}
+	t.flags = joined(t.flags)
 	return t
+}
+
+// joined sorts some flags, and leaves one of each.
+func joined(flags []tallied) []tallied {
+	slices.SortFunc(flags, func(a, b tallied) int { return cmp.Compare(a.flag, b.flag) })
+	kept := flags[:0]
+	for _, f := range flags {
+		if last := len(kept) - 1; last < 0 || kept[last].flag != f.flag {
+			kept = append(kept, f)
+		} else if kept[last].by != f.by {
+			kept[last].by = cluster.NoNode
+		}
+	}
+	return kept
 }
 
 // union takes and returns flags in order. It needs one pass, where a sort of many nodes' archives would hold up their marks.
