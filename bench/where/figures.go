@@ -133,7 +133,8 @@ var (
 		busiest("disk busy %", 100, "device_busy_seconds", "device"), busiest("MB/s written", 1e-6, "device_written_bytes", "device"), busiest("MB/s read", 1e-6, "device_read_bytes", "device"),
 	}
 	nodeFigures = slices.Concat([]figure{
-		wait50("read"), wait99("read"), wait50("commit"), wait99("commit"), attempts, refused, cores, level("GB of memory", 1e-9, "process_resident_memory_bytes"),
+		wait50("read"), wait99("read"), wait50("commit"), wait99("commit"), attempts, refused, cores, level("cores that it allows itself", 1, "go_sched_gomaxprocs_threads"),
+		level("waiting for admission", 1, "admission_waiting_new"), level("GB of memory", 1e-9, "process_resident_memory_bytes"),
 		level("leading %", 100, "is_leader"), level("unanswered %", 100, "unanswered"), lag, level("mark's lag ms", 1e3, "mark_lag_seconds"),
 		ratio("sync ms", 1e3, "disk_sync_seconds_sum", "disk_sync_seconds_count"), ratio("ping ms", 1e3, "peer_round_trip_seconds_sum", "peer_round_trip_seconds_count"),
 	}, machineFigures)
