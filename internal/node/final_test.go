@@ -1,11 +1,15 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/delivery"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
@@ -76,10 +80,43 @@ func TestLongSessionThatHasRoamedAsksNobody(t *testing.T) {
 		}
 		s.wantMarks(next)
 		s.wantMarks(next)
-		var got string
-		sent := s.measure(func() { got = s.Do(fmt.Sprint("agent put doc0 y key=k node=", next)) })
-		if !strings.HasPrefix(got, "accepted") || sent[rpc.RollCall].frames+sent[rpc.Canvass].frames > 0 {
-			s.t.Errorf("the commit got %s. It sent %+v as questions, and %+v to the leader", got, sent[rpc.RollCall], sent[rpc.Canvass])
+		s.commitAsksNobody(next, "agent put doc0 y key=k")
+	})
+}
+
+func (s *stage) commitAsksNobody(node int, commit string) {
+	var got string
+	sent := s.measure(func() { got = s.Do(fmt.Sprint(commit, " node=", node)) })
+	if !strings.HasPrefix(got, "accepted") || sent[rpc.RollCall].frames+sent[rpc.Canvass].frames > 0 {
+		s.t.Errorf("the commit got %s. It sent %+v as questions, and %+v to the leader", got, sent[rpc.RollCall], sent[rpc.Canvass])
+	}
+}
+
+// fillWithCommits leaves a node with other sessions' commits, which come at some rate and each take some time, until ctx ends.
+func (s *stage) fillWithCommits(ctx context.Context, node, perSecond int, took time.Duration) {
+	const gap = 5 * time.Millisecond
+	g := s.Nodes[node].Gateway()
+	for n := 0; wait.For(ctx, gap); n++ {
+		for i := range perSecond / int(time.Second/gap) {
+			key, span := readgate.SessionID(fmt.Sprint(node, " ", n, " ", i)), g.SpanSince(time.Now())
+			g.Arrivals().Date(key, arrival.Digest{}, &span)
+			time.AfterFunc(took, func() { g.Arrivals().Decide(key) })
 		}
+	}
+}
+
+// They have more flags than fit in their nodes' marks.
+func TestSlowCommitsMakeNoOtherAsk(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 24}, func(s *stage) {
+		_, _, next := s.roles()
+		ctx, stop := context.WithCancel(s.t.Context())
+		defer stop()
+		for node := range s.Nodes {
+			go s.fillWithCommits(ctx, node, 2000, 100*time.Millisecond)
+		}
+		s.wantMarks(next)
+		s.begin(next, "agent get plan")()
+		s.wantMarks(next)
+		s.commitAsksNobody(next, "agent put plan 1 key=k")
 	})
 }

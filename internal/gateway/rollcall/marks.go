@@ -21,6 +21,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
@@ -31,7 +32,9 @@ const (
 	// markEvery lies between a node's marks in a small cluster; see markGap.
 	markEvery = 25 * time.Millisecond
 	// markBehind is how far in the past a mark lies at least, so that the commits which are served promptly need no flags.
-	markBehind = 15 * time.Millisecond
+	// It lies up to maxMarkBehind in the past while the nodes would have over youngFlags for commits that came since then.
+	markBehind, maxMarkBehind = 15 * time.Millisecond, 240 * time.Millisecond
+	youngFlags                = 1 << 9
 	// marksWantedFor is how long the nodes go on after the last commit that could have used their marks.
 	marksWantedFor = 2 * time.Second
 	// The nodes share maxFlags for their marks, though each may have minFlags. The rest go into archives.
@@ -138,9 +141,8 @@ type marking struct {
 
 	// Only sendMarks uses these.
 	archived time.Time
-	// The order had reached known by knownAt. A node that serves nobody has no other way to place its mark.
-	known   readgate.Position
-	knownAt time.Time
+	// known has the positions of the latest tallies. A node that serves nobody has no other way to place its mark.
+	known protocol.Timeline
 }
 
 // wantMarks says that a commit has use for them.
@@ -194,14 +196,10 @@ func (r *Roll) mark(now time.Time) *mark {
 	if at.IsZero() {
 		return m
 	}
-	reached := r.sequencer.ReachedBy(at)
-	if !own.knownAt.After(at) {
-		reached = max(reached, own.known)
-	}
-	final := r.undoables.final(now, reached)
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	flags, fits := r.table.Flagger.Flags(now, at, reached)
+	at, reached, flags, fits := r.flagFewEnough(now, at)
+	final := r.undoables.final(now, reached)
 	fits = fits && len(flags) <= max(minFlags, maxFlags/r.nodes())
 	if age := now.Sub(own.archived); !fits && age >= archiveGap*time.Duration(len(own.archive.flags)) || own.archive.id != 0 && age >= archiveLasts {
 		//sim:probe flags archived
@@ -218,6 +216,26 @@ func (r *Roll) mark(now time.Time) *mark {
 		own.markedAt.Store(int64(r.table.Since(at)))
 	}
 	return m
+}
+
+// flagFewEnough places a mark at some time, or before it if that spares many flags. Every node is sent those of all, and a commit
+// that is merely slow would push its node's into an archive. But a session that has changed since the mark must ask the node.
+func (r *Roll) flagFewEnough(now, latest time.Time) (at time.Time, reached readgate.Position, flags []arrival.Flag, ok bool) {
+	flagBefore := func(behind time.Duration) int {
+		if at = now.Add(-behind); at.After(latest) {
+			at = latest
+		}
+		reached = max(r.sequencer.ReachedBy(at), r.marking.known.ReachedBy(r.table.Since(at)))
+		flags, ok = r.table.Flagger.Flags(now, at, reached)
+		return len(flags)
+	}
+	if few := youngFlags / r.nodes(); flagBefore(markBehind) > few {
+		few += flagBefore(maxMarkBehind)
+		for behind := markBehind; flagBefore(behind) > few && behind < maxMarkBehind; {
+			behind *= 2
+		}
+	}
+	return at, reached, flags, ok
 }
 
 func (r *Roll) nodes() int {
@@ -237,7 +255,9 @@ func (r *Roll) send(m *mark) {
 	if r.endpoint.Call(r.running, timing.AskTimeout, leader.Address, rpc.Tally, m, t) != nil || !t.archive.fill(last.archive) {
 		return
 	}
-	if r.marking.known, r.marking.knownAt = t.position, time.Now(); t.wanted {
+	known := &r.marking.known
+	known.Add(cluster.Stamp{Position: t.position, Time: r.table.Since(time.Now())})
+	if *known = (*known)[max(0, len(*known)-int(2*maxMarkBehind/markEvery)):]; t.wanted {
 		r.keepMarking()
 	}
 	r.losses.mu.Lock()

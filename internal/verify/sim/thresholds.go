@@ -65,8 +65,9 @@ var thresholdEdits = []edit{
 	{"readgate/internal/storage/packed", "minBytes   = 8 << 10", "minBytes = 0"},
 	{"readgate/internal/storage/packed", "blockBytes = 128 << 10", "blockBytes = 2 << 10"},
 
-	// Half of the processes put every flag in an archive.
+	// Half of the processes put every flag in an archive, and half set their marks back for any.
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
+	{rollcallPackage, "few := youngFlags / r.nodes()", "few := int(r.witness&4) * youngFlags / r.nodes()"},
 	// Three nodes have canvasses.
 	{rollcallPackage, "minCanvassed = 8", "minCanvassed = 3"},
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
