@@ -29,6 +29,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [proof by request](proof-by-request.md) | When can a connection stay open, though its answer needs proof? |
 | | [marks](marks.md) | Which nodes can a commit leave out of its roll call? |
 | | [canvass](canvass.md) | How does a commit get every node's word from after its arrival, without asking each? |
+| | [final fetches](final-fetches.md) | When need the node of a fetch no longer be asked, and how do marks hold among 100 busy nodes? |
 | | [forgetting](forgetting.md) | What happens when a node has lost a first copy or a broken upload, in a flood or at a restart? |
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
 | | [pruning](pruning.md) | How is a session forgotten safely? |
@@ -102,6 +103,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [full-scale](full-scale.md) | What did the marks, the states and the flat rounds gain together on twelve cores? |
 | | [shared-poller](shared-poller.md) | Why did reads wait while cores were idle? |
 | | [repeated-posts](repeated-posts.md) | What do MCP, TLS and the other routes add to a read or a commit? |
+| | [where the time goes](where-the-time-goes.md) | What do requests and machines spend their time on at full size, and how far is that from the limit? |
 | | [waits](waits.md) | Where does a round wait, and why does Raft have no threads of its own? |
 | | [rounds](rounds.md) | Why is a commit not judged when the log is applied, and what does a round cost? |
 | | [round](round.md) | What limits the rate, which goroutine runs Raft, and what makes twelve nodes cheaper? |

@@ -86,4 +86,3 @@ The simulation's audit now holds a canvass, and any commit that misses a node, t
 ## What is left
 - A commit with forgiven reads asks all nodes if it comes by MCP or follows a fetch at once, unless a node is away. A canvass would be safe, and would only spare it a needless rejection in a partial cut.
 - A commit within 70 ms of a fetch at another node asks all.
-- A mark could say how far its node's watches have ended. A long session's old fetches would then need no canvass.

@@ -175,6 +175,6 @@ The agents' restarts also found [a bug in snapshots](bugs/ninety-starts-spoil-a-
 - A commit that found a copy at an absent node went on to ask all, and that call lost the copy again. A test failed one time in ten. We first blamed the window in dating, and a pause for that made it worse.
 
 ## What is left
-- An agent that fetches at one node and commits at another asks the first, however old the fetch. A mark could say how far its node's watches have ended.
+- An agent that fetched at one node and committed at another asked the first, however old the fetch, until [final fetches](final-fetches.md).
 - A session with a request that waits, such as a long poll, asks all nodes for a commit with forgiven reads.
 - A commit by MCP, a 304, a diff and any commit beside a dead node asked all nodes, until [the canvass](canvass.md).

@@ -115,7 +115,7 @@ var (
 	attempts = rate("attempts/s", 1, "verdicts_total")
 	refused  = figure{"429 and 503/s", func(p *period) float64 {
 		codes := p.rates.by("code", "requests_total")
-		return codes["overloaded"] + codes["unavailable"]
+		return codes["overloaded"] + codes["unavailable"] - p.rates.sum("requests_total", "code=unavailable", "kind=public") // a balancer's checks
 	}}
 	cores  = rate("node's cores", 1, "process_cpu_seconds_total")
 	sent   = busiest("MB/s sent", 1e-6, "link_sent_bytes", "link")
