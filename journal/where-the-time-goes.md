@@ -40,7 +40,7 @@ In the worse runs the host took 8% of the cores' time, and a sync took 1.5 and 2
 
 **The limit.** One request needs a sync of 0.36 ms, and four messages of 45 µs with their wake-ups. So a read is at five times the limit for a request that shares nothing.
 But 68,000 requests a second cannot each have a sync. With rounds that follow each other, one waits half a round and works through half a batch twice, which is [1.5 ms](waits.md#one-reads-timeline). A read is at twice that.
-An attempt took 816 µs of CPU, and 9 KB of the disk. [A prototype that only moves the bytes](loops.md) takes about 200 µs, so CPU is at four times its limit.
+An attempt took 816 µs of CPU, and 9 KB of the disk. [The hardware's limit](rounds.md) is about 200 µs, which a flat prototype takes that is nearly all sockets and syncs. So CPU is at four times its limit.
 
 ## The peak, on twelve servers
 Nine gateways and three members are in three zones, with TLS. This is 46 s of one run of the same build. An empty call took 4.3 ms, and a sync 1.7.
