@@ -72,7 +72,7 @@ type Needs struct {
 	Changed readgate.Position
 	// Servers are the nodes of the fetches that it rests on. Only a take-back matters of the Others, so a canvass can stand for them.
 	Servers, Others []event.Server
-	// Fetched is a position by which all of those had their last records.
+	// Fetched is a position by which all of those had their last records, or 0 if that is not known.
 	Fetched readgate.Position
 	// Witnesses is set if Findings.Undecided and Findings.Unread matter to it.
 	Witnesses bool
@@ -167,7 +167,7 @@ func (r *Roll) unmarked(t *tally, n *Needs, now time.Time) Shortlist {
 		switch {
 		case own.node == r.self:
 			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
-		case mayKnowMore && n.Fetched <= own.final && !n.Witnesses: // or else the question may show that the node is no witness
+		case mayKnowMore && 0 < n.Fetched && n.Fetched <= own.final && !n.Witnesses: // or else the question may show that the node is no witness
 			//sim:probe node of a final fetch spared
 			mayKnowMore, list.spared = false, append(list.spared, server)
 		}
