@@ -174,8 +174,9 @@ const (
 	// LagAllowed is how far behind the log's time a node's replicas still answer queries.
 	LagAllowed = time.Second
 	// MinHedge and MaxHedge bound how long one replica has before the next is asked too.
+	// The latter is reached only where all are slow. If links are full, each question that is put again makes them fuller.
 	MinHedge = 30 * time.Millisecond
-	MaxHedge = 120 * time.Millisecond
+	MaxHedge = 240 * time.Millisecond
 	// AskTimeout is how long all replicas have before lost questions are put again.
 	AskTimeout = 500 * time.Millisecond
 	// MaxSilence is how long a command waits for a node that neither sends nor takes a byte.

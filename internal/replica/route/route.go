@@ -52,7 +52,7 @@ func (r *Router) answered(first, from string, took time.Duration) {
 		r.Failed(first)
 		return
 	}
-	r.callNanos.Add((int64(min(took, timing.MaxHedge)) - r.callNanos.Load()) / 64)
+	r.callNanos.Add((int64(min(took, 2*r.HedgeAfter())) - r.callNanos.Load()) / 64)
 }
 
 // Failed has a node asked last for a while.

@@ -2,12 +2,15 @@ package route_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 	"readgate/internal/replica/route/routetest"
 )
 
@@ -37,5 +40,23 @@ func TestEverySlowPeerIsAskedLastForAWhile(t *testing.T) {
 		time.Sleep(time.Second)
 		r.Took(usual[0], 2*timing.MinHedge)
 		expect("where all answers are as slow", 0, 1, 2)
+	})
+}
+
+func TestWhereAllLinksAreFullAQuestionIsPutOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int64
+		r := routetest.Among[rpc.None](t, 3, rpc.View, func(_ cluster.Node, reply func(wire.Message, error)) {
+			asked.Add(1)
+			time.AfterFunc(200*time.Millisecond, func() { reply(new(rpc.None), nil) })
+		})
+		for range 100 {
+			if asked.Store(0); r.Ask(t.Context(), rpc.View, new(rpc.None), 0, nil, new(rpc.None)) != nil {
+				t.Fatal("there was no answer")
+			}
+		}
+		if asked.Load() != 1 {
+			t.Errorf("the last was put %d times", asked.Load())
+		}
 	})
 }
