@@ -26,8 +26,9 @@ const (
 
 // heldReads are a session's reads at an arrival.
 type heldReads struct {
-	done chan struct{} // closed once view is final
-	view *session.View // nil if it could not be taken, or had no room
+	timer *time.Timer   // which takes them
+	done  chan struct{} // closed once view is final
+	view  *session.View // nil if it could not be taken, or had no room
 }
 
 // A holding is a gateway's budget for heldReads.
@@ -65,16 +66,20 @@ func (a *Arrival) Hold(name string) {
 	}
 	held := &heldReads{done: make(chan struct{})}
 	a.held = held
-	go func() {
+	held.timer = time.AfterFunc(timing.HoldReadsAfter, func() {
 		defer close(held.done)
-		select {
-		case <-a.ctx.Done():
-		case <-time.After(timing.HoldReadsAfter):
-			if <-a.done; a.err == nil {
-				held.view = a.takeReads(readgate.SessionID(name))
-			}
+		if <-a.done; a.err == nil && a.ctx.Err() == nil {
+			held.view = a.takeReads(readgate.SessionID(name))
 		}
-	}()
+	})
+}
+
+// Uploaded says that a small body is complete. If that was quick, its reads need no more holding than those of one that came
+// at once. To fetch them whenever a commit is slow would add the most load when there is the least room. It may be called on nil.
+func (a *Arrival) Uploaded() {
+	if a != nil && a.held != nil && a.held.timer.Stop() {
+		a.held = nil
+	}
 }
 
 // takeReads returns a session's reads in the arrival's span, or nil. They have their room until it is closed.

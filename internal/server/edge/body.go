@@ -71,6 +71,9 @@ func (x *Exchange) ReadBody(limitBytes int) ([]byte, *api.Problem) {
 	if p := x.checkEnd(); p != nil {
 		return nil, p
 	}
+	if len(x.body.bytes()) <= admission.SmallBytes {
+		x.Caller.Arrival.Uploaded()
+	}
 	return x.body.bytes(), x.confirmToken()
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,10 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
+	"readgate/internal/net/transport/memnet"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -266,4 +271,44 @@ func TestOnlyASlowDownloadExtendsAnAnswersDeadline(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A viewCounter counts the views that a node asks others for.
+type viewCounter struct {
+	transport.Network
+	views *atomic.Int64
+}
+
+func (c viewCounter) Send(to string, lane transport.Lane, frame []byte) bool {
+	if rpc.Kind(frame[0]) == rpc.View {
+		c.views.Add(1)
+	}
+	return c.Network.Send(to, lane, frame)
+}
+
+// Under TLS most bodies come in several parts. If each such commit fetched its session whenever it was slow, delay would add load.
+func TestASlowCommitFetchesNoViewForAnUploadThatWasQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var views atomic.Int64
+		c := nodetest.Start(t, nodetest.Options{Nodes: 12, Configure: func(cfg *node.Config) { cfg.Network = viewCounter{cfg.Network, &views} }})
+		time.Sleep(time.Minute) // so that the members have given up their partitions
+		member := c.Nodes[(c.Leader()+1)%3]
+		dial := servePipes(t, httpapi.Config{Gateway: member.Gateway()})
+		c.Net.SetPath(nodetest.Address(c.Leader()), nodetest.Address((c.Leader()+1)%3), memnet.Conditions{Delay: 2 * timing.HoldReadsAfter})
+		time.Sleep(5 * time.Second)
+		viewsFor := func(upload time.Duration) int64 {
+			request := put(bobsPlan, fmt.Sprint(upload))
+			time.Sleep(5 * time.Second)
+			views.Store(0)
+			w := dial(request[:len(request)-1])
+			time.Sleep(upload)
+			fmt.Fprint(w, request[len(request)-1:])
+			answerOn(t, w).ok()
+			return views.Load()
+		}
+		viewsFor(time.Microsecond)
+		if quick, slow := viewsFor(time.Millisecond), viewsFor(time.Second); quick >= slow {
+			t.Errorf("it asked for %d views after a quick upload, and %d after a slow one", quick, slow)
+		}
+	})
 }
