@@ -2,8 +2,12 @@ package http1
 
 import (
 	"errors"
+	"io"
+	"net"
 	"runtime"
 	"time"
+
+	"readgate/internal/net/socket"
 )
 
 // The answer to a client's hello takes a key exchange and a signature, which cost as much as dozens of requests. Agents that move
@@ -26,13 +30,16 @@ type greeting struct {
 	hasTurn bool
 }
 
-func (g *greeting) resume() error {
+// resume waits for a turn. A client that has given up meanwhile gets none, or a long line would be served only to those that have gone.
+func (g *greeting) resume(client net.Conn) error {
 	if g.turns == nil {
 		return nil
 	}
 	select {
 	case g.turns <- struct{}{}:
-		g.hasTurn = true
+		if g.hasTurn = true; socket.HungUp(client) {
+			return io.EOF
+		}
 		return nil
 	case <-time.After(maxGreetingWait):
 		return errNoGreeting

@@ -81,7 +81,7 @@ func (r *records) Read(p []byte) (n int, err error) {
 		}
 	}
 	if err == nil {
-		err = r.greeting.resume()
+		err = r.greeting.resume(r.Conn)
 	}
 	return n, err
 }
