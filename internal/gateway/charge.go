@@ -56,11 +56,12 @@ func chargeForWhole(ctx context.Context, doc *content.Document) error {
 
 // A bill is the work of a commit, as far as that is known.
 type bill struct {
-	pass                 *admission.Pass
-	writes, reads, parts int
-	search               int // of a take, or of checking searches
-	made                 int // by its maker
-	copies               int // of a fork or a join
+	pass          *admission.Pass
+	reads         int // a number, beyond admission.FreeReads
+	writes, parts int
+	search        int // of a take, or of checking searches
+	made          int // by its maker
+	copies        int // of a fork or a join
 	// resent is set if the commit may be in the log without the gateway having heard.
 	resent bool
 }
@@ -102,7 +103,7 @@ func (k *keyed) admit(ctx context.Context, writes []readgate.Write) error {
 // pay returns when the request may do all the work on its bill.
 func (k *keyed) pay(ctx context.Context) error {
 	b := &k.bill
-	work := b.writes + b.reads + b.parts + b.search + b.made + b.copies
+	work := admission.WithReads(b.writes+b.parts+b.search+b.made+b.copies, b.reads)
 	if b.mayStay(work) {
 		return nil
 	}
@@ -120,11 +121,11 @@ func (b *bill) mayStay(work int) bool { return work <= quickWork && b.pass.TryWo
 func (w *witness) payForReads(ctx context.Context) error {
 	b := &w.bill
 	b.pass.NoteReads(max(0, len(w.view.Reads)-admission.FreeReads))
-	more := len(w.view.Reads) - admission.FreeReads - b.reads/admission.ItemWork
+	more := len(w.view.Reads) - admission.FreeReads - b.reads
 	if more <= 0 || w.view.Outcome != nil {
 		return nil
 	}
-	b.reads += more * admission.ItemWork
+	b.reads += more
 	if err := b.pass.Keep(more * admission.ReadBytes); err != nil {
 		return b.refusal(err)
 	}

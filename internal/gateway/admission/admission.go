@@ -39,6 +39,7 @@ package admission
 import (
 	"cmp"
 	"hash/maphash"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -81,6 +82,17 @@ func sizeOf(cost int) int {
 	}
 }
 
+// WithReads adds to a commit's cost that of so many of its session's reads, beyond FreeReads.
+//
+// A usual commit stays one unless they are thousands. They cost only while its session is in no cache, as after a fault.
+// It would then leave the gate just when the gate has to hold newcomers back for it, and could be refused with its view in hand.
+func WithReads(cost, reads int) int {
+	if cost <= maxLightWork && reads <= maxUsualReads {
+		return min(cost+reads*ItemWork, maxLightWork)
+	}
+	return cost + reads*ItemWork
+}
+
 // ReadBytes is the memory that a commit keeps for each of its session's reads.
 const ReadBytes = 128
 
@@ -91,7 +103,8 @@ const (
 	// requestBytes is the memory of a request's stack and buffers.
 	requestBytes = 32 << 10
 	// maxLightWork is the most that a usual request costs.
-	maxLightWork = CommitWork + SmallBytes
+	maxLightWork  = CommitWork + SmallBytes
+	maxUsualReads = 2048
 	// The light work in progress is enough to keep the cores busy while most of it waits for
 	// disks and peers, and yet is done in a small part of the time that sets off an election.
 	lightWorkPerCore, minLightWork, maxLightWorkInAll = 2 << 20, 8 << 20, 32 << 20
@@ -126,6 +139,8 @@ type Config struct {
 	MemoryBytes int64
 	// Cores is the number of cores that the node may use.
 	Cores int
+	// Connections is how many agents the node can have connected.
+	Connections int
 	// MaxWait is the longest wait that is worth starting.
 	MaxWait time.Duration
 	// Serving reports whether the cluster has a leader. While it has none, load is not why requests wait.
@@ -165,6 +180,7 @@ type Controller struct {
 func New(cfg Config) *Controller {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.NumCPU())
+	cfg.Connections = cmp.Or(cfg.Connections, math.MaxInt32)
 	cfg.MaxWait = cmp.Or(cfg.MaxWait, DefaultMaxWait)
 	if cfg.Serving == nil {
 		cfg.Serving = func() bool { return true }
@@ -202,8 +218,11 @@ func (c *Controller) extraRoom(p *pool) int64 {
 }
 
 // crowded reports whether a line takes so much of the room for requests that it must leave the rest to others.
+//
+// Each also takes a connection. Clients that share theirs open more while requests wait, and at the
+// node's limit on those every try would cost a handshake, and its balancer would send all its agents away.
 func (c *Controller) crowded(waiters int) bool {
-	limit := c.present.node.limit
+	limit := min(c.present.node.limit, int64(c.cfg.Connections)/2*requestBytes)
 	return c.present.demand.sum.Load() > limit/4*3 && int64(waiters)*requestBytes > limit/8
 }
 

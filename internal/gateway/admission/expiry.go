@@ -50,9 +50,7 @@ func (p *pool) expire() {
 
 // refuse ends a wait. Call it with the pool locked.
 func (p *pool) refuse(w *waiter) {
-	if w.standing != begun {
-		w.recall = w.line.starting.recall(time.Now())
-	}
+	w.recall = w.queue.recall(w)
 	w.queue.leave(w)
 	p.controller.noteRefusal(w)
 	//sim:probe wait for room ran out

@@ -73,17 +73,17 @@ func (g *gate) overdue(l *line, lines int) bool {
 }
 
 func (g *gate) join(w *waiter) {
-	if len(w.line.starting.byAge) == 0 {
+	if w.line.newcomers() == 0 {
 		w.line.lastStart = g.finished
 	}
-	w.line.starting.add(w)
+	w.line.partOf(w).add(w)
 	//sim:probe newcomer waited at the gate
 	g.waiting.Add(w.cost)
 	g.bySession[w.key] = append(g.bySession[w.key], w)
 }
 
 func (g *gate) leave(w *waiter) {
-	w.line.starting.remove(w)
+	w.line.partOf(w).remove(w)
 	g.waiting.Add(-w.cost)
 	if rest := slices.DeleteFunc(g.bySession[w.key], func(v *waiter) bool { return v == w }); len(rest) > 0 {
 		g.bySession[w.key] = rest

@@ -16,7 +16,7 @@ func (c *Controller) Load() Load {
 	pool.demand.gather()
 	load := Load{WorkBytes: pool.node.held(), RoomBytes: pool.node.room()}
 	for _, l := range pool.node.due {
-		load.Newcomers += len(l.starting.byAge)
+		load.Newcomers += l.newcomers()
 		load.Begun += len(l.begun)
 	}
 	return load

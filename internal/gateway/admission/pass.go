@@ -199,7 +199,7 @@ func (p *Pass) admitted(cost int, c charge) {
 // while it waited, as in a burst of one session's first requests, it asks again.
 func (p *Pass) WorkWithReads(ctx context.Context, cost int, beforeWaiting func()) error {
 	for reads := p.Reads(); ; {
-		if err := p.Work(ctx, cost+reads*ItemWork, beforeWaiting); err != nil {
+		if err := p.Work(ctx, WithReads(cost, reads), beforeWaiting); err != nil {
 			return err
 		}
 		known := p.Reads()

@@ -195,12 +195,14 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 		q, w.holder = p.queueOf(pass.slot), ""
 	} else if q.gate != nil {
 		w.standing, w.began = pass.standing()
+		w.forks = pass.role == copying
 	}
 	if w.standing != begun {
 		p.controller.gossip.ask()
 	}
 	if q.expectedWait(w.holder, cost) > longest || p.controller.crowded(q.waitersLike(w)) {
 		p.controller.noteRefusal(w)
+		pass.recall = q.recall(w)
 		return nil, ErrOverloaded
 	}
 	q.join(w)

@@ -36,9 +36,11 @@ type queue struct {
 
 // A line is one holder's requests.
 type line struct {
-	holder   string
-	begun    byAge
-	starting starting
+	holder string
+	begun  byAge
+	// starting has the newcomers, and forking those of them that would also begin sessions.
+	starting, forking starting
+	forksPassedOver   int
 	flow
 	lastStart int64 // gate.finished, when it last started an attempt
 
@@ -52,6 +54,7 @@ type waiter struct {
 	cost     int64
 	key      uint64   // of its session
 	standing standing // which is begun, except at the gate
+	forks    bool
 	began    time.Time
 	joined   time.Time
 	turn     uint64
@@ -80,7 +83,7 @@ func (w *waiter) wake() {
 
 // next returns the waiter of a line whose turn comes next.
 func (q *queue) next(l *line) *waiter {
-	if start := l.starting.next(); start != nil && (len(l.begun) == 0 || q.gate.overdue(l, len(q.lines))) {
+	if start := l.nextNewcomer(); start != nil && (len(l.begun) == 0 || q.gate.overdue(l, len(q.lines))) {
 		return start
 	}
 	return l.begun[0]
@@ -135,8 +138,16 @@ func (q *queue) waitersLike(w *waiter) int {
 	case w.standing == begun:
 		return len(l.begun)
 	default:
-		return len(l.starting.byAge)
+		return len(l.partOf(w).byAge)
 	}
+}
+
+// recall returns when a request that is refused should come back, or 0 for as soon as usual.
+func (q *queue) recall(w *waiter) time.Duration {
+	if l := q.lines[w.holder]; l != nil && w.standing != begun {
+		return l.partOf(w).recall(time.Now())
+	}
+	return 0
 }
 
 // expectedWait returns how long a holder's request would wait if it joined now, or 0 if that is not known.
@@ -219,7 +230,7 @@ func (q *queue) dispatch() {
 		q.virtual = l.due
 		if w.standing != begun {
 			l.lastStart = q.gate.finished
-			l.starting.start(now)
+			l.start(w, now)
 		}
 		q.serve(w.cost, now)
 		l.serve(w.cost, now)

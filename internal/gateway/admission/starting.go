@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 	"time"
@@ -11,7 +12,35 @@ const (
 	trendEvents, fallenTrend = 1024, -0.05
 	// maxRecall bounds the time for which the node may stand idle, if it has become quicker while its backlog was away.
 	maxRecall = 10 * time.Second
+	// startsPerFork is how many other attempts may begin while a fork waits.
+	startsPerFork = 16
 )
+
+func (l *line) newcomers() int { return len(l.starting.byAge) + len(l.forking.byAge) }
+
+func (l *line) partOf(w *waiter) *starting {
+	if w.forks {
+		return &l.forking
+	}
+	return &l.starting
+}
+
+// nextNewcomer puts forks last. An agent that waits too long gives up its session, and its launcher forks another, which costs
+// far more than an attempt. In one line with those forks every agent would wait too long, and the cluster would do little else.
+func (l *line) nextNewcomer() *waiter {
+	if l.forksPassedOver >= startsPerFork {
+		return cmp.Or(l.forking.next(), l.starting.next())
+	}
+	return cmp.Or(l.starting.next(), l.forking.next())
+}
+
+func (l *line) start(w *waiter, now time.Time) {
+	if l.partOf(w).start(now); w.forks || len(l.forking.byAge) == 0 {
+		l.forksPassedOver = 0
+	} else {
+		l.forksPassedOver++
+	}
+}
 
 // starting is the part of a line that would begin attempts. Whoever has waited longest goes first, also across refusals.
 //

@@ -55,7 +55,7 @@ func (x *Exchange) Commit(intent Intent) *api.Problem {
 		x.noteProxy()
 	}
 	x.pass.Committing()
-	return x.inTurn(gateway.WorkOf(intent.Writes)+x.pass.Reads()*admission.ItemWork, beginCommit)
+	return x.inTurn(admission.WithReads(gateway.WorkOf(intent.Writes), x.pass.Reads()), beginCommit)
 }
 
 func beginCommit(x *Exchange) (p *api.Problem) {

@@ -128,6 +128,8 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Timeout, cfg.Drain = cmp.Or(cfg.Timeout, DefaultTimeout), cmp.Or(cfg.Drain, DefaultDrain)
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.Admission.Connections = min(cfg.MaxConnections, socket.Plentiful())
 	s := &Server{
 		cfg:       cfg,
 		arrivals:  cfg.Gateway.Arrivals(),
@@ -151,7 +153,7 @@ func New(cfg Config) *Server {
 		TLS:            cfg.TLS,
 		Balancers:      cfg.Balancers,
 		NotTLS:         notTLS(),
-		MaxConnections: cmp.Or(cfg.MaxConnections, DefaultMaxConnections),
+		MaxConnections: cfg.MaxConnections,
 		Drain:          cfg.Drain,
 		Logger:         cfg.Logger,
 	})
