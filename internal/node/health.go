@@ -75,6 +75,9 @@ var kinds = map[ReasonCode]struct {
 	OutOfRoom: {Notable, true}, Slow: {Notable, true}, PartitionsDown: {Notable, true}, WitnessDown: {Notable, false}, Wiping: {Notable, false}, InQuarantine: {Notable, false},
 }
 
+// SharedReasons are those that may be the whole cluster's, and then give agents no cause to move.
+var SharedReasons = []ReasonCode{NoLeader, NoProgress, LogFull}
+
 // ReasonCodes returns all the codes.
 func ReasonCodes() []ReasonCode { return slices.Sorted(maps.Keys(kinds)) }
 
@@ -84,6 +87,11 @@ type Reasons []Reason
 // Has reports whether one of the reasons has one of some codes.
 func (rs Reasons) Has(codes ...ReasonCode) bool {
 	return slices.ContainsFunc(rs, func(r Reason) bool { return slices.Contains(codes, r.Code) })
+}
+
+// AreShared reports whether all are SharedReasons.
+func (rs Reasons) AreShared() bool {
+	return !slices.ContainsFunc(rs, func(r Reason) bool { return !slices.Contains(SharedReasons, r.Code) })
 }
 
 // With returns the reasons that have an effect.
@@ -114,7 +122,7 @@ const readyTimeout = time.Second
 
 // Check returns the reasons that have an effect, as of a barrier that it sends.
 func (n *Node) Check(effect Effect) Reasons {
-	if known := n.Reasons(); known.Has(NoLeader, NotJoined, DiskStalled) {
+	if known := n.Reasons(); known.Has(NoLeader, NoProgress, NotJoined, DiskStalled) {
 		return known.With(effect)
 	}
 	timeout := readyTimeout

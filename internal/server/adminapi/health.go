@@ -36,6 +36,9 @@ func (s *Router) freeOf(x *edge.Exchange, effect node.Effect) *api.Problem {
 	}
 	reasons := s.cfg.Check(effect)
 	if effect == node.Unserving {
+		if len(reasons) > 0 && reasons.AreShared() && s.mostAreTroubled() {
+			reasons = nil
+		}
 		s.noteRoute(x, reasons.String())
 	}
 	if len(reasons) == 0 {
@@ -55,11 +58,13 @@ func (s *Router) Routable(x *edge.Exchange) *api.Problem {
 	if spared := s.cfg.Spared; spared != nil && spared() {
 		return s.unroutable(x, "This node is drained, slow, or best left to its work for the cluster")
 	}
-	if x.Req.Conn().Surplus() || s.server.Full() {
+	if (x.Req.Conn().Surplus() || s.server.Full()) && !s.mostAreTroubled() {
 		return s.unroutable(x, "This node has all the connections that it may have")
 	}
 	return s.freeOf(x, node.Unserving)
 }
+
+func (s *Router) mostAreTroubled() bool { return s.MostAreTroubled != nil && s.MostAreTroubled() }
 
 func (s *Router) unroutable(x *edge.Exchange, why string) *api.Problem {
 	s.noteRoute(x, why)

@@ -41,6 +41,9 @@ type Router struct {
 	forPeople    []string    // the same
 	caughtUp     atomic.Bool // since the node started
 
+	// MostAreTroubled, if it is set before Serve, is that of the node's monitor.
+	MostAreTroubled func() bool
+
 	unrouted     atomic.Bool // as last logged
 	routeChanges rate.Sometimes
 }

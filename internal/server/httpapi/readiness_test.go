@@ -20,9 +20,59 @@ import (
 
 // probesOf returns a function that gets one of a node's health checks.
 func probesOf(t *testing.T, n *node.Node) func(path string) answer {
-	monitor.New(n, slog.New(slog.DiscardHandler))
-	dial := listenOnPipes(t, httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: monitor.Check(n)}))
-	return func(path string) answer { return answerOn(t, dial(head("GET "+path, "Connection: close"))) }
+	probe, _ := probedServer(t, n)
+	return probe
+}
+
+// probedServer is probesOf, and also returns a function that takes all of the server's connections.
+func probedServer(t *testing.T, n *node.Node) (probe func(path string) answer, fill func()) {
+	const connections = 4
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: monitor.Check(n), MaxConnections: connections})
+	server.Admin.MostAreTroubled = monitor.New(n, slog.New(slog.DiscardHandler)).MostAreTroubled
+	dial := listenOnPipes(t, server)
+	return func(path string) answer { return answerOn(t, dial(head("GET "+path, "Connection: close"))) }, func() {
+		for range connections {
+			answerOn(t, dial(head("GET /healthz")))
+		}
+	}
+}
+
+func TestAgentsAreSentAwayOnlyIfOtherNodesAreBetterOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 7})
+		var probes []func(string) answer
+		var fills []func()
+		var addresses []string
+		for i, n := range c.Nodes {
+			probe, fill := probedServer(t, n)
+			probes, fills, addresses = append(probes, probe), append(fills, fill), append(addresses, nodetest.Address(i))
+		}
+		expect := func(when string, want ...int) {
+			t.Helper()
+			statuses := make([]int, len(want))
+			for range 5 {
+				time.Sleep(time.Second)
+				for i := range want {
+					statuses[i] = probes[3+i]("/routez").status
+				}
+			}
+			equal(t, when+", the nodes that are no members answer", fmt.Sprint(statuses), fmt.Sprint(want))
+		}
+		c.Net.Partition(addresses[:5], addresses[5:])
+		expect("with two cut off", 200, 200, 503, 503)
+		c.Net.Heal()
+		c.Net.Partition(addresses[:3], addresses[3:])
+		expect("with no member in reach", 200, 200, 200, 200)
+		probes[3]("/readyz").want(503, readgate.Unavailable)
+		c.Net.Heal()
+		time.Sleep(time.Minute)
+		fills[3]()
+		expect("with one full", 503, 200, 200, 200)
+		for _, fill := range fills[4:] {
+			fill()
+		}
+		expect("with all full", 200, 200, 200, 200)
+	})
 }
 
 func TestANodeIsReadyOnlyIfTheNextMayBeTakenDown(t *testing.T) {

@@ -41,6 +41,7 @@ type Monitor struct {
 	troubles    troubles
 	readers     readers
 	waste       *waste.Ledger
+	alike       alike
 	stillMillis int64 // see Rates; only Run has it
 }
 

@@ -27,6 +27,8 @@ type question struct {
 	ObservedUnder *uint64 `json:"observed_under,omitzero"`
 	// Sessions, if set, asks only for those.
 	Sessions *SessionQuery `json:"sessions,omitzero"`
+	// Route, if set, asks only for that.
+	Route bool `json:"route,omitzero"`
 }
 
 // A report is what one node has seen.
@@ -51,6 +53,7 @@ type report struct {
 	Unlisted []Trouble    `json:"unlisted,omitempty"`
 	Waste    waste.Report `json:"waste"`
 	Sessions *Sessions    `json:"sessions,omitzero"`
+	Route    *route       `json:"route,omitzero"`
 
 	received time.Time // by the clock of the node that asked
 }
@@ -62,6 +65,9 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	}
 	if len(q.Failing) > 0 {
 		return json.Marshal(report{Unlisted: m.troubles.unlisted(q.Failing)})
+	}
+	if q.Route {
+		return json.Marshal(report{Route: m.route()})
 	}
 	if q.Sessions != nil {
 		return json.Marshal(report{Sessions: m.sessions(q.Sessions)})

@@ -1,0 +1,74 @@
+package monitor
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/node"
+)
+
+// A node that fails /routez loses its agents to the others. That helps only if those are better off. If all fail together,
+// a balancer drops its connections or moves every agent, and the cluster then meets a handshake and a cold session with each request.
+
+const (
+	// A node asks so many others at most, for alikeTimeout, and keeps the result for alikeLasts.
+	alikeSample, alikeTimeout, alikeLasts = 16, 400 * time.Millisecond, time.Second
+	// troubleLasts spans a balancer's checks, and the moments in which a full node has room.
+	troubleLasts = 10 * time.Second
+)
+
+// A route is what a node's /routez rests on.
+type route struct {
+	Spared bool `json:"spared"`
+	// Troubled is set if it lacks a working sequencer, or room for a connection.
+	Troubled bool `json:"troubled"`
+}
+
+// alike is the last result of MostAreTroubled.
+type alike struct {
+	found atomic.Pointer[time.Time] // when a balancer last found this node troubled
+
+	mu    sync.Mutex
+	asked time.Time
+	are   bool
+}
+
+func (m *Monitor) route() *route {
+	found := m.alike.found.Load()
+	return &route{m.node.Spared(), m.node.Reasons().Has(node.SharedReasons...) || found != nil && time.Since(*found) < troubleLasts}
+}
+
+// MostAreTroubled is for a node that is troubled itself. It reports whether over half of the nodes that take agents are, and
+// not this one alone. A node that does not answer counts as well, since this one may be cut off.
+func (m *Monitor) MostAreTroubled() bool {
+	a := &m.alike
+	a.found.Store(new(time.Now()))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.asked) >= alikeLasts {
+		a.are, a.asked = m.askIfTroubled(), time.Now()
+	}
+	return a.are
+}
+
+func (m *Monitor) askIfTroubled() bool {
+	status := m.node.Status()
+	others := slices.DeleteFunc(status.Nodes, func(s node.Summary) bool { return s.ID == status.Node })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	ctx, cancel := context.WithTimeout(context.Background(), alikeTimeout)
+	defer cancel()
+	troubled, well := 1, 0
+	for _, r := range askEach(ctx, m.node, others[:min(len(others), alikeSample)], question{Route: true}) {
+		switch {
+		case r == nil || r.Route == nil || !r.Route.Spared && !r.Route.Troubled:
+			well++
+		case !r.Route.Spared:
+			troubled++
+		}
+	}
+	return troubled > max(1, well)
+}
