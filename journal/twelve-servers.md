@@ -91,3 +91,21 @@ The causes above were inferred, and the samples were too coarse to prove them. *
 This run has the same machines and limits, a node that logs both reasons, a sample of `/routez` each second, and profiles from before and during the collapse.
 
 The same machines first run the customer's `peak`, to show where its time goes when each node has its own disk and link.
+
+**It collapsed again, at 5,000 attempts a second, and a sixth run on the same machines did so at 4,300.** This time the logs and profiles say why.
+
+| the guess | what was so |
+|---|---|
+| The leader's link loses packets. | **Wrong.** Under 0.1% were resent until the collapse. |
+| | The leader was named slow for *stops*. Its ordering goroutine ran steps of 20 ms back to back, and the ticks that it missed were taken for a stopped process. |
+| A new leader is cold. | Right. Its machine went from 1.3 to 2.9 busy cores, and it was named slow after 3.6 s. A pack's check also cost a search for each write since the gateway's own check, so delay bred delay. |
+| Agents are moved off their gateways for no known reason. | Requests queued at 1,300 a second on each gateway, and each took a connection. At the limit of 20,000 files `/routez` failed, agents moved, and handshakes then filled all cores for good. |
+
+Before the collapse a gateway already spent 5 ms on each attempt, of which forks took a third.
+
+The `peak` kept its limits on those machines: 8,005 attempts a second, with reads at 18 / 44 ms and commits at 23 / 123 (p50 / p99). At twice the load they made 14,500, and a closed loop made 19,000.
+The three histories have 15 million reads. They show no wrong accept, and one [needless rejection](bugs/late-ack-takes-back.md) that the checker does not excuse, in the closed loop.
+
+## The seventh run
+The leader's long steps no longer count as stops, a new leader gets its hashes unasked, a fork's copies are a pack from the start, and admission shrinks its window for late requests.
+**Does the fleet now get through its warm-up, and what do a wipe and a power cut then cost?** The limits are the same. The gateways' data is on their larger disks, since two of them hold 128 partitions each while a third node of their zone is dead.
