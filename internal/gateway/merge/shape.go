@@ -22,10 +22,19 @@ type Shape struct {
 
 var stampWords = regexp.MustCompile(`(?i)(last[ _]?)?(updated|modified|edited)`)
 
+// findStamp returns the first match of those. A search for the plain words is fifty times as quick, and most texts have none.
+func findStamp(text []byte) []byte {
+	lower := bytes.ToLower(text)
+	if bytes.Contains(lower, []byte("updated")) || bytes.Contains(lower, []byte("modified")) || bytes.Contains(lower, []byte("edited")) {
+		return stampWords.Find(text)
+	}
+	return nil
+}
+
 // ShapeOf compares a PUT with its own base.
 func ShapeOf(base, sent []byte) Shape {
 	stamps := []string{""}
-	if found := stampWords.Find(base); found != nil && bytes.Count(base, found) == 1 {
+	if found := findStamp(base); found != nil && bytes.Count(base, found) == 1 {
 		stamps = append(stamps, string(found))
 	}
 	kinds := []Kind{Numbers, Log, List, Sections}

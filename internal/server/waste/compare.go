@@ -139,7 +139,10 @@ type pieces map[uint64]int
 
 func piecesOf(text []byte, separators string) pieces {
 	p, times := pieces{}, map[uint64]uint64{}
-	for piece := range bytes.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
+	for _, other := range []byte(separators[1:]) {
+		text = bytes.ReplaceAll(text, []byte{other}, []byte(separators[:1]))
+	}
+	for piece := range bytes.SplitSeq(text, []byte(separators[:1])) {
 		if hash := xxh3.Hash(piece); len(bytes.TrimSpace(piece)) > 0 {
 			p[hash+times[hash]] = len(piece) + 1
 			times[hash]++
