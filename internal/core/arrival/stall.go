@@ -140,10 +140,13 @@ func (t *Table) JustStalled(now time.Time) bool {
 }
 
 // NoteEarlyDate is for a request that has been dated from the start of a stall, since nothing shows when in that it came.
+// It takes no lock. Its caller holds a socket's, for which the table may be waiting under its own.
 func (t *Table) NoteEarlyDate(date time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.stalls.earlyUntil.Store(max(t.stalls.earlyUntil.Load(), int64(t.Since(date))+1))
+	for until := &t.stalls.earlyUntil; ; {
+		if old := until.Load(); until.CompareAndSwap(old, max(old, int64(t.Since(date))+1)) {
+			return
+		}
+	}
 }
 
 // MayStartEarly reports whether a span may be that of such a request.

@@ -41,3 +41,27 @@ func TestAStallLastsUntilTheRequestsFromBeforeItsFlushAreRead(t *testing.T) {
 		}
 	})
 }
+
+// A socket's lock is held while its input is dated, and the table asks sockets about their clients under its own.
+func TestAnEarlyDateIsNotedWhileTheTableWaitsForASocket(t *testing.T) {
+	now, tag := time.Now(), Upload.Tag(1, 2)
+	table := NewTable(now)
+	table.Sight(now, tag, Sighting{Kind: Upload, Serial: 1, Stage: Pending}, func() bool {
+		noted := make(chan struct{})
+		go func() {
+			table.NoteEarlyDate(now.Add(time.Second))
+			table.NoteEarlyDate(now)
+			close(noted)
+		}()
+		select {
+		case <-noted:
+		case <-time.After(20 * time.Second):
+			t.Fatal("the socket and the table wait for each other")
+		}
+		return false
+	})
+	table.Heard(now, []Tag{tag})
+	if !table.MayStartEarly(new(Since(time.Second))) || table.MayStartEarly(new(Since(time.Second+1))) {
+		t.Error("the latest date has not been kept")
+	}
+}

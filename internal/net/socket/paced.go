@@ -6,6 +6,8 @@ import (
 )
 
 // Pacing is how a listener's connections are polled together.
+//
+// Its functions are called under the lock of the poller or of a socket. So they may take no lock that anyone holds while asking about a connection.
 type Pacing struct {
 	// Pause returns the time from one poll to the next while there are events.
 	Pause func() time.Duration
