@@ -110,7 +110,7 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 	s.Expect()
 	for i := range events {
 		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
-			if fork := w.decoded.Decision.Handoff; i == 0 && fork != nil && fork.IsBaseline {
+			if fork := w.decoded.Decision.Handoff; i == 0 && fork != nil && session.IsWorthPacking(fork.Plain.Len()) {
 				r.beginInParts(id, s, len(d.Body))
 			}
 			d.effect, d.view, d.refetched = w.decoded.Decision.Effect, w.decoded.Decision.View, w.decoded.Decision.Refetched

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,35 @@ func (f *follower) decide(id readgate.ID, effect event.Effect, view readgate.Pos
 	return key
 }
 
+func (f *follower) fork(id readgate.ID, reads int) {
+	var copies []event.Copy
+	for i := range reads {
+		copies = append(copies, event.Copy{Subject: readgate.Subject{Name: fmt.Sprint(i)}, AsOf: f.header.Position})
+	}
+	slices.SortFunc(copies, func(a, b event.Copy) int { return a.Subject.Compare(b.Subject) })
+	plain, _ := event.SplitCopies(copies)
+	f.next(event.KindDecision, id, &event.Decision{Effect: event.Copied, Handoff: &event.Handoff{Plain: plain}, Outcome: wire.Marshal(new(event.Outcome))})
+}
+
+func TestAThinkingForkIsNeitherLoadedNorReadAgain(t *testing.T) {
+	f, id := newFollower(t, 256<<20, 10_000), readgate.SessionID("agent")
+	defer func() { f.must(f.Close()) }()
+	f.Directory.Speak(9)
+	f.fork(id, 1000)
+	for i := range 2 * maxParts {
+		f.header.Time += 30 * time.Second
+		f.fetch(readgate.SessionID("clock"), "time")
+		if f.audit(); i > 0 && (f.replica().cachedSession(id) == nil || f.replica().cachedSession(id).loaded()) {
+			t.Fatalf("after %d reads it is in memory whole, or not at all", i)
+		}
+		f.fetch(id, fmt.Sprint("new", i))
+	}
+	if plain := int64(len(wire.Marshal(f.states[id]))); f.replica().cachedSession(id).parts.firstBytes > plain/2 {
+		t.Errorf("its first part is over half of %d bytes", plain)
+	}
+	f.compare(id)
+}
+
 // compare holds the replica's stored form of a session to the plain state's, which is stricter than comparing views.
 func (f *follower) compare(id readgate.ID) {
 	got, want := wire.Marshal(&f.replica().session(id, false).State), wire.Marshal(f.states[id])
@@ -72,6 +102,10 @@ func TestPostponedEventsGiveTheSameState(t *testing.T) {
 		f := newFollower(t, rapid.SampledFrom([]int64{4 << 10, 1 << 20, 256 << 20}).Draw(t, "memory"), rapid.SampledFrom([]int{4, 100}).Draw(t, "limit"))
 		defer func() { f.must(f.Close()) }()
 		ids := []readgate.ID{{2: 1}, {2: 2}} // they share a bucket
+		if rapid.Bool().Draw(t, "version 9") {
+			f.Directory.Speak(9)
+			f.fork(ids[0], rapid.IntRange(1, 50).Draw(t, "copies"))
+		}
 		var keys [][2]readgate.ID
 		effects := []event.Effect{event.AcceptedOnly, event.AcceptedOnly, event.AcceptedOnly, event.Rejected, event.Accepted, event.Reset}
 		effects = effects[rapid.SampledFrom([]int{0, 3}).Draw(t, "scope"):]

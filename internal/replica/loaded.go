@@ -37,10 +37,19 @@ func (r *replica) keepOrUnload(id readgate.ID, s *cachedSession) {
 		s.unloading = false
 		r.store.appliedBytes.Add(s.storedBytes / memoryPerEventByte) // it is in memory until the checkpoint
 	}
-	if s.inParts() {
-		s.State, s.parts.summary = session.Summary(s.Active()), true
-	}
+	s.unload()
 }
+
+// unload reduces a session to its summary if its parts have the rest, and reports whether they do.
+func (s *cachedSession) unload() bool {
+	if s.inParts() {
+		s.State, s.parts.summary, s.charged = session.Summary(s.Active()), true, false
+	}
+	return s.inParts()
+}
+
+// summaryAge is how long an idle session's summary may stay in memory. That covers a think, so that its next events need not read the disk.
+const summaryAge = 2 * time.Minute
 
 // evictSessions drops idle sessions from memory, and others that are over the replica's share of the budget. None is dirty.
 //
@@ -74,7 +83,7 @@ func (r *replica) evictSessions() {
 			left := int(r.store.MemoryBytes/sessionShare - r.store.keptBytes.Load())
 			return take(&forActive, *s) || take(&left, *s)
 		}
-		return activeWithin(*s, timing.IdleSessionAge) && take(&forOthers, *s)
+		return activeWithin(*s, timing.IdleSessionAge) && take(&forOthers, *s) || activeWithin(*s, summaryAge) && (*s).unload() && take(&forOthers, *s)
 	})
 }
 

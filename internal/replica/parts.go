@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 
 	"readgate"
@@ -31,8 +32,8 @@ const (
 	minLaterBytes = 2 << 10
 	maxParts      = 32
 	// partsGroup is the group of added fields that follows a summary. It is far above the state's own.
-	partsGroup = 128
-	floorGroup = keysGroup + 1
+	partsGroup                = 128
+	floorGroup, squeezedGroup = keysGroup + 1, keysGroup + 2
 )
 
 var errPartLost = errors.New("a part of a session is missing")
@@ -44,6 +45,8 @@ type parts struct {
 	// floor is the StoredFloor of the first part. With it a commit that is waiting
 	// for its turn can still be judged after its session has been written whole.
 	floor readgate.Position
+	// isSqueezed is set if the first part is compressed. It needs version 9.
+	isSqueezed bool
 
 	// summary is set while the session's State has only the point of its last event.
 	summary bool
@@ -85,6 +88,7 @@ func (s *cachedSession) Fields(c *wire.Codec) {
 	if c.Added(floorGroup, true) {
 		wire.Int(c, &s.parts.floor)
 	}
+	s.parts.isSqueezed = c.Added(squeezedGroup, s.parts.isSqueezed)
 }
 
 // bytes returns what the parts take on disk.
@@ -154,19 +158,36 @@ func (r *replica) loadParts(id readgate.ID, s *cachedSession) {
 	}
 	//sim:probe session loaded from parts
 	s.parts.summary = false
-	for number := range s.parts.count {
-		part, found := r.lookUp(r.partKey(id, number))
-		switch {
-		case !found:
-			r.check(pebbledb.Damaged(errPartLost))
-		case number == 0:
-			r.decode(part, &s.State)
-			s.SetFloor(s.parts.floor)
-		default:
+	first, loaded := r.partKey(id, 0), uint8(0)
+	if r.fresh.hasAny(first[:len(first)-1]) {
+		r.reader()
+	}
+	r.scan(r.batch, first, r.partKey(id, s.parts.count), func(key, part []byte) bool {
+		if key[len(key)-1] != loaded {
+			return false
+		} else if part = bytes.Clone(part); loaded == 0 { // the state may point into it
+			loadFirstPart(r, s, part)
+		} else {
 			r.applyPart(s, part)
 		}
+		loaded++
+		return r.err == nil
+	})
+	if loaded < s.parts.count && r.err == nil {
+		r.check(pebbledb.Damaged(errPartLost))
 	}
 	r.applyPart(s, s.parts.unsaved)
+}
+
+func loadFirstPart(r *replica, s *cachedSession, part []byte) {
+	var err error
+	if s.parts.isSqueezed {
+		part, err = r.store.squeezer.expand(part)
+	}
+	if r.checkDecoded(err) {
+		r.decode(part, &s.State)
+		s.SetFloor(s.parts.floor)
+	}
 }
 
 func (r *replica) applyPart(s *cachedSession, part []byte) {
@@ -202,8 +223,12 @@ func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
 		}
 		return c.Buffer()
 	}
+	isSqueezed := !small && r.store.Directory.Version() >= 9
+	if isSqueezed {
+		whole = r.store.squeezer.squeeze(whole)
+	}
 	r.set(r.partKey(id, 0), whole)
-	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: floor}
+	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: floor, isSqueezed: isSqueezed}
 	return r.encode(s)
 }
 

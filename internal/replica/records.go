@@ -50,7 +50,7 @@ func (r *replica) writeRecord(id readgate.ID, s *cachedSession, record []byte) {
 		to = inTable
 	}
 	if to == inPages {
-		r.pages.sessions.Put(id, mark, record)
+		s.page = r.pages.sessions.Put(id, mark, record)
 	} else if s.place == inPages {
 		//sim:plant old-record-stays-in-page skip
 		r.pages.sessions.Put(id, mark, nil)
@@ -98,7 +98,7 @@ func (r *replica) dropSessionPages() (more bool) {
 func (r *replica) emptyPage(number uint64, page paged.Page) (count int) {
 	var spare cachedSession
 	for record := range page.Records() {
-		if r.pages.sessions.Current(number, record) {
+		if s := r.cachedSession(record.ID); (s == nil || s.page <= number) && r.pages.sessions.Current(number, record) {
 			r.takeOutOfPage(record, &spare)
 			count++
 		}

@@ -18,6 +18,8 @@ type cachedSession struct {
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
 	storedBytes int64
 	place       place
+	// page is no later than that of its latest record in the pages.
+	page uint64
 	// parts is set for a large session. Its State is then whole only if it is loaded.
 	parts *parts
 	keys  latestKeys

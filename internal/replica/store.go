@@ -113,6 +113,7 @@ type Store struct {
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
 	backlogs     sync.Mutex
 	fullBacklogs fullBacklogs
+	squeezer     squeezer
 	// cycle is where the present cycle of checkpoints began, and wakeKeepAt the Store.cycleUsed at which the next one is due.
 	cycle      atomic.Pointer[cycle]
 	wakeKeepAt atomic.Int64
@@ -427,7 +428,7 @@ type Usage struct {
 // Usage returns the store's present size.
 func (s *Store) Usage() Usage {
 	u := Usage{
-		DatabaseBytes: int64(s.db.Metrics().DiskSpaceUsage()), BlobBytes: s.blobs.DiskBytes(),
+		DatabaseBytes: pebbledb.DiskBytes(s.db), BlobBytes: s.blobs.DiskBytes(),
 		Applied: readgate.Position(s.applied.Get()),
 	}
 	var latest cluster.Stamp

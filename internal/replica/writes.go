@@ -57,6 +57,12 @@ func (ws *writes) last(key []byte) (write, bool) {
 	return write{}, false
 }
 
+// hasAny reports whether a key with some start, of nine bytes or more, has been written.
+func (ws *writes) hasAny(start []byte) bool {
+	prefix := prefixOf(start)
+	return slices.ContainsFunc(ws.list, func(w write) bool { return w.prefix == prefix && bytes.HasPrefix(ws.key(w), start) })
+}
+
 // moveTo adds the writes to a batch, and forgets them.
 func (ws *writes) moveTo(batch *pebble.Batch) (err error) {
 	slices.SortFunc(ws.list, func(a, b write) int {

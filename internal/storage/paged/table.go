@@ -87,9 +87,9 @@ func (d *directory) Fields(c *wire.Codec) {
 	wire.Slice(c, &d.runs)
 }
 
-// Put adds a record. An empty value only hides the earlier ones. For the mark, see Page.Mark.
-func (t *Table) Put(id readgate.ID, mark uint64, value []byte) {
-	t.open = t.open.add(id, mark, nil, value)
+// Put adds a record, and returns the number of its page. An empty value only hides the earlier ones. For the mark, see Page.Mark.
+func (t *Table) Put(id readgate.ID, mark uint64, value []byte) (page uint64) {
+	page, t.open = t.next, t.open.add(id, mark, nil, value)
 	t.unsorted = append(t.unsorted, entryOf(hashOf(id), t.next-t.unsortedFrom))
 	t.unsortedFilter.add(probeOf(hashOf(id)))
 	if len(t.unsorted) == maxUnsorted {
@@ -97,6 +97,7 @@ func (t *Table) Put(id readgate.ID, mark uint64, value []byte) {
 	} else if len(t.open) >= t.PageBytes {
 		t.closePage()
 	}
+	return page
 }
 
 func (t *Table) closePage() {

@@ -144,6 +144,13 @@ func checkSequence(db *pebble.DB) error {
 	return nil
 }
 
+// DiskBytes returns the size of a database's files.
+func DiskBytes(db *pebble.DB) int64 {
+	m := db.Metrics()
+	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize // Pebble's own count begins at 0 when it opens, and goes below that
+	return int64(m.DiskSpaceUsage())
+}
+
 // Damaged marks err with ErrDamaged.
 func Damaged(err error) error { return fmt.Errorf("%w: %w", ErrDamaged, err) }
 

@@ -2,6 +2,7 @@ package pebbledb
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"log/slog"
@@ -148,5 +149,25 @@ func TestAFileThatIsCutShortWhileOpenCountsAsDamaged(t *testing.T) {
 			t.Errorf("%s: %v", suffix, err)
 		}
 		_ = db.Close()
+	}
+}
+
+func TestTheSizeCountsFilesOfValuesFromBeforeTheOpening(t *testing.T) {
+	env := Env{FS: vfs.NewMem(), Dir: "/db", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
+	value := make([]byte, 1<<20)
+	rand.Read(value)
+	db, err := Open(env, separating())
+	if err == nil {
+		err = errors.Join(db.Set([]byte("key"), value, pebble.NoSync), new(Flusher).Flush(env, db), db.Close())
+	}
+	if err == nil {
+		db, err = Open(env, separating())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if bytes := DiskBytes(db); bytes < int64(len(value)) {
+		t.Errorf("it is %d bytes", bytes)
 	}
 }
