@@ -26,6 +26,7 @@ var (
 		},
 		{Kind: Copy, Session: "kid", Status: 200, Handoff: &Handoff{From: "ann", Names: []string{"a"}, Pruned: true}},
 		{Kind: Commit, Session: "ann", Status: 409, Recovery: Recovery{Asks: true, Echo: "e", Receipt: "r", Shown: []Shown{{Shard: "a", Version: 9, Absent: true}, {Shard: "b", Text: "y"}}}},
+		{Kind: Commit, Session: "ann", Status: 409, Recovery: Recovery{Receipt: "unasked", Shown: []Shown{{Shard: "a", Version: 9}}}},
 		{Kind: Reset, Session: "ann", Key: "r", StartNanos: 9, EndNanos: 12, NotBeforeNanos: 5},
 		{Kind: Get, Session: "ann", Status: 200, Shard: "a", Part: Question{Section, "Risks"}, Version: 7, Content: Sum([]byte("x"))},
 		{Kind: Commit, Session: "ann", Status: 200, Take: &Take{From: "d/", To: "e/"}, Taken: "e/b", Content: Sum(nil), Position: 8},

@@ -227,7 +227,7 @@ func (op *Op) Fields(c *wire.Codec) {
 		c.String(&op.Taken)
 		op.Content.Fields(c)
 	}
-	if c.Added(6, op.Asks || op.Echo != "") {
+	if c.Added(6, op.Asks || op.Echo != "" || op.Receipt != "") {
 		op.Recovery.Fields(c)
 	}
 	if c.Added(7, op.Handoff != nil) {
