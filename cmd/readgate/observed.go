@@ -56,7 +56,7 @@ such commit after any change of the cluster's settings.`,
 func printObserved(out io.Writer, r *observe.Report, top int) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if r.First.IsZero() {
-		fmt.Fprintln(table, "No commit has been observed. To begin, run readgate cluster set --observe, or issue a token with --observe.")
+		fmt.Fprintln(table, "No commit has been observed. Only agents' commits are, after readgate cluster set --observe or with a token that has --observe.")
 		return table.Flush()
 	}
 	fmt.Fprintf(table, "Observed %s from %s to %s.\n\n", count(r.ScopeCommit.Commits, "commit"), moment(r.First), moment(r.Last))
