@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"readgate/internal/base/wait"
+	"readgate/internal/cli/admin"
 	"readgate/internal/cli/continuous"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/core/cluster"
@@ -129,11 +130,10 @@ Never run it for a cluster that has served and whose nodes are out of reach.`,
 		Args:    cobra.NoArgs,
 	}
 	var founding founding
-	connect := clientFlags(cmd)
 	replicas := cmd.Flags().Int("replicas", operator.DefaultReplicas, replicasUsage)
 	patience := cmd.Flags().Duration("wait", 5*time.Minute, "how long to wait for the nodes")
 	founding.addFlags(cmd.Flags())
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
 		chosen, err := founding.chosen(*replicas)
 		if err != nil {
 			return err
@@ -141,15 +141,11 @@ Never run it for a cluster that has served and whose nodes are out of reach.`,
 		if !cmd.Flags().Changed("replicas") {
 			chosen.Replicas = 0 // init may have chosen another number
 		}
-		client, err := connect()
-		if err != nil {
-			return err
-		}
-		waiting, cancel := context.WithTimeout(cmd.Context(), *patience)
+		waiting, cancel := context.WithTimeout(ctx, *patience)
 		defer cancel()
 		for said := ""; ; {
 			var founded operator.Founded
-			err := client.Call(cmd.Context(), http.MethodPost, operator.FoundPath, chosen, &founded)
+			err := client.Call(ctx, http.MethodPost, operator.FoundPath, chosen, &founded)
 			switch problem, refused := errors.AsType[*api.Problem](err); {
 			case err == nil && founded.Now:
 				fmt.Fprintln(cmd.OutOrStdout(), "Founded the cluster. It serves as soon as its nodes are ready.")
@@ -167,6 +163,5 @@ Never run it for a cluster that has served and whose nodes are out of reach.`,
 				fmt.Fprintln(cmd.ErrOrStderr(), "Waiting:", said)
 			}
 		}
-	}
-	return cmd
+	})
 }

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/cli/admin"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
 	"readgate/internal/cli/rotate"
@@ -54,27 +56,21 @@ It needs the first admin token. If it fails, run it again with the same director
 		Example: "  readgate cluster rotate secrets-2 --token-file secrets/admin.token",
 		Args:    cobra.ExactArgs(1),
 	}
-	connect := clientFlags(cmd)
 	leftOut := cmd.Flags().Int32Slice("leave-out", nil, "`numbers` of nodes that are down, and that will need the new secret to return")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		var dir pathValue
 		if err := dir.Set(args[0]); err != nil {
-			return err
-		}
-		client, err := connect()
-		if err != nil {
 			return err
 		}
 		r := rotate.Rotation{Client: client, Dir: string(dir), Out: cmd.ErrOrStderr()}
 		for _, id := range *leftOut {
 			r.LeftOut = append(r.LeftOut, cluster.NodeID(id))
 		}
-		if err := r.Run(cmd.Context()); err != nil {
+		if err := r.Run(ctx); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The cluster's secret and admin token are now those in %s. Replace every copy of earlier ones.\n"+
 			"Start again whatever ran with the old token, such as readgate backup --follow.\n", args[0])
 		return nil
-	}
-	return cmd
+	})
 }

@@ -34,25 +34,19 @@ func fetchStatus(ctx context.Context, client *admin.Client) (s node.Status, err 
 func clusterStatusCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{Use: "status", Short: "Show the nodes, what each holds, and the cluster's settings", Args: cobra.NoArgs}
-	connect := clientFlags(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := connect()
-		if err != nil {
-			return err
-		}
-		s, err := fetchStatus(cmd.Context(), client)
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
+		s, err := fetchStatus(ctx, client)
 		if err != nil {
 			return err
 		}
 		if asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
 		}
-		printObserving(cmd.Context(), cmd.OutOrStdout(), client, &s)
-		reasons := askOthers(cmd.Context(), client, &s)
+		printObserving(ctx, cmd.OutOrStdout(), client, &s)
+		reasons := askOthers(ctx, client, &s)
 		return printStatus(cmd.OutOrStdout(), &s, reasons)
-	}
-	return cmd
+	})
 }
 
 // askOthers returns what the other nodes say is wrong with them, as far as they can be asked.
@@ -263,27 +257,21 @@ until you start it, or run readgate cluster give-up-versions.
 Its number and its key cannot be used again.`,
 		Args: cobra.ExactArgs(1),
 	}
-	connect := clientFlags(cmd)
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the removal has begun")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		id, err := parseNodeID(args[0])
 		if err != nil {
 			return err
 		}
-		client, err := connect()
-		if err != nil {
+		if err := client.Call(ctx, http.MethodDelete, fmt.Sprint("/v1/cluster/nodes/", id), nil, nil); err != nil || noWait {
 			return err
 		}
-		if err := client.Call(cmd.Context(), http.MethodDelete, fmt.Sprint("/v1/cluster/nodes/", id), nil, nil); err != nil || noWait {
-			return err
-		}
-		if err := awaitRemoval(cmd.Context(), client, id, cmd.ErrOrStderr()); err != nil {
+		if err := awaitRemoval(ctx, client, id, cmd.ErrOrStderr()); err != nil {
 			return fmt.Errorf("the removal goes on, but cannot be followed: %w", err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has been removed. It stops by itself, and its data can be deleted.\n", id)
 		return err
-	}
-	return cmd
+	})
 }
 
 func parseNodeID(arg string) (cluster.NodeID, error) {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/cli/admin"
 	"readgate/internal/consensus"
 	"readgate/internal/server/operator"
 )
@@ -33,19 +35,14 @@ lost for good, and a node that still has them will refuse to serve when it is ba
 		Example: "  readgate cluster vouch 1",
 		Args:    cobra.ExactArgs(1),
 	}
-	connect := clientFlags(cmd)
 	giveUp := cmd.Flags().Bool("give-up-longer-log", false, "also stop waiting for a longer log on another node, and lose any commit that only it has")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		id, err := parseNodeID(args[0])
 		if err != nil {
 			return err
 		}
-		client, err := connect()
-		if err != nil {
-			return err
-		}
-		var vouched consensus.Vouched                                                                                                                                           // the answer has no body if there is no quarantine
-		if err := client.Call(cmd.Context(), http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id, "&give_up=", *giveUp), nil, &vouched); err != nil && err != io.EOF { //nolint:errorlint // a lost connection wraps it
+		var vouched consensus.Vouched                                                                                                                                 // the answer has no body if there is no quarantine
+		if err := client.Call(ctx, http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id, "&give_up=", *giveUp), nil, &vouched); err != nil && err != io.EOF { //nolint:errorlint // a lost connection wraps it
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Node %d has your word for its disk. If there is still no leader, readgate cluster status says why.\n", id)
@@ -53,8 +50,7 @@ lost for good, and a node that still has them will refuse to serve when it is ba
 			fmt.Fprint(cmd.OutOrStdout(), lossAdvice)
 		}
 		return nil
-	}
-	return cmd
+	})
 }
 
 const lossAdvice = `

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,45 +26,39 @@ func epochCommand() *cobra.Command {
 			"A cluster remembers every session's name and every key for as long as their agents may come back.\n" +
 			"Each holder of tokens is in an epoch. Retiring that ends its tokens, and drops those memories.",
 	}
-	connect := clientFlags(cmd)
-	cmd.AddCommand(epochListCommand(connect), epochBeginCommand(connect), epochRetireCommand(connect))
+	cmd.AddCommand(epochListCommand(), epochBeginCommand(), epochRetireCommand())
 	return cmd
 }
 
-func epochListCommand(connect func() (*admin.Client, error)) *cobra.Command {
+func epochListCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "List the epochs that are in use",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			var list adminapi.EpochList
-			if err := client.Call(cmd.Context(), http.MethodGet, epochsPath, nil, &list); err != nil {
-				return err
-			}
-			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
-			}
-			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "EPOCH\tTOKENS\tHOLDERS")
-			for _, e := range list.Epochs {
-				if e.Common {
-					e.Holders = append(e.Holders, "(any other)")
-				}
-				fmt.Fprintf(table, "%d\t%d\t%s\n", e.Number, e.Tokens, strings.Join(e.Holders, ", "))
-			}
-			return table.Flush()
-		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	return cmd
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
+		var list adminapi.EpochList
+		if err := client.Call(ctx, http.MethodGet, epochsPath, nil, &list); err != nil {
+			return err
+		}
+		if asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "EPOCH\tTOKENS\tHOLDERS")
+		for _, e := range list.Epochs {
+			if e.Common {
+				e.Holders = append(e.Holders, "(any other)")
+			}
+			fmt.Fprintf(table, "%d\t%d\t%s\n", e.Number, e.Tokens, strings.Join(e.Holders, ", "))
+		}
+		return table.Flush()
+	})
 }
 
-func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
+func epochBeginCommand() *cobra.Command {
 	var stopped bool
 	cmd := &cobra.Command{
 		Use:   "begin HOLDER...",
@@ -74,24 +69,19 @@ func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			"or of which the cluster cannot tell, as after an upgrade from version 7, needs --agents-have-stopped.",
 		Example: "  readgate epoch begin planners-even\n  readgate token issue planners-even --read / --write plans/",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, holders []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			epoch := adminapi.NewEpoch{Holders: holders, AgentsHaveStopped: stopped}
-			if err := client.Call(cmd.Context(), http.MethodPost, epochsPath, epoch, &epoch); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), epoch.Number)
-			return err
-		},
 	}
 	cmd.Flags().BoolVar(&stopped, "agents-have-stopped", false, "your word that no agent is running which has used an earlier token of theirs")
-	return cmd
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, holders []string) error {
+		epoch := adminapi.NewEpoch{Holders: holders, AgentsHaveStopped: stopped}
+		if err := client.Call(ctx, http.MethodPost, epochsPath, epoch, &epoch); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), epoch.Number)
+		return err
+	})
 }
 
-func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
+func epochRetireCommand() *cobra.Command {
 	var stopped bool
 	cmd := &cobra.Command{
 		Use:   "retire NUMBER --agents-have-stopped",
@@ -100,21 +90,16 @@ func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			"Its holders move to a new epoch, in which all sessions are empty and all keys unused.\n" +
 			"So give the tokens that you issue them next only to agents that remember nothing.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if !stopped {
-				return errors.New("this cannot be undone: stop the agents of the holders that readgate epoch list shows for it, and add --agents-have-stopped")
-			}
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			if err := client.Call(cmd.Context(), http.MethodDelete, epochsPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
-				return err
-			}
-			cmd.PrintErrln("Retired. Every node refuses its tokens, and its tombstones will go within a minute.")
-			return nil
-		},
 	}
 	cmd.Flags().BoolVar(&stopped, "agents-have-stopped", false, "your word that none of its agents will go on from what it remembers")
-	return cmd
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		if !stopped {
+			return errors.New("this cannot be undone: stop the agents of the holders that readgate epoch list shows for it, and add --agents-have-stopped")
+		}
+		if err := client.Call(ctx, http.MethodDelete, epochsPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
+			return err
+		}
+		cmd.PrintErrln("Retired. Every node refuses its tokens, and its tombstones will go within a minute.")
+		return nil
+	})
 }

@@ -27,7 +27,7 @@ type progress struct {
 	mu                  sync.Mutex
 	stage               string
 	shards, totalShards int
-	bytes, totalBytes   int64
+	bytes               int64
 	shown               time.Time
 }
 
@@ -35,10 +35,10 @@ func newProgress(out io.Writer) *progress {
 	return &progress{out: out, terminal: isTerminal(out), began: time.Now()}
 }
 
-func (p *progress) Begin(stage string, shards int, bytes int64) {
+func (p *progress) Begin(stage string, shards int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.stage, p.shards, p.totalShards, p.bytes, p.totalBytes, p.shown = stage, 0, shards, 0, bytes, time.Now()
+	p.stage, p.shards, p.totalShards, p.bytes, p.shown = stage, 0, shards, 0, time.Now()
 }
 
 func (p *progress) Add(shards int, bytes int64) {

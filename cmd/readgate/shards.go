@@ -24,19 +24,6 @@ import (
 	"readgate/internal/server/operator"
 )
 
-// withClient gives cmd the flags that name a node, and has it call run with a client.
-func withClient(cmd *cobra.Command, run func(ctx context.Context, client *admin.Client, args []string) error) *cobra.Command {
-	connect := clientFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		client, err := connect()
-		if err != nil {
-			return err
-		}
-		return run(cmd.Context(), client, args)
-	}
-	return cmd
-}
-
 func named(path, name string) string { return path + "?name=" + url.QueryEscape(name) }
 
 // fetch returns a version of a shard, or the current one if version is 0, and says which it is.

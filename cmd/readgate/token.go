@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,13 +27,11 @@ const tokensPath = "/v1/admin/tokens"
 
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens"}
-	connect := clientFlags(cmd)
-	cmd.AddCommand(tokenIssueCommand(connect), tokenTrustCommand(connect), tokenListCommand(connect), tokenRevokeCommand(connect), tokenResumeCommand(connect), tokenRetireCommand(connect))
+	cmd.AddCommand(tokenIssueCommand(), tokenTrustCommand(), tokenListCommand(), tokenRevokeCommand(), tokenResumeCommand(), tokenRetireCommand())
 	return cmd
 }
 
-func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	var granted func(holder string) (access.Grant, error)
+func tokenIssueCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "issue HOLDER",
 		Short: "Issue a token and print its secret, which is shown only this once",
@@ -41,26 +40,21 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 		Example: "  readgate token issue planners --read / --write plans/\n" +
 			"  readgate token issue planners --reset    # for their launcher",
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			grant, err := granted(args[0])
-			if err != nil {
-				return err
-			}
-			var issued adminapi.IssuedToken
-			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, grant, &issued); err != nil {
-				return err
-			}
-			cmd.PrintErrf("Issued token %s to %s: %s.\n", issued.ID, issued.Holder, rights(&issued.Token))
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), issued.Secret)
-			return err
-		},
 	}
-	granted = grantFlags(cmd)
-	return cmd
+	granted := grantFlags(cmd)
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		grant, err := granted(args[0])
+		if err != nil {
+			return err
+		}
+		var issued adminapi.IssuedToken
+		if err := client.Call(ctx, http.MethodPost, tokensPath, grant, &issued); err != nil {
+			return err
+		}
+		cmd.PrintErrf("Issued token %s to %s: %s.\n", issued.ID, issued.Holder, rights(&issued.Token))
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), issued.Secret)
+		return err
+	})
 }
 
 // grantFlags adds the flags that say what a token allows.
@@ -118,83 +112,69 @@ func parseExpiry(text string, now time.Time) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("--expires %q: give a length of time, such as 12h or 30d, or a date, such as 2030-01-31", text)
 }
 
-func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
+func tokenListCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "List the tokens that are in force, suspended or lately expired",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			var list adminapi.TokenList
-			if err := client.Call(cmd.Context(), http.MethodGet, tokensPath, nil, &list); err != nil {
-				return err
-			}
-			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
-			}
-			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "ID\tHOLDER\tISSUED\tRIGHTS")
-			for _, t := range list.Tokens {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.ID, t.Holder, t.Issued.Format(time.RFC3339), rights(&t))
-			}
-			return table.Flush()
-		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	return cmd
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
+		var list adminapi.TokenList
+		if err := client.Call(ctx, http.MethodGet, tokensPath, nil, &list); err != nil {
+			return err
+		}
+		if asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "ID\tHOLDER\tISSUED\tRIGHTS")
+		for _, t := range list.Tokens {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.ID, t.Holder, t.Issued.Format(time.RFC3339), rights(&t))
+		}
+		return table.Flush()
+	})
 }
 
-func tokenRevokeCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	return &cobra.Command{
+func tokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
 		Use:   "revoke ID",
 		Short: "Revoke a token",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			if err := client.Call(cmd.Context(), http.MethodDelete, tokensPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
-				return err
-			}
-			cmd.PrintErrln("Revoked. Every node refuses it.")
-			return nil
-		},
 	}
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		if err := client.Call(ctx, http.MethodDelete, tokensPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
+			return err
+		}
+		cmd.PrintErrln("Revoked. Every node refuses it.")
+		return nil
+	})
 }
 
-func tokenResumeCommand(connect func() (*admin.Client, error)) *cobra.Command {
+func tokenResumeCommand() *cobra.Command {
 	var asked adminapi.Resumption
 	cmd := &cobra.Command{
 		Use:   "resume (ID... | --all)",
 		Short: "Put tokens that a restore or a vouch has suspended in force again",
 		Long: "Put tokens that a restore or a vouch has suspended in force again.\n\n" +
 			"A backup cannot say which of its tokens were revoked later. Revoke those again before you use --all.",
-		RunE: func(cmd *cobra.Command, ids []string) error {
-			if asked.IDs = ids; asked.All == (len(ids) > 0) {
-				return errors.New("give either IDs from readgate token list, or --all")
-			}
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath+"/resume", asked, nil); err != nil {
-				return err
-			}
-			cmd.PrintErrln("Resumed.")
-			return nil
-		},
 	}
 	cmd.Flags().BoolVar(&asked.All, "all", false, "resume every suspended token")
-	return cmd
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, ids []string) error {
+		if asked.IDs = ids; asked.All == (len(ids) > 0) {
+			return errors.New("give either IDs from readgate token list, or --all")
+		}
+		if err := client.Call(ctx, http.MethodPost, tokensPath+"/resume", asked, nil); err != nil {
+			return err
+		}
+		cmd.PrintErrln("Resumed.")
+		return nil
+	})
 }
 
-func tokenRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	return &cobra.Command{
+func tokenRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{
 		Use:   "retire FILE",
 		Short: "Withdraw the first admin token that is in a file, for good",
 		Long: "Withdraw the first admin token that is in a file, for good.\n\n" +
@@ -202,22 +182,18 @@ func tokenRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			"A host that later joins from an old cluster.secret then refuses the old token too.",
 		Example: "  readgate token retire admin.token.old",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			secret, err := readAdminToken(args[0])
-			if err != nil {
-				return err
-			}
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath+"/retire", adminapi.Retirement{Secret: secret}, nil); err != nil {
-				return err
-			}
-			cmd.PrintErrln("Retired. It can read and change nothing, on any node.")
-			return nil
-		},
 	}
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		secret, err := readAdminToken(args[0])
+		if err != nil {
+			return err
+		}
+		if err := client.Call(ctx, http.MethodPost, tokensPath+"/retire", adminapi.Retirement{Secret: secret}, nil); err != nil {
+			return err
+		}
+		cmd.PrintErrln("Retired. It can read and change nothing, on any node.")
+		return nil
+	})
 }
 
 func readAdminToken(file string) (string, error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,8 +13,7 @@ import (
 	"readgate/internal/server/access"
 )
 
-func tokenTrustCommand(connect func() (*admin.Client, error)) *cobra.Command {
-	var granted func(holder string) (access.Grant, error)
+func tokenTrustCommand() *cobra.Command {
 	var claims []string
 	var caFile string
 	trust := access.Trust{Claims: map[string]string{}}
@@ -25,44 +25,8 @@ func tokenTrustCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			"Two holders' trusts of one issuer must differ in their audience, sub, azp or client_id.",
 		Example: "  readgate token trust planners --issuer https://login.example --audience readgate --claim groups=planners --write plans/",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := connect()
-			if err != nil {
-				return err
-			}
-			grant, err := granted(args[0])
-			if err != nil {
-				return err
-			}
-			for _, claim := range claims {
-				name, value, _ := strings.Cut(claim, "=")
-				if _, twice := trust.Claims[name]; twice {
-					return fmt.Errorf("--claim names %q twice: run this once for each value", name)
-				}
-				trust.Claims[name] = value
-			}
-			if cmd.Flags().Changed("issuer-ca") {
-				ca, err := os.ReadFile(caFile)
-				if err != nil {
-					return err
-				}
-				if trust.CA = string(ca); trust.CA == "" { // which would mean the hosts' authorities
-					return fmt.Errorf("--issuer-ca names %s, which is empty", caFile)
-				}
-			}
-			asked := struct {
-				access.Grant
-				Trust access.Trust `json:"trust"`
-			}{grant, trust}
-			var token access.Token
-			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, asked, &token); err != nil {
-				return err
-			}
-			cmd.PrintErrf("Issued token %s to %s: %s.\n", token.ID, token.Holder, rights(&token))
-			return nil
-		},
 	}
-	granted = grantFlags(cmd)
+	granted := grantFlags(cmd)
 	f := cmd.Flags()
 	f.StringVar(&trust.Issuer, "issuer", "", "the issuer's `URL`, exactly as its JWTs have it in iss")
 	f.StringVar(&trust.Audience, "audience", "", "what the JWTs must have in aud")
@@ -70,5 +34,36 @@ func tokenTrustCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	f.StringVar(&caFile, "issuer-ca", "", "the PEM `file` of the authority that signed the issuer's certificate (default: the nodes' hosts' authorities)")
 	_ = cmd.MarkFlagRequired("issuer")
 	_ = cmd.MarkFlagRequired("audience")
-	return cmd
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		grant, err := granted(args[0])
+		if err != nil {
+			return err
+		}
+		for _, claim := range claims {
+			name, value, _ := strings.Cut(claim, "=")
+			if _, twice := trust.Claims[name]; twice {
+				return fmt.Errorf("--claim names %q twice: run this once for each value", name)
+			}
+			trust.Claims[name] = value
+		}
+		if cmd.Flags().Changed("issuer-ca") {
+			ca, err := os.ReadFile(caFile)
+			if err != nil {
+				return err
+			}
+			if trust.CA = string(ca); trust.CA == "" { // which would mean the hosts' authorities
+				return fmt.Errorf("--issuer-ca names %s, which is empty", caFile)
+			}
+		}
+		asked := struct {
+			access.Grant
+			Trust access.Trust `json:"trust"`
+		}{grant, trust}
+		var token access.Token
+		if err := client.Call(ctx, http.MethodPost, tokensPath, asked, &token); err != nil {
+			return err
+		}
+		cmd.PrintErrf("Issued token %s to %s: %s.\n", token.ID, token.Holder, rights(&token))
+		return nil
+	})
 }

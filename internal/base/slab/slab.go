@@ -14,13 +14,6 @@ type Slab[T any] struct{ block []T }
 // New is like new(T).
 func (s *Slab[T]) New() *T { return &s.Make(1)[0] }
 
-// Of returns a pointer to a copy of a value.
-func (s *Slab[T]) Of(value T) *T {
-	p := s.New()
-	*p = value
-	return p
-}
-
 // Make is like make([]T, n).
 func (s *Slab[T]) Make(n int) []T {
 	if s.block == nil || n > cap(s.block)-len(s.block) {

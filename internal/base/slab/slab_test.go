@@ -32,7 +32,7 @@ func TestRepeatedUseAllocatesNothing(t *testing.T) {
 	var s Slab[string]
 	use := func() {
 		s.Make(9)
-		s.Of("a")
+		s.New()
 		s.Reset()
 	}
 	if use(); testing.AllocsPerRun(100, use) != 0 {

@@ -153,6 +153,3 @@ func withoutURL(err error) error {
 	}
 	return err
 }
-
-// ShardPath returns route followed by a shard's name, percent-encoded.
-func ShardPath(route, shard string) string { return route + (&url.URL{Path: shard}).EscapedPath() }

@@ -32,7 +32,7 @@ type Secret struct {
 	AdminToken string `json:"admin_token"`
 	// Seeds are where some of the cluster's nodes were when the secret was made.
 	Seeds []string `json:"seeds"`
-	// NewKeys is set if nodes take a new key when they move to this secret, which needs a cluster of version 8.
+	// NewKeys is set if nodes take a new key when they move to this secret. One that release 7 made lacks it.
 	NewKeys bool `json:"new_keys,omitempty"`
 }
 

@@ -90,7 +90,7 @@ func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) 
 	if err != nil {
 		return nil, err
 	}
-	m.Progress.Begin("Syncing", len(here)+len(gone), 0)
+	m.Progress.Begin("Syncing", len(here)+len(gone))
 	if p.empty { // those conflicts must be on record before a new file hides that it was
 		if err := p.runAll(ctx, gone); err != nil {
 			return nil, err

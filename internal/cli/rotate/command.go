@@ -39,8 +39,6 @@ type Rotation struct {
 	nodes  []node.Summary
 	states []state // of those
 	secret *enroll.Secret
-	// version is the one that the cluster speaks.
-	version cluster.Version
 }
 
 // Run replaces the cluster's secret.
@@ -69,7 +67,6 @@ func (r *Rotation) members(ctx context.Context) ([]node.Summary, error) {
 	if len(status.Nodes) == 0 {
 		return nil, errors.New("that node has not found its cluster")
 	}
-	r.version = status.Version
 	return slices.DeleteFunc(status.Nodes, func(m node.Summary) bool { return slices.Contains(r.LeftOut, m.ID) }), nil
 }
 
@@ -93,7 +90,7 @@ func (r *Rotation) makeSecret(context.Context) (err error) {
 	if r.secret, err = enroll.NewSecret(r.states[0].ClusterID, latest+1, seeds[:min(len(seeds), maxSeeds)]...); err != nil {
 		return err
 	}
-	r.secret.NewKeys = r.version >= 8
+	r.secret.NewKeys = true
 	return r.secret.SaveIn(r.Dir)
 }
 
@@ -127,7 +124,7 @@ func (r *Rotation) replace(ctx context.Context) error {
 		fmt.Fprintf(r.Out, "%d nodes %s.\n", len(r.nodes), stage.done)
 	}
 	if !r.secret.NewKeys {
-		fmt.Fprintln(r.Out, "They have kept their own keys. A rotation that begins after readgate cluster upgrade finalize replaces those too.")
+		fmt.Fprintln(r.Out, "They have kept their own keys. A rotation into a new directory replaces those too.")
 	}
 	return nil
 }

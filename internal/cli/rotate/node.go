@@ -51,7 +51,7 @@ type state struct {
 	Certificate []byte `json:"certificate"`
 	Latest      int    `json:"latest"` // generation that it trusts
 	Refusal     string `json:"refusal,omitempty"`
-	// A node of version 7 tells neither the key that it can take, nor the admin tokens that it has had.
+	// NextKey is the key that it can take, and Replaced are the admin tokens that it has had.
 	NextKey  ed25519.PublicKey `json:"next_key,omitempty"`
 	Replaced []string          `json:"replaced,omitempty"`
 }

@@ -307,5 +307,5 @@ func TestAClusterThatDoesNotReadBackAsTheBackupStaysClosed(t *testing.T) {
 // A meddler acts after each batch of a restore.
 type meddler struct{ act func() }
 
-func (meddler) Begin(string, int, int64) {}
-func (m meddler) Add(int, int64)         { m.act() }
+func (meddler) Begin(string, int) {}
+func (m meddler) Add(int, int64)  { m.act() }

@@ -59,7 +59,7 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 		return nil, err
 	}
 	defer root.Close()
-	progress.Begin("Exporting", in.Header.Shards, in.Header.Bytes)
+	progress.Begin("Exporting", in.Header.Shards)
 	var mu sync.Mutex
 	folders := map[string]bool{} // that have new entries
 	bases := Bases{}

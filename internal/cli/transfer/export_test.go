@@ -13,8 +13,8 @@ import (
 
 type unwatched struct{}
 
-func (unwatched) Begin(string, int, int64) {}
-func (unwatched) Add(int, int64)           {}
+func (unwatched) Begin(string, int) {}
+func (unwatched) Add(int, int64)    {}
 
 func TestAnExportSyncsEveryFileAndEveryFolderThatItHasChanged(t *testing.T) {
 	var synced []os.FileInfo

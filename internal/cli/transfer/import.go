@@ -71,7 +71,7 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, bases Bases, ov
 		return total, err
 	}
 	defer root.Close()
-	progress.Begin("Importing", t.Shards, t.Bytes)
+	progress.Begin("Importing", t.Shards)
 	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)

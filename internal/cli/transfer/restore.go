@@ -38,7 +38,7 @@ func (s Source) Load(ctx context.Context, client *admin.Client, trustClock bool,
 		return Contents{}, err
 	}
 	over.floor = begun.Floor
-	progress.Begin("Restoring", s.Shards, s.Bytes)
+	progress.Begin("Restoring", s.Shards)
 	contents, err := s.send(ctx, over, progress)
 	if err != nil {
 		return contents, err
@@ -90,7 +90,7 @@ func (s Source) send(ctx context.Context, over *link, progress Progress) (Conten
 // compare holds the fingerprints of the agents' shards that a cluster has against the backup's.
 // That it has as many as the backup is tested when it opens.
 func (c *Contents) compare(in *archive.Reader, progress Progress) error {
-	progress.Begin("Reading back", c.Shards, 0)
+	progress.Begin("Reading back", c.Shards)
 	return in.Each(func(record archive.Record) error {
 		shard, ok := record.(*archive.Shard)
 		if !ok || len(shard.Content) != 8 {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"testing"
@@ -81,7 +82,7 @@ type answer struct {
 // do sends a request as a session. A shard's name stands for its path.
 func (s *site) do(session, method, path, body string, header ...string) (a answer) {
 	if !strings.HasPrefix(path, "/") {
-		path = admin.ShardPath("/v1/shards/", path)
+		path = "/v1/shards/" + (&url.URL{Path: path}).EscapedPath()
 	}
 	request, err := http.NewRequestWithContext(s.t.Context(), method, s.url+"/s/"+session+path, strings.NewReader(body))
 	must(s.t, err)

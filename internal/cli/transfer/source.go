@@ -58,7 +58,7 @@ func NewSource(name string, from io.Reader) (Source, error) {
 
 // Check reads the source to its end, and makes every check that a restore does.
 func (s Source) Check(ctx context.Context, stage string, progress Progress) (Contents, error) {
-	progress.Begin(stage, s.Shards, s.Bytes)
+	progress.Begin(stage, s.Shards)
 	return s.eachRecord(func(record archive.Record) error {
 		progress.Add(measure(record))
 		return ctx.Err()

@@ -28,7 +28,7 @@ import (
 // A Progress is told how a transfer goes. It must be safe for concurrent use.
 type Progress interface {
 	// Begin starts a stage that has some shards to go through.
-	Begin(stage string, shards int, bytes int64)
+	Begin(stage string, shards int)
 	Add(shards int, bytes int64)
 }
 
@@ -36,7 +36,7 @@ type Progress interface {
 type Unseen struct{}
 
 // Begin implements Progress.
-func (Unseen) Begin(string, int, int64) {}
+func (Unseen) Begin(string, int) {}
 
 // Add implements Progress.
 func (Unseen) Add(int, int64) {}

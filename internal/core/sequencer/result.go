@@ -160,6 +160,3 @@ func (r *Result) Fields(c *wire.Codec) {
 	alone.result(r)
 	*c = alone.Codec
 }
-
-// Rejected reports whether the sequencer placed a rejection of its own, also before Split.Complete has made its body.
-func (r *Result) Rejected() bool { return len(r.stale) > 0 || len(r.Rejection) > 0 }

@@ -160,9 +160,6 @@ func (s *State) Empty() bool { return !s.pruned && s.subjects == 0 }
 // Active returns the point of the session's last event.
 func (s *State) Active() cluster.Stamp { return s.active }
 
-// Changed returns the position from which the session's reads have been the same.
-func (s *State) Changed() readgate.Position { return s.changed }
-
 // Read records that the session is about to see a version.
 func (s *State) Read(h *event.Header, at, version readgate.Position, read *event.Read) {
 	//sim:plant skipped-read-record insert if at%16 == 0 { return }

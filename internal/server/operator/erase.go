@@ -26,11 +26,7 @@ type Erased struct {
 }
 
 func erase(o *routes, r *http.Request) (any, error) {
-	name, err := shardOf(r)
-	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
-		return nil, err
-	}
-	condition, err := conditionOf(r)
+	name, condition, err := shardToChange(o, r)
 	if err != nil {
 		return nil, err
 	}

@@ -11,13 +11,19 @@ import (
 	"readgate/internal/storage/trash"
 )
 
-// remove deletes a shard that exists, and puts it in the trash unless it is asked not to.
-func (o *routes) remove(r *http.Request) (any, error) {
+// shardToChange returns the shard that a request names, and its condition. It fails while the cluster takes no writes.
+func shardToChange(o *routes, r *http.Request) (string, *readgate.Condition, error) {
 	name, err := shardOf(r)
 	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	condition, err := conditionOf(r)
+	return name, condition, err
+}
+
+// remove deletes a shard that exists, and puts it in the trash unless it is asked not to.
+func (o *routes) remove(r *http.Request) (any, error) {
+	name, condition, err := shardToChange(o, r)
 	if err != nil {
 		return nil, err
 	}
@@ -50,11 +56,7 @@ type Reverted struct {
 
 // revert makes a new version of a shard that is like an earlier one. That may be in the history or in the trash.
 func (o *routes) revert(r *http.Request) (any, error) {
-	name, err := shardOf(r)
-	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
-		return nil, err
-	}
-	condition, err := conditionOf(r)
+	name, condition, err := shardToChange(o, r)
 	if err != nil {
 		return nil, err
 	}
