@@ -92,7 +92,7 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 			b.worst[node] = max(b.worst[node], score)
 			if s := &b.scales[kind]; score >= Late/2 && b.slow[node].last.IsZero() && now.Sub(s.logged) > logScoresEvery {
 				s.logged = now
-				log.Info("some nodes are late", "kind", kindNames[kind], "limit", limit, "scores", scores)
+				log.Info("a node is late", "peer", node, "kind", kindNames[kind], "score", score, "limit", limit, "usual", int(s.usual))
 			}
 			if s, slow := b.slow[node]; slow && score >= limit/2 {
 				b.slow[node] = spell{s.first, now}
