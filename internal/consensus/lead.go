@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/lateness"
 	"readgate/internal/core/cluster"
 )
 
@@ -45,7 +46,8 @@ const groundCount = 3
 var grounds = [groundCount]ground{
 	{"this node is slow, and another member is not", true, reviewTicks * timing.RaftTick, func(o *leaderState, heir *cluster.Report) bool {
 		since, slow := o.board.SlowSince(o.Self.ID)
-		return slow && !o.board.Burdened() && o.unheard(heir) >= 0 && (!o.hasGivenWay() || since.Before(o.opened) || since.Sub(o.opened) > slowedWithin)
+		another := !o.hasGivenWay() || since.Before(o.opened) || since.Sub(o.opened) > slowedWithin || o.board.Worst(o.Self.ID).Outweighs(o.gaveWay.score)
+		return slow && another && !o.board.Burdened() && o.unheard(heir) >= 0
 	}},
 	// A node that has just come back may reach one member a little before another, so this takes a lasting difference.
 	{"another member hears nodes that this one does not", true, timing.LiveWithin, func(o *leaderState, heir *cluster.Report) bool {
@@ -68,6 +70,7 @@ type handover struct {
 	at      time.Time
 	term    uint64
 	unheard int
+	score   lateness.Score
 }
 
 func (h handover) lately() bool { return !h.at.IsZero() && time.Since(h.at) < giveWayEvery }
@@ -88,7 +91,7 @@ func (o *leaderState) reviewLead() {
 				}
 				passed, held[heir], found.tries = true, 0, min(found.tries+1, maxDoublings)
 				if g.fault {
-					o.gaveWay = handover{time.Now(), o.term, max(0, r.Hears-o.heardWithin(timing.LiveWithin))}
+					o.gaveWay = handover{time.Now(), o.term, max(0, r.Hears-o.heardWithin(timing.LiveWithin)), o.board.Worst(o.Self.ID)}
 				}
 			}
 		}

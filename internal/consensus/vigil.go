@@ -57,8 +57,13 @@ func (m *member) giveUpEarly(lead cluster.MemberID) int {
 }
 
 // reviewHaste looks, when the lease of a leader that was given up would have ended, whether that has spoken and yet lost the lead.
+// It was no haste if that node then goes on stalling without the lead.
 func (m *member) reviewHaste() {
-	if v := &m.vigil; !v.lastLed.IsZero() && time.Since(v.lastLed) > lease {
+	v := &m.vigil
+	if since, slow := m.board.SlowSince(v.givenUp); slow && since.After(v.hasty) && since.Sub(v.hasty) < timing.PunctualFor {
+		v.hasty = time.Time{}
+	}
+	if !v.lastLed.IsZero() && time.Since(v.lastLed) > lease {
 		if m.hosts.Last(v.givenUp).At.Sub(v.lastLed) > timing.PunctualGap && (m.leader() == 0 || m.leader().Node() != v.givenUp) {
 			v.hasty = time.Now()
 		}

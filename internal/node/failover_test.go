@@ -177,6 +177,21 @@ func TestPunctualLeaderIsReplacedEarlyThoughAFollowerHasJustComeBack(t *testing.
 	})
 }
 
+func TestPunctualLeaderIsReplacedEarlyAfterOneThatStuttered(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		time.Sleep(4 * time.Second)
+		mend := stutter(200*time.Millisecond, 40*time.Millisecond)(s, s.Leader())
+		time.Sleep(5 * time.Second)
+		mend()
+		time.Sleep(15 * time.Second)
+		leader := s.Leader()
+		if wait := s.longestWait(leader, func() { s.Net.Pause(nodetest.Address(leader)) }); wait > 250*time.Millisecond {
+			s.t.Errorf("a request took %v", wait)
+		}
+		s.Net.Resume(nodetest.Address(leader))
+	})
+}
+
 func TestBriefStallsOfEveryLeaderCostOneElection(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		term := s.Nodes[s.Leader()].Status().Term

@@ -83,6 +83,22 @@ func TestASlowLeaderLosesTheLead(t *testing.T) {
 	}
 }
 
+func TestAMemberThatHasGivenWayDoesSoAgainForAWorseFault(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 5}, func(s *stage) {
+		first := s.Leader()
+		for range 3 { // the first may be an election
+			mend := stutter(200*time.Millisecond, 40*time.Millisecond)(s, first)
+			time.Sleep(5 * time.Second)
+			if mend(); s.Leader() == first {
+				s.t.Fatalf("node %d still leads", first)
+			}
+			time.Sleep(20 * time.Second)
+			s.must(s.Nodes[first].MoveLead(s.t.Context(), cluster.NodeID(first)))
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestTheLeadDoesNotGoToASlowMember(t *testing.T) {
 	for name, reason := range map[string]func(s *stage, leader, slow int){
 		"an operator asks": func(s *stage, leader, slow int) {

@@ -165,3 +165,6 @@ func (b *Board) SlowSince(node cluster.NodeID) (time.Time, bool) {
 	s, slow := b.slow[node]
 	return s.first, slow
 }
+
+// Worst returns the highest of a node's scores at the last review.
+func (b *Board) Worst(node cluster.NodeID) Score { return b.worst[node] }

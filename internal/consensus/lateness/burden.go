@@ -15,9 +15,10 @@ const (
 	grownAfter = 3 * memory
 	// A burden is forgotten after burdenKept, since its two halves may have been two faults.
 	burdenKept = 5 * time.Minute
-	// A leader that is outweighs times as late as the burden has a fault of its own.
-	outweighs = 2
 )
+
+// Outweighs reports whether a score is too bad to have the same cause as another.
+func (s Score) Outweighs(other Score) bool { return s >= 2*other }
 
 // A burden is the lateness that has come with the lead.
 type burden struct {
@@ -50,5 +51,5 @@ func (b *burden) review(leader cluster.NodeID, worst map[cluster.NodeID]Score, s
 
 // Burdened reports whether the leader's lateness is, or may yet prove to be, what any leader would have.
 func (b *Board) Burdened() bool {
-	return b.burden.level > 0 && (!b.burden.shown || b.worst[b.burden.leader] < outweighs*b.burden.level)
+	return b.burden.level > 0 && (!b.burden.shown || !b.Worst(b.burden.leader).Outweighs(b.burden.level))
 }
