@@ -62,6 +62,9 @@ func (w *witness) consult(ctx context.Context) error {
 	return w.dateByRenewal(ctx)
 }
 
+// maxShortlists is how often a commit asks again, in a large cluster, before it asks all.
+const maxShortlists = 3
+
 func (w *witness) ask(ctx context.Context) (err error) {
 	if w.shortlistFits = true; w.asked.IsZero() {
 		w.shortlist = w.chooseShortlist(false)
@@ -74,6 +77,8 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		// A first view from the cache may have been out of date. But a commit with forgiven reads must find out whom it cannot reach.
 		if w.outgrown == 1 && w.view.Forgiven == nil {
 			w.shortlist, w.outgrown = w.chooseShortlist(false), 2
+		} else if w.askedAgain++; w.askedAgain <= maxShortlists && w.g.roll.IsLarge() {
+			w.shortlist = w.chooseShortlist(false)
 		}
 	}
 	w.asked = time.Now()

@@ -47,7 +47,10 @@ func fetchedElsewhere(view *replica.View, after readgate.Position, self event.Se
 			return true
 		}
 	}
-	return len(view.Late) > 0 || view.Renewed.Position > after && view.Renewed.Server != self
+	isElsewhere := func(f session.LateFetch) bool {
+		return !slices.ContainsFunc(view.Reads, func(r session.Counted) bool { return r.AsOf == f.First && r.Server == self })
+	}
+	return slices.ContainsFunc(view.Late, isElsewhere) || view.Renewed.Position > after && view.Renewed.Server != self
 }
 
 // isAnswer reports whether a read is no write of its session. A listing's version is its own position, as a write's is, but it names its node.
@@ -111,9 +114,9 @@ func (w *witness) widenShortlist() bool {
 	case list.IsAll():
 		return false
 	case w.found.Flagged,
-		slices.ContainsFunc(w.found.Doubts, isHearsay),                         // whose witness may know better
-		list.IsCanvass() && w.view.Forgiven != nil && !w.found.Missing,         // see rollcall's mayCanvass
-		list.IsCanvass() && slices.ContainsFunc(w.found.Answers, isOverlapped): // the verdict then depends on the times of all answers
+		slices.ContainsFunc(w.found.Doubts, isHearsay),                                        // whose witness may know better
+		list.IsCanvass() && w.view.Forgiven != nil && !w.found.Missing && !w.g.roll.IsLarge(), // see rollcall's mayCanvass
+		list.IsCanvass() && slices.ContainsFunc(w.found.Answers, isOverlapped):                // the verdict then depends on the times of all answers
 		w.dropShortlist()
 	case list.MissesHearsay(&w.found):
 		w.dropShortlist()

@@ -44,7 +44,8 @@ type witness struct {
 	// shortlist has those that it asked, and shortlistFits is set until its next view; see shortlist.go.
 	shortlist     rollcall.Shortlist
 	shortlistFits bool
-	outgrown      uint8           // 1 when a view has first called for another
+	outgrown      uint8 // 1 when a view has first called for another
+	askedAgain    uint8
 	keptCopies    []arrival.Doubt // see dropShortlist
 	// givers are the sessions whose reads it holds in reserve; see reserves.go.
 	givers givers

@@ -149,7 +149,7 @@ func (s *stage) refuseMany(node, sessions int) {
 func TestFlagBringsAFirstCopyWhoseNewsIsLost(t *testing.T) {
 	for _, others := range []int{0, 300, 10000} {
 		t.Run(fmt.Sprint("beside ", others), func(t *testing.T) {
-			playOn(t, []int{3, 6}, nil, func(s *stage) {
+			playOn(t, []int{3, 6, 24}, nil, func(s *stage) {
 				_, first, next := s.roles()
 				s.Run(readAndDecided)
 				s.lose(rpc.Doubts, first, anyNode)

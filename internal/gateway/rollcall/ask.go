@@ -174,7 +174,7 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	calls, gap := &r.calls, time.Duration(len(r.others()))*callGap
+	calls, gap := &r.calls, r.gapOf(to)
 	if patient {
 		calls, gap = &r.traces, gap+traceGap
 	} else if to != everyNode {
@@ -190,8 +190,10 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 		calls.next = c
 		at := calls.last.Add(gap)
 		if to != everyNode && to != byCanvass { // these take turns
-			at = time.Now().Add(max(0, time.Until(r.nextSingle)))
-			r.nextSingle = at.Add(callGap)
+			turn := time.Now().Add(max(0, time.Until(r.nextSingle)))
+			if r.nextSingle = turn.Add(callGap); at.Before(turn) {
+				at = turn
+			}
 		}
 		go r.start(calls, c, r.lateInTick(at))
 	}

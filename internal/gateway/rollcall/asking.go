@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -118,6 +119,14 @@ func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (fou
 	if c := a.canvass; c != nil {
 		if err := c.done.await(ctx, beforeWaiting); err != nil {
 			return found, err
+		}
+		for c.canvassed == nil && r.IsLarge() { // the commit needs a leader anyway
+			//sim:probe canvass tried again
+			c = r.join(a.Inquiry, byCanvass, false, nil)
+			a.calls[slices.Index(a.calls, a.canvass)], a.canvass = c, c
+			if err := c.done.await(ctx, beforeWaiting); err != nil {
+				return found, err
+			}
 		}
 		missed, ok := r.heedCanvass(c.canvassed, &a.Shortlist)
 		r.ask(a, missed)

@@ -64,6 +64,10 @@ func (m *motion) covers(other *motion) bool {
 //
 // A commit with forgiven reads is rejected if its own node cannot reach one that it asks. A canvass would hide that, so it serves only if one is missing anyway.
 func (r *Roll) mayCanvass(n *Needs) bool {
+	if r.IsLarge() {
+		r.probePeers()
+		return true
+	}
 	if n.Witnesses && r.peersAt(absent) == nil {
 		return false
 	}
@@ -78,6 +82,9 @@ func (r *Roll) mayCanvass(n *Needs) bool {
 func (r *Roll) requestCanvass(c *call, peers int) {
 	leader, _ := r.directory.Leader()
 	patience := time.Duration(peers)*callGap + timing.BriefRollCall + stragglerWait
+	if r.isLarge(1 + peers) {
+		patience = timing.AskTimeout
+	}
 	if c.motion.age > 0 { // a node counts it from when its question comes
 		c.motion.age = time.Since(c.oldest) + patience + timing.MaxDatingError
 	}
@@ -210,8 +217,12 @@ func (r *Roll) takeDeclaration(c *canvass, nodes *cluster.Map, node cluster.Node
 		c.marks[node] = m
 	}
 	if delete(c.awaited, node); c.closing == nil && len(c.marks) > len(c.awaited) {
-		c.closesAt = time.Now().Add(stragglerWait)
-		c.closing = time.AfterFunc(stragglerWait, func() {
+		rest := stragglerWait
+		if r.isLarge(len(nodes.Nodes)) { // where every node would ask each that is missed
+			rest = timing.BriefRollCall
+		}
+		c.closesAt = time.Now().Add(rest)
+		c.closing = time.AfterFunc(rest, func() {
 			all.mu.Lock()
 			defer all.mu.Unlock()
 			r.endCanvass(c, nodes)
@@ -241,9 +252,7 @@ func (r *Roll) endCanvass(c *canvass, nodes *cluster.Map) {
 			wanted[flag] = true
 		}
 	}
-	r.counter.mu.Lock()
-	t := r.counter.tallyOf(nodes, c.marks, func(flag arrival.Flag) bool { return wanted[flag] })
-	r.counter.mu.Unlock()
+	t := r.counter.countDeclared(nodes, c.marks, wanted)
 	c.marks = nil
 	for _, a := range c.askers {
 		a.answer(t.only(a.flags), nil)

@@ -53,28 +53,37 @@ func markGap(nodes int) time.Duration {
 type archive struct {
 	id    uint64 // 0 if there are none
 	flags []arrival.Flag
+	bytes []byte // has them too, so that each message only copies it
 }
+
+const flagBytes = 4
 
 func (a *archive) Fields(c *wire.Codec) {
 	wire.Int(c, &a.id)
-	wire.Ints(c, &a.flags)
+	if c.Bytes(&a.bytes); c.Reading() && len(a.bytes) > 0 {
+		a.flags = make([]arrival.Flag, len(a.bytes)/flagBytes)
+		for i := range a.flags {
+			a.flags[i] = arrival.Flag(binary.LittleEndian.Uint32(a.bytes[i*flagBytes:]))
+		}
+		a.bytes = nil // which is the frame's. No archive is passed on as it came
+	}
 }
 
 func archiveOf(flags []arrival.Flag) archive {
 	if len(flags) == 0 {
 		return archive{}
 	}
-	bytes := make([]byte, 0, 4*len(flags))
+	bytes := make([]byte, 0, flagBytes*len(flags))
 	for _, flag := range flags {
 		bytes = binary.LittleEndian.AppendUint32(bytes, uint32(flag))
 	}
-	return archive{xxh3.Hash(bytes) | 1, flags}
+	return archive{xxh3.Hash(bytes) | 1, flags, bytes}
 }
 
 // sentTo returns the archive for a receiver that has the one with some ID.
 func (a archive) sentTo(has uint64) archive {
 	if has == a.id {
-		a.flags = nil
+		a.flags, a.bytes = nil, nil
 	}
 	return a
 }
@@ -252,8 +261,14 @@ func (r *Roll) send(m *mark) {
 	}
 	last, t := r.marking.tally.Load(), &tally{asked: time.Now()}
 	m.archive, m.has = m.archive.sentTo(last.taken), last.archive.id
-	if r.endpoint.Call(r.running, timing.AskTimeout, leader.Address, rpc.Tally, m, t) != nil || !t.archive.fill(last.archive) {
+	if r.endpoint.Call(r.running, timing.AskTimeout, leader.Address, rpc.Tally, m, t) != nil {
 		return
+	}
+	if !t.archive.fill(last.archive) { // without which the tally vouches for nobody
+		t.archive = last.archive
+		for i, own := range t.reaches {
+			t.reaches[i] = reach{node: own.node}
+		}
 	}
 	known := &r.marking.known
 	known.Add(cluster.Stamp{Position: t.position, Time: r.table.Since(time.Now())})

@@ -45,7 +45,7 @@ type Roll struct {
 	watched    *watched
 	undoables  undoables
 	marking    marking
-	counter    counter
+	counter    *counter
 	canvassing canvassing
 	losses     losses
 
@@ -101,7 +101,7 @@ func (p *peer) pace() pace {
 func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table, heard func(arrival.Doubt)) *Roll {
 	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
 	r.since.Store(math.MaxInt64)
-	r.callsTo, r.counter.marks, r.marking.woken = map[event.Server]*queue{}, map[cluster.NodeID]*mark{}, make(chan struct{}, 1)
+	r.callsTo, r.counter, r.marking.woken = map[event.Server]*queue{}, newCounter(), make(chan struct{}, 1)
 	r.watched, r.losses.at = new(watched), map[string]time.Time{}
 	r.marking.tally.Store(new(tally))
 	rpc.OnCall(endpoint, rpc.Tally, r.takeMark)

@@ -113,10 +113,11 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	var room [8]arrival.Flag
 	t, now, flags := r.marking.tally.Load(), time.Now(), n.appendFlags(room[:0])
 	r.wantMarks(now)
-	if t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.hasAny(flags, r.self) { // an old tally is the first sign of a lost leader
+	isUseless := t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.hasAny(flags, r.self)
+	if isUseless && !r.IsLarge() { // an old tally is the first sign of a lost leader
 		return Shortlist{}
 	}
-	if needsInput {
+	if needsInput || isUseless {
 		return r.canvassedInFull(n, flags)
 	}
 	var shared Shortlist

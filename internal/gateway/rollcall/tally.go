@@ -100,6 +100,10 @@ func (t *tally) only(flags []arrival.Flag) *tally {
 	return part
 }
 
+func newCounter() *counter {
+	return &counter{marks: map[cluster.NodeID]*mark{}, sent: map[cluster.NodeID]sentArchive{}, archived: index{}}
+}
+
 // A counter is the leader's part.
 type counter struct {
 	mu     sync.Mutex
@@ -110,6 +114,15 @@ type counter struct {
 	merged    archive
 	sources   map[uint64]bool
 	nextMerge time.Time
+	sent      map[cluster.NodeID]sentArchive
+	// archived has the flags of the marks' archives as they are now, for canvasses.
+	archived index
+}
+
+// A sentArchive is one that a node is not sent again before some time, since a reply that is slow is no lost one.
+type sentArchive struct {
+	id    uint64
+	until time.Time
 }
 
 func (r *Roll) takeMark(_ context.Context, m *mark) (*tally, error) {
@@ -133,13 +146,25 @@ func (c *counter) take(nodes *cluster.Map, m *mark, now time.Time) *tally {
 	if !m.archive.fill(had) {
 		m.upTo, m.archive = 0, archive{}
 	}
+	c.archived.replace(m.node, had, m.archive)
 	if m.came, c.marks[m.node] = now, m; c.latest == nil || now.Sub(c.made) >= recountEvery {
 		c.merge(nodes, now)
 		c.latest, c.made = c.count(nodes, now), now
 	}
 	t := *c.latest
-	t.archive, t.taken = t.archive.sentTo(m.has), m.archive.id
+	has := m.has
+	if last := c.sent[m.node]; last.id == t.archive.id && now.Before(last.until) {
+		has = last.id
+	} else if has != t.archive.id {
+		c.sent[m.node] = sentArchive{t.archive.id, now.Add(timeToSend(t.archive.flags, nodes))}
+	}
+	t.archive, t.taken = t.archive.sentTo(has), m.archive.id
 	return &t
+}
+
+// timeToSend returns how long the leader may take to send some flags to every node.
+func timeToSend(flags []arrival.Flag, nodes *cluster.Map) time.Duration {
+	return mergeGap * time.Duration(len(flags)*len(nodes.Nodes))
 }
 
 // merge drops the marks of processes that are not in the map, and brings c.merged up to date if that is due.
@@ -147,7 +172,9 @@ func (c *counter) merge(nodes *cluster.Map, now time.Time) {
 	archives := map[uint64][]arrival.Flag{}
 	for id, m := range c.marks {
 		if n := nodes.Node(id); n == nil || n.Incarnation != m.incarnation {
+			c.archived.replace(id, m.archive, archive{})
 			delete(c.marks, id)
+			delete(c.sent, id)
 		} else if m.archive.id != 0 {
 			archives[m.archive.id] = m.archive.flags
 		}
@@ -160,27 +187,43 @@ func (c *counter) merge(nodes *cluster.Map, now time.Time) {
 	for id, flags := range archives {
 		c.sources[id], all = true, union(all, flags)
 	}
-	c.merged, c.nextMerge = archiveOf(all), now.Add(mergeGap*time.Duration(len(all)*len(nodes.Nodes)))
+	c.merged, c.nextMerge = archiveOf(all), now.Add(timeToSend(all, nodes))
 }
 
-// count tallies the marks that are fresh.
+// count tallies the marks that are fresh, and whose archives have been merged.
 func (c *counter) count(nodes *cluster.Map, now time.Time) *tally {
 	fresh := maps.Clone(c.marks)
 	//sim:plant old-mark-stands skip
 	maps.DeleteFunc(fresh, func(_ cluster.NodeID, m *mark) bool { return now.Sub(m.came) > markLasts })
-	return c.tallyOf(nodes, fresh, func(arrival.Flag) bool { return true })
+	t := tallyOf(nodes, fresh, func(m *mark) bool { return c.sources[m.archive.id] }, func(arrival.Flag) bool { return true })
+	t.archive, t.flags = c.merged, joined(t.flags)
+	return t
 }
 
-// tallyOf leaves out the marks whose archives have not been merged.
-func (c *counter) tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark, isWanted func(arrival.Flag) bool) *tally {
-	t := &tally{epoch: nodes.Epoch, archive: c.merged, reaches: make([]reach, len(nodes.Nodes))}
+// countDeclared tallies some of the flags of a canvass. It waits for no merge.
+func (c *counter) countDeclared(nodes *cluster.Map, declared map[cluster.NodeID]*mark, wanted map[arrival.Flag]bool) *tally {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isIndexed := func(d *mark) bool { return c.marks[d.node] != nil && c.marks[d.node].archive.id == d.archive.id }
+	t := tallyOf(nodes, declared, isIndexed, func(flag arrival.Flag) bool { return wanted[flag] })
+	for flag := range wanted {
+		//sim:plant canvass-misses-archives skip
+		t.flags = c.archived.appendOf(t.flags, flag)
+	}
+	t.flags = joined(t.flags)
+	return t
+}
+
+// tallyOf leaves the flags as they come.
+func tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark, knowsArchive func(*mark) bool, isWanted func(arrival.Flag) bool) *tally {
+	t := &tally{epoch: nodes.Epoch, reaches: make([]reach, len(nodes.Nodes))}
 	for i := range nodes.Nodes {
 		t.reaches[i].node = nodes.Nodes[i].ID
 		m := marks[nodes.Nodes[i].ID]
 		if m == nil {
 			continue
 		}
-		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || c.sources[m.archive.id] {
+		if t.wanted = t.wanted || m.wanted; m.archive.id == 0 || knowsArchive(m) {
 			t.reaches[i], t.since = m.reach, max(t.since, m.since)
 			for _, flag := range m.flags {
 				if isWanted(flag) {
@@ -189,7 +232,6 @@ func (c *counter) tallyOf(nodes *cluster.Map, marks map[cluster.NodeID]*mark, is
 			}
 		}
 	}
-	t.flags = joined(t.flags)
 	return t
 }
 

@@ -17,7 +17,7 @@ func TestTallyVouchesForNoMoreThanItsMarksDo(t *testing.T) {
 		many = append(many, arrival.Flag(2*i))
 	}
 	large, small := archiveOf(many), archiveOf([]arrival.Flag{2, 7})
-	c, now := &counter{marks: map[cluster.NodeID]*mark{}}, time.Unix(1000, 0)
+	c, now := newCounter(), time.Unix(1000, 0)
 	var held archive // by node 1
 	for _, step := range []struct {
 		name    string
@@ -53,7 +53,7 @@ func TestTallyVouchesForNoMoreThanItsMarksDo(t *testing.T) {
 }
 
 func TestNodeIgnoresOnlyTheFlagsThatNoOtherHas(t *testing.T) {
-	c, now := &counter{marks: map[cluster.NodeID]*mark{}}, time.Unix(1000, 0)
+	c, now := newCounter(), time.Unix(1000, 0)
 	for node, flags := range [][]arrival.Flag{{1, 1, 3}, {2, 3}} {
 		c.marks[cluster.NodeID(node)] = &mark{reach: reach{node: cluster.NodeID(node)}, flags: flags, came: now}
 	}

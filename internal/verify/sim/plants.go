@@ -65,6 +65,7 @@ var plants = map[string]int{
 	"new-view-keeps-shortlist":              1, // a commit whose session has changed asks no more nodes
 	"cut-off-node-tells-nobody":             1, // a commit asks only a node that cannot answer, though others hear that one
 	"canvass-has-no-flags":                  1, // a commit ignores the flags that a canvass brings
+	"canvass-misses-archives":               1, // the leader leaves out the flags that nodes have archived
 	"canvass-hides-renewal":                 1, // a node does not flag the answers that it has just written
 	"canvass-misses-notice-in-hand":         1, // nor the cancellations that it is serving
 	"node-that-canvass-missed-is-not-asked": 1, // a commit does without a node that has not answered the leader

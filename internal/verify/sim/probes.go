@@ -44,6 +44,7 @@ var probes = []string{
 	"answer taken back",
 	"last write held up",
 	"node of a final fetch spared",
+	"canvass tried again",
 	"answers shared a second record",
 	"retry dated by its first copy",
 	"commit waited for earlier copies",

@@ -13,6 +13,7 @@ import (
 var scripted = map[string]string{
 	"mark-hides-restart":                    "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"undoable-fetch-is-final":               "node TestNodeOfAFetchIsAskedOnlyWhileItCanTakeThatBack",
+	"canvass-misses-archives":               "node TestFlagBringsAFirstCopyWhoseNewsIsLost",
 	"old-mark-stands":                       "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"broken-connection-keeps-mark":          "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"cut-off-node-tells-nobody":             "node TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects",

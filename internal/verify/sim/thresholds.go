@@ -68,7 +68,8 @@ var thresholdEdits = []edit{
 	// Half of the processes put every flag in an archive, and half set their marks back for any.
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
 	{rollcallPackage, "few := youngFlags / r.nodes()", "few := int(r.witness&4) * youngFlags / r.nodes()"},
-	// Three nodes have canvasses.
+	// Three nodes have canvasses, and half of them act as in a large cluster.
+	{rollcallPackage, "return nodes >= minLarge", "return nodes >= minLarge || r.witness&8 != 0"},
 	{rollcallPackage, "minCanvassed = 8", "minCanvassed = 3"},
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
 	{sessionCachePackage, "\t\"encoding/binary\"\n", "\"encoding/binary\"; \"math/rand/v2\"\n"},
