@@ -240,9 +240,10 @@ const (
 // In a canvassModel the node X does not answer A. It may reach C alone, at any time, with the news of a first copy; or a client sends C
 // a notice. A call to all finds either if it reached C before the commit reached A. Any message may be lost, and C may miss its time.
 type canvassModel struct {
-	doubt            uint8
-	came, isEarly    bool // the commit has come, and the doubt had reached C by then
-	passedOn, merged bool // to a fixed few by C, and its archive by the leader
+	doubt             uint8
+	came, isEarly     bool // the commit has come, and the doubt had reached C by then
+	passedOn, indexed bool // to a fixed few by C, and its archive by the leader
+	forgot            bool // C has restarted. The commit has forgiven reads, and is rejected if it learns of that
 
 	canvasses uint8
 	step      uint8 // of the canvass under way, or 0
@@ -255,10 +256,11 @@ type canvassModel struct {
 }
 
 func (s canvassModel) next(lacks string, try func(string, bool, func(*canvassModel))) {
-	try("the doubt reaches C", s.doubt == nowhere, func(t *canvassModel) { t.doubt, t.isEarly = inSocket, !s.came })
+	try("the doubt reaches C", s.doubt == nowhere && !s.forgot, func(t *canvassModel) { t.doubt, t.isEarly = inSocket, !s.came })
 	try("C takes it further", s.doubt != nowhere && s.doubt < inArchive, func(t *canvassModel) { t.doubt++ })
 	try("it is logged", s.doubt > inSocket, func(t *canvassModel) { t.doubt = inLog })
-	try("the leader merges C's archive", s.doubt == inArchive, func(t *canvassModel) { t.merged = true })
+	try("the leader gets C's archive", s.doubt == inArchive, func(t *canvassModel) { t.indexed = true })
+	try("C restarts", s.doubt != nowhere && s.doubt != inLog, func(t *canvassModel) { t.doubt, t.forgot, t.step, t.joined = nowhere, true, 0, false })
 	try("the commit comes", !s.came, func(t *canvassModel) { t.came = true })
 	if lacks == "a question to a fixed few will not do" {
 		try("C passes it on to them", s.doubt >= inTable, func(t *canvassModel) { t.passedOn = true })
@@ -295,10 +297,12 @@ func (s canvassModel) next(lacks string, try func(string, bool, func(*canvassMod
 			func(t *canvassModel) { t.flagged = t.flagged || t.doubt == inTable })
 	}
 	try("C takes a look", s.step > 0 && int(s.step) <= len(looks), func(t *canvassModel) { looks[s.step-1](t); t.step++ })
-	try("its word reaches the leader", int(s.step) > len(looks), func(t *canvassModel) { t.declared = true })
+	try("its word reaches the leader", int(s.step) > len(looks), func(t *canvassModel) {
+		t.declared, t.flagged = true, t.flagged || s.forgot && lacks != "a word tells of a restart"
+	})
 	try("the canvass ends", s.step != 0, func(t *canvassModel) {
-		vouches := s.declared && (!s.namesArchive || s.merged || lacks == "a word waits for the merge")
-		asksC := !vouches && lacks != "a node that it misses is asked" || vouches && (s.flagged || s.namesArchive && s.merged)
+		vouches := s.declared && (!s.namesArchive || s.indexed || lacks == "a word waits for its archive")
+		asksC := !vouches && lacks != "a node that it misses is asked" || vouches && (s.flagged || s.namesArchive && s.indexed)
 		t.step, t.joined, t.passes = 0, false, s.joined && !asksC && s.doubt != inLog
 	})
 }
@@ -310,5 +314,5 @@ func TestCanvassMissesNothingThatACallToAllFindsInTheModel(t *testing.T) {
 			func(s canvassModel) bool { return s.passes && s.isEarly })
 	},
 		"a commit waits for the next canvass", "a node reads its sockets", "it looks at its hand before its table", "it takes its flags and its archive together",
-		"a word waits for the merge", "a node that it misses is asked", "a question to a fixed few will not do")
+		"a word waits for its archive", "a node that it misses is asked", "a word tells of a restart", "a question to a fixed few will not do")
 }
