@@ -174,7 +174,8 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	calls, gap := &r.calls, r.gapOf(to)
+	peers := len(r.others())
+	calls, gap := &r.calls, gapOf(to, peers, r.isLarge(1+peers))
 	if patient {
 		calls, gap = &r.traces, gap+traceGap
 	} else if to != everyNode {

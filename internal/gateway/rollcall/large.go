@@ -22,10 +22,9 @@ func (r *Roll) IsLarge() bool { return r.isLarge(r.nodes()) }
 
 func (r *Roll) isLarge(nodes int) bool { return nodes >= minLarge }
 
-// gapOf returns the time between two calls of a queue. It requires r.mu.
-func (r *Roll) gapOf(to event.Server) time.Duration {
-	peers := len(r.others())
-	switch gap, isLarge := time.Duration(peers)*callGap, r.isLarge(1+peers); {
+// gapOf returns the time between two calls of a queue.
+func gapOf(to event.Server, peers int, isLarge bool) time.Duration {
+	switch gap := time.Duration(peers) * callGap; {
 	case to == byCanvass, to == everyNode && !isLarge:
 		return gap
 	case to == everyNode:
