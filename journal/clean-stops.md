@@ -40,7 +40,7 @@ So a deputy that knows of no later tenure knows two things.
 
 If the deputy's own disk is old, its word may be wrong. But then that is the one old disk, and the disk that it speaks for is sound.
 A deputy keeps the log's end, and which tenure followed which, only in memory. Forgetting either costs a wait.
-A node whose own stop note names someone else speaks for nobody until it has its proof, since its deputy may have answered for it meanwhile.
+A node whose own stop note names someone else speaks for nobody until it has its proof, since its deputy may have answered for it meanwhile. Nor does it [become anybody else's deputy](bugs/deputy-of-a-deputy.md).
 
 A voter that stops while both peers stay up leaves no stop note. It may need either of them next, and they need no help.
 A peer that [has no proof yet](bugs/no-deputy-beside-a-starting-peer.md) does not count as up.

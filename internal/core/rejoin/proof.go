@@ -39,7 +39,7 @@ func (s *State) Hear(r Reply) bool {
 		return false
 	}
 	s.forgetEmptied(r.From)
-	if r.Farewell && !s.lacksPromises(r.From, r.Kept) {
+	if r.Farewell && !s.lacksPromises(r.From, r.Kept) && s.mayTestify(r.From) {
 		s.absentee = Absentee{s.voters.Of(r.From), r.Progress}
 	}
 	i, known := slices.BinarySearchFunc(s.replies, r.From, func(r Reply, id cluster.NodeID) int { return cmp.Compare(r.From, id) })

@@ -26,6 +26,8 @@ import (
 //  2. The node's log still ends where it did. So the deputy may answer for it, when the third
 //     voter needs a reply from every other.
 //
+// So a node may run without a deputy for which the third voter answers. Such a deputy says neither thing; see mayTestify.
+//
 // A node that stops together with both peers names no deputy, and keeps its Note. Its stop note counts in only one
 // case. Let A, B and C stop together, and let an empty host take C's address. If B has lost its Note and has not run
 // since, it may confirm A's stop note. Only one disk of three may be lost at a time, and that is C's, so A's is sound.

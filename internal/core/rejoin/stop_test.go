@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"flag"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,6 +108,11 @@ func TestNoSmallHistoryWithCleanStopsIsUnsafe(t *testing.T) {
 		for _, first := range []string{"0 stops with 2", "1 stops with 0", "1 stops with 2"} {
 			scopes[first+", another stops, and 0 is put back"] = plotted(first+inPod+"; . stops with ."+inPod+"; "+putBack, scope{appended: 1})
 		}
+		for _, first := range []string{"0 stops with 1", "1 stops with 0", "1 stops with 2"} {
+			for _, second := range []string{"0 stops with 1", "0 stops with 2", "1 stops with 0", "1 stops with 2", "2 stops with 0", "2 stops with 1"} {
+				scopes["two elections, "+first+", "+second] = plotted(first+inPod+"; "+second+inPod+"; "+putBack, scope{elections: 2})
+			}
+		}
 		scopes["any stop beside a twin"] = plotted(".", scope{twins: true, appended: 1})
 		scopes["a pair become three"] = plotted(". stops with ."+inPod+"; "+putBack, scope{pair: true, changes: 1})
 		scopes["three become a pair"] = plotted(". stops with ."+inPod+"; "+putBack, scope{changes: 1})
@@ -125,6 +131,30 @@ func TestNoSmallHistoryWithCleanStopsIsUnsafe(t *testing.T) {
 				t.Fatal("\n" + failure)
 			}
 		})
+	}
+}
+
+// Node 0 answers for 1, so 2 runs without its deputy. Node 1 must not answer for 2, even once 0's old disk has confirmed its own stop note.
+func TestADeputyThatHasADeputyAnswersForNobody(t *testing.T) {
+	s := plotted(".; .; .", scope{elections: 2})
+	w, steps := newWorld(s, 0), stepsOf(s)
+	take := func(name string) bool {
+		return steps[slices.IndexFunc(steps, func(s step) bool { return s.name == name })].take(&w)
+	}
+	for _, name := range []string{
+		"0's disk is copied", "1 stops with 0" + inPod, "1 hears from 0", "1 hears from 2", "2 stops with 1" + inPod, "1 hears from 2", "1 hears from 2",
+		"2 hears from 0", "2 hears from 0", "2 resumes", "2 is elected by 0", "2 sends its log to 0", "2 syncs",
+		putBack + " disk", "1 hears from 0", "1 hears from 0", "1 resumes", "0 hears from 1", "0 hears from 1",
+	} {
+		if !take(name) {
+			t.Fatalf("%q is not possible", name)
+		}
+	}
+	if take("0 resumes") {
+		t.Error("the old disk has a vote without word from the node that it committed with")
+	}
+	if !w.heals() {
+		t.Error("no sound leader is elected once all hear each other")
 	}
 }
 
