@@ -71,7 +71,7 @@ func (r *replica) assigned(p *cluster.Partition) *assignment {
 func (s *Store) place(ctx context.Context) {
 	// A partition with no live replica may still have keys: an unfinished copy, or
 	// a checkpoint that the log has left behind.
-	var erased, keptBlobs [cluster.MaxPartitions]bool
+	var erased [cluster.MaxPartitions]bool
 	var changed <-chan struct{}
 	for ; wait.For(ctx, reviewEvery); s.awaitPlacing(ctx, changed) {
 		changed = s.Directory.Changed()
@@ -83,11 +83,6 @@ func (s *Store) place(ctx context.Context) {
 		var lacking []int
 		for number, r := range s.live.Load()[:len(m.Partitions)] {
 			holds := m.Partitions[number].Holds(s.Self.ID)
-			if keeps := s.keepsBlobs(m, number); keeps != keptBlobs[number] {
-				if keptBlobs[number] = keeps; !keeps {
-					s.stager.Orphans.SuspectAll()
-				}
-			}
 			switch {
 			case holds && r != nil:
 				r.assignment.CompareAndSwap(nil, &assignment{m.Partitions[number].Since, since})

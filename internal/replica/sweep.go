@@ -16,6 +16,7 @@ import (
 // sweep deletes the blobs that no commit has named and none still can, and
 // watches the disk's free space, until ctx ends.
 func (s *Store) sweep(ctx context.Context) {
+	var last *cluster.Map
 	// While blobs arrive the disk can fill quickly, and each of them rings the bell.
 	for s.bells.sweep.awaitFor(ctx, idleReviewEvery) && wait.For(ctx, 2*reviewEvery) {
 		s.noteDisk()
@@ -23,6 +24,10 @@ func (s *Store) sweep(ctx context.Context) {
 		if m == nil {
 			continue
 		}
+		if last != nil && last != m && s.releasesBlobs(last, m) {
+			s.stager.Orphans.SuspectAll()
+		}
+		last = m
 		// A commit that names an older blob would have been applied by now.
 		now := time.Duration(s.logTime.Load())
 		if s.held.Load() == 0 {
@@ -61,6 +66,17 @@ func (s *Store) cleared(m *cluster.Map, id blob.ID) bool {
 func (s *Store) keepsBlobs(m *cluster.Map, partition int) bool {
 	self := m.Node(s.Self.ID)
 	return m.Partitions[partition].Holds(s.Self.ID) || self != nil && self.Custody.Has(partition)
+}
+
+// releasesBlobs reports whether one map had the node keep blobs that a later one does not.
+// Only the sweep can ask, since only it knows by which maps it has cleared blobs.
+func (s *Store) releasesBlobs(before, after *cluster.Map) bool {
+	for partition := range before.Partitions {
+		if s.keepsBlobs(before, partition) && !s.keepsBlobs(after, partition) {
+			return true
+		}
+	}
+	return false
 }
 
 // newClaim returns the claim for a partition's next replica. Should that repeat one that is still on a blob, the blob stays until a restart.
