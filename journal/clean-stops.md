@@ -94,6 +94,7 @@ Safety thus does not depend on how the deputy is chosen. Any two restarts make t
 | any restart, beside a twin on a copy or an empty disk | 2,686,444 |
 | two stop with no deputy, one is put back, and a twin starts at another address | 5,366,546 |
 | two stops that each name a deputy, and then an old disk; in three parts | 1,122,489, 3,763,518 and 4,967,535 |
+| the same with two elections, which [found a bug](bugs/deputy-of-a-deputy.md); in 18 parts | 33,984,766 |
 
 It has to refute each simpler rule. In every history below, B stops with A as its deputy.
 

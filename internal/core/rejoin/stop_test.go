@@ -78,7 +78,7 @@ func (w *world) testimony(i, j int) Testimony {
 	return t
 }
 
-var allStops = flag.Bool("all-stops", false, "explore the large scopes with clean stops too, which takes about an hour of CPU")
+var allStops = flag.Bool("all-stops", false, "explore the large scopes with clean stops too, which takes over an hour of CPU")
 
 // plotted returns a scope with clean stops, whose restarts follow a plot.
 func plotted(plot string, s scope) scope {
