@@ -127,6 +127,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
 | | [waste](waste.md) | Where are wasted attempts counted, and what is the advice drawn from? |
 | Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |
+| | [asking](asking.md) | What does a commit cost that has to ask other nodes? |
+| | [cpu-limit](cpu-limit.md) | What stands between an accept and the least CPU that it could take? |
 | | [flat](flat.md) | How does a commit allocate nothing, and what do sessions without pointers gain? |
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [mirror](mirror.md) | Why do twelve nodes cost more than three, and should a gateway take every write? |

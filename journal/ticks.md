@@ -141,3 +141,22 @@ A scratch build then timed the stages, on a busy machine at 3,100 attempts a sec
 | that, on all threads but the monitor | 3,010 against 3,470 | 20% more CPU, and it needs a privilege. |
 
 None was kept. Two thirds of the time in Raft is hand-overs between goroutines, each of which may have to wake a core. Those at the edge [turned out to cost little](one-loop.md#loops).
+
+## What the short ticks cost
+
+With the leader killed, the peak in scope `session` [took a fifth more CPU than in release 8](full-scale.md#after-the-work-on-waits), whose tick there was 3.5 ms.
+A first trial took out both the tick of 0.5 ms and the cases for spare cores. In three runs each, with no kill, an accept then took 760, 771 and 827 µs against 835, 866 and 920.
+But the median read took 4.7 to 6.0 ms against 3.9 to 4.4, and the median commit 6.0 to 6.3 against 5.2 to 6.0.
+
+To tell the steps apart, a scratch build changed the tick every 0.4 s on all three nodes. This is one run of that peak, on 11 cores of a busy host, with 11 to 13 stretches for each row. Its history was not checked.
+Waits are means within the node.
+
+| tick, ms | µs a request: median; mean | read, ms | commit, ms |
+|---|---|---|---|
+| 0.5 | 108; 109.9 ± 2.3 | 3.19 | 4.07 |
+| **1** | 102; 103.4 ± 1.2 | 3.26 | 4.45 |
+| 2 | 99; 100.3 ± 2.4 | 3.68 | 5.80 |
+| 3.5 | 93; 96.0 ± 2.4 | 5.19 | 6.21 |
+
+[The tick of 0.5 ms](waits.md#a-tick-of-half-a-millisecond) took 6% more CPU to save an attempt of eight reads and a commit 0.9 ms, so it is gone.
+The tick of 1 ms takes 8 to 10% more than the longest and saves that attempt 17 ms, so it stays. It is taken only while cores are spare, and so costs no accepts.
