@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -38,6 +39,9 @@ func (w *writes) checkAfresh(state *session.Compact, lacks func(readgate.ID)) bo
 	//sim:probe old pack checked afresh
 	var doubtful []event.ShardHash
 	isComplete := true
+	for hashes, i := state.Packed().Hashes, 0; i < hashes.Len(); i++ { // or each read would wait for its bucket in turn
+		prefetch.Object(w.bucketOf(hashes.At(i)))
+	}
 	for read := range state.Packed().Claims() {
 		if !w.isCurrent(read.Shard, read.Version, read.AsOf, func(shard readgate.ID) { lacks(shard); isComplete = false }) {
 			doubtful = append(doubtful, event.HashOfShard(read.Shard))

@@ -110,7 +110,9 @@ func (b *batch) Serve() {
 // serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) serve() {
 	if b.ordering {
-		b.round.Hear()
+		if b.round.Hear(); b.polled { // any other has also waited for the tick
+			b.server.ticker.CountRound(time.Since(b.submittedAt))
+		}
 		b.ordering, b.polled = false, false
 	}
 	for b.begin(); !b.idle(); {

@@ -19,7 +19,8 @@ import (
 // So the tick is the longest that costs the average agent no more than tickShare of its time.
 // Agents that make 16 requests a second get timing.MaxTick. Agents that do nothing but wait for
 // answers get none, since waiting would gather no more of them. And CPU is worth no wait while
-// the host has much of it to spare, so the tick is then shorter; see journal/ticks.md.
+// the host has much of it to spare, so the tick is then shorter, unless rounds take so long
+// that no agent would notice; see journal/ticks.md.
 const (
 	tickShare = 0.12
 	// Ticks come in steps, so that nodes with about the same load keep the same beat.
@@ -28,6 +29,8 @@ const (
 	minGathered = 3
 	// A node that fills a batch within fullTick gains little by waiting longer, and its answers then come in larger bursts.
 	fullTick, fullGathered = 2 * time.Millisecond, 64
+	// A tick that is this many times shorter than a round is not shortened further.
+	ticksPerRound = 3
 	// tickWindow spans an agent's cycle of reading and thinking.
 	tickWindow = time.Second
 )
@@ -41,6 +44,7 @@ type Ticker struct {
 
 	window          atomic.Uint32 // counts them
 	requests, conns atomic.Int64  // in this window
+	rounds, waited  atomic.Int64  // likewise, and how long those took in all
 	long            atomic.Bool
 
 	mu    sync.Mutex // each listener has a poller of its own, which reviews once for each poll
@@ -53,6 +57,12 @@ type Window uint32
 
 // CountRequests notes that some requests have come.
 func (t *Ticker) CountRequests(n int) { t.requests.Add(int64(n)) }
+
+// CountRound notes how long a batch has waited for the leader's answer.
+func (t *Ticker) CountRound(took time.Duration) {
+	t.rounds.Add(1)
+	t.waited.Add(int64(took))
+}
 
 // CountConn notes a connection that has a request, once in each window.
 func (t *Ticker) CountConn(last *Window) {
@@ -72,7 +82,8 @@ func (t *Ticker) Tick() time.Duration {
 		return t.tick
 	}
 	t.window.Add(1)
-	tick := min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle(), t.Spare()))
+	round := time.Duration(t.waited.Swap(0) / max(1, t.rounds.Swap(0)))
+	tick := min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle(), t.Spare(), round))
 	t.began, t.tick = now, t.Agree(tick)
 	t.long.Store(t.tick > fullTick)
 	return t.tick
@@ -83,11 +94,11 @@ func (t *Ticker) Long() bool { return t.long.Load() }
 
 // longestTick has few steps, so that nodes which are about as busy keep the same beat.
 // One of 1 ms costs a node up to half a core, which three nodes on a busy host can afford, and twelve cannot.
-func longestTick(idle, spare float64) time.Duration {
-	switch {
-	case idle > 0.6, spare > 1.6:
+func longestTick(idle, spare float64, round time.Duration) time.Duration {
+	switch unnoticed := round / ticksPerRound; {
+	case (idle > 0.6 || spare > 1.6) && unnoticed < 2*time.Millisecond:
 		return time.Millisecond
-	case idle > 0.5, spare > 1.3:
+	case (idle > 0.5 || spare > 1.3) && unnoticed < timing.MaxTick:
 		return 2 * time.Millisecond
 	}
 	return timing.MaxTick

@@ -50,3 +50,21 @@ func TestTickIsShortWhileCoresAreIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleCoresShortenTheTickOnlyWhileRoundsAreQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ticker := Ticker{Agree: func(tick time.Duration) time.Duration { return tick }, Idle: func() float64 { return 0.9 }, Spare: func() float64 { return 4 }}
+		ticker.Tick()
+		const ms = time.Millisecond
+		for _, step := range []struct{ round, want time.Duration }{{3 * ms, ms}, {13 * ms, timing.MaxTick}, {8 * ms, 2 * ms}, {5 * ms, ms}} {
+			ticker.CountRequests(8000)
+			for range 1000 {
+				ticker.CountConn(new(Window))
+				ticker.CountRound(step.round)
+			}
+			if time.Sleep(tickWindow); ticker.Tick() != step.want {
+				t.Errorf("after rounds of %v: got %v, want %v", step.round, ticker.Tick(), step.want)
+			}
+		}
+	})
+}
