@@ -37,10 +37,14 @@ type fixture struct {
 type story struct {
 	Folder               string
 	Budget, Plan, Change readgate.Position // the commits of the first budget, of a plan that rests on it, and of the second budget
+
+	// Trashed and Secret are the versions of a shard in the trash and of a purged one. Before format 9 both are 0, and the story has no sequel.
+	Trashed, Secret readgate.Position
 }
 
 const (
-	fixtureMaxReads = 20
+	fixtureMaxReads = 100
+	longReads       = 80  // enough for a pack
 	spentKeys       = 500 // enough for a file of tombstones
 	storyKey        = "Idempotency-Key: k"
 	storyBoard      = "# Risks\nRain.\n# Costs\n900\n"
@@ -84,7 +88,47 @@ func (f *fixture) tell(s *site, d string) {
 	for i := range fixtureMaxReads + 1 {
 		s.want(api.NotFound, "wide"+d, "GET", fmt.Sprint("absent", i), "")
 	}
+	y.tellSequel(s)
 	f.Stories = append(f.Stories, y)
+}
+
+// tellSequel leaves what format 9 has added, in a folder of its own: a merge, a long session and its fork, the trash and a secret.
+func (y *story) tellSequel(s *site) {
+	d := y.Folder + "-sequel"
+	s.want("", "ann"+d, "PUT", d+"/tasks", "- [ ] T1\n- [ ] T2\n- [ ] T3\n")
+	s.want("", "bob"+d, "GET", d+"/tasks", "")
+	s.want("", "ann"+d, "PUT", d+"/tasks", "- [x] T1\n- [ ] T2\n- [ ] T3\n")
+	s.shows(s.want("", "bob"+d, "PUT", d+"/tasks", "- [ ] T1\n- [x] T2\n- [ ] T3\n"), "merged")
+	for i := range longReads {
+		s.want(api.NotFound, "long"+d, "GET", fmt.Sprint(d, "/chapter", i), "")
+	}
+	s.want("", "heir"+d, "POST", "/v1/session/fork", `{"from": "long`+d+`"}`)
+	s.want("", "long"+d, "PUT", d+"/summary", "Nothing yet.")
+	s.want("", "long"+d, "PUT", d+"/summary", "Still nothing.")
+	s.want("", "cy"+d, "PUT", d+"/chapter7", "At last.")
+	y.Trashed = s.want("", "cy"+d, "PUT", d+"/draft", storyBlob).version
+	s.want("", "-", "DELETE", operator.ShardPath+"?name="+d+"/draft", "")
+	y.Secret = s.want("", "dee"+d, "PUT", d+"/secret", "hunter2").version
+}
+
+// wantSequel checks what disks and backups both keep of it.
+func (y story) wantSequel(s *site) {
+	d := y.Folder + "-sequel"
+	equal(s.t, "the merged text", s.want("", "auditor"+d, "GET", d+"/tasks", "").body, "- [x] T1\n- [x] T2\n- [ ] T3\n")
+	equal(s.t, "the trash", s.want("", "-", "GET", fmt.Sprint(operator.ShardPath, "?name=", d, "/draft&version=", y.Trashed), "").body, storyBlob)
+	s.want(readgate.VersionGone, "-", "GET", fmt.Sprint(operator.ShardPath, "?name=", d, "/secret&version=", y.Secret), "")
+}
+
+func (y story) wantSequelsSessions(s *site) {
+	d := y.Folder + "-sequel"
+	s.shows(s.want("", "bob"+d, "PUT", d+"/tasks", "- [ ] T1\n- [x] T2\n- [x] T3\n"), "merged")
+	equal(s.t, "the second merge", s.want("", "auditor"+d, "GET", d+"/tasks", "").body, "- [x] T1\n- [x] T2\n- [x] T3\n")
+	for _, session := range []string{"long", "heir"} {
+		s.shows(s.want("stale_read", session+d, "PUT", d+"/never", "x"), d+"/chapter7")
+		equal(s.t, "the reads of "+session, strings.Count(s.want("", session+d, "GET", "/v1/session", "").body, "/chapter"), longReads)
+	}
+	summary := s.want("", "auditor"+d, "GET", d+"/summary", "").version
+	equal(s.t, "the inputs", strings.Count(s.want("", "-", "GET", fmt.Sprint("/v1/admin/commit?position=", summary), "").body, "/chapter"), longReads)
 }
 
 func TestMakeFixture(t *testing.T) {
@@ -100,7 +144,7 @@ func TestMakeFixture(t *testing.T) {
 	place, err := continuous.At(filepath.Join(dir, "place"))
 	must(t, err)
 	s.follow(place, time.Hour)()
-	s.want("", "-", "PATCH", operator.SettingsPath, `{"parts": "saved/board,logged/board", "key-retention": "1s"}`)
+	s.want("", "-", "PATCH", operator.SettingsPath, `{"parts": "saved/board,logged/board", "merge": "saved-sequel/tasks=list\nlogged-sequel/tasks=list", "key-retention": "1s"}`)
 	s.want("", "-", "POST", epochsPath, `{"holders": ["past"]}`)
 	s.want("", "-", "POST", epochsPath, `{"holders": ["team"]}`)
 	f := fixture{Team: s.writer("team"), Retired: s.writer("past")}
@@ -116,10 +160,16 @@ func TestMakeFixture(t *testing.T) {
 	})
 	s.want("", "-", "PATCH", operator.SettingsPath, `{"key-retention": "1h"}`)
 
+	tell := func(folder string) {
+		stop := s.follow(place, time.Hour)
+		f.tell(s, folder)
+		stop() // first, since a purge of what it has yet to copy would leave a gap
+		s.want("", "-", "DELETE", operator.ErasePath+"?name="+folder+"-sequel/secret", "")
+		s.follow(place, time.Hour)()
+	}
+
 	// A clean stop saves the first story in checkpoints. The second reaches only the log.
-	stop := s.follow(place, time.Hour)
-	f.tell(s, "saved")
-	stop()
+	tell("saved")
 	s.addBase(place)
 	checkpointEvery = time.Hour
 	for i := range s.Nodes {
@@ -128,9 +178,7 @@ func TestMakeFixture(t *testing.T) {
 		s.AwaitReady()
 	}
 	s = serve(t, s.Cluster)
-	stop = s.follow(place, time.Hour)
-	f.tell(s, "logged")
-	stop()
+	tell("logged")
 	_, err = transfer.Backup(t.Context(), s.admin, filepath.Join(dir, "whole"), quiet{})
 	must(t, err)
 	s.Crash(0, 1, 2)
@@ -170,7 +218,9 @@ func TestWhatAReleasedFormatStoredOpensWhole(t *testing.T) {
 			f.wantShards(s)
 			for _, y := range f.Stories {
 				y.wantRecord(s)
-				y.wantSessions(s, f.Team)
+				if y.wantSessions(s, f.Team); y.Trashed != 0 {
+					y.wantSequelsSessions(s)
+				}
 			}
 			for _, disk := range c.Disks {
 				_, err := disk.Stat("/data/damaged")
@@ -233,6 +283,9 @@ func (f *fixture) wantShards(s *site) {
 		equal(s.t, "the type", s.want("", "auditor"+d, "GET", d+"/budget", "").contentType, "application/json")
 		s.shows(s.want("", "auditor"+d, "GET", "/v1/parts/"+d+"/board?section=Costs", ""), "3000")
 		s.shows(s.want(api.NotFound, "-", "GET", operator.ShardPath+"?name="+d+"/gone", ""), "was deleted")
+		if y.Trashed != 0 {
+			y.wantSequel(s)
+		}
 	}
 }
 
