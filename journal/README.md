@@ -139,6 +139,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [twelve-servers](twelve-servers.md) | Do twelve servers keep a large fleet's waits for an hour? |
 | | [a-million-sessions](a-million-sessions.md) | What do 120 servers carry for a million sessions, and what ends it? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
+| | [spare-code](spare-code.md) | How much of the code could go with no loss to users? |
 | | [compose](compose.md) | How were content, takes and convoys taken out of the commit, and can one queue order all writers? |
 | | [one-judge](one-judge.md) | How is deciding a commit kept apart from waiting for it? |
 | | [manual](manual.md), [earlier-figures](earlier-figures.md) | How does a manual get short without losing a promise, and which figures did it once hold? |
