@@ -97,12 +97,12 @@ func (q *queue) room() int64 {
 	if q.gate == nil {
 		return q.limit + q.extra.Load()
 	}
-	return min(q.limit+q.extra.Load(), q.gate.window.size.Load())
+	return min(q.limit+q.extra.Load(), max(q.gate.window.size.Load(), minWindow))
 }
 
 // begunRoom is the room at a gate for attempts that have begun.
 func (q *queue) begunRoom() int64 {
-	return min(overdraft*q.room(), maxOverdraft*(q.limit+q.extra.Load()))
+	return min(overdraft*q.gate.window.size.Load(), maxOverdraft*(q.limit+q.extra.Load()))
 }
 
 // admits reports whether a request need not wait, given the demand with its cost. It needs no lock.

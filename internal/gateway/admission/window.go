@@ -17,6 +17,8 @@ const (
 	drainTime = 2 * time.Second
 	// minWindow has room for the largest of the usual requests, and for 64 reads.
 	minWindow = 256 << 10
+	// lateFloor is the least for late requests. It leaves newcomers minWindow too, but takes away the overdraft.
+	lateFloor = minWindow / overdraft
 	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
 	firstWindow = 1 << 20
 
@@ -43,7 +45,7 @@ type window struct {
 	aim, least float64       // seconds: of work in the window, and that requests have lately taken at best
 	longest    float64       // seconds that requests may take, whatever that best
 	takes      float64       // seconds that they took in the last sample
-	atFloor    time.Duration // for which the size has been minWindow
+	atFloor    time.Duration // for which the size has been lateFloor
 
 	// The sample.
 	began                   time.Time
@@ -62,7 +64,7 @@ func (w *window) init(cfg *Config) {
 
 // finish counts work that has been done, and reports whether it is time to look.
 func (w *window) finish(s stripe, cost int64) bool {
-	return w.saturated != nil && w.done.parts[s].Add(cost)%min(w.lookAfter, w.size.Load()) < cost
+	return w.saturated != nil && w.done.parts[s].Add(cost)%min(w.lookAfter, max(w.size.Load(), minWindow)) < cost
 }
 
 // look notes the work in progress, whether newcomers wait, and whether attempts that have begun are piling up.
@@ -76,7 +78,7 @@ func (w *window) look(held int64, shut, behind bool) {
 	done, saturated := w.done.total(), w.saturated()
 	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
 	w.takes = mean / rate // by Little's law
-	lateness := w.lateness(sample)
+	lateness := w.lateness(sample, shut && !saturated)
 	switch {
 	case !shut: // it rises by steps, since a node that has just started is slow for a moment
 		w.aim = max(quickWork.Seconds(), min(w.least/2, w.aim*growth))
@@ -85,28 +87,32 @@ func (w *window) look(held int64, shut, behind bool) {
 	default:
 		w.aim = max(quickWork.Seconds(), w.aim*aimDecay)
 	}
-	size := float64(w.size.Load())
+	size, floor := float64(w.size.Load()), int64(minWindow)
 	// The constant part evens out the windows of nodes that share their cores.
 	switch aimed := rate*w.aim + minWindow/4; {
 	case saturated && !behind && (shut || lateness > 1) && (lateness <= 1 || aimed < mean/lateness):
 		size = max(aimed, min(size, mean))
 		size *= math.Pow(aimed/size, shrinkPower)
 	case lateness > 1:
-		size = min(size, mean) / math.Sqrt(lateness)
+		size, floor = min(size, mean)/math.Sqrt(lateness), lateFloor
 	default:
-		size *= math.Pow(growth, sample.Seconds()/max(windowSample.Seconds(), w.takes))
+		size *= min(math.Pow(growth, float64(sample)/float64(windowSample)), 1/math.Sqrt(lateness))
 	}
-	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
+	w.size.Store(max(int64(min(size, maxLightWorkInAll)), floor))
 	w.began, w.doneBefore, w.held, w.looks = time.Now(), done, 0, 0
 }
 
 // lateness returns how many times as long as they may the requests of a sample have taken.
-func (w *window) lateness(sample time.Duration) float64 {
-	if w.atFloor += sample; w.size.Load() > minWindow || w.takes > w.longest { // an outage teaches nothing
+func (w *window) lateness(sample time.Duration, holdsBack bool) float64 {
+	if w.atFloor += sample; w.size.Load() > lateFloor || w.takes > w.longest { // an outage teaches nothing
 		w.atFloor = 0
 	} else if w.atFloor >= drainTime {
 		w.least, w.atFloor = w.takes, 0
+		w.size.Store(firstWindow)
 	}
-	w.least = max(min(w.takes, w.least*leastDrift), time.Millisecond.Seconds())
+	if !holdsBack { // or it would learn the queue that it has made
+		w.least *= leastDrift
+	}
+	w.least = max(min(w.takes, w.least), time.Millisecond.Seconds())
 	return w.takes / min(max(slowFactor*quickWork.Seconds(), slowerFactor*w.least), w.longest)
 }
