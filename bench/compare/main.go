@@ -28,6 +28,7 @@ type comparison struct {
 	rounds             int
 	scope              string
 	duration, warmup   time.Duration
+	outage             time.Duration
 	loads              []float64
 	swarmArgs          []string
 	serverArgs         []string
@@ -52,6 +53,7 @@ func main() {
 	pflag.BoolVar(&c.reuse, "reuse", false, "run all workloads on one cluster, seeded by the first; those that need TLS share another")
 	pflag.BoolVar(&c.fail, "kill-leader", false, "kill readgate's leader in each cluster's first run, and start it again")
 	pflag.BoolVar(&c.badNodes, "bad-nodes", false, "after the warm-up, kill one node and make another stutter; hold the others' agents to the promised times")
+	pflag.DurationVar(&c.outage, "outage", 0, "after the warm-up, pause the sequencer's members for so long, and time the return of the promised waits")
 	pflag.IntVar(&c.zones, "zones", 0, "`number` of zones to put the nodes in, for a workload with TLS")
 	pflag.BoolVar(&c.check, "check", true, "check each history; it is recorded either way")
 	pflag.BoolVar(&c.profile, "profile", false, "save a CPU profile of each of readgate's nodes over the measured time")

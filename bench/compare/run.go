@@ -53,6 +53,9 @@ func (c *comparison) measure(ctx context.Context, cl *cluster, r *run, load floa
 			beside.Go(func() error { return cl.Kill(ctx, cl.bad[0]) })
 			beside.Go(func() error { return c.stutter(ctx, cl.Nodes[cl.bad[1]].PID) })
 		}
+		if c.outage > 0 {
+			beside.Go(func() error { return c.pauseMembers(ctx, cl) })
+		}
 		if c.traffic {
 			beside.Go(func() (err error) {
 				r.traffic, err = c.watchTraffic(ctx, cl)
@@ -76,6 +79,9 @@ func (c *comparison) measure(ctx context.Context, cl *cluster, r *run, load floa
 	}
 	var readErr error
 	r.Report, readErr = swarm.ReadReport(base + ".json")
+	if c.outage > 0 && readErr == nil {
+		readErr = c.judgeReturn(r.Report)
+	}
 	return errors.Join(err, readErr)
 }
 
