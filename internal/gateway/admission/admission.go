@@ -221,9 +221,9 @@ func (c *Controller) extraRoom(p *pool) int64 {
 //
 // Each also takes a connection. Clients that share theirs open more while requests wait, and at the
 // node's limit on those every try would cost a handshake, and its balancer would send all its agents away.
-func (c *Controller) crowded(waiters int) bool {
-	limit := min(c.present.node.limit, int64(c.cfg.Connections)/2*requestBytes)
-	return c.present.demand.sum.Load() > limit/4*3 && int64(waiters)*requestBytes > limit/8
+func (c *Controller) crowded(waiters, ofPool int) bool {
+	limit, connections := c.present.node.limit, c.cfg.Connections
+	return c.present.demand.sum.Load() > limit/4*3 && int64(waiters)*requestBytes > limit/8 || ofPool > connections/3 && waiters > connections/12
 }
 
 // The errors of a Pass.

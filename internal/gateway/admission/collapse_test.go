@@ -198,3 +198,34 @@ func TestWaitersLeaveMostConnectionsFree(t *testing.T) {
 		asking.Wait()
 	})
 }
+
+// Stolen time and collections make a node's requests several times slower for seconds, though it keeps up.
+func TestSpellsOfSlownessHoldNobodyBack(t *testing.T) {
+	withDistant(t, func(d *distant, agents *sync.WaitGroup) {
+		d.startFleet(agents, time.Minute)
+		for i := range 300 {
+			d.setDelay(time.Duration(i/30%2) * 200 * time.Millisecond)
+			if time.Sleep(100 * time.Millisecond); d.Load().Newcomers > 0 {
+				t.Errorf("after %d ms the load is %+v", 100*i, d.Load())
+				return
+			}
+		}
+	})
+}
+
+// After a stall most agents that think have places. If each came back a second after its refusal, the node would do little else.
+func TestRefusedAttemptsComeBackAsFastAsTheyAreServed(t *testing.T) {
+	withDistant(t, func(d *distant, agents *sync.WaitGroup) {
+		var longest atomic.Int64
+		for i := range 6000 {
+			agents.Go(func() {
+				if wait := d.try(fmt.Sprint(i), committing); wait > time.Second {
+					longest.Store(int64(wait))
+				}
+			})
+		}
+		if agents.Wait(); longest.Load() == 0 {
+			t.Error("all were told to come back after a second")
+		}
+	})
+}

@@ -26,7 +26,7 @@ type Pass struct {
 	counted    bool      // see count
 	began      time.Time // of the attempt that it has ended
 	waited     time.Duration
-	recall     time.Duration // see starting.recall; it outlasts Leave
+	recall     time.Duration // see recalls; it outlasts Leave
 	waiter     *waiter       // while it is in a queue
 	// promised is set once its upload has been let in, and uploaded while that counts as coming.
 	promised bool

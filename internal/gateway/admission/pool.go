@@ -200,7 +200,7 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 	if w.standing != begun {
 		p.controller.gossip.ask()
 	}
-	if q.expectedWait(w.holder, cost) > longest || p.controller.crowded(q.waitersLike(w)) {
+	if q.expectedWait(w.holder, cost) > longest || p.controller.crowded(q.waitersLike(w), len(p.expiry.waiters)) {
 		p.controller.noteRefusal(w)
 		pass.recall = q.recall(w)
 		return nil, ErrOverloaded

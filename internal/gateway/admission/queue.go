@@ -42,7 +42,8 @@ type line struct {
 	starting, forking starting
 	forksPassedOver   int
 	flow
-	lastStart int64 // gate.finished, when it last started an attempt
+	recalled  recalls // of attempts that have begun
+	lastStart int64   // gate.finished, when it last started an attempt
 
 	due   int64
 	turn  uint64
@@ -70,7 +71,7 @@ type waiter struct {
 	expiry      *expiry
 	expiryIndex int
 	refused     bool
-	recall      time.Duration // see starting.recall
+	recall      time.Duration // see recalls
 }
 
 // wake tells a waiter that it has left its queue.
@@ -97,12 +98,12 @@ func (q *queue) room() int64 {
 	if q.gate == nil {
 		return q.limit + q.extra.Load()
 	}
-	return min(q.limit+q.extra.Load(), max(q.gate.window.size.Load(), minWindow))
+	return min(q.limit+q.extra.Load(), q.gate.window.size.Load())
 }
 
 // begunRoom is the room at a gate for attempts that have begun.
 func (q *queue) begunRoom() int64 {
-	return min(overdraft*q.gate.window.size.Load(), maxOverdraft*(q.limit+q.extra.Load()))
+	return min(overdraft*q.room(), maxOverdraft*(q.limit+q.extra.Load()))
 }
 
 // admits reports whether a request need not wait, given the demand with its cost. It needs no lock.
@@ -144,10 +145,15 @@ func (q *queue) waitersLike(w *waiter) int {
 
 // recall returns when a request that is refused should come back, or 0 for as soon as usual.
 func (q *queue) recall(w *waiter) time.Duration {
-	if l := q.lines[w.holder]; l != nil && w.standing != begun {
-		return l.partOf(w).recall(time.Now())
+	switch l := q.lines[w.holder]; {
+	case l == nil || q.gate == nil:
+		return 0
+	case w.standing == begun:
+		return l.recalled.next(l.timeFor(w.cost))
+	default:
+		part := l.partOf(w)
+		return part.recalled.next(part.starts.timeFor(1))
 	}
-	return 0
 }
 
 // expectedWait returns how long a holder's request would wait if it joined now, or 0 if that is not known.

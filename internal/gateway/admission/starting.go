@@ -51,7 +51,7 @@ type starting struct {
 	newcomers list.List // of *waiter, the latest last; the others are returning
 	trend     float64   // +1 if all lately were arrivals, and -1 if all were starts
 	starts    flow      // each of which costs 1
-	recalled  time.Time // when the last that was refused is due back
+	recalled  recalls
 }
 
 func (s *starting) note(event float64) { s.trend += (event - s.trend) / trendEvents }
@@ -61,11 +61,14 @@ func (s *starting) start(now time.Time) {
 	s.starts.serve(1, now)
 }
 
-// recall returns when a newcomer that is refused should come back. The times are as far apart as attempts start,
+// recalls has when the last request that was refused is due back.
+type recalls struct{ last time.Time }
+
+// next returns when another should come back. The times are as far apart as such requests are served,
 // so the backlog alone can keep the node busy, and refusing it costs the same however large it is.
-func (s *starting) recall(now time.Time) time.Duration {
-	wait := min(max(s.recalled.Sub(now), time.Second)+s.starts.timeFor(1), maxRecall)
-	s.recalled = now.Add(wait)
+func (r *recalls) next(gap time.Duration) time.Duration {
+	wait := min(max(time.Until(r.last), time.Second)+gap, maxRecall)
+	r.last = time.Now().Add(wait)
 	return wait
 }
 

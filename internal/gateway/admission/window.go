@@ -10,15 +10,19 @@ const (
 	// quickWork is how much of a saturated node's time the window holds. With the overdraft a request takes two to four times
 	// as long, and an attempt a fraction of a second.
 	quickWork = 12 * time.Millisecond
-	// Requests are late if they take slowFactor times as long as that,
+	// While no newcomer waits, a saturated node's window shrinks only if requests take slowFactor times as long as that,
 	// and slowerFactor times as long as they have lately taken at best. That best goes up by leastDrift with each sample.
 	slowFactor, slowerFactor, leastDrift = 8, 3, 1.002
-	// drainTime is how long the smallest window takes to empty the queues behind it. What requests take then is their best.
-	drainTime = 2 * time.Second
+	// While newcomers wait, that best is never seen, and may have been a queue's. So it comes down by leastDoubt, until it is tried again.
+	leastDoubt = 0.9
+	// lateAfter is how long requests may take in any case, while cores are idle. Stolen time and collections often make requests
+	// take a quarter of that, and to hold them back then would only add the cost of refusals.
+	lateAfter = 400 * time.Millisecond
+	// Late requests cut the window by a factor of at least minCut. If they are not quicker by a factor of minGain once
+	// the work in progress is down by one of trialCut, it is not what makes them slow.
+	minCut, trialCut, minGain = 1.4, 2.5, 1.25
 	// minWindow has room for the largest of the usual requests, and for 64 reads.
 	minWindow = 256 << 10
-	// lateFloor is the least for late requests. It leaves newcomers minWindow too, but takes away the overdraft.
-	lateFloor = minWindow / overdraft
 	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
 	firstWindow = 1 << 20
 
@@ -34,7 +38,7 @@ const (
 // While the cores are saturated it aims at a short time, and if they fall idle with newcomers waiting, at a longer one.
 //
 // What is full may also be a link, a replica or the leader. Then only late requests show it, and left alone they would all miss their
-// deadlines. So they shrink the window too. If the smallest makes them no quicker, as with a slow disk, their time becomes the usual one.
+// deadlines. So they shrink the window too. If that makes them no quicker, as with a slow disk, their time becomes the usual one.
 //
 // Its pool's lock guards it, except for size and done.
 type window struct {
@@ -42,10 +46,11 @@ type window struct {
 	lookAfter  int64
 	size       atomic.Int64
 	done       striped
-	aim, least float64       // seconds: of work in the window, and that requests have lately taken at best
-	longest    float64       // seconds that requests may take, whatever that best
-	takes      float64       // seconds that they took in the last sample
-	atFloor    time.Duration // for which the size has been lateFloor
+	aim, least float64 // seconds: of work in the window, and that requests have lately taken at best
+	longest    float64 // seconds that requests may take, whatever that best
+	takes      float64 // seconds that they took in the last sample
+	// trial has the work in progress and its seconds, from when requests became late. It is zero while they are not.
+	trial struct{ held, takes float64 }
 
 	// The sample.
 	began                   time.Time
@@ -64,7 +69,7 @@ func (w *window) init(cfg *Config) {
 
 // finish counts work that has been done, and reports whether it is time to look.
 func (w *window) finish(s stripe, cost int64) bool {
-	return w.saturated != nil && w.done.parts[s].Add(cost)%min(w.lookAfter, max(w.size.Load(), minWindow)) < cost
+	return w.saturated != nil && w.done.parts[s].Add(cost)%min(w.lookAfter, w.size.Load()) < cost
 }
 
 // look notes the work in progress, whether newcomers wait, and whether attempts that have begun are piling up.
@@ -77,42 +82,53 @@ func (w *window) look(held int64, shut, behind bool) {
 	}
 	done, saturated := w.done.total(), w.saturated()
 	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
-	w.takes = mean / rate // by Little's law
-	lateness := w.lateness(sample, shut && !saturated)
+	takes := mean / rate // by Little's law
+	if w.least *= leastDrift; shut && !saturated && w.allowed() > lateAfter.Seconds() {
+		w.least *= leastDoubt
+	}
+	w.least = max(min(takes, w.least), time.Millisecond.Seconds())
 	switch {
 	case !shut: // it rises by steps, since a node that has just started is slow for a moment
 		w.aim = max(quickWork.Seconds(), min(w.least/2, w.aim*growth))
 	case !saturated:
-		w.aim = max(w.aim, min(w.takes, w.aim)*growth)
+		w.aim = max(w.aim, min(takes, w.aim)*growth)
 	default:
 		w.aim = max(quickWork.Seconds(), w.aim*aimDecay)
 	}
-	size, floor := float64(w.size.Load()), int64(minWindow)
+	size, lateness := float64(w.size.Load()), min(takes, w.takes)/w.allowed() // one sample may be a stall
 	// The constant part evens out the windows of nodes that share their cores.
 	switch aimed := rate*w.aim + minWindow/4; {
-	case saturated && !behind && (shut || lateness > 1) && (lateness <= 1 || aimed < mean/lateness):
+	case lateness > 1 && (!saturated || behind || aimed > mean/lateness):
+		size = w.cut(min(size, mean)/max(minCut, math.Sqrt(lateness)), mean, takes)
+	case saturated && !behind && (shut || takes > max(slowFactor*quickWork.Seconds(), slowerFactor*w.least)):
 		size = max(aimed, min(size, mean))
 		size *= math.Pow(aimed/size, shrinkPower)
-	case lateness > 1:
-		size, floor = min(size, mean)/math.Sqrt(lateness), lateFloor
 	default:
-		size *= min(math.Pow(growth, float64(sample)/float64(windowSample)), 1/math.Sqrt(lateness))
+		size *= min(math.Pow(growth, float64(sample)/float64(windowSample)), max(1, math.Sqrt(w.allowed()/takes)))
 	}
-	w.size.Store(max(int64(min(size, maxLightWorkInAll)), floor))
-	w.began, w.doneBefore, w.held, w.looks = time.Now(), done, 0, 0
+	if lateness <= 1 {
+		w.trial.held = 0
+	}
+	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
+	w.began, w.doneBefore, w.held, w.looks, w.takes = time.Now(), done, 0, 0, takes
 }
 
-// lateness returns how many times as long as they may the requests of a sample have taken.
-func (w *window) lateness(sample time.Duration, holdsBack bool) float64 {
-	if w.atFloor += sample; w.size.Load() > lateFloor || w.takes > w.longest { // an outage teaches nothing
-		w.atFloor = 0
-	} else if w.atFloor >= drainTime {
-		w.least, w.atFloor = w.takes, 0
-		w.size.Store(firstWindow)
+// allowed returns the seconds after which requests are late.
+func (w *window) allowed() float64 {
+	return min(max(lateAfter.Seconds(), slowerFactor*w.least), w.longest)
+}
+
+// cut returns the size for late requests, which is a smaller one unless that has been found not to help.
+func (w *window) cut(smaller, held, takes float64) float64 {
+	t := &w.trial
+	switch over := held < t.held/trialCut || w.size.Load() == minWindow; {
+	case takes > w.longest: // an outage teaches nothing
+		t.held = 0
+	case t.held == 0, over && takes < t.takes/minGain:
+		t.held, t.takes = held, takes
+	case over:
+		w.least = takes
+		return t.held
 	}
-	if !holdsBack { // or it would learn the queue that it has made
-		w.least *= leastDrift
-	}
-	w.least = max(min(w.takes, w.least), time.Millisecond.Seconds())
-	return w.takes / min(max(slowFactor*quickWork.Seconds(), slowerFactor*w.least), w.longest)
+	return smaller
 }
