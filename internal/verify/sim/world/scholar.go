@@ -70,8 +70,9 @@ func (w *world) revise() {
 
 // checkStudied looks in a scholar's read set for each shard that it knew, once.
 func (w *world) checkStudied(commit *record.Commit) {
-	if commit.ReadSet.Omitted > 0 && w.config.RecordBytes < 1<<20 { // the budget has pushed out its pack
-		return
+	mayLack := 0
+	if w.config.RecordBytes < 1<<20 { // the budget may have pushed out its pack
+		mayLack = commit.ReadSet.Omitted
 	}
 	for _, shard := range w.studied[commit.Position] {
 		found := 0
@@ -80,7 +81,10 @@ func (w *world) checkStudied(commit *record.Commit) {
 				found++
 			}
 		}
-		if found != 1 {
+		if found == 0 {
+			mayLack--
+		}
+		if found > 1 || mayLack < 0 {
 			w.failf("commit %d rested on %s, and its read set is %+v", commit.Position, shard, *commit.ReadSet)
 		}
 	}
