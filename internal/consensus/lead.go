@@ -91,6 +91,7 @@ func (o *leaderState) reviewLead() {
 				}
 				passed, held[heir], found.tries = true, 0, min(found.tries+1, maxDoublings)
 				if g.fault {
+					//sim:probe lead passed on for a fault
 					o.gaveWay = handover{time.Now(), o.term, max(0, r.Hears-o.heardWithin(timing.LiveWithin)), o.board.Worst(o.Self.ID)}
 				}
 			}

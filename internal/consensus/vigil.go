@@ -65,6 +65,7 @@ func (m *member) reviewHaste() {
 	}
 	if !v.lastLed.IsZero() && time.Since(v.lastLed) > lease {
 		if m.hosts.Last(v.givenUp).At.Sub(v.lastLed) > timing.PunctualGap && (m.leader() == 0 || m.leader().Node() != v.givenUp) {
+			//sim:probe leader given up in haste
 			v.hasty = time.Now()
 		}
 		v.lastLed = time.Time{}

@@ -38,6 +38,7 @@ func (l *line) start(w *waiter, now time.Time) {
 	if l.partOf(w).start(now); w.forks || len(l.forking.byAge) == 0 {
 		l.forksPassedOver = 0
 	} else {
+		//sim:probe fork passed over at the gate
 		l.forksPassedOver++
 	}
 }
