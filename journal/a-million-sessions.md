@@ -38,3 +38,6 @@ So three mechanisms that cost nothing on twelve nodes answer lateness with more 
 - Each node at which requests wait asks all others for [their places](admitting-attempts.md), and each of them answers up to 1,000 times a second.
 
 **The wrong guess** was that a flat count of messages from 6 to 48 nodes on one machine would hold on 120. Loopback is never late, so no fallback was ever taken there.
+
+## The second run
+[Lateness now leads to a canvass](many-nodes-ask.md), and never to a call to all. That was shown on 120 nodes in memory, where packets cost nothing. **Is release 7's rate back on real links, and what is the next limit?** The machines and the limits are the same.
