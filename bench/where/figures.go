@@ -41,7 +41,7 @@ func (p *period) quantile(kind string, q float64) float64 {
 	return math.NaN()
 }
 
-// steps returns the mean milliseconds in each, of the requests between two quantiles. A class that lies partly there counts in part.
+// steps returns the mean milliseconds in each but the wait for a turn, of the requests between two quantiles. A class that lies partly there counts in part.
 func (p *period) steps(kind string, from, to float64) values {
 	means := values{}
 	for _, c := range p.classes(kind) {
@@ -50,12 +50,13 @@ func (p *period) steps(kind string, from, to float64) values {
 			means[step] += 1e3 * weight * seconds / c.rate
 		}
 	}
+	delete(means, trail.Turn.String()) // which the classes leave out
 	return means
 }
 
 // natures says what each step mostly is.
 var natures = [trail.Steps]string{
-	trail.Poll: "waiting for the tick, or a core", trail.Admission: "waiting for room", trail.Prepare: "computing", trail.Turn: "waiting for other sessions",
+	trail.Poll: "waiting for the tick, or a core", trail.Admission: "waiting for room", trail.Prepare: "computing",
 	trail.Session: "computing, or waiting for a replica", trail.RollCall: "waiting for other nodes", trail.Heads: "computing, or waiting for a replica",
 	trail.Content: "computing, or waiting for a replica", trail.Stage: "disk", trail.Tick: "waiting for the node's other batches", trail.Link: "sending",
 	trail.Gather: "waiting at the leader", trail.Order: "disk, and the quorum", trail.OwnRound: "a round outside a batch", trail.Fetch: "waiting for a replica",

@@ -44,7 +44,7 @@ func (s *Steps) Observe(e *edge.Event) {
 	if kind < 0 {
 		return
 	}
-	i, _ := slices.BinarySearch(classBounds[:], e.Duration)
+	i, _ := slices.BinarySearch(classBounds[:], e.Duration-e.Trail.Spent[trail.Turn]) // or hot shards would hide all other causes
 	class := &s[kind][i]
 	class.requests.Add(1)
 	for step, spent := range e.Trail.Spent {
@@ -66,7 +66,7 @@ func (s scrape) steps(steps *Steps) {
 				within = strconv.FormatFloat(classBounds[i].Seconds(), 'f', -1, 64)
 			}
 			if n := class.requests.Load(); n > 0 {
-				s.counter("sampled_requests_total", "One request in eight, by the least of some seconds that it ended `within`.", n, "kind", string(kind), "within", within)
+				s.counter("sampled_requests_total", "One request in eight, by the least of some seconds that it ended `within`, apart from turns.", n, "kind", string(kind), "within", within)
 			}
 			for step := range trail.Steps {
 				if spent := time.Duration(class.spent[step].Load()); spent > 0 {
