@@ -41,7 +41,8 @@ const (
 // Govern sets GOMAXPROCS, never above what it is now, until ctx ends.
 func Govern(ctx context.Context) {
 	g := governor{cores: runtime.GOMAXPROCS(0), limit: runtime.GOMAXPROCS(0)}
-	go watchIdleness(ctx, g.limit)
+	idle := idleness{limit: g.limit, readHost: readHost, last: measure(), lastHost: readHost()}
+	defer setIdle(0, 0, false)
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	var long longWorkPeak
@@ -53,6 +54,7 @@ func Govern(ctx context.Context) {
 		}
 		now := measure()
 		s := now.since(last)
+		idle.observe(now, s.due)
 		s.crowded = scarce.Load()
 		cores := min(g.limit, long.widen(g.observe(s)))
 		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {

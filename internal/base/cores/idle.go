@@ -1,11 +1,8 @@
 package cores
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
-
-	"readgate/internal/base/wait"
 )
 
 // idleWindow is long enough for the kernel's counts, which are in hundredths of a second.
@@ -31,23 +28,49 @@ func Spare() float64 { return float64(sparePercent.Load()) / 100 }
 
 func spareOf(used, idle float64) float64 { return used * idle / max(1-idle, 0.01) }
 
-// watchIdleness keeps Idle and Spare up to date. A quota may limit the process to fewer cores than it may run on.
-func watchIdleness(ctx context.Context, limit int) {
-	defer idlePercent.Store(0)
-	defer sparePercent.Store(0)
-	defer scarce.Store(false)
-	defer saturated.Store(false)
-	for last, lastHost := measure(), readHost(); wait.For(ctx, idleWindow); {
-		now, host := measure(), readHost()
-		used := now.since(last).used
-		idle := max(0, min(host.idleSince(lastHost), 1-used/float64(limit)))
-		idlePercent.Store(int64(100 * idle))
-		sparePercent.Store(int64(100 * spareOf(used, idle)))
-		known := host.all > lastHost.all // not every system tells
-		scarce.Store(known && idle < scarceBelow)
-		saturated.Store(known && idle < saturatedBelow)
-		last, lastHost = now, host
+// maxCollection is the longest that an idleness waits for a collection, which on a quiet node may be due for minutes.
+const maxCollection = 5 * time.Second
+
+// An idleness keeps Idle, Spare and Saturated up to date.
+//
+// It leaves out the time from when a collection is due to its end. That takes every idle core, also of a node
+// that has plenty, and admission would cut its window each time. A heap that fills quickly is never due.
+type idleness struct {
+	limit    int // a quota may limit the process to fewer cores than it may run on
+	readHost func() hostTimes
+
+	// A stretch began at last, and is left out if a collection was due then.
+	last     reading
+	lastHost hostTimes
+	due      bool
+	// These add up the window's earlier stretches.
+	took, cpu time.Duration
+	host      hostTimes
+}
+
+func (w *idleness) observe(now reading, due bool) {
+	took := now.at.Sub(w.last.at)
+	if due == w.due && (due && took < maxCollection || !due && w.took+took < idleWindow) {
+		return
 	}
+	host := w.readHost()
+	if !w.due || took >= maxCollection {
+		w.took, w.cpu = w.took+took, w.cpu+now.cpu-w.last.cpu
+		w.host = hostTimes{w.host.idle + host.idle - w.lastHost.idle, w.host.all + host.all - w.lastHost.all}
+	}
+	if w.last, w.lastHost, w.due = now, host, due; w.took >= idleWindow {
+		used := float64(w.cpu) / float64(w.took)
+		known := w.host.all > 0 // not every system tells
+		setIdle(used, max(0, min(w.host.idleSince(hostTimes{}), 1-used/float64(w.limit))), known)
+		w.took, w.cpu, w.host = 0, 0, hostTimes{}
+	}
+}
+
+func setIdle(used, idle float64, known bool) {
+	idlePercent.Store(int64(100 * idle))
+	sparePercent.Store(int64(100 * spareOf(used, idle)))
+	scarce.Store(known && idle < scarceBelow)
+	saturated.Store(known && idle < saturatedBelow)
 }
 
 // hostTimes are totals, in seconds, of the cores on which the process may run.
