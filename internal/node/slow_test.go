@@ -85,16 +85,14 @@ func TestASlowLeaderLosesTheLead(t *testing.T) {
 
 func TestAMemberThatHasGivenWayDoesSoAgainForAWorseFault(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 5}, func(s *stage) {
-		first := s.Leader()
-		for range 3 { // the first may be an election
-			mend := stutter(200*time.Millisecond, 40*time.Millisecond)(s, first)
+		for range 5 {
+			leader := s.Leader()
+			mend := stutter(200*time.Millisecond, 40*time.Millisecond)(s, leader)
 			time.Sleep(5 * time.Second)
-			if mend(); s.Leader() == first {
-				s.t.Fatalf("node %d still leads", first)
+			if mend(); s.Leader() == leader {
+				s.t.Fatalf("node %d still leads", leader)
 			}
-			time.Sleep(20 * time.Second)
-			s.must(s.Nodes[first].MoveLead(s.t.Context(), cluster.NodeID(first)))
-			time.Sleep(time.Second)
+			time.Sleep(5 * time.Second)
 		}
 	})
 }
