@@ -22,6 +22,10 @@ const contrast = 4
 // It stays slow until it is below half of that limit. One that hardly runs may post nothing for seconds, so silence ends that only after slowFor.
 const slowFor = 10 * time.Second
 
+// One long pause takes a busy node just over the limit. If its agents were then sent away, and back five seconds later, every one of
+// their sessions would have to be fetched twice. So a node that does not lead must stay over it for lastingFor, or be half as bad again.
+const lastingFor = 2 * time.Second
+
 // Where all are a little bad, one is prompt now and then by chance, and another Late. So what has been usual
 // goes on counting, and fades over usualMemory. No more than maxUsual of it is kept, so that a bad spell hides no later fault.
 const usualMemory = 2 * time.Minute
@@ -63,6 +67,7 @@ type scale struct {
 	usual    float64
 	reviewed time.Time
 	logged   time.Time
+	over     map[cluster.NodeID]time.Time // since when each node has been over the limit, if it is
 }
 
 func (s *scale) limit(scores map[cluster.NodeID]Score, maxKept Score) Score {
@@ -71,6 +76,16 @@ func (s *scale) limit(scores map[cluster.NodeID]Score, maxKept Score) Score {
 		s.usual = max(s.usual, float64(slices.Sorted(maps.Values(scores))[(len(scores)-1)/2]))
 	}
 	return max(Late, Score(contrast*s.usual))
+}
+
+func (s *scale) noteOver(scores map[cluster.NodeID]Score, limit Score) {
+	over := map[cluster.NodeID]time.Time{}
+	for node, score := range scores {
+		if score >= limit {
+			over[node] = cmp.Or(s.over[node], time.Now())
+		}
+	}
+	s.over = over
 }
 
 // Post takes a node's measures from its heartbeat.
@@ -88,6 +103,7 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 	b.worst = map[cluster.NodeID]Score{}
 	for kind, scores := range b.scores() {
 		limit := b.scales[kind].limit(scores, maxUsual[kind])
+		b.scales[kind].noteOver(scores, limit)
 		for node, score := range scores {
 			b.worst[node] = max(b.worst[node], score)
 			if s := &b.scales[kind]; score >= Late/2 && b.slow[node].last.IsZero() && now.Sub(s.logged) > logScoresEvery {
@@ -96,7 +112,7 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 			}
 			if s, slow := b.slow[node]; slow && score >= limit/2 {
 				b.slow[node] = spell{s.first, now}
-			} else if score >= limit {
+			} else if since, over := b.scales[kind].over[node]; over && (node == leader || score >= limit+limit/2 || now.Sub(since) >= lastingFor) {
 				//sim:probe node found slow
 				b.slow[node] = spell{now, now}
 				log.Info("a node has turned slow", "peer", node, "kind", kindNames[kind], "score", score, "limit", limit,

@@ -60,7 +60,14 @@ func TestWhichMeasuresAreLate(t *testing.T) {
 }
 
 // review has each node post its stops, and its links to the members, which are the first three. Those post their links to all.
+// They do so twice, lastingFor apart.
 func review(b *Board, stops []Score, loss func(from, to cluster.NodeID) Score) []cluster.NodeID {
+	reviewOnce(b, cluster.NoNode, stops, loss)
+	time.Sleep(lastingFor)
+	return reviewOnce(b, cluster.NoNode, stops, loss)
+}
+
+func reviewOnce(b *Board, leader cluster.NodeID, stops []Score, loss func(from, to cluster.NodeID) Score) []cluster.NodeID {
 	for from := range cluster.NodeID(len(stops)) {
 		m := Measures{Stops: stops[from]}
 		for to := range cluster.NodeID(len(stops)) {
@@ -70,7 +77,7 @@ func review(b *Board, stops []Score, loss func(from, to cluster.NodeID) Score) [
 		}
 		b.Post(from, m)
 	}
-	b.Review(cluster.NoNode, slog.New(slog.DiscardHandler))
+	b.Review(leader, slog.New(slog.DiscardHandler))
 	return b.Slow()
 }
 
@@ -128,6 +135,19 @@ func TestWhichLossMakesANodeSlow(t *testing.T) {
 	}
 }
 
+func TestOnePauseOfABusyNodeNamesOnlyALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b Board
+		for fading := 1.0; fading > 0.6; fading *= math.Exp(-period.Seconds() / memory.Seconds()) {
+			mild, bad := Score(120*fading), Score(160*fading)
+			if slow := reviewOnce(&b, 0, []Score{mild, mild, bad, mild, 0, 0, 0, 0}, noLoss); !slices.Equal(slow, []cluster.NodeID{0, 2}) {
+				t.Fatalf("nodes %v are slow", slow)
+			}
+			time.Sleep(period)
+		}
+	})
+}
+
 func TestANodeStaysSlowUntilItIsClearlyNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Board
@@ -138,7 +158,7 @@ func TestANodeStaysSlowUntilItIsClearlyNot(t *testing.T) {
 			{[]Score{0, 0, 60}, false}, {[]Score{0, 0, 100}, true}, {[]Score{0, 0, 60}, true}, {[]Score{0, 0, 40}, false}, {[]Score{0, 0, 400}, true},
 			{[]Score{0, 0}, true}, {[]Score{0, 0}, false}, {[]Score{0, 0, 400}, true}, {[]Score{300, 300, 400}, false},
 		} {
-			time.Sleep(slowFor * 2 / 3)
+			time.Sleep(slowFor*2/3 - lastingFor)
 			if slow := review(&b, step.scores, noLoss); len(slow) > 0 != step.slow {
 				t.Errorf("at step %d nodes %v are slow", i, slow)
 			}
