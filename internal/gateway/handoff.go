@@ -63,12 +63,15 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 			return r, err
 		}
 	}
-	k.bill.copies = min(len(h.source.Reads), cmp.Or(len(h.only), math.MaxInt)) * admission.CopyWork
+	k.bill.copies = min(h.reads(), cmp.Or(len(h.only), math.MaxInt)) * admission.CopyWork
 	if err := k.pay(ctx); err != nil {
 		return r, err
 	}
 	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads, k.g.Directory.Version()); r.objection != nil {
 		return r, nil
+	}
+	if r.handoff.IsBaseline {
+		k.g.sessions.ExpectFork(k.session, r.handoff.Plain)
 	}
 	var listings []readgate.Read
 	for _, c := range r.handoff.Copies {
@@ -104,25 +107,52 @@ func subjectsWith(v *session.View, copies []event.Copy) (n int) {
 	return n
 }
 
+// reads returns about how many the source has.
+func (h *handoff) reads() int {
+	if all := h.source.Handoff; all != nil {
+		return all.Plain.Len() + len(all.Copies)
+	}
+	return len(h.source.Reads)
+}
+
+// choose returns the wanted copies. It leaves plain ones as they are if it can: a session with no reads has none of those.
+func (h *handoff) choose(into *session.View) (plain event.PlainCopies, copies []event.Copy, _ *readgate.Refusal) {
+	switch all := h.source.Handoff; {
+	case all == nil:
+		copies = h.source.Copies()
+	case h.only == nil && len(into.Reads) == 0:
+		return all.Plain, all.Copies, nil
+	default:
+		var ok bool
+		if copies, ok = all.AllCopies(); !ok {
+			return nil, nil, errPruned
+		}
+	}
+	if refusal := refuseUnread(h.only, copies, func(r *event.Copy) readgate.Subject { return r.Subject }); refusal != nil && !h.source.Pruned {
+		return nil, nil, refusal
+	}
+	return nil, slices.DeleteFunc(copies, func(r event.Copy) bool { return h.only != nil && !session.Names(h.only, r.Subject) }), nil
+}
+
 func (h *handoff) copyInto(into *session.View, maxReads int, version cluster.Version) ruling {
 	if h.source.Changed == 0 && !h.source.Pruned {
 		return refused(errUnknownSource)
 	}
-	if refusal := h.only.refuseUnread(&h.source.View); refusal != nil && !h.source.Pruned {
+	plain, copies, refusal := h.choose(into)
+	if refusal != nil {
 		return refused(refusal)
 	}
-	copies := h.source.Copies(func(s readgate.Subject) bool { return h.only == nil || session.Names(h.only, s) })
-	e := &event.Handoff{Copies: copies, Pruned: h.source.Pruned || subjectsWith(into, copies) > maxReads}
-	counted := 0
+	e := &event.Handoff{Plain: plain, Copies: copies, Pruned: h.source.Pruned || plain.Len()+subjectsWith(into, copies) > maxReads}
+	counted := plain.Len()
 	for i := range copies {
 		if copies[i].Reserve == nil {
 			counted++
 		}
 	}
-	if version >= 9 {
+	if version >= 9 && plain == nil {
 		e.Plain, e.Copies = event.SplitCopies(copies)
-		e.IsBaseline = len(into.Reads) == 0 && session.IsWorthPacking(e.Plain.Len())
 	}
+	e.IsBaseline = len(into.Reads) == 0 && session.IsWorthPacking(e.Plain.Len())
 	if len(wire.Marshal(e))+len(e.Plain) > maxCopiedBytes {
 		return refused(&readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
 			`Nothing was copied, because those %d reads come to over %d bytes: send several requests, each with some of their names in "only".`, counted, maxCopiedBytes)})

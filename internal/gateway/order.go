@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 
 	"readgate"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
@@ -206,10 +206,10 @@ func (n names) digestBy(h hasher, effect event.Effect, from readgate.ID) [16]byt
 }
 
 // refuseUnread refuses a name of which a session has no read. If it was misspelt, the read that was meant would go unchecked.
-func (n names) refuseUnread(of *session.View) *readgate.Refusal {
+func refuseUnread[R any](n names, reads []R, subjectOf func(*R) readgate.Subject) *readgate.Refusal {
 	for _, name := range n {
-		i, _ := slices.BinarySearchFunc(of.Reads, name, func(r session.Counted, s readgate.Subject) int { return r.Compare(s) })
-		if i == len(of.Reads) || of.Reads[i].Name != name.Name {
+		i := sort.Search(len(reads), func(i int) bool { return subjectOf(&reads[i]).Compare(name) >= 0 })
+		if i == len(reads) || subjectOf(&reads[i]).Name != name.Name {
 			return &readgate.Refusal{Code: readgate.NotRead, Detail: fmt.Sprintf(
 				"Nothing was done, because the session has no read of %q that counts: name only the shards and prefixes that its GET /v1/session shows.", name.Name)}
 		}

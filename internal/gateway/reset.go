@@ -5,6 +5,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
@@ -58,7 +59,7 @@ func (c compaction) digestBy(h hasher) [16]byte {
 func (c compaction) judge(ctx context.Context, k *keyed) (ruling, error) {
 	if o, err := k.objectToReads(ctx); o != nil {
 		return ruling{objection: o}, err
-	} else if refusal := c.kept.refuseUnread(&k.view.View); refusal != nil && !k.view.Partial {
+	} else if refusal := refuseUnread(c.kept, k.view.Reads, func(r *session.Counted) readgate.Subject { return r.Subject }); refusal != nil && !k.view.Partial {
 		return refused(refusal), nil
 	}
 	return ruling{effect: event.Compacted, handoff: &event.Handoff{Kept: c.kept}}, nil

@@ -37,6 +37,19 @@ func TestAForksCopiesAreCheckedFromWhenTheyWereRead(t *testing.T) {
 	}
 }
 
+func TestEachForkHasItsParentsReadsOfTheMoment(t *testing.T) {
+	onForked(t, "owner put doc7 1 => accepted v2", func(s *stage, home int) {
+		for i, pause := range []string{"sleep 600ms", "sleep 1ms", "sleep 25s"} { // these come to share one pack, and its check
+			s.on(home, pause, fmt.Sprintf("twin%d copy agent => copied 201", i), fmt.Sprintf("twin%d put notes 1 key=a => stale_read doc7:v0>v2", i))
+		}
+		s.on(home, "twin1 get doc7 => v2 1", "twin1 put notes 1 key=b => accepted v3", "owner put doc8 1 => accepted v4")
+		s.on(home, "twin2 put other 1 key=b => stale_read doc7:v0>v2 doc8:v0>v4")
+		s.on(home, "late copy agent => copied 201", "late put other 1 key=a => stale_read doc7:v0>v2 doc8:v0>v4")
+		s.on(home, "agent get spec => v0 absent", "next copy agent => copied 202", "some copy agent doc1 spec => copied 2")
+		s.on(home, "agent reset => done", "none copy agent => copied 0")
+	})
+}
+
 func TestTheRecordTakesAForksCopiesFromItsEvent(t *testing.T) {
 	onForked(t, "owner get doc7 => v0 absent", func(s *stage, home int) {
 		s.on(home, "kid get doc7 => v0 absent", "sleep 600ms")
@@ -122,7 +135,7 @@ func TestWhatAForkedSessionSends(t *testing.T) {
 			}
 		}
 		step("nothing", 0, func(string) {})
-		step("a fork", 90, func(kid string) { s.on(home, kid+" copy lead key=fork => copied 900") })
+		step("a fork", 64, func(kid string) { s.on(home, kid+" copy lead key=fork => copied 900") })
 		step("its first reads", 1000, readAt(home))
 		step("its first commit", 16, commitAt(home))
 		step("later reads", 1000, readAt(home))

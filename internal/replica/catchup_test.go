@@ -62,7 +62,7 @@ func (f *follower) decide(id readgate.ID, effect event.Effect, view readgate.Pos
 func (f *follower) fork(id readgate.ID, reads int) {
 	var copies []event.Copy
 	for i := range reads {
-		copies = append(copies, event.Copy{Subject: readgate.Subject{Name: fmt.Sprint(i)}, AsOf: f.header.Position})
+		copies = append(copies, event.Copy{Subject: readgate.Subject{Name: fmt.Sprint(i)}, AsOf: f.header.Position + 1})
 	}
 	slices.SortFunc(copies, func(a, b event.Copy) int { return a.Subject.Compare(b.Subject) })
 	plain, _ := event.SplitCopies(copies)

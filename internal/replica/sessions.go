@@ -23,6 +23,8 @@ type cachedSession struct {
 	// parts is set for a large session. Its State is then whole only if it is loaded.
 	parts *parts
 	keys  latestKeys
+	// copies may be set if it has been forked; see copies.go.
+	copies *keptCopies
 }
 
 // recordBytes returns what a session's record costs on disk.

@@ -25,6 +25,8 @@ type View struct {
 	// Partial is set if reads that have ended since the position asked for may be missing. Those that are there did count.
 	Partial bool
 	Late    []session.LateFetch
+	// Handoff has the copies in place of the reads, in a view to copy. It must not be changed.
+	Handoff *event.Handoff
 	// Unchanged is set, in place of the session.View and Late, if the session is as the request's gateway knows it. A Past would list its keys.
 	Unchanged bool
 
@@ -84,6 +86,14 @@ func (v *View) Fields(c *wire.Codec) {
 	session.SendersFields(c, 152, &v.Senders)
 	v.HoldingsFields(c, 160)
 	v.Unchanged = c.Added(170, v.Unchanged)
+	if c.Added(171, v.Handoff != nil) {
+		if c.Reading() {
+			v.Handoff = new(event.Handoff)
+		}
+		v.Handoff.CopiesFields(c)
+	} else {
+		v.Handoff = nil
+	}
 }
 
 // A ViewRequest says whose view to take, and when.
@@ -101,7 +111,7 @@ type ViewRequest struct {
 	Earliest readgate.Position
 	// OrPartial asks for a partial view in place of ErrGone.
 	OrPartial bool
-	// ToCopy asks for the reads that a hand-off copies in reserve too. It needs version 9.
+	// ToCopy asks for what a hand-off copies, also in reserve. It needs version 9.
 	ToCopy bool
 	// Known, unless it is 0, is the position of the session's last event that the gateway knows, which is not after AtLeast. It needs version 9.
 	Known readgate.Position
@@ -167,6 +177,7 @@ func (q *viewQuery) fill(v *View, state *session.State, inQuarantine bool) (kept
 	}
 	if kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads); q.ToCopy {
 		state.AddReserves(&v.View, q.Session)
+		takeCopies(v)
 	}
 	v.Late = state.LateFetches()
 	return kept
@@ -193,9 +204,13 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		defer r.keepOrUnload(q.Session, s)
 		//sim:plant stale-draft-confirmed true 2
 		v.Unchanged = q.Known != 0 && q.Known == s.Active().Position && !s.Pruned() && givesPasts(r) && r.listsAllKeys(q.Session)
-		if kept = v.Unchanged; !kept {
+		if kept = v.Unchanged; q.showKeptCopies(v, s) {
+			kept, ifPruned = true, session.View{Pruned: true, Changed: v.Changed}
+		} else if !kept {
 			r.loadParts(q.Session, s)
-			kept, ifPruned = q.fill(v, &s.State, r.inQuarantine(m)), s.AsPruned()
+			if kept, ifPruned = q.fill(v, &s.State, r.inQuarantine(m)), s.AsPruned(); kept {
+				q.keepCopies(r, v, s)
+			}
 		}
 		name = r.probeName(q.Session, s)
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
@@ -216,7 +231,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	}
 	//sim:plant ignored-fingerprint false
 	if standing.pruned {
-		if v.View, kept = ifPruned, true; r.tombstones.IsRetired(q.Session.Epoch()) {
+		if v.View, v.Handoff, kept = ifPruned, nil, true; r.tombstones.IsRetired(q.Session.Epoch()) {
 			v.Lost = endOfLog // so no reset is accepted
 		}
 	} else if q.Arrival(v.At) < standing.revivedAt && !v.Pruned {

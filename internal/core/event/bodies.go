@@ -297,7 +297,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 	if c.Added(11, d.Echoed != 0) {
 		wire.Int(c, &d.Echoed)
 	}
-	d.handoffFields(c, 12, 51)
+	d.handoffFields(c, 12, 52)
 	d.Remembered = c.Added(13, d.Remembered)
 	d.SparesForgiven = c.Added(14, d.SparesForgiven)
 	if c.Added(15, len(d.Bases) > 0) {

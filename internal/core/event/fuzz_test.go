@@ -9,6 +9,6 @@ import (
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
 		new(Header), new(Event), new(RequestID), new(Receipt), new(Read), new(Decision), new(Outcome), new(Prune),
-		new(Revision), new(Touch), new(Spent), new(SentSet), new(PlainCopies),
+		new(Revision), new(Touch), new(Spent), new(SentSet),
 	)
 }

@@ -63,13 +63,35 @@ func (h *Handoff) Fields(c *wire.Codec) {
 	wire.Int(c, &h.Inherited)
 }
 
+// CopiesFields codes only the copies, in full.
+func (h *Handoff) CopiesFields(c *wire.Codec) {
+	if c.Bytes((*[]byte)(&h.Plain)); c.Reading() { // a view outlives its message
+		h.Plain = append(PlainCopies(nil), h.Plain...)
+	}
+	for i := range wire.Len(c, &h.Copies) {
+		h.Copies[i].Fields(c)
+		wire.Optional(c, &h.Copies[i].Reserve)
+	}
+}
+
+// AllCopies returns both kinds in order, and reports whether they are well formed.
+func (h *Handoff) AllCopies() (all []Copy, ok bool) {
+	all = make([]Copy, 0, h.Plain.Len()+len(h.Copies))
+	ok = h.Plain.Each(func(r *PlainCopy) {
+		all = append(all, Copy{Subject: readgate.Subject{Name: string(r.Name)}, Version: r.Version, AsOf: r.AsOf})
+	})
+	all = append(all, h.Copies...)
+	slices.SortStableFunc(all, func(a, b Copy) int { return a.Subject.Compare(b.Subject) })
+	return all, ok
+}
+
 // handoffFields codes a decision's Handoff, as groups of its added fields.
 func (d *Decision) handoffFields(c *wire.Codec, group, plainGroup uint8) {
 	if c.Added(group, d.Handoff != nil) {
 		wire.Optional(c, &d.Handoff)
 	}
 	if h := d.Handoff; h != nil && c.Added(plainGroup, h.Plain != nil) {
-		h.Plain.Fields(c)
+		c.Bytes((*[]byte)(&h.Plain))
 		c.Bool(&h.IsBaseline)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"readgate"
 	"readgate/internal/net/wire"
 )
@@ -31,19 +33,35 @@ func TestAForkIsShorterInVersion9AndCopiesTheSame(t *testing.T) {
 	if 2*bytes[0] > bytes[1] {
 		t.Errorf("it takes %v bytes", bytes)
 	}
-	copies := slices.Clone(split.Copies[:1])
-	for r := range split.Plain.All() {
-		copies = append(copies, Copy{Subject: readgate.Subject{Name: string(r.Name)}, Version: r.Version, AsOf: r.AsOf})
-	}
-	if !slices.Equal(append(copies, split.Copies[1:]...), h.Copies) || split.Plain.Len() != 900 {
+	if copies, ok := split.AllCopies(); !ok || !slices.Equal(copies, h.Copies) || split.Plain.Len() != 900 {
 		t.Error("it has other copies")
 	}
 }
 
-func TestPlainCopiesOutOfOrderAreMalformed(t *testing.T) {
-	for _, list := range []PlainCopies{{2, 0, 1, 'b', 0, 0, 0, 1, 'a', 0, 0}, {2, 0, 1, 'a', 0, 0, 1, 0, 0, 0}, {2, 0, 1, 'a', 0, 0}} {
-		if wire.Unmarshal(wire.Marshal(&list), new(PlainCopies)) == nil {
-			t.Errorf("%v is taken", list)
+func TestPlainCopiesKeepAnyNames(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var copies []Copy
+		for i, name := range slices.Sorted(slices.Values(rapid.SliceOf(rapid.StringOfN(rapid.RuneFrom([]rune("aab")), 0, 12, -1)).Draw(t, "names"))) {
+			copies = append(copies, Copy{Subject: readgate.Subject{Name: name}, Version: readgate.Position(i % 3), AsOf: readgate.Position(i)})
 		}
-	}
+		var h Handoff
+		h.Plain, h.Copies = SplitCopies(copies)
+		if got, ok := h.AllCopies(); !ok || !slices.Equal(got, copies) {
+			t.Fatalf("got %v", got)
+		}
+	})
+}
+
+func FuzzPlainCopies(f *testing.F) {
+	f.Add([]byte{2, 0, 8, 1, 1, 'a', 0, 8, 0, 0, 'b'})
+	f.Add([]byte{2, 0, 8, 1, 1, 'b', 0, 8, 0, 0, 'a'})
+	f.Add([]byte{2, 0, 8, 1, 1, 'a', 1, 0, 0, 0})
+	f.Add([]byte{2, 0, 8, 1, 1, 'a'})
+	f.Fuzz(func(t *testing.T, list []byte) {
+		var names []string
+		ok := PlainCopies(list).Each(func(r *PlainCopy) { names = append(names, string(r.Name)) })
+		if ok && len(names) != PlainCopies(list).Len() || !slices.IsSorted(names) || len(slices.Compact(names)) != len(names) {
+			t.Errorf("it shows %q, and reports %v", names, ok)
+		}
+	})
 }

@@ -2,17 +2,19 @@ package event
 
 import (
 	"bytes"
-	"iter"
+	"encoding/binary"
 
 	"readgate"
-	"readgate/internal/net/wire"
 )
 
 // PlainCopies are copies of whole shards, each the only copy of its name, in the order of those. They are nearly all of a long
 // session's fork, and are used as they lie in the message: most who handle the event only pass them on or store them.
 //
-// After their number, each is given by how it differs from the one before.
+// After their number, each has four numbers and the middle of its name. Those are the length of the start that the name shares with
+// the one before, the middle's length with below it that of the shared end, and the bits in which Version and AsOf differ.
 type PlainCopies []byte
+
+const endBits = 3
 
 // A PlainCopy is one of them.
 type PlainCopy struct {
@@ -22,66 +24,63 @@ type PlainCopy struct {
 
 // SplitCopies divides copies that are in order.
 func SplitCopies(copies []Copy) (plain PlainCopies, others []Copy) {
-	var list wire.Codec
-	var names SortedTexts
-	n, before := 0, new(Copy)
+	const usualBytes = 12
+	list, n, before := make([]byte, 0, usualBytes*len(copies)), uint64(0), new(Copy)
 	for i := range copies {
-		r := &copies[i]
-		isAlone := (i == 0 || copies[i-1].Subject.Name != r.Subject.Name) && (i == len(copies)-1 || copies[i+1].Subject.Name != r.Subject.Name)
-		if !isAlone || r.Subject.Name <= before.Subject.Name || *r != (Copy{Subject: readgate.Subject{Name: r.Subject.Name}, Version: r.Version, AsOf: r.AsOf}) {
+		r, name, last := &copies[i], copies[i].Subject.Name, before.Subject.Name
+		isAlone := (i == 0 || copies[i-1].Subject.Name != name) && (i == len(copies)-1 || copies[i+1].Subject.Name != name)
+		if !isAlone || name <= last || r.AsOf == 0 || *r != (Copy{Subject: readgate.Subject{Name: name}, Version: r.Version, AsOf: r.AsOf}) {
 			others = append(others, *r)
 			continue
 		}
-		names.Next(&list, r.Subject.Name)
-		NumberAfter(&list, &r.Version, before.Version)
-		NumberAfter(&list, &r.AsOf, before.AsOf)
-		n, before = n+1, r
+		start, end, most := 0, 0, min(len(name), len(last))
+		for start < most && name[start] == last[start] {
+			start++
+		}
+		for end < min(most-start, 1<<endBits-1) && name[len(name)-1-end] == last[len(last)-1-end] {
+			end++
+		}
+		middle := name[start : len(name)-end]
+		for _, number := range [...]uint64{uint64(start), uint64(len(middle)<<endBits | end), uint64(r.Version ^ before.Version), uint64(r.AsOf ^ before.AsOf)} {
+			list = binary.AppendUvarint(list, number)
+		}
+		list, n, before = append(list, middle...), n+1, r
 	}
 	if n == 0 {
 		return nil, others
 	}
-	var head wire.Codec
-	wire.Int(&head, &n)
-	return append(head.Buffer(), list.Buffer()...), others
+	return append(binary.AppendUvarint(nil, n), list...), others
 }
 
 // Len returns their number.
-func (p PlainCopies) Len() (n int) {
-	c := wire.Reader(p)
-	wire.Int(&c, &n)
-	return n
+func (p PlainCopies) Len() int {
+	n, _ := binary.Uvarint(p)
+	return int(min(n, uint64(len(p))))
 }
 
-// All yields each, in memory that is good until the next.
-func (p PlainCopies) All() iter.Seq[*PlainCopy] {
-	return func(yield func(*PlainCopy) bool) { p.each(yield) }
-}
-
-// each reports whether they are well formed, as far as it has gone.
-func (p PlainCopies) each(yield func(*PlainCopy) bool) bool {
-	var names SortedTexts
+// Each visits each, in memory that is good until the next. It stops and reports false if they are malformed.
+func (p PlainCopies) Each(visit func(*PlainCopy)) (ok bool) {
 	var r PlainCopy
-	left, c := 0, wire.Reader(p)
-	for wire.Int(&c, &left); left > 0 && len(c.Buffer()) > 0; left-- {
-		r.Name = names.Next(&c, "")
-		NumberAfter(&c, &r.Version, r.Version)
-		NumberAfter(&c, &r.AsOf, r.AsOf)
-		if !yield(&r) {
+	var spare []byte
+	left, size := binary.Uvarint(p)
+	for p = p[max(0, size):]; left > 0; left-- {
+		var numbers [4]uint64
+		for i := range numbers {
+			if numbers[i], size = binary.Uvarint(p); size <= 0 {
+				return false
+			}
+			p = p[size:]
+		}
+		last, start, middle, end := r.Name, numbers[0], numbers[1]>>endBits, int(numbers[1]%(1<<endBits))
+		if start > uint64(len(last)) || middle > uint64(len(p)) || end > len(last) {
 			return false
 		}
+		r.Name, spare, p = append(append(append(spare[:0], last[:start]...), p[:middle]...), last[len(last)-end:]...), last, p[middle:]
+		if bytes.Compare(r.Name[start:], last[start:]) <= 0 {
+			return false
+		}
+		r.Version, r.AsOf = r.Version^readgate.Position(numbers[2]), r.AsOf^readgate.Position(numbers[3])
+		visit(&r)
 	}
-	return left == 0 && c.Finish() == nil
-}
-
-// Fields implements wire.Message. Reading checks their order.
-func (p *PlainCopies) Fields(c *wire.Codec) {
-	var last []byte
-	isNext := func(r *PlainCopy) bool {
-		follows := bytes.Compare(last, r.Name) < 0
-		last = append(last[:0], r.Name...)
-		return follows
-	}
-	if c.Bytes((*[]byte)(p)); c.Reading() && !p.each(isNext) {
-		c.Fail()
-	}
+	return len(p) == 0
 }

@@ -25,9 +25,7 @@ func CopiedSet(decision []byte) []byte {
 	if wire.Unmarshal(decision, &d) != nil || d.Handoff == nil || !d.Handoff.IsBaseline {
 		return nil
 	}
-	c = wire.Writer([]byte{0, copiedMark})
-	d.Handoff.Plain.Fields(&c)
-	return c.Buffer()
+	return append([]byte{0, copiedMark}, d.Handoff.Plain...)
 }
 
 // readPack fills in the set from a baseline that has a pack.
@@ -36,12 +34,11 @@ func (s *ReadSet) readPack(baseline []byte) error {
 		first, _ := PackedSetIn(baseline)
 		return s.read(first.Pack)
 	}
-	var copies event.PlainCopies
-	if err := wire.Unmarshal(baseline[2:], &copies); err != nil {
-		return err
-	}
-	for r := range copies.All() {
+	ok := event.PlainCopies(baseline[2:]).Each(func(r *event.PlainCopy) {
 		s.Reads = append(s.Reads, Read{Read: readgate.Read{Subject: readgate.Subject{Name: string(r.Name)}, Version: r.Version}})
+	})
+	if !ok {
+		return wire.ErrMalformed
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ type Compact struct {
 	packed Packed
 	// undecided is the position of the last packed read that has had no decision, or 0. Once those have had one, that is decided.
 	undecided, decided readgate.Position
+	// copied, unless it is 0, is the position of the fork that has brought all the packed reads. Other sessions may have the same pack.
+	copied readgate.Position
 	// left is how many subjects the last Repack had to leave out, and spent the number of others that commits have gone through since.
 	left, spent int
 }
@@ -56,7 +58,7 @@ func (c *Compact) MemoryBytes() int {
 	if c.packed.Pack == nil {
 		return c.state.MemoryBytes()
 	}
-	return c.state.MemoryBytes() + c.packed.bytes()
+	return c.state.MemoryBytes() + c.packed.MemoryBytes()
 }
 
 // Apply is State.Apply.
@@ -68,7 +70,7 @@ func (c *Compact) Apply(h *event.Header, e *Event) {
 		//sim:probe pack undone by an event
 		c.UnpackAll()
 	}
-	if e.kind != event.KindDecision || !c.packCopies(h, e) {
+	if e.Pack == nil || !c.beginWithPack(h, e) {
 		c.state.Apply(h, e)
 	}
 	c.left = min(c.left, c.state.subjects)
@@ -77,19 +79,23 @@ func (c *Compact) Apply(h *event.Header, e *Event) {
 // IsWorthPacking reports whether a session that begins with so many plain copies should have them in a pack.
 func IsWorthPacking(copies int) bool { return copies >= looseReads+minRepacked }
 
-// packCopies applies a fork that begins a long session, and reports whether the decision is one. The plain copies
-// go straight into a pack, where they have the numbers that the record of commits gives them. It has yet to be checked.
-func (c *Compact) packCopies(h *event.Header, e *Event) bool {
+// PackOf returns a pack of some copies, or nil if they are too many. They have the numbers there that the record of commits gives them.
+func PackOf(copies event.PlainCopies) *Pack {
+	b := packer{Pack: Pack{data: make([]byte, 0, 2*len(copies))}, keys: make([]uint64, 0, copies.Len())}
+	ok := copies.Len() <= maxPacked && copies.Each(func(r *event.PlainCopy) {
+		b.base.first = cmp.Or(b.base.first, r.AsOf)
+		b.add(r.Name, new(recordOfCopy(r.AsOf, r.Version, r.AsOf)), event.HashOfShard(readgate.ShardID(borrow(r.Name))))
+	})
+	if !ok || len(b.keys) == 0 || b.nameBytes > maxPackedNameBytes {
+		return nil
+	}
+	return b.finish()
+}
+
+// beginWithPack applies a fork that has a pack, if that begins the session, and reports whether it does. The pack has yet to be checked.
+func (c *Compact) beginWithPack(h *event.Header, e *Event) bool {
 	s, fork := &c.state, e.Decision.Handoff
-	if e.Decision.Effect != event.Copied || !fork.IsBaseline || fork.Pruned || !c.Empty() || s.forgiven() != nil ||
-		fork.Plain.Len()+len(fork.Copies) > min(h.MaxReads, maxPacked) {
-		return false
-	}
-	b := packer{Pack: Pack{base: record{first: e.at}, data: make([]byte, 0, 2*len(fork.Plain))}, keys: make([]uint64, 0, fork.Plain.Len())}
-	for r := range fork.Plain.All() {
-		b.add(r.Name, new(recordOfCopy(e.at, r.Version, r.AsOf)), event.HashOfShard(readgate.ShardID(borrow(r.Name))))
-	}
-	if len(b.keys) == 0 || b.nameBytes > maxPackedNameBytes {
+	if fork.Pruned || !c.Empty() || s.forgiven() != nil || fork.Plain.Len()+len(fork.Copies) > h.MaxReads {
 		return false
 	}
 	//sim:probe fork packed
@@ -97,8 +103,13 @@ func (c *Compact) packCopies(h *event.Header, e *Event) bool {
 	rest.Plain, e.Decision.Handoff = nil, &rest
 	s.Apply(h, e)
 	//sim:plant fork-taken-for-checked insert defer func() { c.packed.Since = e.at }()
-	e.Decision.Handoff, c.packed, c.undecided = fork, Packed{Pack: b.finish()}, e.at
+	e.Decision.Handoff, c.packed, c.undecided, c.copied = fork, Packed{Pack: e.Pack}, e.at, e.at
 	return true
+}
+
+// complete gives a packed read what the session keeps for all of them.
+func (c *Compact) complete(r *record) {
+	r.decided, r.last = cmp.Or(r.decided, c.decided), cmp.Or(c.copied, r.last)
 }
 
 // unpackFor takes out the reads that an event can touch. It reports false if that may be any.
@@ -213,7 +224,7 @@ func (c *Compact) unpackHash(hash event.ShardHash) {
 
 func (c *Compact) restore(read *packedRead) {
 	r := c.state.about(readgate.Subject{Name: borrow(read.name)}, read.record)
-	r.decided = cmp.Or(r.decided, c.decided)
+	c.complete(&r)
 	c.state.insert(r)
 }
 
@@ -223,7 +234,7 @@ func (c *Compact) UnpackAll() {
 		//sim:plant unpacking-loses-a-read skip if read.first%4 == 0
 		c.restore(read)
 	}
-	c.packed, c.undecided, c.decided, c.left = Packed{}, 0, 0, 0
+	c.packed, c.undecided, c.decided, c.copied, c.left = Packed{}, 0, 0, 0, 0
 }
 
 // Packed returns the reads that are packed, or nil. They must not be changed.
@@ -376,11 +387,11 @@ func (c *Compact) fill(b *packer, records []record, hashes []event.ShardHash) {
 		for len(records) > 0 && s.subject(&records[0]).Name < borrow(read.name) {
 			addRecord()
 		}
-		read.decided = cmp.Or(read.decided, c.decided)
+		c.complete(&read.record)
 		add(read.name, &read.record, oldHashes[number])
 	}
 	for len(records) > 0 {
 		addRecord()
 	}
-	c.undecided, c.decided = undecided, 0
+	c.undecided, c.decided, c.copied = undecided, 0, 0
 }

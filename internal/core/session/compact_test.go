@@ -39,6 +39,9 @@ func (w *twins) apply(t *rapid.T, kind event.Kind, body wire.Message) {
 		if err := decoded.Decode(&e); err != nil {
 			t.Fatal(err)
 		}
+		if h := decoded.Decision.Handoff; h != nil && h.IsBaseline {
+			decoded.Pack = PackOf(h.Plain)
+		}
 		apply(&w.header, &decoded)
 	}
 }

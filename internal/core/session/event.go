@@ -17,11 +17,13 @@ type Event struct {
 	glimpse     event.Glimpse
 	// Decision is set if the event is one.
 	Decision event.Decision
+	// Pack may be set after Decode, to the PackOf the decision's plain copies. A Compact that has no reads then shares it.
+	Pack *Pack
 }
 
 // Decode takes over an event whose kind is OfSession. The result points into its body.
 func (v *Event) Decode(e *event.Event) error {
-	v.kind, v.at, v.version = e.Kind, e.Position, e.Version
+	v.kind, v.at, v.version, v.Pack = e.Kind, e.Position, e.Version, nil
 	switch e.Kind {
 	case event.KindRead:
 		v.read.Subject.Name = leadingName(e.Body)

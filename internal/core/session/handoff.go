@@ -20,14 +20,14 @@ func Names(list []readgate.Subject, subject readgate.Subject) bool {
 }
 
 // Copies returns the reads to give another session, so that it is stale whenever one of this session's
-// wanted reads is. That takes only the oldest read of each subject, each different answer of a part, and each search.
-func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) {
+// reads is. That takes only the oldest read of each subject, each different answer of a part, and each search.
+func (v *View) Copies() (copies []event.Copy) {
 	copies = slices.Grow(copies, len(v.Reads))
 	for i := range v.Reads {
 		r := &v.Reads[i]
 		next := event.Copy{Subject: r.Subject, Version: r.Version, AsOf: r.AsOf, Answer: r.Answer, Empty: r.Fact && r.Listing, Reserve: r.Reserve}
 		//sim:plant copy-is-newest insert if n := len(copies) - 1; n >= 0 && copies[n].Subject == r.Subject { copies = copies[:n] }
-		if wanted(r.Subject) && (len(copies) == 0 || !standsFor(&copies[len(copies)-1], &next)) {
+		if len(copies) == 0 || !standsFor(&copies[len(copies)-1], &next) {
 			copies = append(copies, next)
 		}
 	}
@@ -49,12 +49,8 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 	if h.Pruned {
 		s.Lose()
 	}
-	if s.subjects == 0 && h.Plain != nil {
-		beginWith(s, at, h.Plain)
-	} else {
-		for c := range h.Plain.All() {
-			adoptCopy(s, at, d, &event.Copy{Subject: readgate.Subject{Name: borrow(c.Name)}, Version: c.Version, AsOf: c.AsOf})
-		}
+	if !adoptPlain(s, at, d) {
+		s.Lose()
 	}
 	for i := range h.Copies {
 		adoptCopy(s, at, d, &h.Copies[i])
@@ -67,15 +63,22 @@ func recordOfCopy(at, version, asOf readgate.Position) record {
 	return record{version: version, first: asOf, last: at}
 }
 
-// beginWith gives some copies to a session that has no record. They need no search for their places.
-func beginWith(s *State, at readgate.Position, copies event.PlainCopies) {
+// adoptPlain reports whether the plain copies are well formed. In a session with no record they need no search for their places.
+func adoptPlain(s *State, at readgate.Position, d *event.Decision) bool {
+	copies := d.Handoff.Plain
+	if s.subjects > 0 || copies == nil {
+		return copies.Each(func(c *event.PlainCopy) {
+			adoptCopy(s, at, d, &event.Copy{Subject: readgate.Subject{Name: borrow(c.Name)}, Version: c.Version, AsOf: c.AsOf})
+		})
+	}
 	records := make([]record, 0, copies.Len())
 	s.labels = slices.Grow(s.labels, cap(records)*usualLabelBytes/usualRecords)
-	for c := range copies.All() {
+	ok := copies.Each(func(c *event.PlainCopy) {
 		records = append(records, s.about(readgate.Subject{Name: borrow(c.Name)}, recordOfCopy(at, c.Version, c.AsOf)))
-	}
+	})
 	s.pages, s.subjects, s.limitBytes = pages{first: page{records: records}}, len(records), 2*s.annexBytes()+slackBytes
 	s.split(0)
+	return ok
 }
 
 func adoptCopy(s *State, at readgate.Position, d *event.Decision, c *event.Copy) {

@@ -19,7 +19,7 @@ func (m *Memory) LendTo(c *Compact) {
 // TakeFrom takes a state's room, with any records in it. If the state is Empty it stays good, but gives no view from before its last event.
 func (m *Memory) TakeFrom(c *Compact) {
 	s := &c.state
-	c.packed = Packed{}
+	c.packed, c.copied = Packed{}, 0
 	s.emptyAnnex()
 	if cap(s.pages.first.records) <= pageRecords && cap(s.ended) <= pageRecords && cap(s.labels) <= slackBytes {
 		*m = Memory{s.pages.first.records[:0], s.ended[:0], s.labels}

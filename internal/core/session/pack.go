@@ -142,8 +142,8 @@ func (p *Pack) from(block int) iter.Seq2[int, *packedRead] {
 	}
 }
 
-// bytes returns about the memory that the pack takes.
-func (p *Pack) bytes() int {
+// MemoryBytes returns about the memory that the pack takes.
+func (p *Pack) MemoryBytes() int {
 	return int(unsafe.Sizeof(*p)) + cap(p.Hashes) + 2*cap(p.numbers) + cap(p.data) + 4*cap(p.blocks) +
 		cap(p.late)*int(unsafe.Sizeof(LateFetch{})) + cap(p.samples)*int(unsafe.Sizeof(Counted{}))
 }

@@ -120,7 +120,7 @@ func (f *fickle) handOff(*rapid.T) {
 	f.AddReserves(&view, readgate.SessionID("giver"))
 	f.now++
 	receiver.now = f.now
-	receiver.Decide(&f.header, f.now, &event.Decision{Effect: event.Copied, Handoff: &event.Handoff{Copies: view.Copies(func(readgate.Subject) bool { return true })}})
+	receiver.Decide(&f.header, f.now, &event.Decision{Effect: event.Copied, Handoff: &event.Handoff{Copies: view.Copies()}})
 	f.receivers[receiver] = len(f.deeds)
 }
 

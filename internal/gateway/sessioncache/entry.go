@@ -39,6 +39,8 @@ type entry struct {
 	pastCame time.Time
 	state    session.Compact
 	baseline *record.Baseline // or nil
+	// fork is the one that the session is about to begin with, or nil.
+	fork *fork
 	// keptPack is the ID of the pack whose hashes the sequencer of the term keptIn keeps, or 0.
 	keptPack, keptIn uint64
 	// unchecked is set if the pack was last checked before the writes that the gateway has heard of, or never.
@@ -231,15 +233,18 @@ func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
 		e.memory = spareMemories.Get().(*session.Memory)
 		e.memory.LendTo(&e.state)
 	}
+	if p.kind == event.KindDecision {
+		decoded.Pack = e.fork.packFor(decoded.Decision.Handoff)
+	}
 	e.state.Apply(&header, decoded)
 	if e.at, e.isNew = p.position, false; p.kind == event.KindDecision {
 		d := &decoded.Decision
 		if e.isFirstTask = e.isFirstTask && d.Effect == event.Rejected; d.Keyed() {
 			e.keys.use(d.Key)
 		}
-		if pack := e.state.Packed(); pack != nil && d.Effect == event.Copied { // which has made that pack
-			e.unchecked, e.baselineBytes = true, 0
-			e.baseline = &record.Baseline{At: p.position, Born: p.time, Pack: pack.ID, PackBytes: len(d.Handoff.Plain)}
+		if pack := e.state.Packed(); pack != nil && pack.Pack == decoded.Pack {
+			e.unchecked, e.baselineBytes = !e.fork.checked.Load().apply(&e.state), 0
+			e.baseline, e.fork = &record.Baseline{At: p.position, Born: p.time, Pack: pack.ID, PackBytes: len(d.Handoff.Plain)}, nil
 		}
 	}
 }
@@ -255,7 +260,7 @@ func (e *entry) giveBack() {
 
 // bytes returns about the memory that the entry takes.
 func (e *entry) bytes() int {
-	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.baselineBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
+	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.baselineBytes + e.pending.bytes() + e.fork.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
 }
 
 // keys has a sorted hash of each key that a session has used, unless some are unknown.

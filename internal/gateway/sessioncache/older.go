@@ -2,7 +2,6 @@ package sessioncache
 
 import (
 	"context"
-	"slices"
 
 	"readgate"
 	"readgate/internal/base/prefetch"
@@ -31,27 +30,28 @@ func (w *writes) isCurrent(shard readgate.ID, version, asOf readgate.Position, l
 
 // checkAfresh is check for a pack from before the writes too. It leaves that as it is if it has had to call lacks.
 func (w *writes) checkAfresh(state *session.Compact, lacks func(readgate.ID)) bool {
+	return w.buckets != nil && w.check(state) || w.checkOlder(state.Packed(), lacks).apply(state)
+}
+
+// checkOlder goes through all the reads of a pack. It returns nil if it has had to call lacks, or has heard nothing.
+func (w *writes) checkOlder(p *session.Packed, lacks func(readgate.ID)) *check {
 	if w.buckets == nil {
-		return false
-	} else if w.check(state) {
-		return true
+		return nil
 	}
 	//sim:probe old pack checked afresh
-	var doubtful []event.ShardHash
-	isComplete := true
-	for hashes, i := state.Packed().Hashes, 0; i < hashes.Len(); i++ { // or each read would wait for its bucket in turn
-		prefetch.Object(w.bucketOf(hashes.At(i)))
+	c, isComplete := &check{through: w.through}, true
+	for i := range p.Hashes.Len() { // or each read would wait for its bucket in turn
+		prefetch.Object(w.bucketOf(p.Hashes.At(i)))
 	}
-	for read := range state.Packed().Claims() {
+	for read := range p.Claims() {
 		if !w.isCurrent(read.Shard, read.Version, read.AsOf, func(shard readgate.ID) { lacks(shard); isComplete = false }) {
-			doubtful = append(doubtful, event.HashOfShard(read.Shard))
+			c.doubtful = append(c.doubtful, event.HashOfShard(read.Shard))
 		}
 	}
-	if isComplete {
-		//sim:plant old-pack-keeps-stale-reads insert doubtful = nil
-		state.Check(slices.Values(doubtful), w.through)
+	if !isComplete {
+		return nil
 	}
-	return isComplete
+	return c
 }
 
 // OlderVersions is Replicas.Versions as of some Heard.After. It asks only about the shards that the gateway has not asked about before.

@@ -225,6 +225,7 @@ var plants = map[string]int{
 	"fork-taken-for-checked":          1, // it takes a fork's copies to have been current at the fork
 	"older-versions-outlast-a-gap":    1, // it goes on using the replicas' answers after it has missed some writes
 	"old-answer-outlasts-a-gap":       1, // or one that was on its way then
+	"fork-of-an-earlier-state":        1, // a replica shows the copies that it has kept from before its session's last event
 	"gap-in-writes-overlooked":        1, // it takes the writes that the leader no longer lists for none
 	"unheard-writes-ruled-out":        1, // it vouches for a read from before such a gap
 	"unchecked-pack-brought-up":       1, // or for a pack from before it

@@ -20,6 +20,8 @@ var probes = []string{
 	"large read set sifted again",
 	"reads packed",
 	"fork packed",
+	"forks shared a pack",
+	"kept copies shown",
 	"fork stored as a part",
 	"old pack checked afresh",
 	"read set outlived its pack",

@@ -134,6 +134,7 @@ var scripted = map[string]string{
 	"fork-taken-for-checked":                "node TestAForksCopiesAreCheckedFromWhenTheyWereRead",
 	"older-versions-outlast-a-gap":          "gateway/sessioncache TestOlderVersionsAreAskedForOnceBetweenTwoGaps",
 	"old-answer-outlasts-a-gap":             "gateway/sessioncache TestOlderVersionsAreAskedForOnceBetweenTwoGaps",
+	"fork-of-an-earlier-state":              "node TestEachForkHasItsParentsReadsOfTheMoment",
 	"gap-in-writes-overlooked":              "gateway/sessioncache TestAPackIsCheckedAgainIfSomeWritesWereMissed",
 	"unheard-writes-ruled-out":              "gateway/sessioncache TestTheTableShowsEveryWrite",
 	"unchecked-pack-brought-up":             "gateway/sessioncache TestAPackIsCheckedAgainIfSomeWritesWereMissed",

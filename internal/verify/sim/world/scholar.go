@@ -26,7 +26,7 @@ func (w *world) runScholar() {
 		if chance(0.03) {
 			a.via = pick(w.hosts...)
 		}
-		if chance(0.08) && a.scope == readgate.ScopeSession {
+		if chance(0.12) && a.scope == readgate.ScopeSession {
 			a.succeed()
 		}
 		for range pick(0, 1, 1, 3) {
@@ -53,11 +53,16 @@ func (w *world) runScholar() {
 	}
 }
 
-// succeed has a fork of the scholar's session go on in its place.
+// succeed has a fork of the scholar's session go on in its place. That may have elder siblings, who only try one commit.
 func (a *agent) succeed() {
 	parent := a.session
-	a.forget()
-	a.copyFrom("fork", history.Handoff{From: parent, All: true})
+	for siblings := pick(0, 1, 2); ; siblings-- {
+		a.forget()
+		if a.copyFrom("fork", history.Handoff{From: parent, All: true}); siblings == 0 || a.stopping {
+			return
+		}
+		a.commit(a.planFor(a.session + "/notes"))
+	}
 }
 
 // revise has a new session rewrite one shard of the library.
