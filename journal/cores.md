@@ -130,3 +130,26 @@ Three idle nodes took 0.29 cores on the overloaded development machine, beside 0
 ### Profile-guided optimisation, again
 
 With the one read path: 1,003, 856 and 828 µs, against 1,082, 842 and 814 without. It was not kept. The profile was of two followers, in a run that a deadlock cut short, so it was not the best one.
+
+## A collection is no shortage
+
+On twelve servers with 250,000 long sessions, a gateway had 3 GB of live heap and collected every 17 s. Its reads' p99 was 250 to 2,300 ms while a quarter to a half of its cores were idle.
+We first guessed that marking starved the requests. But it took only about 1 s of CPU in a profile, and in the worst five seconds the requests that got in were as quick as ever.
+These are two such stretches of one gateway, before a collection and with it:
+
+| | reads a second | admission's window, MB | waiting for it | a read's mean wait there, ms | link and ordering, ms |
+|---|---|---|---|---|---|
+| before | 9,136 | 33.6 | 0 | 0 | 14 |
+| with it | 4,428 | 5.5 | 3,125 | 116 | 16 |
+
+On two gateways, seven of the eight stretches in which a collection ended had a window of under half its size. Idle cores mark, so each collection can make the host look saturated, and the window then aims at 12 ms of work. A round alone took longer.
+That this is what cut the window is inferred. Late requests also did, and [that was changed](admission.md) at the same time.
+
+| option | |
+|---|---|
+| **Leave out of the idle share the time from when a collection is due to its end.** | The governor knows that already. It is about an eighth of the time, and at most 5 s in a row. |
+| Count the idle workers' CPU as idle. | Go reports it only once the collection is over. |
+| Require saturation to last longer than a collection. | A flood would go unanswered for seconds. |
+| Collect on fewer cores. | That [lost](#all-cores-for-a-collection) where it was tried. |
+
+A test has the rule. Its gain was not measured by itself.

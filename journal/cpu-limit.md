@@ -1,6 +1,6 @@
 # What stands between an accept and its least CPU
 
-Chosen: **no further change to the path of a plain GET and PUT.** An accept takes 725 to 785 µs on a quiet machine, where the aim is 480 and [the hardware's limit](ticks.md#the-roofline) about 200 to 365. Nothing that we could find to take out is worth over 3%.
+Chosen: **no further change to the path of a plain GET and PUT.** An accept takes 725 to 785 µs on a quiet machine, where the aim is 480 and [the hardware's limit](ticks.md#the-roofline) about 200 to 365. No step that we could take out has been shown to be worth over 3%.
 
 ## Where it goes
 These are µs for each accept in one `perf` profile of `closed`, with the kernel's stacks: three nodes on nine cores of a busy host, at 0.7 of the scale and load 3.2, with their files in memory.
@@ -35,6 +35,9 @@ A scratch build changed variants every 25 ms, in random order, on all nodes at o
 | no prefetching before any step after the round | +2.1% ± 1.9 |
 
 An earlier run with stretches of 120 ms gave −5.3, −7.1, −6.6, −5.9, none, −3.1 and −0.1%, each ± 3. There every variant beat the unchanged one, so that one's stretches were probably unlucky.
+
+**A wrong lead.** Doing without long turns had now won twice, and won a third time, by 5.6% ± 1.8, in a run whose cores other work was taking. Two undisturbed runs of only those two variants then had it lose:
+it took 2.6% ± 1.5 more CPU and served 6% fewer requests at saturation, and 1.5% ± 1.1 more at load 2. So long turns stay, and these errors understate how much runs differ.
 
 ## Profile-guided optimization, for the fourth time
 The earlier tries had poor profiles, or noise that could have hidden 5%. This one merged nine profiles of `closed`, `closed-tasks` and `closed-mcp`. The two builds ran side by side on four cores each, and changed sides.

@@ -160,3 +160,19 @@ Waits are means within the node.
 
 [The tick of 0.5 ms](waits.md#a-tick-of-half-a-millisecond) took 6% more CPU to save an attempt of eight reads and a commit 0.9 ms, so it is gone.
 The tick of 1 ms takes 8 to 10% more than the longest and saves that attempt 17 ms, so it stays. It is taken only while cores are spare, and so costs no accepts.
+
+## A short tick beside slow rounds
+
+On twelve servers a round took 13 to 16 ms, and each gateway had idle cores. So it took the tick of 1 ms, and sent about 800 submissions a second for 8,400 requests.
+Submissions, verdicts and sent sets were 2.3 of an attempt's 7.3 messages between nodes, and there the kernel took as much CPU as the node's own code. The shorter tick saved a read about 1 ms of 16 to 20.
+
+So spare cores now shorten the tick only as far as a third of the mean round: it is 2 ms from rounds of 6 ms, and 3.5 from 10.5. Rounds on one machine take about 3.
+
+| option | |
+|---|---|
+| **the time of the node's own rounds** | It needs two counters, and covers slow links, disks and leaders alike. |
+| the agents' time to think | The tick is already a share of that, but the node counts connections, and a pool hides its agents. |
+| never shorten the tick in a cluster of several hosts | Three hosts in one rack have rounds as quick as those on one. |
+
+The gain is known only roughly. Nine nodes under TLS changed ticks every 0.4 s, on twelve cores that other work disturbed, in one unchecked run: a request took 386 µs at 1 ms, 336 at 2 and 352 at 3.5, each within about 4%.
+A run with 8 ms between three zones showed nothing, since the program that carries their packets was overloaded.
