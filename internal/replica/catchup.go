@@ -127,7 +127,8 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 	}
 
 	// With a name for each task, most sessions have ended before anyone looks at them here.
-	if s == w.spare && !asked && s.storedBytes == 0 && r.logTime()-s.Active().Time > timing.IdleSessionAge {
+	isIdle := !asked && r.logTime()-s.Active().Time > timing.IdleSessionAge
+	if s == w.spare && isIdle && s.storedBytes == 0 && s.parts == nil {
 		r.saveSession(id, s)
 		s.Clear()
 		*s = cachedSession{State: s.State, keys: latestKeys{hashes: s.keys.hashes[:0]}}
@@ -140,7 +141,11 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 		s.dirty = true
 		*r.sessions.put(id) = s
 	}
-	if !asked {
+	if isIdle && s.parts != nil && s.parts.rewrite { // or it would stay loaded until the checkpoint
+		//sim:probe session written whole at once
+		r.saveSession(id, s)
+		s.unload()
+	} else if !asked {
 		r.keepOrUnload(id, s)
 	}
 }

@@ -77,8 +77,10 @@ func TestAThinkingForkIsNeitherLoadedNorReadAgain(t *testing.T) {
 	for i := range 2 * maxParts {
 		f.header.Time += 30 * time.Second
 		f.fetch(readgate.SessionID("clock"), "time")
-		if f.audit(); i > 0 && (f.replica().cachedSession(id) == nil || f.replica().cachedSession(id).loaded()) {
-			t.Fatalf("after %d reads it is in memory whole, or not at all", i)
+		for _, step := range []func(){f.replica().catchUpAll, f.audit} {
+			if step(); f.replica().cachedSession(id) == nil || f.replica().cachedSession(id).loaded() {
+				t.Fatalf("after %d reads it is in memory whole, or not at all", i)
+			}
 		}
 		f.fetch(id, fmt.Sprint("new", i))
 	}

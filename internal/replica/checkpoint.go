@@ -100,7 +100,7 @@ func (s *Store) keep(ctx context.Context) {
 // checkpoint returns the index that the replica's checkpoint reaches, or 0 if it has gone.
 func (s *Store) checkpoint(r *replica) uint64 {
 	r.catchUpGently()
-	_ = r.with(r.saveSessions) // so that the log waits only for those that change meanwhile
+	saveSessionsGently(r) // so that the log waits only for those that change meanwhile
 	s.applying.Lock()
 	defer s.applying.Unlock()
 	index, _ := r.checkpoint() // a failure of the disk has been reported

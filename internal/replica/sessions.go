@@ -106,9 +106,24 @@ func (s *cachedSession) read(record []byte, from place) error {
 	return c.Finish()
 }
 
-func (r *replica) saveSessions() {
-	for i := range r.sessions.items {
-		if it := &r.sessions.items[i]; it.value != nil && it.value.dirty {
+func (r *replica) saveSessions() { saveSome(r, r.sessions.items) }
+
+// saveSessionsGently is saveSessions for a caller that does not hold the mutex, and lets others have it in between. A long session takes a millisecond.
+func saveSessionsGently(r *replica) {
+	const sessionsPerLock = 64
+	for next, more := 0, true; more; next += sessionsPerLock {
+		more = false
+		_ = r.with(func() { // a failure of the disk has been reported
+			rest := r.sessions.items[min(next, len(r.sessions.items)):]
+			saveSome(r, rest[:min(sessionsPerLock, len(rest))])
+			more = len(rest) > sessionsPerLock
+		})
+	}
+}
+
+func saveSome(r *replica, sessions []item[*cachedSession]) {
+	for _, it := range sessions {
+		if it.value != nil && it.value.dirty {
 			r.saveSession(it.id, it.value)
 		}
 	}

@@ -20,6 +20,7 @@ var probes = []string{
 	"large read set sifted again",
 	"reads packed",
 	"fork packed",
+	"session written whole at once",
 	"forks shared a pack",
 	"kept copies shown",
 	"fork stored as a part",
