@@ -31,4 +31,4 @@ On one machine, a node that was stopped for 3 s under that load had caught up wi
 
 ## Not changed
 
-A fork is decoded twice, at a tenth of its cost.
+A fork was decoded twice, at a tenth of its cost. It is now [only stored](forks.md).

@@ -18,7 +18,7 @@ It was fixed before the first run, and has not changed since.
 | Each attempt reads hundreds. | That is another workload, with 8 million reads a second. |
 | **Each session is forked from a lead's that has read 900.** | Chosen. Launchers do this for sub-agents, and the copies count like any other read. Each attempt then adds about three. |
 
-A copied read is a little cheaper to store than a fetched one, and the 250 agents of one lead share their first 900. The product makes no use of that likeness.
+A copied read is a little cheaper to store than a fetched one, and the 250 agents of one lead share their first 900. The product made no use of that likeness until [forks](forks.md) shared their packs.
 A session ends after 60 tasks on average, or about 35 minutes, and is left to be pruned. So 120 forks a second go on throughout.
 
 **What those reads are of.** At the peak each shard changes every half minute, which is once for each attempt of one of these agents. A session that held even ten such reads would never commit.
