@@ -12,7 +12,7 @@ A call to all was the answer to every mishap, since on three nodes it is the che
 | a commit asked all if | in a large cluster it now |
 |---|---|
 | its node's tally was over 0.1 s old, of another map, or had one of its flags | has a canvass, and asks all only if that has the flag too |
-| a canvass had taken 0.1 s, within the last second | waits 0.5 s for it, and then tries another. It needs a leader anyway |
+| a canvass had taken 0.1 s, within the last second | waits 0.5 s for it, or until the leader changes, and then tries another. It needs a leader anyway |
 | its node had a call to all pending, or had made none for 2 s | has a canvass. That call is still made, but nobody waits for it |
 | it had forgiven reads, as a quarter do, and no node was away | has a canvass; [see below](#what-is-now-accepted) |
 | it had to ask a second time | chooses whom to ask again, up to three times |
@@ -44,6 +44,8 @@ No stale plan passes, since the word is the same. The canvass's model now has a 
 We also ran the tests of roll calls with every cluster taken for large. Two verdicts changed: this one, and a kill at the commit's instant, which marks admit too. One test counted the call that nobody waits for.
 In two a node stalls, and the first commit took 108 and 369 ms, against limits of 100 and 200: it waits for the canvass, and then for that node. That is why small clusters keep their way.
 
+**Wrong turn.** At first a canvass waited out its 0.5 s for a leader that had fallen silent, and such a commit took 612 ms. It now takes 410, with the election.
+
 ## Results
 These are 120 nodes in simulated time, with links of 10 to 25 ms each way. Each has one agent, who thinks for up to 0.3 s. Each cell is one run of 936 commits, before and after.
 
@@ -57,3 +59,16 @@ These are 120 nodes in simulated time, with links of 10 to 25 ms each way. Each 
 
 The questions that remain are those of the call in 2 s, and do not grow with the load. The others did, up to their bound.
 **The price is 45 ms for a commit that needs every node's word,** where links are free, as these are: a canvass has two round trips and two gaps, and a call to all one of each.
+
+On 24 real nodes, three runs of each build in turn had no violation. Their times say nothing, since the host withheld 61% of the cores in the one that we looked at.
+
+### Not for twelve nodes
+In [a fleet on twelve servers](where-the-time-goes.md#at-the-full-rate) 44% of commits ended in a call to all, so we tried taking twelve for large. This is simulated time, with one node dead, one that stutters, and 420 agents. Each cell is one run.
+
+| a message takes, ms | questions, as small and as large | median commit, ms | p99 |
+|---|---|---|---|
+| 2 to 6 | 5,042, 4,530 | 42, 42 | 130, 138 |
+| 2 to 22 | 37,086, 5,013 | 111, 154 | 303, 328 |
+| 2 to 42 | 38,472, 10,962 | 185, 288 | 608, 858 |
+
+It saves messages and costs time. On those servers the questions and their answers were 2 of an attempt's 7.3 messages, and the waits were what missed. So the threshold stays.

@@ -93,10 +93,53 @@ This is `fleet`, with one node dead and one stuttering, on the same build. It [c
 
 The slowest 1% waited for seconds, probably for their turns on hot shards: that build had no step for it. The median machine was 46% idle, and the busiest 29%. An attempt took 6.3 ms of CPU, 68 KB between nodes and 49 KB of disk, forks included.
 
+### At the full rate
+A later build, with a slower ramp, held 8,000 attempts a second. This is 50 s of that. The tail's columns are whole classes, and leave out the wait for a turn, which is up to 3.6 s for 7% of commits by design.
+
+| step | limit | typical read | reads of 256 to 362 ms | typical commit | commits of 256 to 362 ms |
+|---|---|---|---|---|---|
+| poll, tick, prepare | 0 | 1.0 | | 3.1 | |
+| admission | 0 | 0 | **179** | 0.1 | 28 |
+| session, heads, content, stage | 0 | 0 | | 2.9 | 29 |
+| roll call | 7 | | | **60** | **137** |
+| link | 3.5 | 7.5 | 28 | 9.9 | 31 |
+| gather | 0 | 2.1 | | 2.4 | |
+| order | 4.3 | 6.9 | 25 | 8.9 | 21 |
+| finish, write | 0 | 2.1 | 51 | 2.4 | |
+| **in all** | **7.8, and 15** | **20** | | **90** | |
+
+The seven gateways' median reads took 13.5 to 29 ms, and their machines were 24 to 56% idle. The last three had the same work as the others, but needed 3.5 to 4 cores for it against 2.3 to 3.1, and lost 3 to 8% to their hosts. Their calls took 16 to 20 ms, against 7 to 11.
+An attempt took 3.2 ms of CPU, 20 KB between nodes and 27 KB of disk.
+
+## A million agents, on 120 servers
+These are 11 s of the ramp, at about 17,000 attempts a second, before the cluster collapsed.
+
+| step | typical read | slowest 1% | typical commit | slowest 1% |
+|---|---|---|---|---|
+| poll, tick, prepare | 1.1 | 32 | 2.5 | 42 |
+| admission | 0.1 | **718** | 0 | 4 |
+| session, heads, content, stage, fetch | 1.6 | 20 | 5.2 | 100 |
+| roll call | | | **93** | **436** |
+| link, with the group's bundle | 21 | 26 | 22 | 39 |
+| gather | 8.6 | 6.7 | 9.0 | 9.0 |
+| order | 9.4 | 7.7 | 9.4 | 11 |
+| finish, write | 1.6 | 49 | 1.9 | 38 |
+| **in all** | **44** | **859** | **143** | **679** |
+
+| of 116 machines | median | 90% | last |
+|---|---|---|---|
+| a read's p50 and p99 | 42, 491 | 59, 768 | 136, 2,418 |
+| a commit's | 141, 357 | 157, 683 | 195, 1,560 |
+| computing and kernel, % | 20, 42 | 24, 45 | 29, 49 |
+| stolen, % | 1 | 7 | 31 |
+| an empty call, ms | 21 | 42 | 69 |
+
+The machines spent twice as long in the kernel as computing: an attempt sent 73 messages, of which 44 were [calls to all](many-nodes-ask.md). Of its 98 KB, 67 were content for cold caches.
+
 ## What stands in the way
 | wait | why it stays | the measurement |
 |---|---|---|
-| A commit beside a dead node needs each live node's word from after its arrival, and so waits for every stutter. | The dead node may be only cut off, and may have just told the stutterer of a first copy. [Every form that does not wait](canvass.md#why-a-dead-node-concerns-the-others) accepts a retry that is now rejected. | 40 of a fleet's 76 ms |
+| A commit beside a dead node needs each live node's word from after its arrival, and so waits for every stutter. | The dead node may be only cut off, and may have just told the stutterer of a first copy. [Every form that does not wait](canvass.md#why-a-dead-node-concerns-the-others) accepts a retry that is now rejected. | 60 of a fleet's 90 ms |
 | A commit that follows its session's read at once needs the same. | Its first copy may have reached another node just before that read, and no mark is that fresh. | 45 of 69 ms at twice the peak |
 | A commit by MCP needs the same, since its client may just have cancelled a read elsewhere. | On three nodes a call to both others is cheaper than a canvass. | [109 µs of an accept](canvass.md#results) |
 | A commit on one machine waits for the next tick. | [Its batch's reads go first](waits.md#writes-after-the-reads), and an attempt has eight of those. | 0.8 of the 1.2 ms by which it is slower than a read |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport/memnet"
@@ -106,6 +107,27 @@ func testLateness(t *testing.T, nodes int) {
 				if all > 0 || questions > float64(nodes+20) { // a call to all in 2 s, and the three
 					t.Error("that is too many")
 				}
+			})
+		})
+	}
+}
+
+func TestCanvassOfManyNodesOutlivesItsLeader(t *testing.T) {
+	for name, lose := range map[string]func(s *stage, node int){
+		"killed":  func(s *stage, node int) { s.Kill(node) },
+		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 24}, func(s *stage) {
+				leader, _, next := s.roles()
+				s.wantMarks(next)
+				s.on(next, "agent put first x => accepted v4")
+				lose(s, leader)
+				began := time.Now()
+				if s.on(next, "agent put second x key=k => accepted v5"); time.Since(began) > timing.AskTimeout { // for which the canvass would wait
+					s.t.Errorf("it took %v", time.Since(began))
+				}
+				s.Net.Resume(nodetest.Address(leader))
 			})
 		})
 	}

@@ -88,15 +88,42 @@ func (r *Roll) requestCanvass(c *call, peers int) {
 	if c.motion.age > 0 { // a node counts it from when its question comes
 		c.motion.age = time.Since(c.oldest) + patience + timing.MaxDatingError
 	}
-	asked := time.Now()
-	r.endpoint.Ask(patience, leader.Address, rpc.Canvass, &c.motion, func(reply rpc.Reply) {
-		if t := new(tally); reply.Into(t) != nil || time.Since(asked) > patience+timing.MaxDatingError {
-			r.canvassing.shunnedUntil.Store(int64(r.table.Since(time.Now()) + shunCanvass))
-		} else {
+	var once sync.Once
+	asked, end := time.Now(), func(t *tally) {
+		once.Do(func() {
 			c.canvassed = t
+			c.take(r.self, &testimony{}, 0, 0, prompt)
+		})
+	}
+	r.endpoint.Ask(patience, leader.Address, rpc.Canvass, &c.motion, func(reply rpc.Reply) {
+		t := new(tally)
+		if reply.Into(t) != nil || time.Since(asked) > patience+timing.MaxDatingError {
+			r.canvassing.shunnedUntil.Store(int64(r.table.Since(time.Now()) + shunCanvass))
+			t = nil
 		}
-		c.take(r.self, &testimony{}, 0, 0, prompt)
+		end(t)
 	})
+	if r.isLarge(1 + peers) { // whose patience outlasts an election
+		go func() {
+			if isReplacedBefore(r.directory, leader, c.done.come) {
+				end(nil)
+			}
+		}()
+	}
+}
+
+func isReplacedBefore(directory *cluster.Directory, leader cluster.Leader, done <-chan struct{}) bool {
+	for {
+		changed := directory.Changed()
+		if now, _ := directory.Leader(); now.Term != leader.Term {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-done:
+			return false
+		}
+	}
 }
 
 // heedCanvass adds to a shortlist the nodes that a tally has missed, and returns those. It fails if the commit must ask all.
