@@ -64,6 +64,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [losses](losses.md) | What keeps the promises when a vouch goes on with a log that may be short? |
 | | [lost-bundles](lost-bundles.md) | How does a cluster go on when every holder has lost a bundle? |
 | | [elections](elections.md) | How is a lost leader replaced within 0.7 s? |
+| | [cold-leader](cold-leader.md) | Why was a busy leader found slow, and what does a new one cost a large fleet? |
 | | [slow-nodes](slow-nodes.md) | How is a node that stutters or loses packets told from a cluster that is busy, and when does the lead move? |
 | | [admission](admission.md) | What does a busy node refuse? |
 | | [admitting-attempts](admitting-attempts.md) | How does a cluster come back from overload? |

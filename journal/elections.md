@@ -63,3 +63,15 @@ The longest read fell from about 310 ms to about 120. Reads' p99 was under 12 ms
 Three nodes that shared 16 cores with a load of 70 to 100 held no election in 160 s, though commits took up to 0.6 s. Nor did three on two cores, in five bursts of 4,000 agents after 4 s of calm.
 
 The check's commit p99s of over 500 ms fit another wait, which stays: a commit waits 500 ms for the node that served its fetch, and some agents had fetched at the lost leader. We did not trace them.
+
+## One follower's watch is enough
+That rule needed both followers to have heard a punctual leader for 3 s. So it [did not help](promises.md#why-the-early-election-does-not-mend-the-p99s) when a fault came a second after another had healed.
+It could also be wrong once in every 3 s, and [twelve servers](cold-leader.md) had a needless election before their load began.
+
+| option | verdict |
+|---|---|
+| A follower that has just come back counts any leader as punctual. | Not built. After each election all would, so a cluster with usual gaps would elect without end. |
+| **One follower must have kept watch. Another agrees if it too has heard nothing for 80 ms, and has not itself seen this leader late.** | In memory, four pauses that each came 1 s after a follower's return held requests for 306 to 326 ms, and now for under 250. |
+| **If a leader that was deposed early speaks within its lease, nobody is given up early for five minutes.** That is undone if it goes on to be found slow. | In memory, a stall of 170 ms every 6 s, on whoever led, caused ten elections in a minute. It now causes one. |
+
+So a real failure within five minutes of a brief stall takes 300 ms again. Reads in the very second of a failover can still pass 100 ms: they had 110 on twelve nodes.

@@ -102,7 +102,7 @@ Now it says only that the session has had no other event, which it knows without
 
 ## A long think, and an election
 The leader used to let sessions and keys go after 30 s, so as not to grow its windows. It now keeps sessions while it has room. Only a decision of a session can use one of its keys, so the window of keys need not reach back further than that.
-Followers already kept the window of sessions. An election loses the kept hashes, which costs each of those sessions one round.
+Followers already kept the window of sessions. An election loses the kept hashes, so each of those sessions [sends its own again](cold-leader.md#what-a-cold-leader-costs).
 
 ## What went wrong
 

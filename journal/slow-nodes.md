@@ -109,6 +109,7 @@ With its own share of 1,500 attempts a second, the one beside the loops lost the
 So that measure would find them. But it cannot tell them from a leader that is merely the first node to fill up, and turning agents away from that one takes a third of a small cluster's capacity at its peak. The waits are within the promised ones, so we left it.
 
 ## What is left
+- These rules [misjudged a busy leader](cold-leader.md), and have been added to.
 - A node whose every packet is delayed by the same time is far, and not slow.
 - With two members up and no other node, loss on their link names neither.
 - Nothing is measured until the cluster speaks version 9.

@@ -29,7 +29,7 @@ const (
 	// ErrNoMember means that the node is no member of the sequencer.
 	ErrNoMember rpc.Error = "only a member of the sequencer can lead"
 	// ErrNotPreferred means that the lead would leave the node again by itself.
-	ErrNotPreferred rpc.Error = "it is drained or outside --leader-zone, and another member is not"
+	ErrNotPreferred rpc.Error = "it is drained, outside --leader-zone or a stand-in, and another member is not"
 )
 
 // A verb is what an operator wants done with a node.

@@ -54,7 +54,7 @@ var grounds = [groundCount]ground{
 		unheard := heir.Hears - o.heardWithin(timing.LiveWithin)
 		return unheard > 0 && (!o.hasGivenWay() || unheard > o.gaveWay.unheard)
 	}},
-	{"this node is drained or outside --leader-zone", false, steadyFor, func(o *leaderState, heir *cluster.Report) bool {
+	{"this node is drained, outside --leader-zone, or a stand-in", false, steadyFor, func(o *leaderState, heir *cluster.Report) bool {
 		return o.current.LeadRank(heir.Node.ID) < o.current.LeadRank(o.Self.ID) && heir.WouldLead && o.unheard(heir) >= 0
 	}},
 }

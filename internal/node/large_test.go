@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -23,6 +25,23 @@ func TestOnlyTheMembersOfALargeClusterAreSparedAndTheyStillServe(t *testing.T) {
 			}
 		}
 		s.on(s.Leader(), "agent put plan 1 => accepted v1", "agent get plan => v1 1")
+	})
+}
+
+func TestAStandInKeepsItsAgentsAndPartitionsAndDoesNotLead(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 12}, func(s *stage) {
+		before, lost := s.Nodes[11].Status().Nodes, s.Leader()
+		s.Crash(lost)
+		time.Sleep(timing.GoneAfter + 10*time.Second)
+		now := s.Nodes[11].Status().Nodes
+		standIn := 3 + slices.IndexFunc(now[3:], func(n node.Summary) bool { return n.Sequencer })
+		if standIn < 3 || s.Nodes[standIn].Spared() || now[standIn].Partitions != before[standIn].Partitions {
+			s.t.Fatalf("node %d stands in, and is spared: %t. It has %d of its %d partitions", standIn, s.Nodes[standIn].Spared(), now[standIn].Partitions, before[standIn].Partitions)
+		}
+		s.Crash(s.Leader())
+		if time.Sleep(7 * time.Second); s.Leader() == standIn {
+			s.t.Error("the stand-in leads")
+		}
 	})
 }
 

@@ -11,6 +11,7 @@ It ended when the three were started again. Every confirmed write and recorded r
 The earlier test turned groups on only after the loss.
 
 **Fix.** None. The copy could name such a bundle in place of its events, but holders would then have to keep bundles from behind the cut.
+Deletion, the replacement of holders and purges all rest on their never doing that, and a slip in one would lose commits. It would also help only if the other replicas had every bundle when the holders went. Under load they mostly stop at the last one anyway.
 
 **What is left.** A cluster has groups only from 40 nodes, unless they are asked for. It then takes the loss of three particular holders at once, and of a partition's majority that cannot be rebuilt.
 

@@ -23,7 +23,7 @@ const contrast = 4
 const slowFor = 10 * time.Second
 
 // One long pause takes a busy node just over the limit. If its agents were then sent away, and back five seconds later, every one of
-// their sessions would have to be fetched twice. So a node that does not lead must stay over it for lastingFor, or be half as bad again.
+// their sessions would have to be fetched twice. So a node that does not lead must stay over it for lastingFor, or be twice as bad.
 const lastingFor = 2 * time.Second
 
 // Where all are a little bad, one is prompt now and then by chance, and another Late. So what has been usual
@@ -112,7 +112,7 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 			}
 			if s, slow := b.slow[node]; slow && score >= limit/2 {
 				b.slow[node] = spell{s.first, now}
-			} else if since, over := b.scales[kind].over[node]; over && (node == leader || score >= limit+limit/2 || now.Sub(since) >= lastingFor) {
+			} else if since, over := b.scales[kind].over[node]; over && (node == leader || score.Outweighs(limit) || now.Sub(since) >= lastingFor) {
 				//sim:probe node found slow
 				b.slow[node] = spell{now, now}
 				log.Info("a node has turned slow", "peer", node, "kind", kindNames[kind], "score", score, "limit", limit,

@@ -139,7 +139,7 @@ func TestOnePauseOfABusyNodeNamesOnlyALeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Board
 		for fading := 1.0; fading > 0.6; fading *= math.Exp(-period.Seconds() / memory.Seconds()) {
-			mild, bad := Score(120*fading), Score(160*fading)
+			mild, bad := Score(145*fading), Score(200*fading)
 			if slow := reviewOnce(&b, 0, []Score{mild, mild, bad, mild, 0, 0, 0, 0}, noLoss); !slices.Equal(slow, []cluster.NodeID{0, 2}) {
 				t.Fatalf("nodes %v are slow", slow)
 			}

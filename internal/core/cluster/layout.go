@@ -83,15 +83,19 @@ func (m *Map) InLeaderZone(n *Node) bool {
 	return n.Zone != "" && n.Zone == m.Settings.Rules.Layout.LeaderZone
 }
 
-// LeadRank is the lower, the more the operator wants a node to lead.
-func (m *Map) LeadRank(id NodeID) int {
-	switch n := m.Node(id); {
-	case n == nil || n.Drained():
-		return 2
-	case m.InLeaderZone(n):
-		return 0
+// LeadRank is the lower, the better a node is placed to lead. The operator's wishes come first.
+func (m *Map) LeadRank(id NodeID) (rank int) {
+	n := m.Node(id)
+	if n == nil || n.Drained() {
+		return 4
 	}
-	return 1
+	if !m.InLeaderZone(n) {
+		rank += 2
+	}
+	if m.standsIn(n) {
+		rank++
+	}
+	return rank
 }
 
 // StopGrace is the name of the rule that says how long a node that has stopped cleanly keeps its partitions.

@@ -20,6 +20,12 @@ func (m *Map) HoldsApart(id NodeID) bool {
 	return slices.ContainsFunc(open, func(g *Group) bool { return g.Holds(id) }) && m.staying() >= nodesPerHolder*m.Settings.Replicas*len(open)
 }
 
+// standsIn reports whether a member of a large cluster has partitions, as one does that has taken a lost member's place.
+// It keeps its agents too. The others would have to fetch all their sessions, just when the cluster is a node short.
+func (m *Map) standsIn(n *Node) bool {
+	return n.MemberID != 0 && m.Large() && slices.ContainsFunc(m.Partitions, func(p Partition) bool { return p.Holds(n.ID) })
+}
+
 // keepersApart returns the nodes that keep partitions, if each has two gateways or more to serve. That fills its link.
 func (m *Map) keepersApart() map[NodeID]bool {
 	if m.staying() < 3*m.MaxKeepers() {
@@ -42,7 +48,7 @@ func (m *Map) Spares(id, leader NodeID, silent []NodeID, slow func(NodeID) bool)
 	const middlingNodes = 6
 	large, middling, keepers := m.Large(), m.staying() >= middlingNodes, m.keepersApart()
 	spared := func(n *Node) bool {
-		return n.Drained() || n.MemberID != 0 && (large || middling && n.ID == leader) || keepers[n.ID] || m.HoldsApart(n.ID)
+		return n.Drained() || n.MemberID != 0 && (large && !m.standsIn(n) || middling && n.ID == leader) || keepers[n.ID] || m.HoldsApart(n.ID)
 	}
 	asked := m.Node(id)
 	if asked == nil || !spared(asked) && !slow(id) {

@@ -10,7 +10,11 @@ import (
 // If there are more, each zone gives as many as the others, or each column if there are no zones.
 // Those that hold partitions come first, so a node that joins takes nobody's place.
 func (p *plan) keepers() []*member {
-	keepers := filter(p.members, func(m *member) bool { return m.staying() && (!m.chosen() || !p.large) && !p.HoldsApart(m.ID) })
+	// A member that stands in for a lost one keeps its partitions while any node is missing.
+	short := slices.ContainsFunc(p.members, func(m *member) bool { return !m.live && !m.emptying() })
+	keepers := filter(p.members, func(m *member) bool {
+		return m.staying() && (!m.chosen() || !p.large || short && m.replicas > 0) && !p.HoldsApart(m.ID)
+	})
 	if len(keepers) <= p.MaxKeepers() {
 		return keepers
 	}

@@ -123,7 +123,7 @@ func (p *plan) weigh() {
 	}
 	staying, total := count(p.members, (*member).staying), 0.0
 	for _, m := range p.keepers() {
-		if m.weight = 1; m.chosen() && staying >= lightenAtNodes {
+		if m.weight = 1; m.chosen() && staying >= lightenAtNodes && !p.large {
 			m.weight = lightWeight
 		}
 	}
