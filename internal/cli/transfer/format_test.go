@@ -194,7 +194,7 @@ func TestMakeFixture(t *testing.T) {
 }
 
 func TestWhatAReleasedFormatStoredOpensWhole(t *testing.T) {
-	for _, name := range []string{"format7.zip", "format8.zip"} {
+	for _, name := range []string{"format7.zip", "format8.zip", "format9.zip"} {
 		z, err := zip.OpenReader("testdata/" + name)
 		must(t, err)
 		t.Cleanup(func() { must(t, z.Close()) })
