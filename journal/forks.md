@@ -75,6 +75,16 @@ The disk then stayed between 4.2 and 5.6 GB from the fifteenth minute on, with a
 The same profile showed two lookups in the database for each attempt, of a summary that had been evicted three seconds after its last event. Summaries now stay for two minutes, and a session's parts are read by one scan.
 A session that is due to be written whole is written at once. On a real node those had held half a gigabyte until their checkpoints.
 
+These are three runs each, in turn, of twenty minutes with no pruning. The machine grew quieter as they went.
+
+| one replica | µs for an attempt | for a fork | a live session, KB | the disk's peak, GiB |
+|---|---|---|---|---|
+| after the first step | 172, 140, 111 | 434, 335, 283 | 27 | 8.2–8.3 |
+| zstd, summaries and one scan | 133, 113, 87 | 387, 322, 361 | 19 | 7.7 |
+| the second step, and writing at once | 120, 103, 77 | 162, 148, 181 | 20 | 7.7 |
+
+So the budget gained far more than the disk did. Pebble had found part of that compression, and keeps garbage until it is half of its files of values.
+
 ## What did not help
 
 - **Making a new pack just before the old one must be logged again.** I expected a pack to be logged for its age, and its successor two commits later. But the fleet's sessions get a new pack every 15 commits, before that age. Over 62 commits the change made 2,266 bytes of 2,265, and I dropped it.
@@ -84,4 +94,5 @@ A session that is due to be written whole is written at once. On a real node tho
 - A commit of such a session sends the leader 2.3 KB on average, of which 0.9 are its packs and their hashes, and about as much its loose reads.
 - **A session that moves logs its reads twice**, 10 KB each time: whole with its first commit there, and then as a pack. Only its old gateway knew its baseline. When a node's 35,000 agents move at once, that doubles the log for a minute.
 - A new leader needs every session's hashes. On twelve servers that doubled what gateways sent it, for one think.
+- A page of the record counts a packed set by its entry, and not by the whole set that a replica makes of it. So it can be larger than its limit of bytes. This was seen in the code, and not tried.
 - A read at a node with no entry has a replica load the session, which takes a millisecond, to learn what the read would replace.
