@@ -35,3 +35,7 @@ One pair of whole runs side by side, with checked histories, gave 1,431 µs befo
 
 ## A wrong guess
 I expected the two gains to add up. Most likely either one already brings a tick's commits back together, and that is what saves the wake-ups.
+
+## Against release 8: not shown
+Three rounds of `closed-random-node` at load 1, at 0.7 of the scale, gave 1,202, 1,253 and 900 µs for release 8; 1,372, 988 and 1,389 before these changes; and 1,136, 800 and 1,554 after them and [those to the tick](ticks.md#what-the-short-ticks-cost).
+No history had a violation. But other work on the host moved each build's rate by up to three times, so they settle nothing. Neither that workload nor the peak with the leader killed has been timed again on a quiet machine.
