@@ -68,6 +68,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [slow-nodes](slow-nodes.md) | How is a node that stutters or loses packets told from a cluster that is busy, and when does the lead move? |
 | | [admission](admission.md) | What does a busy node refuse? |
 | | [admitting-attempts](admitting-attempts.md) | How does a cluster come back from overload? |
+| | [coming-back](coming-back.md) | What kept a fleet of long sessions collapsed, where no gateway's cores were full? |
 | Storage | [log-storage](log-storage.md) | Where is the Raft log kept? |
 | | [tombstones](tombstones.md) | How are 41 billion used keys and pruned names kept, and found in a page or two? |
 | | [epochs](epochs.md) | How can that store be bounded, when agents may come back at any time? |

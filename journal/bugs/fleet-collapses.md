@@ -9,4 +9,4 @@ The cluster stays at about 1,000 attempts a second for as long as the agents kee
 
 **Cause.** It is not proved. The entry lists what was seen, and what to try.
 
-**Test.** There is none. No run on one machine has stayed collapsed, since that holds only 7% of the fleet, and has no link to fill.
+**Test.** [The loops that kept it collapsed](../coming-back.md) in the servers have tests, such as `TestAFleetComesBackAfterMostHaveGivenUp`, and `bench/compare --fleet --outage` times the return. The clients' storm of handshakes has none.
