@@ -1,6 +1,6 @@
 # unread-target-in-a-slow-moment
 
-Status: open. One cause is fixed, and three more have marked tests. All of them only reject.
+Status: open. One cause is fixed, three more have marked tests, and a fourth has none. All of them only reject.
 
 **Found by** the independent check of the promises, by a model.
 
@@ -36,6 +36,10 @@ Later records had one to four such flags in most runs with faults. A model read 
 | 6 | A commit waits 1 to 4 s in a fault and gets `stale_read`. The agent fetches, and its next commit is rejected for the same read. | The first commit's span began before the stale read. A read within a span rejects the commit, but only those from before it count as decided. So the fetch replaced nothing, however long it took. |
 | 1 | `unread_target` 20 ms after a fetch. The commit had also gone to a node that had started 0.6 s before. | That node told of its copy before it had caught up with the order. Such news may have been on its way for any time, so the span begins at the old position that it names. |
 | 3 | Others | Not traced. |
+
+A fourth cause needs a client that sends one commit to several nodes at once. A node that is asked about its copy answers with that copy's age, and the asker counts the age from when its question left.
+So a question that is slow by 20 ms dates the commit 20 ms early. A HEAD just before a blind append then lies within the span, does not move on with the write, and rejects the session's next commit.
+With one of three nodes stopped for 10 to 80 ms at a time, that hit 135 of 3,465 sessions that sent three copies, and none of 7,178 that sent one. A build that logged each widened span showed one for each case that was looked at. No test marks it.
 
 The cause that was fixed also remains for as long as every exchange of a term is slow. With 60 ms each way, a node dates each fetch 40 ms late.
 
