@@ -5,7 +5,7 @@ Each of the first runs on [twelve servers](twelve-servers.md) had a leader that 
 The log did not say which score had done it. So the first change was to make it say so.
 
 **The wrong guess was loss.** The leader sends most, all its links are busy, and every other node is judged by an idle one. We built for that before the next run, in which the kernels sent next to nothing twice.
-The score was the leader's own *stops*, at 100 to 139 against a limit of 100. In the same seconds the gateways scored its replies at 2 to 27. So it had not been stopped.
+The score was the leader's own *stops*, at 100 to 139 against a limit of 100. In the same seconds the gateways mostly scored its replies under 35. So it had not been stopped.
 
 An execution trace showed the cause. The goroutine that orders commits made steps of about 20 ms, one after the other. It also served the ticks of 10 ms, so it lost every second one, and a lost tick counted as a stop.
 
@@ -56,7 +56,8 @@ Real nodes in network namespaces, with a firewall that drops packets at random, 
 | loses 5% of what it is sent | 2.6 | 3.7 | 2.4 |
 | stops for 250 ms of 300 | 0.2 | 0.1, 1.9 | 0.1, 1.8, **never** |
 
-The shortest were elections. The one that stayed led to the third change. Links of 24 Mbit/s with short queues, which the load filled, made neither the old build nor the new hand over, in one run each.
+The shortest were elections. The one that stayed led to the third change. With all five, the same six faults on six nodes took 0.2, 1.9, 2.3, 1.8, 2.8 and 2.6 s.
+Links of 24 Mbit/s with short queues, which the load filled, made neither the old build nor the new hand over, in one run each.
 
 ## What a cold leader costs
 This is arithmetic for 250,000 sessions of 1,000 reads and 8,000 attempts a second, over the 31 s in which each session commits once.
@@ -93,4 +94,10 @@ A large cluster's members serve no agents, so it failed `/routez`, and its 35,00
 | Lend the vote, as after a clean stop. | Not built. Nothing is balanced during a loan, and a lost node may never return. |
 | **A member that has partitions keeps its agents, and is the last to lead. It keeps the partitions while any node is down.** | Chosen. It needs no new state in the map. |
 
-If the lost node returns and is not `--prefer-member`, the stand-in stays a member. Its partitions then move, and its agents after the last of them. This was tested in memory only.
+If the lost node returns and is not `--prefer-member`, the stand-in stays a member. Its partitions then move, and its agents after the last of them.
+Twelve real nodes ran 4% of the fleet through a loss of power, once. The stand-in went on passing `/routez`, and the history had no violation. The p99s were 180 and 247 ms in the second of the loss, and at most 58 and 156 after it.
+
+## What is left
+- The first hand-over for lateness that leading causes still happens. If the heir takes over 3 s to turn late, so may another: 120 servers had two, 24 s apart.
+- There the leader spent 0.26 of a core on ordering, in a collapse, and 0.46 on counting nodes' marks. Its cost at 80,000 attempts a second has not been measured.
+- A gateway that load alone keeps over the limit for 2 s is still named, and loses its agents.
