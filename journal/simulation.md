@@ -156,3 +156,36 @@ The profile is flat: allocating 11%, collecting 9%, the checker about 5%, Pebble
 | **that, with no shrinking of stacks and no sampling of allocations** | 42.9 | 37.8 | 31.6 |
 
 All three give the same logs, byte for byte. The last step's gain is within the noise.
+
+## Fresh seeds for release 9
+
+We wanted 10,000 on the final build. That is about 130,000 s of CPU, or over an hour of the whole machine, which had benchmarks to run too.
+
+| earlier builds | seeds | first | failed |
+|---|---|---|---|
+| `ac23b6fb` | 384 | 400000 | 0 |
+| `e4ba0184` | 200 | 401000 | 1: [one old disk lost commits](bugs/deputy-of-a-deputy.md), as it can in release 8 |
+| `c35ab71c` | 200 | 401200 | 0 |
+| `3746aaca` | 200 | 401400 | 0 |
+| `309ab43d`, with `-audit-skips` | 150 | 430000 | 0 |
+| `df66a557` | 62 and 65 | 401600 and 430150 | 0 |
+
+The first row and the last were interrupted. The seeds that were then running count for nothing, and those are more often long ones.
+
+**Admission.** No seed had filled a node's room for work. A quarter of them now leave room for only 24 or 96 KB. The first 60 such seeds passed: in all a newcomer waited, and in 51 a wait ran out.
+
+**The log that never came to rest.** One seed had once failed the audit of an idle cluster, and `461ebd81` inferred that trials of relays kept the holders full.
+To test that, we took its backoff out again, and ran 56 seeds chosen for it: long, with groups, and with the smallest log. None failed that way, so the cause is still only inferred.
+One of them found [another bug](bugs/sweep-walks-by-an-old-map.md).
+
+**What the seeds reach of the new mechanisms**, in 200 seeds of `c35ab71c` or 127 of `df66a557`:
+
+| probe | seeds |
+|---|---|
+| commit was parked for its roll call | 200 of 200 |
+| fork stored as a part; fork packed | 74 and 43 of 200 |
+| node of a final fetch spared | 70 of 200 |
+| lead passed on | 68 of 200 |
+| fork passed over at the gate | 15 of 127 |
+| lead passed on for a fault | 11 of 127 |
+| leader given up in haste | 10 of 127 |
