@@ -72,3 +72,23 @@ In [a fleet on twelve servers](where-the-time-goes.md#at-the-full-rate) 44% of c
 | 2 to 42 | 38,472, 10,962 | 185, 288 | 608, 858 |
 
 It saves messages and costs time. On those servers the questions and their answers were 2 of an attempt's 7.3 messages, and the waits were what missed. So the threshold stays.
+
+## The leader's packets
+With all that, 120 servers collapsed again. Under 1.5% of commits asked all, but every other had a canvass. At 7,500 attempts a second the leader sent 12,000 messages a second, and got about as many. An empty call to it took 33 ms, against 4 to 7 elsewhere.
+
+| the leader's messages a second | |
+|---|---|
+| questions of a canvass | 3,560 |
+| its answers to motions | 2,290 |
+| tallies | 2,170 |
+| verdicts, Raft, heartbeats and the rest | 4,100 |
+
+Our wrong guess was that a cost which grows only with the nodes would be small enough. [Groups](groups.md) exist because it is not, and we had counted those packets and let them pass.
+
+| option | verdict |
+|---|---|
+| A third of the canvasses. | It leaves the leader 5,000 of the 8,000, and adds 60 ms to each commit that needs one. |
+| Go through the groups' relays. | A canvass would take two more hops each way, and the relays would need the archives. Not built. |
+| **From 48 nodes on, another member takes marks and motions, and canvasses are half as frequent.** | The leader gets none, and builds no index when it is new. Any node's tally is true, so no verdict can change. |
+
+The price is a new way to wait. If that member falls silent, the commits that are in a canvass wait up to 0.5 s before they turn to the leader. [A third loop](bugs/large-cluster-collapses.md) is left.

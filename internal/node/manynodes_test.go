@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -128,6 +129,42 @@ func TestCanvassOfManyNodesOutlivesItsLeader(t *testing.T) {
 					s.t.Errorf("it took %v", time.Since(began))
 				}
 				s.Net.Resume(nodetest.Address(leader))
+			})
+		})
+	}
+}
+
+func TestLeaderOfManyNodesGetsNoMarksOrMotions(t *testing.T) {
+	for name, lose := range map[string]func(s *stage, node int){
+		"killed":  func(s *stage, node int) { s.Kill(node) },
+		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
+	} {
+		t.Run("until the other member is "+name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 48}, func(s *stage) {
+				leader, a, b := s.roles()
+				next := slices.IndexFunc(s.all(), func(n int) bool { return n != leader && n != a && n != b })
+				took := func(i int) time.Duration {
+					began := time.Now()
+					if got := s.Do(fmt.Sprintf("agent put doc%d x key=k%[1]d node=%d", i, next)); !strings.HasPrefix(got, "accepted") {
+						s.t.Errorf("commit %d got %s", i, got)
+					}
+					return time.Since(began)
+				}
+				mends := []func(){s.lose(rpc.Tally, anyNode, leader), s.lose(rpc.Canvass, anyNode, leader)}
+				for i := range 40 {
+					switch wait := took(i); {
+					case i == 10:
+						mends[0]()
+						mends[1]()
+						lose(s, max(a, b))
+					case wait > time.Second, wait > 250*time.Millisecond && i != 11:
+						s.t.Errorf("commit %d took %v", i, wait)
+					}
+				}
+				if all := gateway.RollCallsOf(s.Nodes[next].Gateway()).All; all > 0 {
+					s.t.Errorf("%d commits asked all", all)
+				}
+				s.Net.Resume(nodetest.Address(max(a, b)))
 			})
 		})
 	}

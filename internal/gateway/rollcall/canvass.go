@@ -95,7 +95,7 @@ func (r *Roll) requestCanvass(c *call, peers int) {
 			c.take(r.self, &testimony{}, 0, 0, prompt)
 		})
 	}
-	r.endpoint.Ask(patience, leader.Address, rpc.Canvass, &c.motion, func(reply rpc.Reply) {
+	r.endpoint.Ask(patience, hubOf(r, leader), rpc.Canvass, &c.motion, func(reply rpc.Reply) {
 		t := new(tally)
 		if reply.Into(t) != nil || time.Since(asked) > patience+timing.MaxDatingError {
 			r.canvassing.shunnedUntil.Store(int64(r.table.Since(time.Now()) + shunCanvass))
@@ -203,7 +203,7 @@ func (r *Roll) takeMotion(m *motion, answer func(wire.Message, error)) {
 	defer all.mu.Unlock()
 	if all.next == nil {
 		all.next = &canvass{awaited: map[cluster.NodeID]bool{}, marks: map[cluster.NodeID]*mark{}}
-		time.AfterFunc(time.Until(all.last.Add(time.Duration(len(nodes.Nodes))*callGap)), r.beginCanvass)
+		time.AfterFunc(time.Until(all.last.Add(canvassGap(len(nodes.Nodes)))), r.beginCanvass)
 	}
 	all.next.add(m)
 	all.next.askers = append(all.next.askers, asker{m.flags, answer})

@@ -261,7 +261,7 @@ func (r *Roll) send(m *mark) {
 	}
 	last, t := r.marking.tally.Load(), &tally{asked: time.Now()}
 	m.archive, m.has = m.archive.sentTo(last.taken), last.archive.id
-	if r.endpoint.Call(r.running, timing.AskTimeout, leader.Address, rpc.Tally, m, t) != nil {
+	if r.endpoint.Call(r.running, timing.AskTimeout, hubOf(r, leader), rpc.Tally, m, t) != nil {
 		return
 	}
 	if !t.archive.fill(last.archive) { // without which the tally vouches for nobody

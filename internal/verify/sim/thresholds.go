@@ -69,6 +69,7 @@ var thresholdEdits = []edit{
 	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
 	{rollcallPackage, "few := youngFlags / r.nodes()", "few := int(r.witness&4) * youngFlags / r.nodes()"},
 	// Three nodes have canvasses, and half of them act as in a large cluster.
+	{rollcallPackage, "len(m.Nodes) < minDeputized", "len(m.Nodes) < 6"},
 	{rollcallPackage, "return nodes >= minLarge", "return nodes >= minLarge || r.witness&8 != 0"},
 	{rollcallPackage, "minCanvassed = 8", "minCanvassed = 3"},
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
