@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,10 +12,13 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // lateness has what makes marks and canvasses late. The last three nodes have no agents.
@@ -168,4 +172,32 @@ func TestLeaderOfManyNodesGetsNoMarksOrMotions(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One node has 400 uploads a second that wait, and are decided 0.6 s later.
+func TestSlowUploadsLeaveOtherCommitsTheirMarks(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 24}, func(s *stage) {
+		_, busy, next := s.roles()
+		s.refuseMany(busy, 10000)
+		ctx, stop := context.WithCancel(s.t.Context())
+		defer stop()
+		go func() {
+			g := s.Nodes[busy].Gateway()
+			for i := 0; wait.For(ctx, time.Second/400); i++ {
+				e := arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID(fmt.Sprint("uploader", i))}
+				g.Arrivals().Add(e, "k")
+				time.AfterFunc(600*time.Millisecond, func() { g.Arrivals().Decide(readgate.KeyID(e.Session, "k")) })
+			}
+		}()
+		s.wantMarks(next)
+		s.wantMarks(next)
+		before := gateway.RollCallsOf(s.Nodes[next].Gateway()).Nobody
+		for i := range 4 {
+			s.Do(fmt.Sprintf("agent get doc%d node=%d", i, next))
+			time.Sleep(600 * time.Millisecond)
+			s.Do(fmt.Sprintf("agent put doc%d x key=k%[1]d node=%d", i, next))
+		}
+		spared := gateway.RollCallsOf(s.Nodes[next].Gateway()).Nobody - before
+		knownbug.Open(s.t, "large-cluster-collapses", spared == 4, "%d of 4 commits asked nobody", spared)
+	})
 }

@@ -19,4 +19,4 @@ Status: open.
 | Withdraw a told copy once it has its outcome. | It needs a message, and proof that no withdrawal ends a later copy. |
 | A mark leaves out a heard copy while its witness's own mark stands. | A restart of the witness must bring the flag back before its new mark counts. The model has no heard copies yet. |
 
-**Test.** There is none for the third loop. `TestLatenessMakesNoCommitAskManyNodes` and `TestLeaderOfManyNodesGetsNoMarksOrMotions` hold the other two.
+**Test.** `TestSlowUploadsLeaveOtherCommitsTheirMarks` shows its first two steps on 24 nodes. `TestLatenessMakesNoCommitAskManyNodes` and `TestLeaderOfManyNodesGetsNoMarksOrMotions` hold the other two loops.
