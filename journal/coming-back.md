@@ -48,7 +48,7 @@ So it now only keeps them well within their deadlines. The price is that request
 | both | 85% to 87% | 1,630 to 1,750 | 90 s |
 
 The other changes each have a test, and were not timed apart. These are all the runs of real nodes with that outage and such links or none, each pair side by side on cores of its own. The later builds also have cheaper forks.
-The host stole much of those cores in the third and the fourth.
+The host was stealing up to half of such cores at about the time of the last three, but that was not logged for each. The two histories of each run on five cores had no violation.
 
 | limit | before | after |
 |---|---|---|
@@ -56,6 +56,7 @@ The host stole much of those cores in the third and the fourth.
 | five cores, with the third law | 6% at most for 45 s, and the promised times after 135 s | 13% to 38% meanwhile. The backlog was gone after 75 s, and the times held from 115 s |
 | links, with the third and with the chosen law | | **Neither came back:** see below. The swarm had two cores. |
 | links, with the chosen law | collapsed before the outage | **It did not come back** either. The swarm had three cores. |
+| five cores, with the chosen law | collapsed before the outage, and still far behind 145 s after it | **It collapsed before the outage too,** and made next to no accepts until 65 s after it. The promised times were back after 125 s. |
 
 With links of 64 Mbit/s the old build made under 5% of the attempts even before the outage, and one with the first law about 40%.
 
