@@ -41,3 +41,24 @@ So three mechanisms that cost nothing on twelve nodes answer lateness with more 
 
 ## The second run
 [Lateness now leads to a canvass](many-nodes-ask.md), and never to a call to all. That was shown on 120 nodes in memory, where packets cost nothing. **Is release 7's rate back on real links, and what is the next limit?** The machines and the limits are the same.
+
+**No. It collapsed twice more**, on the build "Ask the question of a million sessions again". No history was checked, and the leader's power was never cut.
+
+| | the first run | the second | the third, on the second's cluster |
+|---|---|---|---|
+| the agents start over | 60 s | 60 s | 150 s |
+| attempts a second at the start | 17,000 | 17,000 | 7,500 |
+| the typical read then, ms | 44 | 94 | 75 |
+| the typical commit | 143 | 480 | 263 |
+| commits that asked every node | 62% | 1% | 1% |
+| messages for each attempt | 73 | 29 | 42, at 14,000 |
+| a node's mark was behind by, ms | 170 | 1,070 | 1,490, at 14,000 |
+| the most that was reached, for 5 or 10 s | 28,000 | 20,000 | 14,000 |
+| afterwards | 3,300 | 3,800 | 3,000 |
+
+The calls to all are gone, and the waits are worse. **The packets have moved to the leader.** In the third run a ping to it took 33 ms, where other nodes' took 4 to 7. Its machine spent 39% of its time in the kernel, and Readgate used 1.3 of its four cores.
+In release 7 only four relays spoke to the leader. Now each of 105 gateways also sends it marks and canvasses, and is asked to declare. Late marks make every commit need a canvass, which makes the marks later.
+Each of these two collapses began within seconds of a hand-over of the lead. Stalled commits were then told to all nodes as doubts, at 58 messages and 318 KB for each attempt, and indexing their flags took a third of the leader's CPU.
+
+The two clusters had other hosts, and we did not choose the best machines for the members, as release 7's run did. In the second, one holder's host took 60% of its cores. So some of the difference is the machines.
+Release 7 was also measured with warm caches, and [collapsed too](many-servers.md#the-collapse) when its million came at once. Release 8 has never run at this size.

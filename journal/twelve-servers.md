@@ -109,3 +109,29 @@ The three histories have 15 million reads. They show no wrong accept, and one [n
 ## The seventh run
 The leader's long steps no longer count as stops, a new leader gets its hashes unasked, a fork's copies are a pack from the start, and admission shrinks its window for late requests.
 **Does the fleet now get through its warm-up, and what do a wipe and a power cut then cost?** The limits are the same. The gateways' data is on their larger disks, since two of them hold 128 partitions each while a third node of their zone is dead.
+
+**It got further, to 6,400 attempts a second beside 980 forks, and then collapsed from the gateways.** The leader stayed.
+One host took a third of its gateway's cores. Admission there took the late requests for overload, and cut its window from 33 MB to 0.26, where a sound gateway needs 2 to 5 in progress.
+Requests queued, each on a connection of its own, and the refused agents moved on to the next gateway, where their sessions were in no cache. A minute later the cluster made 110 attempts a second.
+
+**So the cure for one collapse began the next.** It had been tried only on one machine, whose links were slow and whose cores were its own. [The window](coming-back.md) now takes back a cut that does not make requests quicker.
+
+## The eighth run: 8,000 a second
+The same machines ran "Compress long sessions, and keep their summaries in memory", which still had that window. **The agents started over 660 s**, which halves the forks of the warm-up.
+
+| | |
+|---|---|
+| attempts a second, for the 90 s before the cut | 7,990 of 8,000, and none given up |
+| reads, p50 / p99 | 32 / **389** ms |
+| commits | 99 / **614** ms |
+| the leader loses power | a new one leads after about 0.15 s, and the rate holds for 5 s |
+| then | **a collapse within 70 s**, which did not end |
+
+The tail came with each of a gateway's collections, every 17 s. The collector's idle workers made the cores look full, so the window fell below the usual work in progress.
+After the cut, the new leader took in twice the bytes, rounds slowed, and the windows fell again. Twenty seconds later a busy gateway became the lost member's stand-in. Members take no agents, so it sent its 35,000 to the six others, and that was the end.
+
+In both collapses the last stage was held by the agents. Once one dial takes 2 s, the swarm drops its pool for that node, and its machine's four cores then fill with handshakes. The pool is there only because of the limit on files. We left the swarm as it is.
+
+## The ninth run
+The window and the stand-in have been mended, collections no longer count as load, and forks of one parent share their copies. **Are the waits kept now, and does the cluster ride out a wipe and a power cut?**
+The limits are the same. All twenty machines have eight cores, the nodes have 16 GiB, and the agents start over 600 s. The run lasts 36 minutes, and not an hour.
