@@ -68,3 +68,15 @@ These are three runs in turn of the same commands, on "Record that a whole group
 | its gap, ms | 60, 70, 70 | 60, 40, 60 |
 
 So the rate has risen, and the waits are shorter. But at the peak, where cores are spare, CPU has risen too, and two workloads now cost a fifth more than in release 8. Shorter ticks, which make smaller batches, are the likely cause.
+
+## After parking the roll call
+These are three runs in turn at load 1, on "End a canvass when the leader changes, and record the runs at full size". The host kept the first run of release 8 waiting for 12 s of CPU, and the first and third of this build for 60 and 26 s. No history had a violation.
+
+| µs an accept | release 8 | now | the median commit in ms, release 8 | now |
+|---|---|---|---|---|
+| `closed` | 1,068, 840, 870 | 956, 870, 929 | 16.7, 12.7, 14.3 | 7.4, 5.8, 6.3 |
+| `closed-random-node` | 997, 834, 902 | **1,136, 1,006, 1,049** | 15.4, 12.7, 13.2 | 13.4, 8.0, 10.8 |
+| `closed-mcp` | 1,399, 1,138, 1,257 | 1,164, 1,151, 1,227 | 20.0, 17.4, 17.7 | 18.1, 14.8, 18.8 |
+| `peak` in scope `session`, with the leader killed | 933, 865, 860 | **982, 971, 1,095** | 14.3, 13.2, 12.7 | 6.6, 6.3, 8.3 |
+
+The two workloads still cost a seventh more than in release 8. Their median commits take a fifth and a half less time.

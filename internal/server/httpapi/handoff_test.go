@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -77,19 +78,32 @@ func TestHandoffsNeedTheLaunchersRightAndStayWithinAHolder(t *testing.T) {
 	equal(t, "reads", s.readsOf("kid", agent), 1)
 }
 
-func TestAForkPastItsLimitCanBeMadeInPieces(t *testing.T) {
-	nodes := serveNodes(t)
+// readLongNames has bob read 2,100 shards with names of 500 bytes.
+func readLongNames(node *site, name func(i int) string) []string {
 	names := make([]string, 2100)
 	var readers sync.WaitGroup
 	for first := range 50 {
 		readers.Go(func() {
 			for i := first; i < len(names); i += 50 {
-				names[i] = fmt.Sprintf("%0500d", i)
-				nodes[0].do("HEAD", "/s/bob/v1/shards/"+names[i], "")
+				names[i] = name(i)
+				node.do("HEAD", "/s/bob/v1/shards/"+names[i], "")
 			}
 		})
 	}
 	readers.Wait()
+	return names
+}
+
+func TestAForksLimitCountsOnceWhatNamesShare(t *testing.T) {
+	nodes := serveNodes(t)
+	names := readLongNames(nodes[0], func(i int) string { return fmt.Sprintf("%0500d", i) })
+	nodes[1].do("POST", "/s/kid/v1/session/fork", `{"from": "bob"}`).ok()
+	equal(t, "reads", nodes[2].readsOf("kid"), len(names))
+}
+
+func TestAForkPastItsLimitCanBeMadeInPieces(t *testing.T) {
+	nodes := serveNodes(t)
+	names := readLongNames(nodes[0], func(int) string { return strings.Repeat(rand.Text(), 20)[:500] })
 	const fork = "/s/kid/v1/session/fork"
 	nodes[1].do("POST", fork, `{"from": "bob"}`).want(413, readgate.TooLarge)
 	for piece := range slices.Chunk(names, 2000) {
