@@ -62,3 +62,6 @@ Each of these two collapses began within seconds of a hand-over of the lead. Sta
 
 The two clusters had other hosts, and we did not choose the best machines for the members, as release 7's run did. In the second, one holder's host took 60% of its cores. So some of the difference is the machines.
 Release 7 was also measured with warm caches, and [collapsed too](many-servers.md#the-collapse) when its million came at once. Release 8 has never run at this size.
+
+## The fourth run
+From 48 nodes on, a follower now [takes the marks and the canvasses](many-nodes-ask.md) in the leader's place. **Does that give the leader its link back, and what rate is then held?** This run begins at a quarter of the target, so that there is a figure to state.
