@@ -111,6 +111,30 @@ A later build, with a slower ramp, held 8,000 attempts a second. This is 50 s of
 The seven gateways' median reads took 13.5 to 29 ms, and their machines were 24 to 56% idle. The last three had the same work as the others, but needed 3.5 to 4 cores for it against 2.3 to 3.1, and lost 3 to 8% to their hosts. Their calls took 16 to 20 ms, against 7 to 11.
 An attempt took 3.2 ms of CPU, 20 KB between nodes and 27 KB of disk.
 
+### After admission and forks were mended
+This is 140 s of [the ninth run](twelve-servers.md#the-ninth-run), at 8,000 attempts a second on other machines. Turns are left out.
+
+| step | limit | typical read | slowest 1% | typical commit | slowest 1% |
+|---|---|---|---|---|---|
+| poll, tick, prepare | 0 | 1.3 | 11 | 2.8 | 28 |
+| admission | 0 | 0 | 0 | 0 | 0 |
+| session, heads, content, stage, fetch | 0 | 0 | 0.7 | 1.8 | 42 |
+| roll call | 7 | | | **38** | **112** |
+| link | 3.5 | 3.9 | **64** | 5.4 | 55 |
+| gather | 0 | 1.5 | 1.4 | 1.6 | 1.3 |
+| order | 4.3 | 5.3 | 6.6 | 7.2 | 7.1 |
+| finish, write | 0 | 1.1 | 58 | 1.1 | 14 |
+| **in all** | **7.8, and 15** | **13** | **142** | **58** | **259** |
+
+| of the seven gateways | the median | the last, which is also the 90% |
+|---|---|---|
+| a read's p50 and p99 | 13, 31 | 21, 209 |
+| a commit's | 54, 145 | 78, 327 |
+| computing, kernel, disk, stolen and idle, % of the machine | 26, 24, 1, 0.5, 46 | 15% stolen |
+| an empty call, ms | 7.4 | 19 |
+
+A read is now at 1.7 times the limit, and a commit at 3.9. **The tail is one slower machine,** which had the same work as the others. An attempt took 2.7 ms of CPU, 19 KB between nodes and 27 KB of disk.
+
 ## A million agents, on 120 servers
 These are 11 s of the ramp, at about 17,000 attempts a second, before the cluster collapsed.
 
@@ -134,13 +158,14 @@ These are 11 s of the ramp, at about 17,000 attempts a second, before the cluste
 | stolen, % | 1 | 7 | 31 |
 | an empty call, ms | 21 | 42 | 69 |
 
-The machines spent twice as long in the kernel as computing: an attempt sent 73 messages, of which 44 were [calls to all](many-nodes-ask.md). Of its 98 KB, 67 were content for cold caches.
+The build had none of [the changes for many nodes](many-nodes-ask.md). The machines spent twice as long in the kernel as computing: an attempt sent 73 messages, of which 44 were [calls to all](many-nodes-ask.md). Of its 98 KB, 67 were content for cold caches.
 
 ## What stands in the way
 | wait | why it stays | the measurement |
 |---|---|---|
-| A commit beside a dead node needs each live node's word from after its arrival, and so waits for every stutter. | The dead node may be only cut off, and may have just told the stutterer of a first copy. [Every form that does not wait](canvass.md#why-a-dead-node-concerns-the-others) accepts a retry that is now rejected. | 60 of a fleet's 90 ms |
+| A commit beside a dead node needs each live node's word from after its arrival, and so waits for every stutter. | The dead node may be only cut off, and may have just told the stutterer of a first copy. [Every form that does not wait](canvass.md#why-a-dead-node-concerns-the-others) accepts a retry that is now rejected. | 38 of a fleet's 58 ms |
 | A commit that follows its session's read at once needs the same. | Its first copy may have reached another node just before that read, and no mark is that fresh. | 45 of 69 ms at twice the peak |
+| Among 120 nodes, marks fail once many uploads have been slow. | Each cure that we know [accepts more, or needs a new message](bugs/large-cluster-collapses.md). | every commit had a canvass, of 190 ms |
 | A commit by MCP needs the same, since its client may just have cancelled a read elsewhere. | On three nodes a call to both others is cheaper than a canvass. | [109 µs of an accept](canvass.md#results) |
 | A commit on one machine waits for the next tick. | [Its batch's reads go first](waits.md#writes-after-the-reads), and an attempt has eight of those. | 0.8 of the 1.2 ms by which it is slower than a read |
 
