@@ -65,3 +65,22 @@ Release 7 was also measured with warm caches, and [collapsed too](many-servers.m
 
 ## The fourth run
 From 48 nodes on, a follower now [takes the marks and the canvasses](many-nodes-ask.md) in the leader's place. **Does that give the leader its link back, and what rate is then held?** This run begins at a quarter of the target, so that there is a figure to state.
+
+**It gave the leader its link back, and the waits are kept up to 10,000 attempts a second.** The agents started over 100 s, towards 20,000 a second. These are the nodes' own times, for ten seconds each.
+
+| attempts a second | read p50 / p99, ms | commit p50 / p99 |
+|---|---|---|
+| 10,100 | 23 / 64 | 26 / 91 |
+| 11,600 | 21 / 67 | 71 / **323** |
+| 15,500 | 22 / 93 | 208 / **499** |
+| 20,000 | 34 / **224** | 332 / **1,005** |
+| 21,600 | 66 / **709** | 481 / **1,621** |
+
+The typical read fell from 75 ms to 22, on other machines. But after twenty seconds the marks failed, and every commit needed a canvass. The lead then moved twice, and the 30 measured seconds made 16,200 of 20,000 attempts, with 13,600 requests given up.
+Only about a quarter of the agents had started while the waits were kept. No history was checked.
+
+## The answer
+**No. This build keeps the waits at 10,000 attempts a second on 120 servers, and gives way at about 20,000. Release 7 kept them at 59,000.** So 120 servers now carry about what [twelve](twelve-servers.md#the-fifth-run) do.
+
+What stands in the way is the rule that a commit hears of every first copy that any node knows. It rejects stale retries that release 7 accepted, and it is the one cost that grows with the cluster.
+[The bug](bugs/large-cluster-collapses.md) has the last loop, and three cures. Until one is built, a fleet that needs more should have a cluster for each team.

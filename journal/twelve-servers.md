@@ -68,7 +68,7 @@ This run lasts 35 minutes after the usual warm-up, with a record of 2 GiB. A nod
 
 The fourth run used the same build and machines, to see the steady state without so many forks. It rode out one hand-over, at 417 s. The machines were given back when it collapsed.
 
-## The answer
+## The answer after four runs
 **No. Twelve servers did not reach 8,000 attempts a second in any of four runs**, so none of the limits was met, and no history was checked. [The bug](bugs/fleet-collapses.md) is open.
 
 Until the collapse neither cores nor links were full. A gateway used 2 to 3 of its 8 cores and sent 130 MB/s, and the leader 1.2 of its 4 and 67 MB/s.
@@ -134,4 +134,25 @@ In both collapses the last stage was held by the agents. Once one dial takes 2 s
 
 ## The ninth run
 The window and the stand-in have been mended, collections no longer count as load, and forks of one parent share their copies. **Are the waits kept now, and does the cluster ride out a wipe and a power cut?**
-The limits are the same. All twenty machines have eight cores, the nodes have 16 GiB, and the agents start over 600 s. The run lasts 36 minutes, and not an hour.
+The limits are the same. All twenty machines have eight cores, the nodes have 16 GiB, and the agents start over 600 s. The run was to last 36 minutes, and not an hour.
+
+**It carried the load for eight minutes, missed the waits in most of those windows, and then collapsed before either fault.** The build was "Let a stand-in for a lost member keep its agents and partitions", or just before it.
+
+| the first 490 s | |
+|---|---|
+| attempts a second | 7,900 to 8,090 in every window, and none given up |
+| windows within both limits | 15 of 49 |
+| the p99 of reads in a window | 44 to 1,900 ms |
+| of commits | 139 to 763 ms |
+| in the first 127 s, the four best gateways | 40 to 44 ms for reads, and 139 for commits |
+| the worst, whose host took 15% | 307 and 484 |
+
+At 490 s all seven gateways' CPU for an attempt rose by half at once, and their links began to resend. Two minutes later the cluster made under 1,000 attempts a second, and it stayed there.
+Within seconds of that start we had begun to seed 60 GB into [120 other servers](a-million-sessions.md#the-fourth-run) of the same pool, to save time. **That was a mistake:** it is the likely trigger, and now we cannot tell.
+The record had been at its budget for minutes, and no session had been pruned. Whatever the trigger, a slowdown of that size should not have ended in a collapse.
+
+The history has 56 million reads and 6.1 million accepts, the collapse included, and no read-back. **It shows no wrong accept and no other violation, but for 50 rejections that the checker calls groundless.**
+The 26 that it printed are all from the collapse, and name a read of version 0, as in [late-ack-takes-back](bugs/late-ack-takes-back.md).
+
+## The tenth run
+**With no other load in the pool, does the fleet ride out the leader's power cut, and a wipe?** The machines, limits and start are those of the ninth run. The build is "Say how a fork's limit is counted, and ask what 120 servers hold". The run lasts 13 minutes.

@@ -2,9 +2,9 @@
 
 Status: open.
 
-**Found by** three runs of the workload `million` on 120 servers. Release 7, which had no roll call, carried 59,000 attempts a second there.
+**Found by** [four runs](../a-million-sessions.md) of the workload `million` on 120 servers. Release 7, which had no roll call, carried 59,000 attempts a second there.
 
-**How it shows.** At 7,500 attempts a second every commit needs a canvass, and waits 190 ms for it. Between 14,000 and 25,000 the lead moves, and the cluster collapses.
+**How it shows.** With both fixes below, every commit needs a canvass from about 12,000 attempts a second, and waits 220 ms for it. At about 20,000 the lead moves, and requests take seconds.
 
 **Cause.** There were three loops. Two have been cut, and [the entry](../many-nodes-ask.md) has those: lateness led to calls to all, and marks and canvasses were two thirds of the leader's packets. The third is inferred from the metrics and the code.
 
