@@ -77,7 +77,7 @@ From 48 nodes on, a follower now [takes the marks and the canvasses](many-nodes-
 | 21,600 | 66 / **709** | 481 / **1,621** |
 
 The typical read fell from 75 ms to 22, on other machines. But after twenty seconds the marks failed, and every commit needed a canvass. The lead then moved twice, and the 30 measured seconds made 16,200 of 20,000 attempts, with 13,600 requests given up.
-Only about a quarter of the agents had started while the waits were kept. No history was checked.
+Only a fifth of the agents had started while the waits were kept. No history was checked.
 
 ## The answer
 **No. This build keeps the waits at 10,000 attempts a second on 120 servers, and gives way at about 20,000. Release 7 kept them at 59,000.** So 120 servers now carry about what [twelve](twelve-servers.md#the-fifth-run) do.
