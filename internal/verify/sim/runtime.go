@@ -6,9 +6,9 @@ var runtimeEdits = []edit{
 	// Goroutines belong to a process, which can be paused or killed, has a wall
 	// clock of its own, and takes only itself down when it panics.
 	after("runtime", "\tbubble  *synctestBubble\n", "process *SimProcess\n"),
-	after("runtime", "newg.bubble = callergp.bubble\n", "newg.process = callergp.process\n"),
+	after("runtime", "newg.bubble = callergp.bubble\n", "newg.process, simStirred = callergp.process, true\n"),
 	after("runtime", "\tgp.bubble = nil\n\tgp.fipsOnlyBypass = false\n", "gp.process = nil\n"),
-	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() && gp.bubble != nil { SimWakeups++; simHold(gp) }\n"),
+	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() && gp.bubble != nil { simCount(gp); simHold(gp) }\n"),
 	{"runtime", "\t\treturn sec, nsec, 0\n", `
 		if p := getg().process; p != nil { sec += p.WallOffsetNanos / 1e9 }
 		return sec, nsec, bubble.now` + "\n"},
