@@ -335,7 +335,7 @@ Letting a follower that has just started count its leader as punctual might clos
 | A read seemed to outlive a reset, twice. | After one reset, the session repeated an old key whose outcome was `unread_target`, and the answer was lost. [Such a replay is a read](bugs/replayed-refusal-is-no-read.md). Before the other, a GET had timed out at a paused node, which woke just as the reset was made. That fits [KB16](bugs/KB16.md). |
 | On six nodes a rejection named two replaced reads. | One was of a diff that got 503, and the other had been fetched at a node that was then cut off. The check allows each, but not both in one rejection. |
 | A rejection just after a restart of all nodes named a replaced read. | The newer read of that shard was stale too, so the rejection was due. |
-| **With no fault, a session's own append left its HEAD of that shard counting, and its next commit was rejected once.** | **Not found.** The append came 3 ms after the HEAD's answer, at a node whose cut had healed 5 s before. That is what a span which begins too early does. See below. |
+| **With no fault, a session's own append left its HEAD of that shard counting, and its next commit was rejected once.** | **Not found** then; [a cause](#the-head-that-went-on-counting) has been since. The append came 3 ms after the HEAD's answer, at a node whose cut had healed 5 s before. That is what a span which begins too early does. See below. |
 | On eight nodes the p99s missed after the failover too. | Once the slow requests were mostly for a few hot shards, which fits waiting for turns. Once all kinds were slow for half a second, when the clients of the node that was cut off timed out together. Neither was proved. |
 | The check printed a gap of 0.47 s for a killed leader, and one of 2.89 s beside a deaf witness. | It counts the wait of a commit that began during a fault and ended after it. Neither node went 0.1 s without an accept. |
 | One forgery of 48 was reported as missed. | It was caught by four other checks than the one that it expects. |
@@ -371,3 +371,112 @@ A script sorted every stale accept but the late creates by its history. They fit
 The stale retries and cancelled reads with no rejection before them all came while a node of `7a78ec15` was stopped for its upgrade.
 
 Not checked: TLS, a slow disk, overload, backups, pruning, sessions long enough for packs, and more than eight nodes.
+
+## With TLS, long sessions, merges, the trash, overload and backups
+
+A model that had written none of the product built the check again from its copy for version 8, since the tightened one had not been kept. It made [the same tightenings](checks-that-fail.md#the-independent-check-of-clients-records), and kept [the same limits](#on-version-9).
+The excuse for any needless rejection of a planning agent near a fault is gone: each now needs one of the design's cases. It added these promises.
+
+| promise | how it is checked |
+|---|---|
+| [A merge](../docs/merges.md) stores its change and keeps all others. | Agents PUT a log, a list, sections and numbers by HTTP, MCP and S3. The check makes each merge itself, and compares every later read. |
+| A declared shard's read holds as its kind says, and other reads as ever. | By a model of each such session, for accepts and for rejections. |
+| [The trash](../docs/backup.md#the-trash) has what each S3 delete removed, and nothing else. | Every node lists it, and each entry's content is compared, also after a restore. |
+| Long sessions and their forks keep every read. | Sessions of 40 to 900 reads fork, join and compact, while their shards change so slowly that most rejections name one. |
+| A commit's recorded reads are those that judged it. | 500 accepts of such sessions in a run are compared with the model, in both directions. |
+| A dropped answer permits no write. | A client resets its connection with the answer unread, within the 1 s or 25 s, and writes at any node. |
+| All of it holds under TLS, and for agents that keep to one connection. | One scenario has TLS. In each, a third of the plain agents keep their own connections. |
+| An overload costs only time. | 7,000 more agents come to three nodes of one core each, and the leader is killed or stopped at the peak. |
+| A continuous backup goes on across an upgrade, and restores any moment. | Each shard of five restores is compared with the history at that position. |
+
+### What it found before the last build
+
+| found | outcome |
+|---|---|
+| **One of nine nodes stopped serving for good, with no fault of its own.** | [A deadlock](bugs/early-date-deadlocks-a-node.md), which release 8 does not have. It is fixed. |
+| With a node down, agents on declared shards lose more attempts. In one run a log's rejected PUTs rose from 10% to 33%. | A read that a fetch has replaced counts once more, and by its version. The manual now says so. It is by far the most used excuse. |
+| During an upgrade, every lone delete goes to the trash, an agent's too. | [That is meant](trash.md#during-an-upgrade), and the manual now says so. |
+| After a pruning, a fork was rejected for 17 reads that its parent had replaced, though the parent had been spared. | The gateway cannot tell that it was. The design's page now says so. |
+| For 50 s a cluster refused a quarter of its reads, after seven stops of its leader. | We blamed a change in admission. But the builds before and after then did equally well side by side, while the host took 20 to 50% of the cores' time. So each run now logs that share. |
+
+No seed had drawn that deadlock, so we looked for others of its kind. A build with an altered `sync.Mutex` printed each pair of places at which a goroutine held one lock and took another.
+Before the fix, that deadlock was the only cycle among 123 ordered pairs of locks. On the last build there is none among 163. That covers only the paths which four scenarios took, and no channel.
+
+### The last build
+
+It is the commit "Say how a fork's limit is counted, and ask what 120 servers hold". Each row is one run on eight cores, with its clients.
+The tests of the project ran on those cores during the first nine rows, which we saw only from the logged shares. So their times say little, and the last four rows were run afterwards. Both are given.
+
+**There was no loss, and no wrong accept of a new kind, in 4.86 million requests. The p99s still miss their limit, twelve answers took over 4 s, and eight sessions were flagged.**
+
+| scenario | others' share of the cores | requests | flagged sessions | slowest answer, s | longest gap in accepts, s | p99 of reads and commits, ms | after the failover |
+|---|---|---|---|---|---|---|---|
+| faults | 51% | 448,720 | **3** | **4.11** | 0.41 | **241, 362** | 75, 145 |
+| TLS, with 96 agents that think for 200 ms | 33% | 286,034 | 0 | 3.89 | 0.34 | **321, 347** | **103**, 188 |
+| overload | 56% | 447,368 | 0 | 3.83 | 0.33 | | |
+| upgrade from `7a78ec15`, back, up and `finalize` | 46% | 775,186 | 0 | 3.89 | 0.38 | **296, 358** | **113**, 203 |
+| nine nodes | 26% | 365,773 | **1** | 3.85 | 0.45 | **723, 650** | **232, 603** |
+| eight nodes with five replicas and a group | 19% | 328,727 | **1** | 3.88 | 0.42 | **397, 419** | **150, 315** |
+| five nodes, with many forks | 22% | 441,444 | **1** | 3.83 | 0.38 | **336, 370** | 33, 88 |
+| five nodes, whose leader stops or fails after some calm | 12% | 445,601 | 0 | **4.07** | 0.16 | 91, 165 | 87, 157 |
+| power cuts | 5% | 153,794 | **2** | 3.12 | 0.32 | **315, 531** | 39, 90 |
+| faults | 0 | 469,624 | 0 | 3.90 | 0.32 | **201, 310** | 24, 86 |
+| TLS | 7% | 303,281 | 0 | 3.92 | 0.17 | **131, 274** | 73, 78 |
+| power cuts | 0 | 147,766 | 0 | 1.06 | 0.31 | **317, 544** | 23, 51 |
+| four nodes, pruning | 0 | 244,200 | 0 | 3.92 | 0.30 | **289, 305** | 30, 34 |
+
+In those last four, the leader was cut off or paused seven times. The gap was 0.13 to 0.17 s in four, and 0.31 s or so in three, and those three have the worst p99s. With the leader killed it was 0.04 s, and the p99s at most 34 and 43 ms.
+Eight more runs at a third or a quarter of the load, on shared cores, had 1.47 million requests and one flagged session.
+
+The table's runs had 13,700 merged PUTs, 11,800 entries of the trash, 17,300 commits of sessions with 100 reads or more, 6,100 hand-offs of 32 or more, and 25,000 dropped answers.
+In the upgrade, nodes were also killed, cut off, paused and emptied, and the backup's follower changed its build three times. The restores were of a moment after the rollback, one with mixed builds, one each side of `finalize`, and the end. All matched.
+
+Each kind of check has a forgery, 88 in all. 86 were caught on records of this build. One had no line to alter there, and was caught on an earlier build's.
+**One passed**: the check took a giver's write for its fork's own, so it missed a stale search that had been copied. With that mended it is caught, and the table's records were judged again.
+
+### What was traced
+
+| seen | cause |
+|---|---|
+| Twelve answers took 4.01 to 4.11 s. | All came from the node that had been cut off, within 0.6 s of the healing. So did seven on an earlier build. [The bug](bugs/answer-takes-over-4s.md) is open. |
+| Four sessions on declared shards were rejected three times for replaced reads before one accept. | Two were read. A node was down, and a due rejection lay between the second and the third. So the manual's "two in a row" holds, and the check, which counts for each accept, still flags it. |
+| Reads outlived a reset that had waited 0.7 s at a paused leader. | [reset-in-any-slow-moment](bugs/reset-in-any-slow-moment.md). The check allows that only after 1 s. |
+| A search's read of a shard did not move on with the session's own append, which had waited through a restart of all nodes. | The read lay in that commit's span. |
+| A recorded read set had a version that the session's own write had replaced. | The commit had waited through a power cut of all nodes, so that write lay in its span too. Nobody else had written the shard. |
+| `unread_target` came 15 ms after a fetch, at a former leader that had woken 0.7 s before. | It has the pattern of [unread-target-in-a-slow-moment](bugs/unread-target-in-a-slow-moment.md). |
+| At the lower load, a fetch replaced nothing. | An S3 listing had timed out at a paused node, which woke just before the rejection. That fits [KB16](bugs/KB16.md). |
+
+### The HEAD that went on counting
+
+The earlier attempts to draw it had sent each commit to one node, but the check sends 15% of its commits to three at once. With nodes that stop for moments, 135 of 3,465 such sessions showed it, and none of 7,178 others.
+A copy at another node [dates the commit too early](bugs/unread-target-in-a-slow-moment.md#what-is-left), by as long as the question to that node took. The first record is gone, so we cannot show that its append had copies.
+Steady delays of 2 to 100 ms in simulated time did not draw it, and nor did starved cores alone, except twice.
+
+### The excuses
+
+Both columns sum one run each of faults, TLS, pruning, forks, the leader's stops and the upgrade, judged by the same check. The first is the build "Record the runs on twelve servers and the figures of this build", with 2.62 million requests, and the second has 2.68.
+
+| the check only counts | before | now |
+|---|---|---|
+| a late parallel create in scope `commit` | 591 | 633 |
+| a stale retry after a failed first copy | 102 | 93 |
+| a retried PUT over its sibling | 55 | 52 |
+| an accept after a failed cancellation | 14 | 17 |
+| an accept on an answer that the network delayed | 0 | 1 |
+| a write after a dropped answer, whose node was hit | not tried | 138 |
+| a rejection for a replaced read | 394 | 357 |
+| the same on a declared shard | 1,397 | 1,526 |
+| a rejection after a failed fetch | 89 | 46 |
+| a rejection after a fetch whose node was hit as it answered | 58 | 56 |
+| a rejection of a commit that waited 250 ms in a fault | 42 | 36 |
+| a rejection after a reset or a commit whose arrival was in doubt | 11 | 7 |
+| a rejection for a proof under TLS, or of a large PUT at a new node | 0 | 3 |
+
+**The counts did not fall.** No change had aimed at them. The dropped answer is [kb9](bugs/kb9-lost-answer.md), which earlier checks excused but hardly provoked. The stale accepts were not sorted by their histories this time.
+
+### Changed tests
+
+The same model read each change to an existing test since that earlier build, and three older ones. None is weaker.
+The model of a fleet also passes with agents that return after one second, so obeying `Retry-After` hides nothing. The simulation's check of a long read set now also holds when the record has lost its pack. A JWT that fits two sessions of one holder has a test again.
+
+Not checked: dealing, purges, undo, observe mode, a slow disk, and more than ten nodes, so nothing that only clusters of 24 or 48 do.

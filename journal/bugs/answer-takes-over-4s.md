@@ -14,4 +14,7 @@ Three nodes that shared one core, and were all restarted under 15,000 waiting ag
 
 One 503 after 4.005 s, from a node that was cut off, has no known cause either. In simulated time such a node answered a GET, the feed and `?wait` within 3.84 s. `?wait=3` took 3.955 s, which would fit, but a stated wait is outside the promise.
 
+[A later check](../promises.md#the-last-build) had 19 answers of 4.01 to 4.14 s in three runs, each on cores that were full or shared. All came from a node that had been cut off for 5 s or more, 0.3 to 0.6 s after the cut had healed.
+It then catches up, and serves hundreds of requests that have waited. That this makes its deadlines late is a guess, which a trace of that half second could test.
+
 **Test.** `TestAPipelinedRequestIsAnsweredInTime` in `internal/server/httpapi` is marked as expected to fail. It shows only the pipelined case.
