@@ -431,7 +431,7 @@ Eight more runs at a third or a quarter of the load, on shared cores, had 1.47 m
 The table's runs had 13,700 merged PUTs, 11,800 entries of the trash, 17,300 commits of sessions with 100 reads or more, 6,100 hand-offs of 32 or more, and 25,000 dropped answers.
 In the upgrade, nodes were also killed, cut off, paused and emptied, and the backup's follower changed its build three times. The restores were of a moment after the rollback, one with mixed builds, one each side of `finalize`, and the end. All matched.
 
-Each kind of check has a forgery, 88 in all. 86 were caught on records of this build. One had no line to alter there, and was caught on an earlier build's.
+Each kind of check has a forgery, 88 in all. 87 were caught on records of this build.
 **One passed**: the check took a giver's write for its fork's own, so it missed a stale search that had been copied. With that mended it is caught, and the table's records were judged again.
 
 ### What was traced
