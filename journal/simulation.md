@@ -161,6 +161,12 @@ All three give the same logs, byte for byte. The last step's gain is within the 
 
 We wanted 10,000 on the final build. That is about 130,000 s of CPU, or over an hour of the whole machine, which had benchmarks to run too.
 
+**We ran 738 on it.**
+
+| the final product code | seeds | first | failed |
+|---|---|---|---|
+| `bd9f1b0f` | 500 and 238 | 440000 and 440500 | 1: [the simulation's count of wake-ups](bugs/dead-tickers-count-as-wake-ups.md). With that mended, the same run passes |
+
 | earlier builds | seeds | first | failed |
 |---|---|---|---|
 | `ac23b6fb` | 384 | 400000 | 0 |
@@ -170,9 +176,14 @@ We wanted 10,000 on the final build. That is about 130,000 s of CPU, or over an 
 | `309ab43d`, with `-audit-skips` | 150 | 430000 | 0 |
 | `df66a557` | 62 and 65 | 401600 and 430150 | 0 |
 
-The first row and the last were interrupted. The seeds that were then running count for nothing, and those are more often long ones.
+The batches of 238, 384, 62 and 65 were interrupted. The seeds that were then running count for nothing, and those are more often long ones.
 
-**Admission.** No seed had filled a node's room for work. A quarter of them now leave room for only 24 or 96 KB. The first 60 such seeds passed: in all a newcomer waited, and in 51 a wait ran out.
+So few cannot rule out a failure in 1,000, and that is about how often these seeds found the loss.
+
+**Lean seeds.** After that loss we also tried a scratch variant of `df66a557`, with three or four nodes, two plain agents, and a fault every 0.3 to 1.5 s, mostly evictions, partitions and old disks. All 1,234 from 920000 passed.
+It was never run with the bug, so we do not know that it would have found it. The exploration in `core/rejoin` found it in 35 s, once it had the right scope.
+
+**Admission.** A node's room for work was too large for a run's few agents. A quarter of the seeds now leave room for only 24 or 96 KB. The first 60 such seeds passed: in all a newcomer waited, and in 51 a wait ran out.
 
 **The log that never came to rest.** One seed had once failed the audit of an idle cluster, and `461ebd81` inferred that trials of relays kept the holders full.
 To test that, we took its backoff out again, and ran 56 seeds chosen for it: long, with groups, and with the smallest log. None failed that way, so the cause is still only inferred.
