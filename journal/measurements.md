@@ -922,3 +922,24 @@ The README had 12,700 accepts a second, from load 2.3 at `d6713b25`. That load w
 | | `d6ae0848` | 141.5 / 143.5 / 143.3 | 5.8 / 5.7 / 5.7 | 1.07 / 1.06 / 1.07 |
 
 With no fault, the fixes cost a team no attempts that these runs can show.
+
+## `5318808f`: release 9, against release 8, the first version and other stores
+
+Two benchmarks ran on a fresh 32-core machine each, with 12 cores for the servers, and with release 9's swarm for all. In the first, releases 8 and 9 took turns. In the second, the first version and PostgreSQL took turns with release 9, Valkey and etcd.
+[The manual](../docs/performance.md#against-the-alternatives) has the ranges. These are the accepts a second of each run of `closed`, at load 4. No history had a violation.
+
+| system | HTTP | HTTPS | MCP | MCP with TLS |
+|---|---|---|---|---|
+| release 9, in the first | 15,195 / 15,979 / 15,561 | 13,535 / 13,211 / 14,567 | 11,427 / 12,105 / 12,105 | 8,836 / 8,745 / 8,972 |
+| release 8 | 11,523 / 13,099 / 13,004 | 9,189 / 9,662 / 9,670 | 8,425 / 8,521 / 9,711 | 6,711 / 6,663 / 6,780 |
+| release 9, in the second | 15,139 / 16,026 / 14,627 | | | |
+| `a33ee10` | 7,606 / 8,639 / 8,979 | 8,010 / 7,955 / 8,340 | | |
+| PostgreSQL | 1,676 / 2,790 / 2,326 | | | |
+| Valkey | 1,087 / 1,592 / 448 | | | |
+| etcd | 1,855 / 1,476 / 1,821 | | | |
+
+- **One figure is worse.** By MCP with TLS, the reads' p99 was 128, 590 and 332 ms, against release 8's 128, 136 and 131. We did not trace it.
+- Release 8's runs waited 44, 22 and 8 s for the host's CPUs, and release 9's about 2.5 s each. So the first pair overstates the gain.
+- Valkey's runs had 9,122, 2,193 and 11,082 errors. This load is far past what it carries on a shared disk, so its rate here is not its best: at load 2 it once made up to 3,288.
+- The swarm's MCP calls fail on the first version, which also has no S3. The workload for MCP with TLS is `closed-mcp` with `secure = true`.
+- An S3 GET took 105 to 121 µs of the servers' CPU, against release 8's 100 to 105, though its rate was higher.
