@@ -156,3 +156,37 @@ The 26 that it printed are all from the collapse, and name a read of version 0, 
 
 ## The tenth run
 **With no other load in the pool, does the fleet ride out the leader's power cut, and a wipe?** The machines, limits and start are those of the ninth run. The build is "Say how a fork's limit is counted, and ask what 120 servers hold". The run lasts 13 minutes.
+
+**It rode out the power cut, and collapsed after the wipe.**
+
+| seconds | what happened |
+|---|---|
+| to 110 | 7,997 attempts a second. Reads took 20 / **139** ms and commits 88 / **389** (p50 / p99). Two gateways of seven kept both limits, and one window of eleven. |
+| 114 | The leader lost power. Accepts stopped for 130 ms, and that window's p99s were 202 and 545 ms. |
+| 134 to 240 | The slowest gateway became the stand-in member, and could not carry both jobs. The rate stayed above 7,500, but the p99 was up to 29 s, and 10,191 requests were given up, all but 13 of them there. |
+| 240 to 320 | The old leader had its seat again, and **the cluster had come back by itself.** |
+| 327 | A gateway was wiped, and started again. Its `/routez` passed after 1.3 s, so it took agents while it had no partition and no cache. |
+| 395 | Replicas had fallen so far behind that the log was full. **Accepts stopped for 14.6 s.** |
+| from 460 | Under 1,500 attempts a second, until we stopped the agents at 630. The wiped node passed `/readyz` after about 260 s. |
+
+The returned leader had also been given 64 partitions, and kept them, though it was a member again.
+
+The history has 47 million reads and 5.0 million accepts, and no read-back. It shows no wrong accept and no other violation, but for 21 rejections that the checker calls groundless. All name a read of version 0.
+
+## The answer after ten runs
+**Twelve servers with eight cores carry the fleet's 8,000 attempts a second, if its agents start over ten minutes. They miss the waits, and have too little to spare for a wipe.**
+
+| limit | result |
+|---|---|
+| 97% of the attempts | met until a further fault |
+| p99s of 100 and 250 ms | **missed** in 34 of 49 windows, and in 10 of 11 |
+| accepts stop for at most 0.7 s at the leader's loss | met: 130 ms |
+| an answer within 4 s, and none given up | **missed** after each fault |
+| a wiped node is ready again under load | **missed:** the load had collapsed by then |
+| level memory and disk for an hour | **not run.** No run was long enough to prune |
+| no violation | no wrong accept in 11 million, but **71 groundless rejections** |
+
+The workload's own start, over 300 s, was last tried in the seventh run, and failed.
+
+What stands in the way is CPU. A gateway's machine is 45 to 70% busy at this rate, with 2.7 to 2.9 ms of Readgate for each attempt, and a session that moves costs several times that. So six gateways cannot take a seventh's agents at once.
+These are next to try: keep agents off a wiped node until it has its partitions; pace a rebuild by the replicas' lag; choose the least loaded stand-in; and make a moved session as cheap as a fork now is.

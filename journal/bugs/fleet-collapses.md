@@ -2,11 +2,12 @@
 
 Status: open.
 
-**Found by** [four runs on twelve servers](../twelve-servers.md) of the workload `fleet`. Two of them were on a build that has every fix so far.
+**Found by** [ten runs on twelve servers](../twelve-servers.md) of the workload `fleet`.
 
-**How it shows.** At 5,700 to 6,700 attempts a second the leader is found slow, and hands over the lead. Its heir is found slow within 4 s, and does the same. Requests then take seconds, agents give up, and each begins a new session with a fork.
-The cluster stays at about 1,000 attempts a second for as long as the agents keep coming. The first run's cluster was well within 20 s of their stop. No history of these runs was checked.
+**How it shows.** The cluster carries 8,000 attempts a second beside a dead node and a stuttering one. When a further gateway is wiped, or all slow down for a while, requests take seconds. Agents then give up, and each begins a new session with a fork.
+The cluster stays at about 1,000 attempts a second for as long as the agents keep coming. Two such histories were checked, and had no wrong accept.
 
-**Cause.** It is not proved. The entry lists what was seen, and what to try.
+**Cause.** Agents that are refused move to other gateways, where their sessions are in no cache, and there is no CPU to spare for those. After the wipe, replicas fell behind until the log was full. The last stage is a storm of handshakes.
+The earlier triggers are mended: [a busy leader that was taken for a stopped one](../cold-leader.md), and a window that was cut too far. The last run came back by itself from the leader's loss of power.
 
 **Test.** [The loops that kept it collapsed](../coming-back.md) in the servers have tests, such as `TestAFleetComesBackAfterMostHaveGivenUp`, and `bench/compare --fleet --outage` times the return. The clients' storm of handshakes has none.
