@@ -163,8 +163,8 @@ The 26 that it printed are all from the collapse, and name a read of version 0, 
 |---|---|
 | to 110 | 7,997 attempts a second. Reads took 20 / **139** ms and commits 88 / **389** (p50 / p99). Two gateways of seven kept both limits, and one window of eleven. |
 | 114 | The leader lost power. Accepts stopped for 130 ms, and that window's p99s were 202 and 545 ms. |
-| 134 to 240 | The slowest gateway became the stand-in member, and could not carry both jobs. The rate stayed above 7,500, but the p99 was up to 29 s, and 10,191 requests were given up, all but 13 of them there. |
-| 240 to 320 | The old leader had its seat again, and **the cluster had come back by itself.** |
+| 134 to 240 | One of the two slowest gateways was the stand-in member for 54 s, and could not carry both jobs. The rate stayed above 7,500, but the p99 was up to 29 s, and 10,191 requests were given up, all but 13 of them there. |
+| 240 to 320 | The old leader had its seat again since second 186, and **the cluster had come back by itself.** |
 | 327 | A gateway was wiped, and started again. Its `/routez` passed after 1.3 s, so it took agents while it had no partition and no cache. |
 | 395 | Replicas had fallen so far behind that the log was full. **Accepts stopped for 14.6 s.** |
 | from 460 | Under 1,500 attempts a second, until we stopped the agents at 630. The wiped node passed `/readyz` after about 260 s. |
