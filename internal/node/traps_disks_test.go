@@ -253,8 +253,14 @@ func TestFullLogRefusesCommitsAndLosesNothing(t *testing.T) {
 	playOn(t, []int{3}, lateCheckpoints, func(s *stage) {
 		content, accepted := strings.Repeat("x", 1000), 0
 		for strings.HasPrefix(s.Do("agent put plan "+content), "accepted") {
-			if accepted++; accepted*len(content) > 3*logBytes {
-				s.t.Fatal("the log grew past its budget")
+			// A growing log brings on checkpoints, which may cut it a few times before the writer outruns them.
+			for _, n := range s.Nodes {
+				if size := n.Status().Usage.LogBytes; size > 3*logBytes {
+					s.t.Fatalf("the log grew past its budget, to %d bytes", size)
+				}
+			}
+			if accepted++; accepted > 1000 {
+				s.t.Fatal("the log never filled")
 			}
 		}
 		want := fmt.Sprintf("v%d %s", accepted, content)
