@@ -7,7 +7,7 @@ type Version uint8
 // The versions that this build can speak.
 const (
 	OldestVersion Version = 8
-	NewestVersion Version = 9
+	NewestVersion Version = 10
 )
 
 // Version returns the version that the node speaks. It may make only what every build for that version
