@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"readgate/internal/base/textfile"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/access"
+	"readgate/internal/storage/durable"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -63,38 +65,55 @@ func (s *Secret) Signer() (*credentials.Authority, error) {
 	return credentials.ParseAuthority([]byte(s.Authority))
 }
 
-// SaveIn writes the secret and its admin token into a directory that has neither.
+// ErrOccupied says that a directory has a secret or an admin token already.
+var ErrOccupied = errors.New("exists, and may be the only copy: choose another directory")
+
+// SaveIn writes the secret and its admin token into a directory that has neither. Of several that do so at once, one succeeds.
 func (s *Secret) SaveIn(dir string) error {
-	secret, token := filepath.Join(dir, SecretName), filepath.Join(dir, AdminTokenName)
-	for _, path := range []string{secret, token} {
-		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s exists, and may be the only copy: choose another directory", path)
-		}
+	token := filepath.Join(dir, AdminTokenName)
+	if _, err := os.Lstat(token); err == nil {
+		return fmt.Errorf("%s %w", token, ErrOccupied)
 	}
 	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil {
 		return err
 	}
-	if err := s.save(secret); err != nil { // first, since the other file can be made from it
+	if err := s.save(filepath.Join(dir, SecretName)); err != nil { // first, since the other file can be made from it
 		return err
 	}
 	return s.CompleteIn(dir)
 }
 
-// CompleteIn writes the admin token into a directory that has the secret, unless that has such a file.
+// CompleteIn writes the admin token into a directory that has the secret, unless that has it already.
 func (s *Secret) CompleteIn(dir string) error {
-	token := filepath.Join(dir, AdminTokenName)
-	if _, err := os.Lstat(token); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	path := filepath.Join(dir, AdminTokenName)
+	token, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = createPrivate(path, []byte(s.AdminToken+"\n")); !errors.Is(err, ErrOccupied) {
+			return err
+		}
+		token, err = textfile.Read(path)
 	}
-	return saveAdminToken(token, s.AdminToken)
+	if err == nil && strings.TrimSpace(string(token)) != s.AdminToken {
+		err = fmt.Errorf("%s is not the admin token of the %s beside it: move it away, or choose another directory", path, SecretName)
+	}
+	return err
 }
 
+func createPrivate(path string, content []byte) error {
+	err := durable.Create(path, content, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s %w", path, ErrOccupied)
+	}
+	return err
+}
+
+// save replaces no file.
 func (s *Secret) save(path string) error {
 	text, err := json.MarshalIndent(s, "", "  ")
 	if err != nil {
 		return err
 	}
-	return writePrivate(path, append(text, '\n'))
+	return createPrivate(path, append(text, '\n'))
 }
 
 // issue writes the admin token, and then a new identity for a node.

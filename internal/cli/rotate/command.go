@@ -78,7 +78,7 @@ func (r *Rotation) survey(ctx context.Context) (err error) {
 	return r.onEach(ctx, func(int) step { return step{Action: show} })
 }
 
-func (r *Rotation) makeSecret(context.Context) (err error) {
+func (r *Rotation) makeSecret(ctx context.Context) (err error) {
 	if r.secret != nil {
 		fmt.Fprintf(r.Out, "%s has a secret, so no new one is made.\n", r.Dir)
 		return r.secret.CompleteIn(r.Dir)
@@ -91,7 +91,14 @@ func (r *Rotation) makeSecret(context.Context) (err error) {
 		return err
 	}
 	r.secret.NewKeys = true
-	return r.secret.SaveIn(r.Dir)
+	if err = r.secret.SaveIn(r.Dir); errors.Is(err, enroll.ErrOccupied) {
+		// Another run has been faster. Only the secret in the directory may reach the nodes.
+		if theirs, failure := enroll.ReadSecret(filepath.Join(r.Dir, enroll.SecretName)); failure == nil {
+			r.secret = theirs
+			return r.makeSecret(ctx)
+		}
+	}
+	return err
 }
 
 func (r *Rotation) replace(ctx context.Context) error {

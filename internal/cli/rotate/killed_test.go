@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,5 +52,29 @@ func TestNoSecretPassesThroughTheTemporaryDirectory(t *testing.T) {
 	}
 	if info, err := os.Stat(temporary); err != nil || !info.ModTime().Equal(untouched) {
 		t.Fatal("a file was made in $TMPDIR", err)
+	}
+}
+
+func TestRunsThatStartTogetherGoOnWithTheSecretInTheirDirectory(t *testing.T) {
+	for range 10 {
+		dir := filepath.Join(t.TempDir(), "secrets")
+		var runs sync.WaitGroup
+		var secrets [4]*enroll.Secret
+		for i := range secrets {
+			runs.Go(func() {
+				var err error
+				if secrets[i], err = secretIn(t, dir); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		runs.Wait()
+		stored, err := enroll.ReadSecret(filepath.Join(dir, enroll.SecretName))
+		token, _ := os.ReadFile(filepath.Join(dir, enroll.AdminTokenName))
+		for _, secret := range secrets {
+			if err != nil || secret.Authority != stored.Authority || string(token) != secret.AdminToken+"\n" {
+				t.Fatal("a run has another secret than the directory", err)
+			}
+		}
 	}
 }

@@ -5,6 +5,7 @@
 package durable
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,6 +25,23 @@ func WriteFile(path string, content []byte, permissions fs.FileMode) error {
 		_, err := f.Write(content)
 		return err
 	}, renameio.WithPermissions(permissions), renameio.WithExistingPermissions())
+}
+
+// Create makes a file, whole or not at all. It fails with fs.ErrExist if there is one, also if another process makes it meanwhile.
+func Create(path string, content []byte, permissions fs.FileMode) error {
+	dir := filepath.Dir(path)
+	draft, err := renameio.NewPendingFile(path, renameio.WithPermissions(permissions), renameio.WithTempDir(dir))
+	if err != nil {
+		return err
+	}
+	if _, err = draft.Write(content); err == nil {
+		err = draft.Sync()
+	}
+	if err == nil {
+		err = os.Link(draft.Name(), path) // which, unlike a rename, replaces nothing
+	}
+	// The directory is synced for another's file too, since the caller may go on with that.
+	return errors.Join(err, draft.Cleanup(), pebbledb.SyncDir(Directories, dir))
 }
 
 // Stream makes or replaces a file that only its owner can read. If write fails, any file of that name stays as it was.
