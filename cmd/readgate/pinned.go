@@ -64,23 +64,53 @@ func pinRevert(ctx context.Context, client *admin.Client, shard, given string) (
 
 // writeIf has send make a write if a shard exists, or else if it is absent. Each call of send must use a new key.
 func writeIf(ctx context.Context, client *admin.Client, shard string, exists bool, send func(condition string) error) error {
-	isUnmet := func(err error) bool { return hasCode(err, readgate.PreconditionFailed) || hasCode(err, api.NotFound) }
 	bare := ifAbsent
 	if exists {
 		bare = ""
 	}
-	var tried readgate.Position
-	var refusal error
-	for range maxPinnedTries {
-		last, err := currentChange(ctx, client, shard)
+	return writePinned(ctx, client, shard, bare, send, func(last operator.Change) error {
 		switch {
-		case err != nil:
-			return err
 		case exists && last.Deleted:
 			return errNoShard(shard)
 		case !exists && !last.Deleted:
 			return errExists(shard, last.Version)
-		case refusal != nil && last.Version == tried: // no write was the reason
+		}
+		return nil
+	})
+}
+
+// purgeIf has send purge a shard that has been written, on the condition that the command was given.
+func purgeIf(ctx context.Context, client *admin.Client, shard, given string, send func(condition string) error) error {
+	if given != "" && given != ifAbsent {
+		return send(given)
+	}
+	return writePinned(ctx, client, shard, given, send, func(last operator.Change) error {
+		switch {
+		case last.Version == 0:
+			return errNoShard(shard)
+		case given == ifAbsent && !last.Deleted:
+			return errExists(shard, last.Version)
+		}
+		return nil
+	})
+}
+
+// writePinned has send make a write at the shard's current version, unless object refuses that. The bare condition is its last resort.
+func writePinned(ctx context.Context, client *admin.Client, shard, bare string, send func(condition string) error, object func(operator.Change) error) error {
+	isUnmet := func(err error) bool { return hasCode(err, readgate.PreconditionFailed) || hasCode(err, api.NotFound) }
+	var tried readgate.Position
+	var refusal error
+	for range maxPinnedTries {
+		last, err := currentChange(ctx, client, shard)
+		if err == nil {
+			err = object(last)
+		}
+		switch {
+		case err != nil:
+			return err
+		case refusal != nil && last.Version == tried && tried != 0: // no write was the reason
+			return refusal
+		case refusal != nil && last.Version == tried:
 			return send(bare)
 		}
 		if tried, refusal = last.Version, send(stillAt(last.Version)); !isUnmet(refusal) {

@@ -72,6 +72,8 @@ func TestALateCopyOfARefusedCommandWritesNothing(t *testing.T) {
 	for shard, c := range map[string]struct{ before, command, meanwhile, refusal, after string }{
 		"absent":    {"", "rm", "", "There is no shard", "PUT"},
 		"going":     {"PUT", "rm", "DELETE", "There is no shard", "PUT"},
+		"unleaked":  {"", "rm --purge", "", "There is no shard", "PUT"},
+		"revived":   {"PUT DELETE", "rm --purge --if-version 0", "PUT", "precondition_failed", "DELETE"},
 		"present":   {"PUT", "put", "", "nothing was written", "DELETE"},
 		"new":       {"", "put", "PUT", "nothing was written", "DELETE"},
 		"reborn":    {"PUT DELETE", "put --if-version 0", "PUT", "precondition_failed", "DELETE"},
@@ -89,6 +91,28 @@ func TestALateCopyOfARefusedCommandWritesNothing(t *testing.T) {
 			t.Errorf("a refused %s of %s was applied:\n%s", c.command, shard, history)
 		}
 	}
+}
+
+// The first copy is held back, and so spends no key.
+func TestALateCopyOfAPurgeSparesWhatWasWrittenSince(t *testing.T) {
+	node := upAlone(t)
+	annSends(node, "notes", "PUT", "hunter2")
+	proxy := newRepeater(t, node, 1, func() { panic(http.ErrAbortHandler) })
+	typeIn(t, "", "error: .*no answer", "rm", "--purge", "notes", "--url", proxy.url)
+	typeIn(t, "", "^Purged notes", "rm", "--purge", "notes")
+	annSends(node, "notes", "PUT", "clean")
+	proxy.repeat()
+	typeIn(t, "", "^clean$", "get", "notes")
+}
+
+func TestALateCopyOfASessionsResetEndsNoLaterRead(t *testing.T) {
+	node := upAlone(t)
+	annSends(node, "plan", "PUT", "first")
+	proxy := newRepeater(t, node, 0, nil)
+	typeIn(t, "", "^Reset ann", "session", "reset", "ann", "--url", proxy.url)
+	ask(http.MethodGet, node+"/s/ann/v1/shards/budget", "")
+	proxy.repeat()
+	typeIn(t, "", "^Reset ann", "session", "reset", "ann") // which is refused if no read counts
 }
 
 func TestRmDeletesAShardThatIsWrittenAllTheTime(t *testing.T) {

@@ -93,7 +93,7 @@ func sessionResetCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
-		if err := client.Call(ctx, http.MethodDelete, named(operator.SessionPath, args[0]), nil, nil); err != nil {
+		if err := client.Once().Call(ctx, http.MethodDelete, named(operator.SessionPath, args[0]), nil, nil); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Reset %s: none of its earlier reads counts any more.\n", plain(args[0]))

@@ -82,7 +82,10 @@ func purgeShards(ctx context.Context, client *admin.Client, out io.Writer, shard
 	advice := ""
 	for _, shard := range shards {
 		var erased operator.Erased
-		if err := client.Once().Call(ctx, http.MethodDelete, named(operator.ErasePath, shard)+condition, nil, &erased); err != nil {
+		send := func(condition string) error {
+			return client.Once().Call(ctx, http.MethodDelete, named(operator.ErasePath, shard)+condition, nil, &erased)
+		}
+		if err := purgeIf(ctx, client, shard, condition, send); err != nil {
 			failed = errors.Join(failed, fmt.Errorf("%s: %w", plain(shard), err))
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wanted"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
@@ -65,8 +66,11 @@ var errEndedMeanwhile = &readgate.Refusal{
 }
 
 // askForChange sends the leader one request. Only the map tells whether the change is made. The error
-// is one that no repeat would mend: the right has ended, or the leader has found the change to be wrong.
+// is one that no repeat would mend: it is no longer wanted, its right has ended, or the leader has found it to be wrong.
 func askForChange[M any, P message[M]](ctx context.Context, p *Peer, kind rpc.Kind, change P) (err error) {
+	if err := wanted.Check(ctx); err != nil {
+		return err
+	}
 	request := changeRequest[M, P]{change: *change}
 	a, _ := ctx.Value(askingKey{}).(*asking)
 	if a == nil {

@@ -68,7 +68,7 @@ func (p *Peer) callNode(ctx context.Context, id cluster.NodeID, kind rpc.Kind, r
 		if address == "" {
 			return ErrNotHeard
 		}
-		return p.RPC.Call(ctx, time.Second, address, kind, request, answer)
+		return p.RPC.CallIfWanted(ctx, time.Second, address, kind, request, answer)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

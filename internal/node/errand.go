@@ -57,7 +57,7 @@ func (n *Node) OnRotation(handler func(step []byte) ([]byte, error)) {
 // Rotate gives a step to the node at an address, which may be this one's.
 func (n *Node) Rotate(ctx context.Context, address string, step []byte) ([]byte, error) {
 	var answer opaque
-	err := n.endpoint.Call(ctx, rotationTimeout, address, rpc.Rotation, (*opaque)(&step), &answer)
+	err := n.endpoint.CallIfWanted(ctx, rotationTimeout, address, rpc.Rotation, (*opaque)(&step), &answer)
 	return answer, err
 }
 

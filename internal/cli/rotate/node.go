@@ -64,6 +64,7 @@ func Mount(server *httpapi.Server, n *node.Node, keys *enroll.Keyring, logger *s
 		}
 		return passOn(n, r)
 	})
+	server.Admin.RestsOn(adminapi.Basis{WithoutBarrier: true, Changed: adminapi.Named}, "POST "+path) // a step names its certificate
 	if keys != nil {
 		n.OnRotation((&keeper{keys, server, logger}).answer)
 	}

@@ -29,9 +29,10 @@ const adminToken = "let-me-in"
 // A site is a cluster whose node 0 serves HTTP, and requires tokens.
 type site struct {
 	*nodetest.Cluster
-	t     *testing.T
-	url   string
-	admin *admin.Client
+	t      *testing.T
+	url    string
+	admin  *admin.Client
+	server *httpapi.Server
 }
 
 func newSite(t *testing.T, options nodetest.Options) *site {
@@ -49,6 +50,7 @@ func serve(t *testing.T, c *nodetest.Cluster) *site {
 		Tokens: edge.TokensRequired, AdminToken: adminToken, Timeout: time.Minute,
 	})
 	operator.Mount(server.Admin, n)
+	s.server = server
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -47,6 +47,7 @@ type Directory struct {
 
 	mu      sync.Mutex
 	learned time.Time // when position last rose
+	ordered time.Time // when a map last brought a change that bears on an operator's orders
 	leader  Leader
 	heard   time.Time     // from the leader
 	changed chan struct{} // closed and replaced when the map or the leader changes
@@ -138,9 +139,24 @@ func (d *Directory) Learn(stamp Stamp, m *Map) {
 	}
 	d.logTime.Store(max(d.logTime.Load(), int64(stamp.Time)))
 	if old := d.Map(); m != nil && m.Formed && (old == nil || m.Epoch > old.Epoch) {
+		if old == nil || old.Settings != m.Settings || !slices.EqualFunc(old.Nodes, m.Nodes, standAlike) {
+			d.ordered = d.now()
+		}
 		d.current.Store(m)
 		d.announce()
 	}
+}
+
+func standAlike(a, b Node) bool {
+	return a.ID == b.ID && a.Drains == b.Drains && a.Leaving == b.Leaving && a.VersionsGivenUp == b.VersionsGivenUp && a.Version == b.Version
+}
+
+// OrderedSince reports whether the node has learned since some time of a change of the settings, of which
+// nodes there are, of their builds, or of what an operator has asked of them.
+func (d *Directory) OrderedSince(t time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.ordered.After(t)
 }
 
 // Follow records a leader's own word that it leads.

@@ -3,10 +3,12 @@ package rpc
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"readgate/internal/base/wanted"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/net/wire"
 )
@@ -142,6 +144,32 @@ func TestNoCallOutlastsItsEndpoint(t *testing.T) {
 		for range 2 { // one that is under way, and one that begins afterwards
 			if _, err := double(a, "b", 500); !errors.Is(err, ErrUnreachable) || time.Since(began) > time.Millisecond {
 				t.Errorf("got %v after %v", err, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestACallThatIsGivenUpDoesNotWaitAtAPausedNode(t *testing.T) {
+	withPair(t, func(t *testing.T, net *memnet.Net, a, _ *Endpoint) {
+		var handled atomic.Int32
+		c := New("c", net.Attach("c"))
+		OnCall(c, Ping, func(context.Context, *None) (*None, error) { return &None{}, nil })
+		OnCall(c, Vouch, func(context.Context, *None) (*None, error) { handled.Add(1); return &None{}, nil })
+		c.Start()
+		defer c.Close()
+		stopped := time.Now().Add(time.Minute)
+		ctx := wanted.While(t.Context(), func() error {
+			if time.Now().After(stopped) {
+				return errNegative
+			}
+			return nil
+		})
+		for i, pause := range []time.Duration{0, 2 * time.Second, time.Minute} {
+			net.Pause("c")
+			time.AfterFunc(pause, func() { net.Resume("c") })
+			err := a.CallIfWanted(ctx, []time.Duration{time.Second, time.Second, time.Hour}[i], "c", Vouch, &None{}, &None{})
+			if time.Sleep(3 * time.Second); (err == nil) != (pause == 0) || handled.Load() != 1 {
+				t.Fatalf("after a pause of %v, %d calls have been handled: %v", pause, handled.Load(), err)
 			}
 		}
 	})

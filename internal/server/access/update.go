@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/base/wanted"
 	"readgate/internal/gateway"
 )
 
@@ -17,12 +18,13 @@ import (
 // version that was changed. So no rule that is meant for agents applies to it.
 //
 // Two such writes cannot both succeed. A node therefore has one under way at a time, with all the
-// changes that have gathered meanwhile.
+// changes that have gathered meanwhile. But one that its client can call off has a write to itself, so that no other ends with it.
 
 // Issue makes a token for a valid grant. The secret cannot be had again.
 func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
 	e, secret := newEntry(grant)
-	if err := s.update(ctx, func(d *draft) error {
+	// If its client has gone, nobody has the secret.
+	if err := s.update(wanted.While(ctx, nil), func(d *draft) error {
 		e.Epoch = d.Epochs.of(e.Holder)
 		return d.issue(e, newSigner(secret))
 	}); err != nil {
@@ -49,6 +51,12 @@ func (s *Store) Resume(ctx context.Context, ids []string) error {
 // ResumeAll puts every suspended token in force again.
 func (s *Store) ResumeAll(ctx context.Context) error { return s.update(ctx, (*draft).resumeAll) }
 
+// ChangedAfter reports whether the table has been written after a position.
+func ChangedAfter(ctx context.Context, s *Store, at readgate.Position) (bool, error) {
+	doc, _, err := s.latestTable(ctx)
+	return doc.Version > at, err
+}
+
 // A change is what one request wants done to the table.
 type change struct {
 	ctx   context.Context
@@ -59,6 +67,19 @@ type change struct {
 
 func (c *change) abandoned() bool { return c.ctx.Err() != nil }
 func (c *change) hasLost() bool   { return c.lost }
+func (c *change) goesAlone() bool { return wanted.MayEnd(c.ctx) }
+
+// nextWrite splits some changes into those of the next write, which include the first, and the rest.
+func nextWrite(all []*change) (now, later []*change) {
+	for i, c := range all {
+		if i == 0 || !all[0].goesAlone() && !c.goesAlone() {
+			now = append(now, c)
+		} else {
+			later = append(later, c)
+		}
+	}
+	return now, later
+}
 
 // The pause after a write is yieldWrites times as long as that took, up to maxYield.
 const (
@@ -114,18 +135,19 @@ var errOutdated = errors.New("the copy of the table may be out of date")
 func (s *Store) writeChanges() {
 	var left []*change
 	for all := s.changes.take(nil); len(all) > 0; all = s.changes.take(left) {
-		ctx := all[len(all)-1].ctx // the last to come has the latest deadline
+		now, later := nextWrite(all)
+		ctx := now[len(now)-1].ctx // the last to come has the latest deadline
 		if pause := time.Until(s.changes.yieldUntil); pause > 0 {
 			wait.For(ctx, pause)
 			left = all
 			continue
 		}
 		began := time.Now()
-		refusals, err := s.write(ctx, all, slices.ContainsFunc(all, (*change).hasLost))
-		if left = nil; err == nil {
+		refusals, err := s.write(ctx, now, slices.ContainsFunc(now, (*change).hasLost))
+		if left = later; err == nil {
 			s.changes.yieldUntil = time.Now().Add(min(yieldWrites*time.Since(began), maxYield))
 		}
-		for _, c := range all {
+		for _, c := range now {
 			if c.lost = errors.Is(err, errOutdated) && refusals[c] == nil; c.lost {
 				left = append(left, c)
 			} else {
@@ -173,6 +195,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
 		Session: readgate.TokensSession, Scope: readgate.ScopeCommit, Forced: true, Revokes: d.ended, Right: by, Writes: writes,
+		HungUp: wanted.Ended(ctx),
 	})
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed {
 		return nil, errOutdated

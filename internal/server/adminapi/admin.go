@@ -30,9 +30,12 @@ type TokenList struct {
 	Tokens []access.Token `json:"tokens"`
 }
 
+// RemovalPattern is the route that removes a node.
+const RemovalPattern = "DELETE /v1/cluster/nodes/{id}"
+
 func (s *Router) mountAdmin() {
 	s.MountJSON("GET /v1/cluster", func(*http.Request) (any, error) { return s.cfg.Status(), nil })
-	s.MountJSON("DELETE /v1/cluster/nodes/{id}", s.removeNode)
+	s.MountJSON(RemovalPattern, s.removeNode)
 	s.MountJSON("GET /v1/admin/tokens", s.listTokens)
 	s.MountJSON("POST /v1/admin/tokens", s.issueToken)
 	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", max(s.server.Config().Timeout, timing.RequestTimeout), s.revokeToken)
@@ -41,6 +44,10 @@ func (s *Router) mountAdmin() {
 	s.MountJSON("GET /v1/admin/epochs", s.listEpochs)
 	s.MountJSON("POST /v1/admin/epochs", s.beginEpoch)
 	s.MountJSONWithin("DELETE /v1/admin/epochs/{number}", max(s.server.Config().Timeout, timing.RequestTimeout), s.retireEpoch)
+	s.RestsOn(Basis{alwaysWanted: true}, "DELETE /v1/admin/tokens/{id}")
+	s.RestsOn(Basis{Changed: Named, WithoutBarrier: true}, "POST /v1/admin/tokens") // see issueToken
+	s.RestsOn(Basis{Changed: Named}, "POST /v1/admin/tokens/retire")
+	s.RestsOn(Basis{Changed: s.tokensChanged}, "POST /v1/admin/tokens/resume", "POST /v1/admin/epochs", "DELETE /v1/admin/epochs/{number}")
 	// Not /cmdline: the admin token may have been given as a flag.
 	s.mux.HandleFunc("/debug/pprof/", pprof.Index)
 	s.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -56,11 +63,15 @@ func (s *Router) MountJSON(pattern string, f func(*http.Request) (any, error)) {
 
 // MountJSONWithin is MountJSON with a deadline of its own. A server that stops waits for it no longer than for an agent's request.
 func (s *Router) MountJSONWithin(pattern string, timeout time.Duration, f func(*http.Request) (any, error)) {
-	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
 		defer cancel()
 		defer context.AfterFunc(s.server.Running(), func() { time.AfterFunc(s.server.Config().Drain+s.server.Config().Timeout, cancel) })()
-		value, err := f(r.WithContext(ctx))
+		var value any
+		r, err := s.admit(r.WithContext(ctx))
+		if err == nil {
+			value, err = f(r)
+		}
 		switch {
 		case err != nil:
 			WriteProblem(w, err)
@@ -89,9 +100,7 @@ func (s *Router) removeNode(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", r.PathValue("id"))
 	}
-	ctx, cancel := WhileWanted(r)
-	defer cancel()
-	err = s.cfg.Remove(ctx, cluster.NodeID(id))
+	err = s.cfg.Remove(r.Context(), cluster.NodeID(id))
 	switch {
 	case errors.Is(err, consensus.ErrNoSuchNode):
 		return nil, api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)
@@ -109,6 +118,10 @@ func (s *Router) ShareTokens(peers access.Peers, version func() cluster.Version)
 
 // ReplaceAdminToken puts another token in the place of Config.AdminToken.
 func (s *Router) ReplaceAdminToken(secret string) { s.tokens.ReplaceFirst(secret) }
+
+func (s *Router) tokensChanged(r *http.Request, since Date) (bool, error) {
+	return access.ChangedAfter(r.Context(), s.tokens, since.Position)
+}
 
 func (s *Router) listTokens(r *http.Request) (any, error) {
 	tokens, err := s.tokens.List(r.Context())
@@ -145,7 +158,10 @@ func (s *Router) issueToken(r *http.Request) (any, error) {
 	var token access.Token
 	var secret string
 	if asked.Trust != nil {
-		token, err = s.tokens.Trust(r.Context(), grant, *asked.Trust)
+		// Nobody has the secret of a token that is issued late. But a late trust would undo the revocation of its twin.
+		if err = CheckDate(r, s.tokensChanged); err == nil {
+			token, err = s.tokens.Trust(r.Context(), grant, *asked.Trust)
+		}
 	} else {
 		token, secret, err = s.tokens.Issue(r.Context(), grant)
 	}

@@ -37,8 +37,10 @@ type Router struct {
 	tokens *access.Store
 	mux    *http.ServeMux
 
-	forLaunchers []string    // patterns of mux
-	forPeople    []string    // the same
+	patterns     []string // of mux
+	forLaunchers []string // some of those
+	forPeople    []string // the same
+	bases        map[string]Basis
 	caughtUp     atomic.Bool // since the node started
 
 	// MostAreTroubled, if it is set before Serve, is that of the node's monitor.
@@ -59,7 +61,7 @@ type Config struct {
 
 // New returns the router of a server.
 func New(server *edge.Server, cfg Config) *Router {
-	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux(), routeChanges: rate.Sometimes{Interval: time.Second}}
+	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux(), bases: map[string]Basis{}, routeChanges: rate.Sometimes{Interval: time.Second}}
 	s.mountAdmin()
 	return s
 }
@@ -75,12 +77,27 @@ func (s *Router) CheckNames(ctx context.Context, names ...string) error {
 // request's body has arrived whole and is at most MaxCommitBytes. The answer
 // may be streamed and flushed. The context has no deadline; it ends when a
 // write fails or the server shuts down. The answer to a GET is sent only while its token lasts.
-func (s *Router) Mount(pattern string, h http.Handler) { s.mux.Handle(pattern, h) }
+func (s *Router) Mount(pattern string, h http.Handler) {
+	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if r, err := s.admit(r); err != nil {
+			WriteProblem(w, err)
+		} else {
+			h.ServeHTTP(w, r)
+		}
+	})
+}
+
+// handle adds a route, whose handler must begin with admit.
+func (s *Router) handle(pattern string, h http.HandlerFunc) {
+	s.patterns = append(s.patterns, pattern)
+	s.mux.Handle(pattern, h)
+}
 
 // ServeMounted is the handler of all that has been mounted.
 func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
 	ctx := access.WithGrant(x.Server().Running(), x.Caller.Grant)
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.Req.Conn().HungUp))
+	came := &arrival{caller: &x.Caller, hungUp: x.Req.Conn().HungUp}
+	ctx, cancel := context.WithCancel(withArrival(ctx, came))
 	defer cancel()
 	r, p := standardRequest(ctx, x)
 	if p != nil {
@@ -101,9 +118,14 @@ func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
 	}
 	x.Req.Conn().SetUnhurried(mayOperate(x)) // a restore sends several batches at once, over any link
 	defer x.Req.Conn().SetUnhurried(false)
+	if mayChange(r) {
+		x.Arrive()
+	}
+	began := time.Now()
 	if p := attachBody(x, r); p != nil {
 		return p
 	}
+	came.upload = time.Since(began)
 	serveAudited(x, s.mux, r, cancel)
 	return nil
 }
@@ -142,7 +164,7 @@ func standardRequest(ctx context.Context, x *edge.Exchange) (*http.Request, *api
 
 func attachBody(x *edge.Exchange, r *http.Request) *api.Problem {
 	request := meaning.Request{Header: x.Req.Header}
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if mayChange(r) {
 		if p := request.CheckHead(); p != nil {
 			return p
 		}

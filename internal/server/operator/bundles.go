@@ -7,7 +7,6 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/server/access"
-	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 )
 
@@ -15,8 +14,7 @@ import (
 const LostBundlesPath = "/v1/admin/lost-bundles"
 
 func (o *routes) giveUpBundles(r *http.Request) (any, error) {
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
+	ctx := r.Context()
 	// The table of tokens may be in what is lost. So the first admin token is taken on the node's word, as for a vouch.
 	if access.GrantOf(ctx).IsFirst() {
 		ctx = consensus.WithRight(ctx, new(access.Grant))

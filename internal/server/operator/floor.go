@@ -13,7 +13,6 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
-	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
 	"readgate/internal/storage/archive"
@@ -94,8 +93,7 @@ func (o *routes) begin(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
+	ctx := r.Context()
 	floor, err := o.floorOfRun(ctx, backups.RunShard(markOf(cmp.Or(r.URL.Query().Get("run"), r.URL.RawQuery))), FloorAt(now, b.Header))
 	if err == nil {
 		err = o.node.Advance(ctx, consensus.Begin(floor))

@@ -10,7 +10,6 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
-	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 )
 
@@ -57,9 +56,7 @@ func aboutNode(r *http.Request, command func(context.Context, cluster.NodeID) er
 	if err != nil {
 		return api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", text)
 	}
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
-	switch err = command(ctx, cluster.NodeID(id)); {
+	switch err = command(r.Context(), cluster.NodeID(id)); {
 	case errors.Is(err, consensus.ErrNoSuchNode):
 		return api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)
 	case errors.Is(err, consensus.ErrNoMember), errors.Is(err, consensus.ErrNotPreferred):

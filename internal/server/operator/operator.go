@@ -57,6 +57,7 @@ type routes struct {
 func Mount(server *adminapi.Router, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
 	server.ShareTokens(n, n.Gateway().Directory.Version)
+	nameBases(o)
 	o.mountBackups()
 	syncRoutes{o}.mount()
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)

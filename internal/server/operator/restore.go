@@ -14,7 +14,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
-	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/backups"
 	"readgate/internal/storage/archive"
@@ -156,8 +155,7 @@ func (o *routes) open(r *http.Request) (any, error) {
 	case shards != b.Shards || bytes != b.Bytes:
 		return nil, api.Problemf(readgate.PreconditionFailed, "The cluster has %d shards of %d bytes, and the backup %d of %d: run the restore again.", shards, bytes, b.Shards, b.Bytes)
 	}
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
+	ctx := r.Context()
 	if r.URL.Query().Get("settings") == "true" && len(b.Settings) > 0 {
 		if _, err := o.node.ChooseAtFloor(ctx, b.Settings, floor); err != nil {
 			return nil, err
@@ -174,11 +172,8 @@ func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 	if err := o.checkOpen(r.Context()); err != nil {
 		return nil, err
 	}
-	// What the leader has been sent cannot be called back, so first see that it can be reached.
-	if _, err := o.Settings(r.Context()); err != nil {
+	if _, err := o.Settings(r.Context()); err != nil { // a map from before the quarantine would show nothing to lift
 		return nil, err
 	}
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
-	return nil, o.node.Advance(ctx, consensus.LiftQuarantine())
+	return nil, o.node.Advance(r.Context(), consensus.LiftQuarantine())
 }

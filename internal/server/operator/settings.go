@@ -42,9 +42,7 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 		return nil, api.Problemf(readgate.PreconditionFailed, "No setting was changed, because %v.", err)
 	}
 	adminapi.Note(r, "settings", choices.Flags())
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
-	after, err := o.node.Choose(ctx, choices)
+	after, err := o.node.Choose(r.Context(), choices)
 	return Changed{before.Stored(), after.Stored()}, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wanted"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/adminapi"
@@ -115,7 +116,7 @@ func codeOf(err error) readgate.Code {
 // overwrite commits writes whatever their shards hold.
 func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
-		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: adminapi.HungUp(ctx), Right: access.GrantOf(ctx),
+		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: wanted.Ended(ctx), Right: access.GrantOf(ctx),
 		Scope: readgate.ScopeCommit, Forced: true, Writes: writes, RestoreFloor: by.floor,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {
@@ -177,6 +178,9 @@ func (o *routes) history(r *http.Request) (any, error) {
 	changes, err := o.changesAfter(r.Context(), name, 0, limit)
 	if err == nil && changes == nil {
 		err = errNoShard(name)
+	}
+	if err == nil && limit == 1 { // a command that has hung here must not go on to change what its operator has never seen
+		err = adminapi.CheckDate(r, bases{o}.shardChanged)
 	}
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/server/adminapi"
 )
 
 // FinalizePath is the route that ends an upgrade: POST.
@@ -16,8 +15,6 @@ type Finalized struct {
 }
 
 func (o *routes) finalize(r *http.Request) (any, error) {
-	ctx, cancel := adminapi.WhileWanted(r)
-	defer cancel()
-	version, err := o.node.Finalize(ctx)
+	version, err := o.node.Finalize(r.Context())
 	return Finalized{version}, err
 }
