@@ -41,7 +41,9 @@ type Write struct {
 	Text bool
 	// Literal is set if the write's author has said that Content is meant exactly as it is.
 	Literal bool
-	Doubts  Doubts
+	// Exact is set if its client takes any other stored text than Content for a failure. It is then never merged, nor cleared of marks.
+	Exact  bool
+	Doubts Doubts
 	// Condition, if set, must hold for the shard as it stands.
 	Condition *Condition
 	// RestsOn, if set, is the version that the write's author says it has read, or 0 if it found none.

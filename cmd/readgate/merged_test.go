@@ -68,3 +68,14 @@ func TestAMergeBeforeACommitDoesNotOutdateIt(t *testing.T) {
 	act(t, "ann", http.MethodPut, "board", annsBoard)
 	typeIn(t, "", `board +\d+ +CHANGED, last by ann`, "why", "--commit", plan)
 }
+
+func TestWhySaysWhichCommitsADeclaredReadWouldStop(t *testing.T) {
+	url := upAlone(t, "--merge", "board=list")
+	typeIn(t, "- [ ] hall\n- [ ] band\n- [ ] cake\n", "", "put", "board")
+	expectAnswer(t, http.MethodGet, boardOf(url, "bob"), "", http.StatusOK)
+	act(t, "ann", http.MethodPut, "board", annsBoard)
+	typeIn(t, "", `(?s)STALE but for a merge.* ann.*rejected unless it has a PUT that can be merged`, "why", "bob")
+	expectAnswer(t, http.MethodPut, boardOf(url, "bob"), bobsBoard, http.StatusOK)
+	typeIn(t, "", `(?s)changed, and still current.*stop no commit`, "why", "bob")
+	act(t, "bob", http.MethodPut, "plan", "Hire the band.")
+}

@@ -77,10 +77,7 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tREAD\tSTATE")
 	for _, r := range slices.Concat(fresh, stale) {
-		state := "current"
-		if !isFresh(r) {
-			state = "STALE"
-		}
+		state := stateOf(r)
 		if r.Carried {
 			state += ", carried over"
 		}
@@ -93,7 +90,7 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 		fmt.Fprintf(table, "\nYour token may not see its other %s (%d stale).\n", count(s.Hidden, "read"), s.HiddenStale)
 	}
 	if len(stale)+s.HiddenStale == 0 {
-		fmt.Fprintf(table, "\nNothing that %s has read has changed, so its reads would not stop a commit.\n", name)
+		fmt.Fprintf(table, "\n%s\n", verdictWithoutStale(name, fresh))
 		return table.Flush()
 	}
 	fmt.Fprintf(table, "\n%s has %s, so every commit is rejected until it has fetched again what is stale.\n", name, count(len(stale)+s.HiddenStale, "stale read"))
@@ -104,6 +101,36 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 		fmt.Fprintln(table, "A read that is carried over is from before its last accepted commit. If the agent\nforgets between tasks, give each task a session name, or use --read-scope commit.")
 	}
 	return table.Flush()
+}
+
+func stateOf(r operator.Read) string {
+	switch {
+	case r.Current != r.Read:
+		return "STALE"
+	case r.OnlyMerge:
+		return "STALE but for a merge"
+	case r.Moved != 0:
+		return "changed, and still current as declared"
+	}
+	return "current"
+}
+
+// verdictWithoutStale is for reads of which none stops every commit.
+func verdictWithoutStale(name string, reads []operator.Read) string {
+	var lists []string
+	for _, r := range reads {
+		if r.OnlyMerge {
+			lists = append(lists, plain(r.Name))
+		}
+	}
+	switch {
+	case lists != nil:
+		return fmt.Sprintf("All of %s counts for %s, and has changed since it was read. So a commit is rejected unless it has a PUT that can be merged into that.",
+			strings.Join(slices.Compact(lists), " and "), name)
+	case slices.ContainsFunc(reads, func(r operator.Read) bool { return r.Moved != 0 }):
+		return fmt.Sprintf("What %s has read has changed only as its declarations allow, so its reads stop no commit that leaves those shards alone.", name)
+	}
+	return fmt.Sprintf("Nothing that %s has read has changed, so its reads would not stop a commit.", name)
 }
 
 func subjectOf(r operator.Read) string {

@@ -67,6 +67,7 @@ type Gateway struct {
 	forecast      content.Forecast
 	sessions      *sessioncache.Cache
 	pursuedWrites atomic.Int64 // see refused.go
+	pursuedBytes  atomic.Int64
 	holding       *holding
 	held          atomic.Bool // see HoldCommits
 	watchers      *watchers.Table

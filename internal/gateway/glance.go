@@ -48,7 +48,7 @@ func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]Listed, 
 	}
 	all := make([]*glance, len(request.Shards))
 	for i, shard := range request.Shards {
-		all[i] = &glance{Reading: Reading{shard: readgate.ShardID(shard), named: request.Named}}
+		all[i] = &glance{Reading: Reading{shard: readgate.ShardID(shard), named: request.Named, bare: true}}
 		g.begin(&all[i].Reading, request.Session, readgate.Subject{Name: shard}, false)
 		//sim:plant listed-object-unread insert all[i].read.RequestID = 0
 		all[i].arrived, all[i].alone = orNow(request.Arrived), true

@@ -27,7 +27,7 @@ func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgat
 // newestHeld returns the newest version of a shard, up to a limit, that a session has fetched or written.
 // It returns 0 unless that version is known to have been sent. Like a commit, it waits a little for word of a recent fetch.
 func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, atMost readgate.Position, call event.CallID) (readgate.Position, error) {
-	if m := g.Directory.Map(); m != nil && m.Settings.Rules.Merges.Deal(shard) { // its copy may have marks
+	if m := g.Directory.Map(); m != nil && m.Settings.Rules.Merges.MayBeMarked(shard) { // its copy may have marks
 		return 0, nil
 	}
 	// The roll call comes before the view, since no node tells of what has reached the log. So it begins with a guess: the session
@@ -101,7 +101,9 @@ func isUnlogged(n *arrival.Doubt, found *rollcall.Findings, view *session.View) 
 func newestFetches(reads []session.Counted, shard string, atMost readgate.Position) (version readgate.Position, fetches []session.Counted) {
 	for _, r := range reads {
 		switch {
-		case !r.Fetched || r.IsMerged() || r.Subject != readgate.Subject{Name: shard} || r.Version > atMost:
+		case !r.Fetched || r.Subject != readgate.Subject{Name: shard} || r.Version > atMost:
+		case r.IsMerged() || r.SharesName(): // the copy that its client has under that version may be another text
+			return 0, nil
 		case r.Version > version:
 			version, fetches = r.Version, append(fetches[:0], r)
 		case r.Version == version:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"strings"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
 	maxPursuedWrites = 1 << 10
+	// maxPursuedBytes bounds the texts that they keep for declared shards.
+	maxPursuedBytes = 16 << 20
 	// pursueFor is the longest outage that they wait for.
 	pursueFor = 10 * time.Minute
 )
@@ -29,8 +32,14 @@ func (g *Gateway) pursue(first *witness) {
 		return
 	}
 	request := CommitRequest{Session: strings.Clone(in.Session), Named: first.named, Scope: in.Scope, Echo: in.Echo, Arrived: g.firstByte(&first.span)}
+	var keptBytes int64
 	for _, w := range in.Writes {
-		kept := readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add, Whole: w.Whole, From: strings.Clone(w.From)}
+		// A PUT whose text is not kept is Exact, so that nothing is concluded from that text, and its shard is judged by its version.
+		kept := readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add, Whole: w.Whole, From: strings.Clone(w.From), Exact: true}
+		if size := int64(len(w.Content)); w.Kind == readgate.Put && !w.Exact && isDeclared(g, w.Shard) && g.pursuedBytes.Load()+size <= maxPursuedBytes {
+			g.pursuedBytes.Add(size)
+			kept.Content, kept.Exact, keptBytes = bytes.Clone(w.Content), false, keptBytes+size
+		}
 		if w.Kind == readgate.TakeLine { // its text says which read it repeats
 			kept.Edits = []readgate.Replacement{{Old: strings.Clone(w.Edits[0].Old)}}
 		}
@@ -43,6 +52,7 @@ func (g *Gateway) pursue(first *witness) {
 	again.witness.standIn(first)
 	go func() {
 		defer g.pursuedWrites.Add(-writes)
+		defer g.pursuedBytes.Add(-keptBytes)
 		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), pursueFor)
 		defer cancel()
 		again.witness.beforeWaiting()
@@ -51,4 +61,10 @@ func (g *Gateway) pursue(first *witness) {
 			_, _ = again.run(ctx) // a retry gets the stored rejection as a replay
 		}
 	}()
+}
+
+// isDeclared also serves a node that has no map yet.
+func isDeclared(g *Gateway, shard string) bool {
+	m := g.Directory.Map()
+	return m != nil && m.Settings.Rules.Merges.Declare(shard)
 }

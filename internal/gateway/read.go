@@ -39,6 +39,7 @@ type Reading struct {
 	senders  event.Senders // of that call
 	encoded  bool          // see ReadRequest
 	dealt    bool          // the same
+	bare     bool          // the same
 	proxied  bool          // the same
 	named    Named
 	sharer   Sharer
@@ -104,6 +105,7 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	r.arrived, r.named, r.sharer, r.trail = orNow(request.Arrived), request.Named, request.Sharer, request.Trail
 	r.call, r.senders = g.call(request.Call, request.Arrived), request.Senders
 	r.shard, r.encoded, r.dealt, r.proxied = readgate.ShardID(request.Shard), request.Encoded, request.Dealt, request.Proxied
+	r.bare = request.Bare
 	g.Partitions.Bodies.Expect(r.shard)
 	if err := r.enter(ctx, g, &request); err != nil {
 		return refusal(err)
@@ -368,6 +370,7 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 			read.Senders = r.senders
 		}
 		read.Declared = r.read.Subject.Whole() && r.g.rules().Merges.Declare(r.read.Subject.Name)
+		read.Bare = r.bare && read.Declared && r.g.Directory.Version() >= 10
 		if r.found != nil {
 			read.FoundAt, read.Version = r.found.AsOf, r.found.Version
 		}

@@ -23,6 +23,8 @@ type ReadRequest struct {
 	// Head marks a HEAD. It counts as a read, but replaces none and does not
 	// entitle the session to write the shard.
 	Head bool
+	// Bare is set with Head if the answer has none of the content, not even a range.
+	Bare bool
 	// Conditional is set if the content may be left out of the answer. It asks for Reading.Held.
 	Conditional bool
 	// Dealt is set if the reader of a list may be shown which entries are on offer to others. The content is then not the stored one.

@@ -8,6 +8,7 @@ import (
 	"readgate"
 	"readgate/internal/base/parallel"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/maker"
 	"readgate/internal/replica"
 )
 
@@ -15,11 +16,20 @@ import (
 type Standing struct {
 	// Reads has each version of a subject that counts, beside the subject's current
 	// version. A read is stale if the current version is the later of the two.
-	Reads  []readgate.ShownRead
+	Reads []readgate.ShownRead
+	// Spared has the declared shards that have moved, and with whose reads some commit could still pass. Reads has those as current.
+	Spared map[readgate.Subject]Spared
 	Pruned bool
 	Room   Room
 
 	since readgate.Position // it takes in every event up to here
+}
+
+// Spared is the present version of such a shard, and who made it. OnlyMerge is set if any commit but a merge into it would be rejected.
+type Spared struct {
+	Current   readgate.Shown
+	By        string
+	OnlyMerge bool
 }
 
 // Room compares a session's distinct reads with the limit past which it is pruned.
@@ -55,20 +65,27 @@ func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
 	}
 	state := g.stateOf(view)
 	moved, err := g.moved(ctx, name, state, view.At)
+	var leeways map[readgate.Subject]maker.Leeway
 	if err == nil && len(moved) > 0 {
 		var later *replica.View
 		if later, err = g.countingView(ctx, name); err == nil {
-			state, err = g.stateOf(later), g.makers.SpareDeclared(ctx, charge, g.rules(), &later.View, moved)
+			state = g.stateOf(later)
+			leeways, err = g.makers.Leeways(ctx, charge, g.rules(), name, &later.View, moved)
 		}
 	}
 	if err != nil {
 		return Standing{}, refusal(err)
 	}
 	standing := Standing{Reads: make([]readgate.ShownRead, len(state.Reads)), Pruned: state.Pruned, Room: g.roomOf(state.Reads), since: view.At}
+	standing.Spared = map[readgate.Subject]Spared{}
 	for i, r := range state.Reads {
 		standing.Reads[i] = readgate.ShownRead{Subject: r.Subject, Version: g.shown(r.Version), Current: g.shown(r.Version), Carried: r.Carried}
-		if head := moved[r.Subject]; head.Version > r.Version {
+		switch head, leeway := moved[r.Subject], leeways[r.Subject]; {
+		case head.Version <= r.Version:
+		case leeway == maker.NoCommit:
 			standing.Reads[i].Current, standing.Reads[i].By = g.shown(head.Version), head.By
+		default:
+			standing.Spared[r.Subject] = Spared{g.shown(head.Version), head.By, leeway == maker.OnlyMerge}
 		}
 	}
 	return standing, nil

@@ -25,7 +25,7 @@ const (
 // Merges are those rules.
 type Merges struct {
 	declarations
-	// former are those from before dealing was last changed. Agents may still hold texts with their marks.
+	// former are those from before dealing was last changed, with all earlier deals, newest first. Agents may still hold texts with their marks.
 	former declarations
 	// ShowChanges has every rejection show what has changed, and lets a receipt come as the first line of a body.
 	ShowChanges bool
@@ -46,8 +46,11 @@ func (m *Merges) Declare(shard string) bool {
 
 // Deal reports whether a shard's open entries may be dealt to its readers.
 func (m *Merges) Deal(shard string) bool {
-	return m.deals != "" && m.deals.of(shard) != "" && m.Declare(shard)
+	return m.deals != "" && m.deals.of(shard) != "" && m.Declare(shard) && HasEntries(m.kinds.of(shard))
 }
+
+// HasEntries reports whether a value of Merge is for a list or its sections.
+func HasEntries(kind string) bool { return kind == "list" || kind == "sections" }
 
 // Of returns the declaration of a shard that has one.
 func (m *declarations) Of(shard string) Declaration {
@@ -57,17 +60,37 @@ func (m *declarations) Of(shard string) Declaration {
 // EverDealt reports whether any agent may hold a text with the marks of offers.
 func (m *Merges) EverDealt() bool { return m.deals != "" || m.former.deals != "" }
 
-// FormerDeal returns the declaration under which a shard was dealt, if it no longer is so with the same marks.
-func (m *Merges) FormerDeal(shard string) (_ Declaration, was bool) {
-	d := m.former.Of(shard)
-	return d, d.Kind != "" && d.Deal != "" && (!m.Deal(shard) || m.deals.of(shard) != d.Deal)
+// MayBeMarked reports whether an agent's copy of a shard may have the marks of offers.
+func (m *Merges) MayBeMarked(shard string) bool {
+	return m.EverDealt() && (m.Deal(shard) || m.FormerDeals(shard) != nil)
 }
+
+// FormerDeals returns the values of Deal under which a shard may have been shown, other than one that is in force.
+func (m *Merges) FormerDeals(shard string) (deals []string) {
+	for line := range strings.SplitSeq(string(m.former.deals), "\n") {
+		if deal := assignments(line).of(shard); deal != "" && (deal != m.deals.of(shard) || !m.Deal(shard)) {
+			deals = append(deals, deal)
+		}
+	}
+	return deals
+}
+
+// maxFormerDealsBytes bounds the deals that are remembered. The oldest are forgotten first.
+const maxFormerDealsBytes = 2 * maxPrefixesBytes
 
 // follow notes the rules that these take the place of.
 func (m *Merges) follow(before *Merges) {
-	if before.deals != "" && before.Any() && (m.deals != before.deals || m.kinds != before.kinds) {
-		m.former = before.declarations
+	if before.deals == "" || !before.Any() || m.deals == before.deals && m.kinds == before.kinds {
+		return
 	}
+	lines, size := strings.Split(string(before.deals), "\n"), len(before.deals)
+	for line := range strings.SplitSeq(string(before.former.deals), "\n") {
+		if line != "" && !slices.Contains(lines, line) && size+len(line) < maxFormerDealsBytes {
+			lines, size = append(lines, line), size+1+len(line)
+		}
+	}
+	m.former = before.declarations
+	m.former.deals = assignments(strings.Join(lines, "\n"))
 }
 
 // Fields implements wire.Message.

@@ -143,6 +143,8 @@ type Read struct {
 	Held Held
 	// Declared is set for the whole of a declared shard, whose read has a Holding.
 	Declared bool
+	// Bare may be set with it, and is as in the Holding.
+	Bare bool
 }
 
 // Held names a version of a shard that a session has fetched, and whose text an answer may therefore leave out. Zero names none.
@@ -201,6 +203,9 @@ func (r *Read) Fields(c *wire.Codec) {
 	}
 	if declared := c.Added(20, r.Declared); c.Reading() {
 		r.Declared = declared
+	}
+	if bare := c.Added(21, r.Bare); c.Reading() {
+		r.Bare = bare
 	}
 }
 

@@ -30,6 +30,8 @@ type Holding struct {
 	Merged bool
 	// Void is set if the read may stand for other texts too, if its own was too large to keep, or if a rejection has named it.
 	Void bool
+	// Bare is set if the read has shown the version and none of its text, so that no PUT was made from it. It needs version 10.
+	Bare bool
 	// Earlier are the texts that the session had before it was shown this one, newest first, back to its last write.
 	Earlier []Text
 	// Wrote is the position of that write, or 0. Own is what package merge keeps of all that the session has written.
@@ -41,10 +43,38 @@ type Holding struct {
 func (h *Holding) Fields(c *wire.Codec) {
 	h.Text.Fields(c)
 	c.Bool(&h.Merged)
-	c.Bool(&h.Void)
+	h.marksField(c)
 	wire.Slice(c, &h.Earlier)
 	wire.Int(c, &h.Wrote)
 	c.String(&h.Own)
+}
+
+// SentText returns the one among Earlier that the session has sent in a merge, or nil. Its Edits are empty if they were too large to keep.
+func (h *Holding) SentText() *Text {
+	if n := len(h.Earlier) - 1; n >= 0 && h.Earlier[n].Version < h.Wrote { // an unmerged write is a version of its own
+		return &h.Earlier[n]
+	}
+	return nil
+}
+
+// WasFetchedAgain reports whether a PUT from the read's very version has been rejected, and the session has since fetched that. It needs version 10.
+func (h *Holding) WasFetchedAgain() bool {
+	return len(h.Earlier) > 0 && h.Earlier[0].Refused != 0 && h.Earlier[0].Version == h.Version && h.Earlier[0].Edits == ""
+}
+
+// marksField codes Void and Bare in the byte that version 9 has for the first.
+func (h *Holding) marksField(c *wire.Codec) {
+	const void, bare = 1, 2
+	var marks uint8
+	if h.Void {
+		marks |= void
+	}
+	if h.Bare {
+		marks |= bare
+	}
+	if wire.Int(c, &marks); c.Reading() {
+		h.Void, h.Bare = marks&void != 0, marks&bare != 0
+	}
 }
 
 // A Declared is what a decision says of a declared shard that its commit writes.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 )
@@ -16,15 +17,21 @@ type Comparison struct {
 	// Holds is set if they are current all the same. The commit's write of the shard, if it has one, is then a merge.
 	Holds bool
 	// NotMerged may say why that write cannot be merged. Refused is then as in an event.Text.
+	// For a shard that has not moved, it says why the write may not have been made from the session's last text.
 	NotMerged string
 	Refused   uint64
+}
+
+// GoesByVersion reports whether a subject's reads are stale whenever it has moved, whatever its texts say and whatever a commit writes.
+func (s *Subject) GoesByVersion(rules *cluster.Rules) bool {
+	isUnknown := func(r session.Counted) bool { return r.Holding == nil || r.Holding.Void }
+	return slices.ContainsFunc(s.Reads, isUnknown) || s.Parts != nil || !rules.Merges.Declare(s.Name)
 }
 
 // isComparable reports whether a subject's reads may hold though it has moved.
 func (t *trial) isComparable(subject int) bool {
 	s := &t.Subjects[subject]
-	isUnknown := func(r session.Counted) bool { return r.Holding == nil || r.Holding.Void }
-	if !s.Moved() || slices.ContainsFunc(s.Reads, isUnknown) || s.Parts != nil || t.policy == Force || !t.Rules.Merges.Declare(s.Name) {
+	if !s.Moved() || t.policy == Force || s.GoesByVersion(t.Rules) {
 		return false
 	} else if slices.ContainsFunc(t.in.Writes, func(w readgate.Write) bool { return w.From == s.Name }) { // the session would be taken to know the copy's text
 		return false
@@ -40,7 +47,7 @@ func (t *trial) mayMerge(w *readgate.Write, s *Subject) bool {
 	base := s.MergeBase()
 	//sim:plant parallel-merges-repeat false
 	overtaken := slices.ContainsFunc(s.Reads, func(r session.Counted) bool { return r.Until != 0 || r.Holding.Wrote > t.JudgedFrom() })
-	if w.Kind != readgate.Put || w.From != "" || w.Trash != readgate.NoTrash || base == nil || overtaken {
+	if w.Kind != readgate.Put || w.Exact || w.From != "" || w.Trash != readgate.NoTrash || base == nil || overtaken {
 		return false
 	}
 	name := base.Version
@@ -49,6 +56,21 @@ func (t *trial) mayMerge(w *readgate.Write, s *Subject) bool {
 	}
 	return w.RestsOn == nil || *w.RestsOn == name || readgate.Shown(*w.RestsOn) == t.Shown(name)
 }
+
+// replacesDeclared reports whether a commit has a whole PUT of a declared shard that has not moved. That is stored as it is, so it
+// must not look as if it were made from some other text. An agent that means it gets through once it has fetched that version again.
+func replacesDeclared(t *trial, subject int) bool {
+	s := &t.Subjects[subject]
+	if !s.Replaced || s.Moved() || t.policy == Force || t.Version < 10 || !t.Rules.Merges.Declare(s.Name) {
+		return false
+	}
+	w, base := &t.in.Writes[t.WriteOf(subject)], s.MergeBase()
+	hasText := w.Kind == readgate.Put && w.From == "" && (t.policy != RejectOnly || !w.Exact) // see Gateway.pursue
+	return hasText && base != nil && base.Holding != nil && !base.IsMerged() && !base.Holding.WasFetchedAgain()
+}
+
+// isMisplaced reports whether such a PUT does look so.
+func (s *Subject) isMisplaced() bool { return s.NotMerged != "" && !s.Moved() }
 
 // MergeBase returns the read of the latest text that the session has been sent or has written, or nil.
 func (s *Subject) MergeBase() (base *session.Counted) {
@@ -76,7 +98,7 @@ func (s *Subject) LastWrite() (last *event.Holding) {
 }
 
 func (t *trial) needsComparisons() bool {
-	return t.Rules.Merges.Any() && t.needsOf(NeedComparisons, len(t.Subjects), t.isComparable)
+	return t.Rules.Merges.Any() && t.needsOf(NeedComparisons, len(t.Subjects), func(i int) bool { return t.isComparable(i) || replacesDeclared(t, i) })
 }
 
 // needsHoldings asks what the session is to keep of each declared shard whose new text it knows, or has merged into.
@@ -103,7 +125,7 @@ func (t *trial) noteMerges() {
 			if left := t.Targets[i].Left; left != nil && t.Met&NeedHoldings != 0 {
 				d.Declared = append(d.Declared, *left)
 			}
-		case o.Verdict == readgate.StaleRead && s.NotMerged != "":
+		case o.Verdict == readgate.StaleRead && s.NotMerged != "" && s.Moved(), o.Verdict == readgate.UnreadTarget && s.isMisplaced():
 			o.NotMerged, d.Declared = s.NotMerged, append(d.Declared, event.Declared{Shard: shard, Holding: event.Holding{Text: event.Text{Refused: s.Refused}}})
 		}
 	}

@@ -83,7 +83,7 @@ func (t *trial) permit(write int) (_ Permit, ok bool) {
 		return Permit{}, true
 	case s.Holds: // only the fetch that a merge is made from permits it
 		return Permit{}, t.claimFetch([]session.Counted{*s.MergeBase()})
-	case s.isUnseen():
+	case s.isUnseen(), s.isMisplaced():
 		return Permit{}, false
 	case t.policy == Force || s.CreatedInParallel() && !t.InDoubt() || t.claimFetch(s.Reads):
 		return Permit{}, true

@@ -57,12 +57,19 @@ func (s *State) beginHolding(r *record, declared bool) {
 		}
 	}
 	if last != nil {
-		if next.Earlier = last.Earlier; last.Merged || last.Version != r.version {
+		if next.Earlier = last.Earlier; last.Merged || last.Version != r.version || last.Refused != 0 && s.version >= 10 {
 			next.Earlier = append([]event.Text{last.Text}, last.Earlier[:min(len(last.Earlier), maxEarlier-1)]...)
 		}
 	}
 	if declared {
 		s.setHolding(r, new(next))
+	}
+}
+
+// markBare sets event.Holding.Bare for a new record, if that has a holding.
+func (a *annex) markBare(r *record, bare bool) {
+	if bare && a.holding(r) != nil {
+		a.holding(r).Bare = true // no view has it yet
 	}
 }
 
@@ -79,6 +86,7 @@ func (a *annex) mergeHolding(r, later *record) {
 	next := *kept
 	next.Void = own == nil || others == nil || own.Void || others.Void || own.Version != others.Version || own.Edits != others.Edits
 	next.Merged = next.Merged || own != nil && own.Merged
+	next.Bare = own != nil && others != nil && own.Bare && others.Bare
 	a.setHolding(r, &next)
 }
 
@@ -123,6 +131,9 @@ func (s *State) voidHoldings(d *event.Decision, outcome *event.Outcome) {
 	for i := range outcome.Stale {
 		void(s.recordsOf(outcome.Stale[i].Subject))
 	}
+	for i := 0; outcome.Verdict == readgate.UnreadTarget && i < len(d.Declared); i++ { // version 9 gives that verdict none
+		void(s.recordsOf(readgate.Subject{Name: d.Declared[i].Shard}))
+	}
 	if outcome.Attached != nil { // its names are not in the log
 		for p := range s.pages.all() {
 			void(p.records)
@@ -161,3 +172,9 @@ func (v *View) HoldingsFields(c *wire.Codec, number uint8) {
 
 // IsMerged reports whether the read is of the session's own text, which is not that of its version.
 func (c *Counted) IsMerged() bool { return c.Holding != nil && c.Holding.Merged }
+
+// SharesName reports whether the read is of the version that the session's own merge made. The session then knows
+// two texts by that position: this one, and the one that it sent, which lacks others' changes.
+func (c *Counted) SharesName() bool {
+	return c.Holding != nil && c.Version == c.Holding.Wrote && c.Holding.SentText() != nil
+}

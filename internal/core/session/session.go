@@ -176,6 +176,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	}
 	s.restOnHeld(&r, read.Held)
 	s.beginHolding(&r, read.Declared)
+	s.markBare(&r, read.Bare)
 	//sim:plant other-token-overtakes-notice skip
 	s.senders = s.senders.with(read.Senders)
 	s.insert(s.asCall(r, read.Call))

@@ -164,7 +164,7 @@ func (r *ride) makeWrite(ctx context.Context, l *leg, on *lane) bool {
 	terms.Claim = l.merge
 	l.made = on.draft.Apply(ctx, terms)
 	if charged, limited := r.stored.Charged[l.index]; !l.made.Made() || limited && len(l.made.Content)-base.Size() > charged ||
-		compose.CheckFormat(maker.FormatOf(f.Rules, l.write), l.shard, l.made.ContentType, l.made.Content) != nil {
+		maker.CheckComposed(maker.FormatOf(f.Rules, l.write), l.shard, l.made.ContentType, l.made.Content) != nil {
 		return false
 	}
 	v := r.encoder.Revise(l.write, l.id, &base, &l.made, maker.Author{Session: strings.Clone(r.intent.Session), Born: r.sender.Began}, maker.MaxDeltaBytes)

@@ -108,11 +108,12 @@ func (r *Rider) isQuick(s *judge.Subject, write int) bool {
 		return passes*readgate.MaxShardBytes <= maxRiddenWork
 	}
 	w, size := &r.Intent.Writes[write], r.Facts.Targets[write].Base.Size
+	made := size + w.Bytes() // at most
 	if w.Kind == readgate.Put {
-		size = len(w.Content)
+		size, made = len(w.Content), len(w.Content)
 	}
-	return len(w.Edits) <= maxRiddenEdits && w.Bytes() <= maxRiddenBytes && (!w.IsPatch() || size+w.Bytes() <= maxRiddenBytes) &&
-		passes*size <= maxRiddenWork && maker.CheckWork(maker.FormatOf(r.Facts.Rules, w), size) <= maker.QuickCheck
+	return len(w.Edits) <= maxRiddenEdits && w.Bytes() <= maxRiddenBytes && (!w.IsPatch() || made <= maxRiddenBytes) &&
+		passes*size <= maxRiddenWork && maker.CheckWork(maker.FormatOf(r.Facts.Rules, w), made) <= maker.QuickCheck
 }
 
 // queue has a commit that cannot ride, and that is never rejected for losing a race, wait behind those that lost on its shard before it.

@@ -41,8 +41,19 @@ func CheckWork(format cluster.Format, size int) int {
 
 // Allows reports whether some rules let an operator write a document to a shard.
 func Allows(rules *cluster.Rules, shard string, doc *readgate.Document) bool {
-	format := rules.Valid.Of(shard)
-	return (format != cluster.YAML || len(doc.Content) <= maxYAMLBytes) && compose.CheckFormat(format, shard, doc.ContentType, doc.Content) == nil
+	return CheckComposed(rules.Valid.Of(shard), shard, doc.ContentType, doc.Content) == nil
+}
+
+// CheckComposed refuses the content that a write has come to, unless it can be shown valid in its shard's format. Every path that stores content calls it.
+func CheckComposed(format cluster.Format, shard, contentType string, content []byte) *readgate.Refusal {
+	if format == cluster.YAML && len(content) > maxYAMLBytes {
+		return tooMuchYAML(shard)
+	}
+	return compose.CheckFormat(format, shard, contentType, content)
+}
+
+func tooMuchYAML(shard string) *readgate.Refusal {
+	return tooLarge("Nothing was written, because %q must be valid YAML, which can be checked for %d bytes in a shard and %d in a commit: split it.", shard, maxYAMLBytes, maxYAMLBytesInAll)
 }
 
 // checkFormats refuses a composed commit that would leave a shard invalid. A convoy checks the writes that are left to it.
@@ -58,8 +69,8 @@ func (m *Maker) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 		if m.subject(w).Rides {
 			work += CheckWork(format, w.base.Size()+len(w.Content))
 		} else if work += CheckWork(format, size); format == cluster.YAML {
-			if yamlBytes += size; size > maxYAMLBytes || yamlBytes > maxYAMLBytesInAll && !m.forced() {
-				return tooLarge("Nothing was written, because %q must be valid YAML, which can be checked for %d bytes in a shard and %d in a commit: split it.", w.Shard, maxYAMLBytes, maxYAMLBytesInAll), nil
+			if yamlBytes += size; size > maxYAMLBytes || yamlBytes > maxYAMLBytesInAll && !m.forced() { // before the commit pays for a check
+				return tooMuchYAML(w.Shard), nil
 			}
 		}
 	}
@@ -73,7 +84,7 @@ func (m *Maker) checkFormats(ctx context.Context) (*readgate.Refusal, error) {
 		w := &m.writes[i]
 		if m.subject(w).Rides || !w.made.Made() {
 			continue
-		} else if refusal := compose.CheckFormat(FormatOf(rules, w.Write), w.Shard, w.made.ContentType, w.made.Content); refusal != nil || ctx.Err() != nil {
+		} else if refusal := CheckComposed(FormatOf(rules, w.Write), w.Shard, w.made.ContentType, w.made.Content); refusal != nil || ctx.Err() != nil {
 			m.Facts.Blamed = w.asked
 			return refusal, ctx.Err()
 		}

@@ -4,7 +4,6 @@ package maker
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 
@@ -42,8 +41,14 @@ type comparer struct {
 func (c *comparer) compare(ctx context.Context, subjects []int) error {
 	c.claims, c.heads, c.bytes = map[int]*merge.Claim{}, map[int]*merge.Text{}, 0
 	for _, i := range subjects {
-		c.Facts.Subjects[i].Holds = true
-		if err := c.compareOne(ctx, i, c.Facts.WriteOf(i)); err != nil && !c.refuse(i, err) {
+		var err error
+		if s := &c.Facts.Subjects[i]; s.Moved() {
+			s.Holds = true
+			err = c.compareOne(ctx, i, c.Facts.WriteOf(i))
+		} else {
+			err = c.checkOrigin(ctx, s, &c.writes[c.Facts.WriteOf(i)])
+		}
+		if err != nil && !c.refuse(i, err) {
 			return err
 		}
 	}
@@ -80,23 +85,46 @@ func (c *comparer) compareOne(ctx context.Context, subject, write int) error {
 	} else if head == nil {
 		return merge.ErrMoved
 	}
-	claim, err := c.recall(ctx, d, s)
-	if err == nil && write >= 0 {
-		err = c.addPut(ctx, claim, s, &c.writes[write])
-	}
-	if err != nil {
-		return err
-	}
-	if pure.Do(func() {
-		if err = claim.Check(); err == nil {
-			err = claim.Holds(head)
-		}
-	}) != nil {
-		return merge.ErrMoved
-	} else if err == nil {
+	claim, err := c.claimOn(ctx, head, s, write)
+	if err == nil {
 		c.claims[subject], c.heads[subject] = claim, head
 	}
 	return err
+}
+
+// claimOn is the one test of whether the reads of a declared shard hold at its head, for a commit with some write of it or with -1.
+// It fails with a merge.Refusal if they do not. It also returns the claim then, if it has come as far as that.
+func (c *comparer) claimOn(ctx context.Context, head *merge.Text, s *judge.Subject, write int) (*merge.Claim, error) {
+	claim, err := c.recall(ctx, head.Declaration, s)
+	if err != nil {
+		return nil, err
+	} else if write >= 0 {
+		err = c.addPut(ctx, claim, s, &c.writes[write])
+	} else if head.IsList() {
+		err = c.recallUndeclared(ctx, claim, s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if pure.Do(func() {
+		if err = withoutBare(claim, s).Check(); err == nil {
+			err = claim.Holds(head)
+		}
+	}) != nil {
+		return nil, merge.ErrMoved
+	}
+	return claim, err
+}
+
+// withoutBare returns a claim with only those reads that have shown some text, since no PUT was made from the others.
+func withoutBare(claim *merge.Claim, s *judge.Subject) *merge.Claim {
+	shown := &merge.Claim{Sent: claim.Sent, Base: claim.Base, Before: claim.Before}
+	for i, text := range claim.Reads { // each read has one, since each has a holding
+		if !s.Reads[i].Holding.Bare {
+			shown.Reads = append(shown.Reads, text)
+		}
+	}
+	return shown
 }
 
 // recall returns a claim that has the texts of a subject's reads, and what its session has written.
@@ -137,8 +165,7 @@ func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subj
 		return nil
 	}
 	for _, earlier := range s.MergeBase().Holding.Earlier {
-		// An agent that was told to fetch a busy number again can change nothing else than that number. It must get through, unless it repeats its PUT.
-		if d.Kind == merge.Numbers && earlier.Refused != 0 && earlier.Refused != xxh3.Hash(w.asked.Content) {
+		if w.followsRefusal(d, earlier) {
 			break
 		}
 		text, err := c.text(ctx, d, s.ID, earlier)
@@ -152,6 +179,12 @@ func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subj
 		}
 	}
 	return nil
+}
+
+// followsRefusal reports whether a Put is that of an agent which was told to fetch a busy number again, after a PUT from some earlier text.
+// Such an agent can change nothing else than that number. It must get through, unless it repeats its PUT.
+func (w *write) followsRefusal(d *merge.Declaration, earlier event.Text) bool {
+	return d.Kind == merge.Numbers && earlier.Refused != 0 && earlier.Refused != xxh3.Hash(w.asked.Content)
 }
 
 // A sent is the text of a Put, without the marks of offers. It shares no memory with the request, since a convoy may keep it.
@@ -169,80 +202,6 @@ func (w *write) parse(d *merge.Declaration, base *merge.Text) error {
 	return pure.Do(func() {
 		w.sent.text, w.sent.imitation = d.Parse(bytes.Clone(w.asked.Content)).Following(base).Unmarked(base)
 	})
-}
-
-// unmark takes the marks of offers out of the Puts that are no merges, and refuses any write that would store one.
-func (c *comparer) unmark(ctx context.Context) (*readgate.Refusal, error) {
-	for i := range c.writes {
-		w := &c.writes[i]
-		if w.From != "" || c.forced() {
-			continue
-		} else if err := c.checkFormerMarks(ctx, w); err != nil {
-			return c.blame(w, err)
-		} else if !c.Facts.Rules.Merges.Deal(w.Shard) {
-			continue
-		}
-		s, d := c.subject(w), c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard)
-		if !d.WritesMarks(w.asked) {
-			continue
-		} else if !s.Holds {
-			base, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
-			if _, refused := errors.AsType[merge.Refusal](err); err == nil || refused {
-				err = w.unmark(d, base)
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		if w.sent.imitation != nil {
-			return c.blame(w, w.sent.imitation)
-		}
-	}
-	return nil, nil
-}
-
-// blame refuses a write if an error is a merge.Refusal.
-func (c *comparer) blame(w *write, err error) (*readgate.Refusal, error) {
-	if _, refused := errors.AsType[merge.Refusal](err); !refused {
-		return nil, err
-	}
-	c.Facts.Blamed = w.asked
-	return &readgate.Refusal{Code: readgate.EditMismatch, Detail: "Nothing was written, because " + err.Error() + "."}, nil
-}
-
-// checkFormerMarks fails with a merge.Refusal if a write has marks from before the operator changed how its shard is dealt.
-func (c *comparer) checkFormerMarks(ctx context.Context, w *write) error {
-	former, was := c.Facts.Rules.Merges.FormerDeal(w.Shard)
-	if !was {
-		return nil
-	}
-	s, d := c.subject(w), c.node.Merges.Compiled(former)
-	if !d.WritesMarks(w.asked) {
-		return nil
-	}
-	head, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
-	if head == nil || err != nil {
-		return err
-	}
-	panicked := pure.Do(func() { err = head.CheckUnmarked(w.asked) })
-	return cmp.Or(panicked, err)
-}
-
-// unmark takes the marks out of a Put, and those that edits quote, and checks what is left. base may be nil.
-func (w *write) unmark(d *merge.Declaration, base *merge.Text) error {
-	if w.Kind != readgate.Put {
-		return pure.Do(func() {
-			if w.sent.imitation = nil; base != nil {
-				w.Write = base.UnmarkEdits(w.asked)
-				w.sent.imitation = base.CheckUnmarked(w.Write)
-			}
-		})
-	} else if err := w.parse(d, base); err != nil {
-		return err
-	}
-	w.Write = new(*w.asked)
-	w.Content = w.sent.text.Content()
-	return nil
 }
 
 // text returns one that a session has had, or nil if the shard did not exist.

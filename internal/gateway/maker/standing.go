@@ -24,39 +24,59 @@ func (onlooker) Park() func()                              { return nil }
 func (o onlooker) Pay(ctx context.Context, work int) error { return o(ctx, work) }
 func (onlooker) Overtake(context.Context, int) error       { return errGone }
 
-// SpareDeclared takes out of some moved subjects the declared shards with whose reads some commit of a session could still pass.
-// The view must have been taken after their heads were seen.
-func (n *Node) SpareDeclared(ctx context.Context, pay func(context.Context, int) error, rules *cluster.Rules, view *session.View, moved map[readgate.Subject]replica.Head) error {
+// A Leeway says which of a session's commits its reads of a declared shard would let pass, though that has moved.
+type Leeway uint8
+
+// The leeways.
+const (
+	NoCommit Leeway = iota
+	// OnlyMerge is for a list that the session has only read. A merge into it may pass.
+	OnlyMerge
+	AnyCommit
+)
+
+// Leeways returns those of a session's declared shards among some moved subjects. The view must have been taken after their heads were seen.
+func (n *Node) Leeways(ctx context.Context, pay func(context.Context, int) error, rules *cluster.Rules, name string, view *session.View,
+	moved map[readgate.Subject]replica.Head) (map[readgate.Subject]Leeway, error) {
 	var m Maker
-	m.Begin(n, Commit{Caller: onlooker(pay), Facts: &judge.Facts{Rules: rules, Testimony: judge.Testimony{View: view}}})
-	goesByVersion := func(r session.Counted) bool { return !r.Whole() || r.Holding == nil || r.Holding.Void }
+	m.Begin(n, Commit{Caller: onlooker(pay), Intent: &judge.Intent{Session: name}, Facts: &judge.Facts{Rules: rules, Testimony: judge.Testimony{View: view}}})
+	leeways := map[readgate.Subject]Leeway{}
 	for reads := range judge.ByShard(view.Reads) {
 		head, hasMoved := moved[reads[0].Subject]
-		if !hasMoved || slices.ContainsFunc(reads, goesByVersion) || !rules.Merges.Declare(reads[0].Name) {
+		if !hasMoved || reads[0].Listing {
 			continue
 		}
-		holds, err := m.comparer.mayHold(ctx, &judge.Subject{Read: reads[0].Read, ID: reads[0].ID(), Reads: reads, Head: judge.Head{Version: head.Version}})
-		if _, refused := errors.AsType[merge.Refusal](err); err != nil && !refused {
-			return err
-		} else if holds {
-			delete(moved, reads[0].Subject)
+		s := judge.NewSubject(reads, reads[0].ID())
+		if s.Head.Version = head.Version; s.GoesByVersion(rules) {
+			continue
 		}
+		leeway, err := m.comparer.leewayOf(ctx, &s)
+		if _, refused := errors.AsType[merge.Refusal](err); err != nil && !refused {
+			return nil, err
+		}
+		leeways[s.Subject] = leeway
 	}
-	return nil
+	return leeways, nil
 }
 
-func (c *comparer) mayHold(ctx context.Context, s *judge.Subject) (holds bool, _ error) {
+func (c *comparer) leewayOf(ctx context.Context, s *judge.Subject) (leeway Leeway, _ error) {
 	if slices.ContainsFunc(s.Reads, func(r session.Counted) bool { return max(r.Version, r.Holding.Wrote) > s.Head.Version }) {
-		return true, nil // the session has a later text, so this head shows nothing
+		return AnyCommit, nil // the session has a later text, so this head shows nothing
 	}
-	d := c.node.Merges.DeclarationOf(c.Facts.Rules, s.Name)
-	current, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
-	if err != nil || current == nil {
-		return false, err
+	head, err := c.text(ctx, c.node.Merges.DeclarationOf(c.Facts.Rules, s.Name), s.ID, event.Text{Version: s.Head.Version})
+	if err != nil || head == nil {
+		return NoCommit, err
 	}
-	claim, err := c.recall(ctx, d, s)
+	claim, err := c.claimOn(ctx, head, s, -1)
 	if err == nil {
-		err = pure.Do(func() { holds = claim.MayHold(current) })
+		return AnyCommit, nil
+	} else if claim == nil {
+		return NoCommit, err
 	}
-	return holds, err
+	err = pure.Do(func() {
+		if claim.MayHold(head) {
+			leeway = OnlyMerge
+		}
+	})
+	return leeway, err
 }

@@ -37,3 +37,11 @@ func TestAMarkIsTakenOutOrRefusedInAnyLayout(t *testing.T) {
 		}
 	}
 }
+
+func TestPartOfAWordIsNoOpenMark(t *testing.T) {
+	list := Declare(cluster.Declaration{Kind: "list", Deal: "open=>(offered *)"}).Parse([]byte("- Reopen the bar: done\n- Reopen the hall: open\n"))
+	open := list.Open()
+	if shown := string(list.Marked(map[uint64]bool{open[0]: true})); len(open) != 1 || !strings.Contains(shown, "Reopen the hall: (offered ") {
+		t.Errorf("%d are open, and it is shown as %q", len(open), shown)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire"
 )
 
 var kinds = map[string]Kind{"log": Log, "list": List, "sections": Sections, "numbers": Numbers}
@@ -28,6 +29,15 @@ func Declare(spelled cluster.Declaration) *Declaration {
 }
 
 func (d *Declaration) isList() bool { return d.Kind == List || d.Kind == Sections }
+
+// IsList reports whether the kind has entries, all of which count for a session that has changed none.
+func (d *Declaration) IsList() bool { return d.isList() }
+
+// Recalls reports whether what Own.Wrote returned was found under this very declaration. The empty text was not.
+func (d *Declaration) Recalls(encoded string) bool {
+	var o Own
+	return wire.Unmarshal([]byte(encoded), &o) == nil && (o.lost || o.under == d.digest)
+}
 
 // A text takes up to about four times its size once it is parsed, and a little if it is empty.
 const (

@@ -46,6 +46,10 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 		return Problemf(NothingToTake, "There is nothing to take: stop, or repeat this take later, with a new idempotency key.")
 	case o.Verdict == readgate.UnreadTarget && len(o.ToRead) == 0:
 		p = Problemf(UnreadTarget, "Nothing was done, because the request was delayed too long to be checked against your reads: if it still fits what you last read, send it again with a new idempotency key, if you use one.")
+	case o.NotMerged != "":
+		p = Problemf(UnreadTarget, "Nothing was written, because your text might undo others' work: read %s again, make your change on what that shows, "+
+			"then send a new commit with a new idempotency key, if you use one.", some(o.ToRead))
+		p.NotMerged = "Your text was not stored, because " + o.NotMerged + "."
 	case o.Undelivered:
 		p = Problemf(UnreadTarget, undeliveredDetail, some(o.ToRead))
 	case o.Verdict == readgate.UnreadTarget && slices.ContainsFunc(o.ToRead, c.Gateway.InParts):

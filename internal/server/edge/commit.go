@@ -130,7 +130,9 @@ func answerTake(x *Exchange) *api.Problem {
 func (x *Exchange) BeginAccepted(status int, position readgate.Position) {
 	x.Begin(status)
 	x.Answer.SetVersion(position.Made())
-	x.Answer.SetETag(uint64(position))
+	if len(x.Caller.Outcome.Merged) == 0 { // or the client would take the tag for that of the text which it sent (RFC 9110, 9.3.4)
+		x.Answer.SetETag(uint64(position))
+	}
 	x.Answer.SetReplayed(x.Caller.Outcome.Replayed)
 	if observed := x.Caller.Outcome.Observed; observed != 0 {
 		x.Answer.Set("Readgate-Observed", string(observed.Code()))

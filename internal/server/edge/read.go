@@ -40,6 +40,7 @@ func (x *Exchange) Read(r Read) *api.Problem {
 func beginRead(x *Exchange) *api.Problem {
 	f := &x.fetch
 	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Encoded: f.Encoded, Conditional: f.Wanted.NoneMatch != nil, Trail: &x.Event.Trail}
+	request.Bare = f.Glance && x.Req.IsHead
 	p := x.Caller.BeginRead(x.Ctx, &x.batch.making, &f.reading, request)
 	if p == nil {
 		x.next.await(joined, answerRead)

@@ -102,7 +102,7 @@ func (in *invocation) commit(args commitArguments, writes []readgate.Write) (out
 	}
 	in.Caller.AskForVersions, in.Caller.Receipt = true, string(args.Receipt)
 	for i := range writes {
-		if p := cmp.Or(in.cutReceipt(&writes[i]), in.refuseHeading(&writes[i])); p != nil {
+		if p := cmp.Or(in.Caller.TakeReceiptIn(&writes[i]), in.refuseHeading(&writes[i])); p != nil {
 			return output{}, p
 		}
 	}
@@ -110,16 +110,6 @@ func (in *invocation) commit(args commitArguments, writes []readgate.Write) (out
 		in.rest = (*invocation).finishCommit
 	}
 	return output{}, p
-}
-
-// cutReceipt takes one that comes as the first line of a whole text, as it may by HTTP.
-func (in *invocation) cutReceipt(w *readgate.Write) *api.Problem {
-	if w.Kind != readgate.Put || w.Literal || !in.Caller.Gateway.ShowsChanges() {
-		return nil
-	}
-	var receipt string
-	w.Content, receipt = api.CutReceipt(w.Content)
-	return in.Caller.TakeReceipt(receipt)
 }
 
 func (in *invocation) finishCommit() (output, *api.Problem) {
@@ -158,10 +148,11 @@ func (in *invocation) refuseHeading(w *readgate.Write) *api.Problem {
 		}
 		in.Arrive()
 		in.Caller.GoAlone()
-		held, err := in.Caller.Gateway.Holds(in.ctx, in.Caller.Session, h.Shard, h.Version, in.Caller.Call)
+		standing, err := in.Caller.Gateway.Standing(in.ctx, in.Caller.Session)
+		isHeaded := func(r readgate.ShownRead) bool { return r.Whole() && r.Name == h.Shard && r.Version == h.Version }
 		if err != nil {
 			return api.ProblemOf(err)
-		} else if !held {
+		} else if !slices.ContainsFunc(standing.Reads, isHeaded) {
 			return nil
 		}
 	}

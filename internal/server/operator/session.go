@@ -24,7 +24,7 @@ import (
 type Session struct {
 	Name  string `json:"name"` // in full
 	Reads []Read `json:"reads"`
-	// Hidden counts the reads that the caller's token may not see, and HiddenStale the stale among them.
+	// Hidden counts the reads that the caller's token may not see, and HiddenStale the stale among them, or those that let only a merge pass.
 	Hidden      int  `json:"hidden,omitzero"`
 	HiddenStale int  `json:"hidden_stale,omitzero"`
 	Pruned      bool `json:"pruned"`
@@ -44,7 +44,10 @@ type Read struct {
 	Read    readgate.Position `json:"read"`
 	Current readgate.Position `json:"current"`
 	Carried bool              `json:"carried,omitzero"`
-	// Changes are the last few since the read, newest first. A stale read has one at least.
+	// Moved is the version of a declared shard that has changed, though the read is not stale. OnlyMerge is set if it stops every commit but a merge into that.
+	Moved     readgate.Position `json:"moved,omitzero"`
+	OnlyMerge bool              `json:"only_merge,omitzero"`
+	// Changes are the last few since the read, newest first. A stale or moved read has one at least.
 	Changes []Change `json:"changes,omitzero"`
 }
 
@@ -78,11 +81,15 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	}
 	for _, counted := range standing.Reads {
 		stale := readgate.Stale{Read: readgate.Read{Subject: counted.Subject, Version: readgate.Position(counted.Version), Carried: counted.Carried}, Current: readgate.Position(counted.Current), By: counted.By}
-		if read := readOf(&stale); grant.MayRead(read.Name) {
+		read := readOf(&stale)
+		if spared := standing.Spared[counted.Subject]; spared.Current > counted.Version {
+			read.Moved, read.OnlyMerge = readgate.Position(spared.Current), spared.OnlyMerge
+			read.Changes = []Change{{Version: read.Moved, By: readgate.ShowSession(spared.By), session: spared.By}}
+		}
+		if grant.MayRead(read.Name) {
 			s.Reads = append(s.Reads, read)
-		} else {
-			s.Hidden++
-			s.HiddenStale += len(read.Changes)
+		} else if s.Hidden++; read.Current > read.Read || read.OnlyMerge {
+			s.HiddenStale++
 		}
 	}
 

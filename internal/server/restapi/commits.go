@@ -94,7 +94,9 @@ func readJSON(x *edge.Exchange, limit int) ([]byte, *api.Problem) {
 		return nil, p
 	}
 	body, p := x.ReadChecked(&request, limit)
-	return x.CutReceipt(body), p
+	body = x.CutReceipt(body)
+	x.Caller.ReceiptInBody = false // a rejection names the member for it, which every kind of write can use
+	return body, p
 }
 
 // CommitMany serves /v1/commits.
@@ -110,7 +112,13 @@ func CommitMany(x *edge.Exchange) *api.Problem {
 	if len(writes) > 0 {
 		x.Event.Shard = writes[0].Shard
 	}
-	return x.Commit(edge.Intent{Writes: writes, Receipt: receipt, Show: sendAccepted})
+	x.Caller.Receipt = receipt
+	for i := range writes {
+		if p := x.Caller.TakeReceiptIn(&writes[i]); p != nil {
+			return p
+		}
+	}
+	return x.Commit(edge.Intent{Writes: writes, Receipt: x.Caller.Receipt, Show: sendAccepted})
 }
 
 func sendAccepted(x *edge.Exchange, position readgate.Position) {

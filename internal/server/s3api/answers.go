@@ -31,6 +31,9 @@ func etag(version readgate.Shown) string {
 	return `"` + strconv.FormatUint(uint64(version), 10) + `"`
 }
 
+// mergedTag answers an upload that was merged. S3's clients expect a tag, and this one names no version, since none has their text.
+func mergedTag(position readgate.Position) string { return fmt.Sprintf(`"%d.merged"`, position) }
+
 // listedTag is etag for a listing. All the shards of one commit have one version, so a client that needs it gets a hash of the name too.
 // There is no hyphen, since s3cmd would then ask for each MD5, and copy from a file that had that sum before it was overwritten.
 func (r *Request) listedTag(shard string, version readgate.Shown) string {

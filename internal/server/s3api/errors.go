@@ -98,6 +98,8 @@ func (r *Request) message(p *api.Problem, outcome *readgate.Outcome) string {
 		return r.withChanges(p)
 	case p.Code == api.StaleRead && p.Hidden == 0:
 		return strings.TrimSpace("Nothing was written, because what you read has changed since: " + r.toReadAgain(p.Stale) + howToRead(outcome) + again + " " + p.NotMerged)
+	case p.Code == api.UnreadTarget && p.NotMerged != "":
+		return "Nothing was written, because your text might undo others' work: " + r.toGet(outcome.ToRead) + again + " " + p.NotMerged
 	case p.Code == api.UnreadTarget && len(outcome.ToRead) > 0 && r.Operation == DeleteObject:
 		return "Nothing was deleted, because you have not read it, or your last write has ended that read: " + r.toGet(outcome.ToRead) + howToRead(outcome) +
 			"and then delete it. If this was the end of a move, do not repeat the move, whose copy has been made."

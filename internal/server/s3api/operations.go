@@ -35,7 +35,7 @@ func readObject(x *edge.Exchange) (p *api.Problem) {
 		r.unmodifiedSince, _ = http.ParseTime(string(since)) // RFC 9110 says to ignore a malformed one
 	}
 	r.wantsChecksum = len(h.Peek("X-Amz-Checksum-Mode")) > 0
-	x.Caller.Dealt = r.part == nil && isSDK(h)
+	x.Caller.Dealt = r.part == nil && r.tolerance(h).marks
 	return x.Read(read)
 }
 
@@ -174,8 +174,12 @@ func readUpload(x *edge.Exchange, upload *Upload, w *readgate.Write) *api.Proble
 	w.ContentType = string(x.Req.Header.ContentType())
 	if w.Content, p = upload.Content(body, x.Token.Chunks()); p != nil {
 		return p
-	} else if isSDK(x.Req.Header) {
+	}
+	bears := frontOf(x).tolerance(x.Req.Header)
+	if w.Exact = !bears.rewriting; bears.changes {
 		w.Content = x.CutReceipt(w.Content)
+	} else if api.HasReceipt(w.Content) && x.Caller.Gateway.ShowsChanges() {
+		return api.Problemf(api.BadRequest, "Nothing was written, because the text begins with a receipt, which this tool cannot echo: get what has changed, and leave that line out.")
 	}
 	return frontOf(x).rejected.recall(x, w)
 }
@@ -195,8 +199,8 @@ func sendWritten(x *edge.Exchange, position readgate.Position) {
 		x.Answer.SetVersion(position.Made())
 		x.Answer.SetReplayed(x.Caller.Outcome.Replayed)
 		x.Answer.Set("ETag", `"`+hex.EncodeToString(md5Of(x, x.OneWrite()[0].Content))+`"`)
-	} else {
-		x.BeginAccepted(status, position)
+	} else if x.BeginAccepted(status, position); len(x.Caller.Outcome.Merged) > 0 {
+		x.Answer.Set("ETag", mergedTag(position))
 	}
 	x.Send(contentType, body)
 }

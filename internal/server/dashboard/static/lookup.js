@@ -85,6 +85,13 @@ const rest = (total, what) => (total > MAX_ROWS ? el("p", "empty", `These are th
 /** @param {Read} r */
 const isStale = (r) => r.current > r.read;
 
+/** @param {Read} r */
+function stateTag(r) {
+  if (isStale(r)) return tag("amber", "stale");
+  if (r.only_merge) return tag("amber", "stale but for a merge");
+  return tag("green", r.moved ? "changed, current as declared" : "current");
+}
+
 /** @param {Session} s */
 function describeSession(s) {
   const [summary, reads] = describeReads(s);
@@ -95,14 +102,15 @@ function describeSession(s) {
 /** @param {Session} s */
 function describeReads(s) {
   const stale = s.reads.filter(isStale);
+  const lists = s.reads.filter((r) => r.only_merge);
   const reads = table(
     [
       { title: "Shard", cell: whatWasRead },
       { title: "Read", number: true, cell: (r) => String(r.read) },
-      { title: "State", cell: (r) => el("span", "", isStale(r) ? tag("amber", "stale") : tag("green", "current"), " ", r.carried ? carriedTag() : "") },
+      { title: "State", cell: (r) => el("span", "", stateTag(r), " ", r.carried ? carriedTag() : "") },
       { title: "Latest changes since", wide: true, cell: changesSince },
     ],
-    [...stale, ...s.reads.filter((r) => !isStale(r))].slice(0, MAX_ROWS),
+    [...stale, ...lists, ...s.reads.filter((r) => !isStale(r) && !r.only_merge)].slice(0, MAX_ROWS),
     s.pruned ? "Its reads are not known." : "No read counts.",
   );
   const title = `Reads that count: ${count(s.reads.length)} (${count(s.distinct_reads.used)} distinct, of at most ${count(s.distinct_reads.limit)})`;
@@ -115,7 +123,8 @@ function verdict(s, stale) {
     const refused = "Its commits get 410, also in observe mode. A reset ends that. Lifting the quarantine does so only for a name that has not been used.";
     return el("p", "notice", `The cluster is in quarantine since a restore or a vouch, and cannot tell whether this session exists or what it has read. ${refused}`);
   }
-  if (s.observing && (s.pruned || stale > 0)) {
+  const onlyMerge = s.reads.some((r) => r.only_merge);
+  if (s.observing && (s.pruned || stale > 0 || onlyMerge)) {
     const state = s.pruned ? "It is pruned" : "It has a stale read";
     return el("p", "notice", `${state}. Its commits are applied all the same if they are made in observe mode, and fail otherwise.`);
   }
@@ -125,6 +134,9 @@ function verdict(s, stale) {
   if (stale > 0) {
     const cure = "A new fetch clears a stale read only after a commit has been decided on it, since until then the plan may rest on either version.";
     return el("p", "notice", `It has ${count(stale)} stale read${stale > 1 ? "s" : ""}, so its next commit would be rejected. ${cure}`);
+  }
+  if (onlyMerge) {
+    return el("p", "notice", "A declared list has changed, and all of it counts for this session. Its next commit would be rejected, unless that has a PUT which can be merged into the list.");
   }
   if (s.reads.length === 0) {
     return el("p", "notice", `This session is not known, or has no read that counts now. ${SESSION_HINT}`);
@@ -168,7 +180,8 @@ async function commit(position) {
 /** @param {Read} r */
 function changesSince(r) {
   const writers = [...new Set(r.changes?.map((c) => c.by))].map(sessionLink);
-  return isStale(r) ? parts(el("span", "muted", `up to ${r.current}, by`), ...writers, r.listing ? "" : diffLink(r.name, r.read, r.current)) : "";
+  const latest = r.moved ?? r.current;
+  return latest > r.read ? parts(el("span", "muted", `up to ${latest}, by`), ...writers, r.listing ? "" : diffLink(r.name, r.read, latest)) : "";
 }
 
 /**

@@ -13,7 +13,7 @@
  * @typedef {{session: string, reason: string, remedy: string, code: string, count: number, since: string, last: string, cause: Cause}} Trouble
  * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, abridged?: number, since: string, started: string, silent: number[] | null}} Findings
  * @typedef {{version: number, by: string, time?: string, bytes: number, deleted?: boolean}} Change
- * @typedef {{name: string, listing?: boolean, part?: object, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
+ * @typedef {{name: string, listing?: boolean, part?: object, read: number, current: number, moved?: number, only_merge?: boolean, carried?: boolean, changes?: Change[]}} Read
  * @typedef {Findings & {reads: Read[], pruned: boolean, quarantine: boolean, observing?: boolean, distinct_reads: {used: number, limit: number}}} Session
  * @typedef {{shard: string, before: number, created?: boolean, deleted?: boolean}} Write
  * @typedef {{position: number, time: string, session: string, observed?: string, writes: Write[], reads: Read[], omitted_reads?: number, reads_unknown?: boolean}} Commit

@@ -1,0 +1,62 @@
+package maker
+
+// A PUT of a declared shard that has not moved is stored as it is. This file finds those that were made from some other text than the last.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"readgate/internal/base/pure"
+	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
+	"readgate/internal/gateway/merge"
+)
+
+const errFromSentText merge.Refusal = "it may have been made from the text that you last sent, which was merged with others' changes and lacks them"
+
+// checkOrigin fails with a merge.Refusal if such a PUT may undo others' work by mistake.
+func (c *comparer) checkOrigin(ctx context.Context, s *judge.Subject, w *write) error {
+	d := c.node.Merges.DeclarationOf(c.Facts.Rules, s.Name)
+	base, err := c.text(ctx, d, s.ID, event.Text{Version: s.Head.Version})
+	if errors.Is(err, errGone) {
+		return c.Overtake(ctx, c.Facts.Targets[w.index].Subject)
+	} else if errors.Is(err, merge.ErrMoved) { // the commit has more text than can be compared
+		base, err = nil, nil
+	}
+	if base != nil && err == nil {
+		err = w.parse(d, base)
+	}
+	if base == nil || err != nil {
+		return cmp.Or(err, c.checkAgainstSent(ctx, d, s, w, nil))
+	}
+	panicked := pure.Do(func() { err = merge.CheckKeepsMost(base, w.sent.text) })
+	if err = cmp.Or(panicked, err); err != nil {
+		return err
+	}
+	return c.checkAgainstSent(ctx, d, s, w, base)
+}
+
+// checkAgainstSent is for a session that has merged a text into the shard, and then fetched the result. Its agent, or one of its
+// sub-agents, may still have that text, and knows it by the position of its commit. So only a later version rules it out.
+func (c *comparer) checkAgainstSent(ctx context.Context, d *merge.Declaration, s *judge.Subject, w *write, base *merge.Text) error {
+	read := s.MergeBase()
+	earlier, namesVersion := read.Holding.SentText(), w.RestsOn != nil || w.Condition != nil && w.Condition.Match != nil && !w.Condition.Match.Any
+	if earlier == nil || namesVersion && !read.SharesName() ||
+		slices.ContainsFunc(read.Holding.Earlier, func(t event.Text) bool { return w.followsRefusal(d, t) }) {
+		return nil
+	} else if earlier.Edits == "" || base == nil {
+		return errFromSentText
+	}
+	before, err := c.text(ctx, d, s.ID, *earlier)
+	if err == nil {
+		claim := merge.Claim{Sent: w.sent.text, Base: base, Before: before}
+		panicked := pure.Do(func() { err = claim.Check() })
+		err = cmp.Or(panicked, err)
+	}
+	if _, refused := errors.AsType[merge.Refusal](err); refused {
+		return errFromSentText
+	}
+	return err
+}
