@@ -115,6 +115,7 @@ type merger struct {
 	client
 	copies  map[string]string
 	receipt string
+	wrote   readgate.Position // its last accept
 }
 
 var (
@@ -155,10 +156,21 @@ func (m *merger) work() {
 	if finishes {
 		m.merges.finishes[claim] = finished
 	}
-	if finished != inDoubt {
-		m.log(pick(1, 2))
+	if finished != inDoubt && m.log(pick(1, 2)) && m.version >= 10 && m.scope != readgate.ScopeCommit {
+		m.logBehindALook()
 	}
 }
+
+// logBehindALook has a sub-agent fetch the result of a merge, which the merger never sees. It then writes from the text that it sent.
+func (m *merger) logBehindALook() {
+	if op, content := m.read(history.Get, declaredLog); op.Status == http.StatusOK && op.Version == m.wrote && len(content) > len(m.copies[declaredLog]) {
+		line := m.unique("line ")
+		m.merges.lines[line] = fateOf[m.commit(putOf(&m.client, declaredLog, m.copies[declaredLog]+line+"\n")).Status]
+		m.reach("PUT from a text that was merged")
+	}
+}
+
+var fateOf = map[int]fate{http.StatusOK: applied, http.StatusConflict: notApplied}
 
 // meddle makes a change that must stop others, or a slip that no merge may take.
 func (m *merger) meddle() {
@@ -231,7 +243,10 @@ func (m *merger) change(shard string, edit func(string) string, copies int) fate
 		all.Go(func() {
 			for try := 0; try < 3 && fates[i] == inDoubt; try++ {
 				last = m.commit(p)
-				fates[i] = map[int]fate{http.StatusOK: applied, http.StatusConflict: notApplied}[last.Status]
+				fates[i] = fateOf[last.Status]
+				if fates[i] == applied {
+					m.wrote = last.Position
+				}
 			}
 		})
 	}
