@@ -48,7 +48,7 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 	var round Round
 	var shards, feed Reading
 	subject := readgate.Subject{Name: request.Prefix, Listing: true, Question: readgate.Feed}
-	glimpse.KeepsOffer = true
+	glimpse.KeepsOffer, glimpse.Version = true, glimpseVersion(g)
 	at := max(request.Page.Through, g.Directory.Stamp().Position)
 	stake, err := g.Partitions.Stake(ctx, replica.StakeRequest{Session: readgate.SessionID(request.Session), Subject: subject, At: at + 1, Decided: at})
 	if err != nil {
@@ -64,8 +64,11 @@ func (g *Gateway) ReadChanges(ctx context.Context, request ChangesRequest) (rece
 		g.begin(&feed, request.Session, subject, true)
 		var skips bool
 		feed.read.Began, skips = g.startOfPage(ctx, &request, subject, stake)
-		// The loss of a page that shows nothing does no harm.
-		feed.needsProof = (len(glimpse.Shown) > 0 || skips) && !stake.Feed.Pruned && !request.Proxied
+		// A page that shows nothing replaces no stale read, and its loss does no harm.
+		isNews := (len(glimpse.Shown) > 0 || skips) && !stake.Feed.Pruned
+		feed.needsProof = isNews && !request.Proxied
+		//sim:plant page-renews-nothing skip
+		feed.renews = isNews && glimpse.Version != 0
 		round.addRead(&feed, nil)
 	}
 	if len(glimpse.Shown) > 0 {

@@ -22,7 +22,9 @@ func (w *witness) doubtsForgiven() bool { return w.mayRestOnForgiven() && w.lack
 
 // mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
 func (w *witness) mayRestOnForgiven() bool {
-	return w.view.Forgiven != nil && (w.hasCopies() || w.view.Cancellable) && (w.intent.Echo == 0 || w.intent.Echo != w.view.Offer)
+	f, echo := w.view.Forgiven, w.intent.Echo
+	//sim:plant echo-excuses-later-reads insert if echo != 0 && echo == w.view.Offer { return false }
+	return f != nil && (w.hasCopies() || w.view.Cancellable) && (echo == 0 || echo != w.view.Offer || !f.Precede(echo))
 }
 
 // lacksWitness reports whether the nodes cannot account for all that the session sent while it held its forgiven reads.
@@ -99,6 +101,14 @@ func AbsenceCost(g *Gateway) (rejected, commits int64, within time.Duration) {
 // decisionVersion returns event.Decision.Version.
 func (g *Gateway) decisionVersion() cluster.Version {
 	if version := g.Directory.Version(); version >= 9 {
+		return version
+	}
+	return 0
+}
+
+// glimpseVersion returns event.Glimpse.Version.
+func glimpseVersion(g *Gateway) cluster.Version {
+	if version := g.Directory.Version(); version >= 10 {
 		return version
 	}
 	return 0

@@ -51,8 +51,9 @@ type Receipt struct {
 func (r *Receipt) Overdue() bool { return time.Since(r.placedAt) > timing.PromptAnswer }
 
 // isUnproved reports whether the read may replace a stale one, and yet be taken back afterwards. Version 8 has no word for that.
+// A page of the feed needs none: its take-back leaves a read of where it began, which is all that it has replaced.
 func (r *Receipt) isUnproved() bool {
-	return r.renews && !r.provable && r.read.Server != event.UnnamedServer
+	return r.renews && !r.provable && r.read.Server != event.UnnamedServer && r.read.Subject.Question != readgate.Feed
 }
 
 func later(a, b time.Time) time.Time {

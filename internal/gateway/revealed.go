@@ -289,7 +289,7 @@ func (t *teller) recordRefusal(ctx context.Context, refusal *event.Glimpse) erro
 	// The operation claims nothing. As a commit's, it tells the sequencer that a fetch now has something to replace.
 	claims := &sequencer.Commit{Began: t.g.Directory.Stamp().Time, Session: sequencer.Check{Subject: t.request.session}, Fenced: true, Key: sequencer.Check{AsOf: math.MaxInt64}}
 	rand.Read(claims.Key.Subject[:])
-	refusal.FirstHand = !t.request.hasOutcome()
+	refusal.FirstHand, refusal.Version = !t.request.hasOutcome(), glimpseVersion(t.g)
 	glimpse := event.New(event.KindGlimpse, t.request.session, refusal)
 	answer, err := t.g.Sequencer.Submit(ctx, &sequencer.Op{Commit: claims, Events: []event.Event{glimpse}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {

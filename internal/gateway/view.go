@@ -92,11 +92,11 @@ func (w *witness) look(ctx context.Context, atLeast readgate.Position) error {
 
 // adoptView leaves in a new view the reads that count for the commit.
 func (w *witness) adoptView(ctx context.Context) error {
-	if err := w.givers.weigh(ctx, w.g, &w.view.View, w.beforeWaiting); err != nil {
-		return err
-	}
 	if w.doubtsForgiven() {
 		w.view.CountForgiven()
+	}
+	if err := w.givers.weigh(ctx, w.g, &w.view.View, w.beforeWaiting); err != nil {
+		return err
 	}
 	w.view.Echo(w.intent.Echo)
 	w.setAsideRepeats()

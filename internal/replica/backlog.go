@@ -79,6 +79,7 @@ type deferred struct {
 	effect    event.Effect
 	view      readgate.Position
 	refetched event.ShardFilter
+	spoken    cluster.Version
 }
 
 func (d *deferred) header() event.Header {

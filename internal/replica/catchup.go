@@ -113,7 +113,8 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 			if fork := w.decoded.Decision.Handoff; i == 0 && fork != nil && session.IsWorthPacking(fork.Plain.Len()) {
 				r.beginInParts(id, s, len(d.Body))
 			}
-			d.effect, d.view, d.refetched = w.decoded.Decision.Effect, w.decoded.Decision.View, w.decoded.Decision.Refetched
+			d.effect, d.view = w.decoded.Decision.Effect, w.decoded.Decision.View
+			d.refetched, d.spoken = w.decoded.Decision.Refetched, w.decoded.Decision.Version
 			r.remember(s, d, &w.decoded.Decision)
 		} else if raisesStakes(d.Kind) {
 			r.stored.add(decisionOf(id))
@@ -218,7 +219,7 @@ scan:
 		//sim:probe retired reads skipped
 		s.Skip(events[from].Position)
 		for i := range from {
-			s.KeepRefetched(events[i].refetched)
+			s.KeepOfSkipped(events[i].refetched, events[i].spoken)
 		}
 	}
 	return events[from:]

@@ -94,6 +94,7 @@ func (v *View) Fields(c *wire.Codec) {
 	} else {
 		v.Handoff = nil
 	}
+	v.Forgiven.MarksFields(c, 180)
 }
 
 // A ViewRequest says whose view to take, and when.

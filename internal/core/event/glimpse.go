@@ -2,6 +2,7 @@ package event
 
 import (
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
 
@@ -23,6 +24,8 @@ type Glimpse struct {
 	Implied bool
 	// FirstHand is set on a refusal that is no replay.
 	FirstHand bool
+	// Version is the one that the cluster spoke, or 0 before version 10.
+	Version cluster.Version
 }
 
 // A Told identifies a refusal's read.
@@ -59,5 +62,10 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 	}
 	if first := c.Added(5, g.FirstHand); c.Reading() {
 		g.FirstHand = first
+	}
+	if c.Added(6, g.Version != 0) {
+		wire.Int(c, &g.Version)
+	} else if c.Reading() {
+		g.Version = 0
 	}
 }

@@ -38,25 +38,26 @@ func (s *State) learn(at readgate.Position, read *event.Read) {
 		s.setNames(&r, noNames(fact.Subject.Name))
 		s.inherit(&r, max(s.reset, read.Inherited))
 	}
+	how := byAnswer(&r, at)
 	if fact.Answer == readgate.NoLineToTake { // which does not tell whether the shard exists
-		s.endMisfits(fact.Subject.Name, at, outcome)
+		s.endMisfits(fact.Subject.Name, how, outcome)
 	} else if r.part {
-		s.endRefusals(fact.Subject.Name, at, outcome)
+		s.endRefusals(fact.Subject.Name, how, outcome)
 	}
-	s.endFacts(fact.Subject, at, func(old *record) bool { return old.last <= outcome || old.first == outcome })
+	s.endFacts(fact.Subject, how, func(old *record) bool { return old.last <= outcome || old.first == outcome })
 	s.insert(r)
 }
 
-func (s *State) endFacts(subject readgate.Subject, at readgate.Position, match func(*record) bool) {
+func (s *State) endFacts(subject readgate.Subject, how ending, match func(*record) bool) {
 	s.edit(subject, func(records []record) []record {
-		return s.end(records, at, func(r *record) bool { return s.isFact(r) && match(r) })
+		return s.end(records, how, func(r *record) bool { return s.isFact(r) && match(r) })
 	})
 }
 
 // wroteBlind applies what is particular to an accepted commit's blind operations.
 func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(*record) bool) {
 	for _, subject := range b.Ends {
-		s.endFacts(subject, at, validated)
+		s.endFacts(subject, forGood(at), validated)
 	}
 	// A blind append or add may follow a version that the session wrote itself, in a parallel commit.
 	// The session then knows the result too, so its read moves on to the new version.
@@ -71,7 +72,8 @@ func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(
 			if next.decided != 0 {
 				next.decided = at
 			}
-			s.edit(subject, func(records []record) []record { return s.end(records, at, isBase) })
+			written := byWrite(s, subject, at)
+			s.edit(subject, func(records []record) []record { return s.end(records, written, isBase) })
 			s.insert(next)
 		}
 	}

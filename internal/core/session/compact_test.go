@@ -11,24 +11,28 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
 // twins give the same events to a State and to a Compact.
 type twins struct {
-	state    State
-	compact  Compact
-	header   event.Header
-	now      readgate.Position
-	receipts []event.Read
-	firsts   []readgate.Position // of those
+	state   State
+	compact Compact
+	header  event.Header
+	now     readgate.Position
+	version cluster.Version
+	// forgetful is a State that is read back from its disk before each event.
+	forgetful State
+	receipts  []event.Read
+	firsts    []readgate.Position // of those
 }
 
 func (w *twins) apply(t *rapid.T, kind event.Kind, body wire.Message) {
 	w.now++
 	w.header.Barrier, w.header.Time = w.recent(t), w.header.Time+rapid.SampledFrom([]time.Duration{0, time.Second, time.Minute}).Draw(t, "later")
-	for _, apply := range []func(*event.Header, *Event){w.state.Apply, w.compact.Apply} {
+	for _, apply := range []func(*event.Header, *Event){w.state.Apply, w.compact.Apply, w.applyReadBack} {
 		e := event.New(kind, readgate.ID{}, body)
 		e.Position, e.Version = w.now, w.now/16
 		if d, is := body.(*event.Decision); is && d.Effect == event.Copied && d.Handoff.Plain == nil { // the plain state gets the form of version 8
@@ -44,6 +48,19 @@ func (w *twins) apply(t *rapid.T, kind event.Kind, body wire.Message) {
 		}
 		apply(&w.header, &decoded)
 	}
+}
+
+func (w *twins) applyReadBack(h *event.Header, e *Event) {
+	var next State
+	if err := wire.Unmarshal(wire.Marshal(&w.forgetful), &next); err != nil {
+		panic(err)
+	}
+	w.forgetful = next
+	w.forgetful.Apply(h, e)
+}
+
+func newTwins(t *rapid.T, versions ...cluster.Version) *twins {
+	return &twins{header: event.Header{MaxReads: rapid.SampledFrom([]int{100, 100, 15}).Draw(t, "limit")}, version: rapid.SampledFrom(versions).Draw(t, "version")}
 }
 
 func (w *twins) recent(t *rapid.T) readgate.Position {
@@ -83,6 +100,7 @@ func (w *twins) read(t *rapid.T) {
 		}
 		w.apply(t, event.KindRead, &read)
 		if w.receipts, w.firsts = append(w.receipts, read), append(w.firsts, w.now); rapid.Bool().Draw(t, "delivered") {
+			read.Renewal.Position = w.now
 			w.apply(t, event.KindDelivered, &read.Receipt)
 		}
 	}
@@ -103,7 +121,7 @@ func (w *twins) settle(t *rapid.T) {
 }
 
 func (w *twins) decide(t *rapid.T) {
-	d := event.Decision{Effect: event.Accepted, View: w.recent(t), Remembered: true, Version: 9}
+	d := event.Decision{Effect: event.Accepted, View: w.recent(t), Remembered: true, Version: w.version}
 	var outcome event.Outcome
 	switch choice := rapid.IntRange(0, 19).Draw(t, "effect"); {
 	case choice < 8:
@@ -120,7 +138,7 @@ func (w *twins) decide(t *rapid.T) {
 	case choice < 16:
 		d.Effect, outcome.Verdict, outcome.Shards = event.Rejected, readgate.StaleRead, anyShards.Draw(t, "unread")
 		for _, fact := range w.facts(t) {
-			outcome.Stale = append(outcome.Stale, readgate.Stale{Read: readgate.Read{Subject: fact.Subject}})
+			outcome.Stale = append(outcome.Stale, readgate.Stale{Read: readgate.Read{Subject: fact.Subject, Version: fact.Version}})
 		}
 		if seldom(t, "attached") {
 			outcome.Attached = new(event.BlobID)
@@ -138,13 +156,15 @@ func (w *twins) decide(t *rapid.T) {
 // fork copies many reads, mostly into a session that has none.
 func (w *twins) fork(t *rapid.T) {
 	if !seldom(t, "join") {
-		w.apply(t, event.KindDecision, &event.Decision{Effect: event.Reset, Dated: true, View: w.now, Version: 9})
+		w.apply(t, event.KindDecision, &event.Decision{Effect: event.Reset, Dated: true, View: w.now, Version: w.version})
 	}
 	h := &event.Handoff{Pruned: seldom(t, "pruned") && seldom(t, "really")}
 	for _, subject := range slices.SortedFunc(slices.Values(rapid.SliceOfN(anySubject, 1, 20).Draw(t, "copies")), readgate.Subject.Compare) {
-		h.Copies = append(h.Copies, event.Copy{Subject: subject, Version: w.now / 16, AsOf: w.recent(t)})
+		if h.Copies = append(h.Copies, event.Copy{Subject: subject, Version: w.now / 16, AsOf: w.recent(t)}); seldom(t, "reserve") {
+			h.Copies[len(h.Copies)-1].Reserve = &event.Reserve{Call: 1}
+		}
 	}
-	w.apply(t, event.KindDecision, &event.Decision{Effect: event.Copied, View: w.recent(t), Handoff: h, Version: 9})
+	w.apply(t, event.KindDecision, &event.Decision{Effect: event.Copied, View: w.recent(t), Handoff: h, Version: w.version})
 }
 
 func (w *twins) tell(t *rapid.T) {
@@ -189,7 +209,7 @@ func (w *twins) compare(t *rapid.T) {
 
 func TestACompactSessionHasWhatAPlainOneDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := &twins{header: event.Header{MaxReads: rapid.SampledFrom([]int{100, 100, 15}).Draw(t, "limit")}}
+		w := newTwins(t, 9, endingVersion)
 		for range 4 {
 			t.Repeat(map[string]func(*rapid.T){
 				"read": w.read, "read more": w.read, "settle": w.settle, "decide": w.decide, "fork": w.fork, "tell": w.tell, "": w.compare,
@@ -210,6 +230,22 @@ func TestACompactSessionHasWhatAPlainOneDoes(t *testing.T) {
 		}
 		if w.compact.UnpackAll(); !bytes.Equal(wire.Marshal(&w.compact.state), wire.Marshal(&w.state)) {
 			t.Fatalf("got %+v, want %+v", w.compact.state, w.state)
+		}
+	})
+}
+
+// A replica may read a session back at any time, and must go on as those do that have not.
+func TestNothingThatIsNotStoredChangesWhatIs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newTwins(t, endingVersion)
+		w.apply(t, event.KindDecision, &event.Decision{Effect: event.Reset, Version: w.version})
+		same := func(t *rapid.T) {
+			if !bytes.Equal(wire.Marshal(&w.forgetful), wire.Marshal(&w.state)) {
+				t.Fatalf("got %+v, want %+v", w.forgetful, w.state)
+			}
+		}
+		for range 4 {
+			t.Repeat(map[string]func(*rapid.T){"read": w.read, "settle": w.settle, "settle more": w.settle, "decide": w.decide, "fork": w.fork, "tell": w.tell, "": same})
 		}
 	})
 }

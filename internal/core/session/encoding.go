@@ -41,6 +41,7 @@ func (s *State) Fields(c *wire.Codec) {
 	SendersFields(c, 31, (*[]uint64)(&s.senders))
 	s.heldFields(c)
 	s.holdingsFields(c)
+	s.forgiven().MarksFields(c, 80)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.countSubjects(), s.changed

@@ -47,6 +47,8 @@ func (s *State) Apply(h *event.Header, e *Event) {
 	assert.That(e.at >= s.active.Position, "a session is given its events in the order of the log")
 	if e.kind == event.KindDecision {
 		s.version = max(s.version, e.Decision.Version)
+	} else if e.kind == event.KindGlimpse { // which can end a read before the session has had a decision
+		s.version = max(s.version, e.glimpse.Version)
 	}
 	s.noteForgiven(e)
 	switch e.kind {

@@ -1,141 +1,54 @@
 package session
 
-// A fetch can replace a stale read before any commit has been rejected for it. The agent may then still hold a plan from that read,
+// An answer can replace a stale read before any commit has been rejected for it. The agent may then still hold a plan from that read,
 // and not know that it is stale. If a node is silent or has restarted, nobody can tell whether it has had the plan's first copy, or the fetch's
 // cancellation. So the session keeps such reads, until an accepted commit has cleared them, or a fetch or an echo has followed a rejection; see Forgiven.named.
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
-const (
-	// maxForgiven is how many are kept as they were. Past that, only a folder or a search that the session still has a read of adds one for long.
-	maxForgiven = 32
-	// maxSetbacks is how many attempts in a row they may cost. An agent with many busy shards finds a new one stale each time that it reads again.
-	// Other work can cost it one more; see isOtherWork.
-	maxSetbacks = 2
-)
+// maxSetbacks is how many attempts in a row they may cost. An agent with many busy shards finds a new one stale each time that it reads again.
+// Other work can cost it one more; see isOtherWork.
+const maxSetbacks = 2
 
-// Forgiven has those reads. It is never changed, so views share it.
-type Forgiven struct {
-	reads []forgivenRead
-	// From is the earliest position from which the session has held one of them, or one that they stand for; see held.go.
-	From readgate.Position
-	// at is the position of the last fetch that replaced one, or of the last accept or reset that spared them.
-	at readgate.Position
-	// named is set once a rejection has named one; see also forgiving.overwritten. The next fetch ends them.
-	named bool
-}
-
-type forgivenRead struct {
-	event.Fact
-	asOf readgate.Position
-	told bool // see Counted.Fact
-}
-
-// rejectsAll reports whether the read is stale for good, and for any commit. Others may not be stale, may change back, or may be set aside.
-func (r forgivenRead) rejectsAll() bool { return r.Subject.Whole() && !r.told }
-
-// Fields implements wire.Message.
-func (f *Forgiven) Fields(c *wire.Codec) {
-	if c.Reading() {
-		f.reads = nil
+// isHeededBy reports whether an event is what the agent was asked for, by a rejection that named one of the reads.
+func (f *Forgiven) isHeededBy(e *Event, version cluster.Version) bool {
+	// Repeating what was refused sets its fact aside, and whatever that then tells of the shard takes the fact's place.
+	retells := func(told event.Fact) bool {
+		return slices.ContainsFunc(f.reads, func(r forgivenRead) bool {
+			return r.told && (r.Subject == told.Subject || r.named && r.Subject.Name == told.Subject.Name)
+		})
 	}
-	for i := range wire.Len(c, &f.reads) {
-		f.reads[i].Fields(c)
-		wire.Int(c, &f.reads[i].asOf)
-		c.Bool(&f.reads[i].told)
-	}
-	wire.Int(c, &f.From)
-	wire.Int(c, &f.at)
-	c.Bool(&f.named)
-}
-
-// To returns a position by which all of them had been replaced.
-func (f *Forgiven) To() readgate.Position { return f.at }
-
-// with adds a read that was held from one position until a fetch replaced it. It may be called on nil.
-func (f *Forgiven) with(read forgivenRead, from, fetch readgate.Position) *Forgiven {
-	if f == nil {
-		return &Forgiven{reads: []forgivenRead{read}, From: from, at: fetch}
-	}
-	next := &Forgiven{reads: f.reads, From: min(f.From, from), at: max(f.at, fetch)}
-	if f.isFull() && !read.Subject.Listing { // its shard has moved on, or it would not be kept
-		read.Subject.Question, read.Answer, read.told = "", "", false
-	}
-	i := slices.IndexFunc(f.reads, func(r forgivenRead) bool {
-		return r.Subject == read.Subject && r.told == read.told && r.Version <= read.Version
-	})
 	switch {
-	case f.isFull() && slices.ContainsFunc(f.reads, forgivenRead.rejectsAll), i >= 0 && read.Subject.Question == "": // another stands for it
-	case f.isFull() && i >= 0:
-		next.reads = slices.Clone(f.reads)
-		next.reads[i].Answer = Mixed
-	default:
-		next.reads = append(slices.Clip(f.reads), read)
+	case !f.named:
+		return false
+	case e.kind == event.KindRead:
+		return e.read.Fetch || e.read.Fact != nil && retells(*e.read.Fact)
+	case e.kind == event.KindGlimpse && e.glimpse.Refusal && version >= endingVersion:
+		return slices.ContainsFunc(e.glimpse.Shown, retells) ||
+			slices.ContainsFunc(e.glimpse.Ends, func(ended event.Told) bool { return retells(event.Fact{Subject: ended.Subject}) })
 	}
-	return next
+	return e.kind == event.KindDecision && e.Decision.Echoed != 0
 }
 
-// Has reports whether the reads may include one of a subject.
-func (f *Forgiven) Has(subject readgate.Subject) bool {
-	return f.isFull() || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.Subject.Name == subject.Name })
-}
-
-func (f *Forgiven) isFull() bool { return len(f.reads) >= maxForgiven }
-
-// isEndedBy reports whether an event is what the agent was asked for, by a rejection that named one of the reads.
-func (f *Forgiven) isEndedBy(e *Event) bool {
-	if e.kind != event.KindRead {
-		return f.named && e.kind == event.KindDecision && e.Decision.Echoed != 0
+// heeded returns what is left of a session's list then. That is the reads which no rejection has named, unless they could cost a third attempt.
+func (f *Forgiven) heeded(s *State) *Forgiven {
+	//sim:plant one-name-ends-all-forgiven true 1
+	if s.version < endingVersion || s.setbacks() >= maxSetbacks || s.overwritten || s.rejected.tooMany && s.wasRejected() {
+		return nil
 	}
-	isRetold := func(r forgivenRead) bool { return r.told && e.read.Fact != nil && r.Subject == e.read.Fact.Subject }
-	return f.named && (e.read.Fetch || slices.ContainsFunc(f.reads, isRetold))
-}
-
-// A rejection is a session's latest.
-type rejection struct {
-	at readgate.Position
-	// names has the sorted hashes of the shards and folders that it named, unless they were too many for its decision.
-	names   []uint64
-	tooMany bool
-	// setbacks counts the rejections that have set Forgiven.named. It means nothing once counted is from before the last accept or reset.
-	setbacks uint8
-	counted  readgate.Position
-	// unheeded is set until the agent reads again. An accept before that is of other work, such as a line in a log.
-	unheeded bool
-	// keyed is set if the rejected commit had a key. An accept without one is then of other work too.
-	keyed bool
-}
-
-// Fields implements wire.Message.
-func (r *rejection) Fields(c *wire.Codec) {
-	wire.Int(c, &r.at)
-	for i := range wire.Len(c, &r.names) {
-		wire.Int(c, &r.names[i])
+	rest := f.without(func(r forgivenRead) bool { return r.named }, f.at, s.version)
+	if rest != nil {
+		rest.named = false
 	}
-	c.Bool(&r.tooMany)
-	wire.Int(c, &r.setbacks)
-	wire.Int(c, &r.counted)
-	c.Bool(&r.unheeded)
-	c.Bool(&r.keyed)
-}
-
-func (r *rejection) hasNamed(subject readgate.Subject) bool {
-	_, found := slices.BinarySearch(r.names, hashOfName(subject.Name))
-	return found || r.tooMany
-}
-
-// outlasts reports whether an accept is of other work than the rejected commit.
-func (r *rejection) outlasts(accept *event.Decision, sparesItsReads bool) bool {
-	var outcome event.Outcome
-	return r.unheeded || sparesItsReads || r.keyed && wire.Unmarshal(accept.Outcome, &outcome) == nil && outcome.Internal
+	return rest
 }
 
 // forgiving is the part of a State that has them. Neither field means anything once it is from before the last accept or reset, but see carrySetbacks.
@@ -161,7 +74,7 @@ func (s *State) wasRejected() bool { return s.isRecent(s.rejected.at) }
 
 // wasRejectedFor reports whether the agent is taken to know that a read is stale.
 func (s *State) wasRejectedFor(r *record) bool {
-	return s.setbacks() >= maxSetbacks || s.wasRejected() && r.first <= s.rejected.at && s.rejected.hasNamed(s.subject(r))
+	return s.setbacks() >= maxSetbacks || s.wasRejected() && r.first <= s.rejected.at && s.rejected.hasNamedStale(s.subject(r), s.version)
 }
 
 func (s *State) setbacks() uint8 {
@@ -201,13 +114,13 @@ func (s *State) carrySetbacks(e *Event) {
 // noteForgiven comes before an event is applied.
 func (s *State) noteForgiven(e *Event) {
 	s.carrySetbacks(e)
-	if f := s.forgiven(); f != nil && f.isEndedBy(e) {
-		s.lastForgiven = nil
+	if f := s.forgiven(); f != nil && f.isHeededBy(e, s.version) {
+		s.lastForgiven = f.heeded(s)
 	}
 	s.overwritten = s.overwritten && s.forgiven() != nil
 	switch d := &e.Decision; {
-	case e.kind == event.KindDelivered && !s.outdates(&e.read.Renewal):
-		s.forgive(&e.read.Receipt)
+	case e.kind == event.KindDelivered && s.version < endingVersion:
+		forgiveAsInVersion9(s, &e.read.Receipt)
 	case e.kind != event.KindDecision:
 	case d.Effect == event.Rejected && d.Remembered:
 		s.noteRejection(e.at, d)
@@ -223,37 +136,11 @@ func (s *State) noteForgiven(e *Event) {
 	}
 }
 
-func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
-	var outcome event.Outcome
-	err := wire.Unmarshal(d.Outcome, &outcome)
-	r := rejection{at: at, tooMany: err != nil || outcome.Attached != nil, setbacks: s.setbacks(), counted: at, unheeded: true, keyed: !outcome.Internal}
-	for i := range outcome.Stale {
-		r.names = append(r.names, hashOfName(outcome.Stale[i].Name))
-	}
-	for _, shard := range outcome.Shards {
-		r.names = append(r.names, hashOfName(shard))
-	}
-	slices.Sort(r.names)
-	isNamed := func(read forgivenRead) bool { return r.hasNamed(read.Subject) }
-	//sim:plant any-rejection-ends-forgiven true 2
-	anyNames := outcome.Verdict == readgate.StaleRead && (s.version < heldVersion || s.overwritten)
-	if f := s.forgiven(); f != nil && !f.named && (anyNames || slices.ContainsFunc(f.reads, isNamed)) {
-		s.lastForgiven, r.setbacks = &Forgiven{f.reads, f.From, f.at, true}, min(r.setbacks+1, maxSetbacks+1)
-	}
-	s.rejected = r
-	s.holdAfresh(at, &outcome)
-	s.voidHoldings(d, &outcome)
-}
-
 // spareBesideCopy is for an accept that would end the reads, if no node had the first copy of another commit. That
 // node may yet forget it. Only the reads of the shards that the accept has written end, under rule 5.
 func (s *State) spareBesideCopy(at readgate.Position, d *event.Decision) {
-	f := s.forgiven()
-	if f == nil {
-		return
-	}
-	if reads := slices.DeleteFunc(slices.Clone(f.reads), writtenBy(d)); len(reads) > 0 {
-		s.lastForgiven = &Forgiven{reads, f.From, at, f.named}
+	if f := s.forgiven(); f != nil {
+		s.lastForgiven = cmp.Or(f.without(writtenBy(d), at, s.version), f)
 	}
 }
 
@@ -276,57 +163,62 @@ func writtenBy(d *event.Decision) func(forgivenRead) bool {
 
 // spareForgiven carries some of the reads past an accept or a reset. In a full list any may stand for one of those.
 func (s *State) spareForgiven(at readgate.Position, spares func(forgivenRead) bool) {
-	f := s.forgiven()
-	if f == nil {
-		return
-	}
-	if reads := slices.DeleteFunc(slices.Clone(f.reads), func(r forgivenRead) bool { return !f.isFull() && !spares(r) }); len(reads) > 0 {
-		s.lastForgiven = &Forgiven{reads, f.From, at, f.named}
+	if f := s.forgiven(); f != nil {
+		s.lastForgiven = cmp.Or(f.without(func(r forgivenRead) bool { return !f.isFull() && !spares(r) }, at, s.version), f)
 	}
 }
 
-// forgive keeps the reads of something else that a fetch is about to replace.
-func (s *State) forgive(receipt *event.Receipt) {
-	records := s.recordsOf(receipt.Subject)
-	i := slices.IndexFunc(records, func(r record) bool { return r.requestID == receipt.RequestID })
-	if i < 0 || records[i].feed {
+// forgive keeps a read that an answer replaces, unless the agent knows that it is stale, or the answer is stale whenever it is.
+func (s *State) forgive(old *record, how ending) {
+	if s.isShownBy(old, how.by) {
 		return
 	}
-	fetch := &records[i]
-	keep := func(old *record) {
-		subject := s.subject(old)
-		same := old.version == fetch.version || s.isFact(old) && old.version > fetch.version ||
-			subject == receipt.Subject && receipt.Answer != "" && receipt.Answer == s.answer(old)
-		if !fetch.replaces(old) || same {
-			return
+	known := s.wasRejectedFor(old)
+	if !known || s.isOtherWork(s.subject(old)) {
+		from := min(cmp.Or(old.first, old.last), old.held()) // one that stands in for a dropped fetch has only its last position
+		reads := []forgivenRead{s.asForgiven(old)}
+		//sim:plant forgiven-reserve-counts false 1
+		if s.version >= endingVersion && s.isReserve(old) {
+			from, reads = cmp.Or(old.heldFrom, old.last), s.reservesAsForgiven(old)
 		}
-		known := s.wasRejectedFor(old)
-		if !known || s.isOtherWork(subject) {
-			read := event.Fact{Subject: subject.Clone(), Version: old.version, Answer: s.answer(old)}
-			from := min(cmp.Or(old.first, old.last), old.held()) // one that stands in for a dropped fetch has only its last position
-			s.lastForgiven = s.forgiven().with(forgivenRead{read, old.first, s.isFact(old)}, from, receipt.Renewal.Position)
+		f := s.forgiven()
+		for _, read := range reads {
+			read.Subject = read.Subject.Clone()
+			f = f.with(read, how.by != nil && (how.by.fetched || how.by.version > read.Version), from, how.news)
 		}
-		if known {
-			s.rejected.unheeded = false
+		if s.version < endingVersion {
+			f.named = false
+		} else if o := s.offerFor(s.active.Position, s.active.Position); o != nil {
+			f.offer = o.ID
 		}
+		s.lastForgiven = f
 	}
-	for j := range i {
-		keep(&records[j])
-	}
-	for part := range s.partsOf(receipt.Subject) {
-		keep(part)
+	if known {
+		s.rejected.unheeded = false
 	}
 }
 
-// CountForgiven makes the view's forgiven reads count again, unless they do.
-func (v *View) CountForgiven() {
-	for _, f := range v.Forgiven.reads {
-		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer, Fact: f.told}
-		i, counts := slices.BinarySearchFunc(v.Reads, read, func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) })
-		if !counts {
-			v.Reads = slices.Insert(slices.Clip(v.Reads), i, read)
-		}
+// isShownBy reports whether a new read, which may be nil, shows the same as an old one, or what a fact has superseded.
+func (a *annex) isShownBy(old, by *record) bool {
+	if by == nil || !a.subject(by).Covers(a.subject(old)) {
+		return false
 	}
+	return old.version == by.version || a.isFact(old) && old.version > by.version || a.sameSubject(old, by) && a.answer(by) != "" && a.shown(by) == a.shown(old)
+}
+
+// asForgiven returns a record as a forgiven read. That borrows its subject.
+func (a *annex) asForgiven(r *record) forgivenRead {
+	return forgivenRead{Fact: event.Fact{Subject: a.subject(r), Version: r.version, Answer: a.answer(r)}, asOf: r.first, told: a.isFact(r)}
+}
+
+// reservesAsForgiven is asForgiven for each of a record's reserves.
+func (a *annex) reservesAsForgiven(r *record) (reads []forgivenRead) {
+	for _, one := range a.extra(r).reserves {
+		read := a.asForgiven(r)
+		read.Version, read.Answer, read.asOf, read.reserve = one.version, one.answer, one.asOf, new(one.Reserve)
+		reads = append(reads, read)
+	}
+	return reads
 }
 
 func (s *State) forgivingFields(c *wire.Codec) {
@@ -339,9 +231,4 @@ func (s *State) forgivingFields(c *wire.Codec) {
 	if c.Added(21, s.forgiven() != nil) {
 		wire.Optional(c, &s.lastForgiven)
 	}
-}
-
-func hashOfName(name string) uint64 {
-	id := readgate.Subject{Name: name}.ID()
-	return binary.LittleEndian.Uint64(id[8:])
 }

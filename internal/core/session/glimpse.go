@@ -29,7 +29,7 @@ func (s *State) Glimpse(h *event.Header, at readgate.Position, g *event.Glimpse)
 		return
 	}
 	for _, told := range g.Ends {
-		s.endFacts(told.Subject, at, func(old *record) bool { return old.first == told.AsOf && old.last <= g.AsOf })
+		s.endFacts(told.Subject, byAnswer(nil, at), func(old *record) bool { return old.first == told.AsOf && old.last <= g.AsOf })
 	}
 	for _, shown := range g.Shown {
 		if g.Refusal {
@@ -52,7 +52,7 @@ func (s *State) glimpse(at, asOf readgate.Position, shown event.Fact, keepsOffer
 	}
 	// Many answers may show one version. If each kept its record, the subject would run out of room,
 	// and a real fetch would be merged with them and replace nothing.
-	s.edit(shown.Subject, func(records []record) []record { return s.end(records, at, outlasted) })
+	s.edit(shown.Subject, func(records []record) []record { return s.end(records, byAnswer(&r, at), outlasted) })
 	s.insert(r)
 }
 

@@ -8,7 +8,6 @@ import (
 	"cmp"
 
 	"readgate"
-	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
@@ -34,12 +33,12 @@ func (s *State) earliestHeld(subject readgate.Subject, records []record) (from r
 	return from
 }
 
-// holdAfresh is for the subjects that a rejection names.
-func (s *State) holdAfresh(at readgate.Position, outcome *event.Outcome) {
+// holdAfresh is for the subjects that a rejection names. It may have named all if they were too many for the log.
+func (s *State) holdAfresh(at readgate.Position, named []readgate.Subject, tooMany bool) {
 	if s.version < heldVersion {
 		return
 	}
-	afresh := func(subject readgate.Subject) {
+	for _, subject := range named {
 		records := s.recordsOf(subject)
 		for i := range records {
 			records[i].heldFrom = at
@@ -48,13 +47,7 @@ func (s *State) holdAfresh(at readgate.Position, outcome *event.Outcome) {
 			r.heldFrom = at
 		}
 	}
-	for i := range outcome.Stale {
-		afresh(outcome.Stale[i].Subject)
-	}
-	for _, shard := range outcome.Shards {
-		afresh(readgate.Subject{Name: shard})
-	}
-	if outcome.Attached != nil { // its names are not in the log
+	if tooMany {
 		s.eachStored(func(r *record) { r.heldFrom = at })
 	}
 }

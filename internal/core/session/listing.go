@@ -56,11 +56,12 @@ func (a *annex) replacesWhole(r, old *record) bool {
 }
 
 // cutReaches shortens the reach of each record that a page covers only in part, to the names after that page.
-func (s *State) cutReaches(records []record, page *record) {
+func (s *State) cutReaches(records []record, how ending) {
+	page := how.by
 	for i := range records {
 		old := &records[i]
 		if replaced, whole := s.against(page, old); replaced && !whole {
-			s.addEnded(old, page.answered())
+			s.endOne(old, how)
 			rest := s.names(old)
 			rest.After = s.names(page).Through
 			s.setNames(old, rest)
@@ -96,7 +97,7 @@ func (s *State) resumePages(records []record, after readgate.Position) []record 
 		page := records[i]
 		s.setReach(&page, s.extra(&page).page, nil)
 		after = page.first
-		records = s.replace(slices.Delete(records, i, i+1), page)
+		records = s.replace(slices.Delete(records, i, i+1), page, s.active.Position) // its own receipt is gone, and may have had a renewal
 	}
 }
 

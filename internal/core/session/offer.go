@@ -126,9 +126,9 @@ func (s *State) redeem(at readgate.Position, d *event.Decision) {
 					s.addGrounds(r, grounds)
 				}
 			}
-			return s.end(records, at, isReplaced)
+			return s.end(records, forGood(at), isReplaced)
 		})
-		s.endParts(shown.Subject, at, isReplaced)
+		s.endParts(shown.Subject, forGood(at), isReplaced)
 	}
 	s.changed = at
 	s.closeOffer(at)

@@ -77,7 +77,7 @@ func (s *State) hasPart(shard readgate.Subject, match func(*record) bool) bool {
 }
 
 // endParts ends the records of a shard's parts that match.
-func (s *State) endParts(shard readgate.Subject, until readgate.Position, match func(*record) bool) {
+func (s *State) endParts(shard readgate.Subject, how ending, match func(*record) bool) {
 	var parts []readgate.Subject
 	for r := range s.partsOf(shard) {
 		if match(r) {
@@ -85,7 +85,7 @@ func (s *State) endParts(shard readgate.Subject, until readgate.Position, match 
 		}
 	}
 	for _, part := range slices.Compact(parts) {
-		s.edit(part, func(records []record) []record { return s.end(records, until, match) })
+		s.edit(part, func(records []record) []record { return s.end(records, how, match) })
 	}
 }
 
@@ -117,11 +117,12 @@ func (s *State) advanceParts(at readgate.Position, d *event.Decision, validated 
 		next.heldFrom = s.earliestHeld(part.Subject, s.recordsOf(part.Subject))
 		superseded := func(r *record) bool { return validated(r) || r.written() && s.answer(r) == part.Before }
 		s.addGrounds(&next, s.groundsAmong(d, part.Subject, buildsOn, func(r *record) bool { return r.part == next.part && superseded(r) }))
+		written := byWrite(s, part.Subject, at)
 		s.edit(part.Subject, func(records []record) []record {
 			if slices.ContainsFunc(records, func(r record) bool { return superseded(&r) && r.decided == 0 }) {
 				next.decided = 0
 			}
-			return s.end(records, at, superseded)
+			return s.end(records, written, superseded)
 		})
 		s.insert(next)
 	}

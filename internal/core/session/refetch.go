@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -44,8 +45,10 @@ func (s *State) isRefetched(subject readgate.Subject) bool {
 	return slices.ContainsFunc(s.recordsOf(subject), func(r record) bool { return r.refetched })
 }
 
-// KeepRefetched adds the marks that a decision names. Whoever skips the decision must still call it.
-func (s *State) KeepRefetched(shards event.ShardFilter) { s.refetched |= shards }
+// KeepOfSkipped keeps the marks and the version that a decision names. Whoever skips the decision must still call it.
+func (s *State) KeepOfSkipped(refetched event.ShardFilter, version cluster.Version) {
+	s.refetched, s.version = s.refetched|refetched, max(s.version, version)
+}
 
 // forgetRefetched removes every mark.
 func (s *State) forgetRefetched() {

@@ -12,11 +12,12 @@ import (
 func (s *State) refuse(at, intact readgate.Position, g *event.Glimpse, told event.Fact) {
 	asOf := g.AsOf
 	r := s.readOfRefusal(told, asOf, at)
+	how := byAnswer(&r, at)
 	if r.firstHand = g.FirstHand; !r.listing && !g.OfTake {
-		s.endRefusals(told.Subject.Name, at, asOf)
+		s.endRefusals(told.Subject.Name, how, asOf)
 	}
 	if r.listing || !g.OfTake {
-		s.endFacts(told.Subject, at, func(old *record) bool { return old.last <= asOf || old.version == r.version })
+		s.endFacts(told.Subject, how, func(old *record) bool { return old.last <= asOf || old.version == r.version })
 	}
 	if s.lastEnd < at {
 		r.began = intact + 1
@@ -49,16 +50,16 @@ func (s *State) IntactSince() readgate.Position {
 }
 
 // endRefusals ends what refusals had told of a shard by a position, at which a write of it got another answer.
-func (s *State) endRefusals(shard string, at, answered readgate.Position) {
-	s.endMisfits(shard, at, answered)
-	s.endFacts(readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, at, func(old *record) bool { return old.last <= answered })
+func (s *State) endRefusals(shard string, how ending, answered readgate.Position) {
+	s.endMisfits(shard, how, answered)
+	s.endFacts(readgate.Subject{Name: shard, Question: readgate.Exists.Of("")}, how, func(old *record) bool { return old.last <= answered })
 }
 
 // endMisfits is endRefusals for what they had told of the shard's content.
-func (s *State) endMisfits(shard string, at, answered readgate.Position) {
+func (s *State) endMisfits(shard string, how ending, answered readgate.Position) {
 	whole := readgate.Subject{Name: shard}
-	s.endFacts(whole, at, func(old *record) bool { return old.last <= answered })
-	s.endParts(whole, at, func(old *record) bool {
+	s.endFacts(whole, how, func(old *record) bool { return old.last <= answered })
+	s.endParts(whole, how, func(old *record) bool {
 		kind, _ := s.subject(old).Question.Split()
 		return old.refusal && old.last <= answered && kind != readgate.Exists && kind != readgate.Bounds
 	})

@@ -2,12 +2,14 @@ package session
 
 // A giver's fetch may be undone after a hand-off, and the stale read that it had replaced then counts again. The notice reaches only
 // the giver's session. So the hand-off copies that read too, in reserve: it counts for a commit of the receiver only if the giver has
-// since had the notice, which the commit's gateway looks up. In all else it is an ordinary copy, and ends as one does.
+// since had the notice, which the commit's gateway looks up. It ends as an ordinary copy does, but outlasts a
+// write that the receiver has made with no fetch, since that commit may not have been judged by it.
 //
 // One record has all of a subject's reserves, since a parent may join many children. Whatever cannot tell counts the read. So does
 // a record that has lost its reserves, because they were too many or it was merged with another.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -156,6 +158,9 @@ func (a *annex) mergeReserves(r, other *record) {
 // adoptReserve adds the record of a copy that is in reserve. It takes in those that the subject has.
 func (s *State) adoptReserve(r record, c *event.Copy) {
 	s.setReserves(&r, []reserved{{*c.Reserve, c.Version, c.AsOf, c.Answer}})
+	if s.version >= endingVersion { // it may stand in for a read of any age, but this session has had it only since the hand-off
+		r.heldFrom = r.last
+	}
 	s.edit(c.Subject, func(records []record) []record {
 		return slices.DeleteFunc(records, func(old record) bool {
 			if !s.isReserve(&old) {
@@ -164,10 +169,32 @@ func (s *State) adoptReserve(r record, c *event.Copy) {
 			s.merge(&r, &old)
 			s.widen(&r, &old)
 			r.version, r.first = min(r.version, old.version), min(r.first, old.first)
+			r.heldFrom = min(r.heldFrom, cmp.Or(old.heldFrom, old.last))
 			return true
 		})
 	})
 	s.insert(r)
+}
+
+// withReserves returns a fetch that can be undone as if it had replaced some reserves of its subject and its parts. A write that the fetch
+// has permitted is about to end those, and so they count after all if the fetch is undone.
+func withReserves(s *State, fetch record, match func(*record) bool) record {
+	if !fetch.undoable || s.version < endingVersion {
+		return fetch
+	}
+	add := func(r *record) {
+		if s.isReserve(r) && match(r) {
+			s.setReplaced(&fetch, append(slices.Clip(s.replaced(&fetch)), *r))
+		}
+	}
+	records := s.recordsOf(s.subject(&fetch))
+	for i := range records {
+		add(&records[i])
+	}
+	for part := range s.partsOf(s.subject(&fetch)) {
+		add(part)
+	}
+	return fetch
 }
 
 // appendReserves adds a read for each of a record's reserves, which is otherwise like the record's own.

@@ -125,7 +125,7 @@ type State struct {
 	offer     *offer        // the latest, unless it has been withdrawn
 	renewed   event.Renewal // see renewal.go
 	implied   []implied     // see implied.go
-	// version is that of the latest decision.
+	// version is the highest that a decision or a glimpse has named.
 	version cluster.Version
 
 	// These are not stored: they serve only commits in flight.
@@ -215,22 +215,23 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		read.doubt(kind != event.KindDelivered)
 		s.takeReceipt(&read, receipt)
 		s.keepReplacedParts(&read) // which searches the page, so that must have no gap yet
-		return s.resumePages(s.replace(slices.DeleteFunc(records, isIt), read), read.first)
+		return s.resumePages(s.replace(slices.DeleteFunc(records, isIt), read, renewalOf(s, receipt)), read.first)
 	})
 	if read.requestID == 0 && kind == event.KindDelivered {
 		s.deliverEnded(receipt)
 	} else if s.parts && kind == event.KindDelivered {
-		s.endParts(receipt.Subject, read.answered(), read.replaces)
+		s.endParts(receipt.Subject, byFetch(&read, renewalOf(s, receipt)), read.replaces)
 	}
 }
 
-// replace ends those of a subject's records that a settled read replaces, and puts the read among the rest.
-func (s *State) replace(records []record, read record) []record {
+// replace ends those of a subject's records that a settled read replaces, and puts the read among the rest. renewal is as in byFetch.
+func (s *State) replace(records []record, read record, renewal readgate.Position) []record {
+	how := byFetch(&read, renewal)
 	s.keepReplaced(&read, records)
 	if !read.awaitsEarlierPage(records) {
-		records = s.end(records, read.answered(), func(old *record) bool { return s.replacesWhole(&read, old) })
+		records = s.end(records, how, func(old *record) bool { return s.replacesWhole(&read, old) })
 	}
-	s.cutReaches(records, &read)
+	s.cutReaches(records, how)
 	for i := range s.endedAfter(read.answered()) {
 		if old := &s.ended[i]; s.shortens(&read, old) {
 			old.until = read.answered()
@@ -271,7 +272,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		s.divide(at, d)
 	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
-		s.KeepRefetched(d.Refetched)
+		s.KeepOfSkipped(d.Refetched, d.Version)
 		s.retire(at, validated)
 		s.disown(max(d.View, d.Doubted))
 	default:
@@ -353,8 +354,9 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 			how = buildsOn
 		}
 		s.addGrounds(&next, append(s.groundsAmong(d, subject, how, superseded), copied[shard]...))
-		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
-		s.endParts(subject, at, superseded)
+		written := byWrite(s, subject, at)
+		s.edit(subject, func(records []record) []record { return s.end(records, written, superseded) })
+		s.endParts(subject, written, superseded)
 		s.insert(next)
 	}
 }
@@ -391,31 +393,11 @@ func (s *State) endedAfter(at readgate.Position) []ended {
 	return s.ended
 }
 
-func (s *State) addEnded(r *record, until readgate.Position) {
-	//sim:plant ended-reads-overlooked skip
-	s.lastEnd = max(s.lastEnd, until)
-	s.ended = append(s.ended, ended{record: *r, until: until, time: s.active.Time})
-}
-
-// end takes the records that match out of a slice, as of a position.
-func (s *State) end(records []record, until readgate.Position, match func(*record) bool) []record {
-	s.forgetEnded()
-	kept := records[:0]
-	for i := range records {
-		if r := &records[i]; match(r) {
-			s.addEnded(r, until)
-		} else {
-			kept = append(kept, *r)
-		}
-	}
-	return kept
-}
-
 // retire ends all records that match.
 func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	s.forgetEnded()
 	for p := range s.pages.all() {
-		p.records = s.end(p.records, until, match)
+		p.records = s.end(p.records, forGood(until), match)
 	}
 	s.retireEnded(until)
 	s.pages.dropEmpty()

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -122,5 +123,33 @@ func TestReadThatStandsInIsNotCalledCarried(t *testing.T) {
 	a.fetch("plan", 2)()
 	if reads := a.view().Reads; len(reads) != 2 || reads[0].Carried {
 		t.Errorf("%+v", reads)
+	}
+}
+
+// Only a replica that has not restarted still has the record of the append, which rests on the first fetch.
+func TestAnUndoneFetchChangesTheSameOnAReplicaThatHasRestarted(t *testing.T) {
+	for _, byMCP := range []bool{false, true} {
+		var stored [2][]byte
+		for restarts := range stored {
+			f := &fickle{agent: newAgent(), current: 1}
+			f.now, f.version = f.current, endingVersion
+			f.get(byMCP, false)
+			f.now++
+			f.current = f.now
+			f.Decide(&f.header, f.now, &event.Decision{Effect: event.Accepted, View: f.now - 1, Written: []string{plan.Name}, Bases: []string{plan.Name}, Remembered: true})
+			f.now++
+			f.current = f.now
+			f.get(false, false)
+			f.now++
+			f.Show(&f.header, f.now, &event.Offer{ID: 1, Shown: []event.Fact{{Subject: readgate.Subject{Name: "news"}}}})
+			if restarts == 1 {
+				f.reload(t)
+			}
+			f.undos[0]()
+			stored[restarts] = wire.Marshal(&f.State)
+		}
+		if !bytes.Equal(stored[0], stored[1]) {
+			t.Errorf("by MCP %v: one stores %x, and the other %x", byMCP, stored[0], stored[1])
+		}
 	}
 }

@@ -104,6 +104,18 @@ var plants = map[string]int{
 	"flood-ends-doubt-of-stream":     1, // a broken upload that is pushed out of the table leaves nothing
 	"restart-ends-doubt-of-stream":   1, // a fetch from before a node's start permits what may be the rest of a stream
 
+	// How reads end.
+	"page-renews-nothing":            1, // a page of the feed moves a stale read on, and leaves no forgiven one
+	"answer-forgives-nothing":        1, // so does a refusal, or the outcome of an add or a take
+	"successor-starts-afresh":        1, // a repeated refusal makes a read seem younger than a restart
+	"echo-excuses-later-reads":       1, // an echo excuses the reads that were replaced after its offer
+	"rejection-names-every-question": 1, // a rejection excuses every read of a shard or a folder that it names
+	"one-name-ends-all-forgiven":     1, // a rejection for one forgiven read lets a fetch end the others
+	"left-out-reads-end":             1, // the reads that a full list has left out end with those that a rejection names
+	"own-write-ends-reserve":         1, // a write with no fetch ends a copy in reserve
+	"forgiven-reserve-counts":        1, // a copy in reserve that a fetch has replaced counts, whatever its giver has done
+	"ended-read-changes-stored":      1, // a take-back finds a read that only some replicas still have
+
 	// Sockets.
 	"kb8-first-byte-window":       1, // packets that were joined in a short stall are dated by the last
 	"joined-packets-pass-for-one": 1, // a request that came in pieces during a stall is dated by its last
