@@ -41,6 +41,13 @@ func (t *tale) do(steps string) (got string) {
 	return got
 }
 
+// doEach takes some steps for each number below a count.
+func (t *tale) doEach(count int, format string) {
+	for i := range count {
+		t.do(fmt.Sprintf(format, i))
+	}
+}
+
 // talesOf begins a tale for each of some names.
 func talesOf[T any](s *stage, node int, cases map[string]T) (tales []*tale) {
 	for _, name := range slices.Sorted(maps.Keys(cases)) {
@@ -128,7 +135,7 @@ var kindsOfReads = map[string]kindOfRead{
 	}},
 	"existence": {writeSum, "@ put @/s x => unread_target", "owner@ delete @/s => accepted", map[string]string{"fetch": fetch, "misfit": misfit}},
 	"bounds":    {writeSum, overdraw + " => out_of_bounds", `owner@ put @/s {"n":5} => accepted`, map[string]string{"fetch": fetch}},
-	"no-line":   {
+	"no-line": {
 		`owner@ put board/@ a1\n`, "@ takeline board/@ a2 mine key=# => nothing_to_take", `owner@ put board/@ a2\n`,
 		map[string]string{"fetch": "@ get board/@", "part": "@ get board/@?lines:a2"},
 	},
@@ -283,31 +290,43 @@ func TestReceiptExcusesOnlyTheReadsThatWereReplacedBeforeIt(t *testing.T) {
 }
 
 func TestReadsThatAFullListHasLeftOutOutlastOneRejection(t *testing.T) {
-	const shards = 40
-	withEachLoss(t, func(s *stage, next int, lose func()) {
+	const shards = 260
+	play(t, inParts(3), func(s *stage) {
+		_, lost, next := s.roles()
 		cases := map[string]string{
 			"a-rejection":       "@ put other@ x key=j => stale_read, @ get @/0",
 			"one-of-them-stale": "owner@ put @/0 2, @ put other@ x => stale_read, @ get @/0",
-			"a-reset":           "@ keep @/39",
-		}
-		each := func(tale *tale, step string) {
-			for i := range shards {
-				tale.do(fmt.Sprintf(step, i))
-			}
+			"a-reset":           "@ keep @/259",
 		}
 		tales := talesOf(s, next, cases)
 		for _, tale := range tales {
-			each(tale, "@ get @/%d")
+			tale.doEach(shards, "@ get @/%d")
 			tale.do("@ put notes@ x => accepted")
 		}
-		lose()
+		s.Kill(lost)
 		for _, tale := range tales {
-			each(tale, "owner@ put @/%d 1, @ get @/%[1]d")
-			tale.do(cases[tale.name] + ", @ put out@ old key=k => stale_read, @ get @/39")
+			tale.doEach(shards, "owner@ put @/%d 1, @ get @/%[1]d")
+			tale.do(cases[tale.name] + ", @ put out@ old key=k => stale_read, @ get @/259")
 			if !strings.HasPrefix(tale.do("@ put out@ new key=l"), "accepted") {
-				tale.do("@ get @/39, @ put out@ new key=m => accepted")
+				tale.do("@ get @/259, @ put out@ new key=m => accepted")
 			}
 		}
+	})
+}
+
+func TestRejectionNamesEachOfManyReplacedReads(t *testing.T) {
+	const shards = 100
+	play(t, inParts(3), func(s *stage) {
+		_, lost, next := s.roles()
+		agent := &tale{stage: s, name: "agent", node: next}
+		agent.doEach(shards, "@ get @/%d")
+		agent.do("@ put notes x => accepted")
+		s.Kill(lost)
+		agent.doEach(shards, "owner put @/%d 1, @ get @/%[1]d")
+		if named := strings.Count(agent.do("@ put out old key=k => stale_read"), ">"); named != shards {
+			s.t.Errorf("the rejection names %d reads", named)
+		}
+		agent.do("@ get @/0, @ put out new key=l => accepted")
 	})
 }
 

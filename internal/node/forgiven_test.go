@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
 )
@@ -90,17 +91,17 @@ func TestWholeFetchForgivesUnchangedPartsWhileANodeIsSilent(t *testing.T) {
 }
 
 func TestUnchangedPartsHideNoStaleReadWhileANodeIsSilent(t *testing.T) {
-	for _, parts := range []int{1, 40} {
+	for _, parts := range []int{1, 40, 300} {
 		t.Run(fmt.Sprint(parts, " parts"), func(t *testing.T) {
 			playOn(t, []int{3}, nil, func(s *stage) {
 				_, lost, next := s.roles()
 				var same string
 				for i := range parts {
-					same += fmt.Sprintf(`a%02d\n`, i)
+					same += fmt.Sprintf(`a%03d\n`, i)
 				}
 				s.on(next, "owner put plan "+same+`z1\n => accepted v1`, `agent get plan?lines:z => v1 z1\n`)
 				for i := range parts {
-					s.on(next, fmt.Sprintf(`agent get plan?lines:a%02d => v1 a%02[1]d\n`, i))
+					s.on(next, fmt.Sprintf(`agent get plan?lines:a%03d => v1 a%03[1]d\n`, i))
 				}
 				s.on(next, "agent put notes x => accepted v2", "owner put plan "+same+`z2\n => accepted v3`)
 				s.Kill(lost)
@@ -205,16 +206,24 @@ func TestResetThatKeepsAnotherShardEndsAForgivenRead(t *testing.T) {
 }
 
 func TestUnchangedPartsHideNoStaleListingWhileANodeIsSilent(t *testing.T) {
-	for parts, stale := range map[int]string{31: "locks/*>v4", 32: "locks/*>v4", 33: "plan:v1>v3"} {
-		t.Run(fmt.Sprint(parts, " parts"), func(t *testing.T) {
+	for _, c := range []struct {
+		version cluster.Version
+		parts   int
+		stale   string
+	}{{9, 31, "locks/*>v4"}, {9, 32, "locks/*>v4"}, {9, 33, "plan:v1>v3"}, {10, 33, "locks/*>v4"}, {10, 255, "locks/*>v4"}, {10, 256, "locks/*>v4"}} {
+		t.Run(fmt.Sprint(c.parts, " parts in version ", c.version), func(t *testing.T) {
 			var text, reads string
-			for i := range parts {
-				text, reads = text+fmt.Sprintf(`a%02d\n`, i), reads+fmt.Sprintf(`agent get plan?lines:a%02d => v1 a%02[1]d\n`, i)+"\n"
+			for i := range c.parts {
+				text, reads = text+fmt.Sprintf(`a%03d\n`, i), reads+fmt.Sprintf(`agent get plan?lines:a%03d => v1 a%03[1]d\n`, i)+"\n"
 			}
-			withANodeLost(t, "owner put plan "+text+" => accepted v1\n"+reads+"agent list locks/ => none \n agent put notes x => accepted v2",
-				"owner put plan "+text+"z => accepted v3", "agent get plan => v3 "+text+"z", "owner put locks/owner x => accepted v4",
-				"agent list locks/ => locks/owner", "agent put locks/agent x key=k => stale_read "+stale,
-				"agent list locks/ => locks/owner", "agent put notes y key=l => accepted v5")
+			play(t, nodetest.Options{Nodes: 3, Version: c.version}, func(s *stage) {
+				_, lost, next := s.roles()
+				s.Run("owner put plan " + text + " => accepted v1\n" + reads + "agent list locks/ => none \n agent put notes x => accepted v2")
+				s.Kill(lost)
+				s.on(next, "owner put plan "+text+"z => accepted v3", "agent get plan => v3 "+text+"z", "owner put locks/owner x => accepted v4",
+					"agent list locks/ => locks/owner", "agent put locks/agent x key=k => stale_read "+c.stale,
+					"agent list locks/ => locks/owner", "agent put notes y key=l => accepted v5")
+			})
 		})
 	}
 }
@@ -293,7 +302,7 @@ func TestAgentThatDoesOtherWorkBetweenAttemptsGetsThroughWhileANodeIsSilent(t *t
 }
 
 func TestResetThatKeepsAnotherShardEndsManyForgivenReads(t *testing.T) {
-	for _, shards := range []int{31, 40} {
+	for _, shards := range []int{31, 40, 255, 260} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			playOn(t, []int{3}, nil, func(s *stage) {
 				_, lost, next := s.roles()
@@ -307,7 +316,7 @@ func TestResetThatKeepsAnotherShardEndsManyForgivenReads(t *testing.T) {
 				s.Run("sleep 100ms \n agent keep notes => done \n sleep 100ms")
 				s.Kill(lost)
 				got := s.begin(next, "agent put out x key=k")()
-				if accepted := strings.HasPrefix(got, "accepted"); shards > 31 {
+				if accepted := strings.HasPrefix(got, "accepted"); shards > 255 {
 					knownbug.Open(s.t, "full-list-outlives-reset", accepted, "the commit got %s", got)
 				} else if !accepted {
 					s.t.Errorf("the commit got %s", got)

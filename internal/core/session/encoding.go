@@ -196,7 +196,7 @@ func (s *State) MemoryBytes() int {
 	}
 	return int(unsafe.Sizeof(*s)) + cap(s.pages.rest)*int(unsafe.Sizeof(page{})) +
 		room*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
-		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + cap(s.labels) + cap(s.extras)*extraBytes + s.answerBytes + s.impliedBytes()
+		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + cap(s.labels) + cap(s.extras)*extraBytes + s.answerBytes + s.impliedBytes() + s.lastForgiven.memoryBytes()
 }
 
 // leadingName returns the name with which an encoded subject begins, and shares its memory.

@@ -3,6 +3,7 @@ package session
 import (
 	"readgate"
 	"readgate/internal/base/assert"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -42,14 +43,21 @@ func (v *Event) Decode(e *event.Event) error {
 	}
 }
 
+// spoken returns the cluster's version, if the event names it. A glimpse does since it can end a read before the session has had a decision.
+func (v *Event) spoken() cluster.Version {
+	switch v.kind {
+	case event.KindDecision:
+		return v.Decision.Version
+	case event.KindGlimpse:
+		return v.glimpse.Version
+	}
+	return 0
+}
+
 // Apply changes the state by an event of the batch that has a header.
 func (s *State) Apply(h *event.Header, e *Event) {
 	assert.That(e.at >= s.active.Position, "a session is given its events in the order of the log")
-	if e.kind == event.KindDecision {
-		s.version = max(s.version, e.Decision.Version)
-	} else if e.kind == event.KindGlimpse { // which can end a read before the session has had a decision
-		s.version = max(s.version, e.glimpse.Version)
-	}
+	s.version = max(s.version, e.spoken())
 	s.noteForgiven(e)
 	switch e.kind {
 	case event.KindRead:

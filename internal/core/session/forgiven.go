@@ -181,7 +181,7 @@ func (s *State) forgive(old *record, how ending) {
 		if s.version >= endingVersion && s.isReserve(old) {
 			from, reads = cmp.Or(old.heldFrom, old.last), s.reservesAsForgiven(old)
 		}
-		f := s.forgiven()
+		f := cmp.Or(s.forgiven(), &Forgiven{From: from, isRoomy: s.version >= endingVersion})
 		for _, read := range reads {
 			read.Subject = read.Subject.Clone()
 			f = f.with(read, how.by != nil && (how.by.fetched || how.by.version > read.Version), from, how.news)

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -11,7 +12,7 @@ import (
 )
 
 // maxForgiven is how many are kept as they were. Past that, only a folder or a search that the session still has a read of adds one for long.
-const maxForgiven = 32
+const maxForgiven, maxForgivenInVersion9 = 256, 32
 
 // Forgiven has a session's forgiven reads; see forgiven.go. It is never changed, so views share it.
 type Forgiven struct {
@@ -22,8 +23,9 @@ type Forgiven struct {
 	at readgate.Position
 	// named is set once a rejection has named one; see also forgiving.overwritten. The next fetch ends those that it has.
 	named bool
-	// offer, unless it is 0, was open when one of them was replaced. It needs endingVersion.
-	offer event.OfferID
+	// These need endingVersion. isRoomy is set if the list was begun then. offer, unless it is 0, was open when a read was added.
+	isRoomy bool
+	offer   event.OfferID
 }
 
 type forgivenRead struct {
@@ -61,7 +63,8 @@ func (f *Forgiven) Fields(c *wire.Codec) {
 
 // MarksFields codes what needs endingVersion, as an added group with some number. It may be called on nil.
 func (f *Forgiven) MarksFields(c *wire.Codec, number uint8) {
-	if f != nil && c.Added(number, f.offer != 0 || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.marks != marks{} })) {
+	if f != nil && c.Added(number, f.isRoomy || f.offer != 0 || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.marks != marks{} })) {
+		c.Bool(&f.isRoomy)
 		wire.Int(c, &f.offer)
 		for i := range f.reads {
 			wire.Optional(c, &f.reads[i].reserve)
@@ -77,12 +80,10 @@ func (f *Forgiven) To() readgate.Position { return f.at }
 func (f *Forgiven) Precede(offer event.OfferID) bool { return f.offer != offer }
 
 // with adds a read that was held from one position until an answer replaced it. moved says that its shard is known to have
-// a later version. It may be called on nil.
+// a later version.
 func (f *Forgiven) with(read forgivenRead, moved bool, from, answer readgate.Position) *Forgiven {
-	if f == nil {
-		return &Forgiven{reads: []forgivenRead{read}, From: from, at: answer}
-	}
-	next := &Forgiven{f.reads, min(f.From, from), max(f.at, answer), f.named, f.offer}
+	next := new(*f)
+	next.From, next.at = min(f.From, from), max(f.at, answer)
 	if f.isFull() {
 		if read.reserve = nil; !read.Subject.Listing {
 			if !moved && read.Version != 0 { // version 0 stands in, as it does for a dropped fetch
@@ -109,7 +110,8 @@ func (f *Forgiven) with(read forgivenRead, moved bool, from, answer readgate.Pos
 
 // naming returns the list after a rejection that has named it, and some of its reads.
 func (f *Forgiven) naming(isNamed func(forgivenRead) bool) *Forgiven {
-	next := &Forgiven{slices.Clone(f.reads), f.From, f.at, true, f.offer}
+	next := new(*f)
+	next.reads, next.named = slices.Clone(f.reads), true
 	for i, r := range next.reads {
 		next.reads[i].named = r.named || isNamed(r)
 	}
@@ -119,15 +121,19 @@ func (f *Forgiven) naming(isNamed func(forgivenRead) bool) *Forgiven {
 // without returns the list as of a position, without some of its reads, or nil if none is left.
 // A full list may have left reads out, so from endingVersion on it keeps the one that has stood for those.
 func (f *Forgiven) without(ends func(forgivenRead) bool, at readgate.Position, version cluster.Version) *Forgiven {
+	next := new(*f)
+	if next.at = at; !slices.ContainsFunc(f.reads, ends) {
+		return next
+	}
 	reads := slices.Clone(f.reads)
 	//sim:plant left-out-reads-end false 2
 	if i := slices.IndexFunc(reads, forgivenRead.rejectsAll); version >= endingVersion && f.isFull() && i >= 0 {
 		reads[i].standsIn = true
 	}
-	if reads = slices.DeleteFunc(reads, func(r forgivenRead) bool { return !r.standsIn && ends(r) }); len(reads) == 0 {
+	if next.reads = slices.DeleteFunc(reads, func(r forgivenRead) bool { return !r.standsIn && ends(r) }); len(next.reads) == 0 {
 		return nil
 	}
-	return &Forgiven{reads, f.From, at, f.named, f.offer}
+	return next
 }
 
 // Has reports whether the reads may include one of a subject.
@@ -135,7 +141,17 @@ func (f *Forgiven) Has(subject readgate.Subject) bool {
 	return f.isFull() || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.standsIn || r.Subject.Name == subject.Name })
 }
 
-func (f *Forgiven) isFull() bool { return len(f.reads) >= maxForgiven }
+func (f *Forgiven) isFull() bool {
+	return len(f.reads) >= maxForgiven || !f.isRoomy && len(f.reads) >= maxForgivenInVersion9
+}
+
+// memoryBytes leaves out the names. It may be called on nil.
+func (f *Forgiven) memoryBytes() int {
+	if f == nil {
+		return 0
+	}
+	return cap(f.reads) * int(unsafe.Sizeof(forgivenRead{}))
+}
 
 // CountForgiven makes the view's forgiven reads count again, unless they do. Some may be in reserve.
 func (v *View) CountForgiven() {
