@@ -239,3 +239,22 @@ func TestResetThatComesInAStallIsDatedByTheLastPollBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// No test may set the machine's clock, so this one gives the stamp that a clock would have made which was ahead, and has been put right.
+func TestAStampFromAClockThatWasAheadDatesNoInputLate(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	say(t, client)
+	arrivalOn(t, server)
+	server.CountPackets()
+
+	server.poller.mu.Lock()
+	defer server.poller.mu.Unlock()
+	sent := say(t, client)
+	time.Sleep(3 * timing.MaxBlindSpell)
+	server.beforeTaking()
+	n, _, _ := kernel.ReceiveStamped(server.fd, make([]byte, 100))
+	server.packets.took(n, false)
+	if arrived := server.dateOf(server.fd, sent.Round(0).Add(10*time.Second)); arrived.After(sent) {
+		t.Errorf("it is dated %v after it was sent", arrived.Sub(sent))
+	}
+}

@@ -213,9 +213,14 @@ func (w *world) pause() {
 	}
 }
 
+// jumpClock sets a wall clock wrong. A time daemon may then put it right.
 func (w *world) jumpClock() {
 	if l := w.victim().incarnation; l != nil {
 		l.WallOffsetNanos = int64(pick[time.Duration](-1, 1) * spread(time.Second, 10_000*time.Hour))
+		if chance(0.5) {
+			time.Sleep(span())
+			l.WallOffsetNanos = 0
+		}
 	}
 }
 
