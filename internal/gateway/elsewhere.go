@@ -111,7 +111,7 @@ func heedFindings(ctx context.Context, w *witness) error {
 
 func (w *witness) inquiry() rollcall.Inquiry {
 	return rollcall.Inquiry{
-		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.tags(nil, true), Brief: !w.isSuspect() && !w.view.Cancellable, Shortlist: w.shortlist,
+		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.questionTags(make([]arrival.Tag, 0, usualTags)), Brief: !w.isSuspect() && !w.view.Cancellable, Shortlist: w.shortlist,
 	}
 }
 
@@ -185,6 +185,18 @@ func (w *witness) tags(tags []arrival.Tag, bySender bool) []arrival.Tag {
 	}
 	if bySender && w.view.Cancellable {
 		tags = appendSenders(tags, w.view.Senders)
+	}
+	return tags
+}
+
+// usualTags is how many a commit with a key asks about.
+const usualTags = 6
+
+// questionTags is tags for a question to the nodes, which also finds the requests that never showed who sent them.
+func (w *witness) questionTags(tags []arrival.Tag) []arrival.Tag {
+	tags = w.tags(tags, true)
+	if w.source.Origins[0] != 0 && (w.hasCopies() || w.view.Cancellable) {
+		tags = appendSenders(tags, w.source.Origins[:])
 	}
 	return tags
 }

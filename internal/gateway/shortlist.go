@@ -25,7 +25,7 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	if w.g.Directory.Version() < 9 || w.view.Unsettled || isQuick && fetchedElsewhere(w.view, recent, event.ServerOf(w.g.Self)) || w.hasHeardDoubts() {
 		return rollcall.Shortlist{}
 	}
-	var tags [4]arrival.Tag
+	var tags [usualTags]arrival.Tag
 	var room [2][4]event.Server
 	servers, others := w.servers(room[0][:0], room[1][:0])
 	//sim:plant marks-stand-for-take-backs insert servers, others = nil, nil
@@ -35,7 +35,7 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	//sim:plant marks-stand-for-notices false 1 2
 	notices := w.view.Cancellable || w.intent.Call.ID != 0
 	return w.g.roll.Shortlist(&rollcall.Needs{
-		Session: w.session, Tags: w.tags(tags[:0], true), Changed: w.lastChange(), Servers: servers, Others: others, Fetched: max(w.lastChange(), w.view.Latest()),
+		Session: w.session, Tags: w.questionTags(tags[:0]), Changed: w.lastChange(), Servers: servers, Others: others, Fetched: max(w.lastChange(), w.view.Latest()),
 		Witnesses: w.view.Forgiven != nil, Notices: notices, Renewals: isQuick, Hearsay: missed,
 	})
 }

@@ -19,7 +19,7 @@ const (
 type Places struct {
 	Body     bool // in the rest of an MCP post
 	Pipeline bool // in the requests behind the present one
-	// Beyond is set with Pipeline if what has come of those ends in the middle of one, so that the node cannot see what follows.
+	// Beyond is set if what has come ends in the middle of one of those, or of the present head, so that the node cannot see what follows.
 	Beyond bool
 }
 

@@ -47,11 +47,16 @@ func (h *Hidden) hidesUnknown() bool { return h.Body || h.Beyond }
 // Abandon is Show for a connection that has ended.
 func (t *Table) Abandon(h *Hidden) {
 	if h != nil && h.Beyond { // a post that breaks off is given to AddBrokenOff
-		t.mu.Lock()
-		t.addLost(&h.entry)
-		t.mu.Unlock()
+		t.AddLost(h.entry)
 	}
 	t.Show(h)
+}
+
+// AddLost enters a request whose key will never be read.
+func (t *Table) AddLost(e Entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.addLost(&e)
 }
 
 func (t *Table) addLost(e *Entry) {

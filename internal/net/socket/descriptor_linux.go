@@ -187,6 +187,11 @@ func (d *descriptor) Park(owner any) {
 	d.park(owner)
 }
 
+// Yield implements Conn.
+func (d *descriptor) Yield(owner any, since time.Time) {
+	d.poller.readyInTurn(owner, int64(since.Sub(d.poller.began)))
+}
+
 func (d *descriptor) peekUnlessExhausted() {
 	if !d.in.exhausted { // the last read filled its buffer
 		_ = d.try(&d.in, func(fd int) syscall.Errno {

@@ -50,6 +50,9 @@ type Conn interface {
 	// Park leaves the connection with no goroutine until a read would not wait, and
 	// then gives owner to Pacing.Ready.
 	Park(owner any)
+	// Yield is Park for a connection whose user holds input that came after some time. Owner is handed
+	// over by a later poll, with all that is ready then, so that a pipeline goes no faster than other requests.
+	Yield(owner any, since time.Time)
 	// ParkUntilOver is Park for a connection that is to be read no more. Owner is handed over by the time that
 	// it is reset, both sides have ended their streams, or its read deadline has passed. If that is so already, it fails.
 	ParkUntilOver(owner any) error

@@ -132,6 +132,23 @@ func (p *poller) readyAtNextBeat(owner any, since int64) {
 	}
 }
 
+// turnAfter is when a connection that has yielded is handed over, unless a beat comes first.
+const turnAfter = 100 * time.Microsecond
+
+// readyInTurn is readyAtNextBeat for a connection that may have input without end. Were that handed over
+// at once, each such connection would always have a goroutine ready to run, and Raft's would wait behind those.
+func (p *poller) readyInTurn(owner any, since int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unpark(owner, since)
+	switch {
+	case p.watching == 0:
+		p.handOver()
+	case !p.pausing && len(p.unparked) == 1:
+		time.AfterFunc(turnAfter, func() { p.refresh(0) })
+	}
+}
+
 // refresh polls, unless that has been done within maxAge.
 func (p *poller) refresh(maxAge time.Duration) {
 	if maxAge > 0 && time.Since(p.began)-time.Duration(p.polled.Load()) < maxAge {

@@ -145,3 +145,21 @@ func TestLookingForAHangUpNeedsNoPollUnlessThereIsOne(t *testing.T) {
 		t.Error("the hang-up was not seen before the next beat")
 	}
 }
+
+// Were it handed over at once, each pipeline would keep a goroutine ready to run.
+func TestConnectionsThatYieldAreHandedOverTogetherByALaterPoll(t *testing.T) {
+	r := newBeatRig(t)
+	r.poller.beat(false)
+	c := <-r.accepted
+	defer c.Close()
+	<-r.batches
+	synctest.Test(t, func(t *testing.T) {
+		var batches [][]any
+		r.poller.Ready = func(owners []any, _ time.Time) { batches = append(batches, slices.Clone(owners)) }
+		c.Yield("one", r.poller.began)
+		c.Yield("another", r.poller.began)
+		if time.Sleep(2 * turnAfter); len(batches) != 1 || len(batches[0]) != 2 {
+			t.Errorf("the batches are %v", batches)
+		}
+	})
+}

@@ -30,6 +30,8 @@ type conn struct {
 	pipelined []readgate.ID   // and these; see pipelines
 	hidden    *arrival.Hidden // see filing.go
 	busy      *arrival.Busy   // see pipelined.go
+	muted     int             // likewise
+	half      *halfHead       // see halfhead.go
 	habit     habit
 
 	precedent precedent

@@ -82,6 +82,7 @@ func (x *Exchange) readHead(parser *http1.Parser) *api.Problem {
 	err := x.Req.ReadHead(x.conn.Conn, parser)
 	x.budget.start()
 	if err != nil {
+		x.conn.endHalfHead(x)
 		return unreadable(err)
 	}
 	return nil
@@ -121,12 +122,7 @@ func (x *Exchange) conclude() {
 	x.observe()
 	x.body.release()
 	x.pass.Leave()
-	var keep bool
-	if leavesFirstCopies(x) {
-		keep = x.Answer.FinishMute()
-	} else {
-		keep = x.Answer.Finish()
-	}
+	keep := x.finish()
 	c.exchange = nil
 	x.release()
 	c.Next(keep)

@@ -33,12 +33,16 @@ func (f *filing) noteHead(x *Exchange) {
 		fileFollowers(x)
 	}
 	x.conn.unmarkBusy()
+	f.completeHalfHead(x)
 	if !x.Event.Kind.mayCommit() {
 		f.complete(x)
 	}
 }
 
 func (f *filing) noteWait(x *Exchange) {
+	if x.Req.InHead() {
+		x.conn.fileHalfHead(x)
+	}
 	x.change.upload.enter(x)
 	if !f.shown && x.Event.Kind.mayCommit() {
 		f.add(x, nil)

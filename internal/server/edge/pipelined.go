@@ -15,7 +15,9 @@ import (
 // fileFollowers enters the requests behind x, as far as the node has taken them from the socket. It uses up no input, and does not wait.
 func fileFollowers(x *Exchange) {
 	for header, body := range x.Req.Followers {
-		x.conn.fileFollower(header, body)
+		if e, keys := x.conn.firstCopyIn(header, body); len(keys) > 0 {
+			x.server.arrivals.Add(e, keys...)
+		}
 	}
 }
 
@@ -35,21 +37,31 @@ func lookForFollowers(x *Exchange) bool {
 	return x.Req.Buffered() > 0
 }
 
-// leavesFirstCopies reports whether a client that hung up in a stall may have left first
-// copies in the socket, behind x. Those requests will do nothing, but have to be parsed.
-func leavesFirstCopies(x *Exchange) bool {
-	return x.Answer.Broken() && x.conn.hidden != nil && !x.Req.Unread() && x.conn.HasLeft() && x.server.arrivals.JustStalled(time.Now())
+// maxMuted bounds the requests that are parsed on a connection whose client has gone. Its socket may hold megabytes of them.
+const maxMuted = 64
+
+// finish ends the answer, and reports whether the connection's next request is to be read. A client that hung up
+// in a stall may have left first copies in the socket, behind x. Those requests will do nothing, but have to be parsed.
+func (x *Exchange) finish() (keep bool) {
+	c := x.conn
+	if !x.Answer.Broken() || c.hidden == nil || x.Req.Unread() || !c.HasLeft() || !x.server.arrivals.JustStalled(time.Now()) {
+		return x.Answer.Finish()
+	}
+	if c.muted++; c.muted <= maxMuted {
+		return x.Answer.FinishMute()
+	}
+	x.server.arrivals.AddLost(arrival.Entry{Span: x.server.cfg.Gateway.SpanSince(c.Arrived()), Sender: c.peer.Origin()})
+	return false
 }
 
-// fileFollower enters a pipelined request, given its head and what has come of its body. It has the date of the request ahead.
-func (c *conn) fileFollower(header *http1.Header, body []byte) {
+// firstCopyIn describes a request that is not being served, given its head and what has come of its body. It has the connection's present date.
+func (c *conn) firstCopyIn(header *http1.Header, body []byte) (_ arrival.Entry, keys []string) {
 	var t Target
 	route := c.match(header, &t)
 	kind := route.Kind
 	if !kind.mayCommit() {
-		return
+		return arrival.Entry{}, nil
 	}
-	var keys []string
 	if kind == KindCalls {
 		keys = route.Front.(Calls).Keys(body)
 	}
@@ -57,9 +69,7 @@ func (c *conn) fileFollower(header *http1.Header, body []byte) {
 		keys = append(keys, key)
 	}
 	s := c.server
-	s.arrivals.Add(arrival.Entry{
-		Span: s.cfg.Gateway.SpanSince(c.Arrived()), Sender: s.sender(c.headOf(header, &t, kind)), Path: xxh3.HashString(t.Path),
-	}, keys...)
+	return arrival.Entry{Span: s.cfg.Gateway.SpanSince(c.Arrived()), Sender: s.sender(c.headOf(header, &t, kind)), Path: xxh3.HashString(t.Path)}, keys
 }
 
 // markBusy comes before a request waits for long. A first copy that is pipelined behind it may then lie unread, and a roll call must look for that.

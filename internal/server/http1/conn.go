@@ -80,11 +80,12 @@ type Conn struct {
 	cut       atomic.Bool         // this side has closed the socket, which HungUp cannot tell from the other
 	dismissed bool                // an answer has said that it is the last
 
-	pending  []byte   // has been taken from the stream, and not yet used
-	ended    bool     // the stream has nothing after pending
-	searched bool     // no input has come since Request.Followers
-	cutShort bool     // see Request.FollowersCutShort
-	ahead    [64]byte // room for LookAhead
+	pending    []byte   // has been taken from the stream, and not yet used
+	ended      bool     // the stream has nothing after pending
+	searched   bool     // no input has come since Request.Followers
+	cutShort   bool     // see Request.FollowersCutShort
+	readFailed bool     // a request has waited for more in vain
+	ahead      [64]byte // room for LookAhead
 
 	parked    time.Time // when it last had nothing to do
 	requested bool      // it has had a request since
@@ -115,7 +116,7 @@ func (c *Conn) Receive(in *Inbox) bool {
 	switch {
 	case nothingYet && !c.records.midRecord():
 		c.park()
-	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
+	case err != nil && !c.records.midRecord(), c.state.Swap(busy) == closed:
 		c.endAfterWatch(err)
 	default:
 		//sim:plant pipelined-answer-never-taken-back insert c.report(Taken)
@@ -170,7 +171,7 @@ func (c *Conn) Next(keep bool) {
 // park leaves the connection to wait for its next request.
 func (c *Conn) park() {
 	if len(c.pending) > 0 {
-		c.server.cfg.Pacing.Ready([]any{c.owner}, c.arrived)
+		c.yield()
 		return
 	}
 	c.owner.Idle()
@@ -189,6 +190,15 @@ func (c *Conn) park() {
 		c.paced.Park(c.owner)
 	default:
 		go c.awaitRequest()
+	}
+}
+
+// yield has a request that was pipelined take its turn with those of other connections.
+func (c *Conn) yield() {
+	if c.paced != nil {
+		c.paced.Yield(c.owner, c.arrived)
+	} else {
+		c.server.cfg.Pacing.Ready([]any{c.owner}, c.arrived)
 	}
 }
 

@@ -155,8 +155,9 @@ func (in *input) Read(p []byte) (int, error) {
 	n, err := c.stream.Read(p)
 	if errors.Is(err, os.ErrDeadlineExceeded) && socket.Readable(c.socket) { // this node stalled, and not the client
 		c.setReadDeadline(time.Now().Add(stallTimeout))
-		return c.stream.Read(p)
+		n, err = c.stream.Read(p)
 	}
+	c.readFailed = err != nil
 	return n, err
 }
 

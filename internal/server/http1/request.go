@@ -47,6 +47,8 @@ type Request struct {
 	last   bool // the connection ends with its answer
 	// long is set if it may have been several packets. A client that sends a short head in pieces does so with its commits too.
 	long bool
+	// headless is set until its head has been parsed.
+	headless bool
 	framing
 }
 
@@ -54,7 +56,7 @@ type Request struct {
 // A request whose head is unreadable must still be answered. Never show the error: it may quote the request.
 func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	h := &p.header
-	*r = Request{Header: h, conn: c, parser: p}
+	*r = Request{Header: h, conn: c, parser: p, headless: true}
 	p.in.Reset((*input)(c)) // whose first read takes all that is in the Inbox
 	err := h.Read(p.in)
 	r.IsGet, r.IsHead, r.IsHTTP11 = h.IsGet(), h.IsHead(), h.IsHTTP11()
@@ -68,7 +70,7 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 		}
 		return err
 	}
-	r.Length = h.ContentLength()
+	r.Length, r.headless = h.ContentLength(), false
 	r.leftBytes, r.unread = r.Length, r.Length > 0 || r.Length == Chunked
 	r.last = h.ConnectionClose() || c.surplus
 	r.long = r.unread || len(h.RequestURI())+len(h.RawHeaders()) > maxShortHeadBytes

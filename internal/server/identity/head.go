@@ -53,7 +53,8 @@ type Peer struct {
 	Conn
 	Tunnel *Tunnel // nil unless the client has sent a CONNECT
 
-	misSigned bool // the last signature that was searched for is by no token
+	origin    uint64 // see Origin
+	misSigned bool   // the last signature that was searched for is by no token
 }
 
 // searcher returns under which name the peer waits its turn to have a signature searched for. All that have signed wrongly share one.

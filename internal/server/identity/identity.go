@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
 
 	"readgate"
@@ -95,7 +94,11 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 			return token, p
 		}
 	}
-	sender := c.sender(h, &naming, signs, grant.Bearer(c.secret.value))
+	name := c.name(h, &naming, signs)
+	if !h.Header.IsGet() {
+		caller.Source.Origins = [...]uint64{originOf(name), h.Peer.Origin()}
+	}
+	sender := senderOf(name, grant.Bearer(c.secret.value))
 	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
 		return token, p
 	}
@@ -171,22 +174,6 @@ func (r *Resolver) Rename(ctx context.Context, h *Head, caller *api.Caller, w Wa
 	}
 	_, p := r.Identify(ctx, h, caller, w)
 	return true, p
-}
-
-// Sender returns a hash of the token and the session that a head claims. It checks
-// neither, and does not wait. Every copy of a request has the same under one naming.
-func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
-	var c claims
-	signs := h.signs()
-	_ = r.readClaims(h, &c, &naming, r.requiresToken(h, signs)) // each copy fails alike
-	return c.sender(h, &naming, signs, r.Tokens.Bearer(c.secret.value))
-}
-
-// sender leaves the claims as they are.
-func (c *claims) sender(h *Head, naming *cluster.Naming, s signs, bearer string) uint64 {
-	settled := *c
-	settled.settleName(h, naming, s)
-	return xxh3.HashStringSeed(settled.session.value, xxh3.HashString(bearer))
 }
 
 // namingInterval is how often a request looks whether its node has heard how sessions are named.

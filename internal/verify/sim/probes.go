@@ -8,6 +8,7 @@ const reachedPrefix = "reached: "
 var probes = []string{
 	"stale view refreshed",
 	"arrival in doubt",
+	"half a head was filed",
 	"commit judged by a kept view",
 	"kept view missed an event",
 	"kept view outlasted a cutoff",

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"io"
+	"net/netip"
 	"os"
 	"syscall"
 	"time"
@@ -18,7 +19,7 @@ type Conn struct {
 
 // Dial opens a connection whose packets take a delay each way, and whose client has room for so many
 // unread bytes. It does not wait for the handshake. It returns nil if the port is closed.
-func (l *Listener) Dial(delay time.Duration, bufferBytes int) *Conn {
+func (l *Listener) Dial(from netip.Addr, delay time.Duration, bufferBytes int) *Conn {
 	mu.Lock()
 	defer mu.Unlock()
 	if l.socket.closed {
@@ -27,7 +28,7 @@ func (l *Listener) Dial(delay time.Duration, bufferBytes int) *Conn {
 	c := &Conn{changed: make(chan struct{}, 1)}
 	c.socket = socket{
 		delay: delay, bufferBytes: bufferBytes, windowEnd: serverBufferBytes, wake: func() { signal(c.changed) },
-		peer: &socket{peer: &c.socket, listener: l, delay: delay, bufferBytes: serverBufferBytes, windowEnd: bufferBytes},
+		peer: &socket{peer: &c.socket, listener: l, from: from, delay: delay, bufferBytes: serverBufferBytes, windowEnd: bufferBytes},
 	}
 	c.socket.transmit(packet{opens: true})
 	return c

@@ -59,7 +59,7 @@ func listenInModel(*testing.T) (net.Listener, func() client) {
 	startModel()
 	ln := model.Listen()
 	return ln, func() client {
-		c := ln.Dial(time.Microsecond, 64<<10)
+		c := ln.Dial(netip.IPv6Loopback(), time.Microsecond, 64<<10)
 		c.Deadline = time.Now().Add(time.Hour)
 		return c
 	}

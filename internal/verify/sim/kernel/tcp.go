@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"net/netip"
 	"syscall"
 	"time"
 )
@@ -18,6 +19,7 @@ type socket struct {
 	peer     *socket   // nil for a listener's
 	listener *Listener // nil for a client's
 	fd       int
+	from     netip.Addr // of the client, at the server's end
 	closed   bool
 	// wake is told of whatever may end a wait: input, room to write, or the end.
 	wake func()

@@ -2,9 +2,11 @@ package world
 
 import (
 	"bufio"
+	"net/netip"
 	"slices"
 	"time"
 
+	"readgate"
 	"readgate/internal/verify/sim/kernel"
 )
 
@@ -68,7 +70,7 @@ func (c *client) connect() *connection {
 		bufferBytes = tinyBufferBytes
 	}
 	if l != nil && l.port != nil {
-		if socket := l.port.Dial(p.delay, bufferBytes); socket != nil {
+		if socket := l.port.Dial(c.address(), p.delay, bufferBytes); socket != nil {
 			conn := &connection{Conn: socket, in: bufio.NewReaderSize(socket, 512), host: h, process: l}
 			c.dialed = append(c.dialed, conn)
 			return conn
@@ -76,6 +78,12 @@ func (c *client) connect() *connection {
 	}
 	time.Sleep(time.Millisecond)
 	return nil
+}
+
+// address puts each session's agent on a host of its own.
+func (c *client) address() netip.Addr {
+	id := readgate.SessionID(c.session)
+	return netip.AddrFrom4([4]byte{10, id[0], id[1], id[2]})
 }
 
 // connections returns the client's own pool, or the one that is shared by all that have none.
