@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
@@ -24,6 +25,10 @@ const (
 )
 
 func (c *cluster) startNginx(upstreams ...string) *proxy {
+	return c.startNginxIn(c.t.TempDir(), upstreams...)
+}
+
+func (c *cluster) startNginxIn(dir string, upstreams ...string) *proxy {
 	p := &proxy{t: c.t, address: fmt.Sprint("127.0.0.1:", c.port+8), client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
 	replacements := []string{"listen 7400;", "listen " + p.address + "; proxy_bind " + nginxAddress + ";"}
 	for i := range 3 {
@@ -31,7 +36,7 @@ func (c *cluster) startNginx(upstreams ...string) *proxy {
 	}
 	shipped, err := os.ReadFile("../../../packaging/proxies/nginx.conf")
 	must(c.t, err)
-	dir, text := c.t.TempDir(), "daemon off; master_process off; pid pid; events {} http { access_log off;\n"
+	text := "daemon off; master_process off; pid pid; error_log errors warn; events {} http { access_log off;\n"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		text += fmt.Sprintf("%s_temp_path %[1]s;\n", kind)
 	}
@@ -155,4 +160,47 @@ func TestNginxWeakensOnlyItsOwnConnections(t *testing.T) {
 		t.Fatalf("the fetch got %d %s", a.status, a.body)
 	}
 	c.expect(http.StatusOK, 2, "PUT", plan, "3", "spend 300")
+}
+
+func TestNginxShowsANodeAnUploadThatBreaksOff(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy")
+	p := c.startNginx(c.nodes[0].URL)
+	half := strings.Repeat("x", 100<<10)
+	for shard, begun := range map[string]string{
+		"chunked": fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", len(half), half),
+		"long":    fmt.Sprintf("Content-Length: %d\r\n\r\n%s", 2*len(half), half),
+	} {
+		conn, err := net.Dial("tcp", p.address)
+		must(t, err)
+		defer conn.Close()
+		p.say(conn, "PUT /s/bob/v1/shards/"+shard+" HTTP/1.1\r\nHost: localhost\r\n"+begun)
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		must(t, err)
+		must(t, answer.Body.Close())
+		if !strings.Contains(answer.Header.Get("Cache-Control"), "no-transform") {
+			t.Fatalf("the upload that stopped got %s, and not from a node", answer.Status)
+		}
+		if a := p.ask("PUT", "/s/bob/v1/shards/"+shard, strings.Repeat("y", len(half))); a.status != http.StatusBadRequest {
+			t.Errorf("the rest of the %s upload got %d", shard, a.status)
+		}
+	}
+}
+
+func TestNginxKeepsNoBodyOrTokenOnItsDisk(t *testing.T) {
+	c, dir := clusterFor(t, nginx, "--behind-http-proxy"), t.TempDir()
+	p := c.startNginxIn(dir, c.nodes[0].URL, c.nodes[1].URL, c.nodes[2].URL)
+	must(t, os.Remove(filepath.Join(dir, "client_body"))) // so that a body which is to be stored gets 500
+	c.kill(0)
+	const token = "rg_secret"
+	for _, bytes := range []int{0, 30_000, 64_999, 65_000, 200_000} {
+		for range 3 { // one for each node
+			if a := p.ask("PUT", "/t/"+token+"/s/bob/v1/shards/a", strings.Repeat("x", bytes)); a.status == http.StatusInternalServerError {
+				t.Errorf("nginx tried to store a body of %d bytes", bytes)
+			}
+		}
+	}
+	logged, err := os.ReadFile(filepath.Join(dir, "errors"))
+	if must(t, err); strings.Contains(string(logged), token) {
+		t.Errorf("the log has the token: %s", logged)
+	}
 }
