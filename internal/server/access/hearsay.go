@@ -26,6 +26,6 @@ func (s *Store) EndedElsewhere(ctx context.Context, g *Grant) bool {
 func (s *Store) knowsEnded(q *question) bool {
 	last := s.lastCopy()
 	revoked := last.edition > q.edition && last.grants[q.token] == nil
-	suspended := last.edition == q.edition && last.edition > 0 && last.suspended[q.token] // by a loss, which makes no edition
+	suspended := last.edition == q.edition && last.edition > 0 && last.suspended[q.token] != nil // by a loss, which makes no edition
 	return last.retired[q.token] || q.issued && (revoked || suspended)
 }

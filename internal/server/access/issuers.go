@@ -34,8 +34,23 @@ const (
 	maxKeysBytes  = 256 << 10
 )
 
-// fetchKeys returns an issuer's public keys for signatures as a JWKS, in an order of its own.
-func fetchKeys(ctx context.Context, issuer, ca string) (json.RawMessage, error) {
+// A keySet is an issuer's public keys for signatures, in an order of its own.
+type keySet []jose.JSONWebKey
+
+func (s keySet) encode() json.RawMessage {
+	text, _ := json.Marshal(jose.JSONWebKeySet{Keys: s}) // keys that have been decoded always encode
+	return text
+}
+
+// among returns those of the keys that another set has too.
+func (s keySet) among(other keySet) keySet {
+	return slices.DeleteFunc(slices.Clone(s), func(key jose.JSONWebKey) bool {
+		return !slices.ContainsFunc(other, func(o jose.JSONWebKey) bool { return bytes.Equal(keySet{o}.encode(), keySet{key}.encode()) })
+	})
+}
+
+// fetchKeys returns an issuer's keys. It has none once it has withdrawn its last.
+func fetchKeys(ctx context.Context, issuer, ca string) (keySet, error) {
 	ctx, cancel := briefly(ctx, issuerTimeout)
 	defer cancel()
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
@@ -63,21 +78,19 @@ func fetchKeys(ctx context.Context, issuer, ca string) (json.RawMessage, error) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	var listed struct{ Keys []json.RawMessage }
-	if json.NewDecoder(io.LimitReader(response.Body, maxKeysBytes)).Decode(&listed) != nil || response.StatusCode != http.StatusOK {
+	var answer struct{ Keys json.RawMessage } // which may be null, but not absent
+	var listed []json.RawMessage
+	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxKeysBytes)).Decode(&answer) != nil || json.Unmarshal(answer.Keys, &listed) != nil {
 		return nil, fmt.Errorf("%s answered %s, with no set of keys", found.URL, response.Status)
 	}
-	var set jose.JSONWebKeySet
-	for _, text := range listed.Keys { // RFC 7517 has keys of unknown kinds passed over
+	set := keySet{}
+	for _, text := range listed { // RFC 7517 has keys of unknown kinds passed over
 		if key := (jose.JSONWebKey{}); key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" {
-			set.Keys = append(set.Keys, jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID})
+			set = append(set, jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID})
 		}
 	}
-	if len(set.Keys) == 0 {
-		return nil, fmt.Errorf("%s has no public key for signatures", found.URL)
-	}
-	slices.SortStableFunc(set.Keys, func(a, b jose.JSONWebKey) int { return strings.Compare(a.KeyID, b.KeyID) })
-	return json.Marshal(set)
+	slices.SortStableFunc(set, func(a, b jose.JSONWebKey) int { return strings.Compare(a.KeyID, b.KeyID) })
+	return set, nil
 }
 
 // renewals has one fetch of each issuer's keys under way at a time.
@@ -109,10 +122,17 @@ func (j *jwts) renewNow(t *trusted) (began time.Time, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*issuerTimeout)
 	defer cancel()
 	keys, err := fetchKeys(ctx, t.Trust.Issuer, t.Trust.CA)
-	if err != nil || bytes.Equal(keys, t.Keys) {
+	if err != nil || bytes.Equal(keys.encode(), t.Keys) {
 		return began, err
 	}
-	return began, j.store.update(ctx, func(d *draft) error { return d.setKeys(t.ID, keys) })
+	store := func(keys keySet) error {
+		return j.store.update(ctx, func(d *draft) error { return d.setKeys(t.ID, keys.encode()) })
+	}
+	err = store(keys)
+	if left := keys.among(t.keys.Keys); errors.Is(err, errTableFull) && len(left) < len(t.keys.Keys) { // to withdraw a key takes no room
+		err = errors.Join(err, store(left))
+	}
+	return began, err
 }
 
 func (d *draft) setKeys(id string, keys json.RawMessage) error {

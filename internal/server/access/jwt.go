@@ -127,7 +127,7 @@ func (x *index) trustFor(claims map[string]any, now time.Time) (*trusted, error)
 		return nil, BadJWT(fmt.Sprintf("has an issuer, an audience or claims that are not trusted (iss %.200s, aud %.200s, sub %.200s)", shown("iss"), shown("aud"), shown("sub")))
 	}
 	found := matching[0]
-	// To choose would move a session, without its reads, when the chosen trust ends or a claim changes. Only a list of audiences can still fit two.
+	// To choose would move a session, without its reads, when the chosen trust ends or a claim changes. Only trusts from release 9 can fit two.
 	if slices.ContainsFunc(x.trusts, func(t *trusted) bool { return !t.sharesSessions(&found.Grant) && t.Trust.matchesBy(claims, isLasting) }) {
 		return nil, BadJWT("is from a client that is trusted for two holders or sessions")
 	}

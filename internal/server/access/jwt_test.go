@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -87,7 +88,9 @@ func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
 	i, stranger, c := newIssuer(t), newIssuer(t), new(cluster)
 	s := access.NewStore(c, "")
 	i.trust(t, s, planners, "sub", "team:*")
-	if _, err := s.Trust(t.Context(), access.Grant{Holder: "auditors", Read: []string{""}}, i.trusted("audits", "example.org.roles", "audit")); err != nil {
+	audits := i.trusted("audits", "example.org.roles", "audit")
+	audits.Claims["sub"] = "auditor"
+	if _, err := s.Trust(t.Context(), access.Grant{Holder: "auditors", Read: []string{""}}, audits); err != nil {
 		t.Fatal(err)
 	}
 	auditing := claims{"roles": []string{"cook", "audit"}}
@@ -97,23 +100,23 @@ func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
 	}
 	parts, forged := strings.Split(good, "."), strings.Split(i.sign(claims{"sub": "team:bob"}), ".")
 	for name, c := range map[string]struct{ jwt, want string }{
-		"a nested list":       {i.sign(claims{"aud": "audits", "example.org": auditing}), "auditors"},
-		"one audience":        {i.sign(claims{"aud": "gate"}), "planners"},
-		"two holders":         {i.sign(claims{"aud": []string{"audits", "gate"}, "example.org": auditing}), "two holders"},
-		"two holders in turn": {i.sign(claims{"aud": []string{"audits", "gate"}}), "two holders"},
-		"another role":        {i.sign(claims{"aud": "audits"}), "not trusted"},
-		"another subject":     {i.sign(claims{"sub": "teams"}), "not trusted"},
-		"no subject":          {i.sign(claims{"sub": nil}), "not trusted"},
-		"another audience":    {i.sign(claims{"aud": "other"}), "not trusted"},
-		"another issuer":      {stranger.sign(nil), "not trusted"},
-		"an issuer's list":    {i.sign(claims{"iss": []string{i.URL}}), "not trusted"},
-		"another's key":       {stranger.sign(claims{"iss": i.URL}), "not signed"},
-		"a used signature":    {forged[0] + "." + forged[1] + "." + parts[2], "not signed"},
-		"no signature":        {base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".", "cannot be used"},
-		"expired":             {i.sign(claims{"exp": 1}), "has expired"},
-		"for ever":            {i.sign(claims{"exp": nil}), "no expiry"},
-		"not yet":             {i.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}), "not before"},
-		"only the same form":  {"ey.a.b", "no such token"},
+		"a nested list":      {i.sign(claims{"aud": "audits", "sub": "auditor", "example.org": auditing}), "auditors"},
+		"one audience":       {i.sign(claims{"aud": "gate"}), "planners"},
+		"two audiences":      {i.sign(claims{"aud": []string{"audits", "gate"}, "example.org": auditing}), "planners"},
+		"a new role":         {i.sign(claims{"aud": "audits", "example.org": auditing}), "not trusted"},
+		"another role":       {i.sign(claims{"aud": "audits", "sub": "auditor"}), "not trusted"},
+		"another subject":    {i.sign(claims{"sub": "teams"}), "not trusted"},
+		"no subject":         {i.sign(claims{"sub": nil}), "not trusted"},
+		"another audience":   {i.sign(claims{"aud": "other"}), "not trusted"},
+		"another issuer":     {stranger.sign(nil), "not trusted"},
+		"an issuer's list":   {i.sign(claims{"iss": []string{i.URL}}), "not trusted"},
+		"another's key":      {stranger.sign(claims{"iss": i.URL}), "not signed"},
+		"a used signature":   {forged[0] + "." + forged[1] + "." + parts[2], "not signed"},
+		"no signature":       {base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".", "cannot be used"},
+		"expired":            {i.sign(claims{"exp": 1}), "has expired"},
+		"for ever":           {i.sign(claims{"exp": nil}), "no expiry"},
+		"not yet":            {i.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}), "not before"},
+		"only the same form": {"ey.a.b", "no such token"},
 	} {
 		t.Run(name, func(t *testing.T) { wantJWT(t, s, c.jwt, c.want) })
 	}
@@ -122,18 +125,68 @@ func TestAJWTGetsTheRightsOfItsTrustAndNoOtherDoes(t *testing.T) {
 	}
 }
 
-func TestAJWTThatFitsTwoSessionsOfOneHolderIsRefused(t *testing.T) {
+func TestAnAudienceChoosesNoHolderOrSession(t *testing.T) {
 	t.Parallel()
-	i, s := newIssuer(t), access.NewStore(new(cluster), "")
-	for audience, session := range map[string]string{"gate": "", "tasks": "task"} {
-		if _, err := s.Trust(t.Context(), access.Grant{Holder: "planners", Write: []string{""}, Session: session}, i.trusted(audience, "sub", "*")); err != nil {
+	for _, other := range []access.Grant{{Holder: "reviewers", Write: []string{""}}, {Holder: "planners", Write: []string{""}, Session: "task"}} {
+		i, c := newIssuer(t), new(cluster)
+		s := access.NewStore(c, "")
+		i.trust(t, s, planners, "sub", "team:*")
+		if _, err := s.Trust(t.Context(), other, i.trusted("tasks", "sub", "team:*")); err == nil || !strings.Contains(err.Error(), "by sub") {
+			t.Errorf("a trust for %+v that differs only in its audience got %v", other, err)
+		}
+
+		if _, err := s.Trust(t.Context(), other, i.trusted("tasks", "sub", "crew:*")); err != nil {
 			t.Fatal(err)
 		}
-		if g := wantJWT(t, s, i.sign(claims{"aud": audience}), "planners"); g == nil || g.Session != session {
-			t.Errorf("a JWT for %s got %+v", audience, g)
+		c.doc.Content = bytes.ReplaceAll(c.doc.Content, []byte("crew:*"), []byte("team:*")) // as release 9 allowed
+		for _, audience := range []any{"gate", "tasks", []string{"gate", "tasks"}} {
+			wantJWT(t, access.NewStore(c, ""), i.sign(claims{"aud": audience}), "two holders or sessions")
 		}
 	}
-	wantJWT(t, s, i.sign(claims{"aud": []string{"gate", "tasks"}}), "two holders or sessions")
+}
+
+func TestAnIssuerCanWithdrawItsLastKey(t *testing.T) {
+	t.Parallel()
+	i, s := newIssuer(t), access.NewStore(new(cluster), "")
+	i.trust(t, s, planners, "sub", "*")
+	leaked := i.sign(nil)
+	wantJWT(t, s, leaked, "planners")
+	i.rotate()
+	i.published.Load().PublicKeys = nil
+	wantJWT(t, s, i.sign(nil), "not signed") // which has the keys renewed
+	wantJWT(t, s, leaked, "not signed")
+	if _, err := s.Trust(t.Context(), planners, i.trusted("gate", "sub", "*")); err == nil {
+		t.Error("an issuer with no keys was trusted")
+	}
+	i.rotate()
+	wantJWT(t, s, i.sign(nil), "planners")
+}
+
+func TestATokenThatHasEndedStillSaysWhoseItIs(t *testing.T) {
+	t.Parallel()
+	i, stranger, s := newIssuer(t), newIssuer(t), access.NewStore(new(cluster), "")
+	i.trust(t, s, planners, "sub", "*")
+	issued, secret := issue(t, s, "planners")
+	withdrawn, before := i.sign(nil), s.Present()
+	i.rotate()
+	wantJWT(t, s, i.sign(nil), "planners")
+	must(t, s.Revoke(t.Context(), issued.ID))
+	for name, c := range map[string]struct {
+		secret string
+		since  access.Past
+		known  bool
+	}{
+		"just expired":              {secret: i.sign(claims{"exp": time.Now().Add(-time.Minute).Unix()}), known: true},
+		"long expired":              {secret: i.sign(claims{"exp": time.Now().Add(-48 * time.Hour).Unix()})},
+		"forged":                    {stranger.sign(claims{"iss": i.URL}), before, false},
+		"its key withdrawn earlier": {secret: withdrawn},
+		"its key withdrawn since":   {withdrawn, before, true},
+		"revoked":                   {secret, before, false},
+	} {
+		if g := s.Lapsed(t.Context(), c.secret, nil, c.since); (g != nil) != c.known || g != nil && g.Holder != "planners" {
+			t.Errorf("%s: got %+v", name, g)
+		}
+	}
 }
 
 func TestAJWTEndsWithItsExpiryOrItsTrust(t *testing.T) {

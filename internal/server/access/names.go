@@ -22,7 +22,7 @@ func (s *Store) Betrays(name string) bool {
 	}
 	return slices.ContainsFunc(lookalikes(name), func(sum digest) bool {
 		table := s.lastCopy()
-		return table.grants[sum] != nil || table.suspended[sum] || table.retired[sum] || s.firstOf(sum) != nil
+		return table.grants[sum] != nil || table.suspended[sum] != nil || table.retired[sum] || s.firstOf(sum) != nil
 	})
 }
 

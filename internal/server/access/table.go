@@ -78,6 +78,8 @@ type table struct {
 	Register *register `json:"register,omitempty"`
 	// Edition says which of two copies is later. It is 0 in a table of version 7.
 	Edition readgate.Position `json:"edition,omitempty"`
+	// Audiences has those of every trust that there has been since version 10. A JWT for one is refused once its trust has ended, and never ignored.
+	Audiences []audience `json:"audiences,omitempty"`
 }
 
 // A storedTable keeps the suspended tokens in a list of their own. Its key is
@@ -88,7 +90,7 @@ type storedTable struct {
 }
 
 func (t *table) encode() ([]byte, error) {
-	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register, Edition: t.Edition}}
+	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register, Edition: t.Edition, Audiences: t.Audiences}}
 	for _, e := range t.Entries {
 		list := &stored.Entries
 		if e.Suspended {
@@ -128,12 +130,13 @@ func decodeTable(doc readgate.Document) (*table, error) {
 
 // An index says what a version of the table makes of each secret.
 type index struct {
-	grants             map[digest]*Grant // of the tokens that are not suspended
-	suspended, retired map[digest]bool
-	epochs             epochs
-	edition            readgate.Position
-	trusts             []*trusted // oldest first
-	trustsSum          digest     // changes with any of them
+	grants, suspended map[digest]*Grant // each token is in one of these
+	retired           map[digest]bool
+	audiences         []audience // see table
+	epochs            epochs
+	edition           readgate.Position
+	trusts            []*trusted // oldest first
+	trustsSum         digest     // changes with any of them
 }
 
 func (s *Store) indexOf(doc readgate.Document) (index, error) {
@@ -141,7 +144,7 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 	if err != nil {
 		return index{}, err
 	}
-	x := index{grants: make(map[digest]*Grant, len(t.Entries)), suspended: map[digest]bool{}, retired: map[digest]bool{}, epochs: t.Epochs, edition: t.Edition}
+	x := index{grants: make(map[digest]*Grant, len(t.Entries)), suspended: map[digest]*Grant{}, retired: map[digest]bool{}, audiences: t.Audiences, epochs: t.Epochs, edition: t.Edition}
 	for _, e := range t.Entries {
 		if e.Trust != nil {
 			t := &trusted{entry: e}
@@ -151,7 +154,7 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 			x.trusts, x.trustsSum = append(x.trusts, t), sha256.Sum256(fmt.Append(x.trustsSum[:], e.ID, e.Suspended, string(e.Keys)))
 		}
 		if e.Suspended {
-			x.suspended[digest(e.SHA256)] = true
+			x.suspended[digest(e.SHA256)] = &e.Grant
 		} else {
 			e.source = source{s, digest(e.SHA256)}
 			x.grants[digest(e.SHA256)] = &e.Grant
@@ -168,7 +171,7 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 func (x *index) lookUp(sum digest, now time.Time) (*Grant, error) {
 	grant := x.grants[sum]
 	switch {
-	case grant == nil && x.suspended[sum]:
+	case grant == nil && x.suspended[sum] != nil:
 		return nil, ErrSuspendedToken
 	case grant == nil:
 		return nil, ErrUnknownToken

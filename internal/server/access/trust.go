@@ -53,11 +53,15 @@ func checkSecure(address string) error {
 
 // matches reports whether the trust is for a JWT that has these claims, going by all but the signature and the times.
 func (t *Trust) matches(claims map[string]any) bool {
-	return t.matchesBy(claims, func(string) bool { return true })
+	return isFor(claims, t.Audience) && t.matchesBy(claims, func(string) bool { return true })
 }
 
-// A client's next JWT may have other groups or roles than its last. If those could choose its holder, a running agent would
-// move to an empty session, and its stale plan would pass. So only the audience and these claims, which name the client, may do that.
+func isFor(claims map[string]any, audience string) bool {
+	return hasValue(claims["aud"], func(v string) bool { return v == audience })
+}
+
+// A client's next JWT may have other groups or roles than its last, and some issuers derive its audiences from those. If they could choose
+// its holder, a running agent would move to an empty session, and its stale plan would pass. So only these claims, which name the client, may do that.
 func isLasting(claim string) bool { return claim == "sub" || claim == "azp" || claim == "client_id" }
 
 // sharesSessions reports whether two grants give a name the same session.
@@ -74,12 +78,12 @@ func (t *Trust) overlaps(other *Trust) bool {
 			return false
 		}
 	}
-	return t.Issuer == other.Issuer && t.Audience == other.Audience
+	return t.Issuer == other.Issuer
 }
 
-// matchesBy is matches, but goes only by some of the trust's claims.
+// matchesBy is matches, but goes only by the issuer and some of the trust's claims.
 func (t *Trust) matchesBy(claims map[string]any, counts func(claim string) bool) bool {
-	if claims["iss"] != t.Issuer || !hasValue(claims["aud"], func(v string) bool { return v == t.Audience }) {
+	if claims["iss"] != t.Issuer {
 		return false
 	}
 	for name, want := range t.Claims {
@@ -119,18 +123,21 @@ func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, err
 	if s.Version != nil && s.Version() < 9 { // release 8 would drop the trust when it next wrote the table
 		return Token{}, cannot("The cluster can trust no issuer until its upgrade is finished: run readgate cluster upgrade finalize.")
 	}
-	keys, err := fetchKeys(ctx, trust.Issuer, trust.CA)
+	set, err := fetchKeys(ctx, trust.Issuer, trust.CA)
 	if err != nil {
 		return Token{}, cannot("The issuer's keys could not be fetched, so nothing was changed: %.500s.", err)
 	}
+	if len(set) == 0 {
+		return Token{}, cannot("The issuer has no public key for signatures, so nothing was changed.")
+	}
 	e, _ := newEntry(grant) // nobody learns its secret
-	e.Trust, e.Keys = &trust, keys
+	e.Trust, e.Keys = &trust, set.encode()
 	if err := s.update(ctx, func(d *draft) error {
 		e.Epoch = d.Epochs.of(e.Holder)
 		for _, earlier := range d.Entries { // the latest applies, though two come in a second or by different clocks
 			if earlier.Trust != nil && trust.overlaps(earlier.Trust) && !grant.sharesSessions(&earlier.Grant) {
 				return cannot("Nothing was changed, because a client of the trust %s could get a JWT for this one, and would lose its session's reads on the way from %q to %q: "+
-					"tell the two apart by the audience or by sub, azp or client_id, or give both one holder and session.", earlier.ID, earlier.Holder, grant.Holder)
+					"tell the two apart by sub, azp or client_id, or give both one holder and session.", earlier.ID, earlier.Holder, grant.Holder)
 			}
 			if earlier.Trust != nil && !e.Issued.After(earlier.Issued) {
 				e.Issued = earlier.Issued.Add(time.Millisecond)

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"cmp"
+
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
@@ -21,11 +23,11 @@ func (x *Exchange) admit() *api.Problem {
 	if x.Caller.Grant == nil { // or else it repeats a precedent
 		p = x.identify()
 	}
-	if p == nil {
-		p = x.remember()
+	if p == nil || !Retryable(p.Status) {
+		p = cmp.Or(x.remember(), p)
 	}
 	if p != nil {
-		if Retryable(p.Status) {
+		if x.asksAgain(p) {
 			Post{x}.readUnidentified()
 		}
 		return p
@@ -46,10 +48,10 @@ func (x *Exchange) admit() *api.Problem {
 
 // remember tells a quarantine of the request's session, whatever the answer will be.
 func (x *Exchange) remember() *api.Problem {
-	if !x.needsSession() || x.Caller.Session == "" {
+	if !x.needsSession() || x.session() == "" {
 		return nil
 	}
-	if err := x.Caller.Gateway.Remember(x.Ctx, x.Caller.Session, identifying{x}); err != nil {
+	if err := x.Caller.Gateway.Remember(x.Ctx, x.session(), identifying{x}); err != nil {
 		return api.ProblemOf(err)
 	}
 	return nil

@@ -33,6 +33,12 @@ type keptHeads struct{ issued, other atomic.Int64 }
 func (p Post) KeepNotices(cancelled []event.CallID, serve func(context.Context, *api.Caller, *identity.Head)) {
 	var reminders []func()
 	x, s := p.x, p.x.server
+	if lapsed := x.Token.Lapsed(); lapsed != nil {
+		x.GoAlone()
+		lapsed.Gateway = s.cfg.Gateway
+		serve(x.Ctx, lapsed, new(x.head()))
+		return
+	}
 	senders := s.senders(x.head())
 	sender := senders[0]
 	for _, call := range cancelled {
@@ -73,6 +79,7 @@ func (x *Exchange) keep(heads *keptHeads, reminders []func(), done func(), serve
 		return
 	}
 	head := new(x.head()).Clone()
+	head.Came = s.tokens.Present()
 	s.http1.Go(func() {
 		defer count.Add(-1)
 		for reminded := time.Now(); !s.tryKept(head, serve); {
@@ -95,9 +102,19 @@ func (s *Server) tryKept(head *identity.Head, serve func(context.Context, *api.C
 	ctx, cancel := context.WithTimeout(s.streams, s.clock.Timeout)
 	defer cancel()
 	caller := &api.Caller{Gateway: s.cfg.Gateway}
-	_, p := s.identity.Identify(ctx, head, caller, identity.Unhurried{})
+	identify := func() *api.Problem {
+		token, p := s.identity.Identify(ctx, head, caller, identity.Unhurried{})
+		if lapsed := token.Lapsed(); lapsed != nil {
+			caller, lapsed.Gateway, p = lapsed, s.cfg.Gateway, nil
+		}
+		return p
+	}
+	p := identify()
 	if p == nil {
-		_, p = s.identity.Rename(ctx, head, caller, identity.Unhurried{})
+		var outdated bool
+		if outdated, p = s.identity.IsOutdated(ctx, caller); outdated {
+			p = identify()
+		}
 	}
 	if p == nil && caller.Grant.HasSessions() {
 		serve(ctx, caller, head)

@@ -24,7 +24,7 @@ type Calls interface {
 	OnlyCancels(body []byte) bool
 	// Serve is the post's handler, once its body has been read.
 	Serve(x *Exchange, body []byte) *api.Problem
-	// TurnedAway takes the 429 or 503 of a post, before Refuse. whole is false if the post has more than Post.SoFar.
+	// TurnedAway takes the refusal of a post that may come again, before Refuse. whole is false if the post has more than Post.SoFar.
 	TurnedAway(x *Exchange, p *api.Problem, whole bool)
 }
 

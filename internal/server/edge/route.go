@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"net/http"
 
 	"readgate"
 	"readgate/internal/server/api"
@@ -59,10 +60,9 @@ func (x *Exchange) beforeRefusal(p *api.Problem) *api.Problem {
 			return nil
 		}
 	}
-	if x.Req.Length == http1.Chunked && Retryable(p.Status) {
+	if x.challenge(p); x.Req.Length == http1.Chunked && (Retryable(p.Status) || p.Code == api.Unauthorized || p.Status == http.StatusProxyAuthRequired) {
 		x.useUpStream()
 	}
-	x.challenge(p)
 	return p
 }
 

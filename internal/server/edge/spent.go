@@ -51,7 +51,7 @@ func (u *upload) noteHead(x *Exchange) {
 }
 
 func (x *Exchange) uploadTag() arrival.Tag {
-	return arrival.Upload.Tag(xxh3.HashString(x.Caller.Session), xxh3.HashString(x.Target.Path))
+	return arrival.Upload.Tag(xxh3.HashString(x.session()), xxh3.HashString(x.Target.Path))
 }
 
 func (x *Exchange) namelessTag(sender uint64) arrival.Tag {
@@ -64,7 +64,7 @@ func (u *upload) enter(x *Exchange) {
 	switch {
 	case u.Serial == 0, u.Kind == arrival.Upload:
 		return
-	case x.Caller.Session != "":
+	case x.session() != "":
 		if nameless := *u; nameless.Kind != 0 {
 			nameless.Stage = arrival.Over
 			defer table.Sight(time.Now(), nameless.tag, nameless.Sighting, nil)
@@ -104,7 +104,7 @@ func (u *upload) end(x *Exchange, p *api.Problem) {
 	}
 	u.enter(x)
 	u.sharing.Stop()
-	if u.Stage == arrival.Stopped || p != nil && Retryable(p.Status) || x.conn.HungUp() {
+	if u.Stage == arrival.Stopped || p != nil && x.asksAgain(p) || x.conn.HungUp() {
 		u.Stage = max(u.Stage, arrival.Stopped)
 		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	} else {
@@ -276,7 +276,7 @@ func (x *Exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
 	}
 }
 
-// useUpStream comes before a chunked upload gets 429 or 503. A client that is answered early stops in the middle of
+// useUpStream comes before a chunked upload is told to come again, or is asked for credentials. A client that is answered early stops in the middle of
 // its stream, so the rest is read and dropped. A retry that is not rewound is then empty, and any other is not doubted.
 func (x *Exchange) useUpStream() {
 	u := &x.change.upload

@@ -113,10 +113,11 @@ func (c *Conn) Receive(in *Inbox) bool {
 	}
 	err := c.skipBlankLines(in)
 	nothingYet := errors.Is(err, socket.ErrWouldWait)
+	brokeOff := err != nil && c.records.midRecord() && c.HungUp() // which is a request too, if only half a head
 	switch {
 	case nothingYet && !c.records.midRecord():
 		c.park()
-	case err != nil && !c.records.midRecord(), c.state.Swap(busy) == closed:
+	case err != nil && !nothingYet && !brokeOff, c.state.Swap(busy) == closed:
 		c.endAfterWatch(err)
 	default:
 		//sim:plant pipelined-answer-never-taken-back insert c.report(Taken)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/sigv4"
 	"readgate/internal/server/urltext"
@@ -34,6 +35,8 @@ func (c *claim) add(source, value string) {
 // claims are what a head says of its sender.
 type claims struct {
 	secret, session claim
+	// jwt is one that was sent where a token may be, and need not. It is the secret if it is meant for this cluster.
+	jwt claim
 	// A client must have an access key, also if it does not know that it names a session. So unlike
 	// the others it does not take the place of the connection's name; see settleName.
 	key        string
@@ -126,6 +129,8 @@ func (r *Resolver) readCredentials(h *Head, c *claims, from cluster.SessionSourc
 	addSecret := func(source, password string, mustBeOurs bool) {
 		if password != "" && (mustBeOurs || r.Tokens.Resembles(password)) {
 			c.secret.add(source, password)
+		} else if access.MayBeMeant(password) {
+			c.jwt.add(source, password)
 		}
 	}
 	proxied := h.URL.ForProxy

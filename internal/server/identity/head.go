@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 
+	"readgate/internal/server/access"
 	"readgate/internal/server/http1"
 )
 
@@ -15,6 +16,8 @@ type Head struct {
 	URL    URL
 	Peer   *Peer
 	Route  Route
+	// Came is set for a head that has been kept. The key of its JWT may have been withdrawn since.
+	Came access.Past
 }
 
 // A URL has the parts of a request's URL that can name its sender, all still percent-encoded.
@@ -90,7 +93,7 @@ func (h *Head) ProxyAuthorization() []byte {
 
 // Clone returns a head that outlives its request, and that another goroutine may use.
 func (h *Head) Clone() *Head {
-	clone := &Head{new(http1.Header), h.URL, new(*h.Peer), h.Route}
+	clone := &Head{new(http1.Header), h.URL, new(*h.Peer), h.Route, h.Came}
 	h.Header.CopyTo(clone.Header)
 	return clone
 }

@@ -76,17 +76,13 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	if p := r.readClaims(h, &c, &naming, required); p != nil {
 		return Token{}, p
 	}
-	var token Token
-	if c.signature != nil && c.secret.value == "" {
-		token, p = r.signerOf(ctx, h, c.signature, required, w)
-	} else {
-		token, p = r.tokenOf(h, &c.secret, required)
-	}
+	token, p := r.findToken(ctx, h, &c, required, w)
 	if p != nil {
 		return token, p
 	}
 	grant, p := r.LookUp(ctx, token, h.Route, w)
 	if p != nil {
+		token.lapsed = r.lapsedCaller(ctx, h, &c, &token, &naming, p)
 		return token, p
 	}
 	if caller.Proxied { // which may depend on the holder
@@ -94,18 +90,37 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 			return token, p
 		}
 	}
-	name := c.name(h, &naming, signs)
+	return token, r.describe(h, caller, &c, grant, &naming, signs)
+}
+
+// describe fills in a caller whose holder is known.
+func (r *Resolver) describe(h *Head, caller *api.Caller, c *claims, grant *access.Grant, naming *cluster.Naming, signs signs) *api.Problem {
+	name, bearer := c.name(h, naming, signs), grant.Bearer(c.secret.value)
+	if bearer == "" && c.jwt.value != "" { // as a node without the table takes it
+		bearer = r.Tokens.Bearer(c.jwt.value)
+	}
+	if p := r.nameSession(h, caller, c, grant, naming, signs); p != nil {
+		return p
+	}
 	if !h.Header.IsGet() {
 		caller.Source.Origins = [...]uint64{originOf(name), h.Peer.Origin()}
 	}
-	sender := senderOf(name, grant.Bearer(c.secret.value))
-	if p := r.nameSession(h, caller, &c, grant, &naming, signs); p != nil {
-		return token, p
-	}
-	caller.Source.Sender, caller.NamingChanges = sender, naming.Changes
+	caller.Source.Sender, caller.NamingChanges = senderOf(name, bearer), naming.Changes
 	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)
 	caller.LinkPrefix, caller.LinkQuery = h.URL.Base, c.linkQuery
-	return token, nil
+	return nil
+}
+
+// lapsedCaller returns what Token.Lapsed is to, for a token that has been refused.
+func (r *Resolver) lapsedCaller(ctx context.Context, h *Head, c *claims, t *Token, naming *cluster.Naming, refusal *api.Problem) *api.Caller {
+	if refusal.Code != api.Unauthorized || h.Route != ForAgents {
+		return nil
+	}
+	grant, caller := r.Tokens.Lapsed(ctx, t.Secret, t.signer, h.Came), new(api.Caller)
+	if grant == nil || !grant.HasSessions() || r.describe(h, caller, c, grant, naming, h.signs()) != nil {
+		return nil
+	}
+	return caller
 }
 
 // nameSession gives a caller the one session that its request, its token and its connection agree on, or none.
@@ -162,6 +177,15 @@ func (c *claims) settleName(h *Head, naming *cluster.Naming, s signs) (advice st
 // Rename identifies a caller again if the cluster's naming has changed, and reports whether it has.
 // It is for requests that are neither reads nor commits: the gateway checks those at their place in the order.
 func (r *Resolver) Rename(ctx context.Context, h *Head, caller *api.Caller, w Waiter) (bool, *api.Problem) {
+	outdated, p := r.IsOutdated(ctx, caller)
+	if outdated {
+		_, p = r.Identify(ctx, h, caller, w)
+	}
+	return outdated, p
+}
+
+// IsOutdated reports whether the cluster's naming has changed since a caller was identified.
+func (r *Resolver) IsOutdated(ctx context.Context, caller *api.Caller) (bool, *api.Problem) {
 	if caller.Named == 0 {
 		return false, nil
 	}
@@ -169,11 +193,7 @@ func (r *Resolver) Rename(ctx context.Context, h *Head, caller *api.Caller, w Wa
 	if err != nil {
 		return false, api.ProblemOf(err)
 	}
-	if caller.Named.Outlasts(settings.Rules.Naming.Changes) {
-		return false, nil
-	}
-	_, p := r.Identify(ctx, h, caller, w)
-	return true, p
+	return !caller.Named.Outlasts(settings.Rules.Naming.Changes), nil
 }
 
 // namingInterval is how often a request looks whether its node has heard how sessions are named.

@@ -28,7 +28,7 @@ func (m *Memo) Session() string { return m.session }
 
 // MemoOf follows Identify. It reports false for a head that rests on more than its token and the naming.
 func (r *Resolver) MemoOf(h *Head, t Token, caller *api.Caller) (Memo, bool) {
-	if t.signature != nil || h.signs().proxied || access.HasSecret(caller.Session) {
+	if t.signature != nil || t.besideJWT || h.signs().proxied || access.HasSecret(caller.Session) {
 		return Memo{}, false
 	}
 	proxies := r.Cluster.Proxies()

@@ -3,6 +3,7 @@ package identity
 // A node files a request that it cannot identify yet by what the head claims. Nothing here checks a claim, or waits.
 
 import (
+	"cmp"
 	"net"
 
 	"github.com/zeebo/xxh3"
@@ -44,7 +45,7 @@ func (r *Resolver) claimed(h *Head, naming *cluster.Naming) (name, secret string
 	var c claims
 	signs := h.signs()
 	_ = r.readClaims(h, &c, naming, r.requiresToken(h, signs)) // each copy fails alike
-	return c.name(h, naming, signs), c.secret.value
+	return c.name(h, naming, signs), cmp.Or(c.secret.value, c.jwt.value)
 }
 
 // name returns that of the session, and leaves the claims as they are.

@@ -17,7 +17,15 @@ type Token struct {
 	// These stand in place of the secret, if the request is signed with it.
 	signer    *access.Signer
 	signature *sigv4.Signature
+
+	lapsed *api.Caller
+	// besideJWT is set if the request has another service's JWT, which a later trust would make its token.
+	besideJWT bool
 }
+
+// Lapsed returns whose the request is, if it has been refused only because its token is no longer in force, or else nil.
+// Its agent may go on with another token. So the request may cast doubt on that session, though it is allowed nothing.
+func (t *Token) Lapsed() *api.Caller { return t.lapsed }
 
 func (t *Token) known(tokens *access.Store, now time.Time) *access.Grant {
 	if t.signer != nil {
@@ -41,6 +49,35 @@ var anyone = &access.Grant{Admin: true}
 
 func (r *Resolver) requiresToken(h *Head, s signs) bool {
 	return r.RequiresToken(h.Peer.OnLoopback() && !s.elsewhere)
+}
+
+// findToken returns the one token among a head's claims.
+func (r *Resolver) findToken(ctx context.Context, h *Head, c *claims, required bool, w Waiter) (Token, *api.Problem) {
+	if c.secret.value == "" && c.jwt.value != "" {
+		meant, err := r.isMeant(ctx, c.jwt.value, h.Route, w)
+		if err != nil {
+			return Token{}, api.ProblemOf(err)
+		}
+		if meant {
+			c.secret = c.jwt
+		}
+	}
+	if c.signature != nil && c.secret.value == "" {
+		return r.signerOf(ctx, h, c.signature, required, w)
+	}
+	token, p := r.tokenOf(h, &c.secret, required)
+	token.besideJWT = token.Secret == "" && c.jwt.value != ""
+	return token, p
+}
+
+// isMeant does not wait on the operators' routes, which have no session and must work without a majority.
+func (r *Resolver) isMeant(ctx context.Context, jwt string, route Route, w Waiter) (bool, error) {
+	now := time.Now()
+	if meant, settled := r.Tokens.KnownMeant(jwt, now); settled || route.isOperators() {
+		return meant, nil
+	}
+	w.BeforeWait()
+	return r.Tokens.Meant(ctx, jwt, now)
 }
 
 func (r *Resolver) tokenOf(h *Head, secret *claim, required bool) (Token, *api.Problem) {

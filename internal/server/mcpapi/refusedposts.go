@@ -40,12 +40,14 @@ func withWait(x *edge.Exchange, p *api.Problem) *api.Problem {
 	return p
 }
 
-// refusePost takes the 429 or 503 of a post that has come whole.
+// refusePost takes the refusal of a post that has come whole, and may come again. A 401 stays one, so that its client gets a new token.
 func refusePost(x *edge.Exchange, post []byte, p *api.Problem) {
-	if describeAnyway(x, post) {
-		return
+	if edge.Retryable(p.Status) {
+		if describeAnyway(x, post) {
+			return
+		}
+		frontOf(x).toolErrors = Refuse(post, p)
 	}
-	frontOf(x).toolErrors = Refuse(post, p)
 	if notices := Notices(post, edge.MaxNoticeBytes); notices != nil {
 		x.Post().KeepNotices(Cancelled(post, x.Req.Header.Peek(clientHeader)), func(ctx context.Context, caller *api.Caller, head *identity.Head) {
 			NewAnswer().Serve(ctx, Post{Caller: caller, Body: notices, Client: head.Header.Peek(clientHeader)}).Release()

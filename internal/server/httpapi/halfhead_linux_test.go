@@ -1,0 +1,52 @@
+package httpapi_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/httpapi"
+)
+
+// A losingConn loses the end of each write, once loses is set.
+type losingConn struct {
+	net.Conn
+	loses bool
+}
+
+func (c *losingConn) Write(p []byte) (int, error) {
+	if c.loses {
+		_, err := c.Conn.Write(p[:len(p)/2])
+		return len(p), err
+	}
+	return c.Conn.Write(p)
+}
+
+func TestRetryGainsNothingFromACopyThatBrokeOffInItsFirstRecordOfTLS(t *testing.T) {
+	g := nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()
+	cfg, s := httpapi.Config{Gateway: g, Timeout: time.Minute}, serve(t, httpapi.Config{Gateway: g, Timeout: time.Minute})
+	var client *tls.Config
+	cfg.TLS, client = testTLS()
+	secure := serve(t, cfg)
+	s.do("PUT", bobsBudget, "900").ok()
+	s.do("GET", "/s/ann/v1/shards/budget", "").ok()
+	s.do("PUT", "/s/ann/v1/shards/budget", "300").ok()
+
+	socket := secure.dial("")
+	client.ServerName = "127.0.0.1"
+	lossy := &losingConn{Conn: socket}
+	first := tls.Client(lossy, client)
+	equal(t, "the error of the handshake", first.Handshake(), nil)
+	lossy.loses = true
+	fmt.Fprint(first, stalePut)
+	equal(t, "the error of hanging up", socket.CloseWrite(), nil)
+	_, _ = io.Copy(io.Discard, socket) // until the node has ended the connection, in whatever way
+
+	s.do("GET", bobsBudget, "").ok()
+	equal(t, "the status", s.do("PUT", bobsBudget, "stale", "Idempotency-Key: k").status, http.StatusConflict)
+}

@@ -1,0 +1,97 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
+)
+
+// withATokenThatEnds leaves bob with a stale budget. His first token expires after a minute, and his second lasts.
+func withATokenThatEnds(t *testing.T, test func(t *testing.T, n *pipedNode, ending, next string, cut, heal func())) {
+	withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, _, follower int, cut func()) {
+		n := pipeNode(t, nodes.Nodes[follower], 0)
+		ending, _ := n.issue(time.Minute)
+		next, _ := n.issue(0)
+		n.leaveStale(ending)
+		test(t, n, ending, next, cut, nodes.Net.Heal)
+	})
+}
+
+func TestACancellationOutlastsItsToken(t *testing.T) {
+	for _, inOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint("in an outage: ", inOutage), func(t *testing.T) {
+			withATokenThatEnds(t, func(t *testing.T, n *pipedNode, ending, next string, cut, heal func()) {
+				n.do("PUT /s/bob/v1/shards/plan", "old", ending).want(http.StatusConflict, api.StaleRead)
+				time.Sleep(45 * time.Second)
+				n.do("POST /s/bob/mcp", toolCall(1, "read", readBudget), ending).ok()
+				if inOutage {
+					cut()
+					time.Sleep(10 * time.Second)
+					n.do("POST /s/bob/mcp", cancelFirst, ending).want(http.StatusServiceUnavailable, readgate.Unavailable)
+					time.Sleep(10 * time.Second)
+					heal()
+					time.Sleep(5 * time.Second)
+				} else {
+					time.Sleep(20 * time.Second)
+					n.do("POST /s/bob/mcp", cancelFirst, ending).want(http.StatusUnauthorized, api.Unauthorized)
+				}
+				time.Sleep(15 * time.Minute) // after which no node remembers a notice that is not in the log
+				n.do("PUT /s/bob/v1/shards/plan", "old", next).want(http.StatusConflict, api.StaleRead)
+			})
+		})
+	}
+}
+
+func TestRetryIsDatedByACopyThatWasRefusedForItsExpiredToken(t *testing.T) {
+	for line, body := range map[string]string{"PUT " + bobsBudget: "stale", "POST /s/bob/mcp": keyedWrite("budget", "k", 1)} {
+		withATokenThatEnds(t, func(t *testing.T, n *pipedNode, ending, next string, _, _ func()) {
+			time.Sleep(2 * time.Minute)
+			answerOn(t, n.send(line, body, ending, "Idempotency-Key: k")).want(http.StatusUnauthorized, api.Unauthorized)
+			time.Sleep(100 * time.Millisecond)
+			n.do("GET "+bobsBudget, "", next).ok()
+			time.Sleep(100 * time.Millisecond)
+			answerOn(t, n.send(line, body, next, "Idempotency-Key: k"))
+			equal(t, "the budget", n.do("GET "+bobsBudget, "", next).ok().body, "300")
+			n.do("PUT "+bobsBudget, "fresh", next).ok()
+		})
+	}
+}
+
+func TestTheRestOfAStreamIsRefusedAfterItsTokenHadExpired(t *testing.T) {
+	withATokenThatEnds(t, func(t *testing.T, n *pipedNode, ending, next string, _, _ func()) {
+		upload := func(bearer, chunks string) answer {
+			c := n.dial(head("PUT "+bobsBudget, bearer, "Transfer-Encoding: chunked") + chunks)
+			defer c.Close()
+			return answerOn(t, c)
+		}
+		n.do("PUT /s/bob/v1/shards/plan", "old", next).want(http.StatusConflict, api.StaleRead)
+		n.do("GET "+bobsBudget, "", next).ok()
+		time.Sleep(2 * time.Minute)
+		upload(ending, "5\r\nfirst\r\n").want(http.StatusUnauthorized, api.Unauthorized)
+		upload(next, "4\r\nrest\r\n0\r\n\r\n").want(http.StatusBadRequest, api.BadRequest)
+		upload(next, "9\r\nfirstrest\r\n0\r\n\r\n").ok()
+	})
+}
+
+func TestTheQuarantineRemembersASessionWhoseTokenHadEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Found: func(s *cluster.Settings) { s.Restored = true }})
+		n := pipeNode(t, c.Nodes[0], 0)
+		ending, _ := n.issue(time.Second)
+		next, _ := n.issue(0)
+		time.Sleep(time.Minute)
+		n.do("GET "+bobsBudget, "", ending).want(http.StatusUnauthorized, api.Unauthorized)
+		n.do("GET /s/new/v1/shards/budget", "", "Authorization: Bearer rg_unknown").want(http.StatusUnauthorized, api.Unauthorized)
+		n.do("DELETE "+operator.QuarantinePath, "", asAdmin).want(204, "")
+		n.do("PUT /s/bob/v1/shards/plan", "x", next).want(http.StatusGone, readgate.SessionPruned)
+		n.do("PUT /s/new/v1/shards/plan", "x", next).ok()
+	})
+}
