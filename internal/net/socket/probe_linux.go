@@ -55,6 +55,15 @@ func FlightOf(c net.Conn) (flight Flight) {
 	return flight
 }
 
+// AcknowledgedBytes counts those that c's other side has acknowledged, also once it has sent a reset.
+func AcknowledgedBytes(c net.Conn) (bytes uint64) {
+	_ = control(c, func(fd uintptr) { // a closed connection has no counts
+		info, _ := kernel.InfoOf(int(fd))
+		bytes = info.AcknowledgedBytes
+	})
+	return bytes
+}
+
 // PacketsOut counts the packets with data that c has sent, those of them that repeated another, and those that its peer has had twice.
 func PacketsOut(c net.Conn) (sent, resent, doubled uint32) {
 	_ = control(c, func(fd uintptr) { // a closed connection has no counts

@@ -25,3 +25,6 @@ func FlightOf(net.Conn) Flight { return Flight{} }
 
 // PacketsOut counts none.
 func PacketsOut(net.Conn) (sent, resent, doubled uint32) { return 0, 0, 0 }
+
+// AcknowledgedBytes returns 0, since only Linux tells.
+func AcknowledgedBytes(net.Conn) uint64 { return 0 }
