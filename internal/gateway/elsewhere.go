@@ -111,7 +111,7 @@ func heedFindings(ctx context.Context, w *witness) error {
 
 func (w *witness) inquiry() rollcall.Inquiry {
 	return rollcall.Inquiry{
-		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: w.questionTags(make([]arrival.Tag, 0, usualTags)), Brief: !w.isSuspect() && !w.view.Cancellable, Shortlist: w.shortlist,
+		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: questionTags(w, make([]arrival.Tag, 0, usualTags)), Brief: !w.isSuspect() && !w.view.Cancellable, Shortlist: w.shortlist,
 	}
 }
 
@@ -193,7 +193,7 @@ func (w *witness) tags(tags []arrival.Tag, bySender bool) []arrival.Tag {
 const usualTags = 6
 
 // questionTags is tags for a question to the nodes, which also finds the requests that never showed who sent them.
-func (w *witness) questionTags(tags []arrival.Tag) []arrival.Tag {
+func questionTags(w *witness, tags []arrival.Tag) []arrival.Tag {
 	tags = w.tags(tags, true)
 	if w.source.Origins[0] != 0 && (w.hasCopies() || w.view.Cancellable) {
 		tags = appendSenders(tags, w.source.Origins[:])

@@ -35,7 +35,7 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	//sim:plant marks-stand-for-notices false 1 2
 	notices := w.view.Cancellable || w.intent.Call.ID != 0
 	return w.g.roll.Shortlist(&rollcall.Needs{
-		Session: w.session, Tags: w.questionTags(tags[:0]), Changed: w.lastChange(), Servers: servers, Others: others, Fetched: max(w.lastChange(), w.view.Latest()),
+		Session: w.session, Tags: questionTags(w, tags[:0]), Changed: w.lastChange(), Servers: servers, Others: others, Fetched: max(w.lastChange(), w.view.Latest()),
 		Witnesses: w.view.Forgiven != nil, Notices: notices, Renewals: isQuick, Hearsay: missed,
 	})
 }

@@ -167,7 +167,7 @@ func TestATokenThatHasEndedStillSaysWhoseItIs(t *testing.T) {
 	i, stranger, s := newIssuer(t), newIssuer(t), access.NewStore(new(cluster), "")
 	i.trust(t, s, planners, "sub", "*")
 	issued, secret := issue(t, s, "planners")
-	withdrawn, before := i.sign(nil), s.Present()
+	withdrawn, before := i.sign(nil), access.Present(s)
 	i.rotate()
 	wantJWT(t, s, i.sign(nil), "planners")
 	must(t, s.Revoke(t.Context(), issued.ID))
@@ -183,7 +183,7 @@ func TestATokenThatHasEndedStillSaysWhoseItIs(t *testing.T) {
 		"its key withdrawn since":   {withdrawn, before, true},
 		"revoked":                   {secret, before, false},
 	} {
-		if g := s.Lapsed(t.Context(), c.secret, nil, c.since); (g != nil) != c.known || g != nil && g.Holder != "planners" {
+		if g := access.Lapsed(t.Context(), s, c.secret, nil, c.since); (g != nil) != c.known || g != nil && g.Holder != "planners" {
 			t.Errorf("%s: got %+v", name, g)
 		}
 	}

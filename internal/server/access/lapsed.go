@@ -14,11 +14,11 @@ import (
 type Past struct{ table *snapshot }
 
 // Present returns the table as the node knows it now.
-func (s *Store) Present() Past { return Past{s.lastCopy()} }
+func Present(s *Store) Past { return Past{s.lastCopy()} }
 
 // Lapsed returns the grant of a token that has expired or is suspended, or of a JWT whose key has been withdrawn since a past moment.
 // For one that is unknown or revoked it returns nil. The result says whose the token is, and must be used to allow nothing. signer is nil, or stands for the secret.
-func (s *Store) Lapsed(ctx context.Context, secret string, signer *Signer, since Past) *Grant {
+func Lapsed(ctx context.Context, s *Store, secret string, signer *Signer, since Past) *Grant {
 	table := s.lastCopy()
 	switch {
 	case signer != nil:

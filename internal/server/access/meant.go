@@ -41,13 +41,13 @@ func (x *index) isMeant(jwt string) bool {
 func MayBeMeant(secret string) bool { return isJWT(secret) }
 
 // KnownMeant reports whether such a JWT is meant for this cluster by the last copy of the table, and whether that settles it.
-func (s *Store) KnownMeant(jwt string, now time.Time) (meant, settled bool) {
+func KnownMeant(s *Store, jwt string, now time.Time) (meant, settled bool) {
 	meant = s.jwts.get(jwt) != nil || s.lastCopy().isMeant(jwt)
 	return meant, meant || s.cache.Load().age(now) < refreshAge
 }
 
 // Meant is KnownMeant by a table from after now.
-func (s *Store) Meant(ctx context.Context, jwt string, now time.Time) (bool, error) {
+func Meant(ctx context.Context, s *Store, jwt string, now time.Time) (bool, error) {
 	err := s.refreshAtOnce(ctx, now)
 	return s.cache.Load().isMeant(jwt), err
 }

@@ -27,7 +27,7 @@ func (x *Exchange) admit() *api.Problem {
 		p = cmp.Or(x.remember(), p)
 	}
 	if p != nil {
-		if x.asksAgain(p) {
+		if asksAgain(x, p) {
 			Post{x}.readUnidentified()
 		}
 		return p
@@ -48,10 +48,10 @@ func (x *Exchange) admit() *api.Problem {
 
 // remember tells a quarantine of the request's session, whatever the answer will be.
 func (x *Exchange) remember() *api.Problem {
-	if !x.needsSession() || x.session() == "" {
+	if !x.needsSession() || sessionOf(x) == "" {
 		return nil
 	}
-	if err := x.Caller.Gateway.Remember(x.Ctx, x.session(), identifying{x}); err != nil {
+	if err := x.Caller.Gateway.Remember(x.Ctx, sessionOf(x), identifying{x}); err != nil {
 		return api.ProblemOf(err)
 	}
 	return nil

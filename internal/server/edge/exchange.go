@@ -122,7 +122,7 @@ func (x *Exchange) conclude() {
 	x.observe()
 	x.body.release()
 	x.pass.Leave()
-	keep := x.finish()
+	keep := finishAnswer(x)
 	c.exchange = nil
 	x.release()
 	c.Next(keep)

@@ -81,7 +81,7 @@ func (f *filing) noteRefusal(x *Exchange, p *api.Problem) {
 	//sim:plant retry-forgets-first-copy insert f.withdraw(x); return
 	switch {
 	case !x.Event.Kind.mayCommit():
-	case x.asksAgain(p):
+	case asksAgain(x, p):
 		if partial := f.addWhatCame(x); x.Event.Kind == KindCalls && x.Req.Header != nil {
 			x.Front.(Calls).TurnedAway(x, p, !partial)
 		}
@@ -149,7 +149,7 @@ func entryOf(x *Exchange) arrival.Entry {
 		Span: x.server.cfg.Gateway.SpanSince(x.Caller.Arrived), Path: xxh3.HashString(x.Target.Path),
 		IsPost: x.Event.Kind == KindCalls, Length: x.Req.Length,
 	}
-	if session := x.session(); session != "" {
+	if session := sessionOf(x); session != "" {
 		e.Session = readgate.SessionID(session)
 	} else if x.Req.Header != nil {
 		e.Sender = x.server.sender(x.head())

@@ -81,15 +81,15 @@ func (i identifying) BeforeWait() {
 	}
 }
 
-// session returns the one that the request is from, as far as that is known. It may have been refused for its token.
-func (x *Exchange) session() string {
+// sessionOf returns the one that the request is from, as far as that is known. It may have been refused for its token.
+func sessionOf(x *Exchange) string {
 	if lapsed := x.Token.Lapsed(); lapsed != nil {
 		return lapsed.Session
 	}
 	return x.Caller.Session
 }
 
-// asksAgain reports whether a refusal has a known or possible agent send the same request again: later, or with a new token.
-func (x *Exchange) asksAgain(p *api.Problem) bool {
-	return Retryable(p.Status) || p.Code == api.Unauthorized && x.session() != ""
+// asksAgain reports whether a refusal has an agent send the same request again: later, or with a new token.
+func asksAgain(x *Exchange, p *api.Problem) bool {
+	return Retryable(p.Status) || p.Code == api.Unauthorized && sessionOf(x) != ""
 }

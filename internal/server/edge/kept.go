@@ -10,6 +10,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/identity"
 )
@@ -79,7 +80,7 @@ func (x *Exchange) keep(heads *keptHeads, reminders []func(), done func(), serve
 		return
 	}
 	head := new(x.head()).Clone()
-	head.Came = s.tokens.Present()
+	head.Came = access.Present(s.tokens)
 	s.http1.Go(func() {
 		defer count.Add(-1)
 		for reminded := time.Now(); !s.tryKept(head, serve); {

@@ -40,9 +40,9 @@ func lookForFollowers(x *Exchange) bool {
 // maxMuted bounds the requests that are parsed on a connection whose client has gone. Its socket may hold megabytes of them.
 const maxMuted = 64
 
-// finish ends the answer, and reports whether the connection's next request is to be read. A client that hung up
+// finishAnswer ends the answer, and reports whether the connection's next request is to be read. A client that hung up
 // in a stall may have left first copies in the socket, behind x. Those requests will do nothing, but have to be parsed.
-func (x *Exchange) finish() (keep bool) {
+func finishAnswer(x *Exchange) (keep bool) {
 	c := x.conn
 	if !x.Answer.Broken() || c.hidden == nil || x.Req.Unread() || !c.HasLeft() || !x.server.arrivals.JustStalled(time.Now()) {
 		return x.Answer.Finish()

@@ -51,7 +51,7 @@ func (u *upload) noteHead(x *Exchange) {
 }
 
 func (x *Exchange) uploadTag() arrival.Tag {
-	return arrival.Upload.Tag(xxh3.HashString(x.session()), xxh3.HashString(x.Target.Path))
+	return arrival.Upload.Tag(xxh3.HashString(sessionOf(x)), xxh3.HashString(x.Target.Path))
 }
 
 func (x *Exchange) namelessTag(sender uint64) arrival.Tag {
@@ -64,7 +64,7 @@ func (u *upload) enter(x *Exchange) {
 	switch {
 	case u.Serial == 0, u.Kind == arrival.Upload:
 		return
-	case x.session() != "":
+	case sessionOf(x) != "":
 		if nameless := *u; nameless.Kind != 0 {
 			nameless.Stage = arrival.Over
 			defer table.Sight(time.Now(), nameless.tag, nameless.Sighting, nil)
@@ -104,7 +104,7 @@ func (u *upload) end(x *Exchange, p *api.Problem) {
 	}
 	u.enter(x)
 	u.sharing.Stop()
-	if u.Stage == arrival.Stopped || p != nil && x.asksAgain(p) || x.conn.HungUp() {
+	if u.Stage == arrival.Stopped || p != nil && asksAgain(x, p) || x.conn.HungUp() {
 		u.Stage = max(u.Stage, arrival.Stopped)
 		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	} else {

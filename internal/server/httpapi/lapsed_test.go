@@ -28,7 +28,7 @@ func withATokenThatEnds(t *testing.T, test func(t *testing.T, n *pipedNode, endi
 func TestACancellationOutlastsItsToken(t *testing.T) {
 	for _, inOutage := range []bool{false, true} {
 		t.Run(fmt.Sprint("in an outage: ", inOutage), func(t *testing.T) {
-			withATokenThatEnds(t, func(t *testing.T, n *pipedNode, ending, next string, cut, heal func()) {
+			withATokenThatEnds(t, func(_ *testing.T, n *pipedNode, ending, next string, cut, heal func()) {
 				n.do("PUT /s/bob/v1/shards/plan", "old", ending).want(http.StatusConflict, api.StaleRead)
 				time.Sleep(45 * time.Second)
 				n.do("POST /s/bob/mcp", toolCall(1, "read", readBudget), ending).ok()

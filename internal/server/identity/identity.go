@@ -116,7 +116,7 @@ func (r *Resolver) lapsedCaller(ctx context.Context, h *Head, c *claims, t *Toke
 	if refusal.Code != api.Unauthorized || h.Route != ForAgents {
 		return nil
 	}
-	grant, caller := r.Tokens.Lapsed(ctx, t.Secret, t.signer, h.Came), new(api.Caller)
+	grant, caller := access.Lapsed(ctx, r.Tokens, t.Secret, t.signer, h.Came), new(api.Caller)
 	if grant == nil || !grant.HasSessions() || r.describe(h, caller, c, grant, naming, h.signs()) != nil {
 		return nil
 	}

@@ -73,11 +73,11 @@ func (r *Resolver) findToken(ctx context.Context, h *Head, c *claims, required b
 // isMeant does not wait on the operators' routes, which have no session and must work without a majority.
 func (r *Resolver) isMeant(ctx context.Context, jwt string, route Route, w Waiter) (bool, error) {
 	now := time.Now()
-	if meant, settled := r.Tokens.KnownMeant(jwt, now); settled || route.isOperators() {
+	if meant, settled := access.KnownMeant(r.Tokens, jwt, now); settled || route.isOperators() {
 		return meant, nil
 	}
 	w.BeforeWait()
-	return r.Tokens.Meant(ctx, jwt, now)
+	return access.Meant(ctx, r.Tokens, jwt, now)
 }
 
 func (r *Resolver) tokenOf(h *Head, secret *claim, required bool) (Token, *api.Problem) {
