@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"readgate/internal/cli/admin"
+	"readgate/internal/cli/mirror"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/server/operator"
 )
@@ -22,7 +23,7 @@ func importCommand() *cobra.Command {
 A shard that is the same is left alone. None is deleted, but those whose files
 have gone are named. One that differs is replaced only if it is still the version
 that was exported to the directory, or last imported from it, and its file has
-not gone back to before another's change. The file .readgate-versions there
+not gone back, in git or otherwise, to before another's change. The file .readgate-versions there
 records those versions: in git, commit it with the files. Any other shard is
 named and left as it is, unless --force is given. So an import
 can be run again. It takes many commits, and agents see each as it lands.`,
@@ -48,6 +49,15 @@ can be run again. It takes many commits, and agents see each as it lands.`,
 		bases, err := transfer.ReadBases(record)
 		if err != nil {
 			return err
+		}
+		if !*force {
+			doubted, err := mirror.DropDoubted(ctx, client, args[0], folder(*prefix), record, bases)
+			if err != nil {
+				return fmt.Errorf("nothing was imported: %w", err)
+			}
+			for _, shard := range doubted {
+				cmd.PrintErrf("%s: git may have put another version in its file's place\n", plain(shard))
+			}
 		}
 		loaded, err := tree.Import(ctx, client, bases, *force, progress)
 		took := progress.end()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,12 @@ cluster's trash. It needs a token that may write the folder, and has no session.
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) (err error) {
 		shown := &syncDisplay{progress: newProgress(cmd.ErrOrStderr()), cmd: cmd, counts: map[mirror.Kind]int{}, registry: prometheus.NewRegistry()}
 		shown.changes = promauto.With(shown.registry).NewCounterVec(prometheus.CounterOpts{Name: "readgate_sync_changes_total", Help: "Files and shards that were changed."}, []string{"kind"})
-		m, err := mirror.Open(mirror.Config{Client: client, Dir: args[0], Prefix: folder(*prefix), Exclude: *exclude, Progress: shown, Report: shown.report})
+		die := func(err error) {
+			shown.end()
+			cmd.PrintErrln("readgate:", err)
+			os.Exit(1)
+		}
+		m, err := mirror.Open(mirror.Config{Client: client, Dir: args[0], Prefix: folder(*prefix), Exclude: *exclude, Progress: shown, Report: shown.report, Die: die})
 		if err != nil {
 			return err
 		}

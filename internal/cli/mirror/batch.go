@@ -1,13 +1,17 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/cli/worktree"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
@@ -16,8 +20,10 @@ import (
 type job struct {
 	name  string
 	entry entry
-	file  file
-	shard text
+	// checkout is the file's, or nil.
+	checkout *checkout
+	file     file
+	shard    text
 	// stored describes the shard, as it was fetched or has been written.
 	stored operator.Copy
 	decision
@@ -31,18 +37,24 @@ type batch struct {
 	*pass
 	update *update
 	writer *writer
+	// inquiries are about the files of the jobs at hand.
+	inquiries inquiries
 }
 
 // run does some files, in as many batches as their bytes need.
 func (p *pass) run(ctx context.Context, names []string) error {
-	b := &batch{p, p.state.update(), p.disk.writer()}
+	b := &batch{pass: p, update: p.state.update(), writer: p.disk.writer()}
 	var jobs []*job
 	for held := 0; len(names) > 0 || len(jobs) > 0; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		if len(names) > 0 && held < batchBytes {
-			if j := b.read(names[0]); j != nil {
+			in, err := b.git.of(ctx, path.Dir(names[0])) // git is asked before the file is read
+			if err != nil {
+				return err
+			}
+			if j := b.read(names[0], in); j != nil {
 				jobs, held = append(jobs, j), held+len(j.file.bytes)
 			}
 			names = names[1:]
@@ -66,15 +78,18 @@ func (p *pass) run(ctx context.Context, names []string) error {
 }
 
 // read returns a file's job, unless that is over without a look at the shard.
-func (b *batch) read(name string) *job {
-	j := &job{name: name, entry: b.state.entry(name)}
+func (b *batch) read(name string, in *checkout) *job {
+	j := &job{name: name, entry: b.state.entry(name), checkout: in}
 	if !readgate.ValidShard(b.remote.prefix + name) {
 		j.failure = fmt.Errorf("a shard's name is at most %d bytes of UTF-8", readgate.MaxNameBytes)
 	} else {
 		j.file, j.failure = b.disk.read(name)
 	}
 	e := &j.entry
-	if j.failure == nil && (j.file.sum != e.base || b.versions[name] > e.version || e.unfinished || e.conflict != noCause) {
+	if j.failure == nil && j.file.sum != e.base {
+		j.failure = b.checkSaved(j)
+	}
+	if j.failure == nil && (j.file.sum != e.base || b.versions[name] > e.version || e.unsettled()) {
 		return j
 	}
 	b.finish(j)
@@ -82,17 +97,22 @@ func (b *batch) read(name string) *job {
 }
 
 func (b *batch) do(ctx context.Context, jobs []*job) error {
-	if err := b.checkFiles(); err != nil { // the files have been read, and git may have been at work meanwhile
+	if err := b.checkFiles(ctx); err != nil { // the files have been read, and git may have been at work meanwhile
 		return err
 	}
 	var sends []*job
+	b.inquiries = inquiries{jobs: jobs}
+	defer b.inquiries.close()
 	for _, j := range jobs {
-		if err := b.plan(j); err != nil {
+		if err := b.plan(ctx, j); err != nil {
 			return err
 		}
-		if j.conflict == noCause && j.want.sum != j.shard.sum {
+		if j.failure == nil && j.conflict == noCause && j.want.sum != j.shard.sum {
 			sends = append(sends, j)
 		}
+	}
+	if err := b.writer.flush(); err != nil {
+		return err
 	}
 	if err := b.update.commit(); err != nil {
 		return err
@@ -100,13 +120,13 @@ func (b *batch) do(ctx context.Context, jobs []*job) error {
 	if err := b.send(ctx, sends); err != nil {
 		return err
 	}
-	if err := errors.Join(b.update.commit(), b.checkFiles()); err != nil {
+	if err := errors.Join(b.update.commit(), b.checkFiles(ctx)); err != nil {
 		return err
 	}
 	for _, removing := range []bool{true, false} { // a file may take the place of a folder
 		for _, j := range jobs {
 			if j.failure == nil && (j.want.sum == absent) == removing {
-				j.failure = b.place(j)
+				j.failure = b.place(ctx, j)
 			}
 		}
 	}
@@ -119,54 +139,116 @@ func (b *batch) do(ctx context.Context, jobs []*job) error {
 	return b.update.commit()
 }
 
+// checkSaved fails if a program is in the middle of writing a file that has changed.
+func (b *batch) checkSaved(j *job) error {
+	const emptyFor, longestSave = 2 * time.Second, 5 * time.Second
+	f, writer := j.file, b.disk.writerOf(j.name)
+	switch {
+	case len(f.bytes) == 0 && b.watch.isSaving(j.name):
+		return errMoved
+	case writer == writerUnknown && f.sum != absent && len(f.bytes) == 0 && b.watch != nil && time.Since(f.changed) < emptyFor:
+		return errWriting
+	case writer != writerOpen:
+		return nil
+	}
+	// A log may stay open for good. So only a file that is cut short waits for long.
+	base, _, err := b.state.text(baseKey, j.name, j.entry.base)
+	since := f.changed
+	if len(base.bytes) == 0 {
+		since = time.Unix(0, f.born)
+	}
+	if len(f.bytes) < len(base.bytes) || time.Since(since) < longestSave && (len(base.bytes) == 0 || !bytes.HasPrefix(f.bytes, base.bytes)) {
+		return errWriting
+	}
+	return err
+}
+
 // plan decides for a job, and records what is about to be done.
-func (b *batch) plan(j *job) (err error) {
+func (b *batch) plan(ctx context.Context, j *job) (err error) {
 	e := &j.entry
+	if j.failure, err = j.checkout.holdsBack(ctx, j); j.failure != nil || err != nil {
+		return err
+	}
+	// Vim makes an empty 4913 to try a folder.
+	if e.base == absent && j.shard.sum == absent && (b.ignored[j.name] || path.Base(j.name) == "4913" && len(j.file.bytes) == 0) {
+		j.file = file{}
+	}
 	if err := b.recover(j); err != nil {
 		return err
 	}
 	settled := e.conflict != noCause && !b.disk.hasCopy(j.name)
-	if settled { // by the word of whoever removed the copy, the file is now made from that
-		shown, err := b.state.shownInConflict(j.name)
-		if err != nil {
-			return err
-		}
-		b.update.rebase(j.name, e, shown, true)
-		b.update.endConflict(j.name, e)
-		if e.vouched = j.file.sum; j.file.sum == absent {
-			e.vouched = vouchedAbsent
-		}
+	if settled {
+		err = b.settle(ctx, j)
+	} else if *e == (entry{}) && j.file.sum != absent && !j.stored.Never && j.stored.Version != 0 {
+		b.adopt(j)
 	}
-	if e.base != b.state.entry(j.name).base || settled { // the steps below read the state
+	if err == nil && (e.base != b.state.entry(j.name).base || settled) && j.file.sum != j.shard.sum { // the steps below read the state
 		b.update.set(j.name, *e)
-		if err := b.update.commit(); err != nil {
-			return err
-		}
+		err = b.update.commit()
 	}
 	f := facts{file: j.file.text, shard: j.shard, base: text{sum: e.base}, open: e.conflict}
-	if *e == (entry{}) && j.file.sum != absent && j.shard.sum != absent {
-		copy(f.base.sum[:], b.exported[b.remote.prefix+j.name])
+	if err == nil && f.file.sum != f.base.sum && f.file.sum != f.shard.sum {
+		err = b.weigh(ctx, j, &f)
 	}
-	if f.file.sum != f.base.sum && f.file.sum != f.shard.sum {
-		if f.doubt, err = b.doubt(j); err == nil && f.shard.sum != f.base.sum {
-			f.base, f.hasBytes, err = b.state.text(baseKey, j.name, f.base.sum)
+	if j.decision = decide(f); err != nil || j.conflict != noCause {
+		return err
+	}
+	if j.file.sum != e.base && (j.want.sum != j.shard.sum || j.want.sum == j.file.sum) { // it will be the base
+		if j.failure = b.writer.keep(j.name); j.failure != nil {
+			return nil
 		}
 	}
-	j.decision = decide(f)
-	if f.doubt == noCause && f.file.sum != f.base.sum && f.file.sum != f.shard.sum && len(f.file.bytes) == 0 && b.watch.isSaving(j.name) {
-		j.decision, j.failure = decision{want: j.shard}, errMoved
-		return err
-	}
 	switch {
-	case j.conflict != noCause || j.file.sum == j.shard.sum:
-		return err
+	case j.file.sum == j.shard.sum:
+		return nil
 	case j.want.sum == j.shard.sum:
 		b.update.intend(j.name, e, j.want, true)
 	default:
 		b.update.intend(j.name, e, j.file.text, false)
 	}
-	e.unfinished = true
+	e.mark, e.unfinished = encode(b.markOf(j)), true
 	b.update.set(j.name, *e)
+	return nil
+}
+
+// adopt gives a file the base that an export or an import has recorded, if there is one.
+func (b *batch) adopt(j *job) {
+	e := &j.entry
+	if copy(e.base[:], b.exported[b.remote.prefix+j.name]); e.base == absent {
+		return
+	}
+	if b.update.remember(j.name, e, e.base); j.shard.sum == e.base {
+		b.update.rebase(j.name, e, j.shard, false)
+	}
+	if e.unfinished = true; j.checkout != nil {
+		e.mark = encode(j.checkout.first.MarkAt(b.exportedAt))
+	}
+}
+
+// settle ends a conflict whose copy has been removed. By the word of whoever did that, the file is now made from the copy, unless git has replaced it since.
+func (b *batch) settle(ctx context.Context, j *job) error {
+	e := &j.entry
+	shown, err := b.state.shownInConflict(j.name)
+	if err != nil {
+		return err
+	}
+	if e.looked == "" { // as in format 1
+		e.looked = encode(b.markOf(j))
+	}
+	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit()})
+	switch {
+	case origin.Source != worktree.Edited:
+		e.mark = e.looked
+	case shown.sum == absent && len(j.file.bytes) == 0: // the copy of a deletion is empty
+		shown = j.file.text
+	case j.file.sum == absent:
+		e.vouched = vouchedAbsent
+	default:
+		e.vouched = j.file.sum
+	}
+	b.update.rebase(j.name, e, shown, true)
+	b.update.endConflict(j.name, e)
+	e.version, e.unfinished = max(e.version, e.shown), true
 	return err
 }
 
@@ -191,30 +273,6 @@ func (b *batch) recover(j *job) error {
 	return errors.Join(err, failure)
 }
 
-// vouchedAbsent stands in entry.vouched for a file that has gone.
-var vouchedAbsent = sum{1}
-
-// doubt returns why a file that has changed may not have been made from its base.
-func (b *batch) doubt(j *job) (cause, error) {
-	e, gone := &j.entry, j.file.sum == absent
-	switch {
-	case gone && e.vouched == vouchedAbsent, !gone && e.vouched == j.file.sum:
-		return noCause, nil
-	case (e.base != absent || e.pulls > 0) && b.switched != nil && b.switched(j.name):
-		return switched, nil
-	case gone && b.empty:
-		return emptied, nil
-	}
-	pulls, older, err := b.state.past(j.name, j.file.sum)
-	switch {
-	case older && pulls < e.pulls:
-		return wentBack, err
-	case older && e.base != absent: // to bring back what it has deleted itself undoes nothing
-		return tookBack, err
-	}
-	return noCause, err
-}
-
 // send commits what the jobs want. If the cluster refuses that, it finds those whose fault it is, and commits the rest.
 func (b *batch) send(ctx context.Context, jobs []*job) error {
 	if len(jobs) == 0 {
@@ -225,17 +283,17 @@ func (b *batch) send(ctx context.Context, jobs []*job) error {
 	for _, j := range jobs {
 		c := j.stored
 		c.WasAbsent, c.Absent, c.Content = c.Absent, j.want.sum == absent, j.want.bytes
-		if c.WasAbsent {
+		if c.Never, c.Merge = false, true; c.WasAbsent {
 			c.ContentType = transfer.TypeOfNew(j.name, c.Content)
 		}
 		copies, total = append(copies, c), total+len(c.Content)+len(j.shard.bytes) // which goes to the trash
 	}
 	if total <= 2*batchBytes || len(jobs) == 1 {
-		position, err := b.remote.commit(ctx, b.origin, copies)
+		done, err := b.remote.commit(ctx, b.origin, copies)
 		switch code := codeOf(err); {
 		case err == nil:
 			for _, j := range jobs {
-				b.sent(j, position)
+				b.sent(j, done.Position, slices.Contains(done.Merged, j.stored.Shard))
 			}
 			return nil
 		case errors.As(err, new(outage)), code == "", code == api.Unauthorized:
@@ -254,9 +312,14 @@ func (b *batch) send(ctx context.Context, jobs []*job) error {
 }
 
 // sent records a commit. After a merge the file is the base, since the shard is now made from it.
-func (b *batch) sent(j *job, version readgate.Position) {
+// If the node has merged it, the next try fetches the result.
+func (b *batch) sent(j *job, version readgate.Position, byNode bool) {
 	b.update.rebase(j.name, &j.entry, j.file.text, false)
+	j.entry.born, j.entry.mark = j.file.born, encode(j.checkout.mark())
 	switch {
+	case byNode:
+		j.failure = errMoved
+		b.report(Event{Kind: Merged, Name: j.name})
 	case j.want.sum != j.file.sum:
 		b.update.intend(j.name, &j.entry, j.want, true)
 		b.report(Event{Kind: Merged, Name: j.name})
@@ -270,7 +333,7 @@ func (b *batch) sent(j *job, version readgate.Position) {
 }
 
 // place makes the changes on the disk.
-func (b *batch) place(j *job) error {
+func (b *batch) place(ctx context.Context, j *job) error {
 	e := &j.entry
 	if j.conflict != noCause {
 		if e.conflict == noCause { // the copy then stays as it is, since its reader will say that the file is made from it
@@ -278,14 +341,23 @@ func (b *batch) place(j *job) error {
 				return err
 			}
 			b.update.showInConflict(j.name, j.shard)
+			e.shown = j.stored.Version
 		}
-		e.conflict = j.conflict
+		e.mark = encode(b.markOf(j))
+		e.conflict, e.born, e.looked = j.conflict, j.file.born, encode(j.checkout.mark())
 		return nil
 	}
 	if j.want.sum != j.file.sum {
-		if err := b.writer.replace(j.name, j.file, j.want); err != nil {
+		if err := b.git.guard(ctx, j.name); err != nil {
 			return err
 		}
+		if err := b.writer.replace(j.name, j.file, j.want, j.want.sum == absent || b.thinning.keeps(j.name, j.file.sum)); err != nil {
+			return err
+		}
+		if j.file.sum != absent && j.want.sum == j.shard.sum {
+			b.thinning.received(j.name, j.want.sum)
+		}
+		b.update.remember(j.name, e, j.file.sum)
 		switch j.want.sum {
 		case absent:
 			b.report(Event{Kind: DeletedFile, Name: j.name})
@@ -309,12 +381,20 @@ func (b *batch) finish(j *job) {
 		if j.file.sum != e.base && e.base != absent { // it has just been written
 			j.file, _ = b.disk.read(j.name)
 		}
-		if e.stamp, e.vouched = 0, absent; j.file.sum == e.base {
-			e.stamp = j.file.stamp
+		if e.stamp, e.vouched, e.born = 0, absent, 0; j.file.sum == e.base {
+			time.Sleep(min(worktree.Tick, worktree.Tick-time.Since(time.Unix(0, j.file.born)))) // so that the next file of this name is born later
+			e.stamp, e.born = j.file.stamp, j.file.born
+		}
+		if e.mark = ""; *e != (entry{}) && j.checkout.mark() != b.state.Marks[j.checkout.name()] {
+			e.mark = encode(j.checkout.mark())
 		}
 	}
 	// A file that is only here, and has never been sent, is found again by the next scan.
-	e.unfinished = j.failure != nil && (before != entry{} || b.versions[j.name] != 0)
+	unfinished := j.failure != nil && (before != entry{} || b.versions[j.name] != 0 || j.conflict != noCause)
+	if unfinished {
+		e.mark = encode(b.markOf(j))
+	}
+	e.unfinished = unfinished
 	if *e != before {
 		b.update.set(j.name, *e)
 	}

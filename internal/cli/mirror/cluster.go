@@ -27,6 +27,8 @@ type outage struct{ error }
 
 func (o outage) Unwrap() error { return o.error }
 
+var errOldNode = errors.New("the node is of a release that has no sync: upgrade it")
+
 func codeOf(err error) readgate.Code {
 	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return p.Code
@@ -53,7 +55,7 @@ func (r remote) call(ctx context.Context, method, path, origin string, in, out a
 	case !refused || p.Status >= http.StatusTooManyRequests || p.Status == http.StatusRequestTimeout || p.Status == http.StatusGone:
 		return outage{err}
 	case p.Code == api.NoRoute:
-		return errors.New("the node is of a release that has no sync: upgrade it")
+		return errOldNode
 	}
 	return err
 }
@@ -80,8 +82,27 @@ func (r remote) fetch(ctx context.Context, origin string, files []*job) (copies 
 	return copies, err
 }
 
-func (r remote) commit(ctx context.Context, origin string, copies []operator.Copy) (readgate.Position, error) {
-	var written operator.Written
-	err := r.call(ctx, http.MethodPost, operator.SyncCommitPath, origin, copies, &written)
-	return written.Position, err
+func (r remote) commit(ctx context.Context, origin string, copies []operator.Copy) (done operator.Synced, err error) {
+	err = r.call(ctx, http.MethodPost, operator.SyncCommitPath, origin, copies, &done)
+	return done, err
+}
+
+// past returns what is kept of a file's shard. A node of release 9 tells of nothing.
+func (r remote) past(ctx context.Context, origin, name string) (past operator.Past, err error) {
+	err = r.call(ctx, http.MethodGet, operator.SyncHistoryPath+"?"+url.Values{"name": {r.prefix + name}}.Encode(), origin, nil, &past)
+	if errors.Is(err, errOldNode) {
+		return past, nil
+	}
+	return past, err
+}
+
+// version returns an earlier text of a file's shard, if that is still kept.
+func (r remote) version(ctx context.Context, origin, name string, version readgate.Position) (_ text, kept bool, _ error) {
+	var c operator.Copy
+	query := url.Values{"name": {r.prefix + name}, "version": {fmt.Sprint(version)}}
+	err := r.call(ctx, http.MethodGet, operator.SyncVersionPath+"?"+query.Encode(), origin, nil, &c)
+	if errors.Is(err, errOldNode) || codeOf(err) == readgate.VersionGone {
+		return text{}, false, nil
+	}
+	return textOf(c.Content), err == nil, err
 }

@@ -1,11 +1,9 @@
 package mirror
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"slices"
 
-	"github.com/epiclabs-io/diff3"
+	"readgate/internal/base/lines"
 )
 
 // A sum is the SHA-256 of some content. The zero one stands for a file or a shard that does not exist.
@@ -33,8 +31,12 @@ const (
 	shardDeleted       // and the file changed
 	wentBack           // to content from before a change in the cluster
 	tookBack           // the folder's own changes, and no other
-	switched           // by git, to another branch's
+	switched           // by git, to another version
 	emptied            // with every other file
+	revived            // a shard that has been deleted
+	repeated           // a change that the shard has had
+	untraced           // a change of git's that the shard may have had
+	overruled          // an agent's lines, by a change of git's
 )
 
 var causes = [...]string{
@@ -44,8 +46,12 @@ var causes = [...]string{
 	shardDeleted: "it was changed here, and deleted in the cluster",
 	wentBack:     "it has gone back to older content, which would undo a change in the cluster",
 	tookBack:     "it has gone back to older content",
-	switched:     "git has put another branch's version in its place",
+	switched:     "git may have put another version in its place",
 	emptied:      "it has gone with every other file, and an empty folder deletes nothing",
+	revived:      "it is new here, but the cluster has deleted a shard of that name",
+	repeated:     "the shard has had some of its change before, which would be made again",
+	untraced:     "its change has been in git, and the cluster's history cannot show that the shard has not had it already",
+	overruled:    "git has brought a change that removes lines which an agent wrote",
 }
 
 // lasts reports whether a conflict outlasts a change of its file. Most do: an edit on top of older content still undoes what came since.
@@ -90,7 +96,7 @@ func decide(f facts) decision {
 		return decision{conflict: neverSynced}
 	}
 	if f.hasBytes {
-		if merged, ok := mergeLines(f.base.bytes, f.file.bytes, f.shard.bytes); ok {
+		if merged, ok := lines.Merge(f.base.bytes, f.file.bytes, f.shard.bytes); ok {
 			return decision{want: textOf(merged)}
 		}
 	}
@@ -101,29 +107,4 @@ func decide(f facts) decision {
 func includes(t, base, next text) bool {
 	d := decide(facts{file: next, shard: t, base: base, hasBytes: true})
 	return d.conflict == noCause && d.want.sum == t.sum
-}
-
-// maxMergedLines bounds the time of a merge, which can grow with the square of the lines.
-const maxMergedLines = 20_000
-
-// mergeLines fails, as git does, if the changes overlap or touch, or a text has a zero byte.
-func mergeLines(base, ours, theirs []byte) (merged []byte, ok bool) {
-	var lines [3][]string
-	for i, content := range [][]byte{ours, base, theirs} {
-		if slices.Contains(content, 0) || bytes.Count(content, []byte("\n")) > maxMergedLines {
-			return nil, false
-		}
-		for line := range bytes.Lines(content) {
-			lines[i] = append(lines[i], string(line))
-		}
-	}
-	for _, run := range diff3.Diff3MergeWithOptions(lines[0], lines[1], lines[2], diff3.MergeOptions{Algorithm: diff3.DiffAlgorithmMyers, ExcludeFalseConflicts: true}) {
-		if run.Conflict != nil {
-			return nil, false
-		}
-		for _, line := range run.Ok {
-			merged = append(merged, line...)
-		}
-	}
-	return merged, true
 }

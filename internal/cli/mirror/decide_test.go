@@ -120,11 +120,11 @@ func TestASaveJustBeforeAReplacementStays(t *testing.T) {
 	}
 	defer d.root.Close()
 	w := d.writer()
-	if err := w.replace("a", file{}, of("saved")); err != nil {
+	if err := w.replace("a", file{}, of("saved"), true); err != nil {
 		t.Fatal(err)
 	}
 	for _, c := range [][2]string{{"read", "new"}, {"read", "-"}, {"-", "new"}} {
-		err := w.replace("a", file{text: of(c[0])}, of(c[1]))
+		err := w.replace("a", file{text: of(c[0])}, of(c[1]), true)
 		if now, _ := d.read("a"); err != errMoved || string(now.bytes) != "saved" { //nolint:errorlint // it is never wrapped
 			t.Errorf("from %s to %s: got %v, and the file has %q", c[0], c[1], err, now.bytes)
 		}

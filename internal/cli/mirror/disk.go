@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,8 +60,16 @@ func deviceOf(info fs.FileInfo) any { return info.Sys().(*syscall.Stat_t).Dev }
 
 var (
 	errMoved   = errors.New("it keeps changing")
+	errWriting = stillWriting{}
+	errSpelled = errors.New("the disk takes its name for another, which is spelled otherwise")
 	errMounted = errors.New("it is on another file system, which needs a sync of its own")
 )
+
+// stillWriting is a kind of errMoved.
+type stillWriting struct{}
+
+func (stillWriting) Error() string { return "a program is still writing it" }
+func (stillWriting) Unwrap() error { return errMoved }
 
 // A disk reads and writes the files of a directory. It follows no link, and never destroys a file.
 type disk struct {
@@ -70,31 +77,40 @@ type disk struct {
 	root   *os.File
 	device any
 	own    fs.FileInfo // of stateFolder
+	// ignoresCase is said of the top. Any folder may differ.
+	ignoresCase bool
+	listings    listings
+}
+
+func openToRead(dir string) (*disk, error) {
+	root, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	info, err := root.Stat()
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &disk{dir: dir, root: root, device: deviceOf(info)}, nil
 }
 
 func openDisk(dir string) (*disk, error) {
-	root, err := os.Open(dir)
+	d, err := openToRead(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = transfer.MakeDir(dir); err == nil {
-			root, err = os.Open(dir)
+			d, err = openToRead(dir)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{dir: dir, root: root}
 	if err := d.prepare(); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s cannot be synced: %w", dir, err), root.Close())
+		return nil, errors.Join(fmt.Errorf("%s cannot be synced: %w", dir, err), d.root.Close())
 	}
 	return d, nil
 }
 
 func (d *disk) prepare() error {
-	info, err := d.root.Stat()
-	if err != nil {
-		return err
-	}
-	d.device = deviceOf(info)
 	folder, err := d.folder(stateFolder, true)
 	if err != nil {
 		return err
@@ -103,6 +119,8 @@ func (d *disk) prepare() error {
 	if d.own, err = folder.Stat(); err != nil {
 		return err
 	}
+	_, err = os.Lstat(d.path(strings.ToUpper(stateFolder)))
+	d.ignoresCase = err == nil
 	ignore := d.path(transfer.SyncFolder + "/.gitignore")
 	if _, err := os.Lstat(ignore); err == nil {
 		return nil
@@ -125,6 +143,9 @@ func (d *disk) folder(name string, create bool) (*os.File, error) {
 	at := d.root
 	for part := range strings.SplitSeq(name, "/") {
 		next, err := openAt(at, part, unix.O_DIRECTORY)
+		if err == nil && !d.listings.has(at, part) {
+			err = errors.Join(errSpelled, next.Close())
+		}
 		if create && errors.Is(err, fs.ErrNotExist) {
 			permissions := uint32(0o777)
 			if part == transfer.SyncFolder { // it has copies of files that may be private
@@ -169,13 +190,15 @@ func openAt(folder *os.File, name string, flags int) (*os.File, error) {
 type file struct {
 	text
 	stamp stamp
-	mode  fs.FileMode
+	// born is when it was created, in nanoseconds, or 0 if the disk does not say.
+	born    int64
+	changed time.Time
 }
 
 // read finds a file absent only if it surely is. One that is behind a link, or cannot be read, gives an error.
 func (d *disk) read(name string) (file, error) {
 	folder, err := d.folder(path.Dir(name), false)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errSpelled) {
 		return file{}, nil
 	} else if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
 		for above := path.Dir(name); above != "."; above = path.Dir(above) {
@@ -188,7 +211,39 @@ func (d *disk) read(name string) (file, error) {
 		return file{}, err
 	}
 	defer folder.Close()
-	return readIn(folder, path.Base(name))
+	found, err := readIn(folder, path.Base(name))
+	if (found.sum != absent || err != nil) && !d.listings.has(folder, path.Base(name)) {
+		return file{}, nil
+	}
+	return found, err
+}
+
+// open opens a file to ask about it.
+func (d *disk) open(name string) (*os.File, error) {
+	folder, err := d.folder(path.Dir(name), false)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	return openAt(folder, path.Base(name), unix.O_RDONLY|unix.O_NONBLOCK)
+}
+
+// A writing says whether any program has a file open to write it.
+type writing uint8
+
+const (
+	writerUnknown writing = iota
+	writerNone
+	writerOpen
+)
+
+func (d *disk) writerOf(name string) writing {
+	f, err := d.open(name)
+	if err != nil {
+		return writerUnknown
+	}
+	defer f.Close()
+	return writerOf(f)
 }
 
 func readIn(folder *os.File, name string) (file, error) {
@@ -208,7 +263,7 @@ func readIn(folder *os.File, name string) (file, error) {
 	if reason := transfer.Unfit("name", before); reason != "" {
 		return file{}, errors.New(reason)
 	}
-	found := file{stamp: trustedStamp(before), mode: before.Mode().Perm()}
+	found := file{stamp: trustedStamp(before), born: birthOf(f), changed: before.ModTime()}
 	content, err := io.ReadAll(io.LimitReader(f, readgate.MaxShardBytes))
 	after, failure := f.Stat()
 	if err = cmp.Or(err, failure); err == nil && stampOf(after) != stampOf(before) {
@@ -216,142 +271,4 @@ func readIn(folder *os.File, name string) (file, error) {
 	}
 	found.text = textOf(content)
 	return found, err
-}
-
-// draft makes a new file, and syncs its content.
-func draft(folder *os.File, name string, content []byte, mode fs.FileMode) error {
-	f, err := openAt(folder, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(content); err == nil && mode != 0 {
-		err = f.Chmod(mode)
-	}
-	return errors.Join(err, f.Sync(), f.Close())
-}
-
-// A writer changes files. They are durable once it has been flushed.
-type writer struct {
-	*disk
-	changed map[string]bool // folders
-}
-
-func (d *disk) writer() *writer { return &writer{d, map[string]bool{}} }
-
-// replace gives a name other content, or none. It fails with errMoved unless the name holds old.
-// Whatever was there is moved to the trash in one step, and compared afterwards, so no save can come between the two.
-func (w *writer) replace(name string, old file, next text) error {
-	if isGitsHead(name, next.bytes) {
-		return errors.New("git would take its folder for a repository")
-	}
-	folder, err := w.folder(path.Dir(name), next.sum != absent)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	now := time.Now()
-	asideFolder, aside := draftsFolder, rand.Text()
-	if old.sum != absent {
-		last := path.Base(name)
-		asideFolder = path.Join(trashFolder, now.Format(time.DateOnly), path.Dir(name))
-		aside = now.Format("150405.000000 ") + strings.ToValidUTF8(last[max(0, len(last)-200):], "")
-	}
-	other, err := w.folder(asideFolder, true)
-	if err != nil {
-		return err
-	}
-	defer other.Close()
-	if next.sum != absent {
-		if err := draft(other, aside, next.bytes, old.mode); err != nil {
-			return errors.Join(err, unix.Unlinkat(int(other.Fd()), aside, 0))
-		}
-	}
-	w.changed[path.Dir(name)], w.changed[asideFolder] = true, true
-	here, there := durable.Place{Folder: folder, Name: path.Base(name)}, durable.Place{Folder: other, Name: aside}
-	do, undo := func() error { return durable.Swap(here, there) }, func() error { return durable.Swap(here, there) }
-	switch {
-	case old.sum == absent:
-		if err = durable.Move(there, here); err != nil {
-			_ = unix.Unlinkat(int(other.Fd()), aside, 0) // or else the next start does
-		}
-		if now, _ := readIn(folder, here.Name); errors.Is(err, fs.ErrExist) && now.sum != absent {
-			return errMoved
-		}
-		return err
-	case next.sum == absent:
-		do, undo = func() error { return durable.Move(here, there) }, func() error { return durable.Move(there, here) }
-	}
-	if err := do(); errors.Is(err, fs.ErrNotExist) {
-		return errMoved
-	} else if err != nil {
-		return err
-	}
-	if displaced, err := readIn(other, aside); err != nil || displaced.sum != old.sum {
-		_ = undo() // if it has been saved yet again, the earlier save stays in the trash
-		return errMoved
-	}
-	if next.sum == absent {
-		for above := path.Dir(name); above != "." && w.removeFolder(above) == nil; { // while they are empty
-			above = path.Dir(above)
-		}
-	}
-	return nil
-}
-
-func (w *writer) removeFolder(name string) error {
-	above, err := w.folder(path.Dir(name), false)
-	if err != nil {
-		return err
-	}
-	defer above.Close()
-	w.changed[path.Dir(name)] = true
-	return unix.Unlinkat(int(above.Fd()), path.Base(name), unix.AT_REMOVEDIR)
-}
-
-func copyOf(name string) string { return conflictsFolder + "/" + name }
-
-// hasCopy reports whether a conflict's copy may still be there.
-func (d *disk) hasCopy(name string) bool {
-	_, err := os.Lstat(d.path(copyOf(name)))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// setCopy makes a conflict's copy, or removes it. One that somebody has edited goes to the trash like any file.
-func (w *writer) setCopy(name string, content text) error {
-	old, err := w.read(copyOf(name))
-	if err != nil || old.sum == content.sum {
-		return err
-	}
-	return w.replace(copyOf(name), old, content)
-}
-
-func (w *writer) flush() error {
-	for name := range w.changed {
-		folder, err := w.folder(name, false)
-		if err == nil {
-			err = errors.Join(folder.Sync(), folder.Close())
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
-			return err
-		}
-	}
-	clear(w.changed)
-	return nil
-}
-
-// sweep removes the drafts that a kill has left, and the days of the trash that have expired. No writer may be at work.
-func (d *disk) sweep() error {
-	root, err := os.OpenRoot(d.path(transfer.SyncFolder))
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	err = root.RemoveAll(path.Base(draftsFolder))
-	days, _ := fs.ReadDir(root.FS(), path.Base(trashFolder))
-	for _, day := range days {
-		if began, bad := time.ParseInLocation(time.DateOnly, day.Name(), time.Local); bad == nil && time.Since(began) > trashRetention+24*time.Hour {
-			err = errors.Join(err, root.RemoveAll(path.Base(trashFolder)+"/"+day.Name()))
-		}
-	}
-	return err
 }

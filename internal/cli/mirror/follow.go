@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"readgate"
@@ -28,7 +30,7 @@ func (m *Mirror) Follow(ctx context.Context, ready func()) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	isSynced := func(name string) bool { return m.state.entry(name).base != absent }
-	if m.watch, err = newWatch(m.disk.dir, m.covers, isSynced); err != nil {
+	if m.watch, err = newWatch(m.disk.dir, m.reaches, isSynced); err != nil {
 		return err
 	}
 	defer m.watch.watcher.Close()
@@ -81,7 +83,12 @@ type follower struct {
 	// heard is when the feed last reached the present, or zero if it is behind.
 	heard            time.Time
 	scanned, retryAt time.Time
+	stepped          time.Time
 	checked          time.Time // the directory and the conflicts' copies
+	// After a git command every file is looked at, so that the command soon casts no more doubt. That waits until scanAt.
+	scanAt time.Time
+	// behind is when files were first left for the next pass, if any are.
+	behind time.Time
 	// Passes have been put off since stalled. said is why, once that has been reported.
 	stalled time.Time
 	said    string
@@ -113,7 +120,14 @@ func (f *follower) step(ctx context.Context) error {
 	if f.heard.IsZero() || now.Before(f.retryAt) || f.watch.isRemoving() {
 		return nil
 	}
+	stirred, unseen := f.lastStir()
+	if time.Since(stirred).Abs() < quietFor && now.Sub(f.stepped) < longestWrite { // a command has several steps
+		return nil
+	}
 	oldest := f.watch.take(w)
+	if f.stepped = now; unseen && now.After(f.scanAt) {
+		w.folders[""] = true
+	}
 	rescan := now.Sub(f.scanned) > rescanEvery
 	if rescan {
 		w.folders[""] = true
@@ -129,18 +143,34 @@ func (f *follower) step(ctx context.Context) error {
 		for _, name := range again {
 			f.work.files[name] = true
 		}
+		if w.folders[""] {
+			f.scanAt, f.watched = time.Now().Add(10*time.Since(now)), true
+		}
 		if rescan {
 			f.scanned = time.Now()
 		}
+		if len(again) > 0 {
+			f.behind, f.retryAt = cmp.Or(f.behind, now), time.Now().Add(beat)
+			f.advance(f.behind)
+			return f.stall(lagging(again[0]))
+		}
 	}
+	f.behind = time.Time{}
 	f.resume(oldest)
 	return nil
+}
+
+// A lagging is a file that a pass has left for the next.
+type lagging string
+
+func (l lagging) Error() string {
+	return fmt.Sprintf("%q is still being written, here or in the cluster", string(l))
 }
 
 // stall returns err, unless it will pass.
 func (f *follower) stall(err error) error {
 	const sayAfter = 2 * time.Second
-	if !errors.As(err, new(outage)) && !errors.As(err, new(gitAtWork)) {
+	if !errors.As(err, new(outage)) && !isGitsDelay(err) && !errors.As(err, new(lagging)) {
 		return err
 	}
 	if f.stalled.IsZero() {
@@ -158,7 +188,13 @@ func (f *follower) resume(oldest time.Time) {
 	if f.said != "" {
 		f.report(Event{Kind: Notice, Why: "In step again."})
 	}
-	if f.stalled, f.said = (time.Time{}), ""; f.ready != nil {
+	f.stalled, f.said = time.Time{}, ""
+	f.advance(oldest)
+}
+
+// advance notes that a pass has ended, and that nothing from before oldest is left.
+func (f *follower) advance(oldest time.Time) {
+	if f.ready != nil {
 		f.ready()
 		f.ready = nil
 	}

@@ -1,149 +1,327 @@
 package mirror
 
 import (
-	"bytes"
 	"context"
-	"encoding/hex"
-	"io"
-	"os"
-	"os/exec"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
 	"path"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"time"
-	"unicode"
+
+	"readgate/internal/cli/worktree"
 )
 
-// mayPassFor reports whether some file system would take a name for another.
-func mayPassFor(name, other string) bool {
-	visible := strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Cf, r) {
-			return -1
-		}
-		return r
-	}, name)
-	return strings.EqualFold(strings.TrimRight(visible, ". "), other)
+// A gitAtWork puts off a pass.
+type gitAtWork string
+
+func (g gitAtWork) Error() string { return "git is in the middle of " + string(g) }
+
+// isGitsDelay reports whether an error may pass once git has ended its work. A repository that is being made or removed gives no answers.
+func isGitsDelay(err error) bool {
+	return errors.As(err, new(gitAtWork)) || errors.As(err, new(*worktree.Error))
 }
 
-func isGits(name string) bool { return mayPassFor(name, ".git") || mayPassFor(name, "git~1") }
-
-var headContent = regexp.MustCompile(`^(ref:\s*refs/|[[:xdigit:]]{40})`)
-
-// isGitsHead reports whether a file could make git take its folder for a repository, and run the commands in that folder's config.
-func isGitsHead(name string, content []byte) bool {
-	return mayPassFor(path.Base(name), "HEAD") && headContent.Match(content)
+// A checkout is a git work tree that has some of the directory's files, as one pass knows it.
+type checkout struct {
+	repo *worktree.Repo
+	// key is its folder in the directory, with a slash. It is empty for the one that has the directory, which is then its folder above.
+	key, above string
+	outer      *checkout
+	// first is from before the pass read any of its files.
+	first *worktree.View
 }
 
-// A checkout is the git work tree that a directory is in, if any. It is only ever read.
-type checkout struct{ dir, top, gitDir string }
+// inGit returns a file's name from the top of the work tree.
+func (c *checkout) inGit(name string) string { return c.above + strings.TrimPrefix(name, c.key) }
 
-func findCheckout(dir string) checkout {
-	for top := dir; ; top = filepath.Dir(top) {
-		gitDir := filepath.Join(top, ".git")
-		if _, err := os.Stat(gitDir); err == nil {
-			link, _ := os.ReadFile(gitDir) // a further work tree or a submodule has a file
-			if other, ok := strings.CutPrefix(strings.TrimSpace(string(link)), "gitdir: "); ok {
-				if gitDir = other; !filepath.IsAbs(other) {
-					gitDir = filepath.Join(top, other)
-				}
-			}
-			return checkout{dir, top, gitDir}
-		}
-		if top == filepath.Dir(top) {
-			return checkout{}
-		}
-	}
-}
-
-// within returns the name of the repository's folder, if that is in the directory.
-func (c checkout) within() (name string, ok bool) {
-	dir, _ := filepath.EvalSymlinks(c.dir)
-	gitDir, _ := filepath.EvalSymlinks(c.gitDir)
-	name, err := filepath.Rel(dir, gitDir)
-	return name, c.gitDir != "" && err == nil && filepath.IsLocal(name)
-}
-
-// A head says where a checkout stands.
-type head struct {
-	Branch string `json:"branch"` // or else the commit
-	// Moves is the length of the log of HEAD, and Last the end of it. Git may have been on another branch and come back.
-	Moves int64  `json:"moves"`
-	Last  string `json:"last"` // in hexadecimal, since it need not be text
-}
-
-func (c checkout) head() (h head) {
-	const lastBytes = 400
-	if c.gitDir == "" {
-		return h
-	}
-	branch, _ := os.ReadFile(filepath.Join(c.gitDir, "HEAD"))
-	h.Branch = strings.TrimPrefix(strings.TrimSpace(string(branch)), "ref: ")
-	if log, err := os.Open(filepath.Join(c.gitDir, "logs/HEAD")); err == nil {
-		defer log.Close()
-		h.Moves, _ = log.Seek(0, io.SeekEnd)
-		last := make([]byte, min(h.Moves, lastBytes))
-		_, _ = log.ReadAt(last, h.Moves-int64(len(last))) // what is not found again counts as a change
-		h.Last = hex.EncodeToString(last)
-	}
-	return h
-}
-
-// busy says what git is in the middle of, during which the files are nobody's work.
-func (c checkout) busy() string {
-	const longestCheckout = 30 * time.Second // a lock that is older is held for a commit's message, or by a git that has died
-	if c.gitDir == "" {
+func (c *checkout) name() string {
+	if c == nil {
 		return ""
 	}
-	for _, sign := range [][2]string{
-		{"rebase-merge", "a rebase"}, {"rebase-apply", "a rebase"}, {"MERGE_HEAD", "a merge"}, {"CHERRY_PICK_HEAD", "a cherry-pick"}, {"REVERT_HEAD", "a revert"}, {"BISECT_LOG", "a bisection"},
-	} {
-		if _, err := os.Lstat(filepath.Join(c.gitDir, sign[0])); err == nil {
-			return sign[1]
-		}
-	}
-	for _, lock := range []string{"index.lock", "HEAD.lock"} {
-		if info, err := os.Lstat(filepath.Join(c.gitDir, lock)); err == nil && time.Since(info.ModTime()) < longestCheckout {
-			return "a command"
-		}
-	}
-	return ""
+	return c.key
 }
 
-// leftSince returns the commits that a checkout or a reset has moved away from.
-func (c checkout) leftSince(earlier head) map[string]bool {
-	log, _ := os.ReadFile(filepath.Join(c.gitDir, "logs/HEAD"))
-	last, _ := hex.DecodeString(earlier.Last)
-	if _, after, found := bytes.Cut(log, last); found { // git drops the oldest lines
-		log = after
+func (c *checkout) mark() worktree.Mark {
+	if c == nil {
+		return worktree.Mark{}
 	}
-	left := map[string]bool{}
-	for line := range strings.Lines(string(log)) {
-		from, _, _ := strings.Cut(line, " ")
-		if _, why, _ := strings.Cut(line, "\t"); strings.Trim(from, "0") != "" && (strings.HasPrefix(why, "checkout:") || strings.HasPrefix(why, "reset:")) {
-			left[from] = true
-		}
-	}
-	return left
+	return c.first.Mark
 }
 
-// switchedSince returns a test for the files that differ from an earlier branch's, or whose committed work has been left behind since. If git cannot say, it holds for all.
-func (c checkout) switchedSince(ctx context.Context, earlier, now head) func(name string) bool {
-	differs, unknown := map[string]bool{}, false
-	compare := func(args ...string) {
-		diff := exec.CommandContext(ctx, "git", append([]string{"diff-tree", "-r", "-z", "--name-only", "--relative"}, args...)...)
-		diff.Dir, diff.Env = c.dir, append(os.Environ(), "GIT_DIR="+c.gitDir, "GIT_WORK_TREE="+c.top) // or git would look for a repository among the shards
-		names, err := diff.Output()
-		unknown = unknown || err != nil
-		for name := range bytes.SplitSeq(names, []byte{0}) {
-			differs[string(name)] = true
+// look returns the present view. It fails if git is changing the files, or has done so during the pass.
+func (c *checkout) look(ctx context.Context) (*worktree.View, error) {
+	const shortCommand = 2 * time.Second // under an older lock, only the files that git may have made are held back
+	now, err := c.repo.Look(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case now != nil && now.Busy != "":
+		return nil, gitAtWork(now.Busy)
+	case now == nil || time.Since(now.Locked).Abs() < shortCommand || !now.Like(c.first.Mark):
+		return nil, gitAtWork("a command")
+	}
+	return now, nil
+}
+
+var errHidden = errors.New("a sparse checkout hides it")
+
+// holdsBack returns why a job's file is git's for now, if it is.
+func (c *checkout) holdsBack(ctx context.Context, j *job) (reason, err error) {
+	if c == nil {
+		return nil, nil
+	}
+	now, err := c.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.first.Status(ctx, c.inGit(j.name))
+	isNew := j.file.born == 0 || j.file.born >= now.Locked.UnixNano()
+	switch {
+	case status == worktree.Unmerged:
+		reason = errors.New("git has a conflict in it: resolve that, and git add the file")
+	case status == worktree.Hidden && j.file.sum == absent && j.entry.base != absent:
+		reason = errHidden
+	case !now.Locked.IsZero() && isNew && j.file.sum != j.entry.base && j.file.sum != absent:
+		reason = fmt.Errorf("a git command may be writing it, since there is a lock in %s", now.GitDir())
+	}
+	return reason, err
+}
+
+// checkouts finds the checkout of each file: the nearest above it.
+type checkouts struct {
+	*Mirror
+	mu      sync.Mutex
+	folders map[string]*checkout
+	all     []*checkout
+}
+
+func (m *Mirror) newCheckouts() *checkouts {
+	return &checkouts{Mirror: m, folders: map[string]*checkout{}}
+}
+
+// begin finds the checkout that has the directory.
+func (g *checkouts) begin(ctx context.Context) (err error) {
+	var found *checkout
+	for top, last := g.disk.dir, ""; found == nil && err == nil && top != last; top, last = filepath.Dir(top), top {
+		found, err = g.at(ctx, top, checkout{above: strings.TrimPrefix(g.disk.dir+"/", strings.TrimSuffix(top, "/")+"/")})
+	}
+	g.folders["."] = found
+	return err
+}
+
+// checkApart fails if the repository of the directory would be synced, under another name than .git.
+func (g *checkouts) checkApart() error {
+	if c := g.folders["."]; c != nil {
+		if name, err := filepath.Rel(g.disk.dir, worktree.Resolve(c.first.GitDir())); err == nil && filepath.IsLocal(name) && g.reaches(name) {
+			return fmt.Errorf("%s is git's own: give --exclude %s", filepath.Join(g.Dir, name), filepath.Base(name))
 		}
 	}
-	if earlier.Branch != now.Branch {
-		compare("--end-of-options", earlier.Branch, "HEAD", "--")
+	return nil
+}
+
+// at completes a checkout, if a folder is the top of one.
+func (g *checkouts) at(ctx context.Context, top string, c checkout) (_ *checkout, err error) {
+	if !worktree.IsTop(top) {
+		return nil, nil
 	}
-	for commit := range c.leftSince(earlier) {
-		compare("--merge-base", "--end-of-options", "HEAD", commit, "--")
+	repo, _ := g.repos.LoadOrStore(top, &worktree.Repo{Top: top})
+	c.repo = repo.(*worktree.Repo)
+	if c.first, err = c.repo.Look(ctx); c.first == nil {
+		return nil, err
 	}
-	return func(name string) bool { return unknown || differs[name] }
+	g.all = append(g.all, &c)
+	return &c, nil
+}
+
+// of returns the checkout of a folder's files, or nil.
+func (g *checkouts) of(ctx context.Context, folder string) (*checkout, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.find(ctx, folder)
+}
+
+func (g *checkouts) find(ctx context.Context, folder string) (*checkout, error) {
+	found, known := g.folders[folder]
+	if known {
+		return found, nil
+	}
+	found, err := g.find(ctx, path.Dir(folder))
+	if top := g.disk.path(folder); err == nil && worktree.IsTop(top) && worktree.Resolve(top) == top {
+		var inner *checkout
+		if inner, err = g.at(ctx, top, checkout{key: folder + "/", outer: found}); inner != nil {
+			found = inner
+		}
+	}
+	if err == nil {
+		g.folders[folder] = found
+	}
+	return found, err
+}
+
+// check fails if any git is changing the files.
+func (g *checkouts) check(ctx context.Context) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, c := range g.all {
+		if _, err := c.look(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *checkouts) marks() map[string]worktree.Mark {
+	marks := map[string]worktree.Mark{}
+	for _, c := range g.all {
+		marks[c.key] = c.first.Mark
+	}
+	return marks
+}
+
+// ignored returns those of some files that their checkouts ignore, or whose checkouts the outer ones ignore.
+func (g *checkouts) ignored(ctx context.Context, names []string) (map[string]bool, error) {
+	asked := map[*checkout]map[string][]string{} // has the files that each answer is about
+	for _, name := range names {
+		c, err := g.of(ctx, path.Dir(name))
+		if err != nil {
+			return nil, err
+		}
+		if c == nil || !g.disk.isPlain(name) { // git refuses to be asked
+			continue
+		}
+		for about := name; c != nil; about, c = strings.TrimSuffix(c.key, "/"), c.outer {
+			if asked[c] == nil {
+				asked[c] = map[string][]string{}
+			}
+			about = strings.TrimPrefix(about, c.key)
+			asked[c][about] = append(asked[c][about], name)
+		}
+	}
+	ignored := map[string]bool{}
+	for c, files := range asked {
+		found, err := c.first.Ignored(ctx, c.above, slices.Collect(maps.Keys(files)))
+		if err != nil {
+			return nil, err
+		}
+		for _, about := range found {
+			for _, name := range files[about] {
+				ignored[name] = true
+			}
+		}
+	}
+	return ignored, nil
+}
+
+// lastStir returns when git last ran, and whether some file has not been looked at since.
+func (m *Mirror) lastStir() (_ time.Time, unseen bool) {
+	var last, marked int64
+	m.repos.Range(func(_, repo any) bool {
+		last = max(last, repo.(*worktree.Repo).Stirred())
+		return true
+	})
+	for _, mark := range m.state.Marks {
+		marked = max(marked, mark.Stirred)
+	}
+	return time.Unix(0, last), last > marked
+}
+
+// markOf returns where git stood when a job's file was last seen with its base.
+func (p *pass) markOf(j *job) worktree.Mark {
+	own, shared := decode(j.entry.mark), p.state.Marks[j.checkout.name()]
+	if j.entry.mark != "" && (j.entry.unsettled() || own.Stirred > shared.Stirred) {
+		return own
+	}
+	return shared
+}
+
+func encode(mark worktree.Mark) string {
+	encoded, _ := json.Marshal(mark) // strings and numbers always encode
+	return string(encoded)
+}
+
+func decode(encoded string) (mark worktree.Mark) {
+	_ = json.Unmarshal([]byte(encoded), &mark) // the zero mark casts the most doubt
+	return mark
+}
+
+// inquiries ask git about the files of some jobs together.
+type inquiries struct {
+	jobs []*job
+	open map[inquiryKey]*worktree.Inquiry
+}
+
+type inquiryKey struct {
+	view *worktree.View
+	mark worktree.Mark
+}
+
+// since returns the inquiry for a job's file, and fills in what is known of that.
+func (i *inquiries) since(ctx context.Context, j *job, mark worktree.Mark, f *worktree.File) (*worktree.Inquiry, error) {
+	const mostOpen = 8 // each may have a process
+	now, err := j.checkout.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f.Name, f.Now, f.Born = j.checkout.inGit(j.name), j.file.inGit(), j.file.born
+	f.Kept = j.file.born != 0 && j.file.born == j.entry.born
+	key := inquiryKey{now, mark}
+	if i.open[key] == nil {
+		if i.open == nil || len(i.open) == mostOpen {
+			i.close()
+		}
+		var names []string
+		for _, other := range i.jobs {
+			if other.checkout == j.checkout {
+				names = append(names, j.checkout.inGit(other.name))
+			}
+		}
+		i.open[key] = now.Since(mark, names)
+	}
+	return i.open[key], nil
+}
+
+// origin says where the change of a job's file has come from.
+func (i *inquiries) origin(ctx context.Context, j *job, mark worktree.Mark, f worktree.File) (worktree.Origin, error) {
+	if j.checkout == nil {
+		return worktree.Origin{Text: j.file.inGit()}, nil
+	}
+	q, err := i.since(ctx, j, mark, &f)
+	if err != nil {
+		return worktree.Origin{}, err
+	}
+	return q.Origin(ctx, f)
+}
+
+// committed reports whether some of the change of a job's file may be in other clones.
+func (i *inquiries) committed(ctx context.Context, j *job, mark worktree.Mark, base text) (bool, error) {
+	if j.checkout == nil {
+		return false, nil
+	}
+	f := worktree.File{Base: base.inGit()}
+	q, err := i.since(ctx, j, mark, &f)
+	if err != nil {
+		return false, err
+	}
+	return q.Committed(ctx, f)
+}
+
+func (i *inquiries) close() {
+	for _, q := range i.open {
+		q.Close()
+	}
+	i.open = map[inquiryKey]*worktree.Inquiry{}
+}
+
+func (t text) inGit() worktree.Text { return worktree.Text{Exists: t.sum != absent, Bytes: t.bytes} }
+
+func fromGit(t worktree.Text) text {
+	if !t.Exists {
+		return text{}
+	}
+	return textOf(t.Bytes)
 }

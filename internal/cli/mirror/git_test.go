@@ -28,7 +28,11 @@ func TestGitIsAskedOnlyOfTheCheckout(t *testing.T) {
 	s.put("objects/x", "x")
 	s.put("refs/x", "x")
 	s.put("config", "[core]\nrepositoryformatversion = 0\nbare = false\nworktree = .\nfsmonitor = touch ran; false\n")
-	s.sync()
+	refused := []string{"left_out config", "left_out objects/x", "left_out refs/x"}
+	s.sync(refused...)
+	for _, name := range []string{"config", "objects/x", "refs/x"} { // the person fetches them by hand
+		s.save(name, s.shard(name))
+	}
 
 	top.git("switch", "-c", "other")
 	s.save("plan", "2")

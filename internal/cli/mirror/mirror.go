@@ -3,6 +3,8 @@
 // It promises that a change on either side is copied, merged or reported as a conflict, and never dropped; that whatever it
 // replaces goes to a trash; that it may be killed at any moment; and that it writes neither outside the directory nor into .git.
 //
+// It sends a change only if that is known to have been made on the text that the two sides last shared; see weigh.
+//
 // A pass finds the files that may be out of step, and a batch reads them and their shards, asks decide, and acts.
 // The feed, the watcher and the stamps only say where to look. Nothing is decided from them.
 package mirror
@@ -22,6 +24,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/cli/worktree"
 )
 
 // Config says what is to be kept in step.
@@ -32,6 +35,8 @@ type Config struct {
 	Progress    transfer.Progress
 	// Report is told of one event at a time.
 	Report func(Event)
+	// Die ends the process, when the record can no longer be written. That is as safe as a kill.
+	Die func(error)
 }
 
 // An Event is something that was done, or could not be.
@@ -58,7 +63,7 @@ const (
 )
 
 // scratch matches the files that editors and file managers keep for themselves.
-var scratch = transfer.Patterns{"*~", ".*.sw[a-px]", ".#*", "#*#", "4913", ".DS_Store", ".goutputstream-*", "*___jb_???___", ".~lock.*#", "~$*"}
+var scratch = transfer.Patterns{"*~", ".*.sw[a-px]", ".#*", "#*#", ".DS_Store", ".goutputstream-*", "*___jb_???___", ".~lock.*#", "~$*"}
 
 // A Mirror is a directory that is open for syncing.
 type Mirror struct {
@@ -69,6 +74,10 @@ type Mirror struct {
 	watch  *watch // nil unless it follows
 	// someFile is one that was last found to exist.
 	someFile string
+	repos    sync.Map // has a *worktree.Repo for each top
+	thinning thinning
+	// watched is set once it has looked at every file, and follows.
+	watched bool
 
 	mu       sync.Mutex
 	troubles map[string]Event // the conflicts and the files left out
@@ -82,16 +91,13 @@ func Open(cfg Config) (_ *Mirror, err error) {
 	if err = cmp.Or(err, cfg.Exclude.Check()); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(strings.Split(dir, "/"), isGits) {
+	if dir = worktree.Resolve(dir); slices.ContainsFunc(strings.Split(dir, "/"), isGits) {
 		return nil, fmt.Errorf("%s is git's own: sync the work tree", cfg.Dir)
-	}
-	if name, ok := findCheckout(dir).within(); ok && m.covers(name) {
-		return nil, fmt.Errorf("%s is git's own: give --exclude %s", filepath.Join(cfg.Dir, name), filepath.Base(name))
 	}
 	if m.disk, err = openDisk(dir); err != nil {
 		return nil, err
 	}
-	if m.state, err = openState(m.disk.path(stateFolder)); err != nil {
+	if m.state, err = openState(m.disk.path(stateFolder), cfg.Die); err != nil {
 		return nil, errors.Join(err, m.disk.root.Close())
 	}
 	if err = m.disk.sweep(); m.state.Origin != "" && m.state.Prefix != cfg.Prefix {
@@ -106,18 +112,25 @@ func Open(cfg Config) (_ *Mirror, err error) {
 // Close unlocks the directory.
 func (m *Mirror) Close() error { return errors.Join(m.state.close(), m.disk.root.Close()) }
 
-// leftOut reports whether a last name is never synced.
+// leftOut reports whether a last name is never synced, be it a file's or a folder's.
 func (m *Mirror) leftOut(name string) bool {
-	return isGits(name) || strings.EqualFold(name, transfer.SyncFolder) || m.Exclude.Match(name) || mayBeScratch(name) && scratch.Match(name)
+	if isGits(name) || strings.EqualFold(name, transfer.SyncFolder) || m.Exclude.Match(name) {
+		return true
+	}
+	return m.disk.ignoresCase && slices.ContainsFunc(m.Exclude, func(pattern string) bool {
+		return transfer.Patterns{worktree.Fold(pattern)}.Match(worktree.Fold(name))
+	})
 }
 
-// mayBeScratch spares most names the patterns.
-func mayBeScratch(name string) bool {
-	return name != "" && (strings.IndexByte(".#4~", name[0]) >= 0 || strings.IndexByte("~_", name[len(name)-1]) >= 0)
+// isScratch reports whether a file is an editor's own.
+func isScratch(name string) bool {
+	name = name[strings.LastIndexByte(name, '/')+1:]
+	// Most names are spared the patterns.
+	return name != "" && (strings.IndexByte(".#~", name[0]) >= 0 || strings.IndexByte("~_", name[len(name)-1]) >= 0) && scratch.Match(name)
 }
 
-// covers reports whether a file is synced.
-func (m *Mirror) covers(name string) bool {
+// reaches reports whether a folder is synced, or a file is unless it is scratch.
+func (m *Mirror) reaches(name string) bool {
 	for part := range strings.SplitSeq(name, "/") {
 		if m.leftOut(part) {
 			return false
@@ -125,6 +138,9 @@ func (m *Mirror) covers(name string) bool {
 	}
 	return true
 }
+
+// covers reports whether a file is synced.
+func (m *Mirror) covers(name string) bool { return m.reaches(name) && !isScratch(name) }
 
 // Once brings everything into step. It rides out a failover, and waits a little for git.
 func (m *Mirror) Once(ctx context.Context) error {
@@ -141,7 +157,7 @@ func (m *Mirror) Once(ctx context.Context) error {
 		firstFailure = cmp.Or(firstFailure, time.Now())
 		var patience time.Duration
 		switch {
-		case errors.As(err, new(gitAtWork)):
+		case isGitsDelay(err):
 			patience = waitForGit
 		case errors.As(err, new(outage)) && (reached || codeOf(err) != ""): // and not a mistaken URL
 			patience = timing.MaxSilence

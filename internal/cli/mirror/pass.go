@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,7 +39,7 @@ type work struct {
 
 func (m *Mirror) newWork() *work {
 	w := &work{map[string]bool{}, map[string]bool{}, map[string]readgate.Position{}, m.state.Origin, m.state.Since}
-	if !slices.Equal(m.state.Exclude, m.Exclude) { // changes that were passed over may count now
+	if !slices.Equal(m.state.Exclude, m.Exclude) || m.state.Format != stateFormat { // changes that were passed over may count now
 		w.through, w.origin = 0, ""
 	}
 	return w
@@ -56,33 +58,26 @@ func (m *Mirror) note(w *work, page operator.Versions) {
 	}
 }
 
-// A gitAtWork puts off a pass.
-type gitAtWork string
-
-func (g gitAtWork) Error() string { return "git is in the middle of " + string(g) }
-
 // A pass does some work.
 type pass struct {
 	*Mirror
 	*work
-	checkout checkout
-	head     head
-	// switched is set if git has changed the branch since the last pass.
-	switched func(name string) bool
+	git *checkouts
+	// ignored has the files without a base that git ignores.
+	ignored map[string]bool
 	// empty is set if the directory had no files when the pass began.
 	empty bool
 	// exported has the bases of an export or an import, which serve for files that have no entry.
-	exported transfer.Bases
+	exported   transfer.Bases
+	exportedAt time.Time
 
 	mu     sync.Mutex
 	failed map[string]error
-	// unrecorded is set if a conflict has been found, and its copy could not be made.
-	unrecorded bool
 }
 
 // pass returns the files that kept changing. If it fails, the work is still to be done.
 func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) {
-	p := &pass{Mirror: m, work: w, checkout: findCheckout(m.disk.dir), failed: map[string]error{}}
+	p := &pass{Mirror: m, work: w, git: m.newCheckouts(), failed: map[string]error{}}
 	if err := p.begin(ctx); err != nil {
 		return nil, err
 	}
@@ -110,12 +105,12 @@ func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) 
 			m.setTrouble(Event{Kind: LeftOut, Name: name, Why: strings.TrimSuffix(reasonOf(failure), ".")})
 		}
 	}
-	if err := p.checkFiles(); err != nil {
+	if err := p.checkFiles(ctx); err != nil {
 		return nil, err
 	}
-	reached := bookmark{Prefix: m.Prefix, Origin: w.origin, Since: w.through, Exclude: m.Exclude, Head: p.head}
-	if p.switched != nil && (p.unrecorded || slices.ContainsFunc(names, p.switched)) { // the next pass must still know that git changed those
-		reached.Head = m.state.Head
+	reached := bookmark{Prefix: m.Prefix, Origin: w.origin, Since: w.through, Exclude: m.Exclude, Marks: m.state.Marks}
+	if w.folders[""] { // each file has been seen since, with its base, or else has a mark of its own
+		reached.Marks = p.git.marks()
 	}
 	return names, m.state.mark(reached, false)
 }
@@ -128,8 +123,10 @@ func reasonOf(err error) string {
 }
 
 func (p *pass) begin(ctx context.Context) (err error) {
-	p.head = p.checkout.head()
-	if err := p.checkFiles(); err != nil {
+	if err := p.git.begin(ctx); err != nil {
+		return err
+	}
+	if err := cmp.Or(p.git.checkApart(), p.checkFiles(ctx)); err != nil {
 		return err
 	}
 	if p.origin != p.state.Origin { // nothing that is recorded is true of this cluster
@@ -137,16 +134,14 @@ func (p *pass) begin(ctx context.Context) (err error) {
 			p.report(Event{Kind: Notice, Why: "This is another cluster, or it has been restored. Nothing will be deleted, and each file that differs from its shard is a conflict."})
 		}
 		first := p.state.Origin == ""
-		if err := p.state.mark(bookmark{Prefix: p.Prefix, Origin: p.origin, Exclude: p.Exclude, Head: p.head}, true); err != nil {
+		if err := p.state.mark(bookmark{Prefix: p.Prefix, Origin: p.origin, Exclude: p.Exclude, Marks: p.git.marks()}, true); err != nil {
 			return err
 		}
 		if p.folders[""] = true; first {
-			p.exported, _ = transfer.ReadBases(p.disk.path(transfer.BasesFile)) // without them more files are in conflict
-		}
-	}
-	if earlier := p.state.Head; p.head != earlier {
-		if p.folders[""] = true; earlier.Branch != "" && p.head.Branch != "" {
-			p.switched = p.checkout.switchedSince(ctx, earlier, p.head)
+			if info, err := os.Stat(p.disk.path(transfer.BasesFile)); err == nil {
+				p.exported, _ = transfer.ReadBases(p.disk.path(transfer.BasesFile)) // without them more files are in conflict
+				p.exportedAt = info.ModTime()
+			}
 		}
 	}
 	if p.empty = p.isEmpty(ctx); p.empty {
@@ -156,17 +151,11 @@ func (p *pass) begin(ctx context.Context) (err error) {
 }
 
 // checkFiles fails if the files are not to be trusted: the directory has gone, or git is changing them.
-func (p *pass) checkFiles() error {
+func (p *pass) checkFiles(ctx context.Context) error {
 	if err := p.disk.check(); err != nil {
 		return err
 	}
-	if what := p.checkout.busy(); what != "" {
-		return gitAtWork(what)
-	}
-	if p.checkout.head() != p.head {
-		return gitAtWork("a change of branch")
-	}
-	return nil
+	return p.git.check(ctx)
 }
 
 // isEmpty takes no notice of hidden files, which rm * leaves.
@@ -176,7 +165,7 @@ func (p *pass) isEmpty(ctx context.Context) bool {
 	}
 	hidden := func(name string) bool { return name[0] == '.' || p.leftOut(name) }
 	return transfer.Walk(ctx, p.disk.dir, "", hidden, func(name string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() {
+		if err == nil && info.Mode().IsRegular() && !isScratch(name) {
 			p.someFile = name
 			return fs.SkipAll
 		}
@@ -185,7 +174,7 @@ func (p *pass) isEmpty(ctx context.Context) bool {
 }
 
 // candidates returns the files that may be out of step. Those of gone have a base, and no scan has seen them.
-func (p *pass) candidates(ctx context.Context) (here, gone []string, _ error) {
+func (p *pass) candidates(ctx context.Context) (here, gone []string, err error) {
 	found := maps.Clone(p.files)
 	for name, version := range p.versions {
 		if version > p.state.entry(name).version {
@@ -203,22 +192,25 @@ func (p *pass) candidates(ctx context.Context) (here, gone []string, _ error) {
 	}
 	if len(p.folders) > 0 {
 		unseen := p.state.names(func(name string, e *entry) bool {
-			return (e.unfinished || e.conflict != noCause || e.base != absent && !seen[name]) && p.scanned(name)
+			return (e.unsettled() || e.base != absent && !seen[name]) && p.scanned(name)
 		})
 		for _, name := range append(unseen, p.troubled(p.scanned)...) {
 			found[name] = true
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(found)) {
-		switch {
-		case !p.covers(name) || strings.HasSuffix(name, "/"):
-		case seen[name] || p.state.entry(name).base == absent:
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool { return !p.covers(name) || strings.HasSuffix(name, "/") })
+	p.ignored, err = p.git.ignored(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return p.state.entry(name).base != absent }))
+	for _, name := range names {
+		switch e := p.state.entry(name); {
+		case p.ignored[name] && p.versions[name] <= e.version && !e.unsettled():
+			p.endTrouble(name)
+		case seen[name] || e.base == absent:
 			here = append(here, name)
 		default:
 			gone = append(gone, name)
 		}
 	}
-	return here, gone, nil
+	return here, gone, err
 }
 
 // scanned reports whether a name is beneath one of the work's folders.
@@ -256,6 +248,9 @@ func (p *pass) scan(ctx context.Context, folder string, seen, changed map[string
 			}
 		case info.IsDir():
 			p.endTrouble(name + "/")
+			if _, err := p.git.of(ctx, name); err != nil { // which gives a repository its mark
+				return err
+			}
 			return p.watch.add(name + "/")
 		default:
 			if seen[name] = true; stampOf(info) != p.state.entry(name).stamp {
@@ -284,8 +279,10 @@ func (p *pass) ended(j *job) {
 	}
 	delete(p.failed, j.name)
 	switch {
+	case errors.Is(j.failure, errHidden):
+		p.endTrouble(j.name)
 	case j.failure != nil:
-		p.failed[j.name], p.unrecorded = j.failure, p.unrecorded || j.conflict != noCause
+		p.failed[j.name] = j.failure
 	case j.conflict != noCause:
 		p.setTrouble(Event{Kind: Conflict, Name: j.name, Why: causes[j.conflict], Copy: p.disk.path(copyOf(j.name))})
 	default:

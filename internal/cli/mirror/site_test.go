@@ -133,8 +133,21 @@ func (s *site) save(name, content string) {
 	s.must(os.Rename(s.path(name+"~"), s.path(name)))
 }
 
+// write changes a file in place, as most editors do.
+func (s *site) write(name, content string) {
+	s.Helper()
+	s.must(os.WriteFile(s.path(name), []byte(content), 0o666))
+}
+
+// another returns a second directory of the same cluster.
+func (s *site) another() *site {
+	other := *s
+	other.dir = s.TempDir()
+	return &other
+}
+
 func (s *site) open(client *admin.Client, report func(mirror.Event)) (*mirror.Mirror, error) {
-	return mirror.Open(mirror.Config{Client: client, Dir: s.dir, Prefix: "docs/", Progress: transfer.Unseen{}, Report: report})
+	return mirror.Open(mirror.Config{Client: client, Dir: s.dir, Prefix: "docs/", Progress: transfer.Unseen{}, Report: report, Die: func(err error) { panic(err) }})
 }
 
 // try makes one pass, and returns its troubles, as "kind name".
@@ -187,14 +200,18 @@ func (s *site) trashed() (contents []string) {
 
 func (s *site) git(args ...string) {
 	s.Helper()
+	if out, err := s.tryGit(args...); err != nil {
+		s.Fatalf("git %v: %v: %s", args, err, out)
+	}
+}
+
+func (s *site) tryGit(args ...string) ([]byte, error) {
 	if _, err := exec.LookPath("git"); err != nil {
 		s.Skip("git is not installed")
 	}
 	git := exec.Command("git", append([]string{"-c", "user.name=a", "-c", "user.email=a@example.com", "-c", "maintenance.auto=false"}, args...)...)
 	git.Dir, git.Env = s.dir, []string{"GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1", "PATH=" + os.Getenv("PATH")}
-	if out, err := git.CombinedOutput(); err != nil {
-		s.Fatalf("git %v: %v: %s", args, err, out)
-	}
+	return git.CombinedOutput()
 }
 
 func (s *site) commit() {

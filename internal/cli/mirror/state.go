@@ -3,24 +3,29 @@ package mirror
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
+	"readgate/internal/cli/worktree"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
 )
 
 // An entry is what is recorded of one file and its shard.
 type entry struct {
-	// base is what they last had in common, and version the shard's version with it, or 0 if that is not known.
+	// base is what they last had in common, and version the shard's version with it, or an earlier one.
 	base    sum
 	version readgate.Position
 	// stamp is that of a file which holds the base, or zero.
@@ -35,7 +40,18 @@ type entry struct {
 	vouched sum
 	// unfinished is set if the last try came to no end, so that the next does not depend on a change.
 	unfinished bool
+
+	// born is when the file was created that was last seen: with the base, or in the conflict.
+	born int64
+	// mark is where git stood when the file last held the base, in JSON. The bookmark's may be later, and counts unless the entry is unsettled.
+	mark string
+	// looked is where git stood when the conflict was last looked at, and shown the version that its copy has.
+	looked string
+	shown  readgate.Position
 }
+
+// unsettled reports whether the file may have been out of step at the last pass.
+func (e *entry) unsettled() bool { return e.unfinished || e.conflict != noCause }
 
 // Fields implements wire.Message.
 func (e *entry) Fields(c *wire.Codec) {
@@ -53,9 +69,16 @@ func (e *entry) Fields(c *wire.Codec) {
 	wire.Int(c, &e.conflict)
 	c.Bool(&e.unfinished)
 	c.Bool(&e.inward)
+	if c.Added(1, true) {
+		wire.Int(c, &e.born)
+		c.String(&e.mark)
+		c.String(&e.looked)
+		wire.Int(c, &e.shown)
+	}
 }
 
-const stateFormat = 1
+// Format 1 has an oldHead in place of marks.
+const stateFormat = 2
 
 // A bookmark is how far the directory as a whole has come.
 type bookmark struct {
@@ -66,8 +89,32 @@ type bookmark struct {
 	Since  readgate.Position `json:"since"`
 	// Exclude has the patterns for which that is so.
 	Exclude []string `json:"exclude"`
-	// Head is git's, as it was when every file was last looked at.
-	Head head `json:"head"`
+	// Marks has where each repository stood when every file was last looked at, by its checkout's key.
+	Marks map[string]worktree.Mark `json:"marks"`
+	Head  oldHead                  `json:"head,omitzero"`
+}
+
+// An oldHead has the branch, and the last bytes of the log of HEAD in hexadecimal.
+type oldHead struct{ Branch, Last string }
+
+var loggedMove = regexp.MustCompile(` ([[:xdigit:]]{40,}) [^\n]*> (\d+) [-+]\d{4}`)
+
+// upgrade makes a bookmark of format 2. Every file and shard is then looked at, since format 1 has no births, and passed over more names.
+func (s *state) upgrade() {
+	log, _ := hex.DecodeString(s.Head.Last)
+	var mark worktree.Mark
+	if moves := loggedMove.FindAllSubmatch(log, -1); moves != nil {
+		last := moves[len(moves)-1]
+		mark = worktree.Mark{Branch: "HEAD", Commit: string(last[1]), LastMove: string(last[1]) + " " + string(last[2])}
+		if strings.HasPrefix(s.Head.Branch, "refs/") {
+			mark.Branch = s.Head.Branch
+		}
+	}
+	s.Marks = map[string]worktree.Mark{"": mark}
+	for name, e := range s.entries {
+		e.stamp = 0
+		s.entries[name] = e
+	}
 }
 
 // A key is one of these and a file's name.
@@ -94,22 +141,45 @@ type state struct {
 	entries map[string]entry
 }
 
-type quietLogger struct{ pebble.Logger }
+// A fatalLogger is told of what Pebble cannot go on after.
+type fatalLogger struct {
+	pebble.Logger
+	fatal func(error)
+}
 
-func (quietLogger) Infof(string, ...any) {}
+func (fatalLogger) Infof(string, ...any) {}
 
-func openState(dir string) (*state, error) {
+func (l fatalLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(format, args...)) }
+
+// isFull reports whether a disk takes no more, which says nothing of what it has.
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) || errors.Is(err, syscall.EROFS)
+}
+
+func openState(dir string, die func(error)) (*state, error) {
+	unwritable := func(err error) error {
+		return fmt.Errorf("the record in %s cannot be written: if its disk is full, make room and run the sync again (%w)", dir, err)
+	}
+	fatal := func(err error) { die(unwritable(err)) }
 	lock, err := pebble.LockDirectory(dir, vfs.Default)
-	if err != nil {
+	if isFull(err) {
+		return nil, unwritable(err)
+	} else if err != nil {
 		return nil, fmt.Errorf("another readgate sync seems to be running on this directory (%w)", err)
 	}
 	s := &state{lock: lock, entries: map[string]entry{}}
-	if s.db, err = pebble.Open(dir, &pebble.Options{Lock: lock, Logger: quietLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatValueSeparation}); err != nil {
+	options := &pebble.Options{
+		Lock: lock, Logger: fatalLogger{pebble.DefaultLogger, fatal}, FormatMajorVersion: pebble.FormatValueSeparation,
+		EventListener: &pebble.EventListener{BackgroundError: fatal}, // or it would try again for ever
+	}
+	if s.db, err = pebble.Open(dir, options); err != nil {
 		err = errors.Join(err, lock.Close())
 	} else if err = s.load(); err != nil {
 		err = errors.Join(err, s.close())
 	}
-	if err != nil {
+	if isFull(err) {
+		return nil, unwritable(err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the record in %s cannot be read: delete it, and each file that differs from its shard becomes a conflict (%w)", dir, err)
 	}
 	return s, nil
@@ -120,7 +190,7 @@ func (s *state) load() (failure error) {
 	if err != nil || !found {
 		return err
 	}
-	if json.Unmarshal(stored, &s.bookmark) != nil || s.Format != stateFormat {
+	if json.Unmarshal(stored, &s.bookmark) != nil || s.Format < 1 || s.Format > stateFormat {
 		return errors.New("it is of another release")
 	}
 	err = pebbledb.Scan(s.db, key(entryKey, ""), key(entryKey+1, ""), func(key, value []byte) bool {
@@ -129,6 +199,9 @@ func (s *state) load() (failure error) {
 		s.entries[string(key[1:])] = e
 		return failure == nil
 	})
+	if s.Format == 1 {
+		s.upgrade()
+	}
 	return errors.Join(err, failure)
 }
 
@@ -216,10 +289,15 @@ func (u *update) rebase(name string, e *entry, base text, pulled bool) {
 	if e.moving != absent {
 		_ = u.batch.Delete(key(movingKey, name), nil)
 	}
-	e.base, e.version, e.stamp, e.moving, e.inward = base.sum, 0, 0, absent, false
+	e.base, e.stamp, e.moving, e.inward = base.sum, 0, absent, false
 	_ = u.batch.Set(key(baseKey, name), base.bytes, nil)
-	if len(base.bytes) > 0 { // every file is empty for a moment while it is saved
-		_ = u.batch.Set(keyOfPast(name, base.sum), binary.AppendUvarint(nil, e.pulls), nil)
+	u.remember(name, e, base.sum)
+}
+
+// remember makes some content one of a file's past.
+func (u *update) remember(name string, e *entry, content sum) {
+	if content != absent {
+		_ = u.batch.Set(keyOfPast(name, content), binary.AppendUvarint(nil, e.pulls), nil)
 	}
 }
 
@@ -238,7 +316,7 @@ func (u *update) showInConflict(name string, shard text) {
 }
 
 func (u *update) endConflict(name string, e *entry) {
-	e.conflict = noCause
+	e.conflict, e.looked = noCause, ""
 	_ = u.batch.Delete(key(conflictKey, name), nil)
 }
 

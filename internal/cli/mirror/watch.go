@@ -38,7 +38,7 @@ type watch struct {
 // A burst is the events under one name. A folder's is empty or ends in a slash.
 type burst struct{ first, last time.Time }
 
-func newWatch(dir string, covers, isSynced func(name string) bool) (*watch, error) {
+func newWatch(dir string, reaches, isSynced func(name string) bool) (*watch, error) {
 	watcher, err := fsnotify.NewBufferedWatcher(4096)
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be watched: %w", dir, err)
@@ -46,7 +46,7 @@ func newWatch(dir string, covers, isSynced func(name string) bool) (*watch, erro
 	w := &watch{dir: dir, watcher: watcher, isSynced: isSynced, folders: map[string]bool{}, events: map[string]burst{}}
 	go func() {
 		for event := range watcher.Events {
-			if name, err := filepath.Rel(dir, event.Name); err == nil && covers(name) {
+			if name, err := filepath.Rel(dir, event.Name); err == nil && reaches(name) {
 				w.heard(name, event)
 			}
 		}
@@ -81,6 +81,9 @@ func (w *watch) heard(name string, event fsnotify.Event) {
 	info, err := os.Lstat(event.Name)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if isScratch(name) && !w.folders[name+"/"] && (err != nil || !info.IsDir()) {
+		return
+	}
 	if now := time.Now(); gone && err != nil && (w.folders[name+"/"] || w.isSynced(name)) {
 		if now.Sub(w.removals.last) > quietFor {
 			w.removals.first = now

@@ -665,6 +665,28 @@ paths:
                     absent: {type: boolean}
                     content_type: {type: string}
                     content: {type: string, format: byte}
+                    never: {type: boolean, description: In a fetch. The shard has never been written.}
+                    merge: {type: boolean, description: In a commit. The content may be merged with later versions.}
+        default: *refusal
+  /v1/sync/history:
+    get:
+      operationId: listHistoryToSync
+      tags: *operators
+      summary: List the kept versions of a shard, newest first. This is no read of any session.
+      parameters:
+        - &syncedShard {name: name, in: query, required: true, schema: {type: string}}
+        - &syncedOrigin {name: Sync-Origin, in: header, schema: {type: string}}
+      responses:
+        "200": {description: The versions., content: {application/json: {schema: {type: object, required: [versions, whole]}}}}
+        default: *refusal
+  /v1/sync/version:
+    get:
+      operationId: fetchVersionToSync
+      tags: *operators
+      summary: Give a kept version of a shard. This is no read of any session.
+      parameters: [*syncedShard, *syncedOrigin, {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Position"}}]
+      responses:
+        "200": {description: The version., content: {application/json: {schema: {type: object, required: [shard, version]}}}}
         default: *refusal
   /v1/sync/commit:
     post:
@@ -673,7 +695,9 @@ paths:
       summary: Write or delete some shards together, if each is still at the version that is named. What that replaces goes to the trash.
       parameters: *syncOrigin
       requestBody: {content: *copies}
-      responses: *written
+      responses:
+        "200": {description: The commit's position, content: {application/json: {schema: {type: object, required: [position]}}}}
+        default: *refusal
   /v1/admin/import:
     post:
       operationId: importShards

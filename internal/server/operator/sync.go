@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/lines"
 	"readgate/internal/core/record"
 	"readgate/internal/node"
 	"readgate/internal/server/access"
@@ -26,7 +28,9 @@ import (
 const (
 	SyncChangesPath = "/v1/sync/changes" // GET ?prefix=&origin=&since=&wait, answered with Versions
 	SyncFetchPath   = "/v1/sync/fetch"   // POST a list of names, answered with a list of Copy for the first few
-	SyncCommitPath  = "/v1/sync/commit"  // POST a list of Copy, answered with Written
+	SyncCommitPath  = "/v1/sync/commit"  // POST a list of Copy, answered with Synced
+	SyncHistoryPath = "/v1/sync/history" // GET ?name=, answered with Past
+	SyncVersionPath = "/v1/sync/version" // GET ?name=&version=, answered with a Copy
 )
 
 // Versions says which shards have changed, and has the latest version of each. That may be its deletion.
@@ -47,6 +51,17 @@ type Copy struct {
 	Absent      bool              `json:"absent,omitzero"`
 	ContentType string            `json:"content_type,omitzero"`
 	Content     []byte            `json:"content,omitzero"`
+	// Never is set if the shard has never been written, though a restore has given it a version.
+	Never bool `json:"never,omitzero"`
+	// Merge lets the node merge the content with any later versions. A client far away would never find a busy shard unchanged.
+	Merge bool `json:"merge,omitzero"`
+}
+
+// Synced is the answer to a commit.
+type Synced struct {
+	Position readgate.Position `json:"position"`
+	// Merged has the shards that hold more than was sent.
+	Merged []string `json:"merged,omitzero"`
 }
 
 // SyncOriginHeader has the Origin of the versions that a fetch or a commit rests on.
@@ -58,6 +73,8 @@ func (o syncRoutes) mount() {
 	o.server.MountForPeople("GET "+SyncChangesPath, timeout, o.syncChanges)
 	o.server.MountForPeople("POST "+SyncFetchPath, timeout, o.syncFetch)
 	o.server.MountForPeople("POST "+SyncCommitPath, timeout, o.syncCommit)
+	o.server.MountForPeople("GET "+SyncHistoryPath, timeout, o.syncHistory)
+	o.server.MountForPeople("GET "+SyncVersionPath, timeout, o.syncVersion)
 }
 
 func (o syncRoutes) origin() string {
@@ -174,6 +191,7 @@ func (o syncRoutes) syncFetch(r *http.Request, grant *access.Grant) (any, error)
 			group.Go(func() error {
 				doc, err := o.Peek(ctx, name, 0)
 				found[i] = Copy{Shard: name, Version: doc.Version, Absent: !doc.Exists, ContentType: doc.ContentType, Content: doc.Content}
+				found[i].Never = !doc.Exists && doc.Version == o.absence()
 				return err
 			})
 		}
@@ -219,6 +237,40 @@ func (o syncRoutes) syncCommit(r *http.Request, grant *access.Grant) (any, error
 	if grant.Holder != "" {
 		by.session = grant.Qualify(access.SyncSession)
 	}
-	position, err := o.overwrite(ctx, by, writes)
-	return Written{position}, err
+	return o.commitOrMerge(ctx, by, copies, writes)
+}
+
+// commitOrMerge commits the writes of some copies. While only shards that may be merged are in the way, it tries again for a while.
+func (o syncRoutes) commitOrMerge(ctx context.Context, by author, copies []Copy, writes []readgate.Write) (done Synced, err error) {
+	const patience = 2 * time.Second
+	for began := time.Now(); ; {
+		done.Position, err = o.overwrite(ctx, by, writes)
+		if codeOf(err) != readgate.PreconditionFailed || time.Since(began) > patience {
+			return done, err
+		}
+		merged := false
+		for i := range copies {
+			c, w := &copies[i], &writes[i]
+			now, failure := o.Peek(ctx, c.Shard, 0)
+			if failure != nil {
+				return done, failure
+			} else if now.Version == c.Version {
+				continue
+			} else if !c.Merge || c.Absent || c.WasAbsent || !now.Exists {
+				return done, err
+			}
+			base, failure := o.Peek(ctx, c.Shard, c.Version)
+			content, ok := lines.Merge(base.Content, w.Content, now.Content)
+			if failure != nil || !ok || len(content) > readgate.MaxShardBytes {
+				return done, err
+			}
+			w.Content, w.ContentType, w.Condition = content, typeAfterImport(now.ContentType, content), readgate.Unchanged(now.Version, true)
+			if c.Version, merged = now.Version, true; !slices.Contains(done.Merged, c.Shard) {
+				done.Merged = append(done.Merged, c.Shard)
+			}
+		}
+		if !merged {
+			return done, err
+		}
+	}
 }

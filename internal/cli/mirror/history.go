@@ -1,0 +1,138 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+	"readgate/internal/base/lines"
+	"readgate/internal/cli/worktree"
+	"readgate/internal/server/operator"
+)
+
+// These bound what is fetched of one shard's history. What lies beyond is not known.
+const (
+	maxRecalled      = 256
+	maxRecalledBytes = 64 << 20
+)
+
+// A history is the earlier versions of a job's shard. It asks the cluster only for what is needed.
+type history struct {
+	*batch
+	job   *job
+	past  *operator.Past // through the version that the job has fetched
+	texts map[int]text   // by their places in past
+	bytes int
+}
+
+func (h *history) list(ctx context.Context) ([]operator.PastVersion, error) {
+	if h.past == nil {
+		past, err := h.remote.past(ctx, h.origin, h.job.name)
+		if err != nil {
+			return nil, err
+		}
+		past.Versions = slices.DeleteFunc(past.Versions, func(v operator.PastVersion) bool { return v.Version > h.job.stored.Version })
+		h.past, h.texts = &past, map[int]text{0: h.job.shard}
+	}
+	return h.past.Versions, nil
+}
+
+// text returns the version at a place in the list. The place after the last is before the shard was made.
+func (h *history) text(ctx context.Context, i int) (_ text, known bool, err error) {
+	if i == len(h.past.Versions) {
+		return text{}, h.past.Whole, nil
+	}
+	v := h.past.Versions[i]
+	if found, ok := h.texts[i]; ok || v.Deleted {
+		return found, true, nil
+	}
+	if len(h.texts) > maxRecalled || h.bytes > maxRecalledBytes {
+		return text{}, false, nil
+	}
+	found, known, err := h.remote.version(ctx, h.origin, h.job.name, v.Version)
+	if known {
+		h.texts[i], h.bytes = found, h.bytes+v.Bytes
+	}
+	return found, known, err
+}
+
+// heldSinceBase reports whether the shard is known to have had a text, later than the base.
+func (h *history) heldSinceBase(ctx context.Context, t worktree.Text) (bool, error) {
+	e := &h.job.entry
+	if h.job.stored.Version == e.version || e.version == 0 && e.base != absent {
+		return false, nil
+	}
+	versions, err := h.list(ctx)
+	for i, v := range versions {
+		if v.Version > e.version && v.Deleted != t.Exists && (v.Deleted || v.Bytes == len(t.Bytes)) {
+			if found, known, err := h.text(ctx, i); err != nil || known && found.inGit().Like(t) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, err
+}
+
+// steps is what some versions of a shard have done.
+type steps struct {
+	made        lines.Set
+	agentsLines map[string]bool // that they added
+	// complete is set if no version that counts is missing.
+	complete bool
+}
+
+// step adds the version at a place in the list, if it and the one before are known.
+func (h *history) step(ctx context.Context, i int, into *steps) (known bool, err error) {
+	after, known, err := h.text(ctx, i)
+	if !known {
+		return false, err
+	}
+	before, known, err := h.text(ctx, i+1)
+	changes := lines.Changes(before.bytes, after.bytes)
+	if known {
+		into.made.Add(changes)
+	}
+	for _, c := range changes {
+		if c.Added && (!known || !h.past.Versions[i].ByPerson) { // nobody knows who wrote the lines of the oldest
+			into.agentsLines[c.Line] = true
+		}
+	}
+	return known, err
+}
+
+// peoplesSteps returns what syncs and imports have done since the base.
+func (h *history) peoplesSteps(ctx context.Context) (steps, error) {
+	s := steps{made: lines.Set{}, agentsLines: map[string]bool{}}
+	versions, err := h.list(ctx)
+	if err != nil {
+		return s, err
+	}
+	for i, v := range versions {
+		if v.Version <= h.job.entry.version {
+			s.complete = true
+			return s, nil
+		} else if v.ByPerson {
+			if known, err := h.step(ctx, i, &s); !known {
+				return s, err
+			}
+		}
+	}
+	s.complete = h.past.Whole
+	return s, nil
+}
+
+// allSteps returns all that is known to have been done. That is complete if it goes back to the text on which git's commits were made.
+func (h *history) allSteps(ctx context.Context, fork worktree.Text, base text) (steps, error) {
+	s := steps{made: lines.Set{}.Add(lines.Changes(base.bytes, h.job.shard.bytes)), agentsLines: map[string]bool{}}
+	versions, err := h.list(ctx)
+	if err != nil {
+		return s, err
+	}
+	for i := range versions {
+		known, err := h.step(ctx, i, &s)
+		if s.complete = s.complete || h.texts[i].inGit().Like(fork); !known {
+			return s, err
+		}
+	}
+	s.complete = s.complete || h.past.Whole
+	return s, nil
+}

@@ -1,0 +1,162 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"readgate/internal/base/lines"
+	"readgate/internal/cli/worktree"
+)
+
+// vouchedAbsent stands in entry.vouched for a file that has gone.
+var vouchedAbsent = sum{1}
+
+// weigh completes the facts of a file that differs from its base and from its shard.
+// It leaves no doubt only if the change is known to have been made on the base, and not to have reached the shard before.
+// If the shard has had a text that the file is made from, that becomes the base.
+func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
+	e := &j.entry
+	// What git has taken away it may bring back, as with a stash that is popped.
+	again := e.conflict == switched && e.looked != "" && hasMoved(decode(e.looked), j.checkout.mark())
+	if again {
+		f.open = noCause
+	} else if e.conflict.lasts(f.file) {
+		return nil
+	}
+	if f.base, f.hasBytes, err = b.state.text(baseKey, j.name, e.base); err != nil {
+		return err
+	} else if !f.hasBytes && e.base != absent { // an import's, and the shard has changed too
+		return nil
+	}
+	w := &weighing{b, j, f, &history{batch: b, job: j}}
+	if e.vouched == f.file.sum && f.file.sum != absent || e.vouched == vouchedAbsent && f.file.sum == absent {
+		return w.ownEdit(ctx)
+	}
+	locked := f.file.sum == absent && j.checkout != nil && !j.checkout.first.Locked.IsZero()
+	origin, err := b.inquiries.origin(ctx, j, b.markOf(j), worktree.File{Base: f.base.inGit(), Watched: b.watched, Doubted: again || locked})
+	if err != nil {
+		return err
+	} else if origin.Source == worktree.Foreign {
+		f.doubt = switched
+		return nil
+	}
+	switch f.file = fromGit(origin.Text); {
+	case f.file.sum == f.base.sum, f.file.sum == f.shard.sum:
+	case e.base == absent && f.shard.sum == absent && (j.stored.Never || j.stored.Version == 0):
+	case origin.Source == worktree.Edited:
+		err = w.ownEdit(ctx)
+	default:
+		err = w.gitsChange(ctx, origin)
+	}
+	if err == nil && f.doubt == noCause && f.file.sum != f.base.sum {
+		f.doubt, err = w.goneBack()
+	}
+	return err
+}
+
+func hasMoved(from, to worktree.Mark) bool {
+	return from.Commit != to.Commit || from.Moves != to.Moves || from.Stash != to.Stash
+}
+
+// A weighing is one call of weigh.
+type weighing struct {
+	*batch
+	job     *job
+	facts   *facts
+	history *history
+}
+
+// ownEdit weighs a person's edit. If that has been committed, it may have come through a colleague's clone already.
+func (w *weighing) ownEdit(ctx context.Context) error {
+	j, f := w.job, w.facts
+	if j.stored.Version == j.entry.version || j.entry.version == 0 && f.shard.sum == f.base.sum && f.base.sum != absent {
+		return nil
+	}
+	if f.base.sum == absent && f.shard.sum == absent {
+		f.doubt = revived
+		return nil
+	}
+	committed, err := w.inquiries.committed(ctx, j, w.markOf(j), f.base)
+	if err != nil || !committed {
+		return err
+	}
+	steps, err := w.history.peoplesSteps(ctx)
+	w.applyOnce(steps, true)
+	return err
+}
+
+// gitsChange weighs a change that git has had a part in.
+func (w *weighing) gitsChange(ctx context.Context, origin worktree.Origin) error {
+	f := w.facts
+	isHead := origin.Head.Like(f.file.inGit())
+	if isHead || origin.OnHead && origin.Source == worktree.Brought {
+		later, err := w.history.heldSinceBase(ctx, origin.Head)
+		if err != nil || later {
+			if f.base, f.hasBytes = fromGit(origin.Head), true; isHead {
+				f.base = f.file
+			}
+			return err
+		}
+	}
+	if origin.Source == worktree.Replaced {
+		f.doubt = switched
+		return nil
+	}
+	steps, err := w.history.allSteps(ctx, origin.Fork, f.base)
+	want := w.applyOnce(steps, isHead && !origin.Restores)
+	if f.doubt != noCause || want.sum == f.shard.sum {
+		return err
+	}
+	// Whoever made the commits may have lost those lines in a merge.
+	byGit := lines.Set{}.Add(lines.Changes(origin.Fork.Bytes, origin.Head.Bytes))
+	overrules := func(c lines.Change) bool {
+		return !c.Added && c.HasWords() && byGit.Has(c) && steps.agentsLines[c.Line]
+	}
+	if f.base.sum == absent && f.shard.sum == absent {
+		f.doubt = revived
+	} else if slices.ContainsFunc(lines.Changes(f.shard.bytes, want.bytes), overrules) {
+		f.doubt = overruled
+	}
+	return err
+}
+
+// applyOnce doubts a change that the shard may have had before, and returns what the shard would hold otherwise.
+// If the shard has had all of it, and mayDrop is set, there is nothing to send.
+func (w *weighing) applyOnce(s steps, mayDrop bool) (want text) {
+	f := w.facts
+	all := lines.Changes(f.base.bytes, f.file.bytes)
+	if mayDrop && f.file.sum != absent && len(all) > 0 && !slices.ContainsFunc(all, func(c lines.Change) bool { return !s.made.Has(c) }) {
+		f.base = f.file
+	}
+	d := decide(*f)
+	if d.conflict != noCause || d.want.sum == f.shard.sum {
+		return f.shard
+	}
+	changes := lines.Changes(f.shard.bytes, d.want.bytes)
+	if slices.ContainsFunc(changes, lines.Change.HasWords) {
+		changes = slices.DeleteFunc(changes, func(c lines.Change) bool { return !c.HasWords() })
+	}
+	if slices.ContainsFunc(changes, s.made.Has) {
+		f.doubt = repeated
+	} else if !s.complete {
+		f.doubt = untraced
+	}
+	return d.want
+}
+
+// goneBack returns why a file may be an earlier one, by whatever means it has come.
+func (w *weighing) goneBack() (cause, error) {
+	e, f := &w.job.entry, w.facts
+	if f.file.sum == absent && w.empty {
+		return emptied, nil
+	}
+	pulls, older, err := w.state.past(w.job.name, f.file.sum)
+	switch {
+	case older && pulls < e.pulls:
+		return wentBack, err
+	case older && !bytes.HasPrefix(f.file.bytes, f.base.bytes): // to bring back what it has deleted or cut off itself undoes nothing
+		return tookBack, err
+	}
+	return noCause, err
+}

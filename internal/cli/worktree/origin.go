@@ -1,0 +1,212 @@
+package worktree
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+
+	"readgate/internal/base/lines"
+)
+
+// A File has changed since it held Base, which it did at an inquiry's mark or later.
+type File struct {
+	Name      string
+	Base, Now Text
+	// Born is when the file was created, in nanoseconds, or 0. Git never writes into a file: it makes a new one.
+	Born int64
+	// Kept is set if it is known to be the very file that held Base.
+	Kept bool
+	// Watched is set if a pass has followed each git command at once, so that none lies hidden beneath an edit.
+	Watched bool
+	// Doubted is set if git is known to have replaced it. Only a later command can have brought Base back.
+	Doubted bool
+}
+
+// A Source says who made a change.
+type Source uint8
+
+// The sources, by rising doubt.
+const (
+	// Edited is a person's edit of the base.
+	Edited Source = iota
+	// Brought was made on the base too, but git has brought some of it from elsewhere.
+	Brought
+	// Replaced may have been made from another text of git's, and would then undo what that lacks.
+	Replaced
+	// Foreign is another branch's text, or has the markers of a conflict.
+	Foreign
+)
+
+// An Origin says where a file's change has come from.
+type Origin struct {
+	Source Source
+	// Text is the file's, with the base's line ends if git has converted those.
+	Text Text
+	// Fork is the text on which git's commits were made, and Head what they have made of it.
+	Fork, Head Text
+	// OnHead is set if the file is Head, with at most a person's edits.
+	OnHead bool
+	// Restores is set if it brings back a line from before Fork, as git revert does.
+	Restores bool
+}
+
+// same takes no notice of line ends, which git may convert.
+func same(a, b Text) bool {
+	return a.Exists == b.Exists && bytes.Equal(withLF(a.Bytes), withLF(b.Bytes))
+}
+
+// Like reports whether two texts differ at most in their line ends.
+func (t Text) Like(other Text) bool { return same(t, other) }
+
+var crlf = []byte("\r\n")
+
+func withLF(content []byte) []byte {
+	if !bytes.Contains(content, crlf) {
+		return content
+	}
+	return bytes.ReplaceAll(content, crlf, crlf[1:])
+}
+
+// Origin works out where a file's change has come from. In doubt it gives the later Source.
+func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
+	v, mark := q.view, q.mark
+	o := Origin{Text: f.Now}
+	if !f.Doubted && (v.Mark == mark || f.Kept || f.Born != 0 && f.Born < mark.Stirred) {
+		return o, nil
+	}
+	if !canName(f.Name) || hasMarkers(f.Now) && !hasMarkers(f.Base) {
+		return Origin{Source: Foreign}, nil
+	}
+	t, err := q.follow(ctx, f.Name, f.Base.Like)
+	if err != nil {
+		return o, err
+	}
+	stashed := v.Stash != mark.Stash
+	staged := mark.Staged && v.Indexed != mark.Indexed // the text that was staged is no longer known
+	c := &comparison{trail: t, File: f, changes: lines.Changes(f.Base.Bytes, f.Now.Bytes)}
+	c.wrote = t.moved || stashed || staged || f.Doubted
+	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.
+	c.near = c.wrote || !(f.Watched && v.Like(mark)) && !(same(t.index, f.Base) && f.Born > v.Stirred)
+	o.Fork, o.Head = t.fork, t.head
+	o.OnHead = same(t.left, f.Base) && !stashed
+	o.Restores = slices.ContainsFunc(t.older, c.gainsFrom)
+	switch {
+	case t.brought != nil && mark.Branch != "" && v.Branch != mark.Branch:
+		o.Source = Foreign
+	case c.replaced():
+		o.Source = Replaced
+	case t.brought != nil || stashed || staged || f.Doubted || slices.ContainsFunc(t.others, c.gainsFrom):
+		o.Source = Brought
+	}
+	if had, has := bytes.Contains(f.Base.Bytes, crlf), bytes.Contains(f.Now.Bytes, crlf); had != has && t.index.Exists && !bytes.Contains(t.index.Bytes, crlf) && bytes.Contains(f.Base.Bytes, crlf[1:]) {
+		if o.Text.Bytes = withLF(f.Now.Bytes); had {
+			o.Text.Bytes = bytes.ReplaceAll(f.Now.Bytes, crlf[1:], crlf)
+		}
+	}
+	return o, nil
+}
+
+// canName reports whether git cat-file can be asked about a file.
+func canName(name string) bool { return !strings.ContainsAny(name, "\r\n") }
+
+// Committed reports whether some of a file's change may be in a commit, and so in other clones.
+func (q *Inquiry) Committed(ctx context.Context, f File) (bool, error) {
+	if len(q.moves) == 0 || len(q.moves) > maxMoves || q.mark.Commit == "" || !canName(f.Name) {
+		return len(q.moves) > 0, nil
+	}
+	left, err := q.text(ctx, q.mark.Commit+":"+f.Name)
+	for _, m := range q.moves {
+		if next, err := q.text(ctx, m.commit+":"+f.Name); err != nil || !same(next, left) && !same(next, f.Base) {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+func hasMarkers(t Text) bool {
+	begins := func(marker string) bool {
+		return bytes.HasPrefix(t.Bytes, []byte(marker)) || bytes.Contains(t.Bytes, []byte("\n"+marker))
+	}
+	return begins("<<<<<<< ") && begins(">>>>>>> ")
+}
+
+// A comparison holds a file's change against the texts of its trail.
+type comparison struct {
+	trail
+	File
+	changes []lines.Change // from Base to Now
+	// wrote is set if a command has run that writes files, and near if one may have, with an edit after it.
+	wrote, near bool
+}
+
+// replaced reports whether the file may have been made from a text that lacks some of the base.
+func (c *comparison) replaced() bool {
+	if !c.Now.Exists { // only the commands that leave a trace can be told from rm
+		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists
+	}
+	// The index has been given a text by git, or by git add.
+	isNow := func(text Text) bool {
+		return !same(text, c.Base) && (same(text, c.Now) || same(text, c.index) && !same(text, c.left) && !same(text, c.head))
+	}
+	switch {
+	case isNow(c.left), slices.ContainsFunc(c.older, isNow):
+		return true
+	case c.wrote && c.goesToward(c.fork), c.near && c.mayBeFrom(c.left), c.near && c.left.Exists && !c.Base.Exists:
+		return true
+	case c.Doubted && c.dropsFrom(c.head):
+		return true
+	case c.near && c.brought == nil && slices.ContainsFunc(c.older, c.mayBeFrom):
+		return true
+	}
+	return slices.ContainsFunc(c.others, func(other Text) bool {
+		return (isNow(other) || c.gainsFrom(other) && !c.keepsWhatLacks(other)) && c.shares(other, func(change lines.Change) bool { return !change.Added })
+	})
+}
+
+// shares reports whether the file and another text differ from the base by the same change, of some kind.
+func (c *comparison) shares(other Text, kind func(lines.Change) bool) bool {
+	theirs := lines.Set{}.Add(lines.Changes(c.Base.Bytes, other.Bytes))
+	return slices.ContainsFunc(c.changes, func(change lines.Change) bool { return kind(change) && theirs.Has(change) })
+}
+
+// goesToward reports whether the file has undone any of what made the base of another text.
+func (c *comparison) goesToward(other Text) bool {
+	return other.Exists && !c.Base.Exists || c.shares(other, func(lines.Change) bool { return true })
+}
+
+// mayBeFrom reports whether the file can be another text with edits, which would undo some of the base.
+func (c *comparison) mayBeFrom(other Text) bool {
+	return other.Exists && c.shares(other, func(lines.Change) bool { return true }) && !c.keepsWhatLacks(other)
+}
+
+// keepsWhatLacks reports whether the file has a line of the base that another text lacks. Nobody would have typed that again.
+func (c *comparison) keepsWhatLacks(other Text) bool {
+	_, now := lines.Bare(c.Now.Bytes)
+	_, theirs := lines.Bare(other.Bytes)
+	base, _ := lines.Bare(c.Base.Bytes)
+	if len(theirs) > 0 && !slices.ContainsFunc(base, func(line string) bool { return theirs[line] > 0 }) { // a filter may have changed every line
+		return false
+	}
+	return slices.ContainsFunc(lines.Changes(other.Bytes, c.Base.Bytes), func(change lines.Change) bool {
+		return change.Added && change.Unique && now[change.Line] > 0
+	})
+}
+
+// gainsFrom reports whether the file has a new line that another text has, and that no pull accounts for.
+func (c *comparison) gainsFrom(other Text) bool {
+	_, theirs := lines.Bare(other.Bytes)
+	var pulled map[string]int
+	if c.brought != nil && slices.ContainsFunc(c.others, other.Like) {
+		_, pulled = lines.Bare(c.brought.Bytes)
+	}
+	return slices.ContainsFunc(c.changes, func(change lines.Change) bool {
+		return change.Added && change.Unique && theirs[change.Line] > 0 && pulled[change.Line] == 0
+	})
+}
+
+// dropsFrom reports whether the file lacks a line that both the base and another text have.
+func (c *comparison) dropsFrom(other Text) bool {
+	theirs := lines.Set{}.Add(lines.Changes(c.Base.Bytes, other.Bytes))
+	return slices.ContainsFunc(c.changes, func(change lines.Change) bool { return !change.Added && !theirs.Has(change) })
+}

@@ -1,0 +1,221 @@
+package worktree
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"readgate"
+)
+
+// These bound the search of a large repository. A file's trail has its versions in the newest commits.
+const (
+	maxMoves    = 100
+	maxCommits  = "200"
+	maxVersions = 32
+)
+
+// A Text is what a file holds, if it exists.
+type Text struct {
+	Exists bool
+	Bytes  []byte
+}
+
+// A trail is the texts that git may have put into one file since a mark.
+type trail struct {
+	// left is HEAD's when the file last held its base. fork is that of the newest commit which HEAD has had in its history ever since.
+	left, fork, head, index Text
+	// brought is HEAD's after the last move that changed the file and was no commit, or nil.
+	brought *Text
+	// own has those that were committed here, older those from before left, and others those of other branches and stashes.
+	own, older, others []Text
+	// moved is set if there was a move that was no commit.
+	moved bool
+}
+
+// An Inquiry asks what git may have done to some files since a mark. It must be closed.
+type Inquiry struct {
+	view  *View
+	mark  Mark
+	moves []move
+	names []string
+
+	older, others map[string][]string // blobs, by name
+	forks         map[string]string   // by the commit that was left
+
+	objects *exec.Cmd
+	in      io.WriteCloser
+	out     *bufio.Reader
+}
+
+// Since begins an inquiry about some files, which are named from the top.
+func (v *View) Since(mark Mark, names []string) *Inquiry {
+	return &Inquiry{view: v, mark: mark, moves: v.movesSince(mark), names: names, forks: map[string]string{}}
+}
+
+// Close ends the git that it may have started.
+func (q *Inquiry) Close() {
+	if q.objects != nil {
+		_ = errors.Join(q.in.Close(), q.objects.Wait()) // its answers have been checked
+	}
+}
+
+// text returns a blob. One that is too large for a shard is given a text that equals no other.
+func (q *Inquiry) text(ctx context.Context, object string) (_ Text, err error) {
+	if q.objects == nil {
+		git := q.view.repo.command(ctx, "cat-file", "--batch")
+		in, bad := git.StdinPipe()
+		out, worse := git.StdoutPipe()
+		if err := errors.Join(bad, worse, git.Start()); err != nil {
+			return Text{}, err
+		}
+		q.objects, q.in, q.out = git, in, bufio.NewReader(out)
+	}
+	_, _ = fmt.Fprintln(q.in, object) // the answer will fail too
+	header, err := q.out.ReadString('\n')
+	if strings.HasSuffix(header, " missing\n") || strings.HasSuffix(header, " submodule\n") {
+		return Text{}, nil
+	}
+	var id, kind string
+	var size int64
+	if err == nil {
+		_, err = fmt.Sscan(header, &id, &kind, &size)
+	}
+	content := []byte(id)
+	if err == nil && size <= readgate.MaxShardBytes {
+		content, size = make([]byte, size), 0
+		_, err = io.ReadFull(q.out, content)
+	}
+	if err == nil {
+		_, err = io.CopyN(io.Discard, q.out, size+1)
+	}
+	if err != nil {
+		return Text{}, &Error{top: q.view.repo.Top, said: fmt.Sprintf("it did not give %q: %v", object, err)}
+	} else if kind != "blob" {
+		return Text{}, nil
+	}
+	return Text{true, content}, nil
+}
+
+// InHead returns a file's text in the present commit.
+func (q *Inquiry) InHead(ctx context.Context, name string) (Text, error) {
+	return q.text(ctx, "HEAD:"+name)
+}
+
+// follow returns a file's trail. held reports whether a text is the file's base.
+func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool) (t trail, err error) {
+	get := func(object string) Text {
+		found, failure := q.text(ctx, object)
+		err = errors.Join(err, failure)
+		return found
+	}
+	at := func(commit string) Text {
+		if commit == "" {
+			return Text{}
+		}
+		return get(commit + ":" + name)
+	}
+	start, moves := q.mark.Commit, q.moves
+	t.left, t.index = at(start), get(":0:"+name)
+	t.head = t.left
+	for i, m := range q.moves {
+		if i < len(q.moves)-maxMoves {
+			t.moved = true
+			continue
+		}
+		next := at(m.commit)
+		switch {
+		case m.carries && held(next) && !same(next, t.head): // so the file had its base then
+			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index}
+		case m.own && !same(next, t.head):
+			t.own = append(t.own, next)
+		case !m.own:
+			if t.moved = true; !same(next, t.head) {
+				t.brought = &next
+			}
+		}
+		t.head = next
+	}
+	if err == nil {
+		err = q.search(ctx)
+	}
+	for _, blob := range q.older[name] {
+		t.older = append(t.older, get(blob))
+	}
+	for _, blob := range q.others[name] {
+		if other := get(blob); !same(other, t.head) && !slices.ContainsFunc(t.own, other.Like) {
+			t.others = append(t.others, other)
+		}
+	}
+	if t.fork = t.left; start == "" { // as after a clone
+		t.older = slices.DeleteFunc(t.older, func(old Text) bool { return same(old, t.head) || slices.ContainsFunc(t.own, old.Like) })
+		if t.fork = t.head; t.brought != nil {
+			t.fork = *t.brought
+		}
+		if i := slices.IndexFunc(t.older, held); i >= 0 {
+			t.fork = t.older[i]
+		}
+	} else if t.moved && err == nil {
+		fork, failure := q.fork(ctx, start, moves)
+		t.fork, err = at(fork), errors.Join(err, failure)
+	}
+	return t, err
+}
+
+// fork returns the newest commit that a start and all moves from it have in their histories, if any.
+func (q *Inquiry) fork(ctx context.Context, start string, moves []move) (string, error) {
+	if fork, ok := q.forks[start]; ok || len(moves) > maxMoves {
+		return fork, nil
+	}
+	commits := start + "\n"
+	for _, m := range moves {
+		commits += m.commit + "\n"
+	}
+	kept, err := q.view.repo.ask(ctx, commits, "cat-file", "--batch-check=%(objectname)")
+	if err != nil || kept != commits { // git may have dropped some
+		return "", err
+	}
+	fork, _, err := q.view.repo.askWhether(ctx, "", append([]string{"merge-base", "--octopus"}, fields(commits, "\n")...)...)
+	q.forks[start] = strings.TrimSpace(fork)
+	return q.forks[start], err
+}
+
+// search finds the files' older and other blobs, once.
+func (q *Inquiry) search(ctx context.Context) (err error) {
+	if q.older != nil {
+		return nil
+	}
+	left := q.mark.Commit
+	if left == "" {
+		left = "HEAD"
+	}
+	if q.others, err = q.blobs(ctx, true, "--all", "--reflog", "FETCH_HEAD", "--not", left, "HEAD"); err == nil {
+		q.older, err = q.blobs(ctx, false, left)
+	}
+	return err
+}
+
+// blobs returns what some commits have made of the files, or else what they have replaced.
+func (q *Inquiry) blobs(ctx context.Context, made bool, commits ...string) (map[string][]string, error) {
+	found := map[string][]string{}
+	list, err := q.view.repo.ask(ctx, "", slices.Concat([]string{"rev-list", "--ignore-missing", "-n", maxCommits}, commits, []string{"--"})...)
+	if err != nil || list == "" {
+		return found, err
+	}
+	out, err := q.view.repo.ask(ctx, list, append([]string{"--literal-pathspecs", "diff-tree", "--stdin", "--no-commit-id", "--root", "-m", "-r", "-z", "--"}, q.names...)...)
+	for change := range slices.Chunk(fields(out, "\x00"), 2) {
+		var oldMode, newMode, blob, next string
+		if _, _ = fmt.Sscan(change[0], &oldMode, &newMode, &blob, &next); made {
+			blob = next
+		}
+		if name := change[len(change)-1]; strings.Trim(blob, "0") != "" && len(found[name]) < maxVersions && !slices.Contains(found[name], blob) {
+			found[name] = append(found[name], blob)
+		}
+	}
+	return found, err
+}
