@@ -49,10 +49,12 @@ type world struct {
 	meant, gone map[string]bool
 	// deleted has the files that a person has removed on purpose.
 	deleted map[string]bool
+	// synced has each file's text when it was last in step, by its path.
+	synced map[string]string
 }
 
 func newWorld(t *testing.T, seed int) *world {
-	w := &world{site: newSite(t), random: rand.New(rand.NewPCG(uint64(seed), 7)), meant: map[string]bool{}, gone: map[string]bool{}, deleted: map[string]bool{}}
+	w := &world{site: newSite(t), random: rand.New(rand.NewPCG(uint64(seed), 7)), meant: map[string]bool{}, gone: map[string]bool{}, deleted: map[string]bool{}, synced: map[string]string{}}
 	w.git("init", "-b", "main")
 	w.save("readme", "so that the directory is never empty\n")
 	for _, name := range worldFiles[:2] {
@@ -134,6 +136,9 @@ func (w *world) step() {
 		w.note("agent: %s is %q", name, text)
 	case kind < 8:
 		text, removed := w.edit(p.file(name), by)
+		if text == none { // whatever git has put there since
+			removed = append(removed, linesOf(w.synced[p.path(name)])...)
+		}
 		for _, line := range removed {
 			w.meant[line] = true
 		}
@@ -205,6 +210,7 @@ func (w *world) pass(p *site) {
 		}
 		if !slices.ContainsFunc(troubles, func(trouble string) bool { return strings.HasSuffix(trouble, " "+name) }) {
 			p.both(name, text)
+			w.synced[p.path(name)] = text
 		}
 	}
 }

@@ -87,7 +87,8 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	c := &comparison{trail: t, File: f, changes: lines.Changes(f.Base.Bytes, f.Now.Bytes)}
 	c.wrote = t.moved || stashed || staged || f.Doubted
 	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.
-	c.near = c.wrote || !(f.Watched && v.Like(mark)) && !(same(t.index, f.Base) && f.Born > v.Stirred)
+	ruledOut := f.Watched && v.Like(mark) || same(t.index, f.Base) && f.Born > v.Stirred
+	c.near = c.wrote || !ruledOut
 	o.Fork, o.Head = t.fork, t.head
 	o.OnHead = same(t.left, f.Base) && !stashed
 	o.Restores = slices.ContainsFunc(t.older, c.gainsFrom)

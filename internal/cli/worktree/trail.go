@@ -167,20 +167,21 @@ func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool)
 	return t, err
 }
 
-// fork returns the newest commit that a start and all moves from it have in their histories, if any.
+// fork returns the newest commit that a start, all moves from it, and what they have merged have in their histories, if any.
 func (q *Inquiry) fork(ctx context.Context, start string, moves []move) (string, error) {
 	if fork, ok := q.forks[start]; ok || len(moves) > maxMoves {
 		return fork, nil
 	}
-	commits := start + "\n"
+	commits, merged := start+"\n", ""
 	for _, m := range moves {
-		commits += m.commit + "\n"
+		commits, merged = commits+m.commit+"\n", merged+m.commit+"^2\n"
 	}
-	kept, err := q.view.repo.ask(ctx, commits, "cat-file", "--batch-check=%(objectname)")
-	if err != nil || kept != commits { // git may have dropped some
+	found, err := q.view.repo.ask(ctx, commits+merged, "cat-file", "--batch-check=%(objectname)")
+	if err != nil || !strings.HasPrefix(found, commits) { // git may have dropped some
 		return "", err
 	}
-	fork, _, err := q.view.repo.askWhether(ctx, "", append([]string{"merge-base", "--octopus"}, fields(commits, "\n")...)...)
+	all := slices.DeleteFunc(fields(found, "\n"), func(line string) bool { return strings.HasSuffix(line, " missing") })
+	fork, _, err := q.view.repo.askWhether(ctx, "", append([]string{"merge-base", "--octopus"}, all...)...)
 	q.forks[start] = strings.TrimSpace(fork)
 	return q.forks[start], err
 }

@@ -25,7 +25,7 @@ type PastVersion struct {
 	Version readgate.Position `json:"version"`
 	Bytes   int               `json:"bytes"`
 	Deleted bool              `json:"deleted,omitzero"`
-	// ByPerson is set if a sync or an operator's command has written it.
+	// ByPerson is set if a sync or an import has written it.
 	ByPerson bool `json:"by_person,omitzero"`
 	Imported bool `json:"imported,omitzero"`
 }
@@ -50,8 +50,9 @@ func (o syncRoutes) syncHistory(r *http.Request, grant *access.Grant) (any, erro
 	}
 	past := Past{Versions: []PastVersion{}, Whole: len(changes) == 0 || changes[0].Only}
 	for _, c := range changes {
-		byPerson := readgate.IsSystemSession(c.Session) || strings.HasSuffix(c.Session, "/"+access.SyncSession)
-		past.Versions = append(past.Versions, PastVersion{c.Version, c.Bytes, c.Deleted, byPerson, c.Session == readgate.SystemSession("import")})
+		imported := c.Session == readgate.SystemSession("import")
+		byPerson := imported || c.Session == readgate.SystemSession("sync") || strings.HasSuffix(c.Session, "/"+access.SyncSession)
+		past.Versions = append(past.Versions, PastVersion{c.Version, c.Bytes, c.Deleted, byPerson, imported})
 	}
 	if !past.Whole {
 		oldest := changes[len(changes)-1].Version
