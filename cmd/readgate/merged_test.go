@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 const (
@@ -78,4 +79,24 @@ func TestWhySaysWhichCommitsADeclaredReadWouldStop(t *testing.T) {
 	expectAnswer(t, http.MethodPut, boardOf(url, "bob"), bobsBoard, http.StatusOK)
 	typeIn(t, "", `(?s)changed, and still current.*stop no commit`, "why", "bob")
 	act(t, "bob", http.MethodPut, "plan", "Hire the band.")
+}
+
+func TestObservedNamesTheOtherShardsThatItsCommandDeclares(t *testing.T) {
+	url := upAlone(t, "--observe")
+	typeIn(t, "one\n", "", "put", "board")
+	typeIn(t, `{"next": 5001}`, "", "put", "board-serial.json")
+	agents := []string{"ann", "bob", "cat", "dan"}
+	for _, agent := range agents {
+		expectAnswer(t, http.MethodGet, boardOf(url, agent), "", http.StatusOK)
+	}
+	for _, agent := range agents {
+		expectAnswer(t, http.MethodPut, boardOf(url, agent), "one\n"+agent+"\n", http.StatusOK)
+	}
+	report := ""
+	for began := time.Now(); !strings.Contains(report, "--merge 'board=log'") && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+		report = typeIn(t, "", "Observed", "observed")
+	}
+	if !strings.Contains(report, `ALSO DECLARES ["board-serial.json"]`) {
+		t.Errorf("the report is:\n%s", report)
+	}
 }

@@ -97,7 +97,7 @@ func printWaste(out io.Writer, r *operator.Observed, top int) error {
 	for _, s := range r.Waste.Shards[:top] {
 		row := fmt.Sprintf("%s\t%d\t%d", plain(s.String()), s.Wasted, s.Alone)
 		if len(s.Advice) == 0 {
-			fmt.Fprintf(table, "%s\ttoo few to tell\n", row)
+			fmt.Fprintf(table, "%s\ttoo few to tell, or no remedy fits\n", row)
 		}
 		for _, a := range s.Advice {
 			fmt.Fprintf(table, "%s\t%s: %s\n", row, a.Remedy, a.Evidence)

@@ -200,30 +200,6 @@ func TestAMarkThatIsStoredOrInTheFrameIsOnlyText(t *testing.T) {
 	}
 }
 
-func TestShapes(t *testing.T) {
-	const boxes, words = "- [ ] T1 a\n- [ ] T2 b\n- [ ] T3 c\n", "# Board\n- a: open; x\n- b: open; y\n- c: open; z\n"
-	const rows, items = "| #1 | todo |\n| #2 | todo |\n| #3 | todo |\n", `[{"n": 1, "is": "new"}, {"n": 2, "is": "new"}, {"n": 3, "is": "new"}]`
-	claim := func(text, open, mine string) [2]string { return [2]string{text, strings.Replace(text, open, mine, 1)} }
-	for c, want := range map[[2]string]Shape{
-		{"a\n", "a\nb\n"}: {Kind: Log}, {"- a\n- b\n", "- a\n- B\n"}: {Kind: List}, {`{"a":9}`, `{"a":8}`}: {Kind: Numbers}, {"[1]", "[1,2]"}: {Kind: List},
-		{"## A\nx\n", "## A\ny\n"}: {Kind: Sections}, {"a\n", "b\n"}: {}, {"a\n", "a\n"}: {}, {"[\n1\n]\n", "[\n0,\n1\n]\n"}: {Kind: List},
-		{"Last updated 9:00\n- a\n", "Last updated 9:05\n- b\n"}:   {Kind: List, Stamp: "Last updated"},
-		{"Last updated 9:00\n- a\n", "Last updated 9:00\n- b\n"}:   {Kind: List},
-		{"Cap: 9\n- a\n", "Cap: 5\n- b\n"}:                         {},
-		claim(boxes, "[ ] T1 a", "[x] T1 a (ann)"):                 {List, "T[0-9]+", "", "[ ]=>[offered *]", true},
-		claim(boxes, "[ ] T2", "[ann] T2"):                         {List, "T[0-9]+", "", "[ ]=>[offered *]", false},
-		claim(boxes, "T1 a", "T1 a soon"):                          {Kind: List, ID: "T[0-9]+"},
-		claim(words, "open", "ann"):                                {List, "", "", ": open;=>: offered *;", true},
-		claim(rows, "todo", "ann"):                                 {List, "#[0-9]+", "", "| todo |=>| offered * |", true},
-		claim(items, "new", "ann"):                                 {List, "", "", `"new"=>"offered *"`, true},
-		claim("- TODO a\n- TODO b\n- TODO c\n", "TODO", "ANN HAS"): {List, "", "", "TODO=>(offered *)", true},
-	} {
-		if got := ShapeOf([]byte(c[0]), []byte(c[1])); got != want {
-			t.Errorf("%q has the shape %+v", c, got)
-		}
-	}
-}
-
 // A layout writes a list of entries as some tool would, and reads it back by other means than the package's.
 type layout struct {
 	write func([]string) string

@@ -1,118 +1,106 @@
 package merge
 
-// This file says how a PUT's shard could be declared. That is only evidence for an operator, and no verdict rests on it.
+// This file guesses the parts of a declaration from a shard's texts. replay.go then tries them. No verdict rests on either.
 
 import (
 	"bytes"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/goccy/go-json/jsontext"
 )
 
-// A Shape is the declaration under which one PUT could be merged. Its texts are spelled as in the flags, and are empty where they do not apply.
-type Shape struct {
-	Kind      Kind
-	ID, Stamp string
-	// Deal is set if the PUT claims one of several entries that have the same mark, and First if that was the first of them.
-	Deal  string
-	First bool
-}
+// guessedBytes is how much of a text's end is searched for ids, and of its two ends for stamps.
+const guessedBytes = 32 << 10
 
-var stampWords = regexp.MustCompile(`(?i)(last[ _]?)?(updated|modified|edited)`)
+var stampWords = regexp.MustCompile(`(?i)(last[ _]?)?(updated|modified|edited):?`)
 
-// findStamp returns the first match of those. A search for the plain words is fifty times as quick, and most texts have none.
-func findStamp(text []byte) []byte {
-	lower := bytes.ToLower(text)
-	if bytes.Contains(lower, []byte("updated")) || bytes.Contains(lower, []byte("modified")) || bytes.Contains(lower, []byte("edited")) {
-		return stampWords.Find(text)
+// likelyStamps returns the first few different labels in a text that may be a stamp's.
+func likelyStamps(text []byte) (stamps []string) {
+	const most = 2
+	if len(text) > 2*guessedBytes {
+		text = slices.Concat(text[:guessedBytes], text[len(text)-guessedBytes:])
 	}
-	return nil
-}
-
-// ShapeOf compares a PUT with its own base.
-func ShapeOf(base, sent []byte) Shape {
-	stamps := []string{""}
-	if found := findStamp(base); found != nil && bytes.Count(base, found) == 1 {
-		stamps = append(stamps, string(found))
-	}
-	kinds := []Kind{Numbers, Log, List, Sections}
-	if jsontext.Value(base).IsValid() && jsontext.Value(sent).IsValid() { // whose lines are no log's
-		kinds = []Kind{Numbers, List}
-	}
-	for _, stamp := range stamps {
-		for _, kind := range kinds {
-			d := &Declaration{Kind: kind, Stamp: stamp}
-			b, s := d.Parse(base), d.Parse(sent)
-			if _, err := Merge(b, s, b, nil); err != nil || distance(b, s) == 0 || Between(b, s).touches(true) {
-				continue
-			}
-			shape := Shape{Kind: kind, Stamp: stamp, ID: b.likelyID()}
-			if d.isList() {
-				shape.Deal, shape.First = b.claimIn(s)
-			}
-			return shape
+	for _, found := range stampWords.FindAll(text, -1) {
+		if label := string(found); !slices.Contains(stamps, label) {
+			stamps = append(stamps, label)
 		}
 	}
-	return Shape{}
+	hasNoColon := func(label string) int { return len(":") - strings.Count(label, ":") }
+	slices.SortStableFunc(stamps, func(a, b string) int { return hasNoColon(a) - hasNoColon(b) })
+	return stamps[:min(len(stamps), most)]
 }
 
-// HoldsUnder returns the kind under which a read would have stayed current though its session wrote nothing, or 0.
-func HoldsUnder(read, current []byte, slack float64) Kind {
-	for _, kind := range []Kind{Numbers, Log} {
-		d := &Declaration{Kind: kind, Slack: slack}
-		if r, c := d.Parse(read), d.Parse(current); (kind != Log || c.extends(r)) && !moved(r, c, nil) {
-			return kind
-		}
-	}
-	return 0
-}
-
-// minAlike is how many entries must share a mark, or the form of an id.
+// minAlike is how many entries must share a mark.
 const minAlike = 3
 
 var idLike = regexp.MustCompile(`(\b[A-Z]+-?|#)[0-9]+\b`)
 
-// likelyID returns the pattern of the ids, if each entry begins with one of its own.
-func (t *Text) likelyID() string {
-	prefix, seen := "", map[string]bool{}
-	for i := range t.spans {
-		if s := &t.spans[i]; !s.frame {
-			found := idLike.FindSubmatch(t.textOf(s))
-			if found == nil || seen[string(found[0])] || prefix != "" && prefix != string(found[1]) {
-				return ""
-			}
-			prefix, seen[string(found[0])] = string(found[1]), true
+// likelyID returns the pattern of the ids that a text has most of, or "".
+func likelyID(text []byte) string {
+	text = text[max(0, len(text)-guessedBytes):]
+	best, times := "", map[string]int{}
+	for _, found := range idLike.FindAllSubmatch(text, -1) {
+		prefix := string(found[1])
+		if times[prefix]++; times[prefix] > times[best] {
+			best = prefix
 		}
 	}
-	if len(seen) < minAlike {
+	if best == "" {
 		return ""
+	} else if pattern := best + "[0-9]+"; best == "#" || len(regexp.MustCompile(pattern).FindAll(text, -1)) == times[best] {
+		return pattern
 	}
-	return prefix + "[0-9]+"
+	return `\b` + best + "[0-9]+" // as beside the T of a time
+}
+
+// newMentions returns what looks like an id, and is in a text more often than in an earlier one.
+func newMentions(earlier, text []byte) map[string]bool {
+	for { // most of both is the same
+		line, rest, _ := bytes.Cut(earlier, []byte("\n"))
+		if len(rest) == 0 || !bytes.HasPrefix(text, earlier[:len(line)+1]) {
+			break
+		}
+		earlier, text = rest, text[len(line)+1:]
+	}
+	more, mentions := map[string]int{}, map[string]bool{}
+	for _, id := range idLike.FindAll(earlier, -1) {
+		more[string(id)]--
+	}
+	for _, id := range idLike.FindAll(text, -1) {
+		if more[string(id)]++; more[string(id)] > 0 {
+			mentions[string(id)] = true
+		}
+	}
+	return mentions
 }
 
 // markLike matches an empty checkbox, or a short word with any signs around it.
 var markLike = regexp.MustCompile(`(\[) (\])|([\[(":|] ?)?[A-Za-z]{2,16}( ?[\])";,|])?`)
 
-// claimIn returns the Deal and First of a PUT that changes one entry.
-func (t *Text) claimIn(sent *Text) (deal string, first bool) {
-	gone, added := slices.Collect(t.beyond(sent)), slices.Collect(sent.beyond(t))
+// claimIn is for a PUT that claims the first of several entries which have the same mark. It returns the deal that
+// would offer it another, and the PUT as it would then be. That other entry is one that the current text still has.
+func (t *Text) claimIn(sent, current *Text) (deal string, redealt []byte) {
+	isFrame := func(s *span) bool { return s.frame || s.stamp }
+	gone, added := slices.DeleteFunc(slices.Collect(t.beyond(sent)), isFrame), slices.DeleteFunc(slices.Collect(sent.beyond(t)), isFrame)
 	if len(gone) != 1 || len(added) != 1 {
-		return "", false
+		return "", nil
 	}
 	was, is := string(t.textOf(gone[0])), string(sent.textOf(added[0]))
 	marks := slices.DeleteFunc(markLike.FindAllStringSubmatch(was, -1), func(mark []string) bool { return strings.Contains(is, mark[0]) })
 	if len(marks) != 1 {
-		return "", false
+		return "", nil
 	}
 	open, before, after := marks[0][0], marks[0][1]+marks[0][3], marks[0][2]+marks[0][4]
 	if before == "" || after == "" {
 		open, before, after = strings.TrimSuffix(strings.TrimPrefix(open, before), after), "(", ")"
 	}
 	alike := slices.DeleteFunc(slices.Clone(t.spans), func(s span) bool { return s.frame || !bytes.Contains(t.textOf(&s), []byte(open)) })
-	if len(alike) < minAlike {
-		return "", false
+	free := slices.IndexFunc(alike, func(s span) bool { return s.key != gone[0].key && current.times(s.key) > 0 })
+	if len(alike) < minAlike || alike[0].start != gone[0].start || free < 0 || strings.Count(was, open) != 1 {
+		return "", nil
 	}
-	return open + "=>" + before + "offered *" + after, alike[0].start == gone[0].start
+	other := t.textOf(&alike[free])
+	unclaimed := slices.Concat(sent.content[:added[0].start], []byte(was), sent.content[added[0].end:])
+	claimed := bytes.Replace(other, []byte(open), []byte(before+"claimed"+after), 1)
+	return open + "=>" + before + "offered *" + after, bytes.Replace(unclaimed, other, claimed, 1)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// maxWasteful bounds the cluster's ranking of shards.
 	maxWasteful = 20
+	// listWithin bounds the search for the shards that an advised command would cover.
+	listWithin = 500 * time.Millisecond
 	// A rejection that comes this close to the end of its client's patience was held in vain.
 	patienceSlack = 1500 * time.Millisecond
 )
@@ -23,7 +25,7 @@ const (
 // noteWaste counts a commit that was not replayed, if it lost to other sessions or would have.
 func (m *Monitor) noteWaste(e *edge.Event, after precedent) {
 	o, rules := &e.Outcome, &m.node.Map().Settings.Rules // there is a map, since there is a verdict
-	loss := waste.Loss{Session: e.Session, Repeat: after == sameRead, Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version}
+	loss := waste.Loss{Session: e.Session, Repeat: after == sameRead, Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version, Merges: &rules.Merges}
 	if o.Verdict == readgate.NotYourTurn {
 		loss.Reserved = o.Shards
 	}
@@ -51,7 +53,16 @@ func mergeWaste(n *node.Node, reports []*report) waste.Report {
 			all = append(all, r.Waste)
 		}
 	}
-	return waste.Merge(maxWasteful, settingsOf(n), all...)
+	settings := settingsOf(n)
+	sum := waste.Merge(maxWasteful, settings, all...)
+	ctx, cancel := context.WithTimeout(context.Background(), listWithin)
+	defer cancel()
+	sum.AddCommands(settings, func(prefix string, limit int) ([]string, bool) {
+		g := n.Gateway()
+		shards, more, err := g.Partitions.Names(ctx, prefix, "", limit, g.Directory.Stamp().Position)
+		return shards, err == nil && !more
+	})
+	return sum
 }
 
 // ObservedWaste ranks the shards for which commits would have been rejected, in observe mode under

@@ -3,13 +3,10 @@ package waste
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"path"
-	"slices"
 	"strings"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway/merge"
 )
 
 // A Remedy is a kind of change that saves attempts.
@@ -67,16 +64,19 @@ type Advice struct {
 	Session string `json:"session,omitzero"`
 	// Settings are the values to add to the cluster's.
 	Settings cluster.Choices `json:"settings,omitempty"`
+
+	saved int // how many of the subject's samples those would save
 }
 
 // A remedy is advised if this many losses speak for it, and they are this share of those that were looked at.
 const minEvidence, minShare = 3, 0.25
 
+func isEvidence(count, of int) bool {
+	return count >= minEvidence && float64(count) >= minShare*float64(of)
+}
+
 // A declaration gives up part of a promise, so it is advised only for a shard that this share of all losses name.
 const minDeclaredShare = 0.1
-
-// advisedSlack is that of advisedNumbers.
-const advisedNumbers, advisedSlack = "numbers:1%", 0.01
 
 // An adviser gathers the advice for one subject.
 type adviser struct {
@@ -85,21 +85,23 @@ type adviser struct {
 	advice []Advice
 	// major is set if it has minDeclaredShare.
 	major bool
+	// declares is set once it has been advised a declaration.
+	declares bool
 }
 
 // consider adds some advice if there is enough evidence, and returns it or nil.
 func (a *adviser) consider(remedy Remedy, count, of int, what string) *Advice {
-	share := float64(count) / float64(of)
-	if count < minEvidence || share < minShare {
+	if !isEvidence(count, of) {
 		return nil
 	}
-	a.advice = append(a.advice, Advice{Remedy: remedy, Share: share, Evidence: fmt.Sprintf("%d of %d %s", count, of, what), Step: remedy.Step(), Settings: cluster.Choices{}})
+	share := float64(count) / float64(of)
+	a.advice = append(a.advice, Advice{Remedy: remedy, Share: share, Evidence: fmt.Sprintf("%d of %d %s", count, of, what), Step: remedy.Step(), Settings: cluster.Choices{}, saved: count})
 	return &a.advice[len(a.advice)-1]
 }
 
 // set adds a setting for the subject to some advice, which may be nil. No flag can name a shard that has one of its own signs.
 func (a *adviser) set(advice *Advice, name, value string) {
-	if advice != nil && !strings.ContainsAny(a.Name, "=*,") {
+	if advice != nil && value != "" && !strings.ContainsAny(a.Name, "=*") {
 		advice.Settings[name] = a.Name + "=" + value
 	}
 }
@@ -113,7 +115,7 @@ func (a *adviser) setParts(advice *Advice) {
 
 // advise returns the remedies that remove conflicts before those that only order them.
 func advise(s *Shard, rules *cluster.Rules, allWasted int) []Advice {
-	a := adviser{s, rules, []Advice{}, float64(s.Wasted) >= minDeclaredShare*float64(allWasted)}
+	a := adviser{s, rules, []Advice{}, float64(s.Wasted) >= minDeclaredShare*float64(allWasted), false}
 	if found := a.consider(Refetch, s.Repeated, s.Wasted, "losers had been told of that very read, and had not fetched again"); found != nil {
 		if found.Session = s.Repeater; 2*s.Repeated > s.Wasted { // each node has taken one of the same commit's copies for evidence
 			return a.advice
@@ -135,97 +137,12 @@ func advise(s *Shard, rules *cluster.Rules, allWasted int) []Advice {
 	if found := a.consider(Parts, s.Apart+s.Slight, s.Sampled, why); !rules.Parts.Match(s.Name) {
 		a.setParts(found)
 	}
-	if spared := a.considerDeclaring(); !rules.Merges.Declare(s.Name) { // which gets no turns
+	unsaved := a.considerDeclaring()
+	if !rules.Merges.Declare(s.Name) { // which gets no turns
 		a.consider(Patience, s.NoTurn, s.Wasted, "losers could not be held until their turn")
-		a.consider(Split, s.Overlapped-spared, s.Sampled, "sampled losers needed the very text that had changed, or much of it had")
+	}
+	if a.consider(Split, unsaved, s.Puts.Count, "sampled PUTs would be saved by no declaration that is safe to advise") == nil && !rules.Merges.Declare(s.Name) && !a.declares {
+		a.consider(Split, s.Overlapped, s.Sampled, "sampled losers needed the very text that had changed, or much of it had")
 	}
 	return a.advice
-}
-
-// considerDeclaring returns how many of the samples that overlapped would then be no conflict.
-func (a *adviser) considerDeclaring() (spared int) {
-	has, declared := a.rules.Merges.Of(a.Name), a.rules.Merges.Declare(a.Name)
-	kind, fitting, of, what := has.Kind, 0, a.Puts, "sampled PUTs fit the kind "
-	if !declared && !a.major {
-		return 0
-	} else if !declared {
-		if kind, fitting = likeliestKind(a.Shapes, of); of < minEvidence { // another shard's rejections keep agents from writing this one
-			of, what = a.Reads, "sampled reads would have stayed current under "
-			kind, fitting = likeliestKind(a.Held, of)
-		}
-		found := a.consider(Declare, fitting, of, what+kind)
-		if found == nil {
-			return 0
-		}
-		a.set(found, cluster.Merge, kind)
-		if id, n := a.IDs.commonest(); 2*n > a.Puts && kind != "log" && has.ID == "" {
-			a.set(found, cluster.MergeID, id)
-		}
-	}
-	if stamp, n := a.Stamps.commonest(); has.Stamp == "" && kind != "" {
-		a.set(a.consider(Declare, n, a.Puts, fmt.Sprintf("sampled PUTs also changed a line with %q", stamp)), cluster.MergeStamp, stamp)
-	}
-	deal, firsts := a.Firsts.commonest()
-	if kind != "list" && kind != "sections" {
-		return a.Overlapped
-	} else if has.Deal != "" || 2*firsts <= a.Claims[deal] {
-		return 0
-	}
-	open, _, _ := strings.Cut(deal, "=>")
-	found := a.consider(Deal, firsts, a.Claims[deal], fmt.Sprintf("sampled claims took the first entry with %q", open))
-	a.set(found, cluster.Deal, deal)
-	return oneIf(found != nil) * firsts
-}
-
-// likeliestKind returns the narrowest declaration that four in five of some samples fit, or "". A list or its sections may be appended to.
-func likeliestKind(shapes [merge.Numbers + 1]int, of int) (kind string, fitting int) {
-	appends := shapes[merge.Log]
-	for _, k := range []struct {
-		kind    string
-		fitting int
-	}{
-		{advisedNumbers, shapes[merge.Numbers]}, {"log", appends}, {"list", appends + shapes[merge.List]}, {"sections", appends + shapes[merge.Sections]},
-	} {
-		if 5*k.fitting >= 4*of {
-			return k.kind, k.fitting
-		}
-	}
-	return "", 0
-}
-
-// A Tally counts samples by a value that a flag could have. It is never changed, so counts can be copied.
-type Tally map[string]int
-
-const maxTallied = 8
-
-func tallyOf(value string, counts bool) Tally {
-	if value == "" || !counts {
-		return nil
-	}
-	return Tally{value: 1}
-}
-
-func (t Tally) plus(other Tally) Tally {
-	if len(other) == 0 {
-		return t
-	}
-	sum := maps.Clone(other)
-	for value, n := range t {
-		sum[value] += n
-	}
-	for _, rare := range sum.ranked()[min(len(sum), maxTallied):] {
-		delete(sum, rare)
-	}
-	return sum
-}
-
-func (t Tally) ranked() []string {
-	return slices.SortedFunc(maps.Keys(t), func(a, b string) int { return cmp.Or(t[b]-t[a], cmp.Compare(a, b)) })
-}
-
-func (t Tally) commonest() (value string, n int) {
-	if len(t) > 0 {
-		value = t.ranked()[0]
-	}
-	return value, t[value]
 }

@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/pure"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/edit"
 	"readgate/internal/gateway/merge"
 	"readgate/internal/gateway/patch"
@@ -30,6 +31,7 @@ type sample struct {
 	readgate.ShownRead
 	write    *readgate.Write // the loser's own, of that shard
 	observed bool
+	declared cluster.Declaration
 	counts   [2]*Counts // to add the finding to
 }
 
@@ -41,8 +43,11 @@ func sizeOf(w *readgate.Write) int {
 	return w.Bytes()
 }
 
-func newSample(s *readgate.ShownRead, w *readgate.Write, observed bool, counts [2]*Counts) *sample {
-	kept := &sample{ShownRead: *s, observed: observed, counts: counts}
+func newSample(s *readgate.ShownRead, w *readgate.Write, loss *Loss, counts [2]*Counts) *sample {
+	kept := &sample{ShownRead: *s, observed: loss.Observed, counts: counts}
+	if loss.Merges != nil {
+		kept.declared = loss.Merges.Of(s.Name)
+	}
 	kept.Name, kept.Question, kept.By = strings.Clone(s.Name), readgate.Question(strings.Clone(string(s.Question))), ""
 	if w != nil {
 		kept.write = &readgate.Write{Kind: w.Kind, Line: w.Line, Content: bytes.Clone(w.Content), Edits: slices.Clone(w.Edits)}
@@ -71,13 +76,12 @@ func (s *sample) compare(ctx context.Context, versions Versions) (found Counts, 
 		if wanted, ok := s.wanted(ctx, read.Content); ok {
 			found = s.judge(read.Content, wanted, current.Content)
 		}
-		// A PUT is compared with its own base, since in observe mode others have overwritten the current text.
+		loss := merge.Loss{Read: read.Content, Current: current.Content}
 		if w := s.write; w != nil && w.Kind == readgate.Put && len(w.Content) > 0 && !bytes.Equal(w.Content, read.Content) {
-			shape := merge.ShapeOf(read.Content, w.Content)
-			found.Puts, found.Shapes[shape.Kind], found.IDs, found.Stamps = 1, 1, tallyOf(shape.ID, true), tallyOf(shape.Stamp, true)
-			found.Claims, found.Firsts = tallyOf(shape.Deal, true), tallyOf(shape.Deal, shape.First)
-		} else if w == nil && !s.observed {
-			found.Reads, found.Held[merge.HoldsUnder(read.Content, current.Content, advisedSlack)] = 1, 1
+			loss.Sent = w.Content
+			found.Puts = replayed(loss.Replays(s.declared))
+		} else if w == nil && !s.observed { // in observe mode, others have overwritten the current text
+			found.Reads = replayed(loss.Replays(s.declared))
 		}
 	})
 	return found, size

@@ -19,6 +19,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 )
 
 const (
@@ -48,6 +49,8 @@ type Loss struct {
 	// Observed is set if it was applied all the same, under this version of the cluster's rules.
 	Observed bool
 	Rules    uint64
+	// Merges are the cluster's, or nil.
+	Merges *cluster.Merges
 }
 
 // Versions is the part of a gateway that has shards' old content.
@@ -160,7 +163,7 @@ func (l *Ledger) Add(loss *Loss) {
 		hasRoom := len(l.samples) < cap(l.samples) && l.queuedBytes+sizeOf(write) <= maxQueuedBytes
 		if !loss.Repeat && !cause.Listing && cause.Current != 0 && counts[0].Sampled < maxSamplesPerMinute && hasRoom && l.limiter.AllowN(now, 1) {
 			l.queuedBytes += sizeOf(write)
-			l.samples <- newSample(cause, write, loss.Observed, counts)
+			l.samples <- newSample(cause, write, loss, counts)
 		}
 	}
 }

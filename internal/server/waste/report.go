@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway/merge"
 )
 
 // maxReported bounds one node's report.
@@ -44,28 +43,16 @@ type Counts struct {
 	Slight     int `json:"slight"`     // it only read the shard, and the winners changed little of it
 	Overlapped int `json:"overlapped"` // the winners changed what it changed, the part that it read, or much of what it only read
 
-	// Puts counts those that were whole PUTs, and changed something. Shapes has how many of them each merge.Kind could have merged.
-	Puts   int                    `json:"puts"`
-	Shapes [merge.Numbers + 1]int `json:"shapes"`
-	// These have the rest of each merge.Shape. Claims and Firsts are by its Deal.
-	IDs    Tally `json:"ids,omitempty"`
-	Stamps Tally `json:"stamps,omitempty"`
-	Claims Tally `json:"claims,omitempty"`
-	Firsts Tally `json:"firsts,omitempty"`
-	// Reads counts those that only read the shard, and were rejected. Held has how many of them each kind would have spared.
-	Reads int                    `json:"reads"`
-	Held  [merge.Numbers + 1]int `json:"held"`
+	// Puts are those that were whole PUTs and changed something, and Reads those that only read the shard and were rejected.
+	Puts  Replays `json:"replayed_puts,omitzero"`
+	Reads Replays `json:"replayed_reads,omitzero"`
 }
 
 func (c *Counts) add(o *Counts) {
 	*c = Counts{
 		c.Wasted + o.Wasted, c.Alone + o.Alone, c.Carried + o.Carried, c.NoTurn + o.NoTurn, c.Repeated + o.Repeated, cmp.Or(o.Repeater, c.Repeater),
 		c.Sampled + o.Sampled, c.Appended + o.Appended, c.Added + o.Added, c.Apart + o.Apart, c.Slight + o.Slight, c.Overlapped + o.Overlapped,
-		c.Puts + o.Puts, c.Shapes, c.IDs.plus(o.IDs), c.Stamps.plus(o.Stamps), c.Claims.plus(o.Claims), c.Firsts.plus(o.Firsts), c.Reads + o.Reads, c.Held,
-	}
-	for kind := range o.Shapes {
-		c.Shapes[kind] += o.Shapes[kind]
-		c.Held[kind] += o.Held[kind]
+		c.Puts.plus(o.Puts), c.Reads.plus(o.Reads),
 	}
 }
 
@@ -82,8 +69,9 @@ type Report struct {
 	Wasted int     `json:"wasted"`
 	Shards []Shard `json:"shards"`
 	// Mentions counts it once for each.
-	Mentions int       `json:"mentions"`
-	Holders  []Holder  `json:"holders"`
+	Mentions int      `json:"mentions"`
+	Holders  []Holder `json:"holders"`
+	// Commands are set by AddCommands.
 	Commands []Command `json:"commands,omitempty"`
 }
 
@@ -93,7 +81,6 @@ func Merge(top int, settings *cluster.Settings, reports ...Report) Report {
 	for i := range sum.Shards {
 		sum.Shards[i].Advice = advise(&sum.Shards[i], &settings.Rules, sum.Wasted)
 	}
-	sum.Commands = commandsFor(&sum, settings)
 	return sum
 }
 

@@ -59,7 +59,7 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 		"the same number":          {texts{budget, spent}, replace("900", "-80"), nil, "add"},
 		"another number, by PUT":   {texts{budget, spent}, put(strings.Replace(budget, "1200", "12000", 1)), nil, "add merge"},
 		"digits in a string":       {texts{budget, spent}, replace("17", "18"), nil, "parts"},
-		"two numbers":              {texts{budget, spent}, put(`{"hall": 800, "food": 1300, "code": "A 17"}`), nil, "merge"},
+		"two numbers":              {texts{budget, spent}, put(`{"hall": 800, "food": 1300, "code": "A 17"}`), nil, "split"},
 		"another section":          {texts{plan, booked}, replace("Order it", "Ordered"), nil, "parts"},
 		"the same line":            {texts{plan, booked}, replace("Book it", "Drop it"), nil, "split"},
 		"a rewrite":                {texts{plan, booked}, put("Book it.\n"), nil, "split"},
@@ -100,32 +100,6 @@ func TestTheAdviceFollowsTheEvidence(t *testing.T) {
 	}
 }
 
-func TestWholePutsAreAdvisedTheKindThatFitsThem(t *testing.T) {
-	for want, c := range map[string]struct {
-		base string
-		puts []string
-	}{
-		"log": {"a\n", []string{"a\nb\n"}}, "numbers:1%": {`{"a": 900}`, []string{`{"a": 890}`}},
-		"list": {"- a\n", []string{"- A\n", "- a\n- b\n"}}, "sections": {"## A\na\n", []string{"## A\nb\n"}}, "": {"a\n", []string{"a\nb\n", "c\n"}},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			l := waste.New(texts{c.base, "overwritten"})
-			go l.Run(t.Context())
-			for i := range 10 {
-				l.Add(&waste.Loss{Stale: stale("plan"), Writes: []readgate.Write{{Shard: "plan", Content: []byte(c.puts[i%len(c.puts)])}}})
-				time.Sleep(time.Second)
-			}
-			got := ""
-			for _, a := range waste.Merge(1, new(cluster.Settings), l.Recent()).Shards[0].Advice {
-				got += strings.TrimPrefix(a.Settings[cluster.Merge], "plan=")
-			}
-			if got != want {
-				t.Errorf("%q got the kind %q, want %q", c.puts, got, want)
-			}
-		})
-	}
-}
-
 func TestTheCommandsKeepEveryEarlierSetting(t *testing.T) {
 	const board = "- [ ] T1\n- [ ] T2\n- [ ] T3\n- [ ] T4\n"
 	synctest.Test(t, func(t *testing.T) {
@@ -142,8 +116,9 @@ func TestTheCommandsKeepEveryEarlierSetting(t *testing.T) {
 				t.Fatal(err)
 			}
 			r := waste.Merge(5, &settings, l.Recent())
+			r.AddCommands(&settings, among())
 			for _, c := range r.Commands {
-				texts = append(texts, c.Text, c.Gain[:strings.Index(c.Gain, " wasted")])
+				texts = append(texts, c.Text, c.Gain[strings.Index(c.Gain, "Likely"):strings.Index(c.Gain, " wasted")])
 			}
 			return texts, strings.Join(remedies(r.Shards[0]), " ")
 		}
@@ -170,7 +145,9 @@ func TestPartsAreAdvisedOnceForAFolder(t *testing.T) {
 			l.Add(&waste.Loss{Stale: stale(name), Writes: []readgate.Write{{Shard: name, Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "d", New: "D"}}}}})
 			time.Sleep(time.Second)
 		}
-		if got := waste.Merge(5, &cluster.Settings{}, l.Recent()).Commands; len(got) != 1 || got[0].Text != "readgate cluster set --parts 'specs/'" {
+		r := waste.Merge(5, &cluster.Settings{}, l.Recent())
+		r.AddCommands(&cluster.Settings{}, among())
+		if got := r.Commands; len(got) != 1 || got[0].Text != "readgate cluster set --parts 'specs/'" {
 			t.Errorf("got %q", got)
 		}
 	})

@@ -142,7 +142,7 @@ export function wasteList(shards, wasted) {
       { title: "Wasted", number: true, cell: (s) => count(s.wasted) },
       { title: "Of all", number: true, cell: (s) => `${count((100 * s.wasted) / wasted)}%` },
       { title: "Only cause", number: true, cell: (s) => count(s.alone) },
-      { title: "What would help", wide: true, cell: (s) => (s.advice.length > 0 ? el("div", "", ...s.advice.map(advice)) : el("span", "muted", "Too few to tell.")) },
+      { title: "What would help", wide: true, cell: (s) => (s.advice.length > 0 ? el("div", "", ...s.advice.map(advice)) : el("span", "muted", "Too few to tell, or no remedy fits.")) },
     ],
     shards,
     "No commit has lost to another session.",
