@@ -241,6 +241,8 @@ linters:
           msg: the core has no clock, and no input or output
         - pattern: ^(renameio\..*|(os|os\.Root|syscall|unix|vfs\.FS|vfs\.Default)\.Rename.*)$
           msg: a loss of power undoes a bare rename; use package durable
+        - pattern: ^pebble\.DB\.New(EventuallyFileOnly)?Snapshot$
+          msg: a snapshot keeps purged values past a wipe; use pebbledb.ScanTogether
   exclusions:
     presets:
       - std-error-handling # Close, Flush and printing may go unchecked

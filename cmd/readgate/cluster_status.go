@@ -62,6 +62,8 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 	for _, n := range overview.Nodes {
 		if n.ID != s.Node {
 			reasons = append(reasons, n.Reasons...)
+		} else if !s.Reasons.Has(node.Wiping) { // the overview has had longer to look for a purge
+			reasons = append(reasons, slices.DeleteFunc(n.Reasons, func(r node.Reason) bool { return r.Code != node.Wiping })...)
 		}
 		if n.Usage != nil {
 			s.Usage.History = shorterReach(s.Usage.History, n.Usage.History)

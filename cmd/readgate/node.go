@@ -201,7 +201,10 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving, Apart: n.Apart, Saturated: cores.Saturated, Lagging: node.LagOf(n), Peers: node.PeersOf(n)}
 	go memory.Yield(ctx, n.Bodies())
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
-	config.Status = func() any { return n.Status() }
+	config.Status = func() any {
+		monitor.LookForPurge(ctx, n)
+		return n.Status()
+	}
 	server := httpapi.New(config)
 	operator.Mount(server.Admin, n)
 	rotate.Mount(server, n, o.keys, logger)

@@ -71,7 +71,7 @@ from the history and the trash, and cannot be undone. The shard may be deleted a
 
 const afterPurge = `
 No node gives those versions out any longer. These still hold their content, so change any secret that it had:
-- The nodes' disks and the log, for a minute or so. Until then readgate cluster status names each node that is up and still wiping.
+- The nodes' disks and the log, for a minute or so. Until then readgate cluster status names each node that has not finished wiping.
   A node that is down wipes its disk when it is back. Meanwhile the others keep the log for it, up to --log-budget.
 - Each backup that was taken while a version existed, until you delete it. A continuous one drops it once a later base is older than --keep.
 - A session that has merged text into it or taken one of its lines. That line is also in the take's outcome, and in the record of commits.

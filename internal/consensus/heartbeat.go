@@ -212,6 +212,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 			p.lag.Store(e.lag)
 			p.backedUp.Store(e.backedUp)
 			p.Directory.LearnCut(e.cut.index, e.cut.epoch)
+			p.Directory.LearnIndex(e.stamp.Position, e.committed.Index)
 			p.silences = silences{e.silences, time.Now()}
 		}
 	}

@@ -37,7 +37,7 @@ func (o *orderer) attachIfLong(ctx context.Context, outcome *event.Outcome) erro
 		return nil
 	}
 	lists := wire.Marshal(&event.Outcome{Stale: outcome.Stale, Shards: outcome.Shards, Versions: outcome.Versions})
-	o.stored.Attached = event.Attachment{Blob: event.BlobID{Shard: w.session, Born: w.born, Nonce: event.NewNonce(rand.Uint64(), false)}, Bytes: int64(len(lists))}
+	o.stored.Attached = event.Attachment{Blob: event.BlobID{Shard: w.session, Born: w.born, Nonce: event.NewBorrowedNonce(rand.Uint64())}, Bytes: int64(len(lists))}
 	w.beforeWaiting()
 	incarnations, err := w.g.Partitions.Stager().StageAsIs(ctx, o.stored.Attached.Blob, lists)
 	o.stored.Staged = append(o.stored.Staged, sequencer.Staged{Shard: w.session, Incarnations: incarnations})

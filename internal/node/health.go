@@ -173,6 +173,8 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 
 	add(n.store.LowDisk(), DiskFull, "The disk of node %d is nearly full, so it takes no more bodies or partitions.", id)
 	add(stalled == 0 && n.log.DiskBehind(), DiskBehind, "The disk of node %d is not keeping up with the log.", id)
+	awaited := n.wiper.awaited(n)
+	add(awaited != "", Wiping, "Node %d may still have purged content on its disk, and is waiting for %s.", id, awaited)
 	if !joined { // so the map may be from long ago
 		return rs
 	}
@@ -197,9 +199,6 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 		down := n.peer.Silent()
 		add(len(down) > 0, WitnessDown, "Node %d has rejected %d of about %d commits in %v, only because the nodes %v are down and may have had their first copies. "+
 			"Start them, or for each that is lost for good run readgate cluster remove NODE, which ends that within ten minutes.", id, rejected, commits, within.Round(time.Second), down)
-	}
-	if awaited := n.wiper.awaits.Load(); awaited != nil {
-		add(true, Wiping, "Node %d may still have purged content on its disk, and is waiting for %s.", id, *awaited)
 	}
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs

@@ -77,6 +77,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.wiper.start(n)
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Consult, n.tokens.consultations.answer)
 	rpc.OnCall(n.endpoint, rpc.Ping, answerPing)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -25,14 +26,64 @@ const (
 
 // A wiper rids a node of purged content.
 type wiper struct {
+	// heard is the position of the latest purge that the node has heard of.
+	heard atomic.Uint64
+	// done is the last wipe that has ended.
+	done atomic.Pointer[wipeMark]
 	// awaits says what the wipe under way is waiting for, if there is one.
 	awaits atomic.Pointer[string]
+}
+
+// A wipeMark is what a wipe is for: a purge, and what had come to the node's files by its start.
+type wipeMark struct {
+	purged   readgate.Position
+	erasures int64
+}
+
+func (w *wiper) hear(purged readgate.Position) {
+	for old := w.heard.Load(); uint64(purged) > old && !w.heard.CompareAndSwap(old, uint64(purged)); {
+		old = w.heard.Load()
+	}
+}
+
+// due returns what a wipe would be for if it began now.
+func (w *wiper) due(n *Node) wipeMark {
+	return wipeMark{readgate.Position(w.heard.Load()), replica.WiperOf(n.store).Erasures()}
+}
+
+// awaited returns what the node is waiting for, or "" if it is free of all the purges that it has heard of.
+func (w *wiper) awaited(n *Node) string {
+	if due := w.due(n); due.purged == 0 || due == *w.done.Load() {
+		return ""
+	}
+	return *cmp.Or(w.awaits.Load(), new("its wipe to begin"))
+}
+
+// HearOfPurge has a node count itself as wiping from now on, unless it has been wiped for the purge at a position.
+func HearOfPurge(n *Node, purged readgate.Position) { n.wiper.hear(purged) }
+
+// LookForPurge has a node hear of every purge that was made before the call, if it can find out before ctx ends. It returns the latest that it knows.
+func LookForPurge(ctx context.Context, n *Node) readgate.Position {
+	if _, led := n.directory.Leader(); led && n.directory.Map() != nil && n.directory.Version() >= readgate.PurgeVersion {
+		if now, err := n.sequencer.Barrier(ctx); err == nil {
+			n.wiper.hear(replica.WiperOf(n.store).LatestPurge(ctx, now))
+		}
+	}
+	return readgate.Position(n.wiper.heard.Load())
+}
+
+// start comes before the node serves.
+func (w *wiper) start(n *Node) {
+	purged := replica.WiperOf(n.store).Wiped()
+	w.done.Store(&wipeMark{purged: purged})
+	w.hear(purged)
 }
 
 // run wipes a node after each purge, until ctx ends. A wipe may wait for as long as another node is away, so a later purge starts it afresh.
 func (w *wiper) run(ctx context.Context, n *Node) {
 	store := replica.WiperOf(n.store)
-	purged, erasures, every := store.Wiped(), int64(0), purgeLookEvery
+	begun, every := *w.done.Load(), purgeLookEvery
+	var heard readgate.Position
 	var wiping sync.WaitGroup
 	stop := func() {}
 	for wait.For(ctx, every) {
@@ -41,23 +92,28 @@ func (w *wiper) run(ctx context.Context, n *Node) {
 			continue
 		}
 		every = purgeLookEvery * time.Duration(1+len(m.Nodes)/nodesPerLook)
-		latest, erased := max(purged, store.LatestPurge(ctx)), store.Erasures()
-		if latest == 0 || latest == purged && erased == erasures {
+		w.hear(store.LatestPurge(ctx, 0))
+		due := w.due(n)
+		if due.purged == 0 || due == begun {
 			continue
 		}
 		stop()
 		wiping.Wait()
-		purged, erasures = latest, erased
+		if begun = due; due.purged > heard {
+			heard = due.purged
+			store.Begin()
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		stop = cancel
 		wiping.Go(func() {
-			err := errors.Join(store.SetWiped(0), w.wipe(ctx, n, latest))
-			for ; err != nil && wait.For(ctx, blobLookEvery); err = w.wipe(ctx, n, latest) {
+			err := errors.Join(store.SetWiped(0), w.wipe(ctx, n, due.purged))
+			for ; err != nil && wait.For(ctx, blobLookEvery); err = w.wipe(ctx, n, due.purged) {
 				n.cfg.Logger.Warn("could not wipe purged content from the disk; it will try again", "error", err)
 			}
-			if err == nil && store.Erasures() == erased && store.SetWiped(latest) == nil {
+			if err == nil && store.Erasures() == due.erasures && store.SetWiped(due.purged) == nil {
 				//sim:probe node wiped
-				n.cfg.Logger.Info("no purged content is left on this node", "position", latest)
+				n.cfg.Logger.Info("no purged content is left on this node", "position", due.purged)
+				w.done.Store(&due)
 				w.awaits.Store(nil)
 			}
 		})
@@ -78,10 +134,10 @@ func (w *wiper) wipe(ctx context.Context, n *Node, purged readgate.Position) err
 		}
 	}
 	uncache()
-	var index uint64
-	await("its replicas to erase it", purgeLookEvery, func() (erased bool) {
-		index, erased = store.Erased(purged)
-		return erased
+	var index uint64 // of the log, and no earlier than the purge's
+	await("its replicas to erase it", purgeLookEvery, func() bool {
+		index = cmp.Or(index, n.directory.IndexAfter(purged))
+		return index != 0 && store.Erased(purged)
 	})
 	await("a move or a sweep of its blobs to end", blobLookEvery, func() bool { return !store.KeepsBlobs(ctx) })
 	w.awaits.Store(new("its files to be rewritten, which takes some free room"))

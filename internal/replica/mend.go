@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -133,16 +132,15 @@ func (r *replica) eachStoredSession(visit func(readgate.ID)) error {
 		return err
 	}
 	defer r.readers.Done()
-	snapshot := r.store.db.NewSnapshot() // sessions move between the pages and the table
-	inPages := pebbledb.Scan(snapshot, r.pages.sessions.PageKey(0), r.pages.sessions.PageKey(math.MaxUint64), func(_, page []byte) bool {
+	pages := pebbledb.Span{Lower: r.pages.sessions.PageKey(0), Upper: r.pages.sessions.PageKey(math.MaxUint64), Visit: func(_, page []byte) bool {
 		for record := range paged.Page(page).Records() {
 			visit(record.ID)
 		}
 		return true
-	})
-	inTable := pebbledb.Scan(snapshot, r.key(sessions), r.key(sessions+1), func(key, _ []byte) bool {
+	}}
+	table := pebbledb.Span{Lower: r.key(sessions), Upper: r.key(sessions + 1), Visit: func(key, _ []byte) bool {
 		visit(readgate.ID(key[2:]))
 		return true
-	})
-	return errors.Join(inPages, inTable, snapshot.Close())
+	}}
+	return pebbledb.ScanTogether(r.store.db, pages, table) // sessions move between the two
 }

@@ -236,7 +236,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
-	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Arrived: s.takeInBlob, Stored: s.bells.sweep.ring})
+	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Arrived: s.takeInBlob, Stored: s.bells.sweep.ring, Staged: WiperOf(s).noteStaged})
 	s.live.Store(new(replicaSet))
 	if err := s.loadReplicas(); err != nil {
 		return nil, errors.Join(err, s.Close())

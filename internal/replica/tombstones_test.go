@@ -225,3 +225,18 @@ func TestEveryOldTombstoneOutlivesAPowerCutAtAnyPointOfItsMove(t *testing.T) {
 		s.must(s.Close())
 	}
 }
+
+// A compaction under a snapshot keeps the values that a purge has replaced, in a file that the wipe then takes for clean.
+func TestAMendHoldsNoSnapshotOfTheDatabase(t *testing.T) {
+	s, visits := newScript(t), 0
+	s.attempt(nameOf("ann", 0), event.Accepted)
+	s.checkpoint(s.replica())
+	s.must(s.replica().eachStoredSession(func(readgate.ID) {
+		if visits++; s.db.Metrics().Snapshots.Count > 0 {
+			t.Error("a snapshot is open")
+		}
+	}))
+	if visits != 1 {
+		t.Errorf("%d sessions were visited", visits)
+	}
+}

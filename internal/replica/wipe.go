@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
@@ -25,6 +27,8 @@ func WiperOf(s *Store) Wiper { return Wiper{s} }
 type wipeState struct {
 	database pebbledb.Wiper
 	erasures atomic.Int64
+	// suspectBy is the log time up to which a commit may have begun that still had purged content at hand.
+	suspectBy atomic.Int64
 }
 
 // wipedKey follows the keys of all partitions. Its value is the position of the last purge for which the node has been wiped.
@@ -43,18 +47,28 @@ func (w Wiper) SetWiped(purged readgate.Position) error {
 	return w.store.db.Set([]byte(wipedKey), binary.BigEndian.AppendUint64(nil, uint64(purged)), pebble.NoSync)
 }
 
-// Erasures counts the times that a replica has erased something. A copy from a replica that had yet to can do so long after the purge.
+// Erasures counts the times that purged content may have come to the node's files. That can be long after the purge,
+// by a copy from a replica that had yet to erase it, or as the blob of a commit that has been held up.
 func (w Wiper) Erasures() int64 { return w.store.wipe.erasures.Load() }
 
-// LatestPurge returns the position of the cluster's latest purge, as far as one replica knows. It is 0 if none answers.
-func (w Wiper) LatestPurge(ctx context.Context) readgate.Position {
+// LatestPurge returns the position of the cluster's latest purge, as far as a replica knows that has applied some position. It is 0 if none answers.
+func (w Wiper) LatestPurge(ctx context.Context, atLeast readgate.Position) readgate.Position {
 	id := readgate.ShardID(readgate.PurgesShard)
-	if h, ok := w.store.LocalHead(id); ok {
+	if atLeast > 0 {
+		if h, err := w.store.Head(ctx, readgate.Subject{Name: readgate.PurgesShard}, Stranger, atLeast); err == nil {
+			return h.Version
+		}
+	} else if h, ok := w.store.LocalHead(id); ok {
 		return h.Version
 	} else if version := w.store.Versions(ctx, []readgate.ID{id}, 0)[0]; version != Unknown {
 		return version
 	}
 	return 0
+}
+
+// Begin says that the node has just heard of a purge. A gateway may take a little longer to, and stage what it has cached meanwhile.
+func (w Wiper) Begin() {
+	w.store.wipe.suspectBy.Store(int64(w.store.Directory.Stamp().Time + timing.CommitLifetime))
 }
 
 // Uncache drops from the arena the versions that may have been purged.
@@ -66,34 +80,36 @@ func (w Wiper) Uncache(purged readgate.Position) {
 }
 
 // Erased reports whether the node has all its partitions, and they have erased all that was purged.
-// It then returns an index of the log that is no earlier than the purge's, or 0 if the node has no partition.
-func (w Wiper) Erased(purged readgate.Position) (index uint64, _ bool) {
+func (w Wiper) Erased(purged readgate.Position) bool {
 	m := w.store.confirmedMap()
 	if m == nil {
-		return 0, false
+		return false
 	}
 	for number, r := range w.store.live.Load()[:len(m.Partitions)] {
 		if (r != nil) != m.Partitions[number].Holds(w.store.Self.ID) || r != nil && (r.position() < purged || len(r.purged.unerased()) > 0) {
-			return 0, false
-		} else if r != nil {
-			applied := r.progress.Load().applied.Load()
-			if index = max(index, applied); applied == 0 {
-				return 0, false
-			}
+			return false
 		}
 	}
-	return index, true
+	return true
 }
 
-// maybePurged reports whether a blob may have been staged for a shard that has since been purged.
+// maybePurged reports whether a blob may have been staged with the content of a shard that has since been purged.
+// One that borrows does not say from which, and if its commit was never placed, nothing does.
 func (w Wiper) maybePurged(id blob.ID) bool {
 	//sim:plant purge-spares-segments insert return false
 	r := w.store.local(id.Shard, 0)
-	if r == nil {
+	if r == nil || id.Borrows() && id.Born <= time.Duration(w.store.wipe.suspectBy.Load()) {
 		return true
 	}
 	p, purged := r.purged.all()[id.Shard]
-	return purged && id.Born <= p.Time
+	return purged && id.Born <= p.Time+timing.CommitLifetime
+}
+
+// noteStaged has the wipe begin again for a blob that comes after it has begun, and may have what was purged.
+func (w Wiper) noteStaged(id blob.ID) {
+	if by := w.store.wipe.suspectBy.Load(); by != 0 && id.Born <= time.Duration(by) && w.maybePurged(id) {
+		w.store.wipe.erasures.Add(1)
+	}
 }
 
 // KeepsBlobs reports whether the node has such a blob that no later version names. It may be in

@@ -31,9 +31,11 @@ func Backup(ctx context.Context, client *admin.Client, file string, progress Pro
 	if file, err = destination(file); err != nil {
 		return contents, err
 	}
-	err = durable.Stream(file, func(out *os.File) (err error) {
-		contents, err = BackupTo(ctx, client, out, progress)
-		return err
+	err = pastPurges(func() error {
+		return durable.Stream(file, func(out *os.File) (err error) {
+			contents, err = BackupTo(ctx, client, out, progress)
+			return err
+		})
 	})
 	return contents, err
 }

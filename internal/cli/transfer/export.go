@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -27,7 +28,26 @@ import (
 // Export writes the shards under prefix, as they stood at one position, as files
 // in dir, which must be empty or absent. It returns those that cannot be files,
 // once the rest are on disk with their BasesFile.
-func Export(ctx context.Context, client *admin.Client, dir, prefix string, progress Progress) (archive.Header, []Skip, error) {
+func Export(ctx context.Context, client *admin.Client, dir, prefix string, progress Progress) (header archive.Header, skips []Skip, err error) {
+	err = pastPurges(func() (err error) {
+		header, skips, err = exportOnce(ctx, client, dir, prefix, progress)
+		return err
+	})
+	return header, skips, err
+}
+
+// pastPurges makes an export or a backup again, of a later position, if a purge has taken a version of its own.
+func pastPurges(try func() error) (err error) {
+	const maxTries = 5
+	for range maxTries {
+		if err = try(); !errors.Is(err, archive.ErrPurged) {
+			break
+		}
+	}
+	return err
+}
+
+func exportOnce(ctx context.Context, client *admin.Client, dir, prefix string, progress Progress) (archive.Header, []Skip, error) {
 	entries, _ := os.ReadDir(dir)
 	for _, e := range slices.Backward(entries) { // hidden files sort first, and the user would not see those
 		if e.Name() != "lost+found" || !e.IsDir() { // a new volume has that
@@ -89,7 +109,9 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 		})
 		return running.Err()
 	})
-	err = cmp.Or(group.Wait(), err)
+	if err = cmp.Or(group.Wait(), err); errors.Is(err, archive.ErrPurged) {
+		return nil, cmp.Or(removeMade(root, prefix, bases, folders), err)
+	}
 	for folder := range folders {
 		if err = cmp.Or(err, ctx.Err()); err == nil {
 			err = syncOpened(root.Open(folder))
@@ -100,6 +122,19 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 	}
 	slices.SortFunc(skips, func(a, b Skip) int { return strings.Compare(a.Name, b.Name) })
 	return skips, err
+}
+
+// removeMade removes the files and the folders that an export has made, and nothing else.
+func removeMade(root *os.Root, prefix string, files Bases, folders map[string]bool) (err error) {
+	for shard := range files {
+		err = cmp.Or(err, root.Remove(shard[len(prefix):]))
+	}
+	for _, folder := range slices.Backward(slices.Sorted(maps.Keys(folders))) {
+		if folder != "." {
+			_ = root.Remove(folder) // the next try names any that is left
+		}
+	}
+	return err
 }
 
 var errReservedName = errors.New("an export keeps its record of versions under that name")

@@ -48,9 +48,12 @@ type Directory struct {
 	mu      sync.Mutex
 	learned time.Time // when position last rose
 	ordered time.Time // when a map last brought a change that bears on an operator's orders
-	leader  Leader
-	heard   time.Time     // from the leader
-	changed chan struct{} // closed and replaced when the map or the leader changes
+	// The log up to committedIndex has all positions up to committedAt.
+	committedAt    readgate.Position
+	committedIndex uint64
+	leader         Leader
+	heard          time.Time     // from the leader
+	changed        chan struct{} // closed and replaced when the map or the leader changes
 }
 
 // NewDirectory returns a directory that knows nothing. The core has no clock, so it is given one.
@@ -69,6 +72,23 @@ func (d *Directory) LearnCut(index, epoch uint64) {
 func (d *Directory) Cut() (uint64, *Map) {
 	index := d.cut.Load() // first, since it is stored after the map
 	return index, d.Map()
+}
+
+// LearnIndex takes a leader's word that the log up to an index has all positions up to another.
+func (d *Directory) LearnIndex(at readgate.Position, index uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.committedAt, d.committedIndex = at, index
+}
+
+// IndexAfter returns an index of the log that is no earlier than a position's, or 0 if no leader has named one yet.
+func (d *Directory) IndexAfter(at readgate.Position) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.committedAt < at {
+		return 0
+	}
+	return d.committedIndex
 }
 
 // Map returns the latest map, or nil if none is known.

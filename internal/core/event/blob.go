@@ -34,6 +34,15 @@ func NewTrashNonce(random uint64) uint64 { return random>>8 | trashBits }
 // OfTrash reports whether the blob is an entry of the trash, which a disk refuses sooner than any other.
 func (id *BlobID) OfTrash() bool { return id.Nonce&vitalBits == trashBits }
 
+// borrowedBits are the top byte of the nonce of any other blob that has text of another shard than its own. Version 9 takes it for an ordinary one.
+const borrowedBits = 0xfd << 56
+
+// NewBorrowedNonce is NewNonce for a copy of a shard, or an Attachment.
+func NewBorrowedNonce(random uint64) uint64 { return random>>8 | borrowedBits }
+
+// Borrows reports whether the blob may have text of another shard than its own, whose purge must therefore look at it.
+func (id *BlobID) Borrows() bool { return id.OfTrash() || id.Nonce&vitalBits == borrowedBits }
+
 // Vital reports whether the blob is a system shard's, such as the table of tokens. It may use the room that a disk keeps in reserve.
 func (id *BlobID) Vital() bool { return id.Nonce&vitalBits == vitalBits }
 

@@ -74,6 +74,9 @@ func (e *Encoder) Revise(w *readgate.Write, shard readgate.ID, base *content.Doc
 	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(made.Content)
 	vital := readgate.IsSystemShard(w.Shard) && !trash.Owns(w.Shard) // which a restore writes
 	rev.Blob = event.BlobID{Shard: shard, Born: by.Born, Nonce: event.NewNonce(rand.Uint64(), vital)}
+	if w.From != "" {
+		rev.Blob.Nonce = event.NewBorrowedNonce(rev.Blob.Nonce)
+	}
 	return v
 }
 

@@ -54,6 +54,8 @@ type Config struct {
 	Arrived func(id blob.ID, data []byte, contentBytes int) arena.Body
 	// Stored is called whenever a blob has reached this node's disk.
 	Stored func()
+	// Staged is called first, for a blob that has come from a commit.
+	Staged func(blob.ID)
 }
 
 // A Stager sends blobs to other nodes, and stores those that are sent to its own.
@@ -123,6 +125,7 @@ func (s *Stager) put(b *Blob, done func(error)) {
 	s.Blobs.Put(id, b.data, func(err error) {
 		if err == nil {
 			s.Orphans.Suspect(id)
+			s.Staged(id)
 			s.Stored()
 		}
 		done(err)

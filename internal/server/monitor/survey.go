@@ -29,6 +29,8 @@ type question struct {
 	Sessions *SessionQuery `json:"sessions,omitzero"`
 	// Route, if set, asks only for that.
 	Route bool `json:"route,omitzero"`
+	// Purge is the position of the latest that the asker knows of.
+	Purge readgate.Position `json:"purge,omitzero"`
 }
 
 // A report is what one node has seen.
@@ -63,6 +65,7 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	if err := json.Unmarshal(encoded, &q); err != nil {
 		return nil, err
 	}
+	node.HearOfPurge(m.node, q.Purge)
 	if len(q.Failing) > 0 {
 		return json.Marshal(report{Unlisted: m.troubles.unlisted(q.Failing)})
 	}
@@ -162,9 +165,10 @@ type Second struct {
 // Survey asks every node for its last seconds and its lists. It needs no
 // leader, and leaves out a node that does not answer within a second.
 func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Overview {
+	purge := LookForPurge(ctx, n)
 	status := n.Status()
 	o := &Overview{Time: time.Now(), Node: status.Node, Leader: status.Leader, Term: status.Term, Position: status.Position}
-	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds + 1, Filter: filter}) // some may have ended a second more than others
+	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds + 1, Filter: filter, Purge: purge}) // some may have ended a second more than others
 	var answered []node.Summary
 
 	lacking := map[cluster.NodeID][]int{}
@@ -172,7 +176,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 		status.Nodes[i].Up = r != nil
 		o.Nodes = append(o.Nodes, describe(status.Nodes[i], r))
 		if r == nil {
-			o.Silent = append(o.Silent, status.Nodes[i].ID)
+			o.Silent, o.Nodes[i].Reasons = append(o.Silent, status.Nodes[i].ID), unverifiedWipe(status.Nodes[i].ID, purge)
 			continue
 		}
 		answered = append(answered, status.Nodes[i])

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/backups"
+	"readgate/internal/server/monitor"
 	"readgate/internal/storage/archive"
 )
 
@@ -67,6 +68,9 @@ func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string,
 		}
 		return out.Write(&archive.Shard{Name: name, ContentType: doc.ContentType, Content: doc.Content, Deleted: !doc.Exists})
 	})
+	if codeOf(err) == readgate.VersionGone && monitor.LookForPurge(ctx, o.node) > snapshot.Position {
+		err = archive.ErrPurged
+	}
 	if err == nil && backup {
 		err = snapshot.EachSpent(ctx, func(partition int, spent *event.Spent) error {
 			return out.Write(&archive.Keys{Partition: partition, Spent: *spent})

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/monitor"
 )
 
 // ErasePath is DELETE ?name=&if-version=, which purges a shard. It is a path of its own, so that no older node takes it for a plain delete.
@@ -41,6 +42,9 @@ func erase(o *routes, r *http.Request) (any, error) {
 	at, entries, err := o.trash().Erase(r.Context(), name, condition, func(ctx context.Context, writes []readgate.Write) (readgate.Position, error) {
 		return o.overwrite(ctx, authorOf(r, "rm"), writes)
 	})
+	if at != 0 {
+		monitor.TellOfPurge(r.Context(), o.node, at)
+	}
 	if err != nil && at != 0 {
 		err = api.Problemf(readgate.Unavailable, "The history of %q has been purged, but the trash may still have some of it: purge it again. The cause was: %v", name, err)
 	}

@@ -144,6 +144,11 @@ func (k *Keys) Fields(c *wire.Codec) {
 	k.Spent.Fields(c)
 }
 
+const abandoned = "the archive was abandoned: "
+
+// ErrPurged is a failure that keeps its identity from End to the reader.
+var ErrPurged = errors.New("a shard was purged while it was being made: try again")
+
 type ending struct{ failure string }
 
 func (e *ending) Fields(c *wire.Codec) { c.String(&e.failure) }
@@ -194,7 +199,7 @@ func (w *Writer) Write(r Record) error { return w.write(r.kind(), r) }
 func (w *Writer) End(failure error) error {
 	var end ending
 	if failure != nil {
-		end.failure = "the archive was abandoned: " + failure.Error()
+		end.failure = abandoned + failure.Error()
 	}
 	return w.write(kindEnd, &end)
 }
@@ -283,7 +288,9 @@ func (r *Reader) end(body []byte) error {
 	if wire.Unmarshal(body, &end) != nil {
 		return ErrDamaged
 	}
-	if end.failure != "" {
+	if end.failure == abandoned+ErrPurged.Error() {
+		return fmt.Errorf("%s%w", abandoned, ErrPurged)
+	} else if end.failure != "" {
 		return errors.New(end.failure)
 	}
 	switch _, err := r.in.ReadByte(); {

@@ -207,6 +207,31 @@ func ScanKeys(from pebble.Reader, lower, upper []byte, visit func(key []byte, va
 	})
 }
 
+// A Span is the arguments of a Scan.
+type Span struct {
+	Lower, Upper []byte
+	Visit        func(key, value []byte) bool
+}
+
+// ScanTogether scans some spans as they all stand at one moment. It holds no snapshot of the database's, under which
+// a compaction would keep replaced values in the files that it writes, where a Wiper would not look for them.
+func ScanTogether(from pebble.Reader, spans ...Span) error {
+	it, err := from.NewIter(nil)
+	if err != nil {
+		return Classify(err)
+	}
+	for _, span := range spans {
+		it.SetBounds(span.Lower, span.Upper)
+		for visit, more := withValue(span.Visit), it.First(); more && visit(it); {
+			more = it.Next()
+		}
+		if it.Error() != nil { // which the next seek would forget
+			break
+		}
+	}
+	return Classify(it.Close())
+}
+
 func withValue(visit func(key, value []byte) bool) func(*pebble.Iterator) bool {
 	return func(it *pebble.Iterator) bool {
 		value, err := it.ValueAndErr() // Close returns the error too
