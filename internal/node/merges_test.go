@@ -336,9 +336,9 @@ func TestALargeTextIsKeptAsItsChangesOrNotAtAll(t *testing.T) {
 		bob.get("ids/a")
 		cat.get("ids/a")
 		ann.mustPut("ids/a", strings.Replace(list, "T1 is", "T1 was", 1), readgate.Accepted)
-		relaid := strings.ReplaceAll(strings.Replace(list, "T2 is", "T2 was", 1), " ", "\t\t")
+		relaid := strings.ReplaceAll(strings.Replace(list, "T2 is", "T2 was", 1), "\n", strings.Repeat(" ", 40)+"\r\n")
 		bob.mustPut("ids/a", relaid, readgate.Accepted)
-		bob.mustPut("ids/a", strings.Replace(relaid, "T3\t\tis", "T3 was", 1), readgate.Accepted)
+		bob.mustPut("ids/a", strings.Replace(relaid, "T3 is", "T3 was", 1), readgate.Accepted)
 		cat.mustPut("ids/a", list+"- T999 "+strings.Repeat("is long ", 2000)+"\n", readgate.Accepted)
 		cat.mustPut("plan", "x", readgate.StaleRead)
 		if n := strings.Count(s.stored("ids/a"), "was"); n != 3 {

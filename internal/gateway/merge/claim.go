@@ -1,8 +1,11 @@
 package merge
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"readgate/internal/gateway/merge/audit"
 )
 
 // A Claim is what one commit needs of a declared shard that has moved on: that its session's
@@ -20,6 +23,7 @@ type Claim struct {
 
 	change *Change // from Base to Sent
 	script *script // the same, for a list
+	relays bool    // see Relay
 	// The result is remembered for one current text.
 	current, result *Text
 	err             error
@@ -45,7 +49,7 @@ func (c *Claim) Check() error {
 	return nil
 }
 
-// ShowsNews reports whether two texts differ in more than their layout. Either may be nil.
+// ShowsNews reports whether two texts differ in anything that can have a meaning. Either may be nil.
 func ShowsNews(held, fetched *Text) bool {
 	return held != nil && fetched != nil && distance(held, fetched) > 0
 }
@@ -72,7 +76,7 @@ func (c *Claim) Holds(current *Text) error {
 	case c.Sent == nil || c.appends():
 	case !c.Sent.sameFormat(c.Base):
 		return errFormat
-	case c.change == nil && distance(c.Base, c.Sent) > maxChanged:
+	case c.change == nil && changes(c.Base, c.Sent) > maxChanged:
 		return errTooMany
 	default:
 		held = slices.Concat(held, c.changed().Removed, c.changed().Added)
@@ -102,36 +106,59 @@ func (c *Claim) On(current *Text) (*Text, error) {
 	return c.result, c.err
 }
 
-func (c *Claim) merge(current *Text) (_ *Text, err error) {
+func (c *Claim) merge(current *Text) (*Text, error) {
 	base, sent := c.Base, c.Sent
-	if c.appends() && current.extends(base) {
+	if c.appends() && current.extends(base) && audit.Commute(current.content[len(base.content):], sent.content[len(base.content):]) {
 		return appendTo(current, sent.content[len(base.content):]), nil
 	}
-	change, p := *c.changed(), newPlan(current)
-	switch base.Kind {
-	case Log:
-		err = p.addRun(base, sent)
-	case Numbers:
-		err = p.addDifferences(base, sent, change)
-	default:
-		//sim:plant merge-drops-entries false
-		if n := change.dropped(c.Own.entries); n > base.Drops {
-			return nil, Refusal(fmt.Sprintf("it leaves out %d of the entries that you read; send every one, and no note in their place", n))
-		} else if c.script == nil {
-			c.script = scriptOf(base, sent)
-		}
-		p.rearrange(c.script)
+	if !sent.sameFormat(base) {
+		return nil, errFormat
 	}
-	if err == nil {
-		err = p.restamp(base, sent)
-	}
+	p, err := c.plan(current)
 	if err != nil {
 		return nil, err
+	} else if !c.relays && bytes.Equal(current.content, base.content) {
+		return sent, nil
 	}
-	// An entry can take another meaning from its new neighbours, as under another heading or inside a code fence.
-	made := p.render().Following(current)
-	if !made.sameFormat(current) || !Between(current, made).same(change) {
+	made := p.render().Following(current).restamped(base, sent, current)
+	if !made.sameFormat(current) || !c.makesItsChange(current, made) {
 		return nil, errRearranged
 	}
+	if !audit.Merged(base.forAudit(), sent.forAudit(), current.forAudit(), made.forAudit()) {
+		return nil, errPlace
+	}
 	return made, nil
+}
+
+func (c *Claim) plan(current *Text) (*plan, error) {
+	p := newPlan(current)
+	switch c.Base.Kind {
+	case Log:
+		return p, p.addRun(c.Base, c.Sent, !c.relays)
+	case Numbers:
+		return p, p.addDifferences(c.Base, c.Sent, *c.changed())
+	}
+	if c.script == nil {
+		c.script = scriptOf(c.Base, c.Sent, c.Own.entries)
+	}
+	//sim:plant merge-drops-entries false
+	if c.script.dropped > c.Base.Drops && !c.relays {
+		return nil, Refusal(fmt.Sprintf("it leaves out %d of the entries that you read; send every one, and no note in their place", c.script.dropped))
+	}
+	return p, p.follow(c.script, diffOf(c.Base, current), !c.relays)
+}
+
+// makesItsChange reports whether a result has the entries that it should. One can take another meaning from its new
+// neighbours, as under another label, after a blank line or inside a code fence.
+func (c *Claim) makesItsChange(current, made *Text) bool {
+	sum := func(from, to *Text) (sum uint64) {
+		for s := range to.beyond(from) {
+			sum += s.exact
+		}
+		for s := range from.beyond(to) {
+			sum -= s.exact
+		}
+		return sum
+	}
+	return sum(current, made) == sum(c.Base, c.Sent)
 }

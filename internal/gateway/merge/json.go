@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/goccy/go-json/jsontext"
@@ -24,6 +25,8 @@ func (t *Text) parseJSON() bool {
 		return false
 	}
 	p := jsonParser{Text: t, decoder: jsontext.NewDecoder(bytes.NewBuffer(value)), at: t.top}
+	t.isObject = kind == '{'
+	t.findJSONStamps()
 	switch {
 	case t.Kind == Numbers:
 		p.numbers(0)
@@ -39,9 +42,7 @@ func (t *Text) parseJSON() bool {
 func (p *jsonParser) add(s span) {
 	s.lead, s.end = p.at, p.top+int(p.decoder.InputOffset())
 	s.start = s.end - len(bytes.TrimLeft(p.content[s.lead:s.end], ", \t\r\n"))
-	if s.member != 0 && !s.opens && p.stamped(p.textOf(&s)) {
-		s = span{lead: s.lead, start: s.start, end: s.end, key: mix(s.member, stampSeed), frame: true, stamp: true}
-	}
+	s.exact, s.head, s.stamp = s.key, s.key, p.hasStampIn(s.start, s.end)
 	p.spans, p.at = append(p.spans, s), s.end
 }
 
@@ -49,7 +50,7 @@ func (p *jsonParser) add(s span) {
 func (p *jsonParser) bracket(under uint64) {
 	token, _ := p.decoder.ReadToken()
 	kind := token.Kind()
-	p.add(span{key: mix(under, uint64(kind)), frame: true, opens: kind == '{' || kind == '[', closes: kind == '}' || kind == ']'})
+	p.add(span{key: mix(under, uint64(kind)), under: under, frame: true, opens: kind == '{' || kind == '[', closes: kind == '}' || kind == ']'})
 }
 
 func (p *jsonParser) more() bool { return p.decoder.PeekKind() != '}' && p.decoder.PeekKind() != ']' }
@@ -59,7 +60,7 @@ func (p *jsonParser) name(under uint64) uint64 { return mix(under, p.value()) }
 // items makes an entry of each item of an array.
 func (p *jsonParser) items(under uint64) {
 	for p.bracket(under); p.more(); {
-		p.add(span{key: mix(under, p.value())})
+		p.add(span{key: mix(under, p.value()), under: under})
 	}
 	p.bracket(under)
 }
@@ -72,7 +73,9 @@ func (p *jsonParser) members() {
 			hasArray = true
 			p.items(name)
 		} else {
-			p.add(span{key: mix(name, p.value()), member: name})
+			s := span{key: mix(name, p.value()), member: name, under: name}
+			s.frame = p.endsStamp()
+			p.add(s)
 		}
 	}
 	p.bracket(0)
@@ -93,7 +96,9 @@ func (p *jsonParser) numbers(under uint64) {
 		case '0':
 			digits, _ := p.decoder.ReadValue()
 			s := span{key: mix(name, xxh3.Hash(digits)), member: name, frame: true}
-			if value, err := strconv.ParseInt(string(digits), 10, maxIntegerBits); err == nil {
+			if p.endsStamp() {
+				s.key = mix(name, stampSeed)
+			} else if value, err := strconv.ParseInt(string(digits), 10, maxIntegerBits); err == nil {
 				s = span{key: name, member: name, value: value, digits: p.top + int(p.decoder.InputOffset()) - len(digits)}
 			}
 			p.add(s)
@@ -104,12 +109,19 @@ func (p *jsonParser) numbers(under uint64) {
 	p.bracket(under)
 }
 
-// value reads one, and returns a hash that ignores white space, escapes and the order of members.
+// endsStamp reports whether the token that was last read is a stamp's value.
+func (p *jsonParser) endsStamp() bool {
+	return p.stamps != nil && slices.ContainsFunc(p.stamps, func(s stamp) bool { return s.to == p.top+int(p.decoder.InputOffset()) })
+}
+
+// value reads one, and returns a hash that ignores white space, escapes, stamps and the order of members.
 func (p *jsonParser) value() uint64 {
 	token, _ := p.decoder.ReadToken()
 	kind := token.Kind()
 	hash := uint64(kind)
-	if kind != '{' && kind != '[' {
+	if p.endsStamp() {
+		return stampSeed
+	} else if kind != '{' && kind != '[' {
 		return xxh3.HashStringSeed(token.String(), hash)
 	}
 	for p.more() {

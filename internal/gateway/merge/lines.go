@@ -16,7 +16,7 @@ const (
 // A lineParser finds the entries of Markdown, plain text or JSON Lines.
 //
 // It takes one look at each line, where a full parser of Markdown would cost more than all the rest of a commit.
-// What it misreads becomes frame, or a larger entry, and so can only cause a rejection.
+// What it does not know becomes frame, or a larger entry, all of which is compared in its order.
 type lineParser struct {
 	*Text
 	above   labels
@@ -93,7 +93,7 @@ func (p *lineParser) resume(like *Text, next span, line []byte) bool {
 		s := &p.spans[i]
 		s.lead, s.start, s.end = s.lead+shift, s.start+shift, s.end+shift
 	}
-	p.spans[first].lead = next.lead
+	p.spans[first].lead, p.spans[first].exact = next.lead, 0
 	for _, h := range like.headings[len(before):] {
 		p.headings = append(p.headings, heading{h.at + shift, h.above})
 	}
@@ -117,36 +117,44 @@ func (p *lineParser) add(s span, line []byte) {
 	under, marker := p.above[6], markerLength(line)
 	code, level := p.Kind != Log && p.inCode(line), headingLevel(line)
 	goesOn := p.open && (p.Kind == Sections || line[0] == ' ' || line[0] == '\t')
-	p.open = false
+	isItem := p.Kind == List && !code && (marker > 0 || line[0] == '|' || line[0] == '{')
+	isSection := p.Kind == Sections && !code && level > 1
+	p.open, s.code = false, code
 	switch {
-	case p.stamped(line) && !goesOn:
-		s.key, s.frame, s.stamp = under+stampSeed, true, true
 	case p.Kind == Log:
 		s.key = p.digest(0, line[marker:])
+	case p.stamped(line) && !goesOn && !isItem && !isSection: // it may be a stamp, so nothing lies under it
+		s.key, s.frame = under+stampSeed, true
 	case level > 0 && !code:
-		s.key, s.frame = p.digest(p.above[level-1], line), p.Kind == List || level == 1
+		s.under = p.above[level-1]
+		s.key, s.frame = p.digest(s.under, line), !isSection
 		for i := level; i < len(p.above); i++ {
 			p.above[i] = s.key
 		}
 		p.open, p.headings = !s.frame, append(p.headings, heading{s.start, p.above})
 	case goesOn:
 		last := &p.spans[len(p.spans)-1]
-		if last.end, p.open = s.end, true; !p.stamped(line) { // an entry's own stamp is written with the entry
+		if last.end, p.open = s.end, true; !p.stamped(line) {
 			last.key = p.digest(last.key, line)
 		}
+		if p.Kind != Sections {
+			last.head = last.key
+		}
 		return
-	case p.Kind == List && !code && isTableRule(line):
+	case isItem && isTableRule(line):
 		if s.key, s.frame = p.digest(under, line), true; len(p.spans) > 0 && p.content[p.spans[len(p.spans)-1].start] == '|' {
 			header := &p.spans[len(p.spans)-1]
 			header.frame, p.above[7] = true, mix(p.above[7], header.key)
 		}
 		p.label(s)
-	case p.Kind == List && !code && (marker > 0 || line[0] == '|' || line[0] == '{'):
-		s.key, p.open = p.digest(p.above[7], line[marker:]), true
+	case isItem:
+		s.under = p.above[7]
+		s.key, p.open = p.digest(s.under, line[marker:]), true
 	default:
 		s.key, s.frame = p.digest(under+frameSeed, line), true
 		p.label(s)
 	}
+	s.head = s.key
 	p.spans = append(p.spans, s)
 }
 

@@ -2,97 +2,202 @@ package merge
 
 import "slices"
 
-// longestRise returns the indexes of a longest rising series among the numbers that are not negative.
-func longestRise(numbers []int) []int {
-	var ends []int // of the best series of each length
-	before := make([]int, len(numbers))
-	for i, n := range numbers {
-		if n < 0 {
+// A placer puts a PUT's changes of a list at their places in the current text, or finds those in doubt.
+type placer struct {
+	*plan
+	mine   *script // from the base to the PUT
+	theirs *diff   // from the base to the current text
+	work   int     // the spans and bytes that its searches have passed
+}
+
+// maxWork takes about a tenth of a second.
+const maxWork = 1 << 24
+
+func (p *plan) follow(mine *script, theirs *diff, withLayout bool) error {
+	pl, base, sent := &placer{plan: p, mine: mine, theirs: theirs}, mine.from, mine.to
+	if base.Kind == Sections && pl.repeatsAName() {
+		return ErrMoved
+	}
+	for _, i := range mine.changed {
+		if !theirs.intact(i) {
+			return ErrMoved
+		}
+		is := &sent.spans[mine.target[i]]
+		p.rewritten[theirs.target[i]] = sent.textOf(is)
+		p.respace(theirs.target[i], base, &base.spans[i], sent, is)
+	}
+	for _, i := range mine.relaid {
+		if withLayout && theirs.stays(i) {
+			p.relayout(theirs.target[i], base, &base.spans[i], sent, &sent.spans[mine.target[i]])
+		}
+	}
+	for _, g := range mine.gaps {
+		if err := pl.fill(g); err != nil {
+			return err
+		} else if pl.work > maxWork {
+			return errTooMany
+		}
+	}
+	return nil
+}
+
+// repeatsAName reports whether both writers have added a section with one new heading.
+func (p *placer) repeatsAName() bool {
+	heads := map[uint64]bool{}
+	for i, old := range p.mine.source {
+		if s := &p.mine.to.spans[i]; old < 0 && !s.frame {
+			heads[s.head] = true
+		}
+	}
+	for i := 0; i < len(p.mine.from.spans) && len(heads) > 0; i++ {
+		delete(heads, p.mine.from.spans[i].head)
+	}
+	return len(heads) > 0 && slices.ContainsFunc(p.current.spans, func(s span) bool { return heads[s.head] })
+}
+
+// fill takes out what the base has in a gap, and puts the PUT's spans in its place.
+func (p *placer) fill(g gap) error {
+	freed, added := p.theirs.target[g.baseFrom:g.baseEnd], g.sentEnd-g.sentFrom
+	for i := g.baseFrom; i < g.baseEnd; i++ {
+		if !p.theirs.intact(i) {
+			return ErrMoved
+		} else if p.leavesItsNeighbour(i) || p.isShiftedValue(i, g) {
+			return errPlace
+		} else if p.work > maxWork {
+			return errTooMany
+		}
+		p.cut[p.theirs.target[i]] = true
+	}
+	switch {
+	case added == 0:
+	case g.anywhere:
+		freed = []int{len(p.current.spans) - 1}
+	case len(freed) == 0:
+		at, sure := p.between(g.baseFrom-1, g.baseEnd)
+		if freed = []int{at}; !sure {
+			return errPlace
+		}
+	case !p.replacesOneByOne(g):
+		first, end := freed[0], freed[len(freed)-1]+1
+		if end-first > len(freed) || !p.staysOnItsSide(g.baseFrom-1, 0, first) || !p.staysOnItsSide(g.baseEnd, end, len(p.current.spans)) {
+			return errPlace
+		}
+	}
+	for k := range added {
+		p.insert(freed[min(k, len(freed)-1)], p.mine.to, &p.mine.to.spans[g.sentFrom+k])
+	}
+	return nil
+}
+
+// replacesOneByOne reports whether each span of a gap takes the place of one in the base, so that its neighbours do not matter.
+func (p *placer) replacesOneByOne(g gap) bool {
+	for k := range g.baseEnd - g.baseFrom {
+		if heir, has := p.mine.heirs[g.baseFrom+k]; has && heir != g.sentFrom+k {
+			return false
+		}
+	}
+	return g.baseEnd-g.baseFrom == g.sentEnd-g.sentFrom
+}
+
+// between returns the place in the current text for something new between two neighbours in the base, either of which may be past an end.
+// That is after what others have put there, unless that may be the second neighbour, changed.
+func (p *placer) between(prev, next int) (at int, sure bool) {
+	from, end := p.nearest(prev, -1)+1, p.nearest(next, 1)
+	lostPrev, lostNext := p.isLost(prev), p.isLost(next)
+	if at = end; lostNext {
+		at = from
+	}
+	return at, (from == end || !lostPrev || !lostNext) && p.staysOnItsSide(prev, 0, at) && p.staysOnItsSide(next, at, len(p.current.spans))
+}
+
+// nearest returns the index in the current text of the first span of the base, in some direction, that others have left at its place.
+func (p *placer) nearest(i, step int) int {
+	for ; 0 <= i && i < len(p.theirs.target); i += step {
+		if p.work++; p.theirs.stays(i) {
+			return p.theirs.target[i]
+		}
+	}
+	if step < 0 {
+		return -1
+	}
+	return len(p.current.spans)
+}
+
+func (p *placer) isLost(i int) bool { return 0 <= i && i < len(p.theirs.target) && !p.theirs.stays(i) }
+
+// staysOnItsSide reports whether a neighbour in the base lies within a range of the current text, if it is under its parent at all.
+// One that has gone without an id may be any new entry there, so the one that has most of its words must be in the range.
+func (p *placer) staysOnItsSide(neighbour, from, end int) bool {
+	if !p.isLost(neighbour) {
+		return true
+	}
+	base := p.mine.from
+	was := &base.spans[neighbour]
+	if at := p.theirs.target[neighbour]; at >= 0 {
+		return from <= at && at < end
+	} else if was.frame {
+		return false
+	}
+	id, inside, outside := base.ownID(was), -1, -1
+	p.work += len(p.current.spans)
+	for i, old := range p.theirs.source {
+		s := &p.current.spans[i]
+		if old >= 0 || s.frame || s.under != was.under || id != 0 && p.current.ownID(s) != id {
 			continue
+		} else if p.work += was.end - was.start + s.end - s.start; p.work > maxWork {
+			return false
 		}
-		length, _ := slices.BinarySearchFunc(ends, n, func(end, n int) int { return numbers[end] - n })
-		if length > 0 {
-			before[i] = ends[length-1]
+		if shared := sharedWords(base.words(was), p.current.words(s)); from <= i && i < end {
+			inside = max(inside, shared)
+		} else {
+			outside = max(outside, shared)
 		}
-		if length == len(ends) {
-			ends = append(ends, i)
-		}
-		ends[length] = i
 	}
-	for i := len(ends) - 1; i > 0; i-- {
-		ends[i-1] = before[ends[i]]
-	}
-	return ends
+	return outside < 0 || id == 0 && (inside > outside || outside == 0 && inside == 0)
 }
 
-// A script is a PUT's removals, additions and moves.
-//
-// The most spans that the PUT has left in their order stay where the current text has them. What it has put between
-// two of those takes the places of what the base had there, or else goes before the next that stays.
-type script struct {
-	base, sent *Text
-	sentInBase []int
-	stay       []int // by their indexes in sent
-	gaps       []gap // last first
-}
-
-// A gap is the ranges of spans between two that stay, if either has any. next is the index in stay of the one after it.
-type gap struct{ baseFrom, baseEnd, sentFrom, sentEnd, next int }
-
-func scriptOf(base, sent *Text) *script {
-	s := &script{base: base, sent: sent, sentInBase: sent.matches(base)}
-	s.stay = longestRise(s.sentInBase)
-	sentEnd, baseEnd := len(sent.spans), len(base.spans)
-	for k := len(s.stay) - 1; k >= -1; k-- {
-		sentFrom, baseFrom := 0, 0
-		if k >= 0 {
-			sentFrom, baseFrom = s.stay[k]+1, s.sentInBase[s.stay[k]]+1
-		}
-		if sentFrom < sentEnd || baseFrom < baseEnd {
-			s.gaps = append(s.gaps, gap{baseFrom, baseEnd, sentFrom, sentEnd, k + 1})
-		}
-		sentEnd, baseEnd = sentFrom-1, baseFrom-1
+// leavesItsNeighbour reports whether the PUT moves an entry under its parent, and past one that another has put right beside it.
+func (p *placer) leavesItsNeighbour(i int) bool {
+	heir, has := p.mine.heirs[i]
+	if !has || p.mine.from.spans[i].under != p.mine.to.spans[heir].under {
+		return false
 	}
-	return s
-}
-
-// rearrange follows a script. Its time is that of the gaps.
-func (p *plan) rearrange(s *script) {
-	base, sent := s.base, s.sent
-	inCurrent := func(inBase int) int { return p.current.find(base.spans[inBase].place()) }
-	next, searched := len(p.current.spans), len(s.stay) // the first in the current text of those that stay from searched on
-	for _, g := range s.gaps {
-		if i := slices.IndexFunc(s.stay[g.next:searched], func(i int) bool { return inCurrent(s.sentInBase[i]) >= 0 }); i >= 0 {
-			next = inCurrent(s.sentInBase[s.stay[g.next+i]])
+	for _, step := range []int{-1, 1} {
+		// These are the nearest on that side which stays for the others, and the nearest that is left in the PUT.
+		stays, known := i+step, i+step
+		for p.isLost(stays) {
+			stays += step
 		}
-		searched = g.next
-		var freed []int
-		for i := g.baseFrom; i < g.baseEnd; i++ {
-			if at := inCurrent(i); at >= 0 {
-				p.cut[at], freed = true, append(freed, at)
-			}
+		for 0 <= known && known < len(p.mine.target) && p.mine.target[known] < 0 {
+			known += step
 		}
-		var ahead []piece // of those that later gaps have put before next
-		for i, placed := g.sentFrom, 0; i < g.sentEnd; i++ {
-			span := &sent.spans[i]
-			added := piece{sent.leadOf(span), sent.textOf(span), span}
-			if old := s.sentInBase[i]; old >= 0 && inCurrent(old) < 0 { // it is only moved, and another has changed it
-				continue
-			} else if old >= 0 && !span.stamp { // one that is only moved keeps the bytes that it has now
-				added.text = p.current.textOf(&p.current.spans[inCurrent(old)])
-			}
-			if len(freed) > 0 {
-				at := freed[min(placed, len(freed)-1)]
-				p.inserted[at], placed = append(p.inserted[at], added), placed+1
-			} else {
-				ahead = append(ahead, added)
-			}
-		}
-		if len(ahead) > 0 {
-			p.inserted[next] = append(ahead, p.inserted[next]...)
-		}
-		if g.baseEnd < len(base.spans) && inCurrent(g.baseEnd) >= 0 {
-			p.respace(inCurrent(g.baseEnd), base, &base.spans[g.baseEnd], sent, &sent.spans[g.sentEnd])
+		p.work += (stays-i)*step + (known-i)*step
+		passes := 0 <= known && known < len(p.mine.target) && (p.mine.target[known]-heir)*step < 0
+		if passes && (p.nearest(stays, step)-p.theirs.target[i])*step > (stays-i)*step {
+			return true
 		}
 	}
+	return false
+}
+
+// isShiftedValue reports whether the PUT overwrites a bare value, such as a number or "free", that is no longer as far from either end of its group.
+// It has only that place to be known by, and another may have written the same value into another place.
+func (p *placer) isShiftedValue(i int, g gap) bool {
+	base, sent := p.mine.from, p.mine.to
+	was := &base.spans[i]
+	if _, hasHeir := p.mine.heirs[i]; hasHeir || was.frame || g.sentFrom == g.sentEnd || base.ownID(was) != 0 {
+		return false
+	} else if sharedWords(base.words(was), sent.words(&sent.spans[min(g.sentFrom+i-g.baseFrom, g.sentEnd-1)])) > 0 {
+		return false
+	}
+	return p.siblings(base, i, -1) != p.siblings(p.current, p.theirs.target[i], -1) && p.siblings(base, i, 1) != p.siblings(p.current, p.theirs.target[i], 1)
+}
+
+// siblings counts the entries between one and the frame, in some direction.
+func (p *placer) siblings(t *Text, i, step int) (n int) {
+	for i += step; 0 <= i && i < len(t.spans) && !t.spans[i].frame; i += step {
+		n++
+	}
+	p.work += n
+	return n
 }

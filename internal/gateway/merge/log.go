@@ -6,35 +6,55 @@ import (
 )
 
 // addRun adds the one run of lines that the PUT has added. One at the end goes to the current end, and any other keeps its distance from the top.
-func (p *plan) addRun(base, sent *Text) error {
+func (p *plan) addRun(base, sent *Text, withLayout bool) error {
 	b, s, c := base.spans, sent.spans, p.current.spans
-	sameKey := func(x, y span) bool { return x.key == y.key }
-	// A new line may differ from an old one only in its marker, as "2. ran" and "1. ran" do.
-	from, found := findRun(b, s, func(x, y span) bool {
-		return sameKey(x, y) && (x.stamp || bytes.Equal(trim(base.textOf(&x)), trim(sent.textOf(&y))))
-	})
-	if !found {
-		from, found = findRun(b, s, sameKey)
-	}
+	from, found := findRun(b, s)
 	at, added := len(c), len(s)-len(b)
 	if !found {
 		return errNotAdded
 	} else if from < len(b) {
-		if at = from; !slices.EqualFunc(b[:from], c[:from], sameKey) {
+		if at = from; len(c) < from || !slices.EqualFunc(b[:from], c[:from], same) {
 			return ErrMoved
 		}
 	}
 	for i := range added {
-		p.inserted[at] = append(p.inserted[at], piece{sent.leadOf(&s[from+i]), sent.textOf(&s[from+i]), &s[from+i]})
+		p.insert(at, sent, &s[from+i])
 	}
-	if from < len(b) {
-		p.respace(at, base, &b[from], sent, &s[from+added])
+	for i, in := 0, 0; withLayout && i < len(b); i, in = i+1, in+1 {
+		is := &s[i]
+		if i >= from {
+			is = &s[i+added]
+		}
+		if in = p.current.nextLike(&b[i], in); in == len(c) {
+			return ErrMoved
+		}
+		p.relayout(in, base, &b[i], sent, is)
 	}
 	return nil
 }
 
+func same(x, y span) bool { return x.exact == y.exact }
+
+// nextLike returns the index of the first span from some index on that is the same as one of another text, or that of the end.
+func (t *Text) nextLike(s *span, from int) int {
+	for from < len(t.spans) && t.spans[from].exact != s.exact {
+		from++
+	}
+	return from
+}
+
+// hasLinesOf reports whether a log has all the lines of another, in their order.
+func (t *Text) hasLinesOf(other *Text) bool {
+	for i, at := 0, 0; i < len(other.spans); i, at = i+1, at+1 {
+		if at = t.nextLike(&other.spans[i], at); at == len(t.spans) {
+			return false
+		}
+	}
+	return true
+}
+
 // findRun returns where some lines have been added to others. That is the end if it fits, and else the earliest place, which splits no entry of several lines.
-func findRun(base, sent []span, same func(x, y span) bool) (from int, found bool) {
+func findRun(base, sent []span) (from int, found bool) {
 	added, from := len(sent)-len(base), len(base)
 	if added < 0 || slices.EqualFunc(base, sent[:from], same) {
 		return from, added >= 0

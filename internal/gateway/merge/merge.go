@@ -1,8 +1,8 @@
 // Package merge makes the change that a whole PUT means on a shard that has moved on since its session read it.
 //
 // It works only on shards that an operator has declared, and on three texts: the base that the session holds,
-// the text that it sends, and the current one. It is pure. A merge loses and repeats no entry, leaves
-// every other byte of the current text as it is, and is refused if that cannot be shown.
+// the text that it sends, and the current one. It is pure. The result is the current text with exactly the PUT's changes,
+// each at its place. Package audit checks that by other means, and a merge that is in doubt is refused.
 package merge
 
 import (
@@ -31,9 +31,9 @@ type Declaration struct {
 	Kind Kind
 	// Slack is the fraction of an integer by which it may move while a read of it stays current.
 	Slack float64
-	// ID, unless it is nil, matches the ids that entries mention. An entry's first is its own.
+	// ID, unless it is nil, matches the ids that entries mention. One of them is an entry's own.
 	ID *regexp.Regexp
-	// Stamp, unless it is empty, is in the lines or members that are never compared. Their last writer wins.
+	// Stamp, unless it is empty, is in the label of a value that is not compared. Its last writer wins.
 	Stamp string
 	// Drops is how many of others' entries a merge may remove.
 	Drops int
@@ -41,7 +41,7 @@ type Declaration struct {
 	Deal *Deal
 
 	digest    uint64 // of all that an entry's key and ids depend on
-	mentioned [4096]atomic.Pointer[mentions]
+	mentioned [4096]atomic.Pointer[mentioned]
 }
 
 // A Refusal says why a PUT is not merged, as a clause that tells a model what to do.
@@ -58,6 +58,7 @@ const ErrMoved Refusal = "another has changed what it changes or rests on; fetch
 const (
 	errFormat      Refusal = "it is not in the format of the text that you read; send the whole document, with only your change"
 	errRearranged  Refusal = "it rearranges too much; keep the entries and headings in their order"
+	errPlace       Refusal = "another has changed the text around your change, so its place is in doubt; fetch the document again"
 	errNotIntegers Refusal = "it changes more than integers; keep every other member as it is"
 	errOverdrawn   Refusal = "a number that it changes has moved; fetch the document again"
 	errNotAdded    Refusal = "it changes or leaves out lines of a log; only add lines, in one place"
@@ -73,7 +74,7 @@ func Merge(base, sent, current *Text, own []Entry) (*Text, error) {
 
 // Relay returns a text with the entries of another, and as much of a base's layout as it can have.
 func Relay(base, sent *Text) (*Text, error) {
-	return Merge(base, sent, base, Between(base, sent).Removed)
+	return (&Claim{Base: base, Sent: sent, relays: true}).merge(base)
 }
 
 // moved reports whether the current text differs from a read one in its frame, or in anything that concerns some entries.
@@ -89,31 +90,25 @@ func moved(read, current *Text, held []Entry) bool {
 		return !Between(read, current).Empty() || !read.allNear(current)
 	}
 	//sim:plant frame-is-not-compared insert if read.frame != current.frame { return false }
-	if read.frame != current.frame && read.Kind != Log {
+	if read.frame != current.frame {
 		return true
-	}
-	for _, e := range held {
-		if read.Kind != Log && read.times(e.Key) != current.times(e.Key) { // a log keeps identical lines
-			return true
-		}
 	}
 	ids := idsOf(held)
 	//sim:plant ids-are-not-compared insert ids = nil
-	if len(ids) == 0 && read.Kind != Log {
-		return false
+	if len(ids) > 0 && (mentions(read, current, ids) || mentions(current, read, ids)) {
+		return true
 	}
+	if read.Kind == Log {
+		return !current.hasLinesOf(read)
+	}
+	return len(held) > 0 && diffOf(read, current).concerns(held)
+}
+
+// mentions reports whether one of some ids may be in an entry that a text has and another lacks.
+func mentions(t, other *Text, ids map[uint64]bool) bool {
 	looked := 0
-	concerns := func(t *Text, s *span) bool {
-		looked++
-		return s.frame || len(ids) > 0 && looked > maxChanged || len(ids) > 0 && slices.ContainsFunc(t.entryOf(s).IDs, func(id uint64) bool { return ids[id] })
-	}
-	for s := range read.beyond(current) {
-		if read.Kind == Log || concerns(read, s) {
-			return true
-		}
-	}
-	for s := range current.beyond(read) {
-		if concerns(current, s) {
+	for s := range t.beyond(other) {
+		if looked++; looked > maxChanged || slices.ContainsFunc(t.idsOf(s), func(id uint64) bool { return ids[id] }) {
 			return true
 		}
 	}

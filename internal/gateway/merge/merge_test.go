@@ -40,16 +40,28 @@ func merged(d *Declaration, base, sent, current string, own ...Entry) string {
 	return string(result.content)
 }
 
+// cases have what merged must return, or how its refusal begins.
+type cases map[string]struct {
+	*Declaration
+	base, sent, current, want string
+}
+
+func (all cases) check(t *testing.T) {
+	t.Helper()
+	for name, c := range all {
+		if got := merged(c.Declaration, c.base, c.sent, c.current); got != c.want && (!strings.HasPrefix(c.want, "refused") || !strings.HasPrefix(got, c.want)) {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
 func TestMerges(t *testing.T) {
-	for name, c := range map[string]struct {
-		*Declaration
-		base, sent, current, want string
-	}{
+	cases{
 		"appends":                  {log, "a\n", "a\nbob\n", "a\nann\n", "a\nann\nbob\n"},
 		"identical lines":          {log, "a\n", "a\ndone\n", "a\ndone\n", "a\ndone\ndone\n"},
 		"no last line break":       {log, "a", "a\nbob", "a\nann", "a\nann\nbob"},
 		"an empty log":             {log, "", "bob\n", "ann\n", "ann\nbob\n"},
-		"as Windows saves it":      {log, "\ufeff- a\r\n", "* a \n\n* bob\n", "\ufeff- a\r\n- ann\r\n", "\ufeff- a\r\n- ann\r\n\r\n* bob\r\n"},
+		"as Windows saves it":      {log, "\ufeff- a\r\n", "- a\n\n* bob\n", "\ufeff- a\r\n- ann\r\n", "\ufeff- a\r\n- ann\r\n\r\n* bob\r\n"},
 		"entries at the top":       {log, "# L\n## Mon\nold\n", "# L\n## Mon\nbob\n## Mon\nold\n", "# L\n## Tue\nann\n## Mon\nold\n", "# L\n## Mon\nbob\n## Tue\nann\n## Mon\nold\n"},
 		"a log's stamp":            {stamped(log), "updated 0\na\n", "updated 2\na\nbob\n", "updated 1\na\nann\n", "updated 2\na\nann\nbob\n"},
 		"a line like the first":    {log, "1. ran\n", "2. ran\n1. ran\n", "1. ran\nx\n", "2. ran\n1. ran\nx\n"},
@@ -65,14 +77,14 @@ func TestMerges(t *testing.T) {
 		"one entry":                   {list, "- a\n- b\n", "- A\n- b\n", "- A\n- b\n", "refused: another"},
 		"indented lines":              {list, "- a\n\tx\n- b\n", "- a\n\ty\n- b\n", "- A\n\tx\n- b\n", "refused: another"},
 		"a notice":                    {list, "- a\n- b\n", "- a\n- B\n", "STOP\n- a\n- b\n", "refused: another"},
-		"order":                       {list, "- a\n- b\n- c\n- d\n", "* d\n* a\n* b\n* c\n", "- a\n- B\n- c\n- d\n", "- d\n- a\n- B\n- c\n"},
+		"order":                       {list, "- a\n- b\n- c\n- d\n", "- d\n- a\n- b\n- c\n", "- a\n- B\n- c\n- d\n", "- d\n- a\n- B\n- c\n"},
 		"headings":                    {list, "# O\n- a\n- b\n\n# D\n", "# O\n- a\n- b\n- c\n\n# D\n", "# O\n- a\n\n# D\n- b\n", "# O\n- a\n- c\n\n# D\n- b\n"},
 		"the gap below one":           {list, "# O\n\n- a\n- b\n", "# O\n\n- new\n- a\n- b\n", "# O\n\n- a\n- B\n", "# O\n\n- new\n- a\n- B\n"},
 		"one task, two labels":        {list, "Open:\n- a\nAnn:\nBob:\n", "Open:\nAnn:\nBob:\n- a\n", "Open:\nAnn:\n- a\nBob:\n", "refused: another"},
 		"two tasks, two labels":       {list, "Open:\n- a\n- b\nAnn:\nBob:\n", "Open:\n- a\nAnn:\nBob:\n- b\n", "Open:\n- b\nAnn:\n- a\nBob:\n", "Open:\nAnn:\n- a\nBob:\n- b\n"},
 		"a row in another table":      {list, "|x|\n|-|\n|1|\n\n|x|\n|-|\n|2|\n", "|x|\n|-|\n\n|x|\n|-|\n|2|\n|1|\n", "|x|\n|-|\n|one|\n\n|x|\n|-|\n|2|\n", "refused: another"},
 		"a renamed heading":           {list, "# O\n- a\n", "# P\n- a\n", "# O\n- a\n- b\n", "refused: it rearranges"},
-		"a padded table":              {list, "|k|v|\n|-|-|\n|a|1|\n|b|1|\n", "| k | v |\n|---|:-:|\n| a | 1 |\n| b | 2 |\n", "|k|v|\n|-|-|\n|a|2|\n|b|1|\n", "|k|v|\n|-|-|\n|a|2|\n| b | 2 |\n"},
+		"a padded table":              {list, "|k|v|\n|-|-|\n|a|1|\n|b|1|\n", "| k | v |\n|---|:-:|\n| a | 1 |\n| b | 2 |\n", "|k|v|\n|-|-|\n|a|2|\n|b|1|\n", "| k | v |\n|---|:-:|\n|a|2|\n| b | 2 |\n"},
 		"code is frame":               {list, "```\n- x\n```\n- a\n", "```\n- x\n```\n- A\n", "```\n- y\n```\n- a\n", "refused: another"},
 		"a dropped entry":             {list, "- a\n- b\n- c\n", "- a\n- C\n", "- A\n- b\n- c\n", "refused: it leaves out 1"},
 		"rest unchanged":              {ids, "- T1\n- T2\n- T3\n", "- T1\n- x T2\n- (rest unchanged)\n", "- x T1\n- T2\n- T3\n", "refused: it leaves out 1"},
@@ -101,11 +113,7 @@ func TestMerges(t *testing.T) {
 		"a fraction":      {numbers, `{"a":1000}`, `{"a":999.5}`, `{"a":995}`, "refused: it changes more"},
 		"a repeated name": {numbers, `{"a":1000}`, `{"a":999,"a":998}`, `{"a":995}`, "refused: it is not in the format"},
 		"numbers' stamp":  {stamped(numbers), `{"a":1000,"updated":1}`, `{"a":999,"updated":3}`, `{"a":998,"updated":2}`, `{"a":997,"updated":3}`},
-	} {
-		if got := merged(c.Declaration, c.base, c.sent, c.current); got != c.want && (!strings.HasPrefix(c.want, "refused") || !strings.HasPrefix(got, c.want)) {
-			t.Errorf("%s: got %q, want %q", name, got, c.want)
-		}
-	}
+	}.check(t)
 }
 
 func TestHowMuchOfAListCounts(t *testing.T) {
@@ -124,6 +132,7 @@ func TestHowMuchOfAListCounts(t *testing.T) {
 		}
 		wrote("- T1\n- T2\n", "* T1\n* T2\n")
 		stale("- T1\n- T2\n", "- T1\n- x T2\n", true)
+		own = Own{}
 		claimed := wrote("- T1\n- T2\n", "- x T1\n- T2\n")
 		stale("- x T1\n- T2\n", "- x T1\n- x T2\n", false)
 		stale("- x T1\n- T2\n", "- cancelled T1\n- T2\n", true)
@@ -238,7 +247,7 @@ func jsonLayout(indent string) layout {
 	}
 }
 
-// Agents change, add, remove and move entries of their own, from bases of any age, each in its own layout.
+// Agents change, add, remove and move entries of their own, from bases of any age, each in its own layout. One that is refused gets through once it has fetched.
 func TestNoEntryIsLostOrRepeated(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layouts := rapid.SampledFrom([][]layout{
@@ -255,17 +264,26 @@ func TestNoEntryIsLostOrRepeated(t *testing.T) {
 				held[agent] = current
 			}
 			id := agent + agents*rapid.IntRange(0, 2).Draw(t, "id")
-			entries := slices.DeleteFunc(l.read(held[agent]), func(e string) bool { return e == want[id] })
-			if delete(want, id); rapid.IntRange(0, 3).Draw(t, "keeps") > 0 {
+			had, keeps := want[id], rapid.IntRange(0, 3).Draw(t, "keeps") > 0
+			if delete(want, id); keeps {
 				want[id] = fmt.Sprintf("T%d v%d", id, step)
-				entries = slices.Insert(entries, rapid.IntRange(0, len(entries)).Draw(t, "at"), want[id])
 			}
-			if rapid.IntRange(0, 3).Draw(t, "shuffles") == 0 {
-				entries = rapid.Permutation(entries).Draw(t, "order")
-			}
-			sent := l.write(entries)
-			if current, held[agent] = merged(d, held[agent], sent, current), sent; strings.HasPrefix(current, "refused") {
-				t.Fatal(current)
+			for {
+				entries := slices.DeleteFunc(l.read(held[agent]), func(e string) bool { return e == had })
+				if keeps {
+					entries = slices.Insert(entries, rapid.IntRange(0, len(entries)).Draw(t, "at"), want[id])
+				}
+				if rapid.IntRange(0, 3).Draw(t, "shuffles") == 0 {
+					entries = rapid.Permutation(entries).Draw(t, "order")
+				}
+				sent := l.write(entries)
+				if got := merged(d, held[agent], sent, current); !strings.HasPrefix(got, "refused") {
+					current, held[agent] = got, sent
+					break
+				} else if held[agent] == current {
+					t.Fatal(got)
+				}
+				held[agent] = current
 			}
 			if got := slices.Sorted(slices.Values(l.read(current))); !slices.Equal(got, slices.Sorted(maps.Values(want))) {
 				t.Fatalf("the list is %q, and should have %v", current, want)
@@ -321,7 +339,7 @@ func BenchmarkMerge(b *testing.B) {
 func TestATextIsParsedTheSameWithOrWithoutALikeOne(t *testing.T) {
 	line := rapid.SampledFrom([]string{
 		"- an item that is long enough to fill a good part of a step\n", "* another\n", "  indented\n", "\n", " \t\r\n", "# One\n", "## Two\n", "## Other\n", "### Three\n",
-		"```\n", "~~~\n", "| a | b |\n", "|---|---|\n", "{\"a\": 1}\n", "some prose that is long enough to fill a good part of a step\n", "updated\n", "- no break", "\ufeff",
+		"```\n", "~~~\n", "| a | b |\n", "|---|---|\n", "{\"a\": 1}\n", "some prose that is long enough to fill a good part of a step\n", "updated\n", "updated: 1\n", "  updated: 2\n", "- no break", "\ufeff",
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		d := &Declaration{Kind: rapid.SampledFrom([]Kind{Log, List, Sections}).Draw(t, "kind"), Stamp: "updated"}

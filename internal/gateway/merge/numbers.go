@@ -19,7 +19,16 @@ func (t *Text) integers() map[uint64]int64 {
 
 // near reports whether an integer is within the slack of what a session takes it to be.
 func (d *Declaration) near(believed, actual int64) bool {
+	if actual > believed && mayBeTime(believed) {
+		return false
+	}
 	return math.Abs(float64(actual-believed)) <= d.Slack*math.Abs(float64(believed))
+}
+
+// mayBeTime reports whether an integer reads as a Unix time from 2017 to 2049, in seconds, milliseconds or microseconds.
+// A time that has risen is no amount: a hundredth of it is half a year, and two writers' differences must not be added.
+func mayBeTime(n int64) bool {
+	return slices.ContainsFunc([]int64{n, n / 1e3, n / 1e6}, func(seconds int64) bool { return 15e8 <= seconds && seconds < 25e8 })
 }
 
 // allNear reports whether each integer of the current text, which has the same members, is near the one that was read.
@@ -33,17 +42,37 @@ func (p *plan) addDifferences(base, sent *Text, change Change) error {
 	if !change.Empty() {
 		return errNotIntegers
 	}
-	was, wanted := base.integers(), sent.integers()
+	was, wanted, now := base.integers(), sent.integers(), p.current.integers()
 	for i := range p.current.spans {
 		s := &p.current.spans[i]
-		if step := wanted[s.key] - was[s.key]; step != 0 {
-			if !base.near(wanted[s.key], s.value+step) {
-				return errOverdrawn
-			}
-			p.rewritten[i] = strconv.AppendInt(slices.Clip(p.current.content[s.start:s.digits]), s.value+step, 10)
+		step := wanted[s.key] - was[s.key]
+		if step == 0 {
+			continue
+		} else if len(p.rewritten)*len(was) > maxComparedIntegers {
+			return errTooMany
+		} else if !base.near(wanted[s.key], s.value+step) || sumCrosses(s.key, was, wanted, now) {
+			return errOverdrawn
 		}
+		p.rewritten[i] = strconv.AppendInt(slices.Clip(p.current.content[s.start:s.digits]), s.value+step, 10)
 	}
 	return nil
+}
+
+// maxComparedIntegers bounds the pairs that one merge gives to sumCrosses.
+const maxComparedIntegers = 1 << 20
+
+// sumCrosses reports whether the sum would take an integer past another, which may be its limit, though no writer has taken it there.
+func sumCrosses(key uint64, was, wanted, now map[uint64]int64) bool {
+	for other := range was {
+		before, mine, theirs := was[other]-was[key], wanted[other]-wanted[key], now[other]-now[key]
+		if before < 0 {
+			before, mine, theirs = -before, -mine, -theirs
+		}
+		if before > 0 && mine >= 0 && theirs >= 0 && mine+theirs-before < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // changesUnsettled reports whether a PUT changes an integer that has another value in some other text than in its base.

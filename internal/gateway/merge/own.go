@@ -6,11 +6,12 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// maxOwn bounds the entries that a session keeps of one shard.
-const maxOwn = 512
+// These bound the entries that a session keeps of one shard, and their encoding.
+const maxOwn, maxOwnBytes = 512, 32 << 10
 
 // Own is what a session has written to a declared shard, which decides how much of a read of it counts.
 type Own struct {
+	// entries must stay as they are. The session may also remove them, but for those that are marked as frame and are not.
 	entries []Entry
 	// narrow is set once it has changed an entry. Until then a list is something that it has only read, and all of it counts.
 	narrow bool
@@ -50,22 +51,49 @@ func Lost() string { return string(wire.Marshal(&Own{lost: true})) }
 
 // Wrote returns the encoding of o after an accepted write, merged or not. A nil base is a shard that did not exist.
 func (o Own) Wrote(base, sent *Text) string {
-	if distance(sent, base) > maxChanged {
+	if changes(sent, base) > maxChanged {
 		return Lost()
 	}
-	change := Between(base, sent)
-	mentioned := idsOf(change.Added)
-	isCovered := func(e Entry) bool { return !slices.ContainsFunc(e.IDs, func(id uint64) bool { return !mentioned[id] }) }
-	o.entries = slices.DeleteFunc(slices.Clone(o.entries), func(e Entry) bool { return (sent.Kind == Log || sent.times(e.Key) == 0) && isCovered(e) })
-	for _, e := range change.Added {
-		if len(e.IDs) > 0 || sent.Kind != Log {
-			o.entries = append(o.entries, e)
+	added, changesEntry := o.written(base, sent)
+	mentioned, kept := idsOf(added), []Entry(nil)
+	for _, e := range o.entries {
+		if sent.Kind != Log && sent.times(e.Key) > 0 {
+			kept = append(kept, e)
+		} else if slices.ContainsFunc(e.IDs, func(id uint64) bool { return !mentioned[id] }) {
+			e.Frame = e.Frame || sent.Kind != Log && base.times(e.Key) > 0 // it has removed that, and only its ids still count
+			kept = append(kept, e)
 		}
 	}
-	if o.narrow = o.narrow || change.touches(false); o.lost || len(o.entries) > maxOwn {
-		return Lost()
+	for _, e := range added {
+		if len(e.IDs) > 0 || sent.Kind != Log {
+			kept = append(kept, e)
+		}
 	}
-	return string(wire.Marshal(&o))
+	if o.entries, o.narrow = kept, o.narrow || changesEntry; o.lost || len(kept) > maxOwn {
+		return Lost()
+	} else if encoded := wire.Marshal(&o); len(encoded) <= maxOwnBytes {
+		return string(encoded)
+	}
+	return Lost()
+}
+
+// written returns the entries that a write has made, and whether it has changed the words of any or what that lies under.
+// Another's entry does not become the session's to remove by a new marker or number, or by a new line of the frame above it.
+func (o Own) written(base, sent *Text) (added []Entry, changesEntry bool) {
+	others := map[uint64]bool{} // by their words
+	for s := range base.beyond(sent) {
+		changesEntry = changesEntry || !s.frame && base.times(s.key) != sent.times(s.key)
+		if !slices.ContainsFunc(o.entries, func(e Entry) bool { return e.Key == s.key && !e.Frame }) {
+			others[base.wording(s)] = true
+		}
+	}
+	for s := range sent.beyond(base) {
+		e, isNew := sent.entryOf(s), base.times(s.key) != sent.times(s.key)
+		changesEntry = changesEntry || !s.frame && isNew
+		e.Frame = e.Frame || len(others) > 0 && (!isNew || base.frame != sent.frame) && others[sent.wording(s)]
+		added = append(added, e)
+	}
+	return added, changesEntry
 }
 
 // Fetched takes a text that the session has been shown. If another has changed an own entry there,

@@ -5,26 +5,30 @@ import (
 	"math/bits"
 )
 
-// A span's place is its key, and how many spans with that key come before it. So two texts have
-// the same entries if they have the same places, and each span has at most one match in another text.
-func (s *span) place() uint64 { return s.key + uint64(s.nth)*0x9e3779b97f4a7c15 }
+// A span's place is its exact digest, and how many spans with that come before it. So two texts have
+// the same entries if they have the same places.
+func (s *span) place() uint64 { return s.exact + uint64(s.nth)*0x9e3779b97f4a7c15 }
 
-// index numbers the spans that share a key, and makes the table that finds a span by its place.
+func (s *span) isRepeated() bool { return s.nth+s.repeats > 0 }
+
+// index numbers the spans that are the same, and makes the table that finds a span by its place.
 // The places are hashes already, and with a Go map a merge would take three times as long.
 func (t *Text) index() {
 	t.table = make([]int32, 1<<bits.Len(uint(2*len(t.spans))))
 	for i := range t.spans {
 		s := &t.spans[i]
 		s.nth, s.repeats = 0, 0
-		slot := t.slot(s.key)
+		slot := t.slot(s.exact)
 		if *slot != 0 {
 			first := &t.spans[*slot-1]
 			first.repeats++
 			s.nth = first.repeats
 			slot = t.slot(s.place())
 		}
-		if *slot = int32(i + 1); s.frame {
-			t.frame += s.place()
+		if *slot = int32(i + 1); s.frame && t.isObject {
+			t.frame += s.exact
+		} else if s.frame {
+			t.frame = mix(t.frame, s.exact)
 		}
 	}
 }
@@ -56,19 +60,14 @@ func (t *Text) findAt(place uint64, likely int) (found, next int) {
 func (t *Text) times(key uint64) int {
 	if t == nil {
 		return 0
-	} else if first := t.parsed().find(key); first >= 0 {
-		return 1 + int(t.spans[first].repeats)
 	}
-	return 0
-}
-
-// matches returns, for each span of the text, the index of the span with its place in another, or -1.
-func (t *Text) matches(other *Text) []int {
-	found := make([]int, len(t.spans))
-	for i, likely := 0, 0; i < len(t.spans); i++ {
-		found[i], likely = other.findAt(t.spans[i].place(), likely)
-	}
-	return found
+	t.counting.Do(func() {
+		t.keys = make(map[uint64]int, len(t.parsed().spans))
+		for i := range t.spans {
+			t.keys[t.spans[i].key]++
+		}
+	})
+	return t.keys[key]
 }
 
 // beyond yields the spans that a text has more often than another. Either may be nil.

@@ -25,7 +25,7 @@ func newPlan(current *Text) *plan {
 	return &plan{current.parsed(), map[int]bool{}, map[int][]piece{}, map[int][]byte{}, map[int][]byte{}}
 }
 
-// respace gives the span that follows a change the lead that the PUT has for it, if that has other blank lines than the base.
+// respace gives a span the lead that the PUT has for it, if that has other blank lines than the base.
 // So the gap beneath a heading stays there when the first item goes, or gets another before it.
 func (p *plan) respace(at int, base *Text, was *span, sent *Text, is *span) {
 	if lead := sent.leadOf(is); bytes.Count(lead, []byte("\n")) != bytes.Count(base.leadOf(was), []byte("\n")) {
@@ -33,37 +33,16 @@ func (p *plan) respace(at int, base *Text, was *span, sent *Text, is *span) {
 	}
 }
 
-// restamp takes the stamps that the PUT has changed, also inside entries that it has otherwise left alone.
-func (p *plan) restamp(base, sent *Text) error {
-	if base.Stamp == "" {
-		return nil
+// relayout gives a span that the PUT has kept its blank lines and padding. They have no meaning, so they yield to another's change.
+func (p *plan) relayout(at int, base *Text, was *span, sent *Text, is *span) {
+	p.respace(at, base, was, sent, is)
+	if old := base.textOf(was); base.format == lines && !sameLines(old, sent.textOf(is)) && sameLines(old, p.current.textOf(&p.current.spans[at])) {
+		p.rewritten[at] = sent.textOf(is)
 	}
-	inBase, inCurrent := sent.matches(base), sent.matches(p.current)
-	for i := range sent.spans {
-		switch s := &sent.spans[i]; {
-		case inBase[i] < 0 || bytes.Equal(sent.stampsOf(s), base.stampsOf(&base.spans[inBase[i]])):
-		case inCurrent[i] >= 0 && !p.cut[inCurrent[i]]:
-			p.rewritten[inCurrent[i]] = sent.textOf(s)
-		case !s.stamp:
-			return ErrMoved
-		}
-	}
-	return nil
 }
 
-// stampsOf returns the lines of a span that are never compared.
-func (t *Text) stampsOf(s *span) (stamps []byte) {
-	if s.stamp {
-		return trim(t.textOf(s))
-	} else if t.format != lines || !t.stamped(t.textOf(s)) {
-		return nil
-	}
-	for line := range bytes.Lines(t.textOf(s)) {
-		if t.stamped(line) {
-			stamps = append(stamps, trim(line)...)
-		}
-	}
-	return stamps
+func (p *plan) insert(at int, from *Text, s *span) {
+	p.inserted[at] = append(p.inserted[at], piece{from.leadOf(s), from.textOf(s), s})
 }
 
 func (p *plan) render() *Text {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"github.com/zeebo/xxh3"
+	"readgate/internal/gateway/merge/audit"
 )
 
 // A Text is one content of a declared shard. It is parsed when that is first needed, and may be shared between goroutines.
@@ -19,9 +19,16 @@ type Text struct {
 	spans    []span // which follow each other from top without a gap
 	top      int
 	table    []int32   // see index
-	frame    uint64    // the sum of the frame's places
+	frame    uint64    // stands for the whole frame, in its order
 	headings []heading // of lines
-	like     *Text     // see Following
+	isObject bool      // of JSON, whose members have no order
+	stamps   []stamp
+	like     *Text // see Following
+
+	counting sync.Once
+	keys     map[uint64]int // see times
+	auditing sync.Once
+	audited  *audit.Text
 }
 
 type format uint8
@@ -36,10 +43,17 @@ const (
 type span struct {
 	// It begins at lead with what only separates it from the one before: blank lines, or JSON's comma and white space.
 	lead, start, end int
-	// key stands for its text, less the layout, and for the headings or the member that it lies under.
-	key          uint64
-	nth, repeats int32 // see place; the first with a key counts the others
-	frame, stamp bool
+	// exact stands for all of it that can have a meaning, and for what it lies under. Only spans that share it are the same.
+	exact uint64
+	// key leaves out its marker and white space too, so it finds an entry and never shows that one is unchanged.
+	// Sessions store keys, and nodes send them to the dealer, so they must stay as in version 9.
+	key uint64
+	// head is its key, or that of a section's heading, and under stands for the heading, label or member that it lies under.
+	head, under  uint64
+	nth, repeats int32 // see place; the first of some that are the same counts the others
+	frame        bool
+	stamp        bool // it has a stamp's value in it
+	code         bool // it is frame, in a fenced block
 
 	// The rest is for JSON.
 	opens, closes bool   // it ends with an opening bracket, or is a closing one
@@ -72,6 +86,8 @@ func (t *Text) parsed() *Text {
 		case t.Kind != Numbers:
 			t.format = lines
 			t.parseLines()
+			t.findLineStamps()
+			t.digestLines()
 		}
 		t.index()
 		t.like = nil
@@ -106,40 +122,8 @@ type Entry struct {
 }
 
 func (t *Text) entryOf(s *span) Entry {
-	e := Entry{Key: s.key, Frame: s.frame}
-	if t.ID != nil && !s.stamp {
-		e.IDs = t.idsIn(t.textOf(s))
-	}
-	if s.member != 0 {
-		e.IDs = append([]uint64{s.member}, e.IDs...)
-	}
-	return e
+	return Entry{Key: s.key, IDs: t.idsOf(s), Frame: s.frame}
 }
-
-// mentions are the ids in the text with some hash.
-type mentions struct {
-	hash uint64
-	ids  []uint64
-}
-
-// idsIn returns the ids that a text mentions. It remembers them, since each merge looks at all the entries that others have lately changed.
-func (d *Declaration) idsIn(text []byte) []uint64 {
-	hash := xxh3.Hash(text)
-	slot := &d.mentioned[hash%uint64(len(d.mentioned))]
-	found := slot.Load()
-	if found == nil || found.hash != hash {
-		found = &mentions{hash: hash}
-		for _, id := range d.ID.FindAll(text, -1) {
-			found.ids = append(found.ids, xxh3.Hash(id))
-		}
-		if found.ids = slices.Clip(found.ids); len(found.ids) <= maxRemembered {
-			slot.Store(found)
-		}
-	}
-	return found.ids
-}
-
-const maxRemembered = 16
 
 // A Change is the entries by which two texts differ. Their order is no part of it, and nor are the values under Numbers.
 type Change struct{ Removed, Added []Entry }
@@ -163,55 +147,20 @@ func (c Change) touches(frame bool) bool {
 	return slices.ContainsFunc(slices.Concat(c.Removed, c.Added), func(e Entry) bool { return e.Frame == frame })
 }
 
-func (c Change) same(other Change) bool {
-	keys := func(entries []Entry) (all []uint64) {
-		for _, e := range entries {
-			all = append(all, e.Key)
-		}
-		slices.Sort(all)
-		return all
-	}
-	return slices.Equal(keys(c.Removed), keys(other.Removed)) && slices.Equal(keys(c.Added), keys(other.Added))
-}
-
-// dropped counts what the change removes that is not its session's own, and that it puts nothing in the place of.
-// An entry with an id is replaced by one that mentions it, and any other by any entry that has none.
-func (c Change) dropped(own []Entry) (n int) {
-	excused, spare := map[uint64]bool{}, map[bool]int{} // keys and ids; by whether they are frame
-	for _, e := range own {
-		if excused[e.Key] = true; len(e.IDs) > 0 {
-			excused[e.IDs[0]] = true
-		}
-	}
-	for _, e := range c.Added {
-		if len(e.IDs) == 0 {
-			spare[e.Frame]++
-		}
-		for _, id := range e.IDs {
-			excused[id] = true
-		}
-	}
-	for _, e := range c.Removed {
-		switch {
-		case excused[e.Key], len(e.IDs) > 0 && excused[e.IDs[0]]:
-		case len(e.IDs) == 0 && spare[e.Frame] > 0:
-			spare[e.Frame]--
-		default:
-			n++
-		}
-	}
-	return n
-}
-
-// distance counts the entries in which two texts differ.
-func distance(a, b *Text) int {
-	n := 0
+// changes counts the entries that only one of two texts has.
+func changes(a, b *Text) (n int) {
 	for range a.beyond(b) {
 		n++
 	}
 	for range b.beyond(a) {
 		n++
 	}
+	return n
+}
+
+// distance counts those too that have moved, and the integers that differ.
+func distance(a, b *Text) int {
+	n := changes(a, b)
 	if a.Kind == Numbers {
 		theirs := b.integers()
 		for key, value := range a.integers() {
@@ -219,6 +168,22 @@ func distance(a, b *Text) int {
 				n++
 			}
 		}
+	} else if n <= maxChanged {
+		n += diffOf(a, b).moves
 	}
 	return n
 }
+
+// forAudit returns the text as package audit reads it, which is told only where its stamps are.
+func (t *Text) forAudit() *audit.Text {
+	t.auditing.Do(func() {
+		var stamps []audit.Stamp
+		for _, s := range t.parsed().stamps {
+			stamps = append(stamps, audit.Stamp{Label: s.label, From: s.from, To: s.to})
+		}
+		t.audited = audit.Read(auditedAs[t.Kind], t.content, stamps)
+	})
+	return t.audited
+}
+
+var auditedAs = map[Kind]audit.Kind{Log: audit.Log, List: audit.List, Sections: audit.Sections, Numbers: audit.Numbers}

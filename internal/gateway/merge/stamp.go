@@ -1,0 +1,159 @@
+package merge
+
+// A stamp is one labelled value that says when a text was last written, or by whom. That value alone is not compared.
+// Its label, the rest of its line or object, and whatever else has the declared text, are compared like all other text.
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/goccy/go-json/jsontext"
+)
+
+type stamp struct {
+	label    string
+	from, to int // its value
+	depth    int // its indentation, or how many objects it is in
+}
+
+const (
+	maxStamps = 4
+	// labelEnd may follow the declared text in a label, as in updated_at.
+	labelEnd = `(?:[ _-]?(?:at|on|by|time|timestamp|date|ts)\b)?`
+	// whenOrWho is a word of a time, or a writer's name. A line's stamp ends before any other.
+	whenOrWho = `(?:(?:by\b:?[ \t]*|@)[^\s|;,]+|\([^\s|;,]+\)|[^\s|;,]*\d[^\s|;,]*|(?:at|on|[ap]m|utc|z|(?-i:[A-Z]{1,3}T)` +
+		`|(?:mon|tue?s?|wed(?:nes)?|thu?r?s?|fri|sat(?:ur)?|sun)(?:day)?|jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?` +
+		`|(?:sept?|oct|nov|dec)(?:[eo]m?ber)?)\b)`
+	moreWords = `(?:,?[ \t]+` + whenOrWho + `)*`
+)
+
+var (
+	// These match what comes before the declared text in a line or a member's name, and what comes after it.
+	beforeLabel = regexp.MustCompile(`(?i)(?:^|[^\pL\pN\s_-]|\s-\s)[\s_]*(?:(?:last|date)[ _-]?)?$`)
+	afterName   = regexp.MustCompile(`(?i)^` + labelEnd + `$`)
+	afterLabel  = regexp.MustCompile(`(?i)^(?:` + labelEnd + `[*_"']*[ \t]*[:=][*_]*[ \t]*([^\s|;,]+` + moreWords + `)|[*_]*[ \t]+(` + whenOrWho + moreWords + `))`)
+)
+
+// label returns the declared text without the quotes or the colon that an operator may have given it.
+func (d *Declaration) label() string { return strings.Trim(d.Stamp, "\"':= \t") }
+
+// findLineStamps follows parseLines, and marks the spans that have stamps.
+func (t *Text) findLineStamps() {
+	label := []byte(t.label())
+	if len(label) == 0 {
+		return
+	}
+	for i := range t.spans {
+		s := &t.spans[i]
+		if s.stamp { // in a like text
+			s.stamp, s.exact = false, 0
+		}
+		if t.Kind == List && !s.frame || s.code || !bytes.Contains(t.textOf(s), label) {
+			continue
+		}
+		at := s.start
+		for line := range bytes.Lines(t.textOf(s)) {
+			t.addLineStamp(at, line, label)
+			at += len(line)
+		}
+	}
+	t.keepSingleStamps()
+	for i := 0; i < len(t.spans) && t.stamps != nil; i++ {
+		if s := &t.spans[i]; t.hasStampIn(s.start, s.end) {
+			s.stamp, s.exact = true, 0
+		}
+	}
+}
+
+func (t *Text) addLineStamp(at int, line, label []byte) {
+	before, after, found := bytes.Cut(line, label)
+	if bare := trim(line); !found || markerLength(bare) > 0 || bare[0] == '|' || bare[0] == '{' || !beforeLabel.Match(before) || t.ID != nil && t.ID.Match(before) {
+		return
+	}
+	if m := afterLabel.FindSubmatchIndex(after); m != nil {
+		from, to, start := max(m[2], m[4]), max(m[3], m[5]), len(before)+len(label)
+		t.stamps = append(t.stamps, stamp{string(trim(line[:start+from])), at + start + from, at + start + to, len(line) - len(bytes.TrimLeft(line, " \t"))})
+	}
+}
+
+// findJSONStamps looks at the members of a valid object, and of the objects in it. It does not look into arrays.
+func (t *Text) findJSONStamps() {
+	label := t.label()
+	if label == "" || !t.isObject {
+		return
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(t.content[t.top:]))
+	for _, _ = decoder.ReadToken(); decoder.StackDepth() > 0; {
+		token, _ := decoder.ReadToken()
+		if token.Kind() == '}' {
+			continue
+		}
+		before, after, found := strings.Cut(token.String(), label)
+		if decoder.PeekKind() == '{' {
+			_, _ = decoder.ReadToken()
+		} else if value, _ := decoder.ReadValue(); found && value.Kind() != '[' && beforeLabel.MatchString(before) && afterName.MatchString(after) {
+			end := t.top + int(decoder.InputOffset())
+			t.stamps = append(t.stamps, stamp{before + label + after, end - len(value), end, decoder.StackDepth()})
+		}
+	}
+	t.keepSingleStamps()
+}
+
+// keepSingleStamps keeps the outermost value of each label. Where there are several, they belong to entries, and none is the text's.
+func (t *Text) keepSingleStamps() {
+	least, times := map[string]int{}, map[string]int{}
+	for _, s := range t.stamps {
+		if depth, seen := least[s.label]; !seen || s.depth < depth {
+			least[s.label], times[s.label] = s.depth, 1
+		} else if s.depth == depth {
+			times[s.label]++
+		}
+	}
+	t.stamps = slices.DeleteFunc(t.stamps, func(s stamp) bool { return s.depth > least[s.label] || times[s.label] > 1 })
+	if len(t.stamps) == 0 || len(t.stamps) > maxStamps {
+		t.stamps = nil
+	}
+}
+
+func (t *Text) hasStampIn(from, to int) bool {
+	return slices.ContainsFunc(t.stamps, func(s stamp) bool { return from <= s.from && s.to <= to })
+}
+
+// stampValue returns nil if the text has no stamp with a label.
+func (t *Text) stampValue(label string) []byte {
+	if i := slices.IndexFunc(t.stamps, func(s stamp) bool { return s.label == label }); i >= 0 {
+		return t.content[t.stamps[i].from:t.stamps[i].to]
+	}
+	return nil
+}
+
+// replaceStamps returns a range of the content with other values for the stamps in it.
+func (t *Text) replaceStamps(from, to int, value func(stamp) []byte) (text []byte) {
+	for _, s := range t.stamps {
+		if from <= s.from && s.to <= to {
+			text, from = slices.Concat(text, t.content[from:s.from], value(s)), s.to
+		}
+	}
+	return append(text, t.content[from:to]...)
+}
+
+// restamped returns a merge's result with the stamps that the PUT has set, and the current text's others.
+func (t *Text) restamped(base, sent, current *Text) *Text {
+	if t.parsed().stamps == nil {
+		return t
+	}
+	content := t.replaceStamps(0, len(t.content), func(s stamp) []byte {
+		if mine := sent.stampValue(s.label); mine != nil && !bytes.Equal(mine, base.stampValue(s.label)) {
+			return mine
+		} else if theirs := current.stampValue(s.label); theirs != nil {
+			return theirs
+		}
+		return t.content[s.from:s.to]
+	})
+	if bytes.Equal(content, t.content) {
+		return t
+	}
+	return t.Parse(content).Following(t)
+}
