@@ -8,7 +8,7 @@ import (
 	"readgate/internal/verify/history"
 )
 
-// A bag is the text of a declared shard without its order and its layout: how often it has each line, or the value of each integer.
+// A bag is the text of a declared shard without its order: how often it has each line, or the value of each integer.
 // So a merge of any kind is a sum. It adds to the current bag what its PUT has added to its base.
 type bag map[item]int64
 
@@ -39,17 +39,20 @@ func bagOf(kind history.DeclaredKind, text string) bag {
 		return b
 	}
 	for line := range strings.Lines(text) {
-		switch words := strings.Fields(line); {
-		case len(words) == 0:
-		case len(words) > 1 && len(words[0]) == 1 && strings.Contains("-*+", words[0]):
-			b[item{strings.Join(words[1:], " "), entry}]++
-		case kind == history.DeclaredLog:
-			b[item{strings.Join(words, " "), entry}]++
-		default:
-			b[item{strings.Join(words, " "), frame}]++
+		if it, counts := itemOf(kind, line); counts {
+			b[it]++
 		}
 	}
 	return b
+}
+
+// itemOf leaves out only the white space at a line's end.
+func itemOf(kind history.DeclaredKind, line string) (_ item, counts bool) {
+	line = strings.TrimRight(line, " \t\r\n")
+	if kind == history.DeclaredLog || len(line) > 2 && strings.Contains("-*+", line[:1]) && line[1] == ' ' {
+		return item{line, entry}, line != ""
+	}
+	return item{line, frame}, line != ""
 }
 
 func (b bag) addJSON(path string, value any) {

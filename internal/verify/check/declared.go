@@ -188,10 +188,9 @@ func (sh *shard) holdingOf(cm *commit) *holding {
 	return all[slices.IndexFunc(all, func(h *holding) bool { return h.by == cm })]
 }
 
-// driftOf returns what commits have added to a shard after one position and before another, or nil if that is not known.
+// writersOf returns the accepts of a shard after one position and before another, in their order, and then the commits in doubt that may be among them.
 // It leaves out the accepts of one session, which may be nil. moved is set if there surely was any other.
-func (c *checker) driftOf(sh *shard, after, before readgate.Position, except *session) (sum drift, moved bool) {
-	var writers []*commit
+func (c *checker) writersOf(sh *shard, after, before readgate.Position, except *session) (writers []*commit, moved bool) {
 	for _, v := range sh.since(after) {
 		if v.position >= before {
 			break
@@ -205,6 +204,12 @@ func (c *checker) driftOf(sh *shard, after, before readgate.Position, except *se
 			writers = append(writers, cm)
 		}
 	}
+	return writers, moved
+}
+
+// driftOf returns what those have added to the shard, or nil if that is not known.
+func (c *checker) driftOf(sh *shard, after, before readgate.Position, except *session) (sum drift, moved bool) {
+	writers, moved := c.writersOf(sh, after, before, except)
 	sum = drift{}
 	for _, cm := range writers {
 		d := sh.holdingOf(cm).drift
@@ -220,6 +225,7 @@ func (c *checker) driftOf(sh *shard, after, before readgate.Position, except *se
 func (c *checker) checkSums(sh *shard) {
 	var last *version
 	var had bag
+	var lastText string
 	for i := range sh.versions {
 		v := &sh.versions[i]
 		c.checkUnmerged(sh, i)
@@ -237,9 +243,10 @@ func (c *checker) checkSums(sh *shard) {
 					c.violation(WrongMerge, ops(last.witness, v.witness), "version %d of %q is off by %d in %q, from what its writes make of version %d",
 						v.position, c.name(sh.name), -sum[it].sure(), it.text, last.position)
 				}
+				c.checkOrder(sh, last, v, lastText, text)
 			}
 		}
-		last, had = v, has
+		last, had, lastText = v, has, text
 	}
 }
 

@@ -131,12 +131,15 @@ func (m *merger) work() {
 		m.meddle()
 		return
 	}
-	claim, added := "", "- [ ] "+m.unique("T")
+	claim, added, isUrgent := "", "- [ ] "+m.unique("T"), chance(0.4)
 	claimed := m.change(declaredList, func(text string) string {
 		claim = ""
 		if task := openTask.FindStringSubmatch(text); task != nil {
 			claim = fmt.Sprintf("- [%s] %s", m.session, task[1])
 			text = strings.Replace(text, task[0], claim+"\n", 1)
+		}
+		if next := openTask.FindString(text); next != "" && isUrgent { // which another is likely to claim meanwhile
+			return strings.Replace(text, next, added+"\n"+next, 1)
 		}
 		return text + added + "\n"
 	}, 1)
@@ -182,7 +185,16 @@ func (m *merger) meddle() {
 			return text
 		}
 	}
-	switch pick("cancel", "mention", "stop", "drop", "cut") {
+	switch pick("cancel", "mention", "stop", "drop", "cut", "move") {
+	case "move":
+		m.change(declaredList, func(text string) string {
+			all := openTask.FindAllString(text, -1)
+			if len(all) < 2 {
+				return text
+			}
+			last := all[len(all)-1]
+			return strings.Replace(strings.Replace(text, last, "", 1), all[0], last+all[0], 1)
+		}, 1)
 	case "cancel":
 		m.change(declaredList, onLastClaim(func(line, _ string) string { return strings.TrimSuffix(line, "\n") + " cancelled\n" }), 1)
 	case "mention":
