@@ -101,7 +101,7 @@ That run kept no trace, so the team was run again with five times the slips, and
 
 ## The checker
 It takes a declared shard for a bag: how often it has each line, or the value of each integer. A merge of any kind is then a sum, and a commit in doubt is a range for the items that it touches.
-Replaying the bytes would have needed a copy of the product's rules for order and layout, so a merged text's order goes unchecked.
+Replaying the bytes would have needed a copy of the product's rules for order and layout, so a merged text's order went unchecked [at first](audited-merges.md#the-checker).
 
 Its first version failed 7 of 18 seeds, by two mistakes of its own. In scope `commit` no entry stays a session's own. And a PUT from the current text is still a merge if an older read counts too.
 

@@ -124,6 +124,7 @@ func (c *Claim) merge(current *Text) (*Text, error) {
 	if !made.sameFormat(current) || !c.makesItsChange(current, made) {
 		return nil, errRearranged
 	}
+	//sim:plant entry-lands-at-the-end false
 	if !audit.Merged(base.forAudit(), sent.forAudit(), current.forAudit(), made.forAudit()) {
 		return nil, errPlace
 	}

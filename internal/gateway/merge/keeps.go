@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // minLost is how many entries a PUT must lose before that is taken for a slip, unless it has no text at all.
@@ -35,9 +36,5 @@ func (t *Text) countEntries() (n int) {
 }
 
 func sharesNothing(base, sent *Text) bool {
-	missing := 0
-	for range base.beyond(sent) {
-		missing++
-	}
-	return missing == len(base.spans)
+	return !slices.ContainsFunc(base.spans, func(s span) bool { return sent.times(s.key) > 0 })
 }

@@ -74,6 +74,7 @@ func (p *placer) fill(g gap) error {
 		freed = []int{len(p.current.spans) - 1}
 	case len(freed) == 0:
 		at, sure := p.between(g.baseFrom-1, g.baseEnd)
+		//sim:plant entry-lands-at-the-end insert at = len(p.current.spans)
 		if freed = []int{at}; !sure {
 			return errPlace
 		}

@@ -298,6 +298,7 @@ var plants = map[string]int{
 	"frame-is-not-compared":       1, // a read of a list holds once its frame has changed
 	"ids-are-not-compared":        1, // or once another entry mentions the session's task
 	"own-entries-are-forgotten":   1, // or once the session's claim has been cancelled
+	"entry-lands-at-the-end":      2, // a task that is put before another lands after it, and nothing audits that
 	"merge-drops-entries":         1, // a merge leaves out others' entries
 
 	// The arena.
