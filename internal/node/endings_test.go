@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -259,6 +260,21 @@ func TestRejectionExcusesOnlyTheReadThatItNamed(t *testing.T) {
 		for _, tale := range tales {
 			c := cases[tale.name]
 			tale.do(c.change + ", " + c.ending + ", @ put out@ old key=k => stale_read, @ get @/s, " + listing + ", " + search + ", @ put out@ new key=l => accepted")
+		}
+	})
+}
+
+func TestRejectionWhoseNamesAreNotInTheLogExcusesOnlyWhatWasStaleByThen(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Configure: func(c *node.Config) { c.MaxLoggedNameBytes = 1 }}, func(s *stage) {
+		_, lost, next := s.roles()
+		s.Kill(lost)
+		const rejected = "@ get @/s, @ get @/t, owner@ put @/s 1, @ put notes@ x => stale_read, @ get @/s, "
+		cases := map[string]string{
+			"named":   "@ put out@ x key=k => accepted",
+			"unnamed": "owner@ put @/t 1, @ get @/t, @ put out@ old key=k => stale_read, @ get @/t, @ put out@ x key=l, @ get @/t, @ put out@ x key=m => accepted",
+		}
+		for _, tale := range talesOf(s, next, cases) {
+			tale.do(rejected + cases[tale.name])
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (f *Forgiven) isHeededBy(e *Event, version cluster.Version) bool {
 // heeded returns what is left of a session's list then. That is the reads which no rejection has named, unless they could cost a third attempt.
 func (f *Forgiven) heeded(s *State) *Forgiven {
 	//sim:plant one-name-ends-all-forgiven true 1
-	if s.version < endingVersion || s.setbacks() >= maxSetbacks || s.overwritten || s.rejected.tooMany && s.wasRejected() {
+	if s.version < endingVersion || s.setbacks() >= maxSetbacks || s.overwritten {
 		return nil
 	}
 	rest := f.without(func(r forgivenRead) bool { return r.named }, f.at, s.version)
@@ -72,9 +72,10 @@ func (s *State) forgiven() *Forgiven {
 
 func (s *State) wasRejected() bool { return s.isRecent(s.rejected.at) }
 
-// wasRejectedFor reports whether the agent is taken to know that a read is stale.
-func (s *State) wasRejectedFor(r *record) bool {
-	return s.setbacks() >= maxSetbacks || s.wasRejected() && r.first <= s.rejected.at && s.rejected.hasNamedStale(s.subject(r), s.version)
+// wasRejectedFor reports whether the agent is taken to know that a read is stale. by is as in an ending.
+func (s *State) wasRejectedFor(r, by *record) bool {
+	return s.setbacks() >= maxSetbacks ||
+		s.wasRejected() && r.first <= s.rejected.at && (s.rejected.hasNamedStale(s.subject(r), s.version) || s.rejected.mustHaveNamed(s.asForgiven(r), by))
 }
 
 func (s *State) setbacks() uint8 {
@@ -173,7 +174,7 @@ func (s *State) forgive(old *record, how ending) {
 	if s.isShownBy(old, how.by) {
 		return
 	}
-	known := s.wasRejectedFor(old)
+	known := s.wasRejectedFor(old, how.by)
 	if !known || s.isOtherWork(s.subject(old)) {
 		from := min(cmp.Or(old.first, old.last), old.held()) // one that stands in for a dropped fetch has only its last position
 		reads := []forgivenRead{s.asForgiven(old)}

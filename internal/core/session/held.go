@@ -33,8 +33,8 @@ func (s *State) earliestHeld(subject readgate.Subject, records []record) (from r
 	return from
 }
 
-// holdAfresh is for the subjects that a rejection names. It may have named all if they were too many for the log.
-func (s *State) holdAfresh(at readgate.Position, named []readgate.Subject, tooMany bool) {
+// holdAfresh is for the subjects that a rejection names. Version 9 takes it to have named all if they were too many for the log.
+func (s *State) holdAfresh(at readgate.Position, named []readgate.Subject, all bool) {
 	if s.version < heldVersion {
 		return
 	}
@@ -47,7 +47,7 @@ func (s *State) holdAfresh(at readgate.Position, named []readgate.Subject, tooMa
 			r.heldFrom = at
 		}
 	}
-	if tooMany {
+	if all {
 		s.eachStored(func(r *record) { r.heldFrom = at })
 	}
 }

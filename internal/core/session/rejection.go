@@ -56,7 +56,7 @@ func (r *rejection) outlasts(accept *event.Decision, sparesItsReads bool) bool {
 // hasNamedStale reports whether the rejection has told the agent that its read of a subject, or of the whole of its shard, is stale.
 func (r *rejection) hasNamedStale(subject readgate.Subject, version cluster.Version) bool {
 	//sim:plant rejection-names-every-question true 1
-	if version < endingVersion || r.tooMany {
+	if version < endingVersion {
 		return r.hasNamed(subject)
 	}
 	has := func(s readgate.Subject) bool {
@@ -64,6 +64,11 @@ func (r *rejection) hasNamedStale(subject readgate.Subject, version cluster.Vers
 		return found
 	}
 	return r.hasNamed(subject) && (has(subject) || !subject.Listing && has(readgate.Subject{Name: subject.Name}))
+}
+
+// mustHaveNamed stands in for names that were too many for the log. A read had gone stale by then if its successor's version is no later.
+func (r *rejection) mustHaveNamed(old forgivenRead, by *record) bool {
+	return r.tooMany && by != nil && !old.told && !old.Subject.Listing && by.version <= r.at
 }
 
 func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
@@ -88,14 +93,14 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	isNamed := func(read forgivenRead) bool { return r.hasNamedStale(read.Subject, s.version) }
 	//sim:plant any-rejection-ends-forgiven true 2
 	anyNames := outcome.Verdict == readgate.StaleRead && (s.version < heldVersion || s.overwritten)
-	if f := s.forgiven(); f != nil && (anyNames || slices.ContainsFunc(f.reads, isNamed)) {
+	if f := s.forgiven(); f != nil && (anyNames || r.tooMany || slices.ContainsFunc(f.reads, isNamed)) {
 		if !f.named {
 			r.setbacks = min(r.setbacks+1, maxSetbacks+1)
 		}
 		s.lastForgiven = f.naming(func(read forgivenRead) bool { return s.version >= endingVersion && isNamed(read) })
 	}
 	s.rejected = r
-	s.holdAfresh(at, told, outcome.Attached != nil)
+	s.holdAfresh(at, told, outcome.Attached != nil && s.version < endingVersion)
 	s.voidHoldings(d, &outcome)
 }
 
