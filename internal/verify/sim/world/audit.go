@@ -9,8 +9,10 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
+	"readgate/internal/replica"
 	"readgate/internal/verify/history"
 )
 
@@ -43,6 +45,9 @@ func (w *world) audit() {
 		w.insist(func() history.Op { return client{world: w}.commit(p) })
 		w.compareReplicas(p.session)
 	}
+	for _, name := range w.compared {
+		w.compareReplicas(name)
+	}
 }
 
 // insist sends a request until it is answered. A healed cluster may still be shedding load.
@@ -54,13 +59,31 @@ func (w *world) insist(send func() history.Op) (op history.Op) {
 	return op
 }
 
+// A replicaState is what an operator is shown of a session, and what else bears on its next requests.
+type replicaState struct {
+	gateway.SessionState
+	takenBack bool
+	forgiven  *session.Forgiven
+}
+
+func (w *world) stateAt(ctx context.Context, g *gateway.Gateway, name string) (state replicaState, err error) {
+	if state.SessionState, err = g.Session(ctx, name); err != nil || w.version < 10 { // before which a take-back could split the replicas
+		return state, err
+	}
+	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: readgate.SessionID(name), AtLeast: g.Directory.Stamp().Position})
+	if err == nil && !view.Pruned {
+		state.takenBack, state.forgiven = view.TakenBack, view.Forgiven
+	}
+	return state, err
+}
+
 // compareReplicas checks that every node says the same of an idle session. A node
 // answers from its own replica if it has one.
 func (w *world) compareReplicas(session string) {
-	ask := func(h *host) (state gateway.SessionState) {
+	ask := func(h *host) (state replicaState) {
 		w.await("a session's state", func() bool {
 			var err error
-			return h.call(serverDeadline, func(ctx context.Context, n *node.Node) { state, err = n.Gateway().Session(ctx, session) }) && err == nil
+			return h.call(serverDeadline, func(ctx context.Context, n *node.Node) { state, err = w.stateAt(ctx, n.Gateway(), session) }) && err == nil
 		})
 		for i := range state.Reads {
 			state.Reads[i].Crowd = 0 // a hint for operators, which a replica loses with its cache

@@ -65,7 +65,8 @@ type world struct {
 
 	stopping   bool // the agents are to finish
 	background sync.WaitGroup
-	keyed      []plan // to send again, much later
+	keyed      []plan   // to send again, much later
+	compared   []string // sessions on which replicas are likely to differ, if they can
 	discarded  []discarded
 	leaks      []*leak
 	merges     *merges // nil unless some agents merge
@@ -124,6 +125,7 @@ func run(seed uint64, trace bool) {
 	w.startConsumers()
 	w.background.Go(w.runUnseeing)
 	w.background.Go(w.runOutrunning)
+	w.background.Go(w.runEnders)
 	w.background.Go(w.runCrossing)
 	w.background.Go(w.runLaunchers)
 	w.background.Go(w.runDiscarder)
