@@ -5,11 +5,15 @@ import (
 	"time"
 )
 
-// StrayFor bounds the doubt about a stray, which is a node that has been removed without hearing of it.
+// StrayFor bounds the doubt about a stray, which is a process that has lost its place in the map and may not have heard of that.
 // It may still take requests, but may as well be dead.
 const StrayFor = 10 * time.Minute
 
-// LeavesStray reports whether m lacks a node of an earlier map that had not heard of its removal.
+// LeavesStray reports whether m has removed a node of an earlier map, or given its number to another host.
+// One that has heard that it is to leave serves until it hears that it has left.
 func (m *Map) LeavesStray(earlier *Map) bool {
-	return slices.ContainsFunc(earlier.Nodes, func(n Node) bool { return m.Node(n.ID) == nil && (!n.Leaving || n.WrittenOff != 0) })
+	return slices.ContainsFunc(earlier.Nodes, func(n Node) bool {
+		now := m.Node(n.ID)
+		return now == nil || !n.Stopping && now.Incarnation != n.Incarnation && (now.Host != n.Host || now.Address != n.Address)
+	})
 }
