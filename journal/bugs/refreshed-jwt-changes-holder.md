@@ -11,6 +11,8 @@ Status: fixed. It was never released.
 **Fix.** Only the audience and the claims that name the client, `sub`, `azp` and `client_id`, may tell two holders apart. `token trust` refuses a trust that one client could share with another holder's.
 A JWT whose list of audiences fits two holders gets 401, whatever its other claims are. Groups and roles still choose among one holder's rights, so the agent keeps its session.
 
+The audience later [ceased to count](jwt-audience-follows-role.md).
+
 **What lost.** Remembering each subject's holder would store something for each identity, and an operator would have to release whoever changes teams.
 Looking at the other holders' sessions of the same name would cost each commit a view, and would reject two teams that both have a `task-17`.
 
