@@ -21,6 +21,7 @@ const (
 	VersionGone        Code = "version_gone" // no longer in the shard's history
 	ChangesGone        Code = "changes_gone" // no longer in the record of commits
 	Cancelled          Code = "cancelled"    // by its client, with a notice
+	Unauthorized       Code = "unauthorized" // for want of a token
 	Overloaded         Code = "overloaded"
 	InternalError      Code = "internal_error" // a bug that the node has survived
 	// Unavailable is the one refusal after which a commit may still be applied.

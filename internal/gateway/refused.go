@@ -35,13 +35,13 @@ func (w *witness) recallFirstCopy() {
 	}
 }
 
-// noteEnd updates the table of arrivals once the commit has ended. After a 429 or a 503 the entry
+// noteEnd updates the table of arrivals once the commit has ended. After a 401, a 429 or a 503 the entry
 // stays for the retry. Any other answer removes it. It reports whether to pursue the commit.
 func (w *witness) noteEnd(err error) (pursue bool) {
 	r, _ := errors.AsType[*readgate.Refusal](err)
 	switch {
 	case !w.hasCopies():
-	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError):
+	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded || r.Code == readgate.InternalError || r.Code == readgate.Unauthorized):
 		return w.g.arrivals.Refuse(w.session, w.keyHash, w.digest, w.span, r.Code == readgate.Unavailable && w.checkRoom() == nil)
 	default:
 		w.g.arrivals.Decide(w.keyHash)

@@ -167,23 +167,25 @@ func TestATokenThatHasEndedStillSaysWhoseItIs(t *testing.T) {
 	i, stranger, s := newIssuer(t), newIssuer(t), access.NewStore(new(cluster), "")
 	i.trust(t, s, planners, "sub", "*")
 	issued, secret := issue(t, s, "planners")
-	withdrawn, before := i.sign(nil), access.Present(s)
+	withdrawn, before := i.sign(nil), time.Now()
 	i.rotate()
 	wantJWT(t, s, i.sign(nil), "planners")
 	must(t, s.Revoke(t.Context(), issued.ID))
+	now := time.Now()
 	for name, c := range map[string]struct {
-		secret string
-		since  access.Past
-		known  bool
+		secret  string
+		arrived time.Time
+		known   bool
 	}{
-		"just expired":              {secret: i.sign(claims{"exp": time.Now().Add(-time.Minute).Unix()}), known: true},
-		"long expired":              {secret: i.sign(claims{"exp": time.Now().Add(-48 * time.Hour).Unix()})},
+		"just expired":              {i.sign(claims{"exp": now.Add(-time.Minute).Unix()}), now, true},
+		"long expired":              {i.sign(claims{"exp": now.Add(-48 * time.Hour).Unix()}), now, false},
 		"forged":                    {stranger.sign(claims{"iss": i.URL}), before, false},
-		"its key withdrawn earlier": {secret: withdrawn},
+		"its key withdrawn earlier": {withdrawn, now, false},
 		"its key withdrawn since":   {withdrawn, before, true},
-		"revoked":                   {secret, before, false},
+		"revoked earlier":           {secret, now, false},
+		"revoked since":             {secret, before, true},
 	} {
-		if g := access.Lapsed(t.Context(), s, c.secret, nil, c.since); (g != nil) != c.known || g != nil && g.Holder != "planners" {
+		if g, _ := access.Lapsed(t.Context(), s, c.secret, nil, c.arrived); (g != nil) != c.known || g != nil && g.Holder != "planners" {
 			t.Errorf("%s: got %+v", name, g)
 		}
 	}

@@ -7,35 +7,87 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"sync"
 	"time"
+
+	"readgate/internal/base/recent"
 )
 
-// A Past is the table as a node knew it at some moment. The zero value has no tokens.
-type Past struct{ table *snapshot }
+// former is what the node's copy of the table has lately lost.
+type former struct {
+	mu     sync.Mutex
+	tokens recent.Map[digest, formerToken]
+	// trusts is an index of the trusts as they were before their last change, of which the node learnt at trustsUntil.
+	trusts      index
+	trustsUntil time.Time
+}
 
-// Present returns the table as the node knows it now.
-func Present(s *Store) Past { return Past{s.lastCopy()} }
+// A formerToken was listed in a copy that the node could trust until some time, and not in one that it had at another.
+type formerToken struct {
+	grant                  *Grant
+	trustedUntil, missedAt time.Time
+}
 
-// Lapsed returns the grant of a token that has expired or is suspended, or of a JWT whose key has been withdrawn since a past moment.
-// For one that is unknown or revoked it returns nil. The result says whose the token is, and must be used to allow nothing. signer is nil, or stands for the secret.
-func Lapsed(ctx context.Context, s *Store, secret string, signer *Signer, since Past) *Grant {
-	table := s.lastCopy()
-	switch {
-	case signer != nil:
-		return table.listed(signer.token)
-	case !s.jwts.takes(secret):
-		return table.listed(digestOf(secret))
+// note comes before a copy is replaced by one of a later version.
+func (f *former) note(old *snapshot, next *index) {
+	now := time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for sum, grant := range old.grants {
+		if next.listed(sum) == nil {
+			f.tokens.Put(sum, formerToken{new(*grant), old.asOf.Add(MaxTableAge), now})
+		}
 	}
-	t := table.signedFor(ctx, secret)
-	if t == nil && since.table != nil {
-		t = since.table.signedFor(ctx, secret)
+	if old.trustsSum != next.trustsSum {
+		f.trusts, f.trustsUntil = index{trusts: old.trusts}, now
 	}
-	if t == nil || table.listed(digest(t.SHA256)) == nil {
-		return nil
+}
+
+// Lapsed returns the grant of a token that has expired or is suspended, or that the node has found to have ended since its request
+// arrived. Otherwise it returns nil. The result says whose the token is, and must be used to allow nothing. signer is nil, or stands for the secret.
+//
+// mayBeRevoked is set if the token's revocation may have been acknowledged by the time that the request arrived.
+func Lapsed(ctx context.Context, s *Store, secret string, signer *Signer, arrived time.Time) (_ *Grant, mayBeRevoked bool) {
+	table, sum, bearer := s.lastCopy(), digestOf(secret), ""
+	if signer != nil {
+		sum = signer.token
+	} else if s.jwts.takes(secret) {
+		t := table.signedFor(ctx, secret)
+		if t == nil {
+			t = s.former.trustsAt(arrived).signedFor(ctx, secret)
+		}
+		if t == nil {
+			return nil, false
+		}
+		sum, bearer = digest(t.SHA256), bearerIn(claimsOf(secret))
 	}
-	grant := t.Grant
-	grant.bearer = bearerIn(claimsOf(secret))
-	return &grant
+	grant := table.listed(sum)
+	if grant == nil {
+		grant, mayBeRevoked = s.former.tokenAt(sum, arrived)
+	}
+	if grant != nil {
+		grant = new(*grant)
+		grant.bearer = bearer
+	}
+	return grant, mayBeRevoked
+}
+
+func (f *former) trustsAt(at time.Time) *index {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if at.Before(f.trustsUntil) {
+		return new(f.trusts)
+	}
+	return new(index)
+}
+
+func (f *former) tokenAt(sum digest, at time.Time) (_ *Grant, mayBeRevoked bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t, found := f.tokens.Get(sum); found && at.Before(t.missedAt) {
+		return t.grant, !at.Before(t.trustedUntil)
+	}
+	return nil, false
 }
 
 func (x *index) listed(sum digest) *Grant { return cmp.Or(x.grants[sum], x.suspended[sum]) }

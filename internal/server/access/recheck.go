@@ -14,7 +14,7 @@ import (
 // show something for it first asks whether its grant still holds. A change carries a claim of that, for the leader to check.
 
 // Unauthorized is the code of a refusal for want of a token.
-const Unauthorized readgate.Code = "unauthorized"
+const Unauthorized = readgate.Unauthorized
 
 // lastChance is how long a request that has reached its deadline waits for the table. Its answer is then still in time.
 const lastChance = (timing.AnswerWithin - timing.RequestTimeout) * 3 / 4

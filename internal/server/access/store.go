@@ -73,6 +73,7 @@ type Store struct {
 	heardEnded sync.Map // the token and edition of each question that a peer has answered with its end
 
 	jwts    jwts
+	former  former
 	signers signers
 	keyring keyring
 	settled settled
@@ -249,6 +250,7 @@ func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Tim
 		if next.version == 0 {
 			next.firstMet = time.Now()
 		}
+		s.former.note(s.lastCopy(), &index)
 		next.version, next.content, next.index = doc.Version, doc.Content, index
 	}
 	s.cache.Store(&next)

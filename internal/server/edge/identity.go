@@ -10,7 +10,7 @@ import (
 // headOf returns what package identity needs of a request on the connection, which may be a pipelined one.
 func (c *conn) headOf(header *http1.Header, t *Target, kind Kind) identity.Head {
 	h := identity.Head{
-		Header: header, Peer: &c.peer, Route: identity.ForAgents,
+		Header: header, Peer: &c.peer, Route: identity.ForAgents, Arrived: c.Arrived(),
 		URL: identity.URL{Base: t.Base, Session: t.session, Token: t.token, Query: t.Query, ForProxy: t.Authority != ""},
 	}
 	if t.Signed {
@@ -83,8 +83,8 @@ func (i identifying) BeforeWait() {
 
 // sessionOf returns the one that the request is from, as far as that is known. It may have been refused for its token.
 func sessionOf(x *Exchange) string {
-	if lapsed := x.Token.Lapsed(); lapsed != nil {
-		return lapsed.Session
+	if lapsed := x.Token.Lapsed; lapsed != nil {
+		return lapsed.Caller.Session
 	}
 	return x.Caller.Session
 }

@@ -10,7 +10,6 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
-	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/identity"
 )
@@ -34,10 +33,11 @@ type keptHeads struct{ issued, other atomic.Int64 }
 func (p Post) KeepNotices(cancelled []event.CallID, serve func(context.Context, *api.Caller, *identity.Head)) {
 	var reminders []func()
 	x, s := p.x, p.x.server
-	if lapsed := x.Token.Lapsed(); lapsed != nil {
-		x.GoAlone()
-		lapsed.Gateway = s.cfg.Gateway
-		serve(x.Ctx, lapsed, new(x.head()))
+	if lapsed := x.Token.Lapsed; lapsed != nil {
+		if x.GoAlone(); s.mayCancel(lapsed) {
+			lapsed.Caller.Gateway = s.cfg.Gateway
+			serve(x.Ctx, &lapsed.Caller, new(x.head()))
+		}
 		return
 	}
 	senders := s.senders(x.head())
@@ -50,6 +50,15 @@ func (p Post) KeepNotices(cancelled []event.CallID, serve func(context.Context, 
 		putDown = s.inHand.add(arrival.NoticesFrom(arrival.Nameless(sender)), cancelled, 0)
 	}
 	x.keep(&s.keptNotices, reminders, func() { putDown(); passedOn() }, serve)
+}
+
+// mayCancel reports whether a notice with a lapsed token is to be heeded. A thief's must not be, but
+// the node cannot tell that from one which came just before the revocation. So it then counts as no witness.
+func (s *Server) mayCancel(lapsed *identity.Lapsed) bool {
+	if lapsed.MayBeRevoked {
+		s.arrivals.Forget()
+	}
+	return !lapsed.MayBeRevoked
 }
 
 // keepCopy moves a refused commit's entries to its session, unless a retry has done so first.
@@ -80,10 +89,9 @@ func (x *Exchange) keep(heads *keptHeads, reminders []func(), done func(), serve
 		return
 	}
 	head := new(x.head()).Clone()
-	head.Came = access.Present(s.tokens)
 	s.http1.Go(func() {
 		defer count.Add(-1)
-		for reminded := time.Now(); !s.tryKept(head, serve); {
+		for reminded := time.Now(); !s.tryKept(head, heads == &s.keptNotices, serve); {
 			if !wait.For(s.streams, keptPause) {
 				return
 			}
@@ -99,14 +107,14 @@ func (x *Exchange) keep(heads *keptHeads, reminders []func(), done func(), serve
 }
 
 // tryKept reports whether a kept head is done with.
-func (s *Server) tryKept(head *identity.Head, serve func(context.Context, *api.Caller, *identity.Head)) bool {
+func (s *Server) tryKept(head *identity.Head, isNotice bool, serve func(context.Context, *api.Caller, *identity.Head)) bool {
 	ctx, cancel := context.WithTimeout(s.streams, s.clock.Timeout)
 	defer cancel()
 	caller := &api.Caller{Gateway: s.cfg.Gateway}
 	identify := func() *api.Problem {
 		token, p := s.identity.Identify(ctx, head, caller, identity.Unhurried{})
-		if lapsed := token.Lapsed(); lapsed != nil {
-			caller, lapsed.Gateway, p = lapsed, s.cfg.Gateway, nil
+		if lapsed := token.Lapsed; lapsed != nil && (!isNotice || s.mayCancel(lapsed)) {
+			caller, lapsed.Caller.Gateway, p = &lapsed.Caller, s.cfg.Gateway, nil
 		}
 		return p
 	}

@@ -95,3 +95,38 @@ func TestTheQuarantineRemembersASessionWhoseTokenHadEnded(t *testing.T) {
 		n.do("PUT /s/new/v1/shards/plan", "x", next).ok()
 	})
 }
+
+func TestRetryIsDatedByACopyWhoseTokenEndedWhileItWaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		lasts, cutFor time.Duration
+		first         int
+	}{
+		"revoked while its node is cut off": {0, 10 * time.Second, http.StatusServiceUnavailable},
+		"expired inside the gateway":        {time.Second, 0, http.StatusUnauthorized},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, cut func()) {
+				sound, n := pipeNode(t, nodes.Nodes[leader], 0), pipeNode(t, nodes.Nodes[follower], 0)
+				next, _ := sound.issue(0)
+				n.leaveStale(next)
+				time.Sleep(time.Second)
+				ending, revoke := sound.issue(c.lasts)
+				n.do("GET /s/bob/v1/session", "", ending).ok()
+				cut()
+				time.Sleep(c.cutFor)
+				first := n.send("PUT "+bobsBudget, "stale", ending, "Idempotency-Key: k")
+				if c.lasts > 0 {
+					time.AfterFunc(c.lasts+time.Second/2, nodes.Net.Heal)
+				}
+				if equal(t, "the first status", answerOn(t, first).status, c.first); c.lasts == 0 {
+					revoke()
+					nodes.Net.Heal()
+				}
+				time.Sleep(5 * time.Second)
+				sound.do("GET "+bobsBudget, "", next).ok()
+				time.Sleep(100 * time.Millisecond)
+				answerOn(t, sound.send("PUT "+bobsBudget, "stale", next, "Idempotency-Key: k")).want(http.StatusConflict, api.StaleRead)
+			})
+		})
+	}
+}

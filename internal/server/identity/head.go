@@ -5,8 +5,8 @@ import (
 	"crypto/x509"
 	"net"
 	"strings"
+	"time"
 
-	"readgate/internal/server/access"
 	"readgate/internal/server/http1"
 )
 
@@ -16,8 +16,8 @@ type Head struct {
 	URL    URL
 	Peer   *Peer
 	Route  Route
-	// Came is set for a head that has been kept. The key of its JWT may have been withdrawn since.
-	Came access.Past
+	// Arrived is when its first byte came.
+	Arrived time.Time
 }
 
 // A URL has the parts of a request's URL that can name its sender, all still percent-encoded.
@@ -93,7 +93,7 @@ func (h *Head) ProxyAuthorization() []byte {
 
 // Clone returns a head that outlives its request, and that another goroutine may use.
 func (h *Head) Clone() *Head {
-	clone := &Head{new(http1.Header), h.URL, new(*h.Peer), h.Route, h.Came}
+	clone := &Head{new(http1.Header), h.URL, new(*h.Peer), h.Route, h.Arrived}
 	h.Header.CopyTo(clone.Header)
 	return clone
 }

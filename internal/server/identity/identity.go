@@ -82,7 +82,9 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	}
 	grant, p := r.LookUp(ctx, token, h.Route, w)
 	if p != nil {
-		token.lapsed = r.lapsedCaller(ctx, h, &c, &token, &naming, p)
+		if p.Code == api.Unauthorized && h.Route == ForAgents {
+			token.Lapsed = r.lapsed(ctx, h, &c, &token, &naming)
+		}
 		return token, p
 	}
 	if caller.Proxied { // which may depend on the holder
@@ -111,16 +113,17 @@ func (r *Resolver) describe(h *Head, caller *api.Caller, c *claims, grant *acces
 	return nil
 }
 
-// lapsedCaller returns what Token.Lapsed is to, for a token that has been refused.
-func (r *Resolver) lapsedCaller(ctx context.Context, h *Head, c *claims, t *Token, naming *cluster.Naming, refusal *api.Problem) *api.Caller {
-	if refusal.Code != api.Unauthorized || h.Route != ForAgents {
+// lapsed returns Token.Lapsed for one that has been refused.
+func (r *Resolver) lapsed(ctx context.Context, h *Head, c *claims, t *Token, naming *cluster.Naming) *Lapsed {
+	grant, mayBeRevoked := access.Lapsed(ctx, r.Tokens, t.Secret, t.signer, h.Arrived)
+	if grant == nil || !grant.HasSessions() {
 		return nil
 	}
-	grant, caller := access.Lapsed(ctx, r.Tokens, t.Secret, t.signer, h.Came), new(api.Caller)
-	if grant == nil || !grant.HasSessions() || r.describe(h, caller, c, grant, naming, h.signs()) != nil {
+	lapsed := &Lapsed{MayBeRevoked: mayBeRevoked}
+	if r.describe(h, &lapsed.Caller, c, grant, naming, h.signs()) != nil {
 		return nil
 	}
-	return caller
+	return lapsed
 }
 
 // nameSession gives a caller the one session that its request, its token and its connection agree on, or none.

@@ -18,14 +18,17 @@ type Token struct {
 	signer    *access.Signer
 	signature *sigv4.Signature
 
-	lapsed *api.Caller
+	// Lapsed is set if the request has been refused only because the token is no longer in force.
+	Lapsed *Lapsed
 	// besideJWT is set if the request has another service's JWT, which a later trust would make its token.
 	besideJWT bool
 }
 
-// Lapsed returns whose the request is, if it has been refused only because its token is no longer in force, or else nil.
-// Its agent may go on with another token. So the request may cast doubt on that session, though it is allowed nothing.
-func (t *Token) Lapsed() *api.Caller { return t.lapsed }
+// Lapsed says whose such a request is. Its agent may go on with another token, so it may cast doubt on that session, though it is allowed nothing.
+type Lapsed struct {
+	Caller       api.Caller
+	MayBeRevoked bool // see access.Lapsed
+}
 
 func (t *Token) known(tokens *access.Store, now time.Time) *access.Grant {
 	if t.signer != nil {
