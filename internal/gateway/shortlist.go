@@ -29,7 +29,7 @@ func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
 	var room [2][4]event.Server
 	servers, others := w.servers(room[0][:0], room[1][:0])
 	//sim:plant marks-stand-for-take-backs insert servers, others = nil, nil
-	if slices.Contains(servers, event.UnnamedServer) || slices.Contains(others, event.UnnamedServer) {
+	if slices.ContainsFunc(servers, event.Server.MayBeAny) || slices.ContainsFunc(others, event.Server.MayBeAny) {
 		return rollcall.Shortlist{}
 	}
 	//sim:plant marks-stand-for-notices false 1 2

@@ -3,7 +3,6 @@ package rollcall
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +23,8 @@ const callGap = 250 * time.Microsecond
 const (
 	// everyNode stands for all, this one included.
 	everyNode = event.UnnamedServer
-	// byCanvass stands for the others' word through the leader, and for this one if they read their sockets.
-	byCanvass event.Server = math.MaxUint32
+	// byCanvass stands for the others' word through the leader, and for this one if they read their sockets. No fetch names it.
+	byCanvass = event.SeveralServers - 1
 )
 
 // A call is one question to one node, to everyNode or byCanvass.

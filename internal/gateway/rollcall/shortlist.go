@@ -230,7 +230,7 @@ func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings
 	if q.Shortlist.add(n.Servers, self); r.MayTakeBack(n.Session) {
 		q.Shortlist.Nodes = append(q.Shortlist.Nodes, self)
 	}
-	if r.directory.Version() < 9 || slices.Contains(n.Servers, event.UnnamedServer) || q.Shortlist.isLong(r.nodes()) {
+	if r.directory.Version() < 9 || slices.ContainsFunc(n.Servers, event.Server.MayBeAny) || q.Shortlist.isLong(r.nodes()) {
 		q.Shortlist = Shortlist{}
 	} else if n.Notices {
 		q.Shortlist = r.Shortlist(n)
