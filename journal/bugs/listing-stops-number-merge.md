@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** Every read's text was taken for one that the PUT might have been made from. A session could not tell a HEAD from a range.
 
-**Fix.** From version 10 the read of a HEAD or of a listed object is `Bare`. It must still hold, but no PUT is taken to be made from it. A range and a rejection's changes still count.
+**Fix.** From version 10 the read of a HEAD or of a listed object is `Bare`. It must still hold, but no PUT is taken to be made from it. So is one on a page of the feed, once its session has had a decision. A range and a rejection's changes still count.
 
 **Test.** `TestAReadThatShowedNoTextDoesNotStopASpend` in `internal/server/httpapi`.

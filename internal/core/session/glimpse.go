@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"readgate"
 	"readgate/internal/core/event"
 )
@@ -49,6 +51,10 @@ func (s *State) glimpse(at, asOf readgate.Position, shown event.Fact, keepsOffer
 	s.beginHolding(&r, false)
 	outlasted := func(old *record) bool {
 		return s.outlasts(&r, old) && (!keepsOffer || s.echoOf(s.offerFor(at, at), old) != confirmed)
+	}
+	if keepsOffer && s.version >= 10 && s.holding(&r) != nil { // a page of the feed has no text, but it may stand for a read that had
+		hadText := func(old record) bool { return outlasted(&old) && (s.holding(&old) == nil || !s.holding(&old).Bare) }
+		s.markBare(&r, !slices.ContainsFunc(s.recordsOf(shown.Subject), hadText))
 	}
 	// Many answers may show one version. If each kept its record, the subject would run out of room,
 	// and a real fetch would be merged with them and replace nothing.

@@ -237,3 +237,18 @@ func TestAReadThatShowedNoTextDoesNotStopASpend(t *testing.T) {
 		equal(t, "a spend after "+name, bob.do("PUT", "/team/budget", `{"n": 899900}`).status == 200, c.merges)
 	}
 }
+
+func TestAPageOfTheFeedDoesNotStopASpend(t *testing.T) {
+	for _, ranged := range []bool{false, true} {
+		s := serveWith(t, cluster.Choices{cluster.Merge: "team/=numbers:1%"})
+		const anns, bobs = annsShards + "team/budget", bobsShards + "team/budget"
+		s.do("PUT", bobsShards+"plan", "spend").ok()
+		s.do("PUT", anns, `{"n": 900000}`).ok()
+		s.do("GET", bobs, "").ok()
+		if s.do("PUT", anns, `{"n": 899993}`).ok(); ranged {
+			s.do("GET", bobs, "", "Range: bytes=2-").ok()
+		}
+		s.do("GET", "/s/bob/v1/changes?prefix=team/", "").ok()
+		equal(t, fmt.Sprint("a spend passes, with a range: ", ranged), s.do("PUT", bobs, `{"n": 899900}`).status == 200, !ranged)
+	}
+}
