@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +20,11 @@ const (
 	smallVersionsAtOnce, largeVersionsAtOnce = 128, 4
 )
 
+// fetchVersionsFor is how long each of those two sorts is begun for. A follower leaves a node that is silent for two seconds, and all that work is then lost.
+const fetchVersionsFor = 400 * time.Millisecond
+
 // VersionsOf returns what each of the first few of some commits wrote, as it is stored: as a delta where there is one.
-// It stops after the commit with which they reach maxBytes. It fails with readgate.VersionGone if one is no longer kept.
+// It stops after the commit with which they reach maxBytes, or have taken their time. It fails with readgate.VersionGone if one is no longer kept.
 func (g *Gateway) VersionsOf(ctx context.Context, commits []record.Commit, maxBytes int) ([][]archive.Version, error) {
 	var versions [][]archive.Version
 	var sizes [][]int
@@ -30,8 +34,10 @@ func (g *Gateway) VersionsOf(ctx context.Context, commits []record.Commit, maxBy
 	if g.Partitions.HoldsAll() {
 		small.SetLimit(largeVersionsAtOnce) // there is no round trip, and more would only hold agents up
 	}
+	began := time.Now()
+	isLate := func(taken int) bool { return taken > 0 && time.Since(began) > fetchVersionsFor }
 	for _, c := range commits {
-		if fetched.Load() >= int64(maxBytes) {
+		if fetched.Load() >= int64(maxBytes) || isLate(len(versions)) {
 			break
 		}
 		into, size := make([]archive.Version, len(c.Writes)), make([]int, len(c.Writes))
@@ -49,8 +55,8 @@ func (g *Gateway) VersionsOf(ctx context.Context, commits []record.Commit, maxBy
 	}
 	large, running := errgroup.WithContext(ctx)
 	large.SetLimit(largeVersionsAtOnce)
-	taken := 0
-	for room := maxBytes; taken < len(versions) && room > 0; taken++ {
+	taken, began := 0, time.Now()
+	for room := maxBytes; taken < len(versions) && room > 0 && !isLate(taken); taken++ {
 		c, into := commits[taken], versions[taken]
 		for i, size := range sizes[taken] {
 			if room -= size; len(into[i].Data) < size {

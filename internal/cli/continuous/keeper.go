@@ -165,9 +165,14 @@ func (k *keeper) storeBase(ctx context.Context, body io.Reader, began time.Time)
 	return nil
 }
 
+// isYoung goes by the cluster's clock and by its own, since either may be ahead.
+func (k *keeper) isYoung(p piece, now time.Time) bool {
+	return min(now.Sub(p.Time), time.Since(p.Time)) < k.Keep
+}
+
 // oldestNeeded returns the index of the base that the oldest moment within Keep is restored from: the last sound one before it.
 func (k *keeper) oldestNeeded(ctx context.Context, bases []piece, now time.Time) (int, error) {
-	young := slices.IndexFunc(bases, func(base piece) bool { return min(now.Sub(base.Time), time.Since(base.Time)) < k.Keep }) // either clock may be ahead
+	young := slices.IndexFunc(bases, func(base piece) bool { return k.isYoung(base, now) })
 	if young < 0 {
 		young = len(bases)
 	}
@@ -203,7 +208,8 @@ func (k *keeper) drop(ctx context.Context, bases []piece, now time.Time) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(objectsAtOnce)
 	err = k.Place.each(running, segmentsDir, 0, func(segment piece) bool {
-		needed := segment.Position >= bases[oldest].Position // one that ends with it may be the place's last
+		// One that ends with that base may be the place's last. A young one may follow a base that another follower is still storing.
+		needed := segment.Position >= bases[oldest].Position || k.isYoung(segment, now)
 		if !needed && segment.lineage == k.lineage {
 			group.Go(func() error { return k.Place.Store.Delete(running, segment.name()) })
 		}
