@@ -25,10 +25,8 @@ func (t *teller) shownReads(stale []readgate.Stale, decided readgate.Position) [
 	if stale == nil {
 		return nil
 	}
-	show := t.g.shown
-	if decided < t.g.Directory.Map().Settings.Floor {
-		show = func(version readgate.Position) readgate.Shown { return readgate.Shown(version) }
-	}
+	floor := t.g.Directory.Map().FloorAt(decided)
+	show := func(version readgate.Position) readgate.Shown { return readgate.Shown(max(version, floor)) }
 	reads := make([]readgate.ShownRead, len(stale))
 	for i, s := range stale {
 		reads[i] = readgate.ShownRead{Subject: s.Subject, Version: show(s.Version), Current: show(s.Current), Carried: s.Carried, By: s.By}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 
 	"readgate/internal/core/cluster"
@@ -33,5 +34,25 @@ func TestEveryAnswerShowsTheSameVersionAfterALoss(t *testing.T) {
 			cy get money?pointer:/spent     => v2 7
 			cy edit money 7 8               => accepted v3
 			bob edit money 100 50 version=v2 => accepted v4`)
+	})
+}
+
+func TestARejectionFromBetweenTwoLossesIsReplayedAsItWasGiven(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		a, b, survivor := s.roles()
+		lose := func() {
+			s.isolate(survivor)
+			s.loseSite(a, b)
+			s.vouchAsAsked(a, true)
+			s.AwaitReady()
+			s.liftQuarantine(a)
+		}
+		s.on(survivor, "ann put budget 900 => accepted v1", "sleep 1s")
+		lose()
+		s.on(survivor, "bob get budget => v2 900", "cy get budget => v2 900", "cy put budget 300 => accepted v3", "bob put plan x key=k => stale_read budget:v2>v3", "sleep 1s")
+		lose()
+		if replay := s.begin(survivor, "bob put plan x key=k")(); !strings.Contains(replay, "budget:v2>v3") {
+			t.Errorf("the replay is %s", replay)
+		}
 	})
 }

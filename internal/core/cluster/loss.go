@@ -87,6 +87,19 @@ func (m *Map) GaveUp(position readgate.Position) bool {
 	return m != nil && slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.GivenUp && l.skips(position) })
 }
 
+// FloorAt returns the floor that was in force at a position. It knows no restore's from before a loss.
+func (m *Map) FloorAt(position readgate.Position) (floor readgate.Position) {
+	if position >= m.Settings.Floor {
+		return m.Settings.Floor
+	}
+	for _, l := range m.Losses {
+		if l.Before <= position {
+			floor = max(floor, l.Before)
+		}
+	}
+	return floor
+}
+
 // LostBefore returns the floor that the latest loss set, or 0.
 func (m *Map) LostBefore() (floor readgate.Position) {
 	for i := 0; m != nil && i < len(m.Losses); i++ {
