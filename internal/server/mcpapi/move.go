@@ -35,7 +35,7 @@ func move(in *invocation) (output, *api.Problem) {
 	in.rest = func(in *invocation) (output, *api.Problem) {
 		out, p := in.finishCommit()
 		if p != nil && p.Code == readgate.PreconditionFailed {
-			p = api.Problemf(readgate.NameInUse, `Nothing was moved, because %q exists: give another name as "to", or delete that shard first.`, to)
+			p = api.Problemf(readgate.NameInUse, `Nothing was moved, because %q exists. If you have made this call before, it may be the shard that you moved, so do not delete it unread. Otherwise give another name as "to".`, to)
 		}
 		return out, p
 	}

@@ -131,7 +131,7 @@ func (r *Request) toReadAgain(stale []api.Stale) (advice string) {
 		}
 	}
 	if folders != nil { // with no delimiter it would read all that is beneath them, which may prune the session
-		advice = "list all of " + r.urls(folders) + " again (with exactly that prefix, to the last page, and with a delimiter only if all your listings of it had one), "
+		advice = "list all of " + r.urls(folders) + " again (with exactly that prefix, from its start to the last page, and with a delimiter only if all your listings of it had one), "
 		if r.NeedsKeepAlives {
 			advice += "giving rclone --disable-http-keep-alives=false for that, "
 		}
