@@ -190,7 +190,7 @@ func (w *witness) tags(tags []arrival.Tag, bySender bool) []arrival.Tag {
 }
 
 // usualTags is how many a commit with a key asks about.
-const usualTags = 6
+const usualTags = 7
 
 // questionTags is tags for a question to the nodes, which also finds the requests that never showed who sent them.
 func questionTags(w *witness, tags []arrival.Tag) []arrival.Tag {

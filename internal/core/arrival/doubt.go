@@ -112,9 +112,9 @@ type Source struct {
 	Path   uint64
 	// Nameless is set for an MCP post whose session depends on the naming. It is made from the sender under none.
 	Nameless uint64
-	// Origins stand for the sender of a copy whose head never came whole, and so may lack its token.
-	// One is made from the session's name, and one from the client's address.
-	Origins [2]uint64
+	// Origins stand for the sender of a copy that had another token, or whose head never came whole.
+	// They are made from the session, from the name that the head gives it, and from the client's address.
+	Origins [3]uint64
 }
 
 // Senders returns those under which the notice of one of the request's calls may be found.

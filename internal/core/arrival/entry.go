@@ -11,6 +11,8 @@ type Entry struct {
 	// Sender is a hash of the token and the session's name as the request states them.
 	// A node can work it out before it knows whether the token is good, or whose it is.
 	Sender uint64
+	// Origin, unless it is 0, is one of the sender's Source.Origins. A retry with another token finds an unread request by it.
+	Origin uint64
 	// Session is set once the node has identified the sender.
 	Session readgate.ID
 	// Path is a hash of the path. It tells apart senders whose sessions are named in a way that the node has yet to learn.
@@ -50,4 +52,12 @@ func (e *Entry) keyClue(sender uint64, key string) Tag { return CopiesFrom(sende
 func (e *Entry) lengthClue(sender uint64, length int) Tag {
 	assert.That(e.IsPost, "only a post has keys in its body")
 	return tagBySender(readgate.ID{1}, sender, e.Path^uint64(length))
+}
+
+// sendersOf returns those under which a request is filed whose keys are not known.
+func sendersOf(sender, origin uint64) []uint64 {
+	if origin == 0 {
+		return []uint64{sender}
+	}
+	return []uint64{sender, origin}
 }

@@ -41,7 +41,9 @@ func (t *Table) Hide(e Entry, places Places) *Hidden {
 	h := &Hidden{places, e, make(chan struct{})}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.hidden[e.Sender] = append(t.hidden[e.Sender], h)
+	for _, sender := range sendersOf(e.Sender, e.Origin) {
+		t.hidden[sender] = append(t.hidden[sender], h)
+	}
 	t.anyHidden.Store(true)
 	return h
 }
@@ -53,11 +55,12 @@ func (t *Table) Show(h *Hidden) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	sender := h.entry.Sender
-	i := slices.Index(t.hidden[sender], h)
-	assert.That(i >= 0, "a hidden entry is shown once")
-	if t.hidden[sender] = slices.Delete(t.hidden[sender], i, i+1); len(t.hidden[sender]) == 0 {
-		delete(t.hidden, sender)
+	for _, sender := range sendersOf(h.entry.Sender, h.entry.Origin) {
+		i := slices.Index(t.hidden[sender], h)
+		assert.That(i >= 0, "a hidden entry is shown once")
+		if t.hidden[sender] = slices.Delete(t.hidden[sender], i, i+1); len(t.hidden[sender]) == 0 {
+			delete(t.hidden, sender)
+		}
 	}
 	t.anyHidden.Store(len(t.hidden) > 0)
 	close(h.shown)

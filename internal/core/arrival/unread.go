@@ -10,8 +10,8 @@ import (
 
 // A Busy entry is a connection whose request waits, so that the node reads nothing that is pipelined behind it meanwhile.
 type Busy struct {
-	Sender uint64
-	Span   Span
+	Sender, Origin uint64 // as in an Entry
+	Span           Span
 	// HasInput reports whether more has come. It must not block.
 	HasInput func() bool
 }
@@ -20,17 +20,21 @@ type Busy struct {
 func (t *Table) AddBusy(b *Busy) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.busy[b.Sender] = append(t.busy[b.Sender], b)
+	for _, sender := range sendersOf(b.Sender, b.Origin) {
+		t.busy[sender] = append(t.busy[sender], b)
+		t.Flagger.list(NoticesFrom(sender), b.Span.firstByte)
+	}
 	t.anyBusy.Store(true)
-	t.Flagger.list(NoticesFrom(b.Sender), b.Span.firstByte)
 }
 
 // RemoveBusy undoes AddBusy.
 func (t *Table) RemoveBusy(b *Busy) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.busy[b.Sender] = slices.DeleteFunc(t.busy[b.Sender], func(other *Busy) bool { return other == b }); len(t.busy[b.Sender]) == 0 {
-		delete(t.busy, b.Sender)
+	for _, sender := range sendersOf(b.Sender, b.Origin) {
+		if t.busy[sender] = slices.DeleteFunc(t.busy[sender], func(other *Busy) bool { return other == b }); len(t.busy[sender]) == 0 {
+			delete(t.busy, sender)
+		}
 	}
 	t.anyBusy.Store(len(t.busy) > 0)
 }
@@ -60,19 +64,25 @@ func (t *Table) AddLost(e Entry) {
 }
 
 func (t *Table) addLost(e *Entry) {
-	lost, found := t.lost.Get(e.Sender)
+	for _, sender := range sendersOf(e.Sender, e.Origin) {
+		t.addLostOf(sender, e)
+	}
+}
+
+func (t *Table) addLostOf(sender uint64, e *Entry) {
+	lost, found := t.lost.Get(sender)
 	if !found || e.Span.firstByte < lost.first.firstByte {
 		lost.first = e.Span
 	}
 	if !found || e.Span.firstByte > lost.last.firstByte {
 		lost.last = e.Span
 	}
-	t.lost.PutSparing(e.Sender, lost, func(lostRequests) bool {
+	t.lost.PutSparing(sender, lost, func(lostRequests) bool {
 		t.forgetting.note()
 		return false
 	})
 	t.anyLost.Store(true)
-	t.Flagger.list(NoticesFrom(e.Sender), e.Span.firstByte)
+	t.Flagger.list(NoticesFrom(sender), e.Span.firstByte)
 }
 
 // Unread returns such requests of each sender whose notices some tags ask for. Their tag is UnreadFrom. The

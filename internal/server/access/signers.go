@@ -114,8 +114,11 @@ func (s *Store) StandsForNone(signature *sigv4.Signature) bool {
 }
 
 // KnownSigner is FindSigner, if that can be told at once. Unless a token is required, it
-// goes by a copy of the table for an access key that has already been found to sign with none.
-func (s *Store) KnownSigner(signature *sigv4.Signature, required bool, now time.Time) (_ *Signer, known bool) {
+// goes by a copy of the table for an access key that has already been found to sign with none. likely is tried first, and may be nil.
+func (s *Store) KnownSigner(signature *sigv4.Signature, likely *Signer, required bool, now time.Time) (_ *Signer, known bool) {
+	if signerAmong(signature, likely) != nil {
+		return likely, true
+	}
 	s.signers.mu.RLock()
 	last, met := s.signers.byKey.Get(signature.AccessKey)
 	s.signers.mu.RUnlock()

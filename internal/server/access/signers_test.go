@@ -188,3 +188,20 @@ func TestAnEarlierFirstTokenOpensThePeersKeysAndAllowsNothing(t *testing.T) {
 		authenticate(t, alone, "old", access.ErrUnknownToken)
 	})
 }
+
+func TestAConnectionsSignerNeedsNoSearchThoughOthersShareItsAccessKey(t *testing.T) {
+	withFleet(t, nodetest.Options{}, func(t *testing.T, f *fleet) {
+		s := f.store(0, "root")
+		_, anns := issue(t, s, "ann")
+		_, bobs := issue(t, s, "bob")
+		ann, err := s.FindSigner(t.Context(), signedWith(t, anns, "auto"), "", time.Now())
+		must(t, err)
+		f.recognises(s, bobs, true)
+		if signer, known := s.KnownSigner(signedWith(t, anns, "auto"), ann, true, time.Now()); !known || signer != ann {
+			t.Error("her next signature has to be searched for")
+		}
+		if signer, _ := s.KnownSigner(signedWith(t, bobs, "auto"), ann, true, time.Now()); signer == ann {
+			t.Error("another's signature on her connection is taken for hers")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"readgate/internal/base/assert"
 	"readgate/internal/core/arrival"
 	"readgate/internal/server/api"
+	"readgate/internal/server/identity"
 )
 
 // A filing keeps the node's arrival.Table up to date with one request, in case that is the first copy
@@ -157,11 +158,16 @@ func entryOf(x *Exchange) arrival.Entry {
 	return e
 }
 
-// entryWithSender is entryOf with the sender in any case, which takes another pass over the head.
+// entryWithSender is entryOf with the sender in any case, and an origin. That takes another pass over the head.
 func entryWithSender(x *Exchange) arrival.Entry {
 	e := entryOf(x)
 	if e.Sender == 0 && x.Req.Header != nil {
 		e.Sender = x.server.sender(x.head())
+	}
+	if session := sessionOf(x); session != "" {
+		e.Origin = identity.OriginOf(session)
+	} else if x.Req.Header != nil {
+		e.Origin = x.server.identity.Origin(new(x.head()), x.server.NamingSoFar())
 	}
 	return e
 }

@@ -7,6 +7,7 @@ import (
 
 	"readgate/internal/core/arrival"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/identity"
 )
 
 // A first copy may be pipelined behind a slow request, and the node never begins it if the client hangs up
@@ -79,7 +80,7 @@ func (c *conn) markBusy(x *Exchange) {
 	}
 	taken := c.HasUnsearched()
 	c.busy = &arrival.Busy{
-		Sender: x.Caller.Source.Sender, Span: c.server.cfg.Gateway.SpanSince(x.Caller.Arrived),
+		Sender: x.Caller.Source.Sender, Origin: identity.OriginOf(x.Caller.Session), Span: c.server.cfg.Gateway.SpanSince(x.Caller.Arrived),
 		HasInput: func() bool { return taken || c.HasInput() },
 	}
 	c.server.arrivals.AddBusy(c.busy)

@@ -130,3 +130,20 @@ func TestRetryIsDatedByACopyWhoseTokenEndedWhileItWaited(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryWithTheNextTokenGainsNothingFromAPostThatNeverShowedItsKey(t *testing.T) {
+	call := keyedWrite("budget", "k", 1)
+	for _, brokeOff := range []bool{false, true} {
+		withATokenThatEnds(t, func(t *testing.T, n *pipedNode, old, next string, _, _ func()) {
+			time.Sleep(time.Second)
+			first := n.dial(head("POST /s/bob/mcp", old, fmt.Sprint("Content-Length: ", len(call))) + call[:len(call)-50])
+			defer first.Close()
+			if time.Sleep(100 * time.Millisecond); brokeOff {
+				answerOn(t, first).want(http.StatusRequestTimeout, api.TooSlow)
+			}
+			n.do("GET "+bobsBudget, "", next).ok()
+			time.Sleep(100 * time.Millisecond)
+			equal(t, "the retry's code", decode[toolResponse](n.do("POST /s/bob/mcp", call, next).ok()).code(), api.StaleRead)
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"readgate/internal/server/access"
 	"readgate/internal/server/http1"
 )
 
@@ -56,8 +57,9 @@ type Peer struct {
 	Conn
 	Tunnel *Tunnel // nil unless the client has sent a CONNECT
 
-	origin    uint64 // see Origin
-	misSigned bool   // the last signature that was searched for is by no token
+	origin    uint64         // see Origin
+	signer    *access.Signer // of its last signed request. A whole fleet may have one access key, and a token for each agent
+	misSigned bool           // the last signature that was searched for is by no token
 }
 
 // searcher returns under which name the peer waits its turn to have a signature searched for. All that have signed wrongly share one.

@@ -105,7 +105,7 @@ func (r *Resolver) describe(h *Head, caller *api.Caller, c *claims, grant *acces
 		return p
 	}
 	if !h.Header.IsGet() {
-		caller.Source.Origins = [...]uint64{originOf(name), h.Peer.Origin()}
+		caller.Source.Origins = [...]uint64{OriginOf(caller.Session), OriginOf(name), h.Peer.Origin()}
 	}
 	caller.Source.Sender, caller.NamingChanges = senderOf(name, bearer), naming.Changes
 	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)

@@ -20,7 +20,7 @@ func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
 // Origin returns one of the arrival.Source.Origins of any whole head that begins with these lines.
 func (r *Resolver) Origin(h *Head, naming cluster.Naming) uint64 {
 	if name, _ := r.claimed(h, &naming); name != "" {
-		return originOf(name)
+		return OriginOf(name)
 	}
 	return h.Peer.Origin()
 }
@@ -37,7 +37,8 @@ func (p *Peer) Origin() uint64 {
 // These keep origins apart from each other, and from senders.
 const addressSeed, nameSeed = 1, 2
 
-func originOf(name string) uint64 { return xxh3.HashStringSeed(name, nameSeed) }
+// OriginOf returns the one of arrival.Source.Origins that is made from a session, or from its name in a head.
+func OriginOf(name string) uint64 { return xxh3.HashStringSeed(name, nameSeed) }
 
 func senderOf(name, bearer string) uint64 { return xxh3.HashStringSeed(name, xxh3.HashString(bearer)) }
 

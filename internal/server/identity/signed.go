@@ -72,7 +72,7 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 	if err := signature.Cover(h.Header, h.URL.SignedPath, h.URL.Query); err != nil {
 		return Token{}, badSignature(api.Unauthorized, err)
 	}
-	signer, known := r.Tokens.KnownSigner(signature, required, now)
+	signer, known := r.Tokens.KnownSigner(signature, h.Peer.signer, required, now)
 	if !known {
 		var err error
 		w.BeforeWait()
@@ -84,6 +84,7 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 	}
 	switch {
 	case signer != nil:
+		h.Peer.signer = signer
 		if err := signature.CheckTime(now); err != nil {
 			return Token{}, badSignature(api.Unauthorized, err)
 		}
