@@ -12,7 +12,7 @@ An independent random check, by a model, had 734 failures in 9,000 trials. Twelv
 | Any mention of an id, or any new entry, replaces an old one. | [tasks](bugs/mention-excuses-a-drop.md) |
 
 ## The design
-1. **Two digests.** `exact` has all that can have a meaning, and every comparison uses it. `key` is the old one, bit for bit. Sessions store keys and the dealer is sent them, so nodes of version 9 agree with ours, and nothing waits for `finalize`. A key only says which entries to look at.
+1. **Two digests.** `exact` has all that can have a meaning, and every comparison uses it. `key` is the old one, bit for bit. Sessions store keys and the dealer is sent them, so nodes of version 9 agree with ours, and nothing waits for `finalize`. A key only says which entries to look at. One kind differs: release 9 took an item with the stamp's word for frame, and its indented lines for labels of the entries below. While both builds serve, a session's own entry there is known to the other build only by its id.
 2. **One diff** pairs the spans of two texts, for the PUT, for the others' changes, and for a read. It pairs only what it can tell apart. A span stays only if every shortest list of moves leaves it alone.
 3. **The placer** refuses where a neighbour is in doubt.
 4. **The audit** is a package of its own, with its own reading of lines and JSON. It is told only the kind, and where the stamps' values are. It never pairs two facts that differ. It asks that the counts add up, each fact with its parent; that the facts common to all four texts are in the order that each side gave them; and that each new fact keeps one of them beside it.
@@ -55,5 +55,14 @@ The scripted team of 100 ran on three nodes for 20 minutes at ten times the spee
 | 400 specs, and echoed receipts | 108.9 | 107.2 |
 
 The difference is the budget's: it was named in 385 rejections, against 182. The team's twenty accounts lie within a few spends of each other, so [each is taken for a limit](bugs/sum-passes-a-limit.md). The board's rejections did not rise.
+
+A merge from four unparsed texts takes twice the CPU. These are the medians of three alternating runs of `BenchmarkMerge` on idle cores. No busy list was measured on a cluster.
+
+| | release 9 | now |
+|---|---|---|
+| a list of 10 | 13 µs | 27 µs |
+| a list of 500 | 311 µs | 584 µs |
+| a list of 50,000 | 26 ms | 50 ms |
+| a log of 500 plain lines | 30 µs | 32 µs |
 
 Three of 66 earlier cases by plain GET and PUT are now rejected. Two rewrite every bullet. In the third, eight agents move entries at random from old copies, so an entry's two neighbours have often changed sides.

@@ -52,23 +52,23 @@ func (d *Declaration) idsIn(text []byte) []uint64 {
 
 var idLabel = regexp.MustCompile(`(?i)(?:^|[^\w-])id["'*]*\s*[:=][\s"'*]*\w*$`)
 
-// findIDs returns the ids in an entry, however that is spaced, quoted or escaped. Its own is the first that is labelled "id", or else the first.
+// findIDs returns the ids in an entry, however that is spaced, quoted or escaped. Its own is the first, unless that is some field's value and another is labelled "id".
 // Version 9 knows an id only by its very bytes, so those are returned too.
 func (d *Declaration) findIDs(text []byte) []uint64 {
-	var labelled, ids, spelled []uint64
+	var own, ids, spelled []uint64
 	for i, spelling := range spellings(text) {
 		for _, at := range d.ID.FindAllIndex(spelling, -1) {
 			match := spelling[at[0]:at[1]]
 			if ids = append(ids, d.idOf(match)); i == 0 {
 				spelled = append(spelled, xxh3.Hash(match))
 			}
-			if around := spelling[max(0, at[0]-12):at[1]]; labelled == nil && bytes.ContainsAny(around, ":=") && idLabel.Match(around) {
-				labelled = []uint64{d.idOf(match)}
+			if own == nil && (len(ids) == 1 && !bytes.ContainsAny(spelling[:at[0]], ":=") || idLabel.Match(spelling[max(0, at[0]-12):at[1]])) {
+				own = []uint64{d.idOf(match)}
 			}
 		}
 	}
 	seen := map[uint64]bool{}
-	return slices.Clone(slices.DeleteFunc(slices.Concat(labelled, ids, spelled), func(id uint64) (again bool) {
+	return slices.Clone(slices.DeleteFunc(slices.Concat(own, ids, spelled), func(id uint64) (again bool) {
 		again, seen[id] = seen[id], true
 		return again
 	}))

@@ -144,6 +144,9 @@ func (p *lineParser) add(s span, line []byte) {
 	case isItem && isTableRule(line):
 		if s.key, s.frame = p.digest(under, line), true; len(p.spans) > 0 && p.content[p.spans[len(p.spans)-1].start] == '|' {
 			header := &p.spans[len(p.spans)-1]
+			if p.stamped(p.textOf(header)) { // as in version 9
+				header.key = under + stampSeed
+			}
 			header.frame, p.above[7] = true, mix(p.above[7], header.key)
 		}
 		p.label(s)

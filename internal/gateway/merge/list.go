@@ -75,7 +75,7 @@ func (p *placer) fill(g gap) error {
 	case len(freed) == 0:
 		at, sure := p.between(g.baseFrom-1, g.baseEnd)
 		//sim:plant entry-lands-at-the-end insert at = len(p.current.spans)
-		if freed = []int{at}; !sure {
+		if freed = []int{at}; !sure || p.mayGoOn(g) && at != p.nearest(g.baseFrom-1, -1)+1 {
 			return errPlace
 		}
 	case !p.replacesOneByOne(g):
@@ -88,6 +88,13 @@ func (p *placer) fill(g gap) error {
 		p.insert(freed[min(k, len(freed)-1)], p.mine.to, &p.mine.to.spans[g.sentFrom+k])
 	}
 	return nil
+}
+
+// mayGoOn reports whether a gap begins with a line of the frame that may belong to the entry right above it, as a quote or a block of code does.
+func (p *placer) mayGoOn(g gap) bool {
+	sent := p.mine.to
+	s := &sent.spans[g.sentFrom]
+	return sent.format == lines && s.frame && s.lead == s.start && headingLevel(sent.textOf(s)) == 0
 }
 
 // replacesOneByOne reports whether each span of a gap takes the place of one in the base, so that its neighbours do not matter.

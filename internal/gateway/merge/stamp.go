@@ -23,7 +23,7 @@ const (
 	// labelEnd may follow the declared text in a label, as in updated_at.
 	labelEnd = `(?:[ _-]?(?:at|on|by|time|timestamp|date|ts)\b)?`
 	// whenOrWho is a word of a time, or a writer's name. A line's stamp ends before any other.
-	whenOrWho = `(?:(?:by\b:?[ \t]*|@)[^\s|;,]+|\([^\s|;,]+\)|[^\s|;,]*\d[^\s|;,]*|(?:at|on|[ap]m|utc|z|(?-i:[A-Z]{1,3}T)` +
+	whenOrWho = `(?:(?:by\b:?[ \t]*|@)[^\s|;,]+(?-i: \p{Lu}\p{Ll}+\b)?|\([^\s|;,]+\)|[^\s|;,]*\d[^\s|;,]*|(?:at|on|[ap]m|utc|z|(?-i:[A-Z]{1,3}T)` +
 		`|(?:mon|tue?s?|wed(?:nes)?|thu?r?s?|fri|sat(?:ur)?|sun)(?:day)?|jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?` +
 		`|(?:sept?|oct|nov|dec)(?:[eo]m?ber)?)\b)`
 	moreWords = `(?:,?[ \t]+` + whenOrWho + `)*`

@@ -15,6 +15,7 @@ const (
 	item
 	row
 	indented
+	quote
 	heading
 	fence
 )
@@ -25,6 +26,8 @@ func sortOf(line []byte) sort {
 		return blank
 	case line[0] == ' ' || line[0] == '\t':
 		return indented
+	case line[0] == '>':
+		return quote
 	case line[0] == '|':
 		return row
 	case line[0] == '#' && spaced(bytes.TrimLeft(line, "#")):
@@ -55,6 +58,8 @@ type outline struct {
 	// label is the last prose, and table the rule above the rows that have come since. code is the fence of an open block.
 	label, table uint64
 	code         []byte
+	// entry is the last prose, item or heading of a log. Quotes and blocks of code belong to that.
+	entry uint64
 }
 
 type parent struct {
@@ -102,7 +107,11 @@ func (o *outline) add(line []byte, is sort) (fact uint64) {
 	case is == item:
 		fact = xxh3.HashSeed(line, o.label)
 	default:
-		fact = xxh3.HashSeed(line, under(&o.headings, deepest))
+		seed := under(&o.headings, deepest)
+		if is != prose {
+			seed += o.entry
+		}
+		fact = xxh3.HashSeed(line, seed)
 		if o.label = fact; is == fence {
 			o.code = line[:len(line)-len(bytes.TrimLeft(line, string(line[:1])))]
 		}
@@ -127,7 +136,12 @@ func lineFacts(kind Kind, content []byte) []uint64 {
 			continue
 		}
 		goesOn := kind == List && is == indented || kind == Sections && (is != heading || o.code != nil)
-		if fact := o.add(line, is); goesOn && len(facts) > 0 {
+		inCode := o.code != nil
+		fact := o.add(line, is)
+		if kind == Log && !inCode && (is == prose || is == item || is == heading) {
+			o.entry = fact
+		}
+		if goesOn && len(facts) > 0 {
 			facts[len(facts)-1] = facts[len(facts)-1]*31 + fact
 		} else {
 			facts = append(facts, fact)
@@ -137,13 +151,13 @@ func lineFacts(kind Kind, content []byte) []uint64 {
 }
 
 // Commute reports whether two runs of lines at the end of a log mean the same in either order, whatever is above them.
-// That is so if both are only prose, or only items, or only rows with no rule or blank line.
+// That is so if both are only prose, or only items, or only rows, with no blank line.
 func Commute(first, second []byte) bool {
 	all := blank
 	for _, run := range [][]byte{first, second} {
 		for line := range bytes.Lines(run) {
 			is := sortOf(bare(line))
-			if is == blank || is > row || all != blank && is != all || is == row && bytes.Contains(line, []byte("-|")) {
+			if is == blank || is > row || all != blank && is != all {
 				return false
 			}
 			all = is
