@@ -1,0 +1,3 @@
+module readgate/bench/independent
+
+go 1.26
