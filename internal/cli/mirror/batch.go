@@ -141,7 +141,7 @@ func (b *batch) do(ctx context.Context, jobs []*job) error {
 
 // checkSaved fails if a program is in the middle of writing a file that has changed.
 func (b *batch) checkSaved(j *job) error {
-	const emptyFor, longestSave = 2 * time.Second, 5 * time.Second
+	const emptyFor = 2 * time.Second
 	f, writer := j.file, b.disk.writerOf(j.name)
 	switch {
 	case len(f.bytes) == 0 && b.watch.isSaving(j.name):
@@ -237,10 +237,10 @@ func (b *batch) settle(ctx context.Context, j *job) error {
 	}
 	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit()})
 	switch {
-	case origin.Source != worktree.Edited:
-		e.mark = e.looked
 	case shown.sum == absent && len(j.file.bytes) == 0: // the copy of a deletion is empty
 		shown = j.file.text
+	case origin.Source != worktree.Edited:
+		e.mark = e.looked
 	case j.file.sum == absent:
 		e.vouched = vouchedAbsent
 	default:

@@ -36,7 +36,7 @@ const (
 	revived            // a shard that has been deleted
 	repeated           // a change that the shard has had
 	untraced           // a change of git's that the shard may have had
-	overruled          // an agent's lines, by a change of git's
+	overruled          // lines that were written in the cluster, by a change of git's
 )
 
 var causes = [...]string{
@@ -51,7 +51,7 @@ var causes = [...]string{
 	revived:      "it is new here, but the cluster has deleted a shard of that name",
 	repeated:     "the shard has had some of its change before, which would be made again",
 	untraced:     "its change has been in git, and the cluster's history cannot show that the shard has not had it already",
-	overruled:    "git has brought a change that removes lines which an agent wrote",
+	overruled:    "git has brought a change that removes lines of the cluster's, which a merge may have lost",
 }
 
 // lasts reports whether a conflict outlasts a change of its file. Most do: an edit on top of older content still undoes what came since.

@@ -19,6 +19,7 @@ import (
 
 	"readgate"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/cli/worktree"
 	"readgate/internal/storage/durable"
 )
 
@@ -44,13 +45,18 @@ func stampOf(info fs.FileInfo) stamp {
 	return stamp(xxh3.Hash(fields[:]) | 1)
 }
 
-// trustedStamp is zero if the file could change again within one tick of its file system's clock.
-func trustedStamp(info fs.FileInfo) stamp {
-	changed, tick := changedAt(info.Sys().(*syscall.Stat_t)), 20*time.Millisecond
+// isPast reports whether a file system's clock has moved on from one of its times, by some moment.
+func isPast(changed, now time.Time) bool {
+	tick := 2 * worktree.Tick
 	if changed.Nanosecond() == 0 {
 		tick = 2 * time.Second
 	}
-	if time.Since(changed) < tick {
+	return now.Sub(changed) >= tick
+}
+
+// trustedStamp is zero if the file could change again within one tick of its file system's clock.
+func trustedStamp(info fs.FileInfo) stamp {
+	if !isPast(changedAt(info.Sys().(*syscall.Stat_t)), time.Now()) {
 		return 0
 	}
 	return stampOf(info)
@@ -237,8 +243,20 @@ const (
 	writerOpen
 )
 
+// A file that is open is taken to be in the middle of a save for this long.
+const longestSave = 5 * time.Second
+
 func (d *disk) writerOf(name string) writing {
-	f, err := d.open(name)
+	folder, err := d.folder(path.Dir(name), false)
+	if err != nil {
+		return writerUnknown
+	}
+	defer folder.Close()
+	return writerIn(folder, path.Base(name))
+}
+
+func writerIn(folder *os.File, name string) writing {
+	f, err := openAt(folder, name, unix.O_RDONLY|unix.O_NONBLOCK)
 	if err != nil {
 		return writerUnknown
 	}

@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -80,7 +78,7 @@ func (c *checkout) holdsBack(ctx context.Context, j *job) (reason, err error) {
 		return nil, err
 	}
 	status, err := c.first.Status(ctx, c.inGit(j.name))
-	isNew := j.file.born == 0 || j.file.born >= now.Locked.UnixNano()
+	isNew := j.file.born == 0 || j.file.born >= now.Locked.UnixNano() && j.file.born != j.entry.born
 	switch {
 	case status == worktree.Unmerged:
 		reason = errors.New("git has a conflict in it: resolve that, and git add the file")
@@ -183,40 +181,6 @@ func (g *checkouts) marks() map[string]worktree.Mark {
 	return marks
 }
 
-// ignored returns those of some files that their checkouts ignore, or whose checkouts the outer ones ignore.
-func (g *checkouts) ignored(ctx context.Context, names []string) (map[string]bool, error) {
-	asked := map[*checkout]map[string][]string{} // has the files that each answer is about
-	for _, name := range names {
-		c, err := g.of(ctx, path.Dir(name))
-		if err != nil {
-			return nil, err
-		}
-		if c == nil || !g.disk.isPlain(name) { // git refuses to be asked
-			continue
-		}
-		for about := name; c != nil; about, c = strings.TrimSuffix(c.key, "/"), c.outer {
-			if asked[c] == nil {
-				asked[c] = map[string][]string{}
-			}
-			about = strings.TrimPrefix(about, c.key)
-			asked[c][about] = append(asked[c][about], name)
-		}
-	}
-	ignored := map[string]bool{}
-	for c, files := range asked {
-		found, err := c.first.Ignored(ctx, c.above, slices.Collect(maps.Keys(files)))
-		if err != nil {
-			return nil, err
-		}
-		for _, about := range found {
-			for _, name := range files[about] {
-				ignored[name] = true
-			}
-		}
-	}
-	return ignored, nil
-}
-
 // lastStir returns when git last ran, and whether some file has not been looked at since.
 func (m *Mirror) lastStir() (_ time.Time, unseen bool) {
 	var last, marked int64
@@ -247,81 +211,4 @@ func encode(mark worktree.Mark) string {
 func decode(encoded string) (mark worktree.Mark) {
 	_ = json.Unmarshal([]byte(encoded), &mark) // the zero mark casts the most doubt
 	return mark
-}
-
-// inquiries ask git about the files of some jobs together.
-type inquiries struct {
-	jobs []*job
-	open map[inquiryKey]*worktree.Inquiry
-}
-
-type inquiryKey struct {
-	view *worktree.View
-	mark worktree.Mark
-}
-
-// since returns the inquiry for a job's file, and fills in what is known of that.
-func (i *inquiries) since(ctx context.Context, j *job, mark worktree.Mark, f *worktree.File) (*worktree.Inquiry, error) {
-	const mostOpen = 8 // each may have a process
-	now, err := j.checkout.look(ctx)
-	if err != nil {
-		return nil, err
-	}
-	f.Name, f.Now, f.Born = j.checkout.inGit(j.name), j.file.inGit(), j.file.born
-	f.Kept = j.file.born != 0 && j.file.born == j.entry.born
-	key := inquiryKey{now, mark}
-	if i.open[key] == nil {
-		if i.open == nil || len(i.open) == mostOpen {
-			i.close()
-		}
-		var names []string
-		for _, other := range i.jobs {
-			if other.checkout == j.checkout {
-				names = append(names, j.checkout.inGit(other.name))
-			}
-		}
-		i.open[key] = now.Since(mark, names)
-	}
-	return i.open[key], nil
-}
-
-// origin says where the change of a job's file has come from.
-func (i *inquiries) origin(ctx context.Context, j *job, mark worktree.Mark, f worktree.File) (worktree.Origin, error) {
-	if j.checkout == nil {
-		return worktree.Origin{Text: j.file.inGit()}, nil
-	}
-	q, err := i.since(ctx, j, mark, &f)
-	if err != nil {
-		return worktree.Origin{}, err
-	}
-	return q.Origin(ctx, f)
-}
-
-// committed reports whether some of the change of a job's file may be in other clones.
-func (i *inquiries) committed(ctx context.Context, j *job, mark worktree.Mark, base text) (bool, error) {
-	if j.checkout == nil {
-		return false, nil
-	}
-	f := worktree.File{Base: base.inGit()}
-	q, err := i.since(ctx, j, mark, &f)
-	if err != nil {
-		return false, err
-	}
-	return q.Committed(ctx, f)
-}
-
-func (i *inquiries) close() {
-	for _, q := range i.open {
-		q.Close()
-	}
-	i.open = map[inquiryKey]*worktree.Inquiry{}
-}
-
-func (t text) inGit() worktree.Text { return worktree.Text{Exists: t.sum != absent, Bytes: t.bytes} }
-
-func fromGit(t worktree.Text) text {
-	if !t.Exists {
-		return text{}
-	}
-	return textOf(t.Bytes)
 }

@@ -74,8 +74,9 @@ func (h *history) heldSinceBase(ctx context.Context, t worktree.Text) (bool, err
 
 // steps is what some versions of a shard have done.
 type steps struct {
-	made        lines.Set
-	agentsLines map[string]bool // that they added
+	made lines.Set
+	// written has the lines that they added, but for those with which a sync or an import made the shard.
+	written map[string]bool
 	// complete is set if no version that counts is missing.
 	complete bool
 }
@@ -91,9 +92,10 @@ func (h *history) step(ctx context.Context, i int, into *steps) (known bool, err
 	if known {
 		into.made.Add(changes)
 	}
+	isCopy := known && i == len(h.past.Versions)-1 && h.past.Versions[i].ByPerson
 	for _, c := range changes {
-		if c.Added && (!known || !h.past.Versions[i].ByPerson) { // nobody knows who wrote the lines of the oldest
-			into.agentsLines[c.Line] = true
+		if c.Added && !isCopy {
+			into.written[c.Line] = true
 		}
 	}
 	return known, err
@@ -101,7 +103,7 @@ func (h *history) step(ctx context.Context, i int, into *steps) (known bool, err
 
 // peoplesSteps returns what syncs and imports have done since the base.
 func (h *history) peoplesSteps(ctx context.Context) (steps, error) {
-	s := steps{made: lines.Set{}, agentsLines: map[string]bool{}}
+	s := steps{made: lines.Set{}, written: map[string]bool{}}
 	versions, err := h.list(ctx)
 	if err != nil {
 		return s, err
@@ -122,7 +124,7 @@ func (h *history) peoplesSteps(ctx context.Context) (steps, error) {
 
 // allSteps returns all that is known to have been done. That is complete if it goes back to the text on which git's commits were made.
 func (h *history) allSteps(ctx context.Context, fork worktree.Text, base text) (steps, error) {
-	s := steps{made: lines.Set{}.Add(lines.Changes(base.bytes, h.job.shard.bytes)), agentsLines: map[string]bool{}}
+	s := steps{made: lines.Set{}.Add(lines.Changes(base.bytes, h.job.shard.bytes)), written: map[string]bool{}}
 	versions, err := h.list(ctx)
 	if err != nil {
 		return s, err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/server/operator"
 )
@@ -96,6 +97,9 @@ func (m *Mirror) pass(ctx context.Context, w *work) (again []string, err error) 
 	for round := 0; round < rounds && len(names) > 0; round++ {
 		if err := p.runAll(ctx, names); err != nil {
 			return nil, err
+		}
+		if p.watch == nil && round < rounds-1 && errors.Is(errors.Join(slices.Collect(maps.Values(p.failed))...), errWriting) {
+			wait.For(ctx, retryAfter<<round) // no later pass will come
 		}
 		// Any failure gets a second try, since another batch may have been in its way.
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(p.failed)), func(name string) bool { return round > 0 && !errors.Is(p.failed[name], errMoved) })
@@ -199,7 +203,7 @@ func (p *pass) candidates(ctx context.Context) (here, gone []string, err error) 
 		}
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool { return !p.covers(name) || strings.HasSuffix(name, "/") })
-	p.ignored, err = p.git.ignored(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return p.state.entry(name).base != absent }))
+	err = p.findIgnored(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return p.state.entry(name).base != absent }))
 	for _, name := range names {
 		switch e := p.state.entry(name); {
 		case p.ignored[name] && p.versions[name] <= e.version && !e.unsettled():

@@ -19,20 +19,62 @@ var (
 // Two people edit and use git in their own clones, and pull from each other, while agents write. Every edit has a line of its own.
 // A line leaves its shard only if somebody has removed it on purpose, one that has left never comes back, and none is there twice.
 func TestOnlyAPersonsOwnEditChangesAShard(t *testing.T) {
+	eachSeed(t, func(w *world) {
+		for range 50 {
+			w.step()
+		}
+		for _, p := range w.people {
+			w.pass(p)
+		}
+	})
+}
+
+// Each person edits what the last pass has left, commits and pulls as the manual says. Nothing may then be a conflict, and every edit arrives.
+func TestCommitsAndPullsCauseNoConflict(t *testing.T) {
+	eachSeed(t, func(w *world) {
+		for range 20 {
+			p, name := w.people[w.random.IntN(2)], worldFiles[w.random.IntN(2)]
+			switch w.random.IntN(5) {
+			case 0, 1:
+				w.agentEdits(name)
+			case 2:
+				p.sync()
+				text, _ := w.edit(p.file(name), "person")
+				if text == none || p.file(name) == none || slices.Contains(w.earlier, text) {
+					continue
+				}
+				if p.write(name, text); w.random.IntN(2) == 0 {
+					p.commit()
+				}
+				w.note("%s: %s is %q", p.dir, name, text)
+				p.sync()
+				p.both(name, text)
+			default:
+				if _, err := p.tryGit("pull", "--ff-only", "origin", "main"); err != nil || w.random.IntN(2) == 0 {
+					p.sync()
+					p.commit()
+					if _, err := p.tryGit("pull", "--no-rebase", "--no-edit", "-X", "ours", "origin", "main"); err != nil { // one side has deleted it
+						p.git("merge", "--abort")
+					}
+				}
+				before := w.shard("a") + w.shard("b")
+				w.note("%s: pulls %q and %q", p.dir, p.file("a"), p.file("b"))
+				if p.sync(); w.shard("a")+w.shard("b") != before {
+					w.Fatal("a pull has changed a shard")
+				}
+			}
+			w.earlier = append(w.earlier, w.shard(name))
+		}
+	})
+}
+
+func eachSeed(t *testing.T, run func(*world)) {
 	n := *seeds
 	if testing.Short() {
-		n = 3
+		n = 2
 	}
 	for seed := *firstSeed; seed < *firstSeed+n; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newWorld(t, seed)
-			for range 50 {
-				w.step()
-			}
-			for _, p := range w.people {
-				w.pass(p)
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { run(newWorld(t, seed)) })
 	}
 }
 
@@ -45,6 +87,8 @@ type world struct {
 	people []*site
 	fresh  int
 	log    []string
+	// earlier has texts that the shards have had. To go back to one is a conflict.
+	earlier []string
 	// meant has the lines that a person has removed on purpose, and gone those that have left the cluster.
 	meant, gone map[string]bool
 	// deleted has the files that a person has removed on purpose.
@@ -63,6 +107,7 @@ func newWorld(t *testing.T, seed int) *world {
 			text += w.line("first")
 		}
 		w.save(name, text)
+		w.earlier = append(w.earlier, text)
 	}
 	w.commit()
 	bob := w.another()
@@ -123,17 +168,21 @@ var commands = []string{
 	"fetch;checkout origin/main -- FILE", "restore --source HEAD~ FILE", "fetch;merge --squash origin/main", "fetch;cherry-pick origin/main",
 }
 
+func (w *world) agentEdits(name string) {
+	text, removed := w.edit(w.shard(name), "agent")
+	for _, line := range removed {
+		w.gone[line] = true
+	}
+	w.put(name, text)
+	w.note("agent: %s is %q", name, text)
+}
+
 func (w *world) step() {
 	who := w.random.IntN(2)
 	p, by, name := w.people[who], []string{"ann", "bob"}[who], worldFiles[w.random.IntN(len(worldFiles))]
 	switch kind := w.random.IntN(20); {
 	case kind < 4:
-		text, removed := w.edit(w.shard(name), "agent")
-		for _, line := range removed {
-			w.gone[line] = true
-		}
-		w.put(name, text)
-		w.note("agent: %s is %q", name, text)
+		w.agentEdits(name)
 	case kind < 8:
 		text, removed := w.edit(p.file(name), by)
 		if text == none { // whatever git has put there since

@@ -216,5 +216,5 @@ func (s *site) tryGit(args ...string) ([]byte, error) {
 
 func (s *site) commit() {
 	s.git("add", "-A")
-	s.git("commit", "-m", "work")
+	s.git("commit", "--allow-empty", "-m", "work")
 }

@@ -123,6 +123,7 @@ const (
 	baseKey     = 'b' // has the content of the base, since the cluster may keep it for only seconds
 	conflictKey = 'c' // has the shard as the conflict's copy showed it: a byte that says whether it existed, and its content
 	entryKey    = 'e'
+	ignoredKey  = 'i' // has a withholding
 	movingKey   = 'm' // has the content of the entry's moving, unless it has no base
 	pastKey     = 'p' // is followed by the sum of an earlier base too, and has the entry's pulls when it was the base
 )
@@ -136,6 +137,7 @@ type state struct {
 	db   *pebble.DB
 	lock io.Closer
 	bookmark
+	withheld map[string]withholding
 
 	mu      sync.Mutex
 	entries map[string]entry
@@ -167,7 +169,7 @@ func openState(dir string, die func(error)) (*state, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("another readgate sync seems to be running on this directory (%w)", err)
 	}
-	s := &state{lock: lock, entries: map[string]entry{}}
+	s := &state{lock: lock, entries: map[string]entry{}, withheld: map[string]withholding{}}
 	options := &pebble.Options{
 		Lock: lock, Logger: fatalLogger{pebble.DefaultLogger, fatal}, FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{BackgroundError: fatal}, // or it would try again for ever
@@ -199,6 +201,10 @@ func (s *state) load() (failure error) {
 		s.entries[string(key[1:])] = e
 		return failure == nil
 	})
+	err = errors.Join(err, pebbledb.Scan(s.db, key(ignoredKey, ""), key(ignoredKey+1, ""), func(key, value []byte) bool {
+		s.withheld[string(key[1:])] = withholding(value[0])
+		return true
+	}))
 	if s.Format == 1 {
 		s.upgrade()
 	}
@@ -234,6 +240,7 @@ func (s *state) mark(b bookmark, forget bool) error {
 	defer batch.Close()
 	if forget {
 		_ = batch.DeleteRange(key(bookmarkKey+1, ""), []byte{0xff}, nil) // only an indexed batch can fail
+		clear(s.withheld)
 		s.mu.Lock()
 		clear(s.entries)
 		s.mu.Unlock()
@@ -243,6 +250,24 @@ func (s *state) mark(b bookmark, forget bool) error {
 	_ = batch.Set(key(bookmarkKey, ""), encoded, nil)
 	s.bookmark = b
 	return batch.Commit(pebble.Sync)
+}
+
+// withhold records why some files are not sent.
+func (s *state) withhold(files map[string]withholding) error {
+	u := s.update()
+	defer u.batch.Close()
+	for name, why := range files {
+		switch why {
+		case s.withheld[name]:
+		case notWithheld:
+			delete(s.withheld, name)
+			_ = u.batch.Delete(key(ignoredKey, name), nil)
+		default:
+			s.withheld[name] = why
+			_ = u.batch.Set(key(ignoredKey, name), []byte{byte(why)}, nil)
+		}
+	}
+	return u.commit()
 }
 
 // text returns the one with a sum, and whether its bytes are under a key.

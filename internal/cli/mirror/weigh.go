@@ -111,7 +111,7 @@ func (w *weighing) gitsChange(ctx context.Context, origin worktree.Origin) error
 	// Whoever made the commits may have lost those lines in a merge.
 	byGit := lines.Set{}.Add(lines.Changes(origin.Fork.Bytes, origin.Head.Bytes))
 	overrules := func(c lines.Change) bool {
-		return !c.Added && c.HasWords() && byGit.Has(c) && steps.agentsLines[c.Line]
+		return !c.Added && c.HasWords() && byGit.Has(c) && steps.written[c.Line]
 	}
 	if f.base.sum == absent && f.shard.sum == absent {
 		f.doubt = revived

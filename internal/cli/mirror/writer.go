@@ -37,6 +37,9 @@ func (w *writer) replace(name string, old file, next text, trashed bool) error {
 		return err
 	}
 	defer folder.Close()
+	if old.sum != absent && writerIn(folder, path.Base(name)) == writerOpen && time.Since(old.changed) < longestSave {
+		return errWriting
+	}
 	now := time.Now()
 	asideFolder, aside := draftsFolder, rand.Text()
 	if old.sum != absent {
@@ -80,7 +83,7 @@ func (w *writer) replace(name string, old file, next text, trashed bool) error {
 		_ = undo() // if it has been saved yet again, the earlier save stays in the trash
 		return errMoved
 	}
-	if !trashed {
+	if !trashed && writerIn(other, aside) != writerOpen {
 		_ = unix.Unlinkat(int(other.Fd()), aside, 0) // or else it expires
 	}
 	if next.sum == absent {

@@ -72,7 +72,7 @@ func withLF(content []byte) []byte {
 func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	v, mark := q.view, q.mark
 	o := Origin{Text: f.Now}
-	if !f.Doubted && (v.Mark == mark || f.Kept || f.Born != 0 && f.Born < mark.Stirred) {
+	if !f.Doubted && (v.Mark == mark || f.Kept || f.Born != 0 && f.Born < mark.Stirred && mark.Stirred <= v.Stirred) {
 		return o, nil
 	}
 	if !canName(f.Name) || hasMarkers(f.Now) && !hasMarkers(f.Base) {

@@ -62,7 +62,7 @@ type View struct {
 	repo                     *Repo
 	gitDir, commonDir, hooks string
 	moves, stashes           []move // oldest first
-	times                    [2]int64
+	times                    times
 
 	mu      sync.Mutex
 	index   map[string]byte // has the tag that ls-files gives each file
@@ -70,14 +70,26 @@ type View struct {
 	guarded time.Time
 }
 
-// timesNow returns when the index was written, and when git last made or removed a file in a folder where it takes its locks.
-func (v *View) timesNow() (times [2]int64) {
+// times has when the index was written, and then when git last made or removed a file in each folder where it takes its locks.
+type times [6]int64
+
+func (v *View) timesNow() (now times) {
 	for i, name := range []string{v.gitDir + "/index", v.gitDir, v.gitDir + "/logs/HEAD", v.gitDir + "/reftable", v.commonDir + "/reftable", v.commonDir + "/refs"} {
 		if info, err := os.Stat(name); err == nil {
-			times[min(i, 1)] = max(times[min(i, 1)], info.ModTime().UnixNano())
+			now[i] = info.ModTime().UnixNano()
 		}
 	}
-	return times
+	return now
+}
+
+// last passes over those that lie ahead, as after the clock has been set back.
+func (t times) last() (last int64) {
+	for _, stirred := range t {
+		if stirred <= time.Now().Add(time.Second).UnixNano() {
+			last = max(last, stirred)
+		}
+	}
+	return last
 }
 
 // Stirred returns when a git command last ran, as far as can be told without asking. It is zero before the first Look.
@@ -87,7 +99,7 @@ func (r *Repo) Stirred() int64 {
 	if r.view == nil {
 		return 0
 	}
-	return r.view.timesNow()[1]
+	return r.view.timesNow().last()
 }
 
 // Look returns the present view, or nil if the .git is no repository.
@@ -110,7 +122,7 @@ func (r *Repo) Look(ctx context.Context) (*View, error) {
 	}
 	v := &View{repo: r, gitDir: paths[0], commonDir: paths[1], hooks: paths[2]}
 	v.times = v.timesNow()
-	v.Indexed, v.Stirred = v.times[0], v.times[1]
+	v.Indexed, v.Stirred = v.times[0], v.times.last()
 	time.Sleep(min(Tick, Tick-time.Since(time.Unix(0, v.Stirred)))) // so that whatever the answers miss has a later time
 	if err := v.fill(ctx); err != nil {
 		return nil, err
