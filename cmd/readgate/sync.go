@@ -29,10 +29,13 @@ func syncCommand() *cobra.Command {
 		Long: `Keep a directory and a folder of shards in step, both ways, until it is stopped.
 
 Where both sides have changed a file, their lines are merged. If they cannot be,
-or the file has gone back to older content, neither side is changed, and the
-shard is copied to DIR/.readgate-sync/conflicts. Make the file right, and delete
-that copy. Whatever is replaced goes to DIR/.readgate-sync/trash or to the
-cluster's trash. It needs a token that may write the folder, and has no session.`,
+or git may have put another version in the file's place, neither side is changed,
+and the shard is copied to DIR/.readgate-sync/conflicts. Make the file right, and
+delete that copy. Whatever is replaced goes to DIR/.readgate-sync/trash or to the
+cluster's trash. It sends no new file that git ignores, and writes none that git
+would run or read as its configuration.
+
+It needs a token that may write the folder, and has no session.`,
 		Example: "  readgate sync ./docs --prefix docs/\n  readgate sync . --prefix code/ --exclude node_modules --once",
 		Args:    cobra.ExactArgs(1),
 	}

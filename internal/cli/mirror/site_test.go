@@ -36,6 +36,7 @@ type site struct {
 	*testing.T
 	url, dir     string
 	admin, alice *admin.Client
+	exclude      transfer.Patterns
 }
 
 func newSite(t *testing.T) *site {
@@ -147,7 +148,7 @@ func (s *site) another() *site {
 }
 
 func (s *site) open(client *admin.Client, report func(mirror.Event)) (*mirror.Mirror, error) {
-	return mirror.Open(mirror.Config{Client: client, Dir: s.dir, Prefix: "docs/", Progress: transfer.Unseen{}, Report: report, Die: func(err error) { panic(err) }})
+	return mirror.Open(mirror.Config{Client: client, Dir: s.dir, Prefix: "docs/", Exclude: s.exclude, Progress: transfer.Unseen{}, Report: report, Die: func(err error) { panic(err) }})
 }
 
 // try makes one pass, and returns its troubles, as "kind name".
