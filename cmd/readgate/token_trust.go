@@ -22,7 +22,7 @@ func tokenTrustCommand() *cobra.Command {
 		Short: "Accept an OIDC issuer's JWTs as a holder's tokens",
 		Long: "Accept an OIDC issuer's JWTs as a holder's tokens.\n\n" +
 			"The nodes fetch the issuer's keys. The trust is listed and revoked like a token.\n" +
-			"Two holders' trusts of one issuer must differ in their audience, sub, azp or client_id.",
+			"Two holders' trusts of one issuer must differ in sub, azp or client_id.",
 		Example: "  readgate token trust planners --issuer https://login.example --audience readgate --claim groups=planners --write plans/",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** Where no token is required, only what looks like ours is judged, since agents send other services' keys. A JWT's form does not tell.
 
 **Fix.** The table tells. A JWT is the request's token if its issuer is trusted, and the node fetches the table if its copy is over a second old. The audience does not count, since [it can change](jwt-audience-follows-role.md).
-From version 10 the table keeps the issuer and audience of every trust that it has had. Otherwise a revocation would turn its agents into nobody, with an empty session and every right.
+Only [trusts of version 10](upgrade-moves-jwt-session.md) count. The table keeps the issuer and audience of each of those for good. Otherwise a revocation would turn its agents into nobody, with an empty session and every right.
 A connection does not repeat what it made of a head with an ignored JWT.
 
 **What lost.** Judging every JWT would refuse fleets that send another service's. Remembering the issuer alone would leave no way to undo a trust that was given by mistake.

@@ -21,6 +21,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
 	"readgate"
+	versions "readgate/internal/core/cluster"
 	"readgate/internal/server/access"
 )
 
@@ -143,6 +144,25 @@ func TestAnAudienceChoosesNoHolderOrSession(t *testing.T) {
 			wantJWT(t, access.NewStore(c, ""), i.sign(claims{"aud": audience}), "two holders or sessions")
 		}
 	}
+}
+
+func TestOnlyATrustOfVersion10MakesAJWTATokenWhereNoneIsNeeded(t *testing.T) {
+	t.Parallel()
+	i, s, version := newIssuer(t), access.NewStore(new(cluster), ""), versions.Version(9)
+	s.Version = func() versions.Version { return version }
+	wantMeant := func(want bool) {
+		t.Helper()
+		wantJWT(t, s, i.sign(nil), "planners")
+		if meant, err := access.Meant(t.Context(), s, i.sign(nil), time.Now()); meant != want || err != nil {
+			t.Errorf("whether it is meant for the cluster: %t, %v", meant, err)
+		}
+	}
+	i.trust(t, s, planners, "sub", "*")
+	version = 10
+	issue(t, s, "another")
+	wantMeant(false)
+	i.trust(t, s, planners, "sub", "*")
+	wantMeant(true)
 }
 
 func TestAnIssuerCanWithdrawItsLastKey(t *testing.T) {

@@ -15,26 +15,31 @@ type audience struct {
 	Name   string `json:"name"`
 }
 
-// keepAudiences notes those of the table's trusts, before any of them can end.
-func (d *draft) keepAudiences() {
-	for _, e := range d.Entries {
-		if e.Trust == nil {
-			continue
-		}
-		if a := (audience{e.Trust.Issuer, e.Trust.Audience}); !slices.Contains(d.Audiences, a) && d.makeRoomFor(a) == nil {
-			d.Audiences = append(d.Audiences, a)
-		}
+// issueTrust is issue for a trust of version 10, whose audience stays when it has ended.
+func (d *draft) issueTrust(e entry) error {
+	a := audience{e.Trust.Issuer, e.Trust.Audience}
+	if slices.Contains(d.Audiences, a) {
+		return d.issue(e)
 	}
+	if err := d.makeRoomFor(a); err != nil {
+		return err
+	}
+	err := d.issue(e)
+	if err == nil {
+		d.Audiences = append(d.Audiences, a)
+	}
+	return err
 }
 
 // isMeant goes by the issuer alone while that is trusted, since a client's next JWT may have other audiences than its last.
+// Release 9 ignored its trusts' JWTs here. To heed those would move the agents that are running to other sessions.
 func (x *index) isMeant(jwt string) bool {
-	if len(x.trusts)+len(x.audiences) == 0 {
+	if len(x.audiences) == 0 {
 		return false
 	}
 	claims := claimsOf(jwt)
-	return slices.ContainsFunc(x.trusts, func(t *trusted) bool { return claims["iss"] == t.Trust.Issuer }) ||
-		slices.ContainsFunc(x.audiences, func(a audience) bool { return claims["iss"] == a.Issuer && isFor(claims, a.Name) })
+	isTrusted := slices.ContainsFunc(x.trusts, func(t *trusted) bool { return claims["iss"] == t.Trust.Issuer })
+	return slices.ContainsFunc(x.audiences, func(a audience) bool { return claims["iss"] == a.Issuer && (isTrusted || isFor(claims, a.Name)) })
 }
 
 // MayBeMeant reports whether a secret that does not resemble ours is a JWT, of which only the table can tell.
@@ -42,7 +47,7 @@ func MayBeMeant(secret string) bool { return isJWT(secret) }
 
 // KnownMeant reports whether such a JWT is meant for this cluster by the last copy of the table, and whether that settles it.
 func KnownMeant(s *Store, jwt string, now time.Time) (meant, settled bool) {
-	meant = s.jwts.get(jwt) != nil || s.lastCopy().isMeant(jwt)
+	meant = s.lastCopy().isMeant(jwt)
 	return meant, meant || s.cache.Load().age(now) < refreshAge
 }
 

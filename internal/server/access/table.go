@@ -78,7 +78,7 @@ type table struct {
 	Register *register `json:"register,omitempty"`
 	// Edition says which of two copies is later. It is 0 in a table of version 7.
 	Edition readgate.Position `json:"edition,omitempty"`
-	// Audiences has those of every trust that there has been since version 10. A JWT for one is refused once its trust has ended, and never ignored.
+	// Audiences has those of every trust that has been given since version 10. A JWT for one is refused once its trust has ended, and never ignored.
 	Audiences []audience `json:"audiences,omitempty"`
 }
 

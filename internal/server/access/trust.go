@@ -143,7 +143,10 @@ func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, err
 				e.Issued = earlier.Issued.Add(time.Millisecond)
 			}
 		}
-		return d.issue(e)
+		if s.Version != nil && s.Version() < 10 {
+			return d.issue(e)
+		}
+		return d.issueTrust(e)
 	}); err != nil {
 		return Token{}, err
 	}

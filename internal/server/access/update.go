@@ -169,7 +169,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		}
 	}
 	base := s.cache.Load()
-	content, d, refusals, err := base.with(all, s.Version == nil || s.Version() >= 10)
+	content, d, refusals, err := base.with(all)
 	switch {
 	case err != nil:
 		return nil, err
@@ -238,15 +238,12 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 }
 
 // with returns the table's content after some changes, its draft, and why it left out any of them.
-func (s *snapshot) with(all []*change, keepsAudiences bool) (content []byte, d *draft, refusals map[*change]error, err error) {
+func (s *snapshot) with(all []*change) (content []byte, d *draft, refusals map[*change]error, err error) {
 	d, err = newDraft(s.content, s.version)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	refusals = map[*change]error{}
-	if keepsAudiences {
-		d.keepAudiences()
-	}
 	for _, c := range all {
 		var refusal error
 		// The write lands only on this very table, so no token changes it after its own revocation.

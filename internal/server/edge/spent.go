@@ -104,7 +104,7 @@ func (u *upload) end(x *Exchange, p *api.Problem) {
 	}
 	u.enter(x)
 	u.sharing.Stop()
-	if u.Stage == arrival.Stopped || p != nil && asksAgain(x, p) || x.conn.HungUp() {
+	if u.Stage == arrival.Stopped || p != nil && maySpend(x, p) || x.conn.HungUp() {
 		u.Stage = max(u.Stage, arrival.Stopped)
 		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	} else {
@@ -116,6 +116,11 @@ func (u *upload) end(x *Exchange, p *api.Problem) {
 		x.server.arrivals.Sight(time.Now(), u.tag, u.Sighting, nil)
 	}
 	*u = upload{}
+}
+
+// maySpend reports whether a refusal's retry may lack the start of the stream. A 401 comes at once, so a client that awaits its 100 has sent none of that.
+func maySpend(x *Exchange, p *api.Problem) bool {
+	return Retryable(p.Status) || asksAgain(x, p) && (!x.Req.AwaitsContinue() || x.Req.Buffered() > 0 || x.conn.HasInput())
 }
 
 // spentStreams has, by *conn, each *upload that had a final answer before its end.

@@ -78,6 +78,9 @@ func TestTheRestOfAStreamIsRefusedAfterItsTokenHadExpired(t *testing.T) {
 		upload(ending, "5\r\nfirst\r\n").want(http.StatusUnauthorized, api.Unauthorized)
 		upload(next, "4\r\nrest\r\n0\r\n\r\n").want(http.StatusBadRequest, api.BadRequest)
 		upload(next, "9\r\nfirstrest\r\n0\r\n\r\n").ok()
+
+		upload(ending+"\r\nExpect: 100-continue", "").want(http.StatusUnauthorized, api.Unauthorized) // which spends nothing
+		upload(next, "5\r\nwhole\r\n0\r\n\r\n").ok()
 	})
 }
 
