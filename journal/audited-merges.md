@@ -54,7 +54,7 @@ The scripted team of 100 ran on three nodes for 20 minutes at ten times the spee
 | 4,000 specs | 148.0 | 144.2 |
 | 400 specs, and echoed receipts | 108.9 | 107.2 |
 
-The difference is the budget's: it was named in 385 rejections, against 182. The team's twenty accounts lie within a few spends of each other, so [each is taken for a limit](bugs/sum-passes-a-limit.md). The board's rejections did not rise.
+The difference is the budget's: it was named in 385 rejections, against 182. The team's twenty accounts lie within a few spends of each other, so [each is taken for a limit](bugs/sum-passes-a-limit.md). The board's rejections did not rise. With a slip in one rewrite of ten, a fifth of which rewrite every bullet, the team finished 135.9 against 142.4.
 
 A merge from four unparsed texts takes twice the CPU. These are the medians of three alternating runs of `BenchmarkMerge` on idle cores. No busy list was measured on a cluster.
 

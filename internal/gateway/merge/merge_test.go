@@ -161,6 +161,13 @@ func TestASessionKeepsOneEntryForEachIDAndABoundedNumber(t *testing.T) {
 	if own.Wrote(nil, ids.text(strings.Repeat("- x\n", maxOwn+1))) != Lost() {
 		t.Error("it keeps more than the limit")
 	}
+	many := "-"
+	for n := range 5000 {
+		many += fmt.Sprint(" T", n)
+	}
+	if own.Wrote(nil, ids.text(many)) != Lost() || len(own.Wrote(nil, ids.text("-"+strings.Repeat(" T2", 5000)))) > 100 {
+		t.Error("it keeps ids without a limit, or each mention of one")
+	}
 }
 
 func TestAPutMustBeMadeFromTheLatestText(t *testing.T) {
