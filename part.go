@@ -42,6 +42,12 @@ func (q Question) Split() (QuestionKind, string) {
 	return QuestionKind(kind), text
 }
 
+// Quotes reports whether the subject's question may have some text of its shard, such as a line or a heading.
+func (s Subject) Quotes() bool {
+	_, text := s.Question.Split()
+	return text != "" && !s.Listing
+}
+
 // A Digest is the SHA-256 of the answer to a question. It is empty if that is not known.
 type Digest string
 

@@ -94,6 +94,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [moves](moves.md) | How does an undo know that text has moved? |
 | | [trash](trash.md) | How is nothing lost to a tool's delete or an undo, with no guess at what was meant? It replaces most of the one above. |
 | | [purge](purge.md) | How is a leaked secret erased from every file of every node, at no cost to other requests? |
+| | [redaction](redaction.md) | How does a purged text leave sessions, outcomes and the record, with no verdict changed? |
 | | [late-operators](late-operators.md) | What becomes of an operator's change that comes late, or whose command has been stopped? |
 | | [sync](sync.md) | How do people go on working in an editor and in git, beside agents? |
 | | [backup-health](backup-health.md) | Who may say that a backup can be restored? |

@@ -62,7 +62,6 @@ A cluster that was restored from it then wiped itself for nothing, so backups no
 
 ## What is left
 - The trash's entries have no index, so they are found by a pass over all names and purged in commits of their own. If the node dies in between, the command fails and has to be run again.
-- A session that has merged a PUT into a declared shard keeps its own changes until it is reset or pruned. They are never shown.
-- A line that was taken [stays](bugs/purge-spares-taken-line.md) with its session, its key and the record.
+- The texts that sessions, outcomes and the record keep were left at first. They are now [redacted](redaction.md).
 - A key's outcome has a keyed hash of its request for `--key-retention`.
 - Files that were set aside as damaged, freed blocks of the file system, and freed memory are not overwritten.

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/server/operator"
-	"readgate/internal/verify/knownbug"
 )
 
 func withoutHistory(c *node.Config) { c.HistoryBytes = 1 }
@@ -159,11 +158,13 @@ func TestAPurgeErasesALineThatWasTaken(t *testing.T) {
 	typeIn(t, "", "hunter2", "why", "ann")
 
 	typeIn(t, "", "^Purged tasks", "rm", "--purge", "tasks")
-	for _, command := range []string{"why ann", "why --commit " + plan.Position.String(), "outdated"} {
-		if said := typeIn(t, "", `tasks \(line\)`, strings.Fields(command)...); strings.Contains(said, "hunter2") {
+	// The session's read soon becomes one of the whole shard.
+	for command, want := range map[string]string{"why ann": `tasks( \(line\)| +0 )`, "why --commit " + plan.Position.String(): `tasks \(line\)`, "outdated": `tasks \(line\)`} {
+		if said := typeIn(t, "", want, strings.Fields(command)...); strings.Contains(said, "hunter2") {
 			t.Errorf("%s said: %s", command, said)
 		}
 	}
-	said := asAnn(http.MethodPost, "takes", take)
-	knownbug.Open(t, "purge-spares-taken-line", !strings.Contains(said, "hunter2"), "the take's repeat got: %s", said)
+	if said := asAnn(http.MethodPost, "takes", take); strings.Contains(said, "hunter2") || !strings.Contains(said, `"position"`) {
+		t.Errorf("the take's repeat got: %s", said)
+	}
 }

@@ -74,7 +74,7 @@ No node gives those versions out any longer. These still hold their content, so 
 - The nodes' disks and the log, for a minute or so. Until then readgate cluster status names each node that has not finished wiping.
   A node that is down wipes its disk when it is back. Meanwhile the others keep the log for it, up to --log-budget.
 - Each backup that was taken while a version existed, until you delete it. A continuous one drops it once a later base is older than --keep.
-- A session that has merged text into it or taken one of its lines. That line is also in the take's outcome, and in the record of commits.
+- A session that has searched for it, or that asks for it again. While an upgrade awaits finalize, so may any that has read or written it.
 - Whatever was copied from it: other shards, exports, synced directories, and the memories of the agents that read it.
 `
 

@@ -49,6 +49,9 @@ func (t *teller) Tell(ctx context.Context, a *commit.Attempt) (readgate.Outcome,
 	if err = cmp.Or(err, t.revealMismatches(ctx, &j.Outcome)); err == nil && j.Outcome.Fact != nil {
 		err = t.tellFinding(ctx, j.Outcome.Fact, at)
 	}
+	if err == nil {
+		err = hidePurged(ctx, t.request, &j.Outcome, at)
+	}
 	if err != nil {
 		return readgate.Outcome{}, err
 	}
@@ -142,7 +145,7 @@ func (t *teller) Replay(ctx context.Context) (readgate.Outcome, error) {
 		return readgate.Outcome{}, errKeyExpired
 	} else if !w.matches(held) {
 		return readgate.Outcome{}, errKeyReused
-	} else if err := t.fetchAttached(ctx, held); err != nil {
+	} else if err := cmp.Or(t.fetchAttached(ctx, held), hidePurged(ctx, w, held, at)); err != nil {
 		return readgate.Outcome{}, err
 	}
 	if held.Verdict != readgate.Accepted && held.Fact != nil && t.in.Policy != judge.RejectOnly {

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/replica"
 )
@@ -24,10 +25,12 @@ const (
 	blobLookEvery = 10 * time.Second
 )
 
+func lookEvery(m *cluster.Map) time.Duration {
+	return purgeLookEvery * time.Duration(1+len(m.Nodes)/nodesPerLook)
+}
+
 // A wiper rids a node of purged content.
 type wiper struct {
-	// heard is the position of the latest purge that the node has heard of.
-	heard atomic.Uint64
 	// done is the last wipe that has ended.
 	done atomic.Pointer[wipeMark]
 	// awaits says what the wipe under way is waiting for, if there is one.
@@ -40,15 +43,10 @@ type wipeMark struct {
 	erasures int64
 }
 
-func (w *wiper) hear(purged readgate.Position) {
-	for old := w.heard.Load(); uint64(purged) > old && !w.heard.CompareAndSwap(old, uint64(purged)); {
-		old = w.heard.Load()
-	}
-}
-
 // due returns what a wipe would be for if it began now.
 func (w *wiper) due(n *Node) wipeMark {
-	return wipeMark{readgate.Position(w.heard.Load()), replica.WiperOf(n.store).Erasures()}
+	store := replica.WiperOf(n.store)
+	return wipeMark{store.Heard(), store.Erasures()}
 }
 
 // awaited returns what the node is waiting for, or "" if it is free of all the purges that it has heard of.
@@ -60,23 +58,22 @@ func (w *wiper) awaited(n *Node) string {
 }
 
 // HearOfPurge has a node count itself as wiping from now on, unless it has been wiped for the purge at a position.
-func HearOfPurge(n *Node, purged readgate.Position) { n.wiper.hear(purged) }
+func HearOfPurge(n *Node, purged readgate.Position) { replica.WiperOf(n.store).Hear(purged) }
 
 // LookForPurge has a node hear of every purge that was made before the call, if it can find out before ctx ends. It returns the latest that it knows.
 func LookForPurge(ctx context.Context, n *Node) readgate.Position {
+	store := replica.WiperOf(n.store)
 	if _, led := n.directory.Leader(); led && n.directory.Map() != nil && n.directory.Version() >= readgate.PurgeVersion {
 		if now, err := n.sequencer.Barrier(ctx); err == nil {
-			n.wiper.hear(replica.WiperOf(n.store).LatestPurge(ctx, now))
+			store.Hear(store.LatestPurge(ctx, now))
 		}
 	}
-	return readgate.Position(n.wiper.heard.Load())
+	return store.Heard()
 }
 
 // start comes before the node serves.
 func (w *wiper) start(n *Node) {
-	purged := replica.WiperOf(n.store).Wiped()
-	w.done.Store(&wipeMark{purged: purged})
-	w.hear(purged)
+	w.done.Store(&wipeMark{purged: replica.WiperOf(n.store).Resume()})
 }
 
 // run wipes a node after each purge, until ctx ends. A wipe may wait for as long as another node is away, so a later purge starts it afresh.
@@ -91,8 +88,11 @@ func (w *wiper) run(ctx context.Context, n *Node) {
 		if m == nil || n.directory.Version() < readgate.PurgeVersion {
 			continue
 		}
-		every = purgeLookEvery * time.Duration(1+len(m.Nodes)/nodesPerLook)
-		w.hear(store.LatestPurge(ctx, 0))
+		every = lookEvery(m)
+		store.Hear(store.LatestPurge(ctx, 0))
+		if done := *w.done.Load(); done == w.due(n) {
+			store.NoteUnredacted(done.purged)
+		}
 		due := w.due(n)
 		if due.purged == 0 || due == begun {
 			continue
@@ -110,7 +110,10 @@ func (w *wiper) run(ctx context.Context, n *Node) {
 			for ; err != nil && wait.For(ctx, blobLookEvery); err = w.wipe(ctx, n, due.purged) {
 				n.cfg.Logger.Warn("could not wipe purged content from the disk; it will try again", "error", err)
 			}
-			if err == nil && store.Erasures() == due.erasures && store.SetWiped(due.purged) == nil {
+			if err != nil {
+				return
+			}
+			if store.NoteUnredacted(due.purged); store.Erasures() == due.erasures && store.SetWiped(due.purged) == nil {
 				//sim:probe node wiped
 				n.cfg.Logger.Info("no purged content is left on this node", "position", due.purged)
 				w.done.Store(&due)
@@ -134,9 +137,15 @@ func (w *wiper) wipe(ctx context.Context, n *Node, purged readgate.Position) err
 		}
 	}
 	uncache()
-	var index uint64 // of the log, and no earlier than the purge's
+	var redacted readgate.Position
+	await("every partition to take it out of its sessions", lookEvery(n.directory.Map()), func() bool {
+		var err error
+		redacted, err = store.Redact(ctx, purged)
+		return err == nil
+	})
+	var index uint64 // of the log, which has none of the content after that
 	await("its replicas to erase it", purgeLookEvery, func() bool {
-		index = cmp.Or(index, n.directory.IndexAfter(purged))
+		index = cmp.Or(index, n.directory.IndexAfter(redacted))
 		return index != 0 && store.Erased(purged)
 	})
 	await("a move or a sweep of its blobs to end", blobLookEvery, func() bool { return !store.KeepsBlobs(ctx) })

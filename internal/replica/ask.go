@@ -130,6 +130,7 @@ func (s *Store) serveQueries() {
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
 	serve[spentQuery, SpentPage](s, rpc.Spent)
+	serve[purgesQuery, purgeReport](s, rpc.Purges)
 	serve[marksQuery, marksPage](s, rpc.Marks)
 	rpc.OnNotice(s.RPC, rpc.Hold, func(_ string, h *hold) { s.holds.renew(*h) })
 	serve[usageQuery, FolderSize](s, rpc.Usage)

@@ -33,6 +33,7 @@ const (
 	trimmedTo    table = 't' // → trimmed
 	horizon      table = 'H' // → cluster.Stamp; see horizon.go
 	purges       table = 'P' // shard ID → purge
+	redactedFor  table = 'R' // → redacted
 	folders      table = 'f' // folder ID → folder
 	observed     table = 'v' // → observe.Report
 	names        table = 'n' // shard name → nothing

@@ -69,6 +69,7 @@ type replica struct {
 	inbox
 	logbook       logbook
 	purged        purgedShards
+	redaction     redaction
 	tombstones    *tombstone.Set
 	migration     migration // it changes only at a start
 	hadTombstones bool      // the set was on disk; see migrate.go
@@ -117,6 +118,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadHorizon()
 	eraser{replica: r}.load()
+	redactor{replica: r}.load()
 	r.loadLogbook()
 	r.loadAllKeysListed()
 	if r.openPages(); r.at.unpaged {

@@ -27,6 +27,8 @@ func WiperOf(s *Store) Wiper { return Wiper{s} }
 type wipeState struct {
 	database pebbledb.Wiper
 	erasures atomic.Int64
+	// These are the latest purge that the node has heard of, and the latest for which it knows all partitions to have been redacted.
+	heard, redacted atomic.Uint64
 	// suspectBy is the log time up to which a commit may have begun that still had purged content at hand.
 	suspectBy atomic.Int64
 }
@@ -45,6 +47,25 @@ func (w Wiper) Wiped() readgate.Position {
 // SetWiped is durable with the next checkpoints.
 func (w Wiper) SetWiped(purged readgate.Position) error {
 	return w.store.db.Set([]byte(wipedKey), binary.BigEndian.AppendUint64(nil, uint64(purged)), pebble.NoSync)
+}
+
+// Hear notes a purge.
+func (w Wiper) Hear(purged readgate.Position) {
+	heard := &w.store.wipe.heard
+	for old := heard.Load(); uint64(purged) > old && !heard.CompareAndSwap(old, uint64(purged)); {
+		old = heard.Load()
+	}
+}
+
+// Heard returns the latest that Hear has been given.
+func (w Wiper) Heard() readgate.Position { return readgate.Position(w.store.wipe.heard.Load()) }
+
+// Resume comes before the node serves, and returns Wiped.
+func (w Wiper) Resume() readgate.Position {
+	purged := w.Wiped()
+	w.Hear(purged)
+	w.store.wipe.redacted.Store(uint64(purged))
+	return purged
 }
 
 // Erasures counts the times that purged content may have come to the node's files. That can be long after the purge,
@@ -67,8 +88,11 @@ func (w Wiper) LatestPurge(ctx context.Context, atLeast readgate.Position) readg
 }
 
 // Begin says that the node has just heard of a purge. A gateway may take a little longer to, and stage what it has cached meanwhile.
-func (w Wiper) Begin() {
-	w.store.wipe.suspectBy.Store(int64(w.store.Directory.Stamp().Time + timing.CommitLifetime))
+func (w Wiper) Begin() { w.suspect(w.store.Directory.Stamp().Time + timing.CommitLifetime) }
+
+// suspect raises suspectBy. Only one wipe runs at a time.
+func (w Wiper) suspect(born time.Duration) {
+	w.store.wipe.suspectBy.Store(max(w.store.wipe.suspectBy.Load(), int64(born)))
 }
 
 // Uncache drops from the arena the versions that may have been purged.
@@ -140,13 +164,13 @@ func (w Wiper) WipeFiles(ctx context.Context) error {
 		return err
 	}
 	var keys [][]byte
-	for _, boundsOf := range allBounds[:2] { // the record of commits has no content
+	for _, boundsOf := range allBounds {
 		for first := 0; first < cluster.MaxPartitions; first += partitionsPerSpan {
 			lower, _ := boundsOf(first)
 			keys = append(keys, lower)
 		}
 	}
-	end, _ := sheetBounds(0)
+	_, end := sheetBounds(cluster.MaxPartitions - 1)
 	if err := s.wipe.database.Wipe(ctx, s.Env.In(DatabaseDir), s.db, append(keys, end)); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type Glimpse struct {
 	FirstHand bool
 	// Version is the one that the cluster spoke, or 0 before version 10.
 	Version cluster.Version
+	// Redacts is set if the session is told nothing, and is to lose the text that it keeps of the shards, which have been purged. It needs version 10.
+	Redacts bool
 }
 
 // A Told identifies a refusal's read.
@@ -67,5 +69,8 @@ func (g *Glimpse) Fields(c *wire.Codec) {
 		wire.Int(c, &g.Version)
 	} else if c.Reading() {
 		g.Version = 0
+	}
+	if redacts := c.Added(20, g.Redacts); c.Reading() {
+		g.Redacts = redacts
 	}
 }

@@ -46,12 +46,17 @@ func DifferenceIn(body []byte) (d Difference, is bool) {
 // The body is good until the shelf is next used.
 func ReadSetAt(shelf Shelf, partition int, at readgate.Position) (body []byte, sheetBytes int) {
 	sheet, _ := shelf.Sheet(partition, ReadSets, at-1)
-	for r := (sheetReader{rest: sheet}); r.Position < at && r.next(); {
+	return sheet.BodyAt(at), len(sheet)
+}
+
+// BodyAt returns that of the sheet's first entry at a position, or nil.
+func (s Sheet) BodyAt(at readgate.Position) []byte {
+	for r := (sheetReader{rest: s}); r.Position < at && r.next(); {
 		if r.Position == at {
-			return r.Body, len(sheet)
+			return r.Body
 		}
 	}
-	return nil, len(sheet)
+	return nil
 }
 
 // MaxBaselineAge is how much sooner than its commit a read set can leave the record, since it goes with its baseline.

@@ -202,8 +202,17 @@ func (c *Commit) read(summary []byte, f *Filter) error {
 }
 
 func (s *ReadSet) read(encoded []byte) error {
+	return s.each(encoded, func(r *Read, question, answer []byte) {
+		r.Question, r.Answer = readgate.Question(question), readgate.Digest(answer)
+		s.Reads = append(s.Reads, *r)
+	})
+}
+
+// each fills in all but the reads, and visits those. Their questions and answers are apart, and point into the encoding.
+func (s *ReadSet) each(encoded []byte, visit func(r *Read, question, answer []byte)) error {
 	var newest readgate.Position
 	var name, rest []byte
+	var r Read
 	c := wire.Reader(encoded)
 	wire.Int(&c, &newest)
 	for {
@@ -213,19 +222,20 @@ func (s *ReadSet) read(encoded []byte) error {
 			break
 		}
 		flags--
-		r := Read{Read: readgate.Read{Subject: readgate.Subject{Listing: flags&listingFlag != 0}, Carried: flags&carriedFlag != 0}}
+		r = Read{Read: readgate.Read{Subject: readgate.Subject{Listing: flags&listingFlag != 0}, Carried: flags&carriedFlag != 0}}
 		wire.Int(&c, &shared)
 		c.Bytes(&rest)
 		if wire.Int(&c, &r.Version); int(shared) > len(name) {
 			return wire.ErrMalformed
 		}
+		var question, answer []byte
 		if flags&partFlag != 0 {
-			c.String((*string)(&r.Question))
-			c.String((*string)(&r.Answer))
+			c.Bytes(&question)
+			c.Bytes(&answer)
 		}
 		name = append(name[:shared], rest...)
 		r.Name, r.Version = string(name), newest-r.Version
-		s.Reads = append(s.Reads, r)
+		visit(&r, question, answer)
 	}
 	wire.Int(&c, &s.Omitted)
 	c.Bool(&s.Unknown)

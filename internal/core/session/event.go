@@ -77,7 +77,11 @@ func (s *State) Apply(h *event.Header, e *Event) {
 	case event.KindOffer:
 		s.Show(h, e.at, &e.offer)
 	case event.KindGlimpse:
-		s.Glimpse(h, e.at, &e.glimpse)
+		if e.glimpse.Redacts {
+			redactAll(s, h, e.at, e.glimpse.Shown)
+		} else {
+			s.Glimpse(h, e.at, &e.glimpse)
+		}
 	case event.KindDecision:
 		s.Decide(h, e.at, &e.Decision)
 	default:

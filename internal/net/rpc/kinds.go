@@ -116,6 +116,8 @@ const (
 
 	Latest // many shards' current versions, with their dates and sizes
 
+	Purges // a partition's, and how far it has been redacted; it needs version 10
+
 	kinds
 )
 

@@ -28,6 +28,7 @@ var kindNames = map[Kind]string{
 	Feed:           "feed",
 	Subscribe:      "subscribe",
 	Push:           "push",
+	Purges:         "purges",
 	Latest:         "latest",
 	Hurry:          "hurry",
 	Command:        "command",

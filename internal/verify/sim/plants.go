@@ -313,6 +313,7 @@ var plants = map[string]int{
 	"purge-spares-segments":        1, // or in the files of blobs
 	"purge-spares-log":             1, // or in those of the log
 	"purge-spares-trash":           1, // or in the trash
+	"redaction-ends-the-reads":     1, // a session that loses the text of a purged shard loses its reads too
 	"purged-version-from-cache":    1, // a node that has cached a purged version gives it out
 	"skipped-blob-sync":            1, // the blob store does so
 	"reused-file-keeps-salt":       1, // a segment's old records pass for new ones

@@ -106,6 +106,7 @@ var probes = []string{
 	"horizon logged",
 	"purged versions erased",
 	"node wiped",
+	"session redacted",
 	"body behind the horizon done without",
 	"history kept for its age",
 	"fingerprint of a session made",

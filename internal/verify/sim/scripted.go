@@ -31,6 +31,7 @@ var scripted = map[string]string{
 	"purge-spares-segments":                 "node TestAPurgeLeavesNoContentInAnyFileOrCache",
 	"purge-spares-log":                      "node TestAPurgeLeavesNoContentInAnyFileOrCache",
 	"purge-spares-trash":                    "node TestAPurgeLeavesNoContentInAnyFileOrCache",
+	"redaction-ends-the-reads":              "core/session TestARedactionLeavesNoTextEndsNoReadAndIsTheSameOnEveryReplica",
 	"purged-version-from-cache":             "node TestAPurgeLeavesNoContentInAnyFileOrCache",
 	"custody-ends-at-once":                  "node TestAnAbsentNodeKeepsTheOldVersionsThatTheOthersDoWithout",
 	"rider-trusts-its-comparison":           "node TestNoWorkIsAcceptedAfterItsClaimIsCancelled",

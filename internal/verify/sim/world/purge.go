@@ -15,6 +15,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/trashcan"
 	"readgate/internal/node"
+	"readgate/internal/replica"
 )
 
 // A leak is a shard whose versions have secrets. It is a system shard, so that the agents and their checker need not know of it.
@@ -24,6 +25,8 @@ type leak struct {
 	versions []readgate.Position
 	secrets  [][]byte
 	purged   bool
+	// reader is a session that has asked for the lines with a secret, if there is one.
+	reader string
 }
 
 func force(ctx context.Context, n *node.Node, writes []readgate.Write) (readgate.Position, error) {
@@ -39,6 +42,7 @@ func (w *world) runPurger() {
 			l := &leak{shard: readgate.SystemShard(w.unique("leak/"))}
 			w.leaks = append(w.leaks, l)
 			w.fill(l)
+			w.quote(l)
 			time.Sleep(spread(time.Millisecond, 5*time.Second))
 			w.purge(l)
 		}
@@ -60,6 +64,39 @@ func (w *world) fill(l *leak) {
 			return
 		}
 		last, l.versions, l.secrets = at, append(l.versions, at), append(l.secrets, secret)
+	}
+}
+
+// quote has a session put a secret in its question.
+func (w *world) quote(l *leak) {
+	h := pick(w.hosts...)
+	if l.secrets == nil || !h.ready() || h.status().Version < replica.RedactionVersion {
+		return
+	}
+	request := gateway.ReadRequest{Session: readgate.SystemSession(w.unique("reader")), Shard: l.shard, Question: readgate.Lines.Of(string(l.secrets[0]))}
+	var err error
+	if !h.call(serverDeadline, func(ctx context.Context, n *node.Node) {
+		var receipt gateway.Receipt
+		if _, receipt, err = n.Gateway().Read(ctx, request); err == nil {
+			n.Gateway().Announce(receipt)
+			n.Gateway().Settle(receipt, true)
+		}
+	}) || err != nil {
+		l.secrets = l.secrets[1:] // that read may yet be placed, at any time
+		return
+	}
+	l.reader = request.Session
+	w.reach("secret in a question")
+}
+
+// auditReader checks that the session's read is still stale, now that it has been redacted.
+func (w *world) auditReader(l *leak) {
+	var outcome readgate.Outcome
+	pick(w.hosts...).call(serverDeadline, func(ctx context.Context, n *node.Node) {
+		outcome, _ = n.Gateway().Commit(ctx, gateway.CommitRequest{Session: l.reader, Writes: []readgate.Write{{Shard: l.shard + "-plan"}}})
+	})
+	if outcome.Verdict == readgate.Accepted && outcome.Observed == 0 {
+		w.failf("a plan that rests on %q was accepted after its purge", l.shard)
 	}
 }
 
@@ -110,6 +147,11 @@ func (w *world) auditPurges() {
 			return h.ready() && !h.status().Reasons.Has(node.Wiping) && !slices.ContainsFunc(h.disk.paths(h.config.Dir), h.hasSecret)
 		})
 		w.reach("files found free of purged content")
+	}
+	for _, l := range w.leaks {
+		if l.reader != "" && !w.endsInDisaster {
+			w.auditReader(l)
+		}
 	}
 }
 

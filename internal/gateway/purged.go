@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/replica"
+)
+
+// Sessions and outcomes are redacted some seconds after a purge. Until then an answer could give out a line of the purged
+// shard, and a rejection would even ask its agent to send that again as a question. So the answers are redacted meanwhile.
+
+// hidePurged redacts an outcome that is about to be told. It costs nothing unless the node has just heard of a purge.
+func hidePurged(ctx context.Context, w *witness, o *event.Outcome, decided readgate.Position) (err error) {
+	wiper := replica.WiperOf(w.g.Partitions)
+	purged := wiper.Redacting()
+	if purged == 0 || o.Fact == nil && !slices.ContainsFunc(o.Stale, readgate.Stale.Quotes) {
+		return nil
+	}
+	w.goAlone()
+	known := map[string]readgate.Position{}
+	o.Stale = slices.Clone(o.Stale)
+	o.Redact(decided, func(shard string) readgate.Position {
+		if _, asked := known[shard]; !asked && err == nil {
+			known[shard], err = wiper.PurgeOf(ctx, readgate.ShardID(shard), purged)
+		}
+		return known[shard]
+	})
+	return err
+}
