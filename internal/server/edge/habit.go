@@ -2,6 +2,7 @@ package edge
 
 // A fetch that needs proof asks its client to close the connection, and under TLS the next one costs a handshake. But the
 // connection's next request is proof too. So the node leaves it open if its client has shown that it uses no other.
+// Behind a balancer it also does so for a session whose close has proved nothing, as a slow client's never will.
 // A wrong guess costs one rejection, and never a wrong accept. See journal/proof-by-request.md.
 
 import (
@@ -23,6 +24,7 @@ type habit struct {
 	fetched  bool          // since its latest commit
 	attempts uint8         // up to steadyAfter
 	owes     atomic.Uint64 // the session whose answer awaits its next request, or 0
+	closes   atomic.Uint64 // the session that has been asked to close it through a balancer, or 0
 	mixed    bool          // it has carried only part of some attempt
 }
 
@@ -53,11 +55,21 @@ func (s *sessionSet) has(session uint64) bool {
 type habits struct {
 	roamers sessionSet // have used several for one attempt
 	owing   sessionSet // have one that was left open, and has yet to give proof
+	slow    sessionSet // have last closed one in vain, through a balancer
 }
 
 // askForProof comes before the end of an answer's head.
 func askForProof(x *Exchange) {
 	d, h, all := &x.Caller.Delivery, &x.conn.habit, &x.server.habits
+	if d.NeedsProof() && x.conn.Relayed() {
+		session := xxh3.HashString(x.Caller.Session)
+		if all.slow.has(session) && !x.Req.Last() {
+			all.slow.set(session, false)
+			x.Answer.AskForRequest()
+			return
+		}
+		h.closes.Store(session)
+	}
 	if !d.Pending() || x.server.cfg.TLS == nil {
 		if d.NeedsProof() {
 			x.Answer.AskToClose()
@@ -94,6 +106,9 @@ func noteAttempt(x *Exchange) {
 
 // noteFate may be called on any goroutine. A session whose connection was left open in vain is asked to close from now on.
 func noteFate(c *conn, fate http1.Fate) {
+	if session := c.habit.closes.Swap(0); session != 0 && fate == http1.Unknown {
+		c.server.habits.slow.set(session, true)
+	}
 	if session := c.habit.owes.Swap(0); session != 0 {
 		if c.server.habits.owing.set(session, false); fate != http1.Taken {
 			c.server.habits.roamers.set(session, true)

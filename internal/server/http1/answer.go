@@ -180,6 +180,9 @@ func (c *Conn) send(parts [][]byte) (err error) {
 		c.timeWrite()
 		c.owner.GoAlone()
 	}
+	for _, part := range parts {
+		c.sentBytes += len(part)
+	}
 	if c.records != nil {
 		err = c.records.send(c.stream, parts)
 	} else {

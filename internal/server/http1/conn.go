@@ -92,6 +92,7 @@ type Conn struct {
 	arrived   time.Time
 	began     time.Time
 	took      time.Duration // from then until the end of the last write, or 0 if it has read since
+	sentBytes int           // since it began
 	followed  bool
 
 	unhurried  bool
@@ -125,7 +126,7 @@ func (c *Conn) Receive(in *Inbox) bool {
 			c.noteRequest()
 		}
 		c.dateRequest()
-		c.serving, c.requested, c.began, c.took = true, true, time.Now(), 0
+		c.serving, c.requested, c.began, c.took, c.sentBytes = true, true, time.Now(), 0, 0
 		return true
 	}
 	return false

@@ -261,8 +261,8 @@ func (c *Conn) judgeEnd(err error) {
 	case unacknowledged: // the end of a stream acknowledges all that has come
 		//sim:plant lost-last-answer-stands skip
 		c.report(Lost)
-	case c.client != nil && c.paced != nil && c.watch.asked && c.watch.isOn():
-		go c.judgeRelayedEnd(c.began.Add(c.Took()))
+	case c.Relayed() && c.paced != nil && c.watch.asked && c.watch.isOn():
+		go c.judgeRelayedEnd(time.Since(c.began) - c.Took())
 		return
 	default:
 		c.report(Taken)

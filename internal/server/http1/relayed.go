@@ -1,15 +1,11 @@
 package http1
 
 // A balancer that relays bytes acknowledges an answer itself, and passes on its client's close whether or not that had the answer.
-// A client that has given up does reset its connection once the answer comes. HAProxy passes no reset on after a close,
-// but finds it with its next write, and then resets this connection too. So the node gives it a blank line to write.
+// So such a close is proof only if it passes two tests; see journal/bugs/haproxy-proves-lost-answer.md.
 //
-//	the client             the first blank line            a second one
-//	read the answer        is written, and draws a reset   fails
-//	had given up           fails
-//	is yet to be reached   waits behind the answer         waits too
-//
-// See journal/bugs/haproxy-proves-lost-answer.md.
+//  1. It comes sooner after the answer than a client would give up waiting for one that is lost.
+//  2. The client has not refused the answer, as its kernel does once it has given up. HAProxy passes no reset on after
+//     a close, but finds it with its next write, and then resets this connection too. So the node gives it a blank line to write.
 
 import (
 	"time"
@@ -18,54 +14,49 @@ import (
 )
 
 const (
+	// A client has readWithin for a short answer, and a second more for each leastBytesPerSecond.
+	readWithin          = 750 * time.Millisecond
+	leastBytesPerSecond = 256 << 10
 	// crossedWithin is the longest round trip between a balancer and its client on which a close that crosses the answer is noticed.
 	crossedWithin = 30 * time.Millisecond
 	// relayedWithin is how long a balancer may take to try a write.
 	relayedWithin = 20 * time.Millisecond
 	// TCP sends a lost answer again within as long as it has been trying, and resentWithin more.
 	resentWithin = 400 * time.Millisecond
-	maxRoundTrip = time.Second
 )
 
-// judgeRelayedEnd reports what a close shows that came from a balancer, and ends the connection. It waits.
-func (c *Conn) judgeRelayedEnd(written time.Time) {
+// Relayed reports whether the connection is from a listed balancer.
+func (c *Conn) Relayed() bool { return c.client != nil }
+
+// judgeRelayedEnd reports what a close shows that came from a balancer, some time after the answer, and ends the connection. It waits.
+func (c *Conn) judgeRelayedEnd(after time.Duration) {
 	defer c.end()
-	if fate := c.relayedFate(min(time.Since(written), closedWithin)); c.state.Load() != closed && !c.cut.Load() {
-		c.report(fate)
+	switch {
+	case after > readWithin+time.Duration(c.sentBytes)*time.Second/leastBytesPerSecond:
+		return
+	case after > closedFirstWithin:
+		time.Sleep(min(after, readWithin) + resentWithin)
+	default:
+		time.Sleep(crossedWithin)
+	}
+	switch refused := c.answerWasRefused(); {
+	case c.state.Load() == closed || c.cut.Load(): // a closed socket shows nothing
+	case refused:
+		c.report(Reset)
+	default:
+		c.report(Taken)
 	}
 }
 
-// relayedFate is given how long after the answer the close came. A client that closes late may
-// be far away, or may have waited in vain for an answer that the network was losing.
-func (c *Conn) relayedFate(after time.Duration) Fate {
-	isLate, resetBy, roundTrip := after > closedFirstWithin, crossedWithin, time.Duration(0)
-	if isLate {
-		resetBy, roundTrip = after+resentWithin, min(after, maxRoundTrip)
-	}
-	time.Sleep(resetBy)
-	if _, reset := socket.Ending(c.socket); reset {
-		return Reset
-	}
+// answerWasRefused writes a single byte, of which a balancer cannot make two writes. A reset that does not
+// acknowledge it is the client's own, as behind a balancer that forwards packets, and says only that the client has closed.
+func (c *Conn) answerWasRefused() bool {
 	before := socket.AcknowledgedBytes(c.socket)
-	switch fails := c.blankLineFails(roundTrip); {
-	case fails && socket.AcknowledgedBytes(c.socket) > before:
-		return Reset
-	case fails: // that reset is the client's own, as behind a balancer that forwards packets
-		return Taken
-	case isLate && !c.blankLineFails(roundTrip):
-		return Lost
-	}
-	return Taken
-}
-
-// blankLineFails sends one, and reports whether a reset follows within some more than the usual time.
-// It is a single byte, so that a balancer cannot make two writes of it.
-func (c *Conn) blankLineFails(more time.Duration) bool {
 	_ = c.socket.SetWriteDeadline(time.Now().Add(SendTimeout)) // if it fails, so does the write
 	if _, err := c.socket.Write([]byte("\n")); err != nil {
 		return true
 	}
-	time.Sleep(socket.Acknowledge(c.socket) + relayedWithin + more)
+	time.Sleep(socket.Acknowledge(c.socket) + relayedWithin)
 	_, reset := socket.Ending(c.socket)
-	return reset
+	return reset && socket.AcknowledgedBytes(c.socket) > before
 }

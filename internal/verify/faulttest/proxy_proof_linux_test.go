@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"bufio"
 	"fmt"
 	"net"
 	"net/http"
@@ -42,21 +43,21 @@ func TestProxyProvesNoAnswerThatItsClientGaveUpOn(t *testing.T) {
 	c := clusterForProxy(t, "--balancers=127.0.0.1")
 	p := c.proxyTo(c.nodes[0].URL)
 	var readers []string
-	for i, header := range []string{"", sayClose} {
-		for _, lossEnds := range []bool{true, false} {
-			bob := c.staleReader(fmt.Sprint(i, "-", lossEnds))
-			conn := p.send("")
-			endLoss := loseInput(t, conn)
-			p.say(conn, strings.Replace(get(bob), "Host", header+"Host", 1))
-			time.Sleep(time.Second)
-			if lossEnds {
-				endLoss()
-			}
+	var giveUps []func()
+	for i, header := range []string{"", sayClose, "", sayClose} {
+		bob, conn := c.staleReader(fmt.Sprint(i)), p.send("")
+		endLoss := loseInput(t, conn)
+		p.say(conn, strings.Replace(get(bob), "Host", header+"Host", 1))
+		readers, giveUps = append(readers, bob), append(giveUps, func() {
+			endLoss()
 			must(t, conn.Close())
-			readers = append(readers, bob)
-		}
+		})
 	}
-	time.Sleep(5 * time.Second) // for the node to make up its mind
+	time.Sleep(2 * time.Second)
+	for _, giveUp := range giveUps {
+		giveUp()
+	}
+	time.Sleep(3 * time.Second) // for the node to make up its mind
 	for _, bob := range readers {
 		if status := p.ask("PUT", bob, "old, and more").status; status == http.StatusOK {
 			t.Errorf("the stale write of %s was accepted", bob)
@@ -69,12 +70,41 @@ func TestProxyProvesTheAnswerOfAClientThatClosesSoonOrLate(t *testing.T) {
 	relayed, direct := c.proxyTo(c.nodes[0].URL), &proxy{t: t, address: strings.TrimPrefix(c.nodes[0].URL, "http://")}
 	for i, p := range []*proxy{relayed, direct} {
 		for _, late := range []time.Duration{0, 300 * time.Millisecond} {
-			bob := c.staleReader(fmt.Sprint(i, "-", late))
-			conn := p.send(get(bob))
-			p.expectOn(conn, http.StatusOK)
-			time.Sleep(late)
-			must(t, conn.Close())
-			c.await("the agent gets through with no other fetch", func() bool { return relayed.ask("PUT", bob, "new, and more").status == http.StatusOK })
+			for _, how := range []int{syscall.SHUT_RDWR, syscall.SHUT_WR} { // some keep the socket for a farewell
+				bob := c.staleReader(fmt.Sprint(i, "-", late, "-", how))
+				c.await("the agent gets through", func() bool {
+					conn := p.send(get(bob))
+					p.expectOn(conn, http.StatusOK)
+					if time.Sleep(late); how == syscall.SHUT_WR {
+						must(t, conn.(*net.TCPConn).CloseWrite())
+					} else {
+						must(t, conn.Close())
+					}
+					time.Sleep(3 * late)
+					return relayed.ask("PUT", bob, "new, and more").status == http.StatusOK
+				})
+			}
 		}
 	}
+}
+
+func TestProxyLeavesTheConnectionOpenForAClientThatAlwaysClosesTooLate(t *testing.T) {
+	c := clusterForProxy(t, "--balancers=127.0.0.1")
+	p, bob := c.proxyTo(c.nodes[0].URL), c.staleReader("slow")
+	const plan = "PUT %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4\r\n\r\nplan"
+	c.await("the agent gets through", func() bool {
+		conn := p.send(get(bob))
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		must(t, err)
+		time.Sleep(3 * time.Second)
+		if must(t, answer.Body.Close()); !answer.Close {
+			p.say(conn, fmt.Sprintf(plan, bob))
+			return p.statusFrom(bufio.NewReader(conn)) == http.StatusOK
+		}
+		must(t, conn.Close())
+		if p.ask("PUT", bob, "plan").status == http.StatusOK {
+			t.Fatal("a close that could have been a timeout was proof")
+		}
+		return false
+	})
 }
