@@ -12,7 +12,11 @@ import (
 // shown returns a version as agents are told it. A shard that has not been written since a restore or a loss may have
 // had a later version in what was lost. Agents must not see a version go backward, so they are shown the floor.
 func (g *Gateway) shown(version readgate.Position) readgate.Shown {
-	return readgate.Shown(max(version, g.Directory.Map().Settings.Floor))
+	return shownOver(g.Directory.Map().Settings.Floor, version)
+}
+
+func shownOver(floor, version readgate.Position) readgate.Shown {
+	return readgate.Shown(max(version, floor))
 }
 
 func (g *Gateway) shownDocument(doc readgate.Document) readgate.ShownDocument {
@@ -26,7 +30,7 @@ func (t *teller) shownReads(stale []readgate.Stale, decided readgate.Position) [
 		return nil
 	}
 	floor := t.g.Directory.Map().FloorAt(decided)
-	show := func(version readgate.Position) readgate.Shown { return readgate.Shown(max(version, floor)) }
+	show := func(version readgate.Position) readgate.Shown { return shownOver(floor, version) }
 	reads := make([]readgate.ShownRead, len(stale))
 	for i, s := range stale {
 		reads[i] = readgate.ShownRead{Subject: s.Subject, Version: show(s.Version), Current: show(s.Current), Carried: s.Carried, By: s.By}

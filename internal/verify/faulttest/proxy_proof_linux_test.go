@@ -23,7 +23,7 @@ func (c *cluster) staleReader(name string) string {
 	return bob
 }
 
-// loseInput has a socket drop every packet, until it is closed. With a filter it stands for a lossy network, and needs no rights.
+// loseInput has a socket drop the packets that have data. With a filter it stands for a lossy network, and needs no rights.
 func loseInput(t *testing.T, conn net.Conn) (stop func()) {
 	control := func(f func(fd int) error) {
 		raw, err := conn.(syscall.Conn).SyscallConn()
@@ -31,8 +31,14 @@ func loseInput(t *testing.T, conn net.Conn) (stop func()) {
 		must(t, raw.Control(func(fd uintptr) { must(t, f(int(fd))) }))
 	}
 	control(func(fd int) error {
-		dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
+		const longestHeader = 60
+		program := []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_LEN},
+			{Code: unix.BPF_JMP | unix.BPF_JGT, K: longestHeader, Jt: 1},
+			{Code: unix.BPF_RET, K: longestHeader},
+			{Code: unix.BPF_RET},
+		}
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})
 	return func() {
 		control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })

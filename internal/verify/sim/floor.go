@@ -6,7 +6,7 @@ const gatewayPackage = "readgate/internal/gateway"
 
 // hideFloor lets package world choose whether gateways show the floor in place of older versions; see faults_vouch.go there.
 func (s *sources) hideFloor() error {
-	const shown = "return readgate.Shown(max(version, g.Directory.Map().Settings.Floor))"
+	const shown = "return readgate.Shown(max(version, floor))"
 	return errors.Join(
 		s.apply(edit{gatewayPackage, shown, "if !ShowsFloor { return readgate.Shown(version) }; " + shown}),
 		s.add(gatewayPackage, "package gateway\n\nvar ShowsFloor bool\n"),
