@@ -38,6 +38,8 @@ func TestADeclarationStarvesNoAgentThatIsAtWork(t *testing.T) {
 				bob.get("board")
 				bob.mustPut("plan", "first", readgate.Accepted)
 				reader.mustPut("notes", "first", readgate.Accepted)
+				cy := s.plainAgent("cy", 0)
+				cy.mustPut("board", strings.Replace(cy.get("board"), "[ ] T6", "[cy] T6", 1), readgate.Accepted)
 				s.chooseAll(cluster.Choices{cluster.Merge: "board=list", cluster.MergeID: "board=T[0-9]+"})
 
 				bob.get("board")
@@ -45,7 +47,9 @@ func TestADeclarationStarvesNoAgentThatIsAtWork(t *testing.T) {
 				change("[ ] T3", "[x] T3")
 				bob.mustPut("plan", "second", readgate.Accepted)
 				reader.mustPut("notes", "second", readgate.StaleRead)
+				cy.mustPut("board", strings.Replace(cy.get("board"), "job 5", "job 5, soon", 1), readgate.Accepted)
 				change("[bob] T1", "[cancelled] T1")
+				cy.mustPut("board", strings.Replace(cy.copies["board"], "- [cy] T6 job 6\n", "", 1), readgate.Accepted)
 				bob.mustPut("plan", "third", readgate.StaleRead)
 
 				s.must(bob.reset())

@@ -28,6 +28,8 @@ type Node struct {
 	Texts      *part.Texts
 	Merges     *merge.Texts
 	Space      *quota.Space
+
+	histories histories
 }
 
 // A Caller is the request for which a maker works.
@@ -101,7 +103,7 @@ type attempt struct {
 }
 
 // A bill is the maker's work, as far as that is known.
-type bill struct{ bases, sources, formats, advances, folders, trash, compared, history int }
+type bill struct{ bases, sources, formats, advances, folders, trash, compared int }
 
 // Begin readies the maker for a commit. Call Release at its end.
 func (m *Maker) Begin(node *Node, c Commit) { m.node, m.Commit, m.comparer.Maker = node, c, m }
@@ -201,7 +203,7 @@ func (m *Maker) forced() bool { return m.Intent.Policy == judge.Force }
 // pay returns when the maker may do all the work on its bill.
 func (m *Maker) pay(ctx context.Context) error {
 	b := &m.bill
-	return m.Pay(ctx, b.bases+b.sources+b.formats+b.advances+b.folders+b.trash+b.compared+b.history)
+	return m.Pay(ctx, b.bases+b.sources+b.formats+b.advances+b.folders+b.trash+b.compared)
 }
 
 // Terms returns a write as package compose takes it.

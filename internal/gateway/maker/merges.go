@@ -96,12 +96,8 @@ func (c *comparer) compareOne(ctx context.Context, subject, write int) error {
 // It fails with a merge.Refusal if they do not. It also returns the claim then, if it has come as far as that.
 func (c *comparer) claimOn(ctx context.Context, head *merge.Text, s *judge.Subject, write int) (*merge.Claim, error) {
 	claim, err := c.recall(ctx, head.Declaration, s)
-	if err != nil {
-		return nil, err
-	} else if write >= 0 {
+	if err == nil && write >= 0 {
 		err = c.addPut(ctx, claim, s, &c.writes[write])
-	} else if head.IsList() {
-		err = c.recallUndeclared(ctx, claim, s)
 	}
 	if err != nil {
 		return nil, err
@@ -129,11 +125,11 @@ func withoutBare(claim *merge.Claim, s *judge.Subject) *merge.Claim {
 
 // recall returns a claim that has the texts of a subject's reads, and what its session has written.
 func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Subject) (*merge.Claim, error) {
-	claim, base := &merge.Claim{Own: d.Recall("", false)}, s.MergeBase()
-	last := s.LastWrite()
-	if last != nil {
-		claim.Own = d.Recall(last.Own, last.Wrote <= c.Facts.View.Reset)
+	own, wrote, err := c.recallOwn(ctx, d, s)
+	if err != nil {
+		return nil, err
 	}
+	claim, base := &merge.Claim{Own: own}, s.MergeBase()
 	for i := range s.Reads {
 		r := &s.Reads[i]
 		if r.Holding == nil {
@@ -147,7 +143,7 @@ func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Su
 		} else if r == base {
 			claim.Base = text
 		}
-		if claim.Reads = append(claim.Reads, text); r.Version > last.Wrote {
+		if claim.Reads = append(claim.Reads, text); r.Version > wrote {
 			if err := pure.Do(func() { claim.Own.Fetched(text) }); err != nil {
 				return nil, err
 			}

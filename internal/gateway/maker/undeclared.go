@@ -1,73 +1,97 @@
 package maker
 
-// A session learns which entries of a list are its own as it writes them. One that was at work before the list was declared, or declared
-// as it is now, has no such knowledge. All of the list would count for it, and a busy list would then reject it for ever.
+// A session learns which entries of a list are its own as it writes them. One that was at work before the list was declared, or declared as it
+// is now, has no such knowledge. All of the list would count for it, and it could not remove its own claim. A busy list would reject it for ever.
 
 import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"readgate"
 	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
-	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/merge"
 )
 
 const (
-	// The search goes through the first number of a shard's latest versions, and then, if the session is older, through the second.
-	fewVersions, manyVersions = 256, 10_000
-	// maxReplayed is how many of the session's latest writes count.
+	// maxLookedBack is how many of a list's versions are searched, and maxRemembered how many a node keeps of all lists.
+	maxLookedBack, maxRemembered = 10_000, 100_000
+	// maxReplayed is how many of a session's latest writes count.
 	maxReplayed = 16
 )
 
-// recallUndeclared gives the claim of such a session its own entries, from the list's history.
-func (c *comparer) recallUndeclared(ctx context.Context, claim *merge.Claim, s *judge.Subject) error {
-	d, view := claim.Declaration(), c.Facts.View
-	if view.Progress <= view.Reset || d.Recalls(s.LastWrite().Own) || c.Intent.ScopeUnder(c.Facts.Rules) != readgate.ScopeSession {
-		return nil
+// histories has the versions that some lists had when they were first needed under one version of the rules.
+// Every write from before their declarations is older than that, so a list's history is asked for once.
+type histories struct {
+	mu       sync.Mutex
+	rules    uint64
+	lists    map[readgate.ID][]readgate.Change
+	versions int
+}
+
+func (h *histories) find(rules uint64, list readgate.ID) (_ []readgate.Change, found bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	history, found := h.lists[list]
+	return history, found && h.rules == rules
+}
+
+func (h *histories) keep(rules uint64, list readgate.ID, history []readgate.Change) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.lists == nil || h.rules != rules || h.versions > maxRemembered {
+		h.rules, h.lists, h.versions = rules, map[readgate.ID][]readgate.Change{}, 0
 	}
-	since := max(view.Reset, view.Inherited)
-	history, err := c.historySince(ctx, s, since)
+	h.lists[list], h.versions = history, h.versions+1+len(history)
+}
+
+// recallOwn returns what a session has written to a declared shard, and the position at which it last did so.
+func (c *comparer) recallOwn(ctx context.Context, d *merge.Declaration, s *judge.Subject) (own merge.Own, wrote readgate.Position, _ error) {
+	view, last := c.Facts.View, s.LastWrite()
+	if last == nil {
+		last = new(event.Holding)
+	}
+	own = d.Recall(last.Own, last.Wrote <= view.Reset)
+	if !d.IsList() || view.Progress <= view.Reset || d.Recalls(last.Own) || c.Intent.ScopeUnder(c.Facts.Rules) != readgate.ScopeSession {
+		return own, last.Wrote, nil
+	}
+	history, err := c.historyOf(ctx, s.ID)
 	var writes []int
 	for i, change := range history {
-		if change.Session == c.Intent.Session && change.Version > since && change.Version <= view.Progress && len(writes) < maxReplayed {
+		if change.Session == c.Intent.Session && max(view.Reset, view.Inherited) < change.Version && change.Version <= view.Progress && len(writes) < maxReplayed {
 			writes = append(writes, i)
 		}
 	}
 	if err != nil || writes == nil {
-		return err
+		return own, last.Wrote, err
 	}
-	own := d.Recall("", false)
+	replayed := d.Recall("", false)
 	for _, i := range slices.Backward(writes) {
-		if own, err = c.replayWrite(ctx, d, s.ID, own, history[i:]); err != nil {
-			return err
-		}
-	}
-	return pure.Do(func() {
-		for i, text := range claim.Reads {
-			if s.Reads[i].Version > history[writes[0]].Version {
-				own.Fetched(text)
-			}
-		}
-		claim.Own = own
-	})
-}
-
-// historySince returns a shard's versions, newest first, back to a position if they are kept.
-func (c *comparer) historySince(ctx context.Context, s *judge.Subject, since readgate.Position) (history []readgate.Change, err error) {
-	c.BeforeWaiting()
-	for _, limit := range []int{fewVersions, manyVersions} {
-		if history, err = c.node.Partitions.History(ctx, s.ID, s.Head.Version, limit); err != nil {
-			return nil, err
-		} else if len(history) < limit || history[limit-1].Version <= since {
+		if replayed, err = c.replayWrite(ctx, d, s.ID, replayed, history[i:]); err != nil {
 			break
 		}
 	}
-	c.bill.history += len(history) * admission.ItemWork
-	return history, c.pay(ctx)
+	if _, refused := errors.AsType[merge.Refusal](err); refused { // the session is no worse off than without its history
+		return own, last.Wrote, nil
+	}
+	return replayed, history[writes[0]].Version, err
+}
+
+// historyOf returns a list's versions, newest first.
+func (c *comparer) historyOf(ctx context.Context, list readgate.ID) ([]readgate.Change, error) {
+	history, found := c.node.histories.find(c.Facts.Rules.Version, list)
+	if found {
+		return history, nil
+	}
+	c.BeforeWaiting()
+	history, err := c.node.Partitions.History(ctx, list, c.node.Partitions.Directory.Stamp().Position, maxLookedBack)
+	if err == nil {
+		c.node.histories.keep(c.Facts.Rules.Version, list, history)
+	}
+	return history, err
 }
 
 // replayWrite adds the first of some versions to what a session has written. If the one before is not kept, all its entries count as written.
