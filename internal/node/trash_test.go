@@ -186,9 +186,29 @@ func TestNoBodyIsTakenForLostWhileANodeIsDown(t *testing.T) {
 			s.Restart(i)
 		}
 		time.Sleep(10 * time.Second)
-		if s.Nodes[0].Gateway().Partitions.BodyIsLost(s.t.Context(), readgate.ShardID("plan"), 0) {
+		if lost, _ := s.Nodes[0].Gateway().Partitions.BodyIsLost(s.t.Context(), readgate.ShardID("plan"), 0); lost {
 			s.t.Fatal("it is taken for lost")
 		}
+	})
+}
+
+func TestALostShardIsDeletedOnceItsLastHolderIsGivenUp(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("agent put plan " + marked("only") + " => accepted v1 \n sleep 1s")
+		for i := range 3 {
+			s.Stop(i)
+		}
+		for i := range 2 {
+			s.rot(i, "only")
+			s.Restart(i)
+		}
+		time.Sleep(10 * time.Second)
+		began, err := time.Now(), s.force(0, removal("plan", readgate.TrashUntilExpired))
+		if err == nil || !strings.Contains(err.Error(), "nodes [2]") || !strings.Contains(err.Error(), "--no-trash") || time.Since(began) > 4*time.Second {
+			s.t.Fatalf("while node 2 may have the content, the delete got %v after %v", err, time.Since(began))
+		}
+		s.must(s.Nodes[0].GiveUpVersions(s.t.Context(), 2))
+		s.must(s.force(0, removal("plan", readgate.TrashUntilExpired)))
 	})
 }
 

@@ -82,8 +82,16 @@ func (m *Maker) fetchForTrash(ctx context.Context, shard readgate.ID, version re
 	if m.forced() {
 		briefly, cancel := context.WithTimeout(ctx, askAllAfter)
 		defer cancel()
-		if doc, err := m.node.Cache.Fetch(briefly, shard, version); err == nil || m.node.Partitions.BodyIsLost(ctx, shard, version) {
+		doc, err := m.node.Cache.Fetch(briefly, shard, version)
+		if err == nil {
 			return doc, nil
+		}
+		if lost, awaited := m.node.Partitions.BodyIsLost(ctx, shard, version); lost {
+			return doc, nil
+		} else if len(awaited) > 0 {
+			return doc, &readgate.Refusal{Code: readgate.Unavailable, Detail: fmt.Sprintf(
+				"Nothing was changed, because the content must go to the trash, and only the nodes %v may have it, which are down: start them. "+
+					"For each that is lost for good, run readgate cluster give-up-versions NODE. Or do without the content, by readgate rm --no-trash.", awaited)}
 		}
 	}
 	return m.node.Cache.Fetch(ctx, shard, version)
