@@ -160,8 +160,8 @@ func (h *mergeHistory) act(a *plainAgent, verb string, args []string, step int) 
 	switch verb {
 	case "get":
 		a.get(args[0])
-	case "head":
-		a.read(gateway.ReadRequest{Shard: args[0], Head: true})
+	case "head", "peek":
+		a.read(gateway.ReadRequest{Shard: args[0], Head: true, Bare: verb == "head"})
 	case "reset":
 		h.must(a.reset())
 	case "fork":

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,6 +14,7 @@ import (
 	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/merge"
 	"readgate/internal/replica"
@@ -26,7 +28,10 @@ const (
 	workPerComparedByte = 2
 )
 
-const errGone merge.Refusal = "the text that you read is no longer kept; fetch the document again"
+const (
+	errGone     merge.Refusal = "the text that you read is no longer kept; fetch the document again"
+	errTwoBases merge.Refusal = "your last read of it may not have reached you; fetch the document again, and write from that"
+)
 
 // A comparer is a maker's work on declared shards.
 type comparer struct {
@@ -155,7 +160,9 @@ func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Su
 // addPut gives a claim its write, and the text that the session had before the write's base.
 func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subject, w *write) error {
 	d := claim.Base.Declaration
-	if err := w.parse(d, claim.Base); err != nil {
+	if c.Facts.Version >= 10 && mayHaveLaterText(s) { // before that, a HEAD would count as one
+		return errTwoBases
+	} else if err := w.parse(d, claim.Base); err != nil {
 		return err
 	} else if claim.Sent = w.sent.text; d.Kind == merge.Log { // a PUT from an earlier text would lack lines
 		return nil
@@ -175,6 +182,15 @@ func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subj
 		}
 	}
 	return nil
+}
+
+// mayHaveLaterText reports whether a session has been sent a later text than its base, which is not known to have reached it before the commit left.
+// Its PUT may then have been made from either.
+func mayHaveLaterText(s *judge.Subject) bool {
+	base := s.MergeBase()
+	return slices.ContainsFunc(s.Reads, func(r session.Counted) bool {
+		return !r.Fetched && !r.Holding.Bare && r.Version > base.Version && r.AsOf >= base.Holding.Wrote
+	})
 }
 
 // followsRefusal reports whether a Put is that of an agent which was told to fetch a busy number again, after a PUT from some earlier text.
