@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** The same holds when a number passes to a process with another key or address, unless the old one had begun a clean stop.
 
+**A wrong step.** A first map has no key for its nodes, so a founder's first report looked like a replacement. Some new clusters then rejected needlessly for ten minutes. Fresh seeds showed that, about one in fifty.
+
 **Cost.** For ten minutes after a replacement, agents get the extra rejections that they get while a node is down. After that the limit of a removed node applies.
 
 **Test.** `TestRetryIsDatedByAFirstCopyAtAHostThatHasLostItsPlace` in `internal/node`.

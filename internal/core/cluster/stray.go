@@ -14,6 +14,12 @@ const StrayFor = 10 * time.Minute
 func (m *Map) LeavesStray(earlier *Map) bool {
 	return slices.ContainsFunc(earlier.Nodes, func(n Node) bool {
 		now := m.Node(n.ID)
-		return now == nil || !n.Stopping && now.Incarnation != n.Incarnation && (now.Host != n.Host || now.Address != n.Address)
+		return now == nil || n.isSupplantedBy(now)
 	})
+}
+
+// isSupplantedBy reports whether a later entry of the node is another process's, beside which this one may go on running.
+func (n *Node) isSupplantedBy(later *Node) bool {
+	mayRun := n.Incarnation != 0 && !n.Stopping // a first map lists nodes that have yet to start
+	return mayRun && later.Incarnation != n.Incarnation && (n.Host != 0 && later.Host != n.Host || later.Address != n.Address)
 }
