@@ -172,7 +172,7 @@ func (c *Conn) Next(keep bool) {
 
 // park leaves the connection to wait for its next request.
 func (c *Conn) park() {
-	if len(c.pending) > 0 {
+	if len(c.pending) > 0 || c.records.midRecord() {
 		c.yield()
 		return
 	}

@@ -50,3 +50,48 @@ func TestRetryGainsNothingFromACopyThatBrokeOffInItsFirstRecordOfTLS(t *testing.
 	s.do("GET", bobsBudget, "").ok()
 	equal(t, "the status", s.do("PUT", bobsBudget, "stale", "Idempotency-Key: k").status, http.StatusConflict)
 }
+
+// A joiningConn keeps back all that is written after the first write.
+type joiningConn struct {
+	net.Conn
+	joins  bool
+	joined []byte
+}
+
+func (c *joiningConn) Write(p []byte) (int, error) {
+	if !c.joins {
+		c.joins = true // after the hello
+		return c.Conn.Write(p)
+	}
+	c.joined = append(c.joined, p...)
+	return len(p), nil
+}
+
+func TestRetryGainsNothingFromHalfARecordThatCameWithWhatWasAheadOfIt(t *testing.T) {
+	for name, ahead := range map[string]string{"the handshake": "", "a request": head("GET /healthz")} {
+		t.Run(name, func(t *testing.T) {
+			g := nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()
+			cfg, s := httpapi.Config{Gateway: g, Timeout: time.Minute}, serve(t, httpapi.Config{Gateway: g, Timeout: time.Minute})
+			var client *tls.Config
+			cfg.TLS, client = testTLS()
+			client.ServerName = "127.0.0.1"
+			s.do("PUT", bobsBudget, "900").ok()
+			s.do("GET", "/s/ann/v1/shards/budget", "").ok()
+			s.do("PUT", "/s/ann/v1/shards/budget", "300").ok()
+
+			socket := serve(t, cfg).dial("")
+			joining := &joiningConn{Conn: socket}
+			first := tls.Client(joining, client)
+			fmt.Fprint(first, ahead)
+			fmt.Fprint(first, stalePut)
+			socket.say(string(joining.joined[:len(joining.joined)-1]))
+			equal(t, "the error of the deadline", socket.SetReadDeadline(time.Now().Add(time.Minute)), nil)
+			if _, err := io.Copy(io.Discard, socket); err != nil {
+				t.Fatal("the node did not give up on the request:", err)
+			}
+
+			s.do("GET", bobsBudget, "").ok()
+			equal(t, "the status", s.do("PUT", bobsBudget, "stale", "Idempotency-Key: k").status, http.StatusConflict)
+		})
+	}
+}
