@@ -8,9 +8,9 @@ Status: fixed.
 
 **Cause.** As in [jwt-expiry-drops-cancellation](jwt-expiry-drops-cancellation.md). The gateway's own 401, for a token that ends during a commit, also erased the key's entry.
 
-**Fix.** That fix covers expiry. For revocation, a node remembers the tokens that its copy of the table has lost, and when it learnt of each. A request from before then is filed under its session. The gateway keeps a key's entry after a 401.
-A cancellation is heeded if it came while the node could still trust a copy that had its token. A later one may be a thief's, so the node only counts as no witness.
+**Fix.** That fix covers expiry. For revocation, a node remembers the tokens that its copy of the table has lost, and when it learnt of each. A request from up to an hour after that is filed under its session. The gateway keeps a key's entry after a 401.
+A cancellation is heeded if it came while the node could still trust a copy that had its token. A later one may be a thief's, so the node only counts as no witness for that session.
 
-**What is left.** A request that is sent with a token whose revocation the node already knows of is a stranger's.
+**What is left.** A node that has restarted since the revocation takes the request for a stranger's. A cancellation with a revoked token does not bring back a read that a rejection had named.
 
 **Test.** `TestRetryIsDatedByACopyWhoseTokenEndedWhileItWaited` in `internal/server/httpapi`.

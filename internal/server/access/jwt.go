@@ -95,13 +95,13 @@ func (s *signedBy) VerifySignature(ctx context.Context, jwt string) (payload []b
 	return payload, err
 }
 
-// verify checks a JWT's signature and times, and returns when it expires.
+// verify checks a JWT's signature and times, and returns when it expires. Its audience is for Trust.matches to check.
 func (t *trusted) verify(ctx context.Context, jwt string, now time.Time) (time.Time, error) {
 	var keys signedBy
 	for _, key := range t.keys.Keys {
 		keys.PublicKeys = append(keys.PublicKeys, key.Key)
 	}
-	config := oidc.Config{ClientID: t.Trust.Audience, SupportedSigningAlgs: algorithms, Now: func() time.Time { return now }}
+	config := oidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: algorithms, Now: func() time.Time { return now }}
 	token, err := oidc.NewVerifier(t.Trust.Issuer, &keys, &config).Verify(ctx, jwt)
 	switch expired, is := errors.AsType[*oidc.TokenExpiredError](err); {
 	case keys.failed:

@@ -202,7 +202,9 @@ func TestATokenThatHasEndedStillSaysWhoseItIs(t *testing.T) {
 		"forged":                    {stranger.sign(claims{"iss": i.URL}), before, false},
 		"its key withdrawn earlier": {withdrawn, now, false},
 		"its key withdrawn since":   {withdrawn, before, true},
-		"revoked earlier":           {secret, now, false},
+		"another audience":          {i.sign(claims{"aud": "elsewhere"}), now, true},
+		"long revoked":              {secret, now.Add(2 * time.Hour), false},
+		"just revoked":              {secret, now, true},
 		"revoked since":             {secret, before, true},
 	} {
 		if g, _ := access.Lapsed(t.Context(), s, c.secret, nil, c.arrived); (g != nil) != c.known || g != nil && g.Holder != "planners" {

@@ -7,11 +7,15 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
 	"readgate/internal/base/recent"
 )
+
+// rememberRevokedFor is how long an agent may take to learn by a 401 that its token has been replaced.
+const rememberRevokedFor = time.Hour
 
 // former is what the node's copy of the table has lately lost.
 type former struct {
@@ -43,8 +47,8 @@ func (f *former) note(old *snapshot, next *index) {
 	}
 }
 
-// Lapsed returns the grant of a token that has expired or is suspended, or that the node has found to have ended since its request
-// arrived. Otherwise it returns nil. The result says whose the token is, and must be used to allow nothing. signer is nil, or stands for the secret.
+// Lapsed returns the grant of a token that has expired, is suspended, was lately revoked, or is a JWT that lacks a role.
+// That includes a JWT whose key has been withdrawn since its request arrived. Otherwise it returns nil. The result says whose the token is, and must be used to allow nothing. signer is nil, or stands for the secret.
 //
 // mayBeRevoked is set if the token's revocation may have been acknowledged by the time that the request arrived.
 func Lapsed(ctx context.Context, s *Store, secret string, signer *Signer, arrived time.Time) (_ *Grant, mayBeRevoked bool) {
@@ -84,26 +88,27 @@ func (f *former) trustsAt(at time.Time) *index {
 func (f *former) tokenAt(sum digest, at time.Time) (_ *Grant, mayBeRevoked bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if t, found := f.tokens.Get(sum); found && at.Before(t.missedAt) {
-		return t.grant, !at.Before(t.trustedUntil)
+	if t, found := f.tokens.Get(sum); found && at.Sub(t.missedAt) < rememberRevokedFor {
+		return t.grant, !at.Before(t.trustedUntil) || !at.Before(t.missedAt)
 	}
 	return nil, false
 }
 
 func (x *index) listed(sum digest) *Grant { return cmp.Or(x.grants[sum], x.suspended[sum]) }
 
-// signedFor returns the trust of a JWT that its issuer has signed, until that has been expired for as long as an issued token stays listed.
+// signedFor returns a trust of the one holder that a JWT's client can have, whatever its roles and audiences are just now.
+// Its issuer must have signed it, and it may have been expired for as long as an issued token stays listed.
 func (x *index) signedFor(ctx context.Context, jwt string) *trusted {
 	claims, now := claimsOf(jwt), time.Now()
 	stated, _ := claims["exp"].(json.Number)
 	seconds, _ := stated.Float64()
 	at := now.Add(-min(max(0, now.Sub(time.Unix(int64(seconds)-1, 0))), expiredRetention))
-	t, err := x.trustFor(claims, at)
-	if err != nil {
-		return nil
+	for _, t := range slices.Backward(x.trusts) {
+		if t.Trust.matchesBy(claims, isLasting) {
+			if _, err := t.verify(ctx, jwt, at); err == nil {
+				return t
+			}
+		}
 	}
-	if _, err := t.verify(ctx, jwt, at); err != nil {
-		return nil
-	}
-	return t
+	return nil
 }

@@ -34,7 +34,7 @@ func (p Post) KeepNotices(cancelled []event.CallID, serve func(context.Context, 
 	var reminders []func()
 	x, s := p.x, p.x.server
 	if lapsed := x.Token.Lapsed; lapsed != nil {
-		if x.GoAlone(); s.mayCancel(lapsed) {
+		if x.GoAlone(); s.mayCancel(lapsed, x.Caller.Arrived) {
 			lapsed.Caller.Gateway = s.cfg.Gateway
 			serve(x.Ctx, &lapsed.Caller, new(x.head()))
 		}
@@ -53,10 +53,10 @@ func (p Post) KeepNotices(cancelled []event.CallID, serve func(context.Context, 
 }
 
 // mayCancel reports whether a notice with a lapsed token is to be heeded. A thief's must not be, but
-// the node cannot tell that from one which came just before the revocation. So it then counts as no witness.
-func (s *Server) mayCancel(lapsed *identity.Lapsed) bool {
+// the node cannot tell that from one which came just before the revocation. So it then counts as no witness for that session.
+func (s *Server) mayCancel(lapsed *identity.Lapsed, arrived time.Time) bool {
 	if lapsed.MayBeRevoked {
-		s.arrivals.Forget()
+		s.arrivals.AddLost(arrival.Entry{Span: s.cfg.Gateway.SpanSince(arrived), Sender: identity.OriginOf(lapsed.Caller.Session)})
 	}
 	return !lapsed.MayBeRevoked
 }
@@ -113,7 +113,7 @@ func (s *Server) tryKept(head *identity.Head, isNotice bool, serve func(context.
 	caller := &api.Caller{Gateway: s.cfg.Gateway}
 	identify := func() *api.Problem {
 		token, p := s.identity.Identify(ctx, head, caller, identity.Unhurried{})
-		if lapsed := token.Lapsed; lapsed != nil && (!isNotice || s.mayCancel(lapsed)) {
+		if lapsed := token.Lapsed; lapsed != nil && (!isNotice || s.mayCancel(lapsed, head.Arrived)) {
 			caller, lapsed.Caller.Gateway, p = &lapsed.Caller, s.cfg.Gateway, nil
 		}
 		return p
