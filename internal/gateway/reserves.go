@@ -23,6 +23,7 @@ type giver struct {
 	id      readgate.ID
 	fetches []event.Served
 	view    *replica.View // which has no reads
+	asking  *rollcall.Asking
 	found   rollcall.Findings
 }
 
@@ -49,7 +50,7 @@ func (all *givers) weigh(ctx context.Context, g *Gateway, view *session.View, be
 	if unasked != nil {
 		//sim:probe givers asked about reserves
 		beforeWaiting()
-		if err := parallel.Each(unasked, func(v *giver) error { return v.ask(ctx, g) }); err != nil {
+		if err := askGivers(ctx, g, unasked); err != nil {
 			*all = nil
 			return err
 		}
@@ -58,24 +59,41 @@ func (all *givers) weigh(ctx context.Context, g *Gateway, view *session.View, be
 	return nil
 }
 
-// ask holds a roll call, and then takes a view, since no node tells of what has reached the log. An earlier view has the senders to ask about.
-func (v *giver) ask(ctx context.Context, g *Gateway) (err error) {
-	last := slices.MaxFunc(v.fetches, func(a, b event.Served) int { return cmp.Compare(a.At, b.At) })
-	if v.view, err = g.noticesOf(ctx, v.id, last.At); err != nil {
+// askGivers holds a roll call, and then takes their views, since no node tells of what has reached the log. Earlier views have the
+// senders to ask about. A parent may have joined thousands, so all of them share each round.
+func askGivers(ctx context.Context, g *Gateway, all []*giver) error {
+	look := func(atLeast func(*giver) readgate.Position) error {
+		return parallel.Each(all, func(v *giver) (err error) {
+			v.view, err = g.noticesOf(ctx, v.id, atLeast(v))
+			return err
+		})
+	}
+	if err := look((*giver).lastFetch); err != nil {
 		return err
 	}
-	q := rollcall.Inquiry{Session: v.id, FirstByte: time.Now(), Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)}
-	if v.found, err = g.roll.AskFor(ctx, &q); err == nil && v.found.Slow {
-		err = g.roll.Trace(ctx, q, q.FirstByte, v.fetches, &v.found)
+	now := time.Now()
+	for _, v := range all {
+		v.asking = g.roll.Begin(&rollcall.Inquiry{Session: v.id, FirstByte: now, Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)})
 	}
+	if err := parallel.Each(all, func(v *giver) error { return v.hearOut(ctx, g.roll) }); err != nil {
+		return err
+	}
+	reached, err := g.barrier(ctx)
 	if err != nil {
 		return err
 	}
-	now, err := g.barrier(ctx)
-	if err == nil {
-		v.view, err = g.noticesOf(ctx, v.id, now)
+	return look(func(*giver) readgate.Position { return reached })
+}
+
+func (v *giver) lastFetch() readgate.Position {
+	return slices.MaxFunc(v.fetches, func(a, b event.Served) int { return cmp.Compare(a.At, b.At) }).At
+}
+
+func (v *giver) hearOut(ctx context.Context, roll *rollcall.Roll) (err error) {
+	if v.found, err = roll.Finish(ctx, v.asking, func() {}); err != nil || !v.found.Slow {
+		return err
 	}
-	return err
+	return roll.Trace(ctx, v.asking.Inquiry, v.asking.FirstByte, v.fetches, &v.found)
 }
 
 // mayCount reports whether a read in reserve may count for its giver.
