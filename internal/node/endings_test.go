@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
@@ -222,6 +223,37 @@ func TestAgentThatEndsAReadBeforeEachAttemptLosesTwoAtMost(t *testing.T) {
 	})
 }
 
+// Each of the two rejections names a subject that has a forgiven read, but the read that counts was stale too.
+func TestAttemptsThatWereLostAnywayExcuseNoRetry(t *testing.T) {
+	const take = "@ take @/ mine@/ key=# => nothing_to_take"
+	withEachLoss(t, func(s *stage, next int, lose func()) {
+		kinds := map[string]struct{ read, change string }{
+			"page":         {"@ feed @/ since=v0", "owner@ put @/# x"},
+			"fetch":        {fetch, "owner@ put @/s #"},
+			"misfit":       {misfit, `owner@ put @/s {"n":#}`},
+			"empty-folder": {take, "owner@ put @/a x, owner@ delete @/a"},
+		}
+		cases := map[string]string{}
+		for name, k := range kinds {
+			attempt := strings.Join([]string{k.read, "@ put notes@ x => accepted", k.change, k.read, k.change, "@ put out@ x key=# => stale_read", k.read}, ", ")
+			cases[name+"-before"], cases[name+"-after"] = attempt+", "+attempt, attempt+", "+attempt
+		}
+		tales := talesOf(s, next, cases)
+		for _, tale := range tales {
+			if tale.do("@ get board@"); strings.HasSuffix(tale.name, "-before") {
+				tale.do(cases[tale.name])
+			}
+		}
+		lose()
+		for _, tale := range tales {
+			if strings.HasSuffix(tale.name, "-after") {
+				tale.do(cases[tale.name])
+			}
+			tale.do("owner@ put board@ x, @ get board@, @ put out@ old key=k => stale_read board@")
+		}
+	})
+}
+
 func TestRejectionExcusesOnlyTheReadThatItNamed(t *testing.T) {
 	const (
 		rejected = ", @ put notes@ y => stale_read"
@@ -399,5 +431,18 @@ func TestReserveThatAFetchHasReplacedCountsOnlyIfItsGiverCancels(t *testing.T) {
 			s.Run("sleep 1s")
 			test("accepted")(s, 1, func() {})
 		})
+	})
+}
+
+func TestGiversOfManyReservesShareOneRollCall(t *testing.T) {
+	const children = 200
+	play(t, inParts(3), func(s *stage) {
+		parent := &tale{stage: s, name: "parent", node: 1}
+		parent.doEach(children, "kid%d get s%[1]d, kid%[1]d put notes%[1]d x, owner put s%[1]d 1, kid%[1]d get s%[1]d call=1, @ copy kid%[1]d")
+		sent := s.measure(func() { parent.do("@ put out x => accepted") })[rpc.RollCall].frames
+		if others := len(s.Nodes) - 1; sent > 2*others { // the commit holds one of its own too
+			s.t.Errorf("the commit sent %d questions", sent)
+		}
+		parent.do("kid150 cancel 1, @ put out y => stale_read s150:")
 	})
 }

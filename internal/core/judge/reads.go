@@ -91,8 +91,12 @@ func (t *trial) staleReads() (stale []readgate.Stale) {
 			}
 		}
 	}
-	for _, search := range t.Searches {
-		stale = search.AppendStale(stale)
+	for _, forgiven := range []bool{false, true} { // so the session can tell whether those have cost it the attempt
+		for _, search := range t.Searches {
+			if search.Forgiven == forgiven {
+				stale = search.AppendStale(stale)
+			}
+		}
 	}
 	for i := range stale { // whoever keeps one would otherwise keep all the names of its session
 		stale[i].Subject = stale[i].Clone()
@@ -120,7 +124,7 @@ func (s *Search) AppendStale(stale []readgate.Stale) []readgate.Stale {
 	i, named := slices.BinarySearchFunc(stale, s.Subject, func(s readgate.Stale, search readgate.Subject) int { return s.Compare(search) })
 	if !named {
 		return slices.Insert(stale, i, entry)
-	} else if s.Question == readgate.Feed && s.Version < stale[i].Version { // the follower must go on from its lowest
+	} else if s.Question == readgate.Feed && !s.Forgiven && s.Version < stale[i].Version { // the follower must go on from its lowest
 		stale[i] = entry
 	}
 	return stale

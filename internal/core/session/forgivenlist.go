@@ -156,7 +156,7 @@ func (f *Forgiven) memoryBytes() int {
 // CountForgiven makes the view's forgiven reads count again, unless they do. Some may be in reserve.
 func (v *View) CountForgiven() {
 	for _, f := range v.Forgiven.reads {
-		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer, Fact: f.told, Reserve: f.reserve}
+		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer, Fact: f.told, Reserve: f.reserve, Forgiven: true}
 		i, has := slices.BinarySearchFunc(v.Reads, read, func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) })
 		if !has || v.Reads[i].Reserve != nil {
 			v.Reads = slices.Insert(slices.Clip(v.Reads), i, read)

@@ -19,7 +19,8 @@ type rejection struct {
 	// From endingVersion on it also has the hashOfSubject of each of the session's reads that it named as stale.
 	names   []uint64
 	tooMany bool
-	// setbacks counts the rejections that have set Forgiven.named. It means nothing once counted is from before the last accept or reset.
+	// setbacks counts the rejections that forgiven reads have caused; in version 9, all that have set Forgiven.named.
+	// It means nothing once counted is from before the last accept or reset.
 	setbacks uint8
 	counted  readgate.Position
 	// unheeded is set until the agent reads again. An accept before that is of other work, such as a line in a log.
@@ -94,7 +95,8 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 	//sim:plant any-rejection-ends-forgiven true 2
 	anyNames := outcome.Verdict == readgate.StaleRead && (s.version < heldVersion || s.overwritten)
 	if f := s.forgiven(); f != nil && (anyNames || r.tooMany || slices.ContainsFunc(f.reads, isNamed)) {
-		if !f.named {
+		//sim:plant any-rejection-is-a-setback true 2
+		if !f.named && (s.version < endingVersion || !slices.ContainsFunc(outcome.Stale, func(entry readgate.Stale) bool { return wasDueAnyway(s, &entry) })) {
 			r.setbacks = min(r.setbacks+1, maxSetbacks+1)
 		}
 		s.lastForgiven = f.naming(func(read forgivenRead) bool { return s.version >= endingVersion && isNamed(read) })
@@ -112,6 +114,18 @@ func namesARead(s *State, entry *readgate.Stale) bool {
 	}
 	return slices.ContainsFunc(s.recordsOf(entry.Subject), func(r record) bool {
 		return r.version == entry.Version || slices.ContainsFunc(s.reservesAsForgiven(&r), isIt)
+	})
+}
+
+// wasDueAnyway reports whether an entry of a stale_read shows that a read which is not forgiven was stale. The forgiven ones have then cost no attempt.
+func wasDueAnyway(s *State, entry *readgate.Stale) bool {
+	// A fact may have been set aside, unless it is a fact that the entry names.
+	namesFact := slices.ContainsFunc(s.forgiven().reads, func(r forgivenRead) bool {
+		return r.told && r.Subject == entry.Subject && r.Version == entry.Version
+	})
+	return slices.ContainsFunc(s.recordsOf(entry.Subject), func(r record) bool {
+		isOutdated := entry.Question == "" && r.version < entry.Current && (namesFact || !s.isFact(&r))
+		return !s.isReserve(&r) && (r.version == entry.Version || isOutdated && s.holding(&r) == nil)
 	})
 }
 

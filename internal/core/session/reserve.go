@@ -158,6 +158,7 @@ func (a *annex) mergeReserves(r, other *record) {
 // adoptReserve adds the record of a copy that is in reserve. It takes in those that the subject has.
 func (s *State) adoptReserve(r record, c *event.Copy) {
 	s.setReserves(&r, []reserved{{*c.Reserve, c.Version, c.AsOf, c.Answer}})
+	//sim:plant forgiven-reserve-counts skip
 	if s.version >= endingVersion { // it may stand in for a read of any age, but this session has had it only since the hand-off
 		r.heldFrom = r.last
 	}

@@ -86,6 +86,8 @@ type Counted struct {
 	Fact      bool         // it is the answer to an add, a take or a refused write, which repeating that replaces
 	// FirstHand is set if it is a Fact that came from neither a replay nor a join. View.Fields leaves it to FirstHandFields.
 	FirstHand bool
+	// Forgiven is set by View.CountForgiven, and is never sent.
+	Forgiven bool
 	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.

@@ -110,10 +110,11 @@ var plants = map[string]int{
 	"successor-starts-afresh":        1, // a repeated refusal makes a read seem younger than a restart
 	"echo-excuses-later-reads":       1, // an echo excuses the reads that were replaced after its offer
 	"rejection-names-every-question": 1, // a rejection excuses every read of a shard or a folder that it names
+	"any-rejection-is-a-setback":     1, // attempts that were lost anyway count toward the two after which nothing is forgiven
 	"one-name-ends-all-forgiven":     1, // a rejection for one forgiven read lets a fetch end the others
 	"left-out-reads-end":             1, // the reads that a full list has left out end with those that a rejection names
 	"own-write-ends-reserve":         1, // a write with no fetch ends a copy in reserve
-	"forgiven-reserve-counts":        1, // a copy in reserve that a fetch has replaced counts, whatever its giver has done
+	"forgiven-reserve-counts":        2, // a copy in reserve that a fetch has replaced counts, whatever its giver has done
 	"ended-read-changes-stored":      1, // a take-back finds a read that only some replicas still have
 
 	// Sockets.

@@ -104,6 +104,7 @@ var scripted = map[string]string{
 	"successor-starts-afresh":               "node TestNoEndOfAReadLetsAStaleRetryPass",
 	"echo-excuses-later-reads":              "node TestReceiptExcusesOnlyTheReadsThatWereReplacedBeforeIt",
 	"rejection-names-every-question":        "node TestRejectionExcusesOnlyTheReadThatItNamed",
+	"any-rejection-is-a-setback":            "node TestAttemptsThatWereLostAnywayExcuseNoRetry",
 	"one-name-ends-all-forgiven":            "node TestRejectionExcusesOnlyTheReadThatItNamed",
 	"left-out-reads-end":                    "node TestReadsThatAFullListHasLeftOutOutlastOneRejection",
 	"own-write-ends-reserve":                "node TestReserveOutlastsAWriteThatNoFetchHasPermitted",

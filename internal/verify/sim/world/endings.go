@@ -229,7 +229,7 @@ func (e *ender) fetchOverReserve() {
 // dropBehindRestart has a fetch taken back once only an ended read rests on it, which a node that has restarted no longer has.
 func (e *ender) dropBehindRestart(restart func(*host) bool) {
 	shard := e.unique(largePrefix)
-	e.teammate.put(shard)
+	e.teammate.client.put(shard)
 	conn := e.connect()
 	if conn == nil {
 		return
