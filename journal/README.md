@@ -33,6 +33,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [many nodes ask](many-nodes-ask.md) | Why did 120 servers drown in calls to all, and what does a commit do there when marks are late? |
 | | [final fetches](final-fetches.md) | When need the node of a fetch no longer be asked, and how do marks hold among 100 busy nodes? |
 | | [forgetting](forgetting.md) | What happens when a node has lost a first copy or a broken upload, in a flood or at a restart? |
+| | [endings](endings.md) | Where does a read end, and what is left of it for a retry whose first copy is lost? |
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
 | | [pruning](pruning.md) | How is a session forgotten safely? |
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |

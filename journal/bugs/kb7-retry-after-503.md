@@ -25,6 +25,8 @@ And while a node is away, a stale read that was replaced before any rejection co
 
 **Sixth fix.** [Whatever a node forgets, or has not read, rejects.](../forgetting.md) That covers an MCP post whose key has not come or never will, at any node, and a copy that lies unread in a pipeline. A `stale_read` ends the forgiven reads only if it names one.
 
+**Seventh fix.** [Every read ends in one place](../endings.md), so pages, refusals and outcomes keep what they replace too. A rejection excuses only the questions that it names, and only an attempt that forgiven reads alone have cost counts toward the two.
+
 **What is left.** In each row a node is dead, paused or cut off, has forgotten the first copy, or could not read its key. Every node that can be reached gets the same bytes at the same times in both histories.
 
 | must be accepted | looks the same |
