@@ -41,6 +41,7 @@ It found four mistakes in the new code, all in lists that the audit cannot judge
 - Two entries changed places while their neighbour was moved above them. That took over 3,000 seeds.
 
 Of edits to different tasks, wherever those lie, it merges 97.6% (JSON Lines) to 100% in nine layouts. Renumbering counts as an edit of each item that gets a new number.
+With three sessions and older copies, it merges 95% or more of the PUTs for which the model has a result. The rota, with its identical entries, has 79%, and indented YAML none.
 
 ## The checker
 The simulation's checker now also judges order, and copies none of the placer's rules. Between two fetched texts it asks three things. What a PUT has added or moved is on the right side of its two neighbours, which are followed by their ids. A log's new lines are in the order of their commits. And nothing else has changed places.

@@ -20,8 +20,9 @@ func diffOf(from, to *Text) *diff {
 	d.pairSingles()
 	d.pairChanged()
 	d.pairRepeated()
+	sources := d.withLikelyPairs()
 	for _, r := range to.runs() {
-		d.findMoves(d.source[r.from:r.end])
+		d.findMoves(sources[r.from:r.end])
 	}
 	return d
 }
@@ -88,6 +89,27 @@ func (d *diff) pairRepeated() {
 	}
 	extend(0, 1, 0)
 	extend(len(d.source)-1, -1, len(d.target)-1)
+}
+
+// withLikelyPairs returns source with the identical spans that are left paired in their order. That is a guess,
+// so it serves only to find the spans that have moved past them.
+func (d *diff) withLikelyPairs() []int {
+	left := map[uint64][]int{}
+	for i, to := range d.target {
+		if s := &d.from.spans[i]; to < 0 && (s.isRepeated() || d.to.find(s.exact) >= 0) {
+			left[s.exact] = append(left[s.exact], i)
+		}
+	}
+	if len(left) == 0 {
+		return d.source
+	}
+	sources := slices.Clone(d.source)
+	for i, from := range sources {
+		if exact := d.to.spans[i].exact; from < 0 && len(left[exact]) > 0 {
+			sources[i], left[exact] = left[exact][0], left[exact][1:]
+		}
+	}
+	return sources
 }
 
 // findMoves takes the sources of a run. A span has stayed only if every shortest list of moves leaves it alone.

@@ -61,6 +61,16 @@ func TestAMoveIsAChange(t *testing.T) {
 	}
 }
 
+func TestAMovePastIdenticalEntriesIsAMove(t *testing.T) {
+	const last, first = "- sweep\n- sweep\n- call\n", "- call\n- sweep\n- sweep\n"
+	cases{
+		"of what has gone":    {list, last, first, "- sweep\n- sweep\n", refused},
+		"of what has changed": {list, last, first, "- sweep\n- sweep\n- ann calls\n", refused},
+		"beside an addition":  {list, last + "- x\n", first + "- x\n", last + "- x\n- y\n", first + "- x\n- y\n"},
+	}.check(t)
+	staleAt(t, list, "- sweep\n- sweep\n", last, map[string]bool{first: true, last + "- x\n": false})
+}
+
 func TestTheFrameIsComparedInItsOrder(t *testing.T) {
 	const rules = "Allowed:\n  - mail\nFrozen:\n  - shop\n\n"
 	const swapped = "Allowed:\n  - shop\nFrozen:\n  - mail\n\n"
@@ -168,6 +178,12 @@ func TestALineOfALogKeepsItsParent(t *testing.T) {
 		"a detail":              {log, "- bob\n", "- bob\n  failed\n", "- bob\n- ann\n", refused},
 		"two details":           {log, "- bob\n", "- bob\n  failed\n", "- bob\n  slow\n", "- bob\n  slow\n  failed\n"},
 		"whole entries":         {log, "- a\n", "- a\n- bob\n  failed\n", "- a\n- ann\n  ok\n", "- a\n- ann\n  ok\n- bob\n  failed\n"},
+		"an identical entry":    {log, "- failed\n  api\n", "- failed\n  api\n  fixed\n", "- failed\n  api\n- failed\n  web\n", refused},
+		"an identical heading":  {log, "## Update\na\n", "## Update\na\nb\n", "## Update\na\n## Update\nc\n", refused},
+		"whole ones":            {log, "## U\na\n", "## U\na\n## U\nb\n", "## U\na\n## U\nc\n", "## U\na\n## U\nc\n## U\nb\n"},
+		"an underlined heading": {log, "Mon\n===\na\n", "Mon\n===\na\nb\n", "Mon\n===\na\nTue\n===\nc\n", refused},
+		"two of those":          {log, "a\n", "a\n\nBob\n----\nb\n", "a\n\nAnn\n----\nc\n", "a\n\nAnn\n----\nc\n\nBob\n----\nb\n"},
+		"separators":            {log, "a\n", "a\n---\nb\n", "a\n---\nc\nd\n", "a\n---\nc\nd\n---\nb\n"},
 		"its output":            {log, "- bob\n", "- bob\n```\nfailed\n```\n", "- bob\n- ann\n", refused},
 		"a quote":               {log, "bob ran\n", "bob ran\n> failed\n", "bob ran\nann ran\n", refused},
 		"entries with output":   {log, "a\n", "a\nbob\n```\nx\n```\n", "a\nann\n> y\n", "a\nann\n> y\nbob\n```\nx\n```\n"},
@@ -183,7 +199,8 @@ func TestASumIsNoTimeAndPassesNoLimit(t *testing.T) {
 	cases{
 		"seconds":        {numbers, `{"at":1799570000}`, `{"at":1799656401}`, `{"at":1799656400}`, refused},
 		"milliseconds":   {numbers, `{"at":1799570000000}`, `{"at":1799570000002}`, `{"at":1799570000001}`, refused},
-		"a large budget": {numbers, `{"n":2000000000}`, `{"n":1999999990}`, `{"n":1999999999}`, `{"n":1999999989}`},
+		"an earlier one": {numbers, `{"at":1799570000}`, `{"at":1799483600}`, `{"at":1799483600}`, refused},
+		"one side's":     {numbers, `{"at":1799570000,"n":900}`, `{"at":1799483600,"n":900}`, `{"at":1799570000,"n":899}`, `{"at":1799483600,"n":899}`},
 		"a limit":        {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":10000}`, `{"max":10000,"n":10000}`, refused},
 		"up to it":       {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":10000}`},
 		"a lowered one":  {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9990}`, `{"max":9960,"n":9950}`, refused},

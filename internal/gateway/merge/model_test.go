@@ -170,6 +170,8 @@ type team struct {
 	truth  document
 	stored string
 	steps  int
+	// mergeable counts the PUTs from older texts for which the model has a result, and merged those that were accepted.
+	mergeable, merged int
 }
 
 func newTeam(f form, seed int) *team {
@@ -305,12 +307,6 @@ func (t *team) put(test *testing.T, s *session) (edits []edit, accepted bool) {
 	}
 	text := respell(t.Rand, t.write(sent))
 	result, err := Merge(t.text(s.text), t.text(text), t.text(t.stored), nil)
-	if err != nil {
-		if s.text == t.stored && !t.inFrame && !t.numbered {
-			test.Fatalf("%v, though nobody else has written:\n%s\n%s", err, s.text, text)
-		}
-		return edits, false
-	}
 	possible := []document{t.truth}
 	for _, e := range edits {
 		var next []document
@@ -318,6 +314,17 @@ func (t *team) put(test *testing.T, s *session) (edits []edit, accepted bool) {
 			next = append(next, t.outcomes(d, s.document, e)...)
 		}
 		possible = next
+	}
+	if s.text != t.stored && edits != nil && possible != nil && t.truth.note == s.note {
+		if t.mergeable++; err == nil {
+			t.merged++
+		}
+	}
+	if err != nil {
+		if s.text == t.stored && !t.inFrame && !t.numbered {
+			test.Fatalf("%v, though nobody else has written:\n%s\n%s", err, s.text, text)
+		}
+		return edits, false
 	}
 	for _, d := range possible {
 		if sent.stamp != s.stamp {
@@ -338,6 +345,7 @@ func TestEachAcceptedPutIsRightByTheModel(t *testing.T) {
 	for _, f := range forms {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
+			mergeable, merged := 0, 0
 			for seed := range seeds() {
 				team := newTeam(f, seed)
 				sessions := slices.Repeat([]session{{team.truth, team.stored}}, 3)
@@ -347,6 +355,10 @@ func TestEachAcceptedPutIsRightByTheModel(t *testing.T) {
 						*s = session{team.truth, team.stored}
 					}
 				}
+				mergeable, merged = mergeable+team.mergeable, merged+team.merged
+			}
+			if t.Logf("%d of %d", merged, mergeable); 4*merged < 3*mergeable && !f.inFrame && !f.rota {
+				t.Errorf("only %d of %d PUTs from older texts were merged", merged, mergeable)
 			}
 		})
 	}

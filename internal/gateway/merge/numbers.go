@@ -19,14 +19,14 @@ func (t *Text) integers() map[uint64]int64 {
 
 // near reports whether an integer is within the slack of what a session takes it to be.
 func (d *Declaration) near(believed, actual int64) bool {
-	if actual > believed && mayBeTime(believed) {
-		return false
+	if mayBeTime(believed) {
+		return actual == believed
 	}
 	return math.Abs(float64(actual-believed)) <= d.Slack*math.Abs(float64(believed))
 }
 
 // mayBeTime reports whether an integer reads as a Unix time from 2017 to 2049, in seconds, milliseconds or microseconds.
-// A time that has risen is no amount: a hundredth of it is half a year, and two writers' differences must not be added.
+// A time is no amount: a hundredth of it is half a year, and two writers' differences must not be added.
 func mayBeTime(n int64) bool {
 	return slices.ContainsFunc([]int64{n, n / 1e3, n / 1e6}, func(seconds int64) bool { return 15e8 <= seconds && seconds < 25e8 })
 }

@@ -30,9 +30,10 @@ type Stamp struct {
 type Text struct {
 	kind Kind
 	// facts stand for its lines or entries, each with what it lies under.
-	facts  []uint64
-	value  any // in their place, for Numbers
-	stamps map[string]string
+	facts   []uint64
+	parents []uint64 // of each, in a log
+	value   any      // in place of those, for Numbers
+	stamps  map[string]string
 }
 
 // Read returns the text of some content. Its stamps are in order.
@@ -52,7 +53,7 @@ func Read(kind Kind, content []byte, stamps []Stamp) *Text {
 		t.facts, isJSON = jsonFacts(content)
 	}
 	if !isJSON {
-		t.facts = lineFacts(kind, content)
+		t.readLines(content)
 	}
 	return t
 }
@@ -69,6 +70,8 @@ func Merged(base, sent, current, result *Text) bool {
 	}
 	if base.kind == Numbers {
 		return added(base.value, sent.value, current.value, result.value)
+	} else if base.kind == Log && !keepsParents(base, sent, current) {
+		return false
 	}
 	s := squareOf([4][]uint64{base.facts, sent.facts, current.facts, result.facts})
 	return s.addsUp() && s.keepsMoves() && s.keepsPlaces(mine) && s.keepsPlaces(theirs) && s.keepsSides() && s.keepsRepeats()

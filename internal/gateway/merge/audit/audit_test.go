@@ -29,6 +29,7 @@ func TestOnlyTheRightResultPasses(t *testing.T) {
 		{List, "a, b, c", "a, b, C", "c, a, b", "", []string{"a, b, C", "C, a, b"}},
 		{List, "a, b, c", "a, n, b, c", "a, B, c", "a, n, B, c", []string{"a, B, n, c", "n, a, B, c"}},
 		{List, "a, b", "a, x, y, b", "a, b, z", "a, x, y, b, z", []string{"a, y, x, b, z", "a, x, y, z, b"}},
+		{List, "s, s, c", "c, s, s", "s, s, C", "", []string{"C, s, s", "s, s, C"}},
 		{List, "a, b", "x, b", "y, b", "", []string{"x, b", "x, y, b"}},
 		{List, "[1,2,1,9]", "[8,2,1,9]", "[1,3,1,9]", "[8, 3, 1, 9]", []string{"[8,1,3,9]", "[1,3,8,9]"}},
 		{List, "- a\n  x\n- b\n", "- a\n    x\n- b\n", "- a\n  x\n- B\n", "- a\r\n    x\r\n- B", []string{"- a\n  x\n- B\n", "- a\n- B\n    x\n"}},

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -17,6 +19,7 @@ const (
 	indented
 	quote
 	heading
+	underline
 	fence
 )
 
@@ -30,6 +33,8 @@ func sortOf(line []byte) sort {
 		return quote
 	case line[0] == '|':
 		return row
+	case len(line) > 2 && (line[0] == '=' || line[0] == '-') && bytes.Count(line, line[:1]) == len(line):
+		return underline
 	case line[0] == '#' && spaced(bytes.TrimLeft(line, "#")):
 		return heading
 	case line[0] == '{', (line[0] == '-' || line[0] == '*' || line[0] == '+') && spaced(line[1:]):
@@ -78,76 +83,118 @@ func under(parents *[]parent, depth int) uint64 {
 	return 0
 }
 
-// add returns the fact of a line that is not blank.
-func (o *outline) add(line []byte, is sort) (fact uint64) {
+// add returns the fact of a line that is not blank, and that of the line which it lies under. level is that of a heading.
+func (o *outline) add(line []byte, is sort, level int) (fact, above uint64) {
 	const deepest = 1 << 30
 	switch {
 	case o.code != nil:
 		if bytes.HasPrefix(line, o.code) && len(bytes.Trim(line, "`~")) == 0 {
 			o.code = nil
 		}
-		return xxh3.HashSeed(line, o.label+1)
+		return xxh3.HashSeed(line, o.label+1), o.label
 	case is == indented:
 		depth := len(line) - len(bytes.TrimLeft(line, " \t"))
-		fact = xxh3.HashSeed(line, under(&o.indents, depth))
+		above = under(&o.indents, depth)
+		fact = xxh3.HashSeed(line, above)
 		o.indents = append(o.indents, parent{depth, fact})
-		return fact
+		return fact, above
 	case is == heading:
-		depth := len(line) - len(bytes.TrimLeft(line, "#"))
-		fact = xxh3.HashSeed(line, under(&o.headings, depth))
-		o.headings, o.label = append(o.headings, parent{depth, fact}), fact
+		above = under(&o.headings, level)
+		fact = xxh3.HashSeed(line, above)
+		o.headings, o.label = append(o.headings, parent{level, fact}), fact
 	case is == row && len(bytes.Trim(line, "|-: \t")) == 0 && bytes.IndexByte(line, '-') >= 0:
-		o.table = xxh3.HashSeed([]byte("|"), o.indentedUnder())
-		fact = o.table
+		above = under(&o.indents, 1)
+		fact = xxh3.HashSeed([]byte("|"), above)
+		o.table = fact
 	case is == row:
-		fact = o.table + o.label
+		above = cmp.Or(o.table, o.label)
+		fact = above
 		for cell := range bytes.SplitSeq(line, []byte("|")) {
 			fact = xxh3.HashSeed(bytes.TrimSpace(cell), fact)
 		}
 	case is == item:
-		fact = xxh3.HashSeed(line, o.label)
+		fact, above = xxh3.HashSeed(line, o.label), o.label
 	default:
-		seed := under(&o.headings, deepest)
-		if is != prose {
-			seed += o.entry
+		if above = under(&o.headings, deepest); is != prose {
+			above = cmp.Or(o.entry, above)
 		}
-		fact = xxh3.HashSeed(line, seed)
+		fact = xxh3.HashSeed(line, above)
 		if o.label = fact; is == fence {
 			o.code = line[:len(line)-len(bytes.TrimLeft(line, string(line[:1])))]
 		}
 	}
 	o.indents = append(o.indents[:0], parent{0, fact})
-	return fact
+	return fact, above
 }
 
-// indentedUnder returns the fact of the last line at the margin.
-func (o *outline) indentedUnder() uint64 { return under(&o.indents, 1) }
-
-// lineFacts has one for each line of a log. In a list, indented lines are part of the fact above them, and so is all the text of a section.
-func lineFacts(kind Kind, content []byte) []uint64 {
-	facts, o := make([]uint64, 0, bytes.Count(content, []byte("\n"))+1), new(outline)
+// readLines makes a fact of each line of a log. In a list, indented lines are part of the fact above them, and so is all the text of a section.
+func (t *Text) readLines(content []byte) {
+	t.facts = make([]uint64, 0, bytes.Count(content, []byte("\n"))+1)
+	o, before := new(outline), blank
 	for line := range bytes.Lines(content) {
-		line = bare(line)
-		is := sortOf(line)
-		if is != row {
+		content, line = content[len(line):], bare(line)
+		is, level := sortOf(line), len(line)-len(bytes.TrimLeft(line, "#"))
+		if is == underline {
+			is = prose
+		} else if is == prose && t.kind == Log {
+			is, level = underlined(line, content, before)
+		}
+		if before = is; is != row {
 			o.table = 0
 		}
 		if is == blank {
 			continue
 		}
-		goesOn := kind == List && is == indented || kind == Sections && (is != heading || o.code != nil)
 		inCode := o.code != nil
-		fact := o.add(line, is)
-		if kind == Log && !inCode && (is == prose || is == item || is == heading) {
-			o.entry = fact
-		}
-		if goesOn && len(facts) > 0 {
-			facts[len(facts)-1] = facts[len(facts)-1]*31 + fact
-		} else {
-			facts = append(facts, fact)
+		fact, above := o.add(line, is, level)
+		switch {
+		case t.kind == Log:
+			if t.facts, t.parents = append(t.facts, fact), append(t.parents, above); !inCode && (is == prose || is == item || is == heading) {
+				o.entry = fact
+			}
+		case len(t.facts) > 0 && (t.kind == List && is == indented || t.kind == Sections && (is != heading || inCode)):
+			t.facts[len(t.facts)-1] = t.facts[len(t.facts)-1]*31 + fact
+		default:
+			t.facts = append(t.facts, fact)
 		}
 	}
-	return facts
+}
+
+// underlined says whether a line of prose is a heading by the next line. A rule that ends a longer paragraph only separates entries.
+func underlined(line, rest []byte, before sort) (_ sort, level int) {
+	if len(rest) == 0 || rest[0] != '=' && rest[0] != '-' {
+		return prose, 0
+	}
+	next, _, _ := bytes.Cut(rest, []byte("\n"))
+	if next = bare(next); sortOf(next) != underline || before != blank && len(next) != len(line) {
+		return prose, 0
+	} else if next[0] == '=' {
+		return heading, 1
+	}
+	return heading, 2
+}
+
+// keepsParents reports whether the lines that a PUT appends to a log lie under no line that another has written once more. Facts cannot tell those two apart.
+func keepsParents(base, sent, current *Text) bool {
+	n := len(base.facts)
+	if n > len(sent.facts) || !slices.Equal(base.facts, sent.facts[:n]) {
+		return true
+	}
+	own, more := map[uint64]bool{}, map[uint64]int{}
+	for i, above := range sent.parents[n:] {
+		if !own[above] {
+			more[above] = 0
+		}
+		own[sent.facts[n+i]] = true
+	}
+	for step, t := range map[int]*Text{-1: base, 1: current} {
+		for _, fact := range t.facts {
+			if _, isParent := more[fact]; isParent {
+				more[fact] += step
+			}
+		}
+	}
+	return !slices.ContainsFunc(sent.parents[n:], func(above uint64) bool { return more[above] != 0 })
 }
 
 // Commute reports whether two runs of lines at the end of a log mean the same in either order, whatever is above them.

@@ -37,7 +37,15 @@ func squareOf(rows [4][]uint64) *square {
 			rows[t] = rows[t][:len(rows[t])-1]
 		}
 	}
-	s, facts, spare := new(square), make(map[uint64]*fact, len(rows[result])), []fact(nil)
+	s := new(square)
+	s.count(rows)
+	s.numberRepeats()
+	s.findLandmarks()
+	return s
+}
+
+func (s *square) count(rows [4][]uint64) {
+	facts, spare := make(map[uint64]*fact, len(rows[result])), []fact(nil)
 	for t, row := range rows {
 		s.rows[t] = make([]*fact, len(row))
 		for i, digest := range row {
@@ -52,6 +60,26 @@ func squareOf(rows [4][]uint64) *square {
 			s.rows[t][i], f.times[t], f.at[t] = f, f.times[t]+1, int32(i)
 		}
 	}
+}
+
+// numberRepeats makes a landmark of each copy of a fact that every text has equally often.
+func (s *square) numberRepeats() {
+	copies := map[*fact][]fact{}
+	for t, row := range s.rows {
+		for i, f := range slices.Backward(row) {
+			if n := f.times[result]; n > 1 && f.times == [4]int32{n, n, n, n} {
+				copies[f] = make([]fact, n)
+			}
+			if len(copies) > 0 && copies[f] != nil {
+				f.times[t]--
+				row[i] = &copies[f][f.times[t]]
+				row[i].times[t], row[i].at[t] = 1, int32(i)
+			}
+		}
+	}
+}
+
+func (s *square) findLandmarks() {
 	for t, row := range s.rows {
 		s.landmarks[t], s.passed[t] = make([]*fact, 1, len(row)+2), make([]int, len(row))
 		for i, f := range row {
@@ -61,7 +89,6 @@ func squareOf(rows [4][]uint64) *square {
 		}
 		s.landmarks[t] = append(s.landmarks[t], nil)
 	}
-	return s
 }
 
 // addsUp reports whether nothing is lost, repeated or made up, and nothing lies under another parent.

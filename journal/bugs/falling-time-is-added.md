@@ -1,0 +1,15 @@
+# falling-time-is-added
+
+Status: fixed.
+
+**Found by** the independent test of the mended merges, by a model.
+
+**How it showed.** Ann and Bob both set a deadline one day earlier. Both got 200, and it was two days earlier.
+
+**Cause.** [The first fix](advised-numbers-adds-times.md) knew a time only by its rising, to spare a large budget. That was a wrong guess.
+
+**Fix.** An integer that reads as a Unix time is near only to itself.
+
+**Cost.** Two changes of an amount between 1.5 and 2.5 thousand million, or a thousand or a million times that, conflict.
+
+**Test.** `TestASumIsNoTimeAndPassesNoLimit` in `internal/gateway/merge`.
