@@ -12,7 +12,7 @@ A sample has three texts: what the loser read, what it sent, and what it lost to
 | fits a sample | the PUT merges into its own base, and leaves the frame alone |
 | saves it | the PUT also merges into the winners' text |
 | saves it if dealt | it claims the first open entry, and the same claim of another would merge |
-| is unsafe | a number rises by itself, or it merges two new mentions of one id |
+| is unsafe | a number rises, or it merges two new mentions of one id; or, in over one sample of twenty, of any name that the base lacks |
 
 The one that saves most is advised, if it fits four samples in five, saves half, and is unsafe for none. Half, because a declared shard loses its turns.
 

@@ -138,3 +138,23 @@ func TestABusyYAMLShardKeepsItsLimit(t *testing.T) {
 		all.Wait()
 	})
 }
+
+func TestAChangeThatIsTakenBackDoesNotHideAnEarlierText(t *testing.T) {
+	playDeclared(t, 1, func(s *stage) {
+		s.plainAgent("creator", 0).mustPut("ids/a", board, readgate.Accepted)
+		ann, bob := s.plainAgent("ann", 0), s.plainAgent("bob", 0)
+		change := func(old, updated string) {
+			ann.mustPut("ids/a", strings.Replace(ann.get("ids/a"), old, updated, 1), readgate.Accepted)
+		}
+		sent := strings.Replace(bob.get("ids/a"), "[ ] T2", "[bob] T2", 1)
+		change("[ ] T1", "[ann] T1")
+		bob.mustPut("ids/a", sent, readgate.Accepted)
+		change("[ ] T3", "[ann] T3")
+		bob.get("ids/a")
+		change("[ann] T3", "[ ] T3")
+		bob.get("ids/a")
+		change("[ ] T6", "[ann] T6")
+		bob.mustPut("ids/a", strings.Replace(sent, "[bob]", "[done]", 1), readgate.StaleRead)
+		bob.mustPut("ids/a", strings.Replace(bob.get("ids/a"), "[bob]", "[done]", 1), readgate.Accepted)
+	})
+}

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Any change of integers fitted that kind.
 
-**Fix.** One sampled PUT in which a number rises, unless another falls by as much, rules the kind out for its shard. A PUT that moves numbers only by one does not count for it. The same goes for the winners' change when the losers only read.
+**Fix.** One sampled PUT in which a number rises rules the kind out for its shard. A PUT that moves numbers only by one does not count for it. The same goes for the winners' change when the losers only read.
 
 **Tried, or not built.** Names such as `next` or `id` would be a guess in one language. Nothing in the requests tells a counter from a serial number, so a counter is now advised only `add`.
 

@@ -4,6 +4,7 @@ package maker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -101,14 +102,15 @@ func (c *comparer) compareOne(ctx context.Context, subject, write int) error {
 // It fails with a merge.Refusal if they do not. It also returns the claim then, if it has come as far as that.
 func (c *comparer) claimOn(ctx context.Context, head *merge.Text, s *judge.Subject, write int) (*merge.Claim, error) {
 	claim, err := c.recall(ctx, head.Declaration, s)
+	var earlier []*merge.Text
 	if err == nil && write >= 0 {
-		err = c.addPut(ctx, claim, s, &c.writes[write])
+		earlier, err = c.addPut(ctx, claim, s, &c.writes[write])
 	}
 	if err != nil {
 		return nil, err
 	}
 	if pure.Do(func() {
-		if err = withoutBare(claim, s).Check(); err == nil {
+		if err = checkBase(claim, s, earlier); err == nil {
 			err = claim.Holds(head)
 		}
 	}) != nil {
@@ -117,15 +119,20 @@ func (c *comparer) claimOn(ctx context.Context, head *merge.Text, s *judge.Subje
 	return claim, err
 }
 
-// withoutBare returns a claim with only those reads that have shown some text, since no PUT was made from the others.
-func withoutBare(claim *merge.Claim, s *judge.Subject) *merge.Claim {
-	shown := &merge.Claim{Sent: claim.Sent, Base: claim.Base, Before: claim.Before}
+// checkBase fails with a merge.Refusal if a claim's PUT may have been made from another text than its base: from that of
+// any read which has shown some text, or from one that the session had earlier. A later change may have undone the news of another.
+func checkBase(claim *merge.Claim, s *judge.Subject, earlier []*merge.Text) error {
+	shown := merge.Claim{Sent: claim.Sent, Base: claim.Base}
 	for i, text := range claim.Reads { // each read has one, since each has a holding
 		if !s.Reads[i].Holding.Bare {
 			shown.Reads = append(shown.Reads, text)
 		}
 	}
-	return shown
+	err := shown.Check()
+	for _, text := range earlier {
+		err = cmp.Or(err, (&merge.Claim{Sent: claim.Sent, Base: claim.Base, Before: text}).Check())
+	}
+	return err
 }
 
 // recall returns a claim that has the texts of a subject's reads, and what its session has written.
@@ -157,31 +164,27 @@ func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Su
 	return claim, nil
 }
 
-// addPut gives a claim its write, and the text that the session had before the write's base.
-func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subject, w *write) error {
+// addPut gives a claim its write, and returns the texts that the session had before the write's base.
+func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subject, w *write) (texts []*merge.Text, _ error) {
 	d := claim.Base.Declaration
 	if c.Facts.Version >= 10 && mayHaveLaterText(s) { // before that, a HEAD would count as one
-		return errTwoBases
+		return nil, errTwoBases
 	} else if err := w.parse(d, claim.Base); err != nil {
-		return err
+		return nil, err
 	} else if claim.Sent = w.sent.text; d.Kind == merge.Log { // a PUT from an earlier text would lack lines
-		return nil
+		return nil, nil
 	}
 	for _, earlier := range s.MergeBase().Holding.Earlier {
 		if w.followsRefusal(d, earlier) {
 			break
 		}
 		text, err := c.text(ctx, d, s.ID, earlier)
-		news := false
-		if err == nil {
-			err = pure.Do(func() { news = merge.ShowsNews(text, claim.Base) })
+		if err != nil {
+			return nil, err
 		}
-		if err != nil || news {
-			claim.Before = text
-			return err
-		}
+		texts = append(texts, text)
 	}
-	return nil
+	return texts, nil
 }
 
 // mayHaveLaterText reports whether a session has been sent a later text than its base, which is not known to have reached it before the commit left.

@@ -3,6 +3,7 @@ package maker
 // A PUT of a declared shard that has not moved is stored as it is. This file finds those that were made from some other text than the last.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -46,6 +47,8 @@ func (c *comparer) checkAgainstSent(ctx context.Context, d *merge.Declaration, s
 	if earlier == nil || namesVersion && !read.SharesName() ||
 		slices.ContainsFunc(read.Holding.Earlier, func(t event.Text) bool { return w.followsRefusal(d, t) }) {
 		return nil
+	} else if base != nil && d.Kind == merge.Log && bytes.HasPrefix(w.sent.text.Content(), base.Content()) {
+		return nil // it has all that the merge has brought
 	} else if earlier.Edits == "" || base == nil {
 		return errFromSentText
 	}

@@ -276,7 +276,7 @@ func (t *Text) Unmarked(base *Text) (*Text, error) {
 	for i := range t.spans {
 		s := &t.spans[i]
 		text := t.textOf(s)
-		if !t.HasMarks(text) || base.times(s.key) > 0 {
+		if !t.HasMarks(text) || base.times(s.key) > 0 && bytes.Contains(base.content, text) { // a key leaves some lines out
 			continue
 		}
 		switch marks := finder.marksIn(text, s.frame); {

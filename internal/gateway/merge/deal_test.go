@@ -45,3 +45,12 @@ func TestPartOfAWordIsNoOpenMark(t *testing.T) {
 		t.Errorf("%d are open, and it is shown as %q", len(open), shown)
 	}
 }
+
+func TestAMarkIsTakenOutOfALineWithTheStampsWord(t *testing.T) {
+	const stored = "- T1\n  - [ ] get the docs updated\n"
+	d := Declare(cluster.Declaration{Kind: "list", Stamp: "updated", Deal: "[ ]=>[offered *]"})
+	base := d.Parse([]byte(stored))
+	if plain, err := d.Parse(base.Marked(map[uint64]bool{base.Open()[0]: true})).Unmarked(base); err != nil || string(plain.Content()) != stored {
+		t.Errorf("it gave %q and %v", plain.Content(), err)
+	}
+}

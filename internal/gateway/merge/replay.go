@@ -3,7 +3,8 @@ package merge
 // Advice is tested before it is given. This file replays a lost commit against its winners' text, under each declaration that its shard might get.
 
 import (
-	"slices"
+	"strings"
+	"sync"
 
 	"github.com/goccy/go-json/jsontext"
 
@@ -22,6 +23,8 @@ type Replay struct {
 	Dealt string
 	// Unsafe is set if the declaration would let two such commits make wrong data.
 	Unsafe bool
+	// Suspect is set if it would merge two writes that bring one new name. They may be claims of one thing, or agree by chance.
+	Suspect bool
 }
 
 // A Loss has the texts of a lost commit: the one that it read, its PUT, and the one that it lost to. Sent is nil if it only read the shard.
@@ -77,36 +80,40 @@ func (l Loss) replay(d *Declaration, changed []byte) (r Replay) {
 	current := d.Parse(l.Current)
 	_, err := Merge(read, made, current, nil)
 	if r.Saved = err == nil; r.Saved {
-		r.Unsafe = l.mentionOneID()
+		if d.Kind != Numbers {
+			r.Unsafe, r.Suspect = nameOneThing(read, made, current)
+		}
 	} else if d.isList() && d.Deal == nil {
 		r.Dealt = savingDeal(read, made, current)
 	}
 	return r
 }
 
-// judgeSteps says whether a change of some integers looks like spending. A number that rises by itself may be a serial number
-// or a time, which no two writers may share or add up. One that moves by one may be such a number too, even if it falls.
+// judgeSteps says whether a change of some integers looks like spending. A number that rises may be a serial number or
+// a time, which no two writers may share or add up. One that falls by one may be a serial number too.
 func judgeSteps(was, is map[uint64]int64) (spends, unsafe bool) {
-	var steps []int64
 	for key, value := range is {
-		steps = append(steps, value-was[key])
+		spends, unsafe = spends || value < was[key]-1, unsafe || value > was[key]
 	}
-	unsafe = slices.ContainsFunc(steps, func(step int64) bool { return step > 0 && !slices.Contains(steps, -step) })
-	return !unsafe && slices.ContainsFunc(steps, func(step int64) bool { return step < -1 }), unsafe
+	return spends && !unsafe, unsafe
 }
 
-// mentionOneID reports whether the loser and a winner have both added a mention of what looks like one id, as two claims of a task do.
-func (l Loss) mentionOneID() bool {
-	losers := newMentions(l.Read, l.Sent)
-	if len(losers) == 0 {
-		return false
-	}
-	for id := range newMentions(l.Read, l.Current) {
-		if losers[id] {
-			return true
+// nameOneThing reports whether a PUT and its winners have both brought a mention of what looks like one id, or of any name
+// that their base lacks. Entries that are only reworded may well gain the same word, such as "done", so there it must have a digit.
+func nameOneThing(read, sent, current *Text) (id, name bool) {
+	winners, onlyAdds := newNames(read, current), len(Between(read, sent).Removed) == 0
+	known := sync.OnceValue(func() map[string]int {
+		counts := map[string]int{}
+		countNames(counts, read.content, 1)
+		return counts
+	})
+	for shared := range newNames(read, sent) {
+		if winners[shared] > 0 {
+			id = id || idLike.MatchString(shared)
+			name = name || (onlyAdds || strings.ContainsAny(shared, digits)) && known()[shared] == 0
 		}
 	}
-	return false
+	return id, name
 }
 
 // savingDeal returns a deal under which a PUT would have claimed another entry and been merged, or "".

@@ -4,9 +4,11 @@ package merge
 
 import (
 	"bytes"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // guessedBytes is how much of a text's end is searched for ids, and of its two ends for stamps.
@@ -33,15 +35,19 @@ func likelyStamps(text []byte) (stamps []string) {
 // minAlike is how many entries must share a mark.
 const minAlike = 3
 
-var idLike = regexp.MustCompile(`(\b[A-Z]+-?|#)[0-9]+\b`)
+var idLike = regexp.MustCompile(`(\b[A-Z]+|\b[A-Za-z]+[-_]|#)[0-9]+\b`)
 
-// likelyID returns the pattern of the ids that a text has most of, or "".
+// likelyID returns the pattern that most different ids in a text have, or "".
 func likelyID(text []byte) string {
 	text = text[max(0, len(text)-guessedBytes):]
-	best, times := "", map[string]int{}
+	best, different, times, seen := "", map[string]int{}, map[string]int{}, map[string]bool{}
 	for _, found := range idLike.FindAllSubmatch(text, -1) {
 		prefix := string(found[1])
-		if times[prefix]++; times[prefix] > times[best] {
+		if times[prefix]++; !seen[string(found[0])] {
+			seen[string(found[0])] = true
+			different[prefix]++
+		}
+		if different[prefix] > different[best] {
 			best = prefix
 		}
 	}
@@ -53,25 +59,41 @@ func likelyID(text []byte) string {
 	return `\b` + best + "[0-9]+" // as beside the T of a time
 }
 
-// newMentions returns what looks like an id, and is in a text more often than in an earlier one.
-func newMentions(earlier, text []byte) map[string]bool {
-	for { // most of both is the same
-		line, rest, _ := bytes.Cut(earlier, []byte("\n"))
-		if len(rest) == 0 || !bytes.HasPrefix(text, earlier[:len(line)+1]) {
-			break
+var timeLike = regexp.MustCompile(`\d:\d\d|\d{4}-\d\d-\d\d|^\d{10}`)
+
+// countNames adds n for each thing that a text may name: each word, and each that has a digit together with the word before it, as in "job 7".
+func countNames(counts map[string]int, text []byte, n int) {
+	isApart := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("_.:/#-", r)
+	}
+	before := ""
+	for field := range bytes.FieldsFuncSeq(text, isApart) {
+		word := string(bytes.Trim(field, ".:-"))
+		if word == "" {
+			continue
+		} else if counts[word] += n; strings.ContainsAny(word, digits) {
+			counts[before+" "+word] += n
 		}
-		earlier, text = rest, text[len(line)+1:]
+		before = word
 	}
-	more, mentions := map[string]int{}, map[string]bool{}
-	for _, id := range idLike.FindAll(earlier, -1) {
-		more[string(id)]--
-	}
-	for _, id := range idLike.FindAll(text, -1) {
-		if more[string(id)]++; more[string(id)] > 0 {
-			mentions[string(id)] = true
+}
+
+const digits = "0123456789"
+
+// newNames returns those that a text's new and changed entries have more often than the ones that they replace. A time is none.
+func newNames(earlier, text *Text) map[string]int {
+	counts := map[string]int{}
+	for n, pair := range map[int][2]*Text{1: {text, earlier}, -1: {earlier, text}} {
+		for s := range pair[0].beyond(pair[1]) {
+			if !s.stamp {
+				countNames(counts, pair[0].textOf(s), n)
+			}
 		}
 	}
-	return mentions
+	maps.DeleteFunc(counts, func(name string, n int) bool {
+		return n <= 0 || timeLike.MatchString(name[strings.IndexByte(name, ' ')+1:])
+	})
+	return counts
 }
 
 // markLike matches an empty checkbox, or a short word with any signs around it.

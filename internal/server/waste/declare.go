@@ -15,11 +15,12 @@ import (
 
 // Replays sums the merge.Replay of some samples, by keyOf their declarations. The keys of Dealt have the deals.
 type Replays struct {
-	Count  int   `json:"count"`
-	Fits   Tally `json:"fits,omitempty"`
-	Saved  Tally `json:"saved,omitempty"`
-	Dealt  Tally `json:"dealt,omitempty"`
-	Unsafe Tally `json:"unsafe,omitempty"`
+	Count   int   `json:"count"`
+	Fits    Tally `json:"fits,omitempty"`
+	Saved   Tally `json:"saved,omitempty"`
+	Dealt   Tally `json:"dealt,omitempty"`
+	Unsafe  Tally `json:"unsafe,omitempty"`
+	Suspect Tally `json:"suspect,omitempty"`
 }
 
 func keyOf(d cluster.Declaration) string {
@@ -35,7 +36,7 @@ func declarationOf(key string) (d cluster.Declaration) {
 
 // replayed returns the sum for one sample.
 func replayed(all []merge.Replay) Replays {
-	sum := Replays{1, Tally{}, Tally{}, Tally{}, Tally{}}
+	sum := Replays{1, Tally{}, Tally{}, Tally{}, Tally{}, Tally{}}
 	for _, r := range all {
 		count := func(in Tally, counts bool) {
 			if counts {
@@ -45,6 +46,7 @@ func replayed(all []merge.Replay) Replays {
 		count(sum.Fits, r.Fits)
 		count(sum.Saved, r.Saved)
 		count(sum.Unsafe, r.Unsafe)
+		count(sum.Suspect, r.Suspect)
 		r.Deal = r.Dealt
 		count(sum.Dealt, r.Dealt != "")
 	}
@@ -52,8 +54,11 @@ func replayed(all []merge.Replay) Replays {
 }
 
 func (r Replays) plus(o Replays) Replays {
-	return Replays{r.Count + o.Count, r.Fits.plus(o.Fits), r.Saved.plus(o.Saved), r.Dealt.plus(o.Dealt), r.Unsafe.plus(o.Unsafe)}
+	return Replays{r.Count + o.Count, r.Fits.plus(o.Fits), r.Saved.plus(o.Saved), r.Dealt.plus(o.Dealt), r.Unsafe.plus(o.Unsafe), r.Suspect.plus(o.Suspect)}
 }
+
+// byChance says that one sample in so many may be suspect without meaning anything.
+const byChance = 20
 
 // A candidate is a declaration, with how many samples it saves without its deal, and how many more with it.
 type candidate struct {
@@ -70,7 +75,8 @@ func (a *adviser) best(of *Replays, has cluster.Declaration) (best candidate) {
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(of.Fits), narrowness) {
 		c := candidate{Declaration: declarationOf(key), saved: of.Saved[key]}
-		if 5*of.Fits[key] < 4*of.Count || a.Puts.Unsafe[key]+a.Reads.Unsafe[key] > 0 || !agrees(has.Kind, c.Kind) || !agrees(has.Stamp, c.Stamp) {
+		unsafe := a.Puts.Unsafe[key]+a.Reads.Unsafe[key] > 0 || byChance*a.Puts.Suspect[key] > a.Puts.Count
+		if 5*of.Fits[key] < 4*of.Count || unsafe || !agrees(has.Kind, c.Kind) || !agrees(has.Stamp, c.Stamp) {
 			continue
 		}
 		for _, dealt := range of.Dealt.ranked() {

@@ -13,7 +13,10 @@ func TestAPutIsUnreadOnlyAfterAMergeAndAFetch(t *testing.T) {
 		want   check.Kind
 		script []op
 	}{
-		"after both":        {"", race("log", "a", "a, b", merge, fetch, sends("ann", 4, "log", "a, c, d").unread("log"))},
+		"after both":            {"", race("log", "a", "a, b", merge, fetch, sends("ann", 4, "log", "a, c, d").unread("log"))},
+		"from the fetched text": {check.UnjustifiedRejection, race("log", "a", "a, b", merge, fetch, sends("ann", 4, "log", "a, b, c, d").unread("log"))},
+		"after one more fetch": {check.UnjustifiedRejection, race("log", "a", "a, b",
+			merge, fetch, sends("ann", 4, "log", "a, c, d").unread("log"), fetch, sends("ann", 5, "log", "a, c, e").unread("log"))},
 		"with no fetch":     {check.UnjustifiedRejection, race("log", "a", "a, b", merge, sends("ann", 4, "log", "a, c, d").unread("log"))},
 		"with no merge":     {check.UnjustifiedRejection, race("log", "a", "a, b", sees("bob", "log", 2, "a, b"), sends("bob", 3, "log", "a, b, d").unread("log"))},
 		"after a new write": {check.UnjustifiedRejection, race("log", "a", "a, b", merge, fetch, sends("ann", 4, "log", "a, b, c, d"), sends("ann", 5, "log", "a").unread("log"))},
