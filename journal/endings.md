@@ -44,6 +44,7 @@ The simulation's checker dates a retry only by a first copy that some node has r
 | Forgiving the fact that the session's own accepted take ends. | Not built. Every worker would lose an attempt for each task while a node is away. It stays a case of [kb7](bugs/kb7-retry-after-503.md). |
 
 ## Wrong turns
+- We kept a read that a narrower refusal had ended, and did not see that [the next accept dropped it](bugs/weaker-refusal-forgives-retry.md). The table of tests always makes a read stale before it ends.
 - More kinds of forgiven read meant more setbacks, and two of those switch the rule off. We saw that, and thought it could not be helped. A tester [showed a retry that release 9 rejects](bugs/feed-rejections-switch-off-forgiven.md), and it could.
 - The new agents killed a node only in runs that have that fault. Those are one in twelve of all, with so many other faults that 30 seeds finished one story. They now do so in half of the other runs with faults too, and 130 seeds finished 134.
 - The story of a take-back found nothing in 130 seeds. Its teammate had never written the large shard, since it called the wrong `put`.

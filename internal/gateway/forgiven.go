@@ -18,7 +18,9 @@ import (
 // replaced since, without having been rejected for them; see session.Forgiven and journal/forgetting.md.
 
 // doubtsForgiven reports whether the commit may have been planned on its session's forgiven reads, though no node has said so.
-func (w *witness) doubtsForgiven() bool { return w.mayRestOnForgiven() && w.lacksWitness() }
+func (w *witness) doubtsForgiven() bool {
+	return w.mayRestOnForgiven() && w.lacksWitness(w.view.Forgiven.From)
+}
 
 // mayRestOnForgiven reports whether the session has forgiven reads, and the commit may be a retry or follow a cancellation.
 func (w *witness) mayRestOnForgiven() bool {
@@ -27,13 +29,13 @@ func (w *witness) mayRestOnForgiven() bool {
 	return f != nil && (w.hasCopies() || w.view.Cancellable) && (echo == 0 || echo != w.view.Offer || !f.Precede(echo))
 }
 
-// lacksWitness reports whether the nodes cannot account for all that the session sent while it held its forgiven reads.
-func (w *witness) lacksWitness() bool {
+// lacksWitness reports whether the nodes cannot account for all that the session sent while it held its forgiven reads, from a position on.
+func (w *witness) lacksWitness(from readgate.Position) bool {
 	f := w.view.Forgiven
 	//sim:plant unread-key-is-no-copy false
-	hasUnread := slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From >= f.From }) &&
+	hasUnread := slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From >= from }) &&
 		slices.ContainsFunc(w.found.Unread, func(d arrival.Doubt) bool { return d.From < f.To() })
-	return w.found.Missing || f.From < w.found.Since || hasUnread
+	return w.found.Missing || from < w.found.Since || hasUnread
 }
 
 // mayYetHaveWitness reports whether it is worth asking again. Neither a node's slow moment nor another call's slow upload should reject a commit.
@@ -57,8 +59,10 @@ func (w *witness) noteWitnesses(d *event.Decision) {
 	}
 	//sim:plant accept-forgets-other-copy false
 	besideCopy := slices.ContainsFunc(w.found.Undecided, func(key readgate.ID) bool { return !w.hasCopies() || key != w.keyHash })
-	d.SparesForgiven = !w.doubtsForgiven() && (w.asked.IsZero() || w.lacksWitness() || besideCopy && !w.hasCopies())
+	d.SparesForgiven = !w.doubtsForgiven() && (w.asked.IsZero() || w.lacksWitness(w.view.Forgiven.From) || besideCopy && !w.hasCopies())
 	d.BesideCopy = besideCopy && !d.SparesForgiven && d.Version != 0
+	//sim:plant accept-ends-uncovered-read false
+	d.Unwitnessed = d.Version >= 10 && w.doubtsForgiven()
 }
 
 // spellGap ends a spell.

@@ -46,7 +46,7 @@ func (w *witness) describe(f *judge.Facts) {
 	w.noteWitnesses(&accepted)
 	f.Floor, f.Testimony = readgate.Position(w.g.shown(0)), w.testimony()
 	f.Unheard, f.SparesForgiven, f.BesideCopy, f.Version = w.unheard, accepted.SparesForgiven, accepted.BesideCopy, accepted.Version
-	f.Mended = w.mended()
+	f.Unwitnessed, f.Mended = accepted.Unwitnessed, w.mended()
 	w.setAsideChosen(f)
 }
 

@@ -93,7 +93,7 @@ func (w *witness) look(ctx context.Context, atLeast readgate.Position) error {
 // adoptView leaves in a new view the reads that count for the commit.
 func (w *witness) adoptView(ctx context.Context) error {
 	if w.doubtsForgiven() {
-		w.view.CountForgiven()
+		w.view.CountForgiven(w.lacksWitness(w.view.Forgiven.NewerFrom()))
 	}
 	if err := w.givers.weigh(ctx, w.g, &w.view.View, w.beforeWaiting); err != nil {
 		return err

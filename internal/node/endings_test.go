@@ -223,6 +223,50 @@ func TestAgentThatEndsAReadBeforeEachAttemptLosesTwoAtMost(t *testing.T) {
 	})
 }
 
+// The read is still current when a refusal that tells less ends it, and when other work is accepted.
+func TestReadThatNoOtherStandsForOutlastsAnAccept(t *testing.T) {
+	const (
+		setup  = `owner@ put board/@ {"n":0}, @ add board/@ /none 1 key=# => edit_mismatch`
+		change = `owner@ put board/@ {"n":0,"none":0}`
+		bounds = "@ add board/@ /n -1 min=0 key=# => out_of_bounds"
+		unread = "@ put board/@ x => unread_target"
+		accept = ", @ put notes@ x key=# => accepted"
+	)
+	withEachLoss(t, func(s *stage, next int, lose func()) {
+		cases := map[string]struct{ read, ending, change string }{
+			"bounds":    {setup, bounds, change},
+			"unread":    {setup, unread, change},
+			"no-line":   {setup, "@ takeline board/@ open mine key=# => nothing_to_take", change},
+			"existence": {`owner@ put board/@ {"n":0}, ` + unread, bounds, "owner@ delete board/@, @ put notes@ x, @ get board/@"},
+			"name-in-use": {
+				"owner@ put @/a x + put mine@/a x, @ take @/ mine@/ key=# => name_in_use",
+				"owner@ delete @/a, @ take @/ mine@/ key=# => nothing_to_take, @ put notes@ x key=# => stale_read @/*, @ list @/", "owner@ delete mine@/a",
+			},
+		}
+		tales := talesOf(s, next, cases)
+		for _, tale := range tales {
+			tale.do(cases[tale.name].read)
+		}
+		lose()
+		for _, tale := range tales {
+			c := cases[tale.name]
+			tale.do(c.ending + accept + accept + ", " + c.change + ", @ put out@ old key=k => stale_read, @ get board/@, @ put out@ new key=l => accepted")
+		}
+	})
+}
+
+func TestReadThatOutlastsAnAcceptMakesNoLaterOneCount(t *testing.T) {
+	play(t, inParts(3), func(s *stage) {
+		_, lost, next := s.roles()
+		agent := &tale{stage: s, name: "agent", node: next}
+		agent.do(writeSum + ", " + misfit)
+		lossesOfACopy["restarted"](s, lost)
+		agent.do("sleep 2s, @ put @/s x => unread_target, @ put notes x key=# => accepted, @ get news, @ put notes x key=# => accepted")
+		agent.do("owner put news 1, @ get news, @ put notes x key=# => accepted")
+		agent.do(`owner@ put @/s {"n":1}, @ put out old key=k => stale_read @/s`)
+	})
+}
+
 // Each of the two rejections names a subject that has a forgiven read, but the read that counts was stale too.
 func TestAttemptsThatWereLostAnywayExcuseNoRetry(t *testing.T) {
 	const take = "@ take @/ mine@/ key=# => nothing_to_take"

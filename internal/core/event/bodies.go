@@ -259,6 +259,8 @@ type Decision struct {
 	Version cluster.Version
 	// BesideCopy is set in an Accepted commit if a node has the first copy of another of its session's. Version 8 had none.
 	BesideCopy bool
+	// Unwitnessed is set in an Accepted commit that was judged by forgiven reads, for want of a witness. It needs version 10.
+	Unwitnessed bool
 	// Declared has some of the declared shards that the commit writes.
 	Declared []Declared
 }
@@ -317,6 +319,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 		d.Version = 0
 	}
 	d.BesideCopy = c.Added(31, d.BesideCopy)
+	d.Unwitnessed = c.Added(32, d.Unwitnessed)
 	if c.Reading() {
 		d.Declared = nil // sessions keep parts of it
 	}

@@ -78,7 +78,7 @@ func (t *trial) decide() {
 		}
 	default:
 		d.Effect, d.Straddles = event.Accepted, t.PrecedesReset() && t.View.ResetFrom <= t.At
-		d.SparesForgiven, d.BesideCopy = t.SparesForgiven, t.BesideCopy
+		d.SparesForgiven, d.BesideCopy, d.Unwitnessed = t.SparesForgiven, t.BesideCopy, t.Unwitnessed
 		t.countWritesAsReads()
 	}
 	if t.j.Kind == Accept || o.Fact != nil {

@@ -53,8 +53,8 @@ type Testimony struct {
 	// Repeated are the subjects of the reads that the commit asks for again, which an accept ends.
 	Repeated []readgate.Subject
 	// These are as in the event.Decision of an accept in scope session. Every decision has the Version.
-	SparesForgiven, BesideCopy bool
-	Version                    cluster.Version
+	SparesForgiven, BesideCopy, Unwitnessed bool
+	Version                                 cluster.Version
 	// Unheard are fetches that no sent set has shown in time. They permit nothing.
 	Unheard []event.RequestID
 	// Mended are fetches that had replaced their shards' older reads when the commit arrived, though Span begins before them.

@@ -129,7 +129,7 @@ func (w *twins) decide(t *rapid.T) {
 		if d.SparesForgiven = seldom(t, "spares"); len(d.Written) > 0 && seldom(t, "built") {
 			d.Bases = []string{anyShard.Draw(t, "base")}
 		}
-		if seldom(t, "advanced") {
+		if d.Unwitnessed = w.version >= endingVersion && seldom(t, "unwitnessed"); seldom(t, "advanced") {
 			d.Advanced = []event.Advance{{Subject: anySubject.Draw(t, "part")}}
 		}
 		if seldom(t, "blind") {

@@ -132,6 +132,10 @@ func (s *State) noteForgiven(e *Event) {
 		s.spareForgiven(e.at, func(r forgivenRead) bool { return !r.told || !slices.Contains(d.Written, r.Subject.Name) }) // a write ends its shard's facts
 	case d.BesideCopy:
 		s.spareBesideCopy(e.at, d)
+	case d.Unwitnessed:
+		if f := s.forgiven(); f != nil {
+			s.lastForgiven = cmp.Or(f.uncovered(writtenBy(d), e.at), f)
+		}
 	case d.Effect == event.Compacted && (d.Dated || d.View >= s.reset):
 		s.spareForgiven(e.at, func(r forgivenRead) bool { return Names(d.Handoff.Kept, r.Subject) })
 	}
@@ -184,7 +188,7 @@ func (s *State) forgive(old *record, how ending) {
 		}
 		f := cmp.Or(s.forgiven(), &Forgiven{From: from, isRoomy: s.version >= endingVersion})
 		for _, read := range reads {
-			read.Subject = read.Subject.Clone()
+			read.Subject, read.uncovered = read.Subject.Clone(), how.by == nil || !s.subject(how.by).Covers(read.Subject)
 			f = f.with(read, how.by != nil && (how.by.fetched || how.by.version > read.Version), from, how.news)
 		}
 		if s.version < endingVersion {

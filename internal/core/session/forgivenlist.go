@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -26,6 +27,8 @@ type Forgiven struct {
 	// These need endingVersion. isRoomy is set if the list was begun then. offer, unless it is 0, was open when a read was added.
 	isRoomy bool
 	offer   event.OfferID
+	// newerFrom, unless it is 0, is From for the reads that were added since the list was cut down to uncovered ones.
+	newerFrom readgate.Position
 }
 
 type forgivenRead struct {
@@ -41,6 +44,8 @@ type marks struct {
 	named   bool           // by a rejection
 	// standsIn is set if it stands for reads that a full list has left out. It then ends only with the whole list.
 	standsIn bool
+	// uncovered is set if the read that took its place can stay current when it does not. It therefore outlasts an accept that it was current for.
+	uncovered bool
 }
 
 // rejectsAll reports whether the read is stale for good, and for any commit. Others may not be stale, may change back, or may be set aside.
@@ -66,15 +71,19 @@ func (f *Forgiven) MarksFields(c *wire.Codec, number uint8) {
 	if f != nil && c.Added(number, f.isRoomy || f.offer != 0 || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.marks != marks{} })) {
 		c.Bool(&f.isRoomy)
 		wire.Int(c, &f.offer)
+		wire.Int(c, &f.newerFrom)
 		for i := range f.reads {
 			wire.Optional(c, &f.reads[i].reserve)
-			flagsField(c, &f.reads[i].named, &f.reads[i].standsIn)
+			flagsField(c, &f.reads[i].named, &f.reads[i].standsIn, &f.reads[i].uncovered)
 		}
 	}
 }
 
 // To returns a position by which all of them had been replaced.
 func (f *Forgiven) To() readgate.Position { return f.at }
+
+// NewerFrom is From, but need not reach back to the uncovered reads. Those may stay for good, and must not make every later one count.
+func (f *Forgiven) NewerFrom() readgate.Position { return cmp.Or(f.newerFrom, f.From) }
 
 // Precede reports whether all of them had been replaced before an open offer was first made. A commit that echoes it was then planned later.
 func (f *Forgiven) Precede(offer event.OfferID) bool { return f.offer != offer }
@@ -84,6 +93,7 @@ func (f *Forgiven) Precede(offer event.OfferID) bool { return f.offer != offer }
 func (f *Forgiven) with(read forgivenRead, moved bool, from, answer readgate.Position) *Forgiven {
 	next := new(*f)
 	next.From, next.at = min(f.From, from), max(f.at, answer)
+	next.newerFrom = min(f.newerFrom, from)
 	if f.isFull() {
 		if read.reserve = nil; !read.Subject.Listing {
 			if !moved && read.Version != 0 { // version 0 stands in, as it does for a dropped fetch
@@ -136,6 +146,16 @@ func (f *Forgiven) without(ends func(forgivenRead) bool, at readgate.Position, v
 	return next
 }
 
+// uncovered returns what is left after an accept that was judged by the list, or nil.
+func (f *Forgiven) uncovered(isWritten func(forgivenRead) bool, at readgate.Position) *Forgiven {
+	next := new(*f)
+	next.reads = slices.DeleteFunc(slices.Clone(f.reads), func(r forgivenRead) bool { return !r.uncovered || isWritten(r) })
+	if next.at, next.newerFrom = at, math.MaxInt64; len(next.reads) == 0 {
+		return nil
+	}
+	return next
+}
+
 // Has reports whether the reads may include one of a subject.
 func (f *Forgiven) Has(subject readgate.Subject) bool {
 	return f.isFull() || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.standsIn || r.Subject.Name == subject.Name })
@@ -153,9 +173,12 @@ func (f *Forgiven) memoryBytes() int {
 	return cap(f.reads) * int(unsafe.Sizeof(forgivenRead{}))
 }
 
-// CountForgiven makes the view's forgiven reads count again, unless they do. Some may be in reserve.
-func (v *View) CountForgiven() {
+// CountForgiven makes all the view's forgiven reads count again, or only the uncovered ones, unless they do. Some may be in reserve.
+func (v *View) CountForgiven(all bool) {
 	for _, f := range v.Forgiven.reads {
+		if !all && !f.uncovered {
+			continue
+		}
 		read := Counted{Read: readgate.Read{Subject: f.Subject, Version: f.Version, Carried: f.asOf <= v.Progress}, AsOf: f.asOf, Answer: f.Answer, Fact: f.told, Reserve: f.reserve, Forgiven: true}
 		i, has := slices.BinarySearchFunc(v.Reads, read, func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) })
 		if !has || v.Reads[i].Reserve != nil {

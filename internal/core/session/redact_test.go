@@ -17,7 +17,7 @@ import (
 func mayCount(s *State) []Counted {
 	v, _ := s.View(s.active.Position)
 	if s.AddReserves(&v, readgate.ID{}); v.Forgiven != nil {
-		v.CountForgiven()
+		v.CountForgiven(true)
 	}
 	for i := range v.Reads {
 		v.Reads[i].Subject = v.Reads[i].Clone()

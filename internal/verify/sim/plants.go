@@ -111,6 +111,7 @@ var plants = map[string]int{
 	"echo-excuses-later-reads":       1, // an echo excuses the reads that were replaced after its offer
 	"rejection-names-every-question": 1, // a rejection excuses every read of a shard or a folder that it names
 	"any-rejection-is-a-setback":     1, // attempts that were lost anyway count toward the two after which nothing is forgiven
+	"accept-ends-uncovered-read":     1, // an accept ends a forgiven read that is still current, though no other read stands for it
 	"one-name-ends-all-forgiven":     1, // a rejection for one forgiven read lets a fetch end the others
 	"left-out-reads-end":             1, // the reads that a full list has left out end with those that a rejection names
 	"own-write-ends-reserve":         1, // a write with no fetch ends a copy in reserve

@@ -105,6 +105,7 @@ var scripted = map[string]string{
 	"echo-excuses-later-reads":              "node TestReceiptExcusesOnlyTheReadsThatWereReplacedBeforeIt",
 	"rejection-names-every-question":        "node TestRejectionExcusesOnlyTheReadThatItNamed",
 	"any-rejection-is-a-setback":            "node TestAttemptsThatWereLostAnywayExcuseNoRetry",
+	"accept-ends-uncovered-read":            "node TestReadThatNoOtherStandsForOutlastsAnAccept",
 	"one-name-ends-all-forgiven":            "node TestRejectionExcusesOnlyTheReadThatItNamed",
 	"left-out-reads-end":                    "node TestReadsThatAFullListHasLeftOutOutlastOneRejection",
 	"own-write-ends-reserve":                "node TestReserveOutlastsAWriteThatNoFetchHasPermitted",
