@@ -1,5 +1,7 @@
 # Keep a directory in step, and guess nothing
 
+[A later design](sync-origins.md) replaces what this says of git and of the merge.
+
 ## The problem
 A trial with a git repository found no safe way for people to work beside agents. `import` deleted nothing, failed for ever once an agent had edited a shard, and needed an admin. `export` refused a work tree.
 After a change of branch, an import [erased an agent's work](bugs/import-after-branch-switch.md).

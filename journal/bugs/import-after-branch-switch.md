@@ -13,6 +13,6 @@ An import also said nothing of shards whose files had been deleted or renamed, s
 The command also names each recorded shard whose file has gone.
 
 **What remains.** A file that was edited on the old branch equals no version, and nothing in it says what it was made from. The same holds once the version has been trimmed.
-Committing the record with the files closes both, and the manual now says so. Asking git whether it tracks the record would help only git's users, and would refuse a fresh export that has yet to be added.
+Committing the record with the files closes both, and the manual now says so. Asking git whether it tracks the record would help only git's users, and would refuse a fresh export that has yet to be added. [Import now asks git](import-on-old-branch-erases.md), which closes both in a work tree.
 
 **Test.** `TestAnImportUndoesOnlyItsOwnChanges` and `TestAnImportNamesTheShardsWhoseFilesHaveGone` in `cmd/readgate`.

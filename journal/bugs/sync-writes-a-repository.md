@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Sync writes no `HEAD` that git would accept, which also protects the person's own git commands. It tells git which repository to use. It refuses to start if the checkout's repository would be synced, and names the `--exclude` to give.
 
-**What remains.** A bare repository that the person keeps in the directory is synced like any folder, with its `config`.
+**What remained.** A bare repository that the person kept in the directory was synced like any folder, with its `config`. That is [fixed too](sync-plants-hooks.md).
 
 **Tests.** `TestShardsCannotMakeARepository`, `TestGitIsAskedOnlyOfTheCheckout` and `TestARepositoryUnderAnotherNameIsRefused` in `internal/cli/mirror`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -146,6 +147,8 @@ func (b *batch) checkSaved(j *job) error {
 	switch {
 	case len(f.bytes) == 0 && b.watch.isSaving(j.name):
 		return errMoved
+	case b.watched && j.entry.base != absent && f.born != j.entry.born && b.watch.hasYetToHear(j.name, f.born):
+		return errMoved
 	case writer == writerUnknown && f.sum != absent && len(f.bytes) == 0 && b.watch != nil && time.Since(f.changed) < emptyFor:
 		return errWriting
 	case writer != writerOpen:
@@ -235,7 +238,7 @@ func (b *batch) settle(ctx context.Context, j *job) error {
 	if e.looked == "" { // as in format 1
 		e.looked = encode(b.markOf(j))
 	}
-	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit()})
+	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit(), Gone: math.MaxInt64})
 	switch {
 	case shown.sum == absent && len(j.file.bytes) == 0: // the copy of a deletion is empty
 		shown = j.file.text

@@ -144,7 +144,11 @@ func (f *follower) step(ctx context.Context) error {
 			f.work.files[name] = true
 		}
 		if w.folders[""] {
-			f.scanAt, f.watched = time.Now().Add(10*time.Since(now)), true
+			f.scanAt = time.Now().Add(10 * time.Since(now))
+		}
+		if !f.watched { // the first pass looks at every file
+			f.watch.missed(f.state.names(func(_ string, e *entry) bool { return e.unsettled() }))
+			f.watched = true
 		}
 		if rescan {
 			f.scanned = time.Now()

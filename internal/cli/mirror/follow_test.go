@@ -90,6 +90,16 @@ func TestTheTrashOfABusyShardIsThinned(t *testing.T) {
 	}
 }
 
+func TestASaveAndACommitAreSentAtOnce(t *testing.T) {
+	s := newRepo(t)
+	s.put("plan", paid)
+	m := s.follow()
+	s.save("plan", plan+"unpaid\n")
+	s.commit()
+	await(func() bool { return m.Count(mirror.Conflict) == 1 || s.shard("plan") != paid })
+	s.both("plan", plan+"unpaid\n")
+}
+
 func TestGitIsFollowed(t *testing.T) {
 	s := newRepo(t)
 	m := s.follow()

@@ -64,6 +64,7 @@ func TestAnEditOfWhatGitHasPutBackIsAConflict(t *testing.T) {
 		{"status", "restore .", "commit -am edit"},
 		{"status", "restore --source HEAD plan", "status"},
 		{"status", "stash;stash drop", "add -A"},
+		{"status", "commit -am keep;restore --source HEAD~ plan", "commit -am edit"},
 		{"commit -am keep", "checkout HEAD~ -- plan", "commit -am edit"},
 		{"commit -am keep", "reset --hard HEAD~", "status"},
 		{"commit -am keep", "revert --no-edit HEAD", "status"},
@@ -162,6 +163,22 @@ func TestAPullReopensNoTask(t *testing.T) {
 			bob.both("pay", none)
 		})
 	}
+}
+
+func TestAPullOfADeletedShardIsNoConflict(t *testing.T) {
+	ann := newRepo(t)
+	bob := ann.clone()
+	ann.put("plan", paid)
+	ann.sync()
+	ann.commit()
+	bob.save("plan", paid)
+	bob.sync()
+	ann.put("plan", none)
+	bob.sync()
+	bob.run("pull")
+	bob.want("plan", paid, none)
+	bob.sync()
+	bob.both("plan", none)
 }
 
 func TestAnEditAfterAPullIsMerged(t *testing.T) {
@@ -271,6 +288,24 @@ func TestAStashEmptiesAndDeletesNothing(t *testing.T) {
 	s.sync("conflict log", "conflict new")
 	s.want("log", "", "paid\n")
 	s.want("new", none, "task\n")
+}
+
+func TestOnlyAPersonDeletesACommittedShard(t *testing.T) {
+	s := newRepo(t)
+	for _, name := range []string{"restored", "removed", "committed"} {
+		s.put(name, "task\n")
+	}
+	s.sync()
+	s.commit()
+	s.run("restore --source HEAD~ restored")
+	s.sync("conflict restored")
+	s.want("restored", none, "task\n")
+	s.save("removed", none)
+	s.sync("conflict restored")
+	s.run("rm committed;commit -m done")
+	s.sync("conflict restored")
+	s.both("removed", none)
+	s.both("committed", none)
 }
 
 func TestGitDoesNotSettleAConflict(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"readgate"
 	"readgate/internal/base/lines"
 	"readgate/internal/cli/worktree"
 	"readgate/internal/server/operator"
@@ -55,15 +56,14 @@ func (h *history) text(ctx context.Context, i int) (_ text, known bool, err erro
 	return found, known, err
 }
 
-// heldSinceBase reports whether the shard is known to have had a text, later than the base.
-func (h *history) heldSinceBase(ctx context.Context, t worktree.Text) (bool, error) {
-	e := &h.job.entry
-	if h.job.stored.Version == e.version || e.version == 0 && e.base != absent {
+// held reports whether the shard is known to have had a text, after some version.
+func (h *history) held(ctx context.Context, t worktree.Text, after readgate.Position) (bool, error) {
+	if h.job.stored.Version == after {
 		return false, nil
 	}
 	versions, err := h.list(ctx)
 	for i, v := range versions {
-		if v.Version > e.version && v.Deleted != t.Exists && (v.Deleted || v.Bytes == len(t.Bytes)) {
+		if v.Version > after && v.Deleted != t.Exists && (v.Deleted || v.Bytes == len(t.Bytes)) {
 			if found, known, err := h.text(ctx, i); err != nil || known && found.inGit().Like(t) {
 				return err == nil, err
 			}

@@ -185,14 +185,14 @@ func (w *world) step() {
 		w.agentEdits(name)
 	case kind < 8:
 		text, removed := w.edit(p.file(name), by)
-		if text == none { // whatever git has put there since
-			removed = append(removed, linesOf(w.synced[p.path(name)])...)
+		if text == none {
+			w.deletes(p, name)
 		}
 		for _, line := range removed {
 			w.meant[line] = true
 		}
 		inPlace := w.random.IntN(2) == 0 && text != none && p.file(name) != none
-		if w.deleted[name] = w.deleted[name] || text == none; inPlace {
+		if inPlace {
 			p.write(name, text)
 		} else {
 			p.save(name, text)
@@ -203,7 +203,9 @@ func (w *world) step() {
 		for command := range strings.SplitSeq(line, ";") {
 			_, err := p.tryGit(strings.Fields(command)...)
 			w.note("%s: git %s: %v", by, command, err)
-			w.endMerge(p)
+			if w.endMerge(p); err == nil && strings.HasPrefix(command, "restore --source") && p.file(name) == none {
+				w.deletes(p, name) // with a git add after it, this leaves just what rm does
+			}
 		}
 	case kind < 15: // the person keeps the shard
 		if copied := p.file(conflicts + name); copied != none {
@@ -213,6 +215,14 @@ func (w *world) step() {
 		}
 	default:
 		w.pass(p)
+	}
+}
+
+// deletes notes that a person has removed a file on purpose, whatever git has put there since the last pass.
+func (w *world) deletes(p *site, name string) {
+	w.deleted[name] = true
+	for _, line := range linesOf(w.synced[p.path(name)]) {
+		w.meant[line] = true
 	}
 }
 

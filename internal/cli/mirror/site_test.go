@@ -157,6 +157,7 @@ func (s *site) try(ctx context.Context, client *admin.Client) ([]string, error) 
 	m, err := s.open(client, func(e mirror.Event) {
 		if e.Kind == mirror.Conflict || e.Kind == mirror.LeftOut {
 			troubles[string(e.Kind)+" "+e.Name] = true
+			s.Logf("%s: %s", e.Name, e.Why)
 		}
 	})
 	if err == nil {

@@ -33,6 +33,9 @@ type watch struct {
 	events  map[string]burst
 	// removals are those of synced files, with no pause between them.
 	removals burst
+	// created and unlinked have when that was last heard of each synced file. Events from before deaf may have been lost.
+	created, unlinked map[string]time.Time
+	deaf              time.Time
 }
 
 // A burst is the events under one name. A folder's is empty or ends in a slash.
@@ -44,6 +47,7 @@ func newWatch(dir string, reaches, isSynced func(name string) bool) (*watch, err
 		return nil, fmt.Errorf("%s cannot be watched: %w", dir, err)
 	}
 	w := &watch{dir: dir, watcher: watcher, isSynced: isSynced, folders: map[string]bool{}, events: map[string]burst{}}
+	w.created, w.unlinked = map[string]time.Time{}, map[string]time.Time{}
 	go func() {
 		for event := range watcher.Events {
 			if name, err := filepath.Rel(dir, event.Name); err == nil && reaches(name) {
@@ -55,6 +59,7 @@ func newWatch(dir string, reaches, isSynced func(name string) bool) (*watch, err
 		for range watcher.Errors { // events have been lost
 			w.mu.Lock()
 			w.touch("")
+			w.deaf = time.Now()
 			w.mu.Unlock()
 		}
 	}()
@@ -90,6 +95,12 @@ func (w *watch) heard(name string, event fsnotify.Event) {
 		}
 		w.removals.last = now
 	}
+	if event.Has(fsnotify.Create) && w.isSynced(name) {
+		w.created[name] = time.Now()
+	}
+	if event.Has(fsnotify.Remove) && w.isSynced(name) {
+		w.unlinked[name] = time.Now()
+	}
 	if name == "." {
 		w.touch("")
 		return
@@ -98,6 +109,7 @@ func (w *watch) heard(name string, event fsnotify.Event) {
 		w.touch(name + "/")
 	}
 	if gone && w.folders[name+"/"] {
+		w.deaf = time.Now()
 		for folder := range w.folders { // the watches beneath one that has moved would go on under their old names
 			if strings.HasPrefix(folder, name+"/") {
 				delete(w.folders, folder)
@@ -141,6 +153,34 @@ func (w *watch) take(into *work) (oldest time.Time) {
 		delete(w.events, name)
 	}
 	return oldest
+}
+
+// missed notes that some files may have been replaced before the watch began.
+func (w *watch) missed(names []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range names {
+		w.unlinked[name] = time.Now()
+	}
+}
+
+// hasYetToHear reports whether the news of how a file has come may still be on its way.
+func (w *watch) hasYetToHear(name string, born int64) bool {
+	const longestDelay = 2 * time.Second
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.created[name].Before(time.Unix(0, born)) && time.Since(time.Unix(0, born)).Abs() < longestDelay
+}
+
+// renamedOver reports whether one file is known to have taken another's place by renames alone, as in an editor's save. Git unlinks the old one first.
+// The files are given by their births.
+func (w *watch) renamedOver(name string, old, next int64) bool {
+	if w == nil || old == 0 {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.created[name].Before(time.Unix(0, next)) && w.unlinked[name].Before(time.Unix(0, old)) && w.deaf.Before(time.Unix(0, old))
 }
 
 // isSaving reports whether a file that was found empty or gone may have been in the middle of a save, or of a removal of many.

@@ -34,7 +34,12 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 		return w.ownEdit(ctx)
 	}
 	locked := f.file.sum == absent && j.checkout != nil && !j.checkout.first.Locked.IsZero()
-	origin, err := b.inquiries.origin(ctx, j, b.markOf(j), worktree.File{Base: f.base.inGit(), Watched: b.watched, Doubted: again || locked})
+	asked := worktree.File{Base: f.base.inGit(), Watched: b.watched, Doubted: again || locked}
+	if f.file.sum == absent {
+		asked.Gone = b.disk.lastChangeAbove(j.name)
+	}
+	asked.Saved = b.watched && b.watch.renamedOver(j.name, e.born, j.file.born)
+	origin, err := b.inquiries.origin(ctx, j, b.markOf(j), asked)
 	if err != nil {
 		return err
 	} else if origin.Source == worktree.Foreign {
@@ -90,8 +95,14 @@ func (w *weighing) ownEdit(ctx context.Context) error {
 func (w *weighing) gitsChange(ctx context.Context, origin worktree.Origin) error {
 	f := w.facts
 	isHead := origin.Head.Like(f.file.inGit())
+	after := w.job.entry.version
+	if f.base.sum == absent && origin.Fork.Exists && !origin.Fork.Like(origin.Head) { // a pull that changes a deleted file makes it again
+		after = 0
+	} else if after == 0 && f.base.sum != absent { // an import's base, whose version is not known
+		after = w.job.stored.Version
+	}
 	if isHead || origin.OnHead && origin.Source == worktree.Brought {
-		later, err := w.history.heldSinceBase(ctx, origin.Head)
+		later, err := w.history.held(ctx, origin.Head, after)
 		if err != nil || later {
 			if f.base, f.hasBytes = fromGit(origin.Head), true; isHead {
 				f.base = f.file

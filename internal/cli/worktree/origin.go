@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"readgate/internal/base/lines"
 )
@@ -15,10 +16,14 @@ type File struct {
 	Base, Now Text
 	// Born is when the file was created, in nanoseconds, or 0. Git never writes into a file: it makes a new one.
 	Born int64
+	// Gone is the latest time at which it can have been removed, if it has been.
+	Gone int64
 	// Kept is set if it is known to be the very file that held Base.
 	Kept bool
 	// Watched is set if a pass has followed each git command at once, so that none lies hidden beneath an edit.
 	Watched bool
+	// Saved is set if it was seen to be put in place as editors do, and git does not.
+	Saved bool
 	// Doubted is set if git is known to have replaced it. Only a later command can have brought Base back.
 	Doubted bool
 }
@@ -87,8 +92,9 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	c := &comparison{trail: t, File: f, changes: lines.Changes(f.Base.Bytes, f.Now.Bytes)}
 	c.wrote = t.moved || stashed || staged || f.Doubted
 	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.
-	ruledOut := f.Watched && v.Like(mark) || same(t.index, f.Base) && f.Born > v.Stirred
+	ruledOut := f.Saved || f.Watched && v.Like(mark) || same(t.index, f.Base) && f.Born > v.Stirred
 	c.near = c.wrote || !ruledOut
+	c.wentWithGit = f.Gone <= v.Stirred && (!f.Watched || time.Duration(v.Stirred-f.Gone) < 2*Tick)
 	o.Fork, o.Head = t.fork, t.head
 	o.OnHead = same(t.left, f.Base) && !stashed
 	o.Restores = slices.ContainsFunc(t.older, c.gainsFrom)
@@ -139,12 +145,14 @@ type comparison struct {
 	changes []lines.Change // from Base to Now
 	// wrote is set if a command has run that writes files, and near if one may have, with an edit after it.
 	wrote, near bool
+	// wentWithGit is set if a command may have been running when the file was removed.
+	wentWithGit bool
 }
 
 // replaced reports whether the file may have been made from a text that lacks some of the base.
 func (c *comparison) replaced() bool {
 	if !c.Now.Exists { // only the commands that leave a trace can be told from rm
-		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists
+		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists || c.wentWithGit && c.added && c.index.Exists
 	}
 	// The index has been given a text by git, or by git add.
 	isNow := func(text Text) bool {

@@ -36,6 +36,8 @@ type trail struct {
 	own, older, others []Text
 	// moved is set if there was a move that was no commit.
 	moved bool
+	// added is set if an older commit lacks the file.
+	added bool
 }
 
 // An Inquiry asks what git may have done to some files since a mark. It must be closed.
@@ -45,7 +47,7 @@ type Inquiry struct {
 	moves []move
 	names []string
 
-	older, others map[string][]string // blobs, by name
+	older, others map[string][]string // blobs, by name; an empty one stands for no file
 	forks         map[string]string   // by the commit that was left
 
 	objects *exec.Cmd
@@ -131,7 +133,8 @@ func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool)
 		next := at(m.commit)
 		switch {
 		case m.carries && held(next) && !same(next, t.head): // so the file had its base then
-			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index}
+			older := slices.DeleteFunc(slices.Concat(t.older, t.own, []Text{t.left}), func(old Text) bool { return !old.Exists })
+			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index, older: older}
 		case m.own && !same(next, t.head):
 			t.own = append(t.own, next)
 		case !m.own:
@@ -141,11 +144,16 @@ func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool)
 		}
 		t.head = next
 	}
+	t.added = t.left.Exists && !at(q.mark.Commit).Exists
 	if err == nil {
 		err = q.search(ctx)
 	}
 	for _, blob := range q.older[name] {
-		t.older = append(t.older, get(blob))
+		if blob == "" {
+			t.added = true
+		} else {
+			t.older = append(t.older, get(blob))
+		}
 	}
 	for _, blob := range q.others[name] {
 		if other := get(blob); !same(other, t.head) && !slices.ContainsFunc(t.own, other.Like) {
@@ -208,13 +216,20 @@ func (q *Inquiry) blobs(ctx context.Context, made bool, commits ...string) (map[
 	if err != nil || list == "" {
 		return found, err
 	}
-	out, err := q.view.repo.ask(ctx, list, append([]string{"--literal-pathspecs", "diff-tree", "--stdin", "--no-commit-id", "--root", "-m", "-r", "-z", "--"}, q.names...)...)
+	args := []string{"--literal-pathspecs", "diff-tree", "--stdin", "--no-commit-id", "-m", "-r", "-z"}
+	if made { // a first commit replaces nothing
+		args = append(args, "--root")
+	}
+	out, err := q.view.repo.ask(ctx, list, slices.Concat(args, []string{"--"}, q.names)...)
 	for change := range slices.Chunk(fields(out, "\x00"), 2) {
 		var oldMode, newMode, blob, next string
 		if _, _ = fmt.Sscan(change[0], &oldMode, &newMode, &blob, &next); made {
 			blob = next
 		}
-		if name := change[len(change)-1]; strings.Trim(blob, "0") != "" && len(found[name]) < maxVersions && !slices.Contains(found[name], blob) {
+		if strings.Trim(blob, "0") == "" {
+			blob = ""
+		}
+		if name := change[len(change)-1]; (blob != "" || !made) && len(found[name]) < maxVersions && !slices.Contains(found[name], blob) {
 			found[name] = append(found[name], blob)
 		}
 	}
