@@ -98,6 +98,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [redaction](redaction.md) | How does a purged text leave sessions, outcomes and the record, with no verdict changed? |
 | | [late-operators](late-operators.md) | What becomes of an operator's change that comes late, or whose command has been stopped? |
 | | [sync](sync.md) | How do people go on working in an editor and in git, beside agents? |
+| | [sync-origins](sync-origins.md) | How does sync know that a change is a person's own, and has not come before? |
 | | [backup-health](backup-health.md) | Who may say that a backup can be restored? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
