@@ -16,7 +16,7 @@ Status: fixed.
 | had given up | the byte is acknowledged, and a reset follows | a reset before the byte |
 
 So an acknowledged byte and a reset take the fetch back, and the node need not know what is in front of it.
-If the close came over 100 ms after the answer, the node first waits as long again, and 400 ms more, by when TCP has sent a lost answer once more.
+If the close came over 300 ms after the answer, the node first waits as long again, and 400 ms more, by when TCP has sent a lost answer once more.
 
 A loss can last longer than that. So a close that comes over 0.75 s after a short answer proves nothing. That session's next fetch at the node leaves its connection open, so that a slow client can give its next request as proof.
 
@@ -44,10 +44,10 @@ A loss can last longer than that. So a close that comes over 0.75 s after a shor
 | Lua that looks at `fc_unacked` | Not built. The file would need a second one beside it, in another language. |
 | The byte, without the test of its acknowledgement | An honest client that connects directly from the balancer's host, or through a balancer of packets, would always be rejected. |
 
-**What is left.** An agent that gives up within those 0.75 s still gives false proof if the answer stays lost, or if its reset takes over 40 ms to reach HAProxy. The node gets the same bytes at the same times as from a distant agent that has read the answer, which must get through.
+**What is left.** An agent that gives up within those 0.75 s still gives false proof if the answer stays lost, or is lost at all and it waits under 300 ms, or if its reset takes over 40 ms to reach HAProxy. The node gets the same bytes at the same times as from a distant agent that has read the answer, which must get through.
 A HAProxy that stalls for 20 ms at the byte can hide a reset too.
 
-**Cost.** Through a listed balancer, proof takes 60 ms longer. After a close that took over 100 ms it takes up to 1.2 s, so an agent that commits at once is rejected once more.
+**Cost.** Through a listed balancer, proof takes 60 ms longer. After a close that took over 300 ms it takes up to 1.2 s, so an agent that commits at once is rejected once more, and [may lose a contended shard every time](haproxy-check-starves-far-writer.md).
 An agent that always takes over 0.75 s, and opens a connection for each request, stays rejected. Release 9 gave it 3 s if it had said `Connection: close`, and else any time.
 
 **Tests.** `TestProxyProvesNoAnswerThatItsClientGaveUpOn`, which failed before, and `TestProxyProvesTheAnswerOfAClientThatClosesSoonOrLate`, in `internal/verify/faulttest`. The prompt case depends on timing, so only the measurement shows it.

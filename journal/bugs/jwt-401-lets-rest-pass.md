@@ -8,7 +8,9 @@ Status: fixed.
 
 **Cause.** Every answer but 429 and 503 ended the doubt about an upload.
 
-**Fix.** A 401 whose [session is known](jwt-expiry-drops-cancellation.md) keeps the doubt, under that session. Before any 401 or 407 the node also uses the stream up, so that the retry of a client that sends credentials only when asked is empty, and is refused.
+**Fix.** A 401 whose [session is known](jwt-expiry-drops-cancellation.md) keeps the doubt, under that session. The node also uses the stream up first, as before a 503.
+
+**What is left.** A request with no token at all has no session. To use up its stream too [let a stranger hold a node up](tokenless-chunks-starve-node.md).
 
 **Cost.** The 401 of a chunked upload that stalls comes up to a few seconds later.
 

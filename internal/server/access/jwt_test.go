@@ -136,11 +136,13 @@ func TestAnAudienceChoosesNoHolderOrSession(t *testing.T) {
 			t.Errorf("a trust for %+v that differs only in its audience got %v", other, err)
 		}
 
-		if _, err := s.Trust(t.Context(), other, i.trusted("tasks", "sub", "crew:*")); err != nil {
+		crew := i.trusted("tasks", "sub", "crew:*")
+		crew.Claims["role"] = "one that the JWT may get next"
+		if _, err := s.Trust(t.Context(), other, crew); err != nil {
 			t.Fatal(err)
 		}
 		c.doc.Content = bytes.ReplaceAll(c.doc.Content, []byte("crew:*"), []byte("team:*")) // as release 9 allowed
-		for _, audience := range []any{"gate", "tasks", []string{"gate", "tasks"}} {
+		for _, audience := range []any{"gate", []string{"gate", "tasks"}} {
 			wantJWT(t, access.NewStore(c, ""), i.sign(claims{"aud": audience}), "two holders or sessions")
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // headOf returns what package identity needs of a request on the connection, which may be a pipelined one.
 func (c *conn) headOf(header *http1.Header, t *Target, kind Kind) identity.Head {
 	h := identity.Head{
-		Header: header, Peer: &c.peer, Route: identity.ForAgents, Arrived: c.Arrived(),
+		Header: header, Peer: &c.peer, Route: identity.ForAgents, Arrived: c.LastArrived(c.Began()),
 		URL: identity.URL{Base: t.Base, Session: t.session, Token: t.token, Query: t.Query, ForProxy: t.Authority != ""},
 	}
 	if t.Signed {

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"cmp"
-	"net/http"
 
 	"readgate"
 	"readgate/internal/server/api"
@@ -60,9 +59,10 @@ func (x *Exchange) beforeRefusal(p *api.Problem) *api.Problem {
 			return nil
 		}
 	}
-	if x.challenge(p); x.Req.Length == http1.Chunked && (Retryable(p.Status) || p.Code == api.Unauthorized || p.Status == http.StatusProxyAuthRequired) {
+	if x.Req.Length == http1.Chunked && asksAgain(x, p) {
 		x.useUpStream()
 	}
+	x.challenge(p)
 	return p
 }
 

@@ -281,7 +281,7 @@ func (x *Exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
 	}
 }
 
-// useUpStream comes before a chunked upload is told to come again, or is asked for credentials. A client that is answered early stops in the middle of
+// useUpStream comes before a chunked upload is told to come again. A client that is answered early stops in the middle of
 // its stream, so the rest is read and dropped. A retry that is not rewound is then empty, and any other is not doubted.
 func (x *Exchange) useUpStream() {
 	u := &x.change.upload

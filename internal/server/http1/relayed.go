@@ -17,6 +17,8 @@ const (
 	// A client has readWithin for a short answer, and a second more for each leastBytesPerSecond.
 	readWithin          = 750 * time.Millisecond
 	leastBytesPerSecond = 256 << 10
+	// A close within farRoundTrip is not held up for a retransmission, or a distant agent would lose every contended shard.
+	farRoundTrip = 300 * time.Millisecond
 	// crossedWithin is the longest round trip between a balancer and its client on which a close that crosses the answer is noticed.
 	crossedWithin = 30 * time.Millisecond
 	// relayedWithin is how long a balancer may take to try a write.
@@ -34,7 +36,7 @@ func (c *Conn) judgeRelayedEnd(after time.Duration) {
 	switch {
 	case after > readWithin+time.Duration(c.sentBytes)*time.Second/leastBytesPerSecond:
 		return
-	case after > closedFirstWithin:
+	case after > farRoundTrip:
 		time.Sleep(min(after, readWithin) + resentWithin)
 	default:
 		time.Sleep(crossedWithin)

@@ -150,3 +150,33 @@ func TestRetryWithTheNextTokenGainsNothingFromAPostThatNeverShowedItsKey(t *test
 		})
 	}
 }
+
+func TestARevokedTokenCancelsNothingAtTheEndOfAnOldPipeline(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		bearer, _ := n.issue(0)
+		stolen, revoke := n.issue(0)
+		n.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
+		health, notice := head("GET /healthz"), head("POST /s/bob/mcp", stolen, fmt.Sprint("Content-Length: ", len(cancelFirst)))+cancelFirst
+		pipeline := n.dial(health + health + notice[:1])
+		defer pipeline.Close()
+		time.Sleep(time.Second)
+		revoke()
+		time.Sleep(10 * time.Second) // in which the first answer is not taken
+		n.do("POST /s/bob/mcp", toolCall(1, "read", readBudget), bearer).ok()
+		go fmt.Fprint(pipeline, notice[1:])
+		for range 2 {
+			answerOn(t, pipeline).ok()
+		}
+		answerOn(t, pipeline).want(http.StatusUnauthorized, api.Unauthorized)
+		n.do("PUT "+bobsBudget, "850", bearer).ok()
+	})
+}
+
+func TestAStrangersChunksAreNotReadBeforeItsRefusal(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		began, c := time.Now(), n.dial(head("PUT "+bobsBudget, "Transfer-Encoding: chunked")+"1\r\nx\r\n")
+		defer c.Close()
+		answerOn(t, c).want(http.StatusUnauthorized, api.Unauthorized)
+		equal(t, "how long the node waited for more", time.Since(began), 0)
+	})
+}

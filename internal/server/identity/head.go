@@ -17,7 +17,7 @@ type Head struct {
 	URL    URL
 	Peer   *Peer
 	Route  Route
-	// Arrived is when its first byte came.
+	// Arrived is when its last bytes came. A pipelined request is dated earlier, which must not make a token last.
 	Arrived time.Time
 }
 
