@@ -30,3 +30,6 @@ func hidePurged(ctx context.Context, w *witness, o *event.Outcome, decided readg
 	})
 	return err
 }
+
+// ForgetQuotes drops what a gateway keeps of the sessions that may have been redacted.
+func ForgetQuotes(g *Gateway) { g.sessions.DropQuoting() }

@@ -121,6 +121,28 @@ func TestAPurgeRedactsWhatASessionHasMerged(t *testing.T) {
 	})
 }
 
+// A relay stores a commit's events before the sequencer has seen that they rest on a session from before its redaction.
+func TestAGatewayJudgesByNoSessionThatItKeptFromBeforeAPurge(t *testing.T) {
+	playLeak(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		s.setGroups(1)
+		s.Do("owner put tasks " + password)
+		each := func(format string) {
+			for agent := range 24 {
+				s.Do(fmt.Sprintf("agent%d %s node=%d", agent, strings.ReplaceAll(format, "#", fmt.Sprint(agent)), agent%4))
+			}
+		}
+		for line := range 5 {
+			each(fmt.Sprintf("get tasks?lines:%s%d", password, line))
+		}
+		each("put plan# x")
+		s.purge(0, "tasks")
+		s.awaitWipes(passwords)
+		each("put plan# y")
+		time.Sleep(time.Second)
+		s.anyWiping(passwords)
+	})
+}
+
 func TestTheEndOfAnUpgradeRedactsForEarlierPurges(t *testing.T) {
 	playLeak(t, nodetest.Options{Nodes: 3, Version: 9}, func(s *stage) {
 		s.Run(strings.ReplaceAll(`owner put tasks open:PW\n => accepted v1`+"\n ann takeline tasks open ann key=take => accepted v2 ann:PW", "PW", password))

@@ -143,6 +143,7 @@ func (w *wiper) wipe(ctx context.Context, n *Node, purged readgate.Position) err
 		redacted, err = store.Redact(ctx, purged)
 		return err == nil
 	})
+	gateway.ForgetQuotes(n.gateway)
 	var index uint64 // of the log, which has none of the content after that
 	await("its replicas to erase it", purgeLookEvery, func() bool {
 		index = cmp.Or(index, n.directory.IndexAfter(redacted))

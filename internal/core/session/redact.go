@@ -37,6 +37,11 @@ func Quotes(s *State, visit func(shard string, version readgate.Position)) {
 	}
 }
 
+// QuotesOfCompact is Quotes for a Compact, whose pack has no text.
+func QuotesOfCompact(c *Compact, visit func(shard string, version readgate.Position)) {
+	Quotes(&c.state, visit)
+}
+
 func quotesOfRecord(a *annex, r *record, visit func(shard string, version readgate.Position)) {
 	subject, h := a.subject(r), a.holding(r)
 	if subject.Quotes() {
