@@ -35,7 +35,7 @@ func (w *writer) grow(bytes int64) error {
 	}
 	w.reservedBytes = max(end, min(max(w.opts.SegmentBytes/firstReservedShare, reservedGrowth*end), w.opts.SegmentBytes))
 	err := w.file.Preallocate(w.usedBytes, w.reservedBytes-w.usedBytes)
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the write may fit even so
+	if errno, is := errors.AsType[syscall.Errno](err); is && errno != syscall.EIO { // only a failing disk is sure to fail the write too
 		return nil
 	}
 	return err
