@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"readgate/internal/verify/knownbug"
 )
 
 // These tests run packaging/proxies/nginx.conf, with only its addresses changed. Debian keeps nginx off a user's PATH.
@@ -203,4 +205,19 @@ func TestNginxKeepsNoBodyOrTokenOnItsDisk(t *testing.T) {
 	if must(t, err); strings.Contains(string(logged), token) {
 		t.Errorf("the log has the token: %s", logged)
 	}
+}
+
+func TestNginxLeavesOutANodeThatCannotServe(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy")
+	var asked atomic.Int32
+	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer cutOff.Close()
+	p := c.startNginx(c.nodes[0].URL, c.nodes[1].URL, cutOff.URL)
+	for range 90 {
+		p.ask("GET", "/healthz", "")
+	}
+	knownbug.Open(t, "nginx-keeps-using-lost-node", asked.Load() < 15, "it got %d of 90 requests", asked.Load())
 }
