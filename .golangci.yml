@@ -119,6 +119,7 @@ linters:
             - "**/internal/gateway/compose/*.go"
             - "**/internal/gateway/edit/*.go"
             - "**/internal/gateway/merge/*.go"
+            - "**/internal/gateway/merge/audit/*.go"
             - "**/internal/gateway/part/*.go"
             - "**/internal/gateway/patch/*.go"
             - "**/internal/gateway/syntax/*.go"
@@ -137,6 +138,7 @@ linters:
             - readgate/internal/core/
             - readgate/internal/gateway/edit$
             - readgate/internal/gateway/merge$
+            - readgate/internal/gateway/merge/audit$
             - readgate/internal/net/wire$
             - readgate/internal/gateway/part$
             - readgate/internal/gateway/patch$
