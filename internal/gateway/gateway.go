@@ -90,7 +90,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions)}
 	g.roll = rollcall.New(&cfg.Partitions.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals, g.backUpNotice)
 	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
-	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Merges: new(merge.Texts), Space: &g.Space}
+	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Merges: new(merge.Texts), Space: &g.Space, FindCommits: g.FindCommits}
 	g.dealing = dealing{deal.New(cfg.RPC, cfg.Directory), g.makers.Merges}
 	g.convoys = convoy.Station{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the independent test of the fixes to reads, by a model.
+**Found by** the independent tests of the fixes to reads and to merges, by a model.
 
 **How it showed.** The checker passed any `unread_target` after a merge and a fetch, also of an honest PUT, and for ever.
 

@@ -13,6 +13,7 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
+	"readgate/internal/core/record"
 	"readgate/internal/gateway/compose"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/merge"
@@ -28,6 +29,8 @@ type Node struct {
 	Texts      *part.Texts
 	Merges     *merge.Texts
 	Space      *quota.Space
+	// FindCommits looks into the record of commits, and gives nil for one that it lacks.
+	FindCommits func(context.Context, []record.Ref) ([]*record.Commit, error)
 
 	histories histories
 }

@@ -184,7 +184,8 @@ func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subj
 		}
 		texts = append(texts, text)
 	}
-	return texts, nil
+	sent, err := c.forgottenSentText(ctx, s, claim.Base)
+	return append(texts, sent), err
 }
 
 // mayHaveLaterText reports whether a session has been sent a later text than its base, which is not known to have reached it before the commit left.

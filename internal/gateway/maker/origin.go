@@ -9,9 +9,11 @@ import (
 	"errors"
 	"slices"
 
+	"readgate"
 	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
+	"readgate/internal/core/record"
 	"readgate/internal/gateway/merge"
 )
 
@@ -43,17 +45,24 @@ func (c *comparer) checkOrigin(ctx context.Context, s *judge.Subject, w *write) 
 // sub-agents, may still have that text, and knows it by the position of its commit. So only a later version rules it out.
 func (c *comparer) checkAgainstSent(ctx context.Context, d *merge.Declaration, s *judge.Subject, w *write, base *merge.Text) error {
 	read := s.MergeBase()
-	earlier, namesVersion := read.Holding.SentText(), w.RestsOn != nil || w.Condition != nil && w.Condition.Match != nil && !w.Condition.Match.Any
-	if earlier == nil || namesVersion && !read.SharesName() ||
-		slices.ContainsFunc(read.Holding.Earlier, func(t event.Text) bool { return w.followsRefusal(d, t) }) {
+	namesVersion := w.RestsOn != nil || w.Condition != nil && w.Condition.Match != nil && !w.Condition.Match.Any
+	if slices.ContainsFunc(read.Holding.Earlier, func(t event.Text) bool { return w.followsRefusal(d, t) }) {
 		return nil
 	} else if base != nil && d.Kind == merge.Log && bytes.HasPrefix(w.sent.text.Content(), base.Content()) {
-		return nil // it has all that the merge has brought
-	} else if earlier.Edits == "" || base == nil {
-		return errFromSentText
+		return nil // it has all that a merge has brought
 	}
-	before, err := c.text(ctx, d, s.ID, *earlier)
-	if err == nil {
+	var before *merge.Text
+	var err error
+	switch earlier := read.Holding.SentText(); {
+	case earlier == nil:
+		before, err = c.forgottenSentText(ctx, s, base)
+	case namesVersion && !read.SharesName():
+	case earlier.Edits == "" || base == nil:
+		return errFromSentText
+	default:
+		before, err = c.text(ctx, d, s.ID, *earlier)
+	}
+	if before != nil && err == nil {
 		claim := merge.Claim{Sent: w.sent.text, Base: base, Before: before}
 		panicked := pure.Do(func() { err = claim.Check() })
 		err = cmp.Or(panicked, err)
@@ -62,4 +71,34 @@ func (c *comparer) checkAgainstSent(ctx context.Context, d *merge.Declaration, s
 		return errFromSentText
 	}
 	return err
+}
+
+// forgottenSentText is for scope commit, in which an accept leaves its session nothing. If a base is the result of the session's
+// own merge, it works out what was sent from the record of commits. Otherwise, or if base is nil, it returns nil.
+func (c *comparer) forgottenSentText(ctx context.Context, s *judge.Subject, base *merge.Text) (sent *merge.Text, _ error) {
+	version, view := s.MergeBase().Version, c.Facts.View
+	if base == nil || c.Intent.ScopeUnder(c.Facts.Rules) != readgate.ScopeCommit || version > view.Progress || version <= view.Reset {
+		return nil, nil
+	}
+	c.BeforeWaiting()
+	found, err := c.node.FindCommits(ctx, []record.Ref{{Position: version, Session: c.Intent.Session}})
+	if err != nil || found[0] == nil || found[0].Session != c.Intent.Session || found[0].ReadSet == nil {
+		return nil, err
+	}
+	commit := found[0]
+	read := slices.IndexFunc(commit.ReadSet.Reads, func(r record.Read) bool { return r.Subject == s.Subject })
+	write := slices.IndexFunc(commit.Writes, func(w record.Write) bool { return w.Shard == s.Name })
+	if read < 0 || write < 0 || commit.Observed != 0 && commit.Observed != readgate.Accepted || commit.ReadSet.Reads[read].Version >= commit.Writes[write].Before {
+		return nil, nil
+	}
+	held, err := c.text(ctx, base.Declaration, s.ID, event.Text{Version: commit.ReadSet.Reads[read].Version})
+	if held == nil || err != nil {
+		return nil, err
+	}
+	followed, err := c.text(ctx, base.Declaration, s.ID, event.Text{Version: commit.Writes[write].Before})
+	if followed == nil || err != nil {
+		return nil, err
+	}
+	panicked := pure.Do(func() { sent, err = merge.Merge(followed, base, held, nil) })
+	return sent, cmp.Or(panicked, err)
 }

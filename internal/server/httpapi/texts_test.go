@@ -39,18 +39,26 @@ func changed(text string, change [2]string) string {
 
 // Bob's session is shared. One of its agents has merged, and another then fetches the result.
 func TestThePositionOfAMergeNeverLetsItsOwnTextOverwriteTheResult(t *testing.T) {
+	t.Run("scope session", func(t *testing.T) { writeFromASentText(t, "session") })
+	t.Run("scope commit", func(t *testing.T) { writeFromASentText(t, "commit") })
+}
+
+func writeFromASentText(t *testing.T, scope string) {
 	for kind, k := range teamKinds {
 		t.Run(kind, func(t *testing.T) {
-			s := serveWith(t, cluster.Choices{cluster.Merge: "team/=" + kind})
+			s := serveWith(t, cluster.Choices{cluster.Merge: "team/=" + kind, cluster.ReadScope: scope})
 			const anns, bobs = annsShards + "team/a", bobsShards + "team/a"
 			s.do("PUT", anns, k.first).ok()
+			s.do("GET", anns, "").ok()
 			s.do("GET", bobs, "").ok()
 			s.do("PUT", anns, changed(k.first, k.anns)).ok()
 			sent := changed(k.first, k.bobs)
 			merge := s.do("PUT", bobs, sent).ok()
 			equal(t, "the tag of a text that was not stored", merge.header.Get("ETag"), "")
 			result, tag := s.do("GET", bobs, "").ok().body, `"`+merge.version()+`"`
-			equal(t, "the answer to that tag", s.do("GET", bobs, "", "If-None-Match: "+tag).ok().body, result)
+			if scope == "session" {
+				equal(t, "the answer to that tag", s.do("GET", bobs, "", "If-None-Match: "+tag).ok().body, result)
+			}
 
 			p := s.do("PUT", bobs, changed(sent, k.next), "If-Match: "+tag).want(409, api.UnreadTarget).problem
 			equal(t, p.NotMerged, strings.Contains(p.NotMerged, "the text that you last sent"), true)
@@ -60,6 +68,23 @@ func TestThePositionOfAMergeNeverLetsItsOwnTextOverwriteTheResult(t *testing.T) 
 			s.do("PUT", bobs, changed(result, k.next), "If-Match: "+tag).ok()
 		})
 	}
+}
+
+func TestInScopeCommitASentTextIsNotMergedAsIfItWereTheResult(t *testing.T) {
+	s := serveWith(t, cluster.Choices{cluster.Merge: "team/=list", cluster.ReadScope: "commit"})
+	const anns, bobs = annsShards + "team/a", bobsShards + "team/a"
+	change := func(path, old, updated string) answer {
+		return s.do("PUT", path, strings.Replace(s.do("GET", path, "").body, old, updated, 1))
+	}
+	s.do("PUT", anns, "- a\n- b\n- c\n").ok()
+	s.do("GET", bobs, "").ok()
+	change(anns, "- a", "- a, ann").ok()
+	s.do("PUT", bobs, "- a\n- b, bob\n- c\n").ok()
+	s.do("GET", bobs, "").ok()
+	change(anns, "- c", "- c, ann").ok()
+	s.do("PUT", bobs, "- a\n- b, done\n- c\n").want(409, api.StaleRead)
+	change(bobs, "bob", "done").ok()
+	change(bobs, "done", "checked").ok()
 }
 
 func TestAnAgentThatChangesOnlyWhatItsMergeBroughtGetsThroughWithOneMoreFetch(t *testing.T) {
