@@ -51,6 +51,11 @@ func TestAnImportLeavesAShardWhoseFileWasEditedOnAnOldBranch(t *testing.T) {
 	imports("Plan\nhall\ntrial\n", "1 shard new")
 	git("commit -am trial;switch main")
 	imports("A plan\nhall\n", "1 shard new") // which goes back only over its own import
+	path := os.Getenv("PATH")
+	t.Setenv("PATH", "") // as in a container
+	must(t, os.Remove(filepath.Join(dir, "plan")))
+	imports("A plan\nhall\nagain\n", "1 shard new")
+	t.Setenv("PATH", path)
 	git("commit -am second;switch -c review")
 	annSends(node, "plan", "GET", "")
 	annSends(node, "plan", "PUT", "A plan\nhall\npaid\n")

@@ -440,6 +440,16 @@ func TestNothingIsSentOfASlowChangeOfBranch(t *testing.T) {
 	s.both("board", withTask)
 }
 
+func TestGitCastsNoDoubtOnAFileThatItNeverHad(t *testing.T) {
+	s := newRepo(t)
+	s.put("notes", "1\n")
+	s.sync()
+	s.run("reset --hard")
+	s.save("notes", "2\n")
+	s.sync()
+	s.both("notes", "2\n")
+}
+
 func TestARepositoryMayBeMadeLater(t *testing.T) {
 	s := newSite(t)
 	s.save("plan", plan)

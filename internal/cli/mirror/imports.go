@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/transfer"
@@ -36,7 +38,8 @@ func DropDoubted(ctx context.Context, client *admin.Client, dir, prefix, record 
 	}
 	defer m.disk.root.Close()
 	git := m.newCheckouts()
-	if err := git.begin(ctx); err != nil {
+	var mute *worktree.Error // as in a container without git, where every file that is newer than the record is in doubt
+	if err := git.begin(ctx); err != nil && !errors.As(err, &mute) {
 		return nil, err
 	}
 	if committed, err := isCommitted(ctx, git.folders["."], record); committed || err != nil {
@@ -49,12 +52,16 @@ func DropDoubted(ctx context.Context, client *admin.Client, dir, prefix, record 
 			continue
 		}
 		j := &job{name: name}
-		if j.checkout, err = git.of(ctx, path.Dir(name)); err != nil {
-			return nil, err
-		} else if j.checkout == nil || j.checkout.first.MarkAt(written.ModTime()) == j.checkout.mark() {
-			continue
+		if mute == nil {
+			if j.checkout, err = git.of(ctx, path.Dir(name)); err != nil {
+				return nil, err
+			} else if j.checkout == nil || j.checkout.first.MarkAt(written.ModTime()) == j.checkout.mark() {
+				continue
+			}
 		}
-		if found, err := m.disk.read(name); err == nil && found.sum != absent && !bytes.Equal(found.sum[:], bases[shard]) {
+		found, err := m.disk.read(name)
+		isOlder := found.born != 0 && found.born < written.ModTime().UnixNano()
+		if err == nil && found.sum != absent && !bytes.Equal(found.sum[:], bases[shard]) && !isOlder {
 			changed = append(changed, j)
 		}
 	}
@@ -62,7 +69,7 @@ func DropDoubted(ctx context.Context, client *admin.Client, dir, prefix, record 
 		asked := inquiries{jobs: jobs}
 		for _, j := range jobs {
 			var doubt bool
-			if doubt, err = m.doubts(ctx, &asked, j, j.checkout.first.MarkAt(written.ModTime()), bases[prefix+j.name]); err != nil {
+			if doubt, err = m.doubts(ctx, &asked, j, written.ModTime(), bases[prefix+j.name]); err != nil {
 				break
 			} else if doubt {
 				delete(bases, prefix+j.name)
@@ -94,7 +101,7 @@ func isCommitted(ctx context.Context, c *checkout, record string) (bool, error) 
 }
 
 // doubts reports whether an import would undo somebody's change of a shard that still has its base.
-func (m *Mirror) doubts(ctx context.Context, asked *inquiries, j *job, mark worktree.Mark, base []byte) (bool, error) {
+func (m *Mirror) doubts(ctx context.Context, asked *inquiries, j *job, recorded time.Time, base []byte) (bool, error) {
 	answer, err := m.remote.client.Open(ctx, http.MethodGet, operator.ShardPath+"?"+url.Values{"name": {m.remote.prefix + j.name}}.Encode(), nil, nil)
 	if codeOf(err) == api.NotFound {
 		return false, nil
@@ -111,7 +118,10 @@ func (m *Mirror) doubts(ctx context.Context, asked *inquiries, j *job, mark work
 		return false, err
 	}
 	defer func() { j.file = file{} }()
-	origin, err := asked.origin(ctx, j, mark, worktree.File{Base: shard.inGit()})
+	origin := worktree.Origin{Source: worktree.Replaced}
+	if j.checkout != nil {
+		origin, err = asked.origin(ctx, j, j.checkout.first.MarkAt(recorded), worktree.File{Base: shard.inGit()})
+	}
 	if err != nil || origin.Source != worktree.Replaced {
 		return origin.Source == worktree.Foreign, err
 	}

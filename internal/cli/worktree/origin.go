@@ -89,6 +89,9 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	}
 	stashed := v.Stash != mark.Stash
 	staged := mark.Staged && v.Indexed != mark.Indexed // the text that was staged is no longer known
+	if !stashed && !staged && !f.Doubted && f.Now.Exists && t.isEmpty() {
+		return o, nil
+	}
 	c := &comparison{trail: t, File: f, changes: lines.Changes(f.Base.Bytes, f.Now.Bytes)}
 	c.wrote = t.moved || stashed || staged || f.Doubted
 	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.

@@ -40,6 +40,11 @@ type trail struct {
 	added bool
 }
 
+// isEmpty reports whether git has never had the file.
+func (t *trail) isEmpty() bool {
+	return !t.left.Exists && !t.head.Exists && !t.index.Exists && t.brought == nil && len(t.own)+len(t.older)+len(t.others) == 0
+}
+
 // An Inquiry asks what git may have done to some files since a mark. It must be closed.
 type Inquiry struct {
 	view  *View

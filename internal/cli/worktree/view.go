@@ -127,6 +127,11 @@ func (r *Repo) Look(ctx context.Context) (*View, error) {
 	if err := v.fill(ctx); err != nil {
 		return nil, err
 	}
+	if r.view != nil && r.view.Indexed == v.Indexed && r.view.gitDir == v.gitDir {
+		r.view.mu.Lock()
+		v.index = r.view.index
+		r.view.mu.Unlock()
+	}
 	r.view = v
 	return v, nil
 }
