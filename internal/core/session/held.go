@@ -44,7 +44,9 @@ func (s *State) holdAfresh(at readgate.Position, named []readgate.Subject, all b
 			records[i].heldFrom = at
 		}
 		for r := range s.partsOf(subject) {
-			r.heldFrom = at
+			if s.rejected.hasNamedStale(s.subject(r), s.version) {
+				r.heldFrom = at
+			}
 		}
 	}
 	if all {

@@ -16,7 +16,7 @@ import (
 type rejection struct {
 	at readgate.Position
 	// names has the sorted hashes of the shards and folders that it named, unless they were too many for its decision.
-	// From endingVersion on it also has the hashOfSubject of each of the session's reads that it named as stale.
+	// From endingVersion on it also has the hashOfSubject of each of the session's reads that it named as stale, and of allPartsOf some.
 	names   []uint64
 	tooMany bool
 	// setbacks counts the rejections that forgiven reads have caused; in version 9, all that have set Forgiven.named.
@@ -64,7 +64,7 @@ func (r *rejection) hasNamedStale(subject readgate.Subject, version cluster.Vers
 		_, found := slices.BinarySearch(r.names, hashOfSubject(s))
 		return found
 	}
-	return r.hasNamed(subject) && (has(subject) || !subject.Listing && has(readgate.Subject{Name: subject.Name}))
+	return r.hasNamed(subject) && (has(subject) || !subject.Listing && has(allPartsOf(subject.Name)))
 }
 
 // mustHaveNamed stands in for names that were too many for the log. A read had gone stale by then if its successor's version is no later.
@@ -81,8 +81,10 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 		entry := &outcome.Stale[i]
 		if r.names = append(r.names, hashOfName(entry.Name)); s.version < endingVersion {
 			told = append(told, entry.Subject)
-		} else if namesARead(s, entry) {
-			told, r.names = append(told, entry.Subject), append(r.names, hashOfSubject(entry.Subject))
+		} else if isRead, coversParts := namesARead(s, entry); isRead {
+			if told, r.names = append(told, entry.Subject), append(r.names, hashOfSubject(entry.Subject)); coversParts {
+				r.names = append(r.names, hashOfSubject(allPartsOf(entry.Name)))
+			}
 		}
 	}
 	for _, shard := range outcome.Shards {
@@ -107,15 +109,30 @@ func (s *State) noteRejection(at readgate.Position, d *event.Decision) {
 }
 
 // namesARead reports whether an entry of a stale_read is one of the session's reads, and not only a version that a write has named.
-func namesARead(s *State, entry *readgate.Stale) bool {
-	isIt := func(r forgivenRead) bool { return r.Subject == entry.Subject && r.Version == entry.Version }
-	if f := s.forgiven(); !entry.Whole() || f != nil && slices.ContainsFunc(f.reads, isIt) {
-		return true
+// The whole of a shard covers its parts, unless it is a refusal's read. The agent can end that one without reading them again.
+func namesARead(s *State, entry *readgate.Stale) (isRead, coversParts bool) {
+	if !entry.Whole() {
+		return true, false
 	}
-	return slices.ContainsFunc(s.recordsOf(entry.Subject), func(r record) bool {
-		return r.version == entry.Version || slices.ContainsFunc(s.reservesAsForgiven(&r), isIt)
-	})
+	consider := func(reads ...forgivenRead) {
+		for _, r := range reads {
+			if r.Subject == entry.Subject && r.Version == entry.Version {
+				isRead, coversParts = true, coversParts || !r.told
+			}
+		}
+	}
+	if f := s.forgiven(); f != nil {
+		consider(f.reads...)
+	}
+	for _, r := range s.recordsOf(entry.Subject) {
+		consider(s.asForgiven(&r))
+		consider(s.reservesAsForgiven(&r)...)
+	}
+	return isRead, coversParts
 }
+
+// allPartsOf returns a subject that stands for every part of a shard. No agent can ask its question.
+func allPartsOf(shard string) readgate.Subject { return readgate.Subject{Name: shard, Question: "*"} }
 
 // wasDueAnyway reports whether an entry of a stale_read shows that a read which is not forgiven was stale. The forgiven ones have then cost no attempt.
 func wasDueAnyway(s *State, entry *readgate.Stale) bool {
