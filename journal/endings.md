@@ -35,6 +35,8 @@ The old step stays, as `forgiveAsInVersion9`. It forgives all that a fetch may y
 
 The simulation's checker dates a retry only by a first copy that some node has read. So [the new agents](../internal/verify/sim/world/endings.go) know for themselves that their plan must not pass. The checker judges their rejections, and has learnt no excuse.
 
+The usual load costs no more. `bench/compare --quick` ran three times by turns on a quiet machine of 32 cores. Release 9 took 978 to 1,022 µs for each accept, and the build with these rules and some other fixes took 960 to 983.
+
 ## What lost
 
 | option | why not |

@@ -12,6 +12,7 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // A tale is one agent's part in a test that many share. Its steps are a script's, joined by commas. In them @ is the
@@ -318,6 +319,10 @@ func TestRejectionExcusesOnlyTheReadThatItNamed(t *testing.T) {
 			"unread-head":     {"@ head @/s", "@ put @/s x => unread_target", alterText, fetch},
 			"unread-itself":   {"", "@ put @/s x => unread_target", "owner@ delete @/s", fetch},
 			"a-wrong-version": {fetch, "@ put @/s x version=v0 => stale_read", alterText, fetch},
+			"a-refusal": {
+				"@ get @/s?lines:b, @ append @/s x if-match=v0 => precondition_failed",
+				alterText + rejected + ", @ append @/s x if-match=v0 => precondition_failed", `owner@ put @/s a2\nb2\n`, fetch,
+			},
 			"kept-part": {
 				"@ get @/s?lines:a, @ get @/s?lines:b, @ put notes@ x", `owner@ put @/s a1\nb2\n, @ get @/s?lines:b`, "", `owner@ put @/s a2\nb2\n` + rejected + ", @ get @/s?lines:a",
 			},
@@ -419,6 +424,19 @@ func TestRejectionNamesEachOfManyReplacedReads(t *testing.T) {
 			s.t.Errorf("the rejection names %d reads", named)
 		}
 		agent.do("@ get @/0, @ put out new key=l => accepted")
+	})
+}
+
+// Some clients cancel every call once its time limit has passed, also one that has long been answered.
+func TestNoticeThatComesLongAfterItsAnswerLetsAnAgentWrite(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		var got string
+		for call := 1; call <= 3; call++ {
+			s.Run(fmt.Sprintf("agent get plan call=%d => v1 1 \n sleep 1s \n agent cancel %[1]d \n sleep 1s", call))
+			got = s.Do("agent put plan 2")
+		}
+		knownbug.Open(s.t, "mcp-signal-cancels-answered-read", got != "unread_target plan", "the third attempt got %s", got)
 	})
 }
 

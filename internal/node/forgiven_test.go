@@ -210,7 +210,10 @@ func TestUnchangedPartsHideNoStaleListingWhileANodeIsSilent(t *testing.T) {
 		version cluster.Version
 		parts   int
 		stale   string
-	}{{9, 31, "locks/*>v4"}, {9, 32, "locks/*>v4"}, {9, 33, "plan:v1>v3"}, {10, 33, "locks/*>v4"}, {10, 255, "locks/*>v4"}, {10, 256, "locks/*>v4"}} {
+	}{
+		{9, 31, "locks/*>v4"}, {9, 32, "locks/*>v4"}, {9, 33, "plan:v1>v3"},
+		{10, 33, "locks/*>v4"}, {10, 255, "locks/*>v4"}, {10, 256, "locks/*>v4"}, {10, 257, "plan:v1>v3"},
+	} {
 		t.Run(fmt.Sprint(c.parts, " parts in version ", c.version), func(t *testing.T) {
 			var text, reads string
 			for i := range c.parts {
@@ -221,8 +224,11 @@ func TestUnchangedPartsHideNoStaleListingWhileANodeIsSilent(t *testing.T) {
 				s.Run("owner put plan " + text + " => accepted v1\n" + reads + "agent list locks/ => none \n agent put notes x => accepted v2")
 				s.Kill(lost)
 				s.on(next, "owner put plan "+text+"z => accepted v3", "agent get plan => v3 "+text+"z", "owner put locks/owner x => accepted v4",
-					"agent list locks/ => locks/owner", "agent put locks/agent x key=k => stale_read "+c.stale,
-					"agent list locks/ => locks/owner", "agent put notes y key=l => accepted v5")
+					"agent list locks/ => locks/owner", "agent put locks/agent x key=k => stale_read "+c.stale, "agent list locks/ => locks/owner")
+				if c.parts > 256 { // the listing was left out, and no rejection has named it
+					s.on(next, "agent put locks/agent y key=m => stale_read "+c.stale, "agent list locks/ => locks/owner")
+				}
+				s.on(next, "agent put notes y key=l => accepted v5")
 			})
 		})
 	}
@@ -302,21 +308,25 @@ func TestAgentThatDoesOtherWorkBetweenAttemptsGetsThroughWhileANodeIsSilent(t *t
 }
 
 func TestResetThatKeepsAnotherShardEndsManyForgivenReads(t *testing.T) {
-	for _, shards := range []int{31, 40, 255, 260} {
-		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
-			playOn(t, []int{3}, nil, func(s *stage) {
+	for _, c := range []struct {
+		version cluster.Version
+		shards  int
+		isFull  bool
+	}{{9, 31, false}, {9, 40, true}, {10, 40, false}, {10, 255, false}, {10, 260, true}} {
+		t.Run(fmt.Sprint(c.shards, " shards in version ", c.version), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3, Version: c.version}, func(s *stage) {
 				_, lost, next := s.roles()
-				for i := range shards {
+				for i := range c.shards {
 					s.Do(fmt.Sprint("agent get f", i))
 				}
 				s.Run("agent put notes x => accepted v1")
-				for i := range shards {
+				for i := range c.shards {
 					s.Run(fmt.Sprintf("owner put f%d x => accepted v%d \n agent get f%[1]d => v%[2]d x", i, i+2))
 				}
 				s.Run("sleep 100ms \n agent keep notes => done \n sleep 100ms")
 				s.Kill(lost)
 				got := s.begin(next, "agent put out x key=k")()
-				if accepted := strings.HasPrefix(got, "accepted"); shards > 255 {
+				if accepted := strings.HasPrefix(got, "accepted"); c.isFull {
 					knownbug.Open(s.t, "full-list-outlives-reset", accepted, "the commit got %s", got)
 				} else if !accepted {
 					s.t.Errorf("the commit got %s", got)

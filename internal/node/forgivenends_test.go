@@ -53,6 +53,19 @@ func TestRetryGainsNothingFromAnotherCommitWhileItsFirstNodeIsLost(t *testing.T)
 			owner put queue/a x            => accepted v2`,
 			`agent take queue/ mine/ key=u => accepted v3 mine/a x`,
 		},
+		"an accepted add": {
+			`owner put n {"n":0}            => accepted v1
+			agent add n /n -1 min=0 key=t => out_of_bounds n
+			owner put n {"n":5}            => accepted v2`,
+			`agent add n /n -1 min=0 key=u => accepted v3`,
+		},
+		"an accepted create": {
+			`owner put lock 1    => accepted v1
+			agent put lock mine => unread_target lock
+			owner delete lock   => accepted v2`,
+			`agent put lock mine key=u => accepted v3
+			agent delete lock key=v    => accepted v4`,
+		},
 		"a stale_read between two fetches": {
 			readAndDecided,
 			`agent get plan         => v3 2

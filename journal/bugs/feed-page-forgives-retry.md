@@ -14,6 +14,6 @@ Status: fixed.
 
 **Siblings.** With a renewal, the commit now waits 150 ms for a slow node, and is dated before a page that was written after its first byte. This fix caused [feed-rejections-switch-off-forgiven](feed-rejections-switch-off-forgiven.md).
 
-**Cost.** While a node is away, a follower loses up to two attempts between accepts, as other readers do.
+**Cost.** While a node is away, a follower loses up to two attempts between accepts, as other readers do. On a busy folder it loses two for every accept, as the test of this fix saw.
 
 **Test.** `TestNoEndOfAReadLetsAStaleRetryPass` and `TestAgentThatEndsAReadBeforeEachAttemptLosesTwoAtMost` in `internal/node`. Seeds find the plant `page-renews-nothing`.

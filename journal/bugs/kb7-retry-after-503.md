@@ -41,7 +41,9 @@ The first two rows are forced by progress, and the third because a stranger must
 That was built for the last: with a silent node, a keyed PUT or DELETE that rested only on the session's own write got `unread_target`. An agent that read again got through.
 But the independent check of clients' records then failed, with 12 needless rejections in 84,671 requests under one kill, one pause and one cut. A shard's only writer, which is otherwise never rejected, would be refused at each such write. So the change was withdrawn.
 
-An accepted take that [ends a stale `nothing_to_take`](replaced-fact-is-not-forgiven.md) is a case of that last row. The last two rows can also happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
+An accepted take that [ends a stale `nothing_to_take`](replaced-fact-is-not-forgiven.md) is a case of that last row. So is an accepted add, take of a line, create or blind append that ends the read of its own earlier refusal.
+Keeping those would reject the worker's next commit while a node is away, for a read that its own write has answered. Tests of honest agents and the checker both forbid that.
+The last two rows can also happen if the copy's node takes over 50 ms to answer, or has held a patient client's copy for over 4 s.
 
 One more case is open. If the session has written the shard of a forgiven read without a key, a `stale_read` for any shard still lets the next fetch end them all. [Demanding the name there was built](unrelated-rejection-forgives-plan.md), and the checker of histories calls the rejection that follows groundless, since the session's write ended that read. It is to learn no new excuse.
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A rejection kept only the hashes of names, and every earlier read of such a name was taken to be known as stale.
 
-**Fix.** It also keeps the hash of each subject of which it named a read that the session had. Only those excuse a read, or begin its age afresh. The whole of a shard stands for its parts. It waits for `finalize`. The script shows 0 of 6.
+**Fix.** It also keeps the hash of each subject of which it named a read that the session had. Only those excuse a read, or begin its age afresh. The whole of a shard stands for its parts, unless it is a refusal's read, which the agent can end without reading those again. The test of this fix found that exception. It waits for `finalize`. The script shows 0 of 6.
 
 **Tried, or not built.** The new hashes first had a list of their own. That made each session 24 bytes larger, and `TestLoadedSessionsStayWithinTheirBudget` failed by 0.2%. They share the list of names now.
 
