@@ -47,7 +47,7 @@ No verdict depends on these, so each replica rewrites its own.
 - The property test found that a forgiven read, once made whole, could be hidden by another read of the whole from the same position. It now has position 0.
 - The simulation stopped a node with "a part of a session is missing" (seed 116). The pass had rewritten a session without caching it, and the pruning's own pass then saved what it had read before.
 - On real nodes, a rejection in the second between the purge and the redaction told its agent to read the line again, which put it back for good. Answers are now redacted while a node knows that to be under way.
-- Three of 70 random histories had the text in a bundle after the wipe. A gateway had judged a commit by its cached session, and a relay stores a judgement before the sequencer checks it. Gateways now drop the sessions that have any question or merged text.
+- Three of 70 random histories had the text in a bundle after the wipe. A gateway had judged a commit by its cached session, and a relay stores a judgement before the sequencer checks it. The simulation found the same in an attachment (seed 7001568). Gateways now drop the sessions that have any question or merged text.
 
 ## What it costs
 - Each purge has every replica go twice through its sessions, and once through its outcomes and read sets. Long sessions are written whole, and the record's keys are now compacted too. This was not measured on a large cluster.
