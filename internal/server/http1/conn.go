@@ -89,6 +89,7 @@ type Conn struct {
 
 	parked    time.Time // when it last had nothing to do
 	requested bool      // it has had a request since
+	held      heldRequest
 	arrived   time.Time
 	began     time.Time
 	took      time.Duration // from then until the end of the last write, or 0 if it has read since
@@ -125,7 +126,10 @@ func (c *Conn) Receive(in *Inbox) bool {
 		if !c.followed {
 			c.noteRequest()
 		}
-		c.dateRequest()
+		if c.dateRequest(); c.arrived.Before(c.held.by) {
+			c.arrived = c.held.since
+		}
+		c.held = heldRequest{}
 		c.serving, c.requested, c.began, c.took, c.sentBytes = true, true, time.Now(), 0, 0
 		return true
 	}

@@ -21,9 +21,19 @@ func (c *Conn) handshake() bool {
 	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
 		_, _ = c.socket.Write(c.server.cfg.NotTLS)
 	}
+	if r := c.records; !r.began.IsZero() && r.answered.Sub(r.began) > heldHello {
+		c.held = heldRequest{r.began, time.Now().Add(heldHello)}
+	}
 	c.records.began = time.Time{}
 	return err == nil
 }
+
+// A client that opens a connection for a request cannot send that until the node has answered its hello. So if the node
+// takes longer than heldHello to, a request that follows the handshake within as long is as old as the hello.
+const heldHello = 100 * time.Millisecond
+
+// A heldRequest is one that was ready at some time, if it comes by another.
+type heldRequest struct{ since, by time.Time }
 
 // PeerCertificate returns the certificate that the client has shown, or nil.
 func (c *Conn) PeerCertificate() *x509.Certificate {
@@ -49,6 +59,7 @@ type records struct {
 	sending  *sendBuffers // during send
 	drained  bool         // TLS has handed on all the whole records that it has been given
 	began    time.Time    // when the first bytes came that have been read since it was cleared
+	answered time.Time    // when the first record was written
 	greeting greeting
 	reader   *Conn // while it waits for more of a request. Part of a record is progress too
 
@@ -98,6 +109,9 @@ func (r *records) Write(p []byte) (int, error) {
 	b := r.sending
 	switch {
 	case b == nil:
+		if r.answered.IsZero() {
+			r.answered = time.Now()
+		}
 		return r.Conn.Write(p)
 	case b.more && len(b.sealed)+len(p) <= cap(b.sealed):
 		b.sealed = append(b.sealed, p...)

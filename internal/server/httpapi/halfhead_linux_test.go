@@ -95,3 +95,22 @@ func TestRetryGainsNothingFromHalfARecordThatCameWithWhatWasAheadOfIt(t *testing
 		})
 	}
 }
+
+func TestARequestThatWaitedForItsHandshakeIsAsOldAsItsHello(t *testing.T) {
+	g, cfg := newStub(), httpapi.Config{}
+	secure, client := testTLS()
+	heard := make(chan time.Time, 1)
+	secure.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { // where the node stalls
+		heard <- time.Now()
+		time.Sleep(300 * time.Millisecond)
+		return nil, nil
+	}
+	cfg.Gateway, cfg.TLS, client.ServerName = g, secure, "127.0.0.1"
+	socket := serve(t, cfg).dial("")
+	joining := &joiningConn{Conn: socket} // so that the request follows at once, however slow the machine
+	fmt.Fprint(tls.Client(joining, client), put(bobsPlan, "fly"))
+	socket.say(string(joining.joined))
+	if late := (<-g.commits).Arrived.Sub(<-heard); late > 0 {
+		t.Errorf("it is dated %v after its hello", late)
+	}
+}
