@@ -22,6 +22,9 @@ Filing by the key and path alone would date the commits of every session that us
 
 **What is left.** A retry from another address, of a head that showed no session, is like [one whose first copy reached no node](commit-delayed-in-network.md). Half a head is no sighting of an upload.
 
-**Cost.** Two more tags in the question of a keyed commit. Whoever shares an address, or knows a session's name, can make that session's replaced reads count once more. The simulation's agents now have an address each, since they all shared one.
+**Cost.** Two more tags in the question of a keyed commit. Whoever shares an address, or knows a session's name, can make that session's replaced reads count once more. 
+
+**Two changes to the simulation.** Its agents all shared one address, and now have one each, so no seed pays that cost. And in a run with no faults a request now breaks off only in its body.
+Such runs are checked strictly, and seed 7001609 had the rejection that a broken head now causes. The other choice was a new excuse for the checker.
 
 **Tests.** `TestRetryGainsNothingFromACopyWhoseHeadNeverCameWhole` and the others in `halfhead_test.go` and `halfhead_linux_test.go`, in `internal/server/httpapi`.
