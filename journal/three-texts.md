@@ -29,5 +29,7 @@ A merge's answer must give its position, and models name that as their version. 
 The first sketch had no way out. On a moved shard the refetch shows a new version, which pushes the doubtful text away. On an unmoved one it changed nothing, so an honest agent would have been rejected for ever.
 A session now remembers that a PUT from this very version was refused, and that it has fetched since. That is a new rule of applying, so the guard waits for version 10.
 
+Any fetch of the session lifts the guard, as any fetch replaces a read. So a sub-agent that is rejected, and sends the same text again after another has fetched, gets through.
+
 The verdict is `unread_target`. A `stale_read` would have had to name a version that is current, or a read that no longer counts.
 The checker has that rule: such a rejection needs a merge, a later fetch, and no later write.

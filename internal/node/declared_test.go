@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,5 +157,63 @@ func TestAChangeThatIsTakenBackDoesNotHideAnEarlierText(t *testing.T) {
 		change("[ ] T6", "[ann] T6")
 		bob.mustPut("ids/a", strings.Replace(sent, "[bob]", "[done]", 1), readgate.StaleRead)
 		bob.mustPut("ids/a", strings.Replace(bob.get("ids/a"), "[bob]", "[done]", 1), readgate.Accepted)
+	})
+}
+
+func TestAReaderOfManyBusyLogsIsAnsweredAndBlocksNoWriter(t *testing.T) {
+	playDeclared(t, 3, func(s *stage) {
+		const logs = 48
+		lead := s.plainAgent("lead", 0)
+		appendTo := func(log int) {
+			s.plainAgent(fmt.Sprint("writer", log), log).commit(readgate.Write{Shard: fmt.Sprint("log/", log), Kind: readgate.Append, Content: []byte("a line\n")})
+		}
+		for log := range logs {
+			appendTo(log)
+			lead.get(fmt.Sprint("log/", log))
+			appendTo(log)
+		}
+		lead.mustPut("summary", "while they are quiet", readgate.Accepted)
+		var all sync.WaitGroup
+		var over atomic.Bool
+		for log := range logs {
+			all.Go(func() {
+				for !over.Load() {
+					began := time.Now()
+					if appendTo(log); time.Since(began) > time.Second {
+						s.t.Errorf("an append took %v", time.Since(began))
+					}
+				}
+			})
+		}
+		time.Sleep(20 * hop)
+		lead.mustPut("summary", "while they are busy", readgate.StaleRead)
+		over.Store(true)
+		all.Wait()
+	})
+}
+
+func TestMergesIntoALargeLogAreStoredAsTheirChanges(t *testing.T) {
+	playDeclared(t, 3, func(s *stage) {
+		const writers = 24
+		first := strings.Repeat("a line of a log that has grown large\n", 8000)
+		s.plainAgent("creator", 0).mustPut("log/a", first, readgate.Accepted)
+		agents := make([]*plainAgent, writers)
+		for i := range agents {
+			agents[i] = s.plainAgent(fmt.Sprint("agent", i), i)
+			agents[i].get("log/a")
+		}
+		sent := 0
+		for _, t := range s.measure(func() {
+			var all sync.WaitGroup
+			for _, a := range agents {
+				all.Go(func() { a.mustPut("log/a", first+a.name+"\n", readgate.Accepted) })
+			}
+			all.Wait()
+		}) {
+			sent += t.bytes
+		}
+		if lines := strings.Count(s.stored("log/a"), "agent"); lines != writers || sent > writers*len(first)/2 {
+			s.t.Errorf("%d lines were added, and the nodes sent each other %d bytes", lines, sent)
+		}
 	})
 }

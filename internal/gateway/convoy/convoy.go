@@ -20,6 +20,8 @@ const (
 	// both its drafts and the blobs that it makes.
 	maxRiders      = 128
 	maxConvoyBytes = 32 << 20
+	// maxMergedBytes does the same for the texts that it merges, which take up to 30 ms a MiB.
+	maxMergedBytes = 8 << 20
 	// convoyTimeout is when the riders of a convoy that has had no answer are judged again.
 	convoyTimeout = time.Second
 )
@@ -177,11 +179,11 @@ func (v *convoy) complete(ctx context.Context, next int) {
 			l.draft.Expect(v.additions(l, v.rides[v.completed:next]))
 		}
 	}
-	for staged := 0; v.completed < next && staged < maxConvoyBytes; {
+	for staged, merged := 0, 0; v.completed < next && staged < maxConvoyBytes && merged < maxMergedBytes; {
 		r := v.rides[v.completed]
 		before := v.changes(r)
 		if !r.unwanted() && r.judge(ctx, v.byShard, v.completed) {
-			v.completed++
+			v.completed, merged = v.completed+1, merged+r.mergedBytes()
 			for _, made := range r.versions {
 				if made.Unstaged() {
 					staged += len(made.Content)

@@ -90,6 +90,16 @@ func (r *ride) claims(yield func(readgate.ID) bool) {
 	}
 }
 
+// mergedBytes returns the size of the texts that the ride's merges have last made.
+func (r *ride) mergedBytes() (n int) {
+	for i := range r.legs {
+		if r.legs[i].merge != nil {
+			n += len(r.legs[i].made.Content)
+		}
+	}
+	return n
+}
+
 // leave takes back the request's memory.
 func (r *ride) leave() {
 	r.mu.Lock()

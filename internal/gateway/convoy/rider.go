@@ -17,7 +17,7 @@ import (
 const (
 	maxRiddenShards = 16
 	maxRiddenEdits  = 16
-	maxRiddenBytes  = 256 << 10 // of a write, and of the shard that it patches
+	maxRiddenBytes  = 256 << 10 // of a write that is no merge, and of the shard that it patches
 	maxRiddenWork   = 128 << 20 // of its questions about one shard
 	// maxRides is how often a commit rides in vain before it goes by itself, with a ticket.
 	maxRides = 3
@@ -112,7 +112,7 @@ func (r *Rider) isQuick(s *judge.Subject, write int) bool {
 	if w.Kind == readgate.Put {
 		size, made = len(w.Content), len(w.Content)
 	}
-	return len(w.Edits) <= maxRiddenEdits && w.Bytes() <= maxRiddenBytes && (!w.IsPatch() || made <= maxRiddenBytes) &&
+	return len(w.Edits) <= maxRiddenEdits && (s.Holds || w.Bytes() <= maxRiddenBytes) && (!w.IsPatch() || made <= maxRiddenBytes) &&
 		passes*size <= maxRiddenWork && maker.CheckWork(maker.FormatOf(r.Facts.Rules, w), made) <= maker.QuickCheck
 }
 

@@ -25,6 +25,9 @@ import (
 const (
 	// maxComparedBytes bounds the texts of one commit. A read that would need more is stale.
 	maxComparedBytes = 64 << 20
+	// A commit that compares more shards than a convoy or a ticket can hold has to win a race on all at once, and holds up their writers meanwhile.
+	// After maxWideRounds such tries those shards are judged by their versions.
+	maxHeldShards, maxWideRounds = 16, 4
 	// workPerComparedByte is the cost of a text, in the admission's units of work.
 	workPerComparedByte = 2
 )
@@ -34,6 +37,8 @@ const (
 	errTwoBases merge.Refusal = "your last read of it may not have reached you; fetch the document again, and write from that"
 )
 
+const errTooBusy merge.Refusal = "you have read too many documents that keep changing; use a session that reads fewer"
+
 // A comparer is a maker's work on declared shards.
 type comparer struct {
 	*Maker
@@ -41,14 +46,22 @@ type comparer struct {
 	claims map[int]*merge.Claim
 	heads  map[int]*merge.Text
 	bytes  int
+	// wideRounds counts the comparisons of over maxHeldShards.
+	wideRounds int
 }
 
 // compare meets judge.NeedComparisons.
 func (c *comparer) compare(ctx context.Context, subjects []int) error {
 	c.claims, c.heads, c.bytes = map[int]*merge.Claim{}, map[int]*merge.Text{}, 0
+	isWide := len(subjects) > maxHeldShards
+	if isWide {
+		c.wideRounds++
+	}
 	for _, i := range subjects {
 		var err error
-		if s := &c.Facts.Subjects[i]; s.Moved() {
+		if s := &c.Facts.Subjects[i]; s.Moved() && isWide && c.wideRounds > maxWideRounds {
+			err = errTooBusy
+		} else if s.Moved() {
 			s.Holds = true
 			err = c.compareOne(ctx, i, c.Facts.WriteOf(i))
 		} else {
