@@ -4,6 +4,7 @@ package merge
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -94,7 +95,7 @@ func TestAStampIsOneLabelledValue(t *testing.T) {
 		"in an array":       {stamped(numbers), `{"n":1000,"p":[{"updated":0}]}`, `{"n":999,"p":[{"updated":2}]}`, `{"n":999,"p":[{"updated":1}]}`, refused},
 		"a count":           {stamped(numbers), `{"rows_updated":1000}`, `{"rows_updated":1001}`, `{"rows_updated":1002}`, `{"rows_updated":1003}`},
 		"when and who":      {stamped(list), `{"updated_at":0,"updated_by":"x","t":[]}`, `{"updated_at":2,"updated_by":"b","t":[2]}`, `{"updated_at":1,"updated_by":"a","t":[1]}`, `{"updated_at":2,"updated_by":"b","t":[1,2]}`},
-		"a date and a name": {stamped(list), "_Last updated: never_\n- a\n", "_Last updated: Sun, 10 Jan 2027 09:02 UTC by Bob Lee\n- a\n- b\n", "_Last updated: 9 (ann)\n- A\n", "_Last updated: Sun, 10 Jan 2027 09:02 UTC by Bob Lee\n- A\n- b\n"},
+		"a date and a name": {stamped(list), "_Last updated: never_\n- a\n", "_Last updated: Sun, 10 Jan 2027 09:02 UTC by bob_\n- a\n- b\n", "_Last updated: 9 by ann_\n- A\n", "_Last updated: Sun, 10 Jan 2027 09:02 UTC by bob_\n- A\n- b\n"},
 		"the rest of it":    {stamped(list), "updated: 0\n- a\n", "updated: 2\n- A\n", "updated: 1, launch cancelled\n- a\n", refused},
 		"another label":     {stamped(list), "updated: 0 | state: go\n- a\n", "updated: 2 | state: go\n- A\n", "updated: 1 | state: STOP\n- a\n", refused},
 		"a task":            {stamped(list), "updated: 0\n- [ ] get it updated\n", "updated: 2\n- [b] get it updated\n", "updated: 1\n- [a] get it updated\n", refused},
@@ -102,6 +103,33 @@ func TestAStampIsOneLabelledValue(t *testing.T) {
 		"prose":             {stamped(sections), "## A\nx\n", "## A\ny\n", "## A\nx\nThe keys must be updated first.\n", refused},
 		"a log's line":      {stamped(log), "# L\ncy updated it\n", "# L\nbob updated it\ncy updated it\n", "# L\nann ran\ncy updated it\n", "# L\nbob updated it\nann ran\ncy updated it\n"},
 		"one that is left":  {stamped(sections), "## A\nx\n\nupdated: 0\n", "## A\ny\n\nupdated: 0\n", "## A\nx\n\nupdated: 1\n", "## A\ny\n\nupdated: 1\n"},
+	}.check(t)
+}
+
+func TestAStampEndsWithItsTimeAndWriter(t *testing.T) {
+	d := stamped(list)
+	for _, value := range []string{": 0", " at 12 by a5", ": never", ": 2027-01-10T09:00:05Z", ": Jan 10, 2027 at 9:02 pm CET by ann", " by @ann on 10/01/2027, 09:00", ": Sun, 10 Jan 2027 09:02 UTC"} {
+		if text := "_Last updated" + value + "_\n- a\n"; distance(d.text(text), d.text("_Last updated"+map[byte]string{':': ":"}[value[0]]+" 8:00_\n- a\n")) != 0 {
+			t.Errorf("%q is not all stamp", value)
+		}
+	}
+	for line, values := range map[string][2]string{
+		"updated: 09:00 by cat, $%s left": {"5000", "1000"}, "updated: 09:00 %s": {"v12", "v13"}, "updated: 09:00 (%s)": {"OPEN", "FROZEN"}, "updated: 9:00 %s": {"WAIT", "HALT"},
+		"updated: 9:00 by ann %s": {"Approved", "Cancelled"}, "09:00 - updated %s rows": {"5", "500"}, "Budget, updated: %s": {"500", "100"}, "updated: Jan 10, %s": {"5000", "1000"},
+	} {
+		if distance(d.text(fmt.Sprintf(line, values[0])), d.text(fmt.Sprintf(line, values[1]))) == 0 {
+			t.Errorf("%q hides its value", line)
+		}
+	}
+}
+
+func TestRecordsOfALogStayApart(t *testing.T) {
+	cases{
+		"at the top":       {log, "old\n", "bob\n1\n\nold\n", "ann\n2\n\nold\n", "bob\n1\n\nann\n2\n\nold\n"},
+		"in an empty log":  {log, "", "bob\n1\n\n", "ann\n2\n\n", "ann\n2\n\nbob\n1\n\n"},
+		"ended by a blank": {log, "a\n", "a\nbob\n\n", "a\nann\n\n", "a\nann\n\nbob\n\n"},
+		"only the PUT's":   {log, "a\n", "a\nbob\n\n", "a\nann", "a\nann\nbob\n\n"},
+		"begun by one":     {log, "a\n", "a\n\nbob\n", "a\n\nann\n", "a\n\nann\n\nbob\n"},
 	}.check(t)
 }
 

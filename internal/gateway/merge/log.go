@@ -20,6 +20,9 @@ func (p *plan) addRun(base, sent *Text, withLayout bool) error {
 	for i := range added {
 		p.insert(at, sent, &s[from+i])
 	}
+	if added > 0 {
+		p.keepApart(at, sent, from+added)
+	}
 	for i, in := 0, 0; withLayout && i < len(b); i, in = i+1, in+1 {
 		is := &s[i]
 		if i >= from {
@@ -27,10 +30,33 @@ func (p *plan) addRun(base, sent *Text, withLayout bool) error {
 		}
 		if in = p.current.nextLike(&b[i], in); in == len(c) {
 			return ErrMoved
+		} else if i != from || added == 0 || in == at { // else the lead that the PUT has for it is its run's
+			p.relayout(in, base, &b[i], sent, is)
 		}
-		p.relayout(in, base, &b[i], sent, is)
 	}
 	return nil
+}
+
+// keepApart keeps the blank lines that end the PUT's run, and those that end the current text, since they may end a record.
+func (p *plan) keepApart(at int, sent *Text, next int) {
+	after, there := sent.blanksBefore(next), p.current.blanksBefore(at)
+	if first := &p.inserted[at][0]; at == len(p.current.spans) && breaks(there) > breaks(first.lead) {
+		first.lead = there
+	}
+	if breaks(after) > breaks(there) {
+		p.leads[at] = after
+	}
+}
+
+// blanksBefore returns the lead of a span, or what follows the last.
+func (t *Text) blanksBefore(i int) []byte {
+	switch {
+	case i < len(t.spans):
+		return t.leadOf(&t.spans[i])
+	case i > 0:
+		return t.content[t.spans[i-1].end:]
+	}
+	return t.content[t.top:]
 }
 
 func same(x, y span) bool { return x.exact == y.exact }

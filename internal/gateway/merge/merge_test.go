@@ -299,6 +299,43 @@ func TestNoEntryIsLostOrRepeated(t *testing.T) {
 	})
 }
 
+// Agents that move nothing, and keep the markers, are never refused, however old their bases are.
+func TestChangesInPlaceAndAppendsAreAlwaysMerged(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		layouts := rapid.SampledFrom([][]layout{
+			{lineLayout("", "- ", "\n", true), lineLayout("\ufeff", "- ", "\r\n", false), lineLayout("", "- ", " \n\n", true)},
+			{jsonLayout(""), jsonLayout("\t")},
+		}).Draw(t, "layouts")
+		d := &Declaration{Kind: List, ID: ids.ID, Drops: 1}
+		const agents = 4
+		current, want, mine := layouts[0].write(nil), []string{}, map[int]string{}
+		held := slices.Repeat([]string{current}, agents)
+		for step := range rapid.IntRange(1, 40).Draw(t, "steps") {
+			agent, l := rapid.IntRange(0, agents-1).Draw(t, "agent"), rapid.SampledFrom(layouts).Draw(t, "layout")
+			if rapid.Bool().Draw(t, "fetches") {
+				held[agent] = current
+			}
+			slot := agent + agents*rapid.IntRange(0, 2).Draw(t, "slot")
+			was, is := mine[slot], fmt.Sprintf("T%d v0", step)
+			if id, _, has := strings.Cut(was, " "); has {
+				is = rapid.SampledFrom([]string{"", fmt.Sprintf("%s v%d", id, step)}).Draw(t, "change")
+			}
+			change := func(entries []string) []string {
+				if was == "" {
+					return append(entries, is)
+				}
+				entries[slices.Index(entries, was)] = is
+				return slices.DeleteFunc(entries, func(e string) bool { return e == "" })
+			}
+			sent := l.write(change(l.read(held[agent])))
+			current, held[agent], want, mine[slot] = merged(d, held[agent], sent, current), sent, change(want), is
+			if strings.HasPrefix(current, "refused") || !slices.Equal(l.read(current), want) {
+				t.Fatalf("it gave %q, and should have %q", current, want)
+			}
+		}
+	})
+}
+
 // A merge into the base itself means what the PUT means, and one of no change leaves every byte.
 func FuzzMerge(f *testing.F) {
 	for kind := range 4 {

@@ -12,7 +12,7 @@ type plan struct {
 	cut       map[int]bool
 	inserted  map[int][]piece // before a span, or at the end
 	rewritten map[int][]byte  // in place of a span's text
-	leads     map[int][]byte  // in place of its lead
+	leads     map[int][]byte  // in place of its lead, or of what follows the last
 }
 
 // A piece is a span to insert.
@@ -28,10 +28,12 @@ func newPlan(current *Text) *plan {
 // respace gives a span the lead that the PUT has for it, if that has other blank lines than the base.
 // So the gap beneath a heading stays there when the first item goes, or gets another before it.
 func (p *plan) respace(at int, base *Text, was *span, sent *Text, is *span) {
-	if lead := sent.leadOf(is); bytes.Count(lead, []byte("\n")) != bytes.Count(base.leadOf(was), []byte("\n")) {
+	if lead := sent.leadOf(is); breaks(lead) != breaks(base.leadOf(was)) {
 		p.leads[at] = lead
 	}
 }
+
+func breaks(blanks []byte) int { return bytes.Count(blanks, []byte("\n")) }
 
 // relayout gives a span that the PUT has kept its blank lines and padding. They have no meaning, so they yield to another's change.
 func (p *plan) relayout(at int, base *Text, was *span, sent *Text, is *span) {
@@ -96,9 +98,13 @@ func (p *plan) render() *Text {
 		i, end, first = until-1, t.spans[until-1].end, t.spans[until-1].opens
 		w.keep(s.start, end)
 	}
-	if end < len(t.content) && t.format == lines {
+	tail, respaced := p.leads[len(t.spans)]
+	if !respaced {
+		tail = t.content[end:]
+	}
+	if len(tail) > 0 && t.format == lines {
 		w.endLine()
 	}
-	w.keep(end, len(t.content))
+	w.put(end, len(t.content), tail)
 	return w.finish()
 }

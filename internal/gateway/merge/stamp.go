@@ -22,18 +22,28 @@ const (
 	maxStamps = 4
 	// labelEnd may follow the declared text in a label, as in updated_at.
 	labelEnd = `(?:[ _-]?(?:at|on|by|time|timestamp|date|ts)\b)?`
-	// whenOrWho is a word of a time, or a writer's name. A line's stamp ends before any other.
-	whenOrWho = `(?:(?:by\b:?[ \t]*|@)[^\s|;,]+(?-i: \p{Lu}\p{Ll}+\b)?|\([^\s|;,]+\)|[^\s|;,]*\d[^\s|;,]*|(?:at|on|[ap]m|utc|z|(?-i:[A-Z]{1,3}T)` +
-		`|(?:mon|tue?s?|wed(?:nes)?|thu?r?s?|fri|sat(?:ur)?|sun)(?:day)?|jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?` +
-		`|(?:sept?|oct|nov|dec)(?:[eo]m?ber)?)\b)`
-	moreWords = `(?:,?[ \t]+` + whenOrWho + `)*`
+
+	// A line's stamp is a moment, a writer's name, or both. It ends before any other word.
+	month   = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)\b`
+	weekday = `(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?\b`
+	day     = `\d\d?(?:st|nd|rd|th)?\b`
+	date    = `\d{4}-\d\d-\d\d|\d{1,4}/\d\d?/\d{1,4}|\d\d?\.\d\d?\.\d{4}|(?:` + day + ` ` + month + `|` + month + ` ` + day + `)(?:,? 20\d\d\b)?|` + weekday
+	clock   = `\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m\b)?(?:z| ?[+-]\d\d:?\d\d| (?:utc|gmt|[ecmp][sd]?t|[cew]es?t|[bijk]st|ae[sd]t)\b)?`
+	moment  = `(?:at |on )?(?:` + date + `|` + clock + `)(?:(?:T|,? (?:at |on )?)(?:` + date + `|` + clock + `))*`
+	word    = `[\pL\pN](?:[\pL\pN._@-]*[\pL\pN])?`
+	who     = `(?:by:? @?|@)` + word
+	// whenOrWho has the first group of afterLabel. The others are for a lone count or word, which no word may follow.
+	whenOrWho = `(` + moment + `(?:,? ` + who + `)?|(?:at )?\d+,? ` + who + `|` + who + `(?:,? ` + moment + `| at \d+\b)?)`
+	colon     = labelEnd + `[*_"']*[ \t]*[:=][*_]*[ \t]*["']?`
+	space     = `[*_]*[ \t]+`
 )
 
 var (
 	// These match what comes before the declared text in a line or a member's name, and what comes after it.
 	beforeLabel = regexp.MustCompile(`(?i)(?:^|[^\pL\pN\s_-]|\s-\s)[\s_]*(?:(?:last|date)[ _-]?)?$`)
+	beforeLone  = regexp.MustCompile(`(?i)^[^\pL\pN]*(?:(?:last|date)[ _-]?)?$`)
 	afterName   = regexp.MustCompile(`(?i)^` + labelEnd + `$`)
-	afterLabel  = regexp.MustCompile(`(?i)^(?:` + labelEnd + `[*_"']*[ \t]*[:=][*_]*[ \t]*([^\s|;,]+` + moreWords + `)|[*_]*[ \t]+(` + whenOrWho + moreWords + `))`)
+	afterLabel  = regexp.MustCompile(`(?i)^(?:(?:` + colon + `|` + space + `)` + whenOrWho + `|(?:` + colon + `(` + word + `)|` + space + `((?:at )?\d+))\s*(?:$|[^\pL\pN\s]))`)
 )
 
 // label returns the declared text without the quotes or the colon that an operator may have given it.
@@ -72,8 +82,8 @@ func (t *Text) addLineStamp(at int, line, label []byte) {
 	if bare := trim(line); !found || markerLength(bare) > 0 || bare[0] == '|' || bare[0] == '{' || !beforeLabel.Match(before) || t.ID != nil && t.ID.Match(before) {
 		return
 	}
-	if m := afterLabel.FindSubmatchIndex(after); m != nil {
-		from, to, start := max(m[2], m[4]), max(m[3], m[5]), len(before)+len(label)
+	if m := afterLabel.FindSubmatchIndex(bytes.TrimRight(after, "_* \t\r\n")); m != nil && (m[2] >= 0 || beforeLone.Match(before)) {
+		from, to, start := max(m[2], m[4], m[6]), max(m[3], m[5], m[7]), len(before)+len(label)
 		t.stamps = append(t.stamps, stamp{string(trim(line[:start+from])), at + start + from, at + start + to, len(line) - len(bytes.TrimLeft(line, " \t"))})
 	}
 }

@@ -32,6 +32,7 @@ type Text struct {
 	// facts stand for its lines or entries, each with what it lies under.
 	facts   []uint64
 	parents []uint64 // of each, in a log
+	breaks  int      // how many of its lines a blank one follows
 	value   any      // in place of those, for Numbers
 	stamps  map[string]string
 }
@@ -70,7 +71,7 @@ func Merged(base, sent, current, result *Text) bool {
 	}
 	if base.kind == Numbers {
 		return added(base.value, sent.value, current.value, result.value)
-	} else if base.kind == Log && !keepsParents(base, sent, current) {
+	} else if base.kind == Log && (!keepsParents(base, sent, current) || result.breaks < current.breaks+sent.breaks-base.breaks) {
 		return false
 	}
 	s := squareOf([4][]uint64{base.facts, sent.facts, current.facts, result.facts})

@@ -39,6 +39,7 @@ func TestOnlyTheRightResultPasses(t *testing.T) {
 		{List, `{"a":[1],"b":[]}`, `{"b":[],"a":[1,2]}`, `{"a":[1],"b":[3]}`, `{"b":[3],"a":[1,2]}`, []string{`{"a":[1],"b":[2,3]}`, `{"a":[2,1],"b":[3]}`}},
 		{Sections, "## A\nx\n## B\n", "## A\nx\ny\n## B\n", "## A\nx\n## B\nz\n", "## A\nx\ny\n## B\nz\n", []string{"## A\ny\nx\n## B\nz\n", "## A\nx\n## B\ny\nz\n"}},
 		{Log, "- a\n", "- a\n  x\n", "- a\n- b\n", "- a\n  x\n- b\n", []string{"- a\n- b\n  x\n"}},
+		{Log, "x\n", "b\n\nx\n", "a\n\nx\n", "b\n\na\n\nx\n", []string{"b\na\n\nx\n"}},
 		{Log, "a", "a, done", "a, done", "a, done, done", []string{"a, done"}},
 		{Numbers, `{"n":9,"u":"a"}`, `{"n":7,"u":"a"}`, `{"n":8,"u":"a"}`, `{"u":"a","n":6}`, []string{`{"n":7,"u":"a"}`, `{"n":6,"u":"b"}`, `{"n":6,"u":"a","x":1}`, `{`}},
 	} {

@@ -139,6 +139,9 @@ func (t *Text) readLines(content []byte) {
 		} else if is == prose && t.kind == Log {
 			is, level = underlined(line, content, before)
 		}
+		if is == blank && before != blank {
+			t.breaks++
+		}
 		if before = is; is != row {
 			o.table = 0
 		}
