@@ -36,6 +36,7 @@ None of these was built.
 - **That a visit to another branch casts lasting doubt.** An existing test goes there and back, and then edits. A checkout or a commit whose text is the base now starts the inquiry afresh. That at first forgot the text before the commit, and 1 of 400 random histories restored it.
 - **That the index changes only when files do.** With `git status` every 50 ms, as from an IDE, the first `sed -i` of an agent's new line was a conflict. While sync follows, the watcher now tells an editor's rename from git's unlink.
 - **That the safe way to pull is to commit and keep one's own side.** Only if the clone is in step: a lagging clone's merge drops what the other has, and its colleague gets conflicts. The manual says to sync first.
+- **That the random test had found most of it.** An independent tester found twelve more, with commands and files that its histories do not draw. Each has a record in [bugs](bugs), such as [sync-drops-pulled-change](bugs/sync-drops-pulled-change.md).
 
 ## The merge
 A merge that picks one diff for each side can [invent a line](bugs/sync-merge-adds-a-line.md). Package `lines` pairs only what every shortest diff pairs, so its result does not depend on the pick.
@@ -55,7 +56,7 @@ Three nodes ran as processes on a busy machine.
 | their first download | 6.5, 4.6, 5.5 s | 5.7, 5.2, 7.1 s |
 
 ## What remains
-- **Needless conflicts.** With sync off, an editor that saves by renaming, a git command since the last pass, and an edit of every line that git lacks: those leave the same bytes as `git restore` and an edit. A pulled removal of a line that was written in the cluster is always one.
-- **What leaves no trace counts as an edit.** `git clean` is the same as `rm`. So is a `git restore --source` that removes a file, once `git add` or another change of that folder has followed: the random test found that in 2 of 400 histories, and now counts it as on purpose. `git apply` and `git show REV:FILE > FILE` take no lock. Only a return to an exact earlier text is caught there.
+- **Needless conflicts.** With sync off, an editor that saves by renaming, a git command since the last pass, and a rewording of every line that git lacks: those leave the same bytes as `git restore` and an edit. A pulled removal of a line that was written in the cluster is always one.
+- **What leaves no trace counts as an edit:** [git-clean-deletes-new-shard](bugs/git-clean-deletes-new-shard.md). A deletion that `git restore --source` has made is [sent once it is committed](bugs/sync-restore-source-deletes.md).
 - The search of git's texts covers the newest 200 commits, and 32 versions of a file.
 - Sync's record has format 2, which release 9 refuses. After going back, delete it.

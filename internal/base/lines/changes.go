@@ -1,6 +1,7 @@
 package lines
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -15,12 +16,24 @@ type Change struct {
 	below string
 }
 
+// Beside reports whether two changes of one text are at the same place.
+func (c Change) Beside(other Change) bool { return c.below == other.below }
+
+// Amends reports whether a change adds a line in another's place, with all its words, as when a box is ticked.
+func (c Change) Amends(other Change) bool {
+	words := func(line string) []string {
+		return strings.FieldsFunc(line, func(r rune) bool { return !isInWords(r) })
+	}
+	mine := words(c.Line)
+	return c.Added && c.Beside(other) && !slices.ContainsFunc(words(other.Line), func(word string) bool { return !slices.Contains(mine, word) })
+}
+
 // HasWords reports whether the line has a letter or a digit.
 func (c Change) HasWords() bool { return hasWords(c.Line) }
 
-func hasWords(line string) bool {
-	return strings.ContainsFunc(line, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
-}
+func hasWords(line string) bool { return strings.ContainsFunc(line, isInWords) }
+
+func isInWords(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
 
 // Bare returns the lines of a text without their ends, and how often it has each.
 func Bare(text []byte) (lines []string, counts map[string]int) {
@@ -75,8 +88,14 @@ type Set map[Change]bool
 
 // Add puts changes into the set, and returns it.
 func (s Set) Add(changes []Change) Set {
+	made := map[Change]bool{}
 	for _, c := range changes {
-		s[Change{Added: c.Added, Line: c.Line, Unique: true}] = true
+		made[Change{Added: c.Added, Line: c.Line}] = true
+	}
+	for _, c := range changes {
+		if isMove := made[Change{Added: !c.Added, Line: c.Line}]; !isMove {
+			s[Change{Added: c.Added, Line: c.Line, Unique: true}] = true
+		}
 		s[Change{Added: c.Added, Line: c.Line, below: c.below}] = true
 	}
 	return s

@@ -185,6 +185,7 @@ func (b *batch) plan(ctx context.Context, j *job) (err error) {
 	} else if *e == (entry{}) && j.file.sum != absent && !j.stored.Never && j.stored.Version != 0 {
 		b.adopt(j)
 	}
+	e.planted = e.planted || b.ignored[j.name] && j.shard.sum != absent
 	if err == nil && (e.base != b.state.entry(j.name).base || settled) && j.file.sum != j.shard.sum { // the steps below read the state
 		b.update.set(j.name, *e)
 		err = b.update.commit()
@@ -238,7 +239,11 @@ func (b *batch) settle(ctx context.Context, j *job) error {
 	if e.looked == "" { // as in format 1
 		e.looked = encode(b.markOf(j))
 	}
-	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit(), Gone: math.MaxInt64})
+	var kept int64
+	if e.born == 0 { // it had gone before
+		kept = math.MaxInt64
+	}
+	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit(), GoneAfter: kept})
 	switch {
 	case shown.sum == absent && len(j.file.bytes) == 0: // the copy of a deletion is empty
 		shown = j.file.text
@@ -318,7 +323,7 @@ func (b *batch) send(ctx context.Context, jobs []*job) error {
 // If the node has merged it, the next try fetches the result.
 func (b *batch) sent(j *job, version readgate.Position, byNode bool) {
 	b.update.rebase(j.name, &j.entry, j.file.text, false)
-	j.entry.born, j.entry.mark = j.file.born, encode(j.checkout.mark())
+	j.entry.born, j.entry.mark, j.entry.planted = j.file.born, encode(j.checkout.mark()), false
 	switch {
 	case byNode:
 		j.failure = errMoved

@@ -37,6 +37,7 @@ const (
 	repeated           // a change that the shard has had
 	untraced           // a change of git's that the shard may have had
 	overruled          // lines that were written in the cluster, by a change of git's
+	private            // a file that git ignores
 )
 
 var causes = [...]string{
@@ -52,6 +53,7 @@ var causes = [...]string{
 	repeated:     "the shard has had some of its change before, which would be made again",
 	untraced:     "its change has been in git, and the cluster's history cannot show that the shard has not had it already",
 	overruled:    "git has brought a change that removes lines of the cluster's, which a merge may have lost",
+	private:      "git ignores it, so it may be private, and only the cluster has asked for it",
 }
 
 // lasts reports whether a conflict outlasts a change of its file. Most do: an edit on top of older content still undoes what came since.

@@ -44,6 +44,9 @@ func (g *checkouts) guard(ctx context.Context, name string) error {
 		}
 	}
 	c, err := g.of(ctx, path.Dir(name))
+	if c == nil && err == nil {
+		c = &checkout{first: g.outside}
+	}
 	for heeded := false; c != nil && err == nil; c = c.outer {
 		if heeded, err = c.first.Heeds(ctx, g.disk.dir, name); heeded {
 			return errHeeded

@@ -1,12 +1,14 @@
 package mirror_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"readgate/internal/cli/transfer"
+	"readgate/internal/verify/knownbug"
 )
 
 const (
@@ -292,20 +294,36 @@ func TestAStashEmptiesAndDeletesNothing(t *testing.T) {
 
 func TestOnlyAPersonDeletesACommittedShard(t *testing.T) {
 	s := newRepo(t)
-	for _, name := range []string{"restored", "removed", "committed"} {
+	for _, name := range []string{"restored", "unstaged", "removed", "committed"} {
 		s.put(name, "task\n")
 	}
 	s.sync()
 	s.commit()
-	s.run("restore --source HEAD~ restored")
-	s.sync("conflict restored")
-	s.want("restored", none, "task\n")
+	s.sync()
 	s.save("removed", none)
-	s.sync("conflict restored")
+	s.sync()
 	s.run("rm committed;commit -m done")
-	s.sync("conflict restored")
+	s.sync()
 	s.both("removed", none)
 	s.both("committed", none)
+
+	s.run("restore --source HEAD~2 restored;restore --source HEAD~2 --staged --worktree unstaged")
+	s.save("plan", paid)
+	s.sync("conflict restored", "conflict unstaged")
+	s.want("restored", none, "task\n")
+	s.run("commit -m meant")
+	s.sync("conflict restored")
+	s.both("unstaged", none)
+}
+
+func TestGitCleanDeletesNothing(t *testing.T) {
+	s := newRepo(t)
+	s.put("new", "task\n")
+	s.sync()
+	s.run("clean -fd")
+	_, err := s.try(t.Context(), s.alice)
+	s.must(err)
+	knownbug.Open(t, "git-clean-deletes-new-shard", s.shard("new") != none, "the shard has been deleted")
 }
 
 func TestGitDoesNotSettleAConflict(t *testing.T) {
@@ -461,4 +479,96 @@ func TestARepositoryMayBeMadeLater(t *testing.T) {
 	s.commit()
 	s.sync()
 	s.both("plan", retitle(paid))
+}
+
+func TestAPulledChangeIsNotTakenForAnOlderOne(t *testing.T) {
+	const moved = "# Plan\n\nband\n\ncake\nhall\n"
+	ann := newRepo(t)
+	ann.put("plan", moved)
+	ann.put("board", withTask)
+	ann.put("board", board)
+	ann.sync()
+	ann.commit()
+	bob := ann.clone()
+	bob.write("plan", strings.TrimSuffix(moved, "hall\n"))
+	bob.write("board", withTask)
+	bob.commit()
+	ann.git("pull", bob.dir, "main")
+	ann.sync("conflict board", "conflict plan")
+	ann.want("plan", bob.file("plan"), moved)
+	ann.want("board", withTask, board)
+}
+
+func TestAnEditOfARestoredLineIsAConflict(t *testing.T) {
+	s := newRepo(t)
+	s.put("plan", strings.Replace(plan, "hall\n", "", 1))
+	s.sync()
+	s.run("restore plan")
+	s.save("plan", strings.Replace(plan, "hall", "a larger room", 1))
+	s.sync("conflict plan")
+}
+
+func TestATickAndACommitAreSent(t *testing.T) {
+	s := newRepo(t)
+	s.put("plan", plan+"- [ ] pay\n")
+	s.sync()
+	s.save("plan", plan+"- [x] pay\n")
+	s.commit()
+	s.sync()
+	s.both("plan", plan+"- [x] pay\n")
+}
+
+func TestAPullBringsBackNoLineThatWentLongAgo(t *testing.T) {
+	for _, pull := range []string{"--no-rebase --no-edit -X ours", "--rebase -X theirs"} {
+		t.Run(pull, func(t *testing.T) {
+			ann := newRepo(t)
+			bob := ann.clone()
+			bob.write("plan", plan+"food\n")
+			bob.commit()
+			for i := range 300 {
+				ann.put("plan", fmt.Sprintln("# Plan", i)+"\nhall\nband\n\n")
+			}
+			ann.sync()
+			ann.commit()
+			bob.run("pull " + pull + ";commit --allow-empty -m notes")
+			ann.sync()
+			ann.git("pull", bob.dir, "main")
+			ann.sync("conflict plan")
+		})
+	}
+}
+
+func TestUnstagingDeletesNothing(t *testing.T) {
+	s := newRepo(t)
+	s.put("removed", "done\n")
+	s.put("new", "task\n")
+	s.sync()
+	s.save("removed", none)
+	s.run("add -A;restore --staged --worktree .")
+	s.sync("conflict new")
+	s.both("removed", none)
+}
+
+func TestFilesThatGoWithTheirRepositoryDeleteNothing(t *testing.T) {
+	s := newRepo(t)
+	lib := s.another()
+	lib.initRepo()
+	s.run("-c protocol.file.allow=always submodule add " + lib.dir + " sub;commit -m sub")
+	s.sync()
+	s.run("submodule deinit sub")
+	s.sync("conflict sub/board", "conflict sub/plan")
+}
+
+func TestMixedLineEndsStayAsTheyAre(t *testing.T) {
+	s := newRepo(t)
+	s.save("board", strings.ReplaceAll(board, "\n", "\r\n")) // which git has no part in
+	s.run("status")
+	s.sync()
+	s.both("board", strings.ReplaceAll(board, "\n", "\r\n"))
+	s.run("config core.autocrlf true;branch old")
+	s.put("plan", plan+"paid\r\n")
+	s.sync()
+	s.run("commit -am keep;switch old;switch main")
+	s.sync()
+	s.both("plan", plan+"paid\r\n")
 }

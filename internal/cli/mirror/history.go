@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"readgate"
@@ -75,10 +76,14 @@ func (h *history) held(ctx context.Context, t worktree.Text, after readgate.Posi
 // steps is what some versions of a shard have done.
 type steps struct {
 	made lines.Set
+	// lately has those of made that came after the text on which the change in question was made. Only they can be that very change.
+	lately lines.Set
 	// written has the lines that they added, but for those with which a sync or an import made the shard.
 	written map[string]bool
 	// complete is set if no version that counts is missing.
 	complete bool
+	// whole is set if none at all is.
+	whole bool
 }
 
 // step adds the version at a place in the list, if it and the one before are known.
@@ -104,6 +109,7 @@ func (h *history) step(ctx context.Context, i int, into *steps) (known bool, err
 // peoplesSteps returns what syncs and imports have done since the base.
 func (h *history) peoplesSteps(ctx context.Context) (steps, error) {
 	s := steps{made: lines.Set{}, written: map[string]bool{}}
+	s.lately = s.made
 	versions, err := h.list(ctx)
 	if err != nil {
 		return s, err
@@ -129,12 +135,20 @@ func (h *history) allSteps(ctx context.Context, fork worktree.Text, base text) (
 	if err != nil {
 		return s, err
 	}
+	s.lately = s.made
 	for i := range versions {
-		known, err := h.step(ctx, i, &s)
-		if s.complete = s.complete || h.texts[i].inGit().Like(fork); !known {
+		found, known, err := h.text(ctx, i)
+		if known && !s.complete && fork.Exists && found.inGit().Like(fork) {
+			s.complete, s.lately = true, maps.Clone(s.made)
+		}
+		if known {
+			known, err = h.step(ctx, i, &s)
+		}
+		if !known {
 			return s, err
 		}
 	}
-	s.complete = s.complete || h.past.Whole
+	s.whole = h.past.Whole
+	s.complete = s.complete || s.whole
 	return s, nil
 }

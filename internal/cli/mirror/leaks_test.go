@@ -2,7 +2,10 @@ package mirror_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+
+	"readgate/internal/node/nodetest"
 )
 
 func TestWhatGitIgnoresIsNotSent(t *testing.T) {
@@ -36,6 +39,37 @@ func TestWhatGitIgnoresIsNotSent(t *testing.T) {
 	s.both("build/out", "secret")
 }
 
+func TestRulesAboveTheDirectoryHold(t *testing.T) {
+	s := newSite(t)
+	s.save(".gitignore", ".*\n!.gitignore\n*.key\n")
+	s.initRepo()
+	s.dir = s.path("docs")
+	s.save(".env", "secret")
+	s.save("deploy.key", "secret")
+	s.save("notes", "1")
+	s.sync()
+	s.both("notes", "1")
+	s.want(".env", "secret", none)
+	s.want("deploy.key", "secret", none)
+}
+
+func TestAShardDoesNotGetAnIgnoredFileSent(t *testing.T) {
+	s := newRepo(t)
+	s.save(".gitignore", ".env\n*.log\n")
+	s.put(".env", "KEY=\n")
+	s.put("run.log", "1\n")
+	s.sync()
+	s.write(".env", "KEY=secret\n")
+	s.run("clean -fX run.log")
+	s.sync("conflict .env", "conflict run.log")
+	s.want(".env", "KEY=secret\n", "KEY=\n")
+	s.save(conflicts+".env", none) // the person means it
+	s.sync("conflict run.log")
+	s.write(".env", "KEY=another\n")
+	s.sync("conflict run.log")
+	s.both(".env", "KEY=another\n")
+}
+
 func TestADirectoryThatGitIgnoresAsAWholeIsSynced(t *testing.T) {
 	s := newSite(t)
 	s.save(".gitignore", "shared/\n")
@@ -67,6 +101,18 @@ func TestNothingIsWrittenThatGitHeeds(t *testing.T) {
 	s.put("tools/readme", "harmless")
 	s.sync(troubles...)
 	s.both("tools/readme", "harmless")
+}
+
+func TestGitsGlobalFilesAreNotWritten(t *testing.T) {
+	s, config := startSite(t, nodetest.Options{Nodes: 1}), filepath.Join(t.TempDir(), "config")
+	s.git("config", "--file", config, "include.path", s.path("team"))
+	s.git("config", "--file", config, "core.hooksPath", s.path("hooks"))
+	t.Setenv("GIT_CONFIG_GLOBAL", config)
+	for _, name := range []string{"team", "hooks/pre-push", ".gitignore"} {
+		s.put(name, "planted\n")
+	}
+	s.sync("left_out hooks/pre-push", "left_out team")
+	s.both(".gitignore", "planted\n") // which no git reads here
 }
 
 func TestOnlyFilesAreScratch(t *testing.T) {

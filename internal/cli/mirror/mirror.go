@@ -75,6 +75,7 @@ type Mirror struct {
 	// someFile is one that was last found to exist.
 	someFile string
 	repos    sync.Map // has a *worktree.Repo for each top
+	outside  *worktree.View
 	thinning thinning
 	// watched is set once it has looked at every file, and follows.
 	watched bool
@@ -86,7 +87,7 @@ type Mirror struct {
 
 // Open makes the directory if need be, and locks it.
 func Open(cfg Config) (_ *Mirror, err error) {
-	m := &Mirror{Config: cfg, remote: remote{cfg.Client, cfg.Prefix}, troubles: map[string]Event{}, inStep: time.Now()}
+	m := &Mirror{Config: cfg, remote: remote{cfg.Client, cfg.Prefix}, outside: worktree.Outside(), troubles: map[string]Event{}, inStep: time.Now()}
 	dir, err := filepath.Abs(cfg.Dir)
 	if err = cmp.Or(err, cfg.Exclude.Check()); err != nil {
 		return nil, err

@@ -48,6 +48,8 @@ type entry struct {
 	// looked is where git stood when the conflict was last looked at, and shown the version that its copy has.
 	looked string
 	shown  readgate.Position
+	// planted is set if its shard came while git ignored the name, and nothing of the file has been sent since.
+	planted bool
 }
 
 // unsettled reports whether the file may have been out of step at the last pass.
@@ -74,6 +76,9 @@ func (e *entry) Fields(c *wire.Codec) {
 		c.String(&e.mark)
 		c.String(&e.looked)
 		wire.Int(c, &e.shown)
+	}
+	if c.Added(2, e.planted) {
+		c.Bool(&e.planted)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/fsnotify/fsnotify"
+
+	"readgate/internal/cli/worktree"
 )
 
 const (
@@ -170,6 +172,16 @@ func (w *watch) hasYetToHear(name string, born int64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.created[name].Before(time.Unix(0, born)) && time.Since(time.Unix(0, born)).Abs() < longestDelay
+}
+
+// goneAfter returns a time before a file was unlinked, or 0 if that was not heard. The file is given by its birth.
+func (w *watch) goneAfter(name string, born int64) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.unlinked[name].After(time.Unix(0, born)) {
+		return 0
+	}
+	return w.unlinked[name].Add(-worktree.Moment).UnixNano()
 }
 
 // renamedOver reports whether one file is known to have taken another's place by renames alone, as in an editor's save. Git unlinks the old one first.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 
 	"readgate/internal/base/lines"
 	"readgate/internal/cli/worktree"
@@ -33,10 +34,15 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 	if e.vouched == f.file.sum && f.file.sum != absent || e.vouched == vouchedAbsent && f.file.sum == absent {
 		return w.ownEdit(ctx)
 	}
+	if f.doubt, err = w.outOfReach(ctx); f.doubt != noCause || err != nil {
+		return err
+	}
 	locked := f.file.sum == absent && j.checkout != nil && !j.checkout.first.Locked.IsZero()
 	asked := worktree.File{Base: f.base.inGit(), Watched: b.watched, Doubted: again || locked}
 	if f.file.sum == absent {
-		asked.Gone = b.disk.lastChangeAbove(j.name)
+		if asked.GoneBy = b.disk.lastChangeAbove(j.name); b.watched {
+			asked.GoneAfter = b.watch.goneAfter(j.name, e.born)
+		}
 	}
 	asked.Saved = b.watched && b.watch.renamedOver(j.name, e.born, j.file.born)
 	origin, err := b.inquiries.origin(ctx, j, b.markOf(j), asked)
@@ -70,6 +76,24 @@ type weighing struct {
 	job     *job
 	facts   *facts
 	history *history
+}
+
+// outOfReach returns why a change is in doubt, whatever git says of its text.
+func (w *weighing) outOfReach(ctx context.Context) (cause, error) {
+	j := w.job
+	for key := range w.state.Marks {
+		if j.file.sum == absent && strings.HasPrefix(j.name, key) && len(key) > len(j.checkout.name()) { // it has gone with its repository, as by git submodule deinit
+			return switched, nil
+		}
+	}
+	if !j.entry.planted {
+		return noCause, nil
+	}
+	ignored, err := w.git.ignored(ctx, []string{j.name})
+	if ignored[j.name] {
+		return private, err
+	}
+	return noCause, err
 }
 
 // ownEdit weighs a person's edit. If that has been committed, it may have come through a colleague's clone already.
@@ -115,6 +139,9 @@ func (w *weighing) gitsChange(ctx context.Context, origin worktree.Origin) error
 		return nil
 	}
 	steps, err := w.history.allSteps(ctx, origin.Fork, f.base)
+	if origin.Restores { // the cluster may have removed that line long ago
+		steps.complete = steps.whole
+	}
 	want := w.applyOnce(steps, isHead && !origin.Restores)
 	if f.doubt != noCause || want.sum == f.shard.sum {
 		return err
@@ -137,7 +164,7 @@ func (w *weighing) gitsChange(ctx context.Context, origin worktree.Origin) error
 func (w *weighing) applyOnce(s steps, mayDrop bool) (want text) {
 	f := w.facts
 	all := lines.Changes(f.base.bytes, f.file.bytes)
-	if mayDrop && f.file.sum != absent && len(all) > 0 && !slices.ContainsFunc(all, func(c lines.Change) bool { return !s.made.Has(c) }) {
+	if mayDrop && f.file.sum != absent && len(all) > 0 && !slices.ContainsFunc(all, func(c lines.Change) bool { return !s.lately.Has(c) }) {
 		f.base = f.file
 	}
 	d := decide(*f)

@@ -3,6 +3,7 @@ package worktree
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -19,21 +20,26 @@ func (v *View) Ignored(ctx context.Context, folder string, names []string) (igno
 		out, _, err := v.repo.askWhether(ctx, "./"+strings.Join(names, "\x00./")+"\x00", append(flags, "check-ignore", "--no-index", "--stdin", "-z")...)
 		return fields(out, "\x00"), err
 	}
-	full := []string{folder + ".readgate-any"} // which only a rule for the whole folder matches
-	for _, name := range names {
-		full = append(full, folder+name)
+	var found []string
+	if folder != "" {
+		found, err = check(nil, []string{strings.TrimSuffix(folder, "/")})
 	}
-	found, err := check(nil, full)
-	cut := "./" + folder
-	if folder != "" && len(found) > 0 && found[0] == "./"+full[0] {
+	cut := "./"
+	if len(found) > 0 {
 		found, err = check([]string{"--git-dir", v.gitDir, "-C", folder, "--work-tree", "."}, names)
-		cut = "./"
+	} else if err == nil {
+		var full []string
+		for _, name := range names {
+			full = append(full, folder+name)
+		}
+		found, err = check(nil, full)
+		cut += folder
 	}
 	for _, name := range found {
 		name = strings.TrimPrefix(name, cut)
 		if status, err := v.Status(ctx, folder+name); err != nil {
 			return nil, err
-		} else if status == Untracked && folder+name != full[0] {
+		} else if status == Untracked {
 			ignored = append(ignored, name)
 		}
 	}
@@ -67,6 +73,9 @@ var (
 	ownFiles   = []string{".gitignore", ".gitattributes", ".gitmodules", ".lfsconfig"}
 )
 
+// Outside returns the view of git from outside any work tree. Only Heeds may be asked of it.
+func Outside() *View { return &View{repo: &Repo{Top: "/"}} }
+
 // Heeds reports whether git would run a file, or read it as its configuration. The file need not exist. It is beneath dir, which has no links in it.
 func (v *View) Heeds(ctx context.Context, dir, name string) (bool, error) {
 	v.mu.Lock()
@@ -79,7 +88,7 @@ func (v *View) Heeds(ctx context.Context, dir, name string) (bool, error) {
 		v.guard, v.guarded = g, time.Now()
 	}
 	file := Fold(filepath.Join(dir, name))
-	return v.guard.files[file] || slices.Contains(ownFiles, path.Base(file)) || slices.ContainsFunc(v.guard.folders, func(folder string) bool {
+	return v.guard.files[file] || v.gitDir != "" && slices.Contains(ownFiles, path.Base(file)) || slices.ContainsFunc(v.guard.folders, func(folder string) bool {
 		if folder == Fold(v.repo.Top)+"/" { // hooks lie among all other files
 			return path.Dir(file)+"/" == folder && hookName.MatchString(path.Base(file))
 		}
@@ -89,24 +98,29 @@ func (v *View) Heeds(ctx context.Context, dir, name string) (bool, error) {
 
 func (v *View) findGuard(ctx context.Context) (*guard, error) {
 	g := &guard{files: map[string]bool{}}
-	folders := []string{v.gitDir, v.commonDir, v.hooks}
-	if filepath.Base(v.hooks) == "_" { // husky's hooks run those of the folder above
-		folders = append(folders, filepath.Dir(v.hooks))
-	}
-	for _, folder := range folders {
-		g.folders = append(g.folders, Fold(Resolve(folder))+"/")
-	}
-	add := func(from, name string) {
+	locate := func(from, name string) string {
 		if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(name, "~/") {
 			name = home + name[1:]
 		} else if !filepath.IsAbs(name) {
 			name = filepath.Join(from, name)
 		}
-		g.files[Fold(Resolve(name))] = true
+		return Resolve(name)
 	}
-	hooks, _ := os.ReadDir(v.hooks) // there may be none
-	for _, hook := range hooks {    // which may be a link into the work tree
-		add(v.hooks, hook.Name())
+	add := func(from, name string) { g.files[Fold(locate(from, name))] = true }
+	addHooks := func(folder string) {
+		if g.folders = append(g.folders, Fold(folder)+"/"); filepath.Base(folder) == "_" { // husky's hooks run those of the folder above
+			g.folders = append(g.folders, Fold(filepath.Dir(folder))+"/")
+		}
+		hooks, _ := os.ReadDir(folder) // there may be none
+		for _, hook := range hooks {   // which may be a link into the work tree
+			add(folder, hook.Name())
+		}
+	}
+	if v.gitDir != "" {
+		g.folders = []string{Fold(Resolve(v.gitDir)) + "/", Fold(Resolve(v.commonDir)) + "/"}
+		addHooks(Resolve(v.hooks))
+	} else if _, err := exec.LookPath("git"); err != nil {
+		return g, nil
 	}
 	out, err := v.repo.ask(ctx, "", "config", "--list", "--show-origin", "-z")
 	for setting := range slices.Chunk(fields(out, "\x00"), 2) {
@@ -121,6 +135,8 @@ func (v *View) findGuard(ctx context.Context) (*guard, error) {
 		switch {
 		case strings.HasPrefix(key, "include"):
 			add(filepath.Dir(origin), value)
+		case (key == "core.hookspath" || key == "init.templatedir") && (filepath.IsAbs(value) || strings.HasPrefix(value, "~/")): // of other repositories too
+			addHooks(locate("", value))
 		case namesPaths.MatchString(key):
 			for _, word := range append(strings.Fields(value), value) {
 				if word = strings.Trim(word, `!"';`); strings.ContainsAny(word, "./") {

@@ -10,14 +10,17 @@ import (
 	"readgate/internal/base/lines"
 )
 
+// Moment is the longest time that is allowed between two steps of one command, or between a change and the news of it.
+const Moment = 100 * time.Millisecond
+
 // A File has changed since it held Base, which it did at an inquiry's mark or later.
 type File struct {
 	Name      string
 	Base, Now Text
 	// Born is when the file was created, in nanoseconds, or 0. Git never writes into a file: it makes a new one.
 	Born int64
-	// Gone is the latest time at which it can have been removed, if it has been.
-	Gone int64
+	// If it has been removed, that was between these times.
+	GoneAfter, GoneBy int64
 	// Kept is set if it is known to be the very file that held Base.
 	Kept bool
 	// Watched is set if a pass has followed each git command at once, so that none lies hidden beneath an edit.
@@ -56,23 +59,6 @@ type Origin struct {
 	Restores bool
 }
 
-// same takes no notice of line ends, which git may convert.
-func same(a, b Text) bool {
-	return a.Exists == b.Exists && bytes.Equal(withLF(a.Bytes), withLF(b.Bytes))
-}
-
-// Like reports whether two texts differ at most in their line ends.
-func (t Text) Like(other Text) bool { return same(t, other) }
-
-var crlf = []byte("\r\n")
-
-func withLF(content []byte) []byte {
-	if !bytes.Contains(content, crlf) {
-		return content
-	}
-	return bytes.ReplaceAll(content, crlf, crlf[1:])
-}
-
 // Origin works out where a file's change has come from. In doubt it gives the later Source.
 func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	v, mark := q.view, q.mark
@@ -97,7 +83,14 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.
 	ruledOut := f.Saved || f.Watched && v.Like(mark) || same(t.index, f.Base) && f.Born > v.Stirred
 	c.near = c.wrote || !ruledOut
-	c.wentWithGit = f.Gone <= v.Stirred && (!f.Watched || time.Duration(v.Stirred-f.Gone) < 2*Tick)
+	// The last command was the commit of the file, if that wrote the index too.
+	justCommitted := t.lastHeld && f.GoneBy > v.Stirred && time.Duration(v.Stirred-v.Indexed) < Moment
+	c.wentWithGit = f.GoneAfter <= v.Stirred && !justCommitted
+	if c.wentWithGit && !f.Now.Exists && !t.left.Exists && !t.index.Exists && v.Indexed != mark.Indexed {
+		if c.wasStaged, err = q.hasBlob(ctx, f.Base.Bytes); err != nil {
+			return o, err
+		}
+	}
 	o.Fork, o.Head = t.fork, t.head
 	o.OnHead = same(t.left, f.Base) && !stashed
 	o.Restores = slices.ContainsFunc(t.older, c.gainsFrom)
@@ -106,13 +99,15 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 		o.Source = Foreign
 	case c.replaced():
 		o.Source = Replaced
-	case t.brought != nil || stashed || staged || f.Doubted || slices.ContainsFunc(t.others, c.gainsFrom):
+	case t.brought != nil || stashed || staged || f.Doubted && f.Now.Exists || slices.ContainsFunc(t.others, c.gainsFrom):
 		o.Source = Brought
 	}
-	if had, has := bytes.Contains(f.Base.Bytes, crlf), bytes.Contains(f.Now.Bytes, crlf); had != has && t.index.Exists && !bytes.Contains(t.index.Bytes, crlf) && bytes.Contains(f.Base.Bytes, crlf[1:]) {
-		if o.Text.Bytes = withLF(f.Now.Bytes); had {
-			o.Text.Bytes = bytes.ReplaceAll(f.Now.Bytes, crlf[1:], crlf)
+	if restored := withEndsOf(f.Base.Bytes, f.Now.Bytes); !bytes.Equal(restored, f.Now.Bytes) {
+		converts, err := v.converts(ctx, f.Name)
+		if converts {
+			o.Text.Bytes = restored
 		}
+		return o, err
 	}
 	return o, nil
 }
@@ -150,12 +145,14 @@ type comparison struct {
 	wrote, near bool
 	// wentWithGit is set if a command may have been running when the file was removed.
 	wentWithGit bool
+	// wasStaged is set if it was in no commit, and yet git has its text, as between git add and git restore --staged --worktree.
+	wasStaged bool
 }
 
 // replaced reports whether the file may have been made from a text that lacks some of the base.
 func (c *comparison) replaced() bool {
-	if !c.Now.Exists { // only the commands that leave a trace can be told from rm
-		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists || c.wentWithGit && c.added && c.index.Exists
+	if !c.Now.Exists { // git restore --source leaves what git rm does, so only a commit tells them apart
+		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists || c.wentWithGit && c.added && c.head.Exists || c.wasStaged
 	}
 	// The index has been given a text by git, or by git add.
 	isNow := func(text Text) bool {
@@ -189,7 +186,11 @@ func (c *comparison) goesToward(other Text) bool {
 
 // mayBeFrom reports whether the file can be another text with edits, which would undo some of the base.
 func (c *comparison) mayBeFrom(other Text) bool {
-	return other.Exists && c.shares(other, func(lines.Change) bool { return true }) && !c.keepsWhatLacks(other)
+	// The edit may have been of the very lines that came back.
+	reworded := slices.ContainsFunc(lines.Changes(c.Base.Bytes, other.Bytes), func(back lines.Change) bool {
+		return back.Added && slices.ContainsFunc(c.changes, func(change lines.Change) bool { return change.Added && change.Beside(back) })
+	})
+	return other.Exists && (reworded || c.shares(other, func(lines.Change) bool { return true })) && !c.keepsWhatLacks(other)
 }
 
 // keepsWhatLacks reports whether the file has a line of the base that another text lacks. Nobody would have typed that again.
@@ -200,8 +201,16 @@ func (c *comparison) keepsWhatLacks(other Text) bool {
 	if len(theirs) > 0 && !slices.ContainsFunc(base, func(line string) bool { return theirs[line] > 0 }) { // a filter may have changed every line
 		return false
 	}
-	return slices.ContainsFunc(lines.Changes(other.Bytes, c.Base.Bytes), func(change lines.Change) bool {
-		return change.Added && change.Unique && now[change.Line] > 0
+	lacked := slices.DeleteFunc(lines.Changes(other.Bytes, c.Base.Bytes), func(change lines.Change) bool { return !change.Added || !change.Unique })
+	return slices.ContainsFunc(lacked, func(change lines.Change) bool { return now[change.Line] > 0 }) || c.amends(lacked, other)
+}
+
+// amends reports whether the file has one of some lines with more in it, and another text has not.
+func (c *comparison) amends(lacked []lines.Change, other Text) bool {
+	theirs := slices.DeleteFunc(lines.Changes(c.Base.Bytes, other.Bytes), func(change lines.Change) bool { return !change.Added })
+	return slices.ContainsFunc(lacked, func(line lines.Change) bool {
+		amends := func(change lines.Change) bool { return change.Amends(line) }
+		return slices.ContainsFunc(c.changes, amends) && !slices.ContainsFunc(theirs, line.Beside)
 	})
 }
 

@@ -2,6 +2,7 @@ package worktree
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type trail struct {
 	moved bool
 	// added is set if an older commit lacks the file.
 	added bool
+	// lastHeld is set if the file had its base at the last move.
+	lastHeld bool
 }
 
 // isEmpty reports whether git has never had the file.
@@ -114,6 +117,20 @@ func (q *Inquiry) InHead(ctx context.Context, name string) (Text, error) {
 	return q.text(ctx, "HEAD:"+name)
 }
 
+// hasBlob reports whether git has stored some content, with either kind of line end.
+func (q *Inquiry) hasBlob(ctx context.Context, content []byte) (bool, error) {
+	for _, form := range slices.CompactFunc([][]byte{content, withLF(content)}, bytes.Equal) {
+		id, err := q.view.repo.ask(ctx, string(form), "hash-object", "--stdin")
+		if err != nil {
+			return false, err
+		}
+		if found, err := q.text(ctx, strings.TrimSpace(id)); found.Exists || err != nil {
+			return found.Exists, err
+		}
+	}
+	return false, nil
+}
+
 // follow returns a file's trail. held reports whether a text is the file's base.
 func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool) (t trail, err error) {
 	get := func(object string) Text {
@@ -138,8 +155,10 @@ func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool)
 		next := at(m.commit)
 		switch {
 		case m.carries && held(next) && !same(next, t.head): // so the file had its base then
-			older := slices.DeleteFunc(slices.Concat(t.older, t.own, []Text{t.left}), func(old Text) bool { return !old.Exists })
-			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index, older: older}
+			if m.own {
+				t.older = slices.DeleteFunc(slices.Concat(t.older, t.own, []Text{t.left}), func(old Text) bool { return !old.Exists })
+			}
+			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index, older: t.older, lastHeld: i == len(q.moves)-1}
 		case m.own && !same(next, t.head):
 			t.own = append(t.own, next)
 		case !m.own:
@@ -185,15 +204,24 @@ func (q *Inquiry) fork(ctx context.Context, start string, moves []move) (string,
 	if fork, ok := q.forks[start]; ok || len(moves) > maxMoves {
 		return fork, nil
 	}
-	commits, merged := start+"\n", ""
+	commits := start + "\n"
 	for _, m := range moves {
-		commits, merged = commits+m.commit+"\n", merged+m.commit+"^2\n"
+		commits += m.commit + "\n"
 	}
-	found, err := q.view.repo.ask(ctx, commits+merged, "cat-file", "--batch-check=%(objectname)")
-	if err != nil || !strings.HasPrefix(found, commits) { // git may have dropped some
+	kept, err := q.view.repo.ask(ctx, commits, "cat-file", "--batch-check=%(objectname)")
+	if err != nil || kept != commits { // git may have dropped some
 		return "", err
 	}
-	all := slices.DeleteFunc(fields(found, "\n"), func(line string) bool { return strings.HasSuffix(line, " missing") })
+	all := fields(commits, "\n")
+	since, err := q.view.repo.ask(ctx, commits+"^"+start+"\n", "rev-list", "--boundary", "--stdin")
+	if err != nil {
+		return "", err
+	}
+	for _, line := range fields(since, "\n") {
+		if parent, ok := strings.CutPrefix(line, "-"); ok {
+			all = append(all, parent)
+		}
+	}
 	fork, _, err := q.view.repo.askWhether(ctx, "", append([]string{"merge-base", "--octopus"}, all...)...)
 	q.forks[start] = strings.TrimSpace(fork)
 	return q.forks[start], err
