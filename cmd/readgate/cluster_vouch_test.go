@@ -16,7 +16,9 @@ func TestAnOperatorWhoLosesTwoMembersAndDoesAsToldAcceptsNothingStale(t *testing
 	_ = stops[1](syscall.SIGKILL) // so that what commits next is on the survivor's disk
 	expectAnswer(t, http.MethodGet, s.url(0)+"/s/ann/v1/shards/budget", "", http.StatusNotFound)
 	secret := regexp.MustCompile(`rg_\w+`).FindString(runProgram(t, "token", "issue", "team", "--write", "/"))
-	asTeam := urlOf(s.port+survivor) + "/t/" + secret + "/s/carl/v1/shards/notes"
+	asTeam := func(session string) string {
+		return urlOf(s.port+survivor) + "/t/" + secret + "/s/" + session + "/v1/shards/notes"
+	}
 	at := func(host int, session, path string) string { return s.url(host) + "/s/" + session + "/v1/" + path }
 	expectAnswer(t, http.MethodPut, at(survivor, "ann", "shards/budget"), "900", http.StatusOK)
 	stops[1] = s.start(1)
@@ -48,13 +50,14 @@ func TestAnOperatorWhoLosesTwoMembersAndDoesAsToldAcceptsNothingStale(t *testing
 	expectAnswer(t, http.MethodPut, at(survivor, "ann", "shards/memo"), "cut it", http.StatusOK)
 	runProgram(t, "rm", "budget")
 	expectAnswer(t, http.MethodPut, at(survivor, "bob", "shards/plan"), "fly", http.StatusGone)
-	expectAnswer(t, http.MethodPut, asTeam, "x", http.StatusUnauthorized)
+	expectAnswer(t, http.MethodPut, asTeam("carl"), "x", http.StatusUnauthorized)
 
 	runProgram(t, "token", "resume", "--all")
 	runProgram(t, "lift-quarantine", "--earlier-agents-stopped")
 	eventually(t, "a new session commits with the resumed token", func() bool {
-		status, _ := ask(http.MethodPut, asTeam, "x")
+		status, _ := ask(http.MethodPut, asTeam("dora"), "x")
 		return status == http.StatusOK
 	})
+	expectAnswer(t, http.MethodPut, asTeam("carl"), "y", http.StatusGone) // it was at work in the quarantine
 	expectAnswer(t, http.MethodPut, at(survivor, "bob", "shards/plan"), "fly", http.StatusGone)
 }
