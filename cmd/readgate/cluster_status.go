@@ -55,7 +55,10 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 	if s.Leader == cluster.NoNode { // which is then the one thing to say
 		return nil
 	}
-	var overview struct{ Nodes []monitor.Node }
+	var overview struct {
+		Nodes      []monitor.Node
+		Partitions []monitor.Partition
+	}
 	if err := client.Call(ctx, http.MethodGet, "/dashboard/overview?seconds=0", nil, &overview); err != nil {
 		return node.Reasons{{Text: fmt.Sprintf("The other nodes could not be asked how they are (%v).", err)}}
 	}
@@ -72,7 +75,19 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 			s.Usage.Record = n.Usage.Record
 		}
 	}
+	if !reasons.Has(node.PartitionsDown) && !s.Reasons.Has(node.PartitionsDown) { // which a node says only once the log is over its budget
+		reasons = append(reasons, describeDown(overview.Partitions)...)
+	}
 	return reasons
+}
+
+func describeDown(partitions []monitor.Partition) node.Reasons {
+	down := slices.DeleteFunc(slices.Clone(partitions), func(p monitor.Partition) bool { return p.Health != monitor.NoMajority })
+	if len(down) == 0 {
+		return nil
+	}
+	return node.Reasons{{Code: node.PartitionsDown, Text: fmt.Sprintf(
+		"%d of %d partitions have no majority that answers, so requests that need them may get 503: start the nodes that are down.", len(down), len(partitions))}}
 }
 
 // shorterReach returns the shorter of two reaches, with the gaps of both.
@@ -105,6 +120,8 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 		fmt.Fprintf(out, "Node %d is not serving as it should, at position %d.\n\n", s.Node, s.Position)
 	case reasons.Has(node.OutOfRoom):
 		fmt.Fprint(out, "Not serving commits: a disk that the cluster needs is about to fill.\n\n")
+	case reasons.Has(node.PartitionsDown) && !s.Quarantine:
+		fmt.Fprintf(out, "Only partly serving, at position %d: some partitions are down.\n\n", s.Position)
 	case s.Quarantine:
 		fmt.Fprintf(out, "Serving at position %d, in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.\n\n", s.Position)
 	default:

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -28,4 +31,16 @@ func TestTheStatusSaysServingOnlyIfNoReasonSaysOtherwise(t *testing.T) {
 			t.Errorf("with %v and %v it printed:\n%s", c.own, c.others, got)
 		}
 	}
+}
+
+func TestTheStatusSaysThatPartitionsAreDownBeforeAnyNodeDoes(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == statusPath {
+			fmt.Fprint(w, `{"formed": true, "nodes": [{"up": true}]}`)
+		} else {
+			fmt.Fprint(w, `{"partitions": [{"health": "whole"}, {"health": "degraded"}, {"health": "no_majority"}]}`)
+		}
+	}))
+	defer server.Close()
+	typeIn(t, "", `(?s)^Only partly serving.*1 of 3 partitions have no majority`, "cluster", "status", "--url", server.URL)
 }

@@ -12,6 +12,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
@@ -81,5 +82,19 @@ func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) 
 			s.t.Errorf("an operator's write gave %v", err)
 		}
 		s.Run("bob reset => done\nbob reads => none")
+	})
+}
+
+func TestReadsTakeNoMoreRoomOnDisksThatAreAboutToFill(t *testing.T) {
+	var full atomic.Bool
+	play(t, nodetest.Options{Configure: func(cfg *node.Config) { cfg.FS = filling{cfg.FS, &full} }}, func(s *stage) {
+		full.Store(true) // which leaves 1 MiB
+		time.Sleep(10 * time.Second)
+		for i := range 3000 {
+			s.Do(fmt.Sprintf("task%d get %x", i, noise(200)))
+		}
+		time.Sleep(time.Minute)
+		taken := s.usage(0).SessionBytes
+		knownbug.Open(s.t, "reads-fill-the-last-room", taken < 1<<20, "new sessions have taken %d bytes", taken)
 	})
 }
