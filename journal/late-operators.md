@@ -12,7 +12,9 @@ Each guard was something that a handler had to call, and more than thirty routes
 | `rm`, `put`, `revert` | a date for their first look at the shard. One that hung there went on with a version that its operator had never seen |
 
 ## What holds now
-Every request but a GET passes `Router.admit`. It waits for a barrier, and looks at its client. If it is more than 500 ms old by then, not counting its upload, it is refused if what it rests on has changed since its first byte.
+Every request but a GET passes `Router.admit`. It waits for a barrier, and looks at its client. If it has been held up, it is refused if what it rests on has changed since its first byte.
+Held up means that it lay unread for 500 ms, or is that old and its node has been without a leader meanwhile, or has waited 4 s for the barrier. Its upload does not count.
+The answer to such a request has its date, which the command sends with each later one. So [the whole command is dated](bugs/hung-command-goes-on.md).
 A table says what that is for each route: a shard, the table of tokens, or the settings and the nodes' standing. A route that is left out rests on everything, so to forget the table costs only a refusal.
 
 ## Options
@@ -22,6 +24,7 @@ A table says what that is for each route: a shard, the table of tokens, or the s
 | A context whose `Err` looks at the client | What there was. Any derived context hid it. |
 | **A check in the context's values** | Chosen: package `wanted`. The four places that send a change ask it: a commit, a change of the map, the table's write, and a call to one node. |
 | Refuse every request that is over 500 ms old | Not built. Every command would fail during an election. It is what a vouch and `give-up-bundles` get, since no node can see the disks that they rest on. |
+| Take every request that is over 500 ms old for held up | The first fix. On slow disks [all were](bugs/slow-disks-refuse-purge.md). |
 | Compare with the first byte however prompt the request is | Not built. A shard that is written all the time could never be purged, nor an epoch retired beside a launcher that issues tokens. |
 | Have each command fetch a position first, and name it | Not built for the map and the tokens. It would also stop a copy that a proxy sends afresh much later, but needs a new route, and would starve in the same way. |
 | Answer 412 | Dropped. The request may be the repeat of one that was applied, so the answer must not be final. And `rm` takes a 412 as a reason to look again, and go on. |

@@ -40,7 +40,8 @@ func clusterStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if asJSON {
+		if asJSON { // a script that waits for the end of a purge must see every node
+			s.Reasons = append(s.Reasons, onlyWiping(askOthers(ctx, client, new(s)))...)
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
 		}
 		printObserving(ctx, cmd.OutOrStdout(), client, &s)
@@ -52,8 +53,8 @@ func clusterStatusCommand() *cobra.Command {
 // askOthers returns what the other nodes say is wrong with them, as far as they can be asked.
 // It also lowers the reach of the status's history and record to the shortest of theirs.
 func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reasons node.Reasons) {
-	if s.Leader == cluster.NoNode { // which is then the one thing to say
-		return nil
+	if s.Leader == cluster.NoNode { // which is then the one other thing to say
+		defer func() { reasons = onlyWiping(reasons) }()
 	}
 	var overview struct {
 		Nodes      []monitor.Node
@@ -66,7 +67,7 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 		if n.ID != s.Node {
 			reasons = append(reasons, n.Reasons...)
 		} else if !s.Reasons.Has(node.Wiping) { // the overview has had longer to look for a purge
-			reasons = append(reasons, slices.DeleteFunc(n.Reasons, func(r node.Reason) bool { return r.Code != node.Wiping })...)
+			reasons = append(reasons, onlyWiping(n.Reasons)...)
 		}
 		if n.Usage != nil {
 			s.Usage.History = shorterReach(s.Usage.History, n.Usage.History)
@@ -79,6 +80,10 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 		reasons = append(reasons, describeDown(overview.Partitions)...)
 	}
 	return reasons
+}
+
+func onlyWiping(reasons node.Reasons) node.Reasons {
+	return slices.DeleteFunc(reasons, func(r node.Reason) bool { return r.Code != node.Wiping })
 }
 
 func describeDown(partitions []monitor.Partition) node.Reasons {

@@ -44,3 +44,18 @@ func TestTheStatusSaysThatPartitionsAreDownBeforeAnyNodeDoes(t *testing.T) {
 	defer server.Close()
 	typeIn(t, "", `(?s)^Only partly serving.*1 of 3 partitions have no majority`, "cluster", "status", "--url", server.URL)
 }
+
+func TestEveryFormOfTheStatusNamesTheOtherNodesThatAreWiping(t *testing.T) {
+	for _, leader := range []string{"0", "-1"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == statusPath {
+				fmt.Fprint(w, `{"leader": `+leader+`, "formed": true, "nodes": [{"up": true}]}`)
+			} else {
+				fmt.Fprint(w, `{"nodes": [{"id": 1, "reasons": [{"code": "wiping", "text": "Node 1 has purged content."}]}]}`)
+			}
+		}))
+		typeIn(t, "", "Node 1 has purged content", "cluster", "status", "--url", server.URL)
+		typeIn(t, "", "Node 1 has purged content", "cluster", "status", "--url", server.URL, "--json")
+		server.Close()
+	}
+}

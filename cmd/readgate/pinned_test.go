@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"readgate/internal/server/adminapi"
 )
 
 // A repeater is a proxy that keeps a copy of each write, to send it again later.
@@ -166,5 +168,45 @@ func TestRevertFetchesOnlyTheCurrentVersion(t *testing.T) {
 	defer proxy.Close()
 	if typeIn(t, "", "is deleted", "revert", "log", "--url", proxy.URL); versions.Load() != 1 {
 		t.Errorf("it was sent %d versions", versions.Load())
+	}
+}
+
+// The proxy plays a node that holds up one request of a command, and says since when.
+func TestACommandThatHasHungOnceChangesNothingThatCameLater(t *testing.T) {
+	node, dir := upAlone(t), t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "imported"), []byte("late"), 0o600))
+	target, err := url.Parse(node)
+	must(t, err)
+	for _, c := range []struct {
+		command, shard, meanwhile string
+		held                      int32 // the request's number
+	}{
+		{"rm --purge notes", "notes", "PUT", 2},
+		{"rm --purge first second", "second", "PUT", 1},
+		{"trash purge --yes", "trashed", "", 1},
+		{"revert --session ann --since 1h --yes", "reverted", "PUT", 1},
+		{"import --force " + dir, "imported", "PUT", 1},
+	} {
+		annSends(node, "first", "PUT", "old")
+		annSends(node, c.shard, "PUT", "old")
+		var requests atomic.Int32
+		var since string
+		forward := httputil.NewSingleHostReverseProxy(target)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if requests.Add(1) == c.held {
+				since = typeIn(t, "", "", "put", "clock", "--force")
+				if annSends(node, c.shard, c.meanwhile, "clean"); c.meanwhile == "" {
+					typeIn(t, "", "", "rm", c.shard)
+				}
+				r.Header.Set(adminapi.HeldSinceHeader, since)
+			}
+			forward.ServeHTTP(w, r)
+		}))
+		typeIn(t, "", "(?s)error: .*held up", append(strings.Fields(c.command), "--url", proxy.URL)...)
+		if proxy.Close(); c.meanwhile == "" {
+			typeIn(t, "", c.shard, "trash", "list")
+		} else {
+			typeIn(t, "", "^clean$", "get", c.shard)
+		}
 	}
 }

@@ -150,7 +150,6 @@ func TestTheEndOfAnUpgradeRedactsForEarlierPurges(t *testing.T) {
 		s.awaitWipes(nil)
 		_, err := s.Nodes[0].Finalize(s.t.Context())
 		s.must(err)
-		time.Sleep(2 * time.Second)
 		s.awaitWipes(passwords)
 		s.getsThroughByReadingAgain("ann", "tasks")
 	})

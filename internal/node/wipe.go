@@ -51,7 +51,7 @@ func (w *wiper) due(n *Node) wipeMark {
 
 // awaited returns what the node is waiting for, or "" if it is free of all the purges that it has heard of.
 func (w *wiper) awaited(n *Node) string {
-	if due := w.due(n); due.purged == 0 || due == *w.done.Load() {
+	if due := w.due(n); due.purged == 0 || due == *w.done.Load() && !replica.WiperOf(n.store).IsUnredacted(due.purged) {
 		return ""
 	}
 	return *cmp.Or(w.awaits.Load(), new("its wipe to begin"))

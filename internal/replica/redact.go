@@ -157,9 +157,12 @@ func (w Wiper) unredacted(purged readgate.Position) (due []*replica) {
 	return due
 }
 
-// NoteUnredacted counts it among the Erasures if a replica has yet to be redacted, as after a copy or the end of an upgrade.
+// IsUnredacted reports whether a replica has yet to be redacted for a purge, as after a copy or the end of an upgrade.
+func (w Wiper) IsUnredacted(purged readgate.Position) bool { return w.unredacted(purged) != nil }
+
+// NoteUnredacted counts that among the Erasures.
 func (w Wiper) NoteUnredacted(purged readgate.Position) {
-	if w.unredacted(purged) != nil {
+	if w.IsUnredacted(purged) {
 		w.store.wipe.erasures.Add(1)
 	}
 }

@@ -7,11 +7,16 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"readgate"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/operator"
 )
 
@@ -110,4 +115,27 @@ func TestAnOperatorsResetEndsNoReadThatWasMadeAfterItsFirstByte(t *testing.T) {
 	fmt.Fprint(reset, " ")
 	equal(t, "the reset", reset.answer(), "204 ")
 	s.want(readgate.Code("stale_read"), "task", "PUT", "plan", "Spend 100.")
+}
+
+func TestARequestIsNotHeldUpByTheRoundsOfASlowCluster(t *testing.T) {
+	var slow atomic.Bool
+	s := newSite(t, nodetest.Options{Configure: func(cfg *node.Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slow.Load() && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "/raft/") {
+				time.Sleep(600 * time.Millisecond)
+			}
+			return nil
+		}))
+	}})
+	s.want("", "-", "PUT", operator.ShardPath+"?name=hot", "first")
+	slow.Store(true)
+	defer slow.Store(false)
+	began := time.Now()
+	answer, err := s.admin.Open(t.Context(), "PUT", operator.ShardPath+"?name=hot", nil, strings.NewReader("second"))
+	must(t, err)
+	must(t, answer.Body.Close())
+	// On a busy machine the node may really stand still.
+	if !s.Nodes[0].Gateway().Directory.LostTouchSince(began) {
+		equal(t, "the date of a slow request", answer.Header.Get(adminapi.HeldSinceHeader), "")
+	}
 }

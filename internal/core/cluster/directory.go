@@ -45,9 +45,10 @@ type Directory struct {
 	cut      atomic.Uint64
 	slow     atomic.Pointer[[]NodeID]
 
-	mu      sync.Mutex
-	learned time.Time // when position last rose
-	ordered time.Time // when a map last brought a change that bears on an operator's orders
+	mu       sync.Mutex
+	regained time.Time // when a leader was last heard after a silence
+	learned  time.Time // when position last rose
+	ordered  time.Time // when a map last brought a change that bears on an operator's orders
 	// The log up to committedIndex has all positions up to committedAt.
 	committedAt    readgate.Position
 	committedIndex uint64
@@ -114,6 +115,13 @@ func (d *Directory) Leader() (leader Leader, alive bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.leader, d.now().Sub(d.heard) < timing.LeaderSilence
+}
+
+// LostTouchSince reports whether the node has been without a leader at any moment since some time.
+func (d *Directory) LostTouchSince(t time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.regained.After(t) || d.now().Sub(d.heard) >= timing.LeaderSilence
 }
 
 // Slow reports whether the leader last said that a node is up, but much slower than most.
@@ -187,6 +195,7 @@ func (d *Directory) Follow(leader Leader) {
 		return
 	}
 	if leader != d.leader || d.now().Sub(d.heard) >= timing.LeaderSilence {
+		d.regained = d.now()
 		d.announce()
 	}
 	d.leader, d.heard = leader, d.now()

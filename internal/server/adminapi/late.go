@@ -1,11 +1,14 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wanted"
 	"readgate/internal/consensus"
 	"readgate/internal/gateway"
@@ -19,15 +22,20 @@ import (
 // Every request that may change something passes Router.admit. It is dated by its first byte, waits until the leader is seen to be
 // in reach, and is then refused if its client has gone, or if it has been held up while what it rests on has changed.
 // Its context goes on looking at the client; see package wanted.
+//
+// A command may make several requests, and any of them may be the one that hangs. So the answer
+// to one that was held up has its date, and the command's later requests count as held up since then.
 
-// maxPrompt is less than anyone waits for an answer before trying another node. A request that is no older is not refused
-// for a change that races with it, or a shard that is written all the time could never be deleted.
+// HeldSinceHeader has that date, as a position.
+const HeldSinceHeader = "Held-Since"
+
+// maxPrompt is less than anyone waits for an answer before trying another node.
 const maxPrompt = 500 * time.Millisecond
 
 // A Date is a request's first byte.
 type Date struct {
 	Time time.Time
-	// Position had been reached by then.
+	// Position had been reached by then, or by the first byte of an earlier request of its command.
 	Position readgate.Position
 }
 
@@ -61,15 +69,58 @@ type arrival struct {
 	caller *api.Caller
 	// hungUp may be called from any goroutine, unlike the caller's.
 	hungUp func() bool
-	// upload is how long its body took.
-	upload time.Duration
+	// lostTouch is Router.LostTouchSince.
+	lostTouch func(time.Time) bool
+	// inSocket is how long the request waited to be read, and upload how long its body took.
+	inSocket, upload time.Duration
+	// heldSince is set once it is known to be held up, or if it has come with that header.
+	heldSince *readgate.Position
 }
 
 type arrivalKey struct{}
 
 func arrivalOf(r *http.Request) *arrival { return r.Context().Value(arrivalKey{}).(*arrival) }
 
-func (a *arrival) isHeldUp() bool { return time.Since(a.caller.Arrived)-a.upload > maxPrompt }
+func (a *arrival) age() time.Duration { return time.Since(a.caller.Arrived) - a.upload }
+
+// isHeldUp reports whether the request has waited for a node that was paused or without a leader. The rounds of a cluster that is merely
+// slow do not count: nobody is better off at another node, and a shard that is written all the time could then never be deleted.
+func (a *arrival) isHeldUp() bool {
+	if a.inSocket > maxPrompt || a.age() > maxPrompt && a.lostTouch(a.caller.Arrived) {
+		a.hold()
+	}
+	return a.heldSince != nil
+}
+
+func (a *arrival) hold() {
+	span := a.caller.Gateway.SpanSince(a.caller.Arrived)
+	a.heldSince = new(min(span.From(), *cmp.Or(a.heldSince, new(span.From()))))
+}
+
+// awaitLeader returns once the leader has been reached. A node may hear one that it cannot reach, so a long wait counts too.
+func (a *arrival) awaitLeader(ctx context.Context) error {
+	if err := a.caller.Arrival.Await(ctx); err != nil {
+		return err
+	}
+	if a.caller.Arrival != nil && a.age() > timing.RequestTimeout {
+		a.hold()
+	}
+	return nil
+}
+
+// passDateOn gives the answer to a request that was held up its date.
+func passDateOn(r *http.Request, answer http.Header) {
+	if a := arrivalOf(r); a.isHeldUp() {
+		answer.Set(HeldSinceHeader, strconv.FormatUint(uint64(*a.heldSince), 10))
+	}
+}
+
+func heldSinceIn(header http.Header) *readgate.Position {
+	if at, err := strconv.ParseUint(header.Get(HeldSinceHeader), 10, 63); err == nil {
+		return new(readgate.Position(at))
+	}
+	return nil
+}
 
 func mayChange(r *http.Request) bool {
 	return r.Method != http.MethodGet && r.Method != http.MethodHead
@@ -91,7 +142,7 @@ func (s *Router) admit(r *http.Request) (*http.Request, error) {
 	}
 	if !basis.WithoutBarrier {
 		// What the leader has been sent cannot be called back, so first see that it can be reached.
-		if err := a.caller.Arrival.Await(r.Context()); err != nil {
+		if err := a.awaitLeader(r.Context()); err != nil {
 			return nil, err
 		}
 	}
@@ -121,19 +172,21 @@ func (a *arrival) checkUnchanged(r *http.Request, changed func(*http.Request, Da
 	if changed == nil {
 		return errLate
 	}
-	span := a.caller.Gateway.SpanSince(a.caller.Arrived)
-	has, err := changed(r, Date{a.caller.Arrived, span.From()})
-	if err == nil && has {
-		return errLate
+	has, err := changed(r, Date{a.caller.Arrived, *a.heldSince})
+	switch {
+	case err != nil || !has:
+		return err
+	case heldSinceIn(r.Header) != nil: // a command repeats a 503, and would do so with the same date
+		return &readgate.Refusal{Code: readgate.PreconditionFailed, Detail: errLate.Detail}
 	}
-	return err
+	return errLate
 }
 
 // CheckDate refuses a request that has been held up while something has changed. It is for what only the handler knows
 // a request to rest on, and for a command's look at what it is about to change.
 func CheckDate(r *http.Request, changed func(*http.Request, Date) (bool, error)) error {
 	a := arrivalOf(r)
-	if err := a.caller.Arrival.Await(r.Context()); err != nil || !a.isHeldUp() {
+	if err := a.awaitLeader(r.Context()); err != nil || !a.isHeldUp() {
 		return err
 	}
 	return a.checkUnchanged(r, changed)

@@ -46,6 +46,9 @@ type Router struct {
 	// MostAreTroubled, if it is set before Serve, is that of the node's monitor.
 	MostAreTroubled func() bool
 
+	// LostTouchSince may be set before Serve, to that of the node's directory.
+	LostTouchSince func(time.Time) bool
+
 	unrouted     atomic.Bool // as last logged
 	routeChanges rate.Sometimes
 }
@@ -62,6 +65,7 @@ type Config struct {
 // New returns the router of a server.
 func New(server *edge.Server, cfg Config) *Router {
 	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux(), bases: map[string]Basis{}, routeChanges: rate.Sometimes{Interval: time.Second}}
+	s.LostTouchSince = func(time.Time) bool { return true }
 	s.mountAdmin()
 	return s
 }
@@ -96,13 +100,14 @@ func (s *Router) handle(pattern string, h http.HandlerFunc) {
 // ServeMounted is the handler of all that has been mounted.
 func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
 	ctx := access.WithGrant(x.Server().Running(), x.Caller.Grant)
-	came := &arrival{caller: &x.Caller, hungUp: x.Req.Conn().HungUp}
+	came := &arrival{caller: &x.Caller, hungUp: x.Req.Conn().HungUp, lostTouch: s.LostTouchSince, inSocket: x.Req.Conn().Began().Sub(x.Caller.Arrived)}
 	ctx, cancel := context.WithCancel(withArrival(ctx, came))
 	defer cancel()
 	r, p := standardRequest(ctx, x)
 	if p != nil {
 		return p
 	}
+	came.heldSince = heldSinceIn(r.Header)
 	_, pattern := s.mux.Handler(r)
 	if pattern == "" {
 		x.Event.Kind = edge.KindOther

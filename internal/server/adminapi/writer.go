@@ -50,6 +50,7 @@ func (w *responseWriter) begin() (contentType string) {
 	w.WriteHeader(http.StatusOK)
 	w.x.Begin(w.status)
 	audit(w.x, w.request)
+	passDateOn(w.request, w.header)
 	w.x.Answer.SetAll(w.header, map[string]bool{
 		"Cache-Control": true, "Connection": true, "Content-Length": true, "Content-Type": true,
 		"Date": true, "Transfer-Encoding": true, "X-Content-Type-Options": true,

@@ -6,8 +6,10 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"readgate"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 )
 
@@ -52,14 +54,14 @@ func (o *routes) undo(r *http.Request) (any, error) {
 		if err := json.NewDecoder(r.Body).Decode(&steps); err != nil {
 			return nil, api.Problemf(api.BadRequest, `The body must be a list of {"name", "from", "to"} (%v).`, err)
 		}
-		return o.undoTogether(ctx, authorOf(r, "revert"), steps, query.Has("dry-run"))
+		return o.undoTogether(r, steps, query.Has("dry-run"))
 	}
 	from, badFrom := parseVersion(query.Get("from"))
 	to, badTo := parseVersion(query.Get("to"))
 	if err := cmp.Or(badFrom, badTo); err != nil {
 		return nil, err
 	}
-	undos, err := o.undoTogether(ctx, authorOf(r, "revert"), []UndoStep{{query.Get("name"), from, to}}, !writes)
+	undos, err := o.undoTogether(r, []UndoStep{{query.Get("name"), from, to}}, !writes)
 	if err != nil {
 		return nil, err
 	}
@@ -67,13 +69,20 @@ func (o *routes) undo(r *http.Request) (any, error) {
 }
 
 // undoTogether makes one commit of all the steps that are needed. If one of those is not possible, it makes none.
-func (o *routes) undoTogether(ctx context.Context, by author, steps []UndoStep, dryRun bool) ([]Undo, error) {
+func (o *routes) undoTogether(r *http.Request, steps []UndoStep, dryRun bool) ([]Undo, error) {
+	ctx, by := r.Context(), authorOf(r, "revert")
 	undos, seen := make([]Undo, len(steps)), map[string]bool{}
 	for _, step := range steps {
 		if seen[step.Shard] {
 			return nil, api.Problemf(api.BadRequest, "%.80q is in the list twice: give each shard once.", step.Shard)
 		}
 		seen[step.Shard] = true
+	}
+	// A command that has hung must not undo what its session has done since.
+	if err := adminapi.CheckDate(r, func(_ *http.Request, since adminapi.Date) (bool, error) {
+		return slices.ContainsFunc(steps, func(step UndoStep) bool { return step.From > since.Position }), nil
+	}); err != nil {
+		return nil, err
 	}
 	settle := func(result Undo) ([]Undo, error) {
 		for i := range undos {

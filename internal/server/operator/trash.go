@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -65,19 +66,20 @@ func (o *routes) purge(r *http.Request) (any, error) {
 	if err := json.NewDecoder(r.Body).Decode(&ids); err != nil || len(ids) == 0 || len(ids) > readgate.MaxCommitWrites {
 		return nil, api.Problemf(api.BadRequest, `Nothing was purged: send a list of 1 to %d {"shard", "version"}, from %s.`, readgate.MaxCommitWrites, TrashPath)
 	}
-	seen := map[trash.ID]bool{}
+	seen, names := map[trash.ID]bool{}, []string(nil)
 	for _, id := range ids {
 		if err := checkShard(id.Shard); err != nil {
 			return nil, err
 		} else if seen[id] {
 			return nil, api.Problemf(api.BadRequest, "Nothing was purged, because version %d of %.80q is in the list twice: give each once.", id.Version, id.Shard)
 		}
-		seen[id] = true
+		seen[id], names = true, append(names, id.Name())
 	}
-	if err := o.checkOpen(r.Context()); err != nil {
+	by := authorOf(r, "purge")
+	if err := cmp.Or(o.checkOpen(r.Context()), checkDateOf(o, r, by.session, names)); err != nil {
 		return nil, err
 	}
-	position, err := o.overwrite(r.Context(), authorOf(r, "purge"), trashcan.Purges(ids))
+	position, err := o.overwrite(r.Context(), by, trashcan.Purges(ids))
 	return Written{position}, err
 }
 
