@@ -8,8 +8,6 @@ Status: fixed.
 
 **Cause.** [The first fix](advised-numbers-adds-times.md) knew a time only by its rising, to spare a large budget. That was a wrong guess.
 
-**Fix.** An integer that reads as a Unix time is near only to itself.
-
-**Cost.** Two changes of an amount between 1.5 and 2.5 thousand million, or a thousand or a million times that, conflict.
+**Fix.** An integer that reads as a Unix time, and [is named like one](large-budget-starves.md), is near only to itself.
 
 **Test.** `TestASumIsNoTimeAndPassesNoLimit` in `internal/gateway/merge`.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A stamp is dates and times in their usual forms, and one name after "by". A lone count or word is a stamp only if its label begins the line, and no word follows it.
 
-**Cost.** A surname, or a name in brackets, is compared, so such stamps conflict.
+**Cost.** At first it knew [too few forms](stamp-forms-starve.md).
 
 **Test.** `TestAStampEndsWithItsTimeAndWriter` in `internal/gateway/merge`.

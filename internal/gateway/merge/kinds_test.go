@@ -108,7 +108,8 @@ func TestAStampIsOneLabelledValue(t *testing.T) {
 
 func TestAStampEndsWithItsTimeAndWriter(t *testing.T) {
 	d := stamped(list)
-	for _, value := range []string{": 0", " at 12 by a5", ": never", ": 2027-01-10T09:00:05Z", ": Jan 10, 2027 at 9:02 pm CET by ann", " by @ann on 10/01/2027, 09:00", ": Sun, 10 Jan 2027 09:02 UTC"} {
+	for _, value := range []string{": 0", " at 12 by a5", ": never", ": 2027-01-10T09:00:05Z", ": Jan 10, 2027 at 9:02 pm CET by ann", " by @ann on 10/01/2027, 09:00", ": Sun, 10 Jan 2027 09:02 UTC",
+		": 10-01-2027 13:07:15,123", ": 13:07 MSK by Agent Bob", ": Sun Jan 10 13:07:15 UTC 2027", ": step 7 by team/bob", ": `20270110T130715Z`", ": 13:07 (UTC) by agent 7"} {
 		if text := "_Last updated" + value + "_\n- a\n"; distance(d.text(text), d.text("_Last updated"+map[byte]string{':': ":"}[value[0]]+" 8:00_\n- a\n")) != 0 {
 			t.Errorf("%q is not all stamp", value)
 		}
@@ -116,6 +117,7 @@ func TestAStampEndsWithItsTimeAndWriter(t *testing.T) {
 	for line, values := range map[string][2]string{
 		"updated: 09:00 by cat, $%s left": {"5000", "1000"}, "updated: 09:00 %s": {"v12", "v13"}, "updated: 09:00 (%s)": {"OPEN", "FROZEN"}, "updated: 9:00 %s": {"WAIT", "HALT"},
 		"updated: 9:00 by ann %s": {"Approved", "Cancelled"}, "09:00 - updated %s rows": {"5", "500"}, "Budget, updated: %s": {"500", "100"}, "updated: Jan 10, %s": {"5000", "1000"},
+		"updated: 9:00%s": {"", " (off)"}, "updated: 9:00 (%s)": {"open", "frozen"}, "updated: 9:00, %s cancelled": {"lunch", "launch"},
 	} {
 		if distance(d.text(fmt.Sprintf(line, values[0])), d.text(fmt.Sprintf(line, values[1]))) == 0 {
 			t.Errorf("%q hides its value", line)
@@ -123,13 +125,34 @@ func TestAStampEndsWithItsTimeAndWriter(t *testing.T) {
 	}
 }
 
+func TestASignedStampIsMerged(t *testing.T) {
+	for _, form := range []string{"13:0N (WHO)", "13:0N, WHO", "13:0N - WHO", "WHO at 13:0N"} {
+		text := func(n, who, items string) string {
+			return "Last updated: " + strings.NewReplacer("N", n, "WHO", who).Replace(form) + "\n" + items
+		}
+		cases{form: {stamped(list), text("0", "cat", "- a\n"), text("2", "bob", "- a\n- b\n"), text("1", "ann", "- A\n"), text("2", "bob", "- A\n- b\n")}}.check(t)
+	}
+}
+
+func TestEntriesOfALogMayEndWithOneLine(t *testing.T) {
+	for _, form := range []string{"- WHO\n\n---\n\n", "- WHO\nDone.\n", "- ran\n~ WHO\n", "{\n  \"by\": \"WHO\"\n}\n", "> WHO\n***\n", "WHO\n\nResult\n------\nok\n"} {
+		by := func(who string) string { return strings.ReplaceAll(form, "WHO", who) }
+		base := "# Log\n\n" + by("cat")
+		cases{form: {log, base, base + by("bob"), base + by("ann") + by("dan"), base + by("ann") + by("dan") + by("bob")}}.check(t)
+	}
+	cases{"another's label": {log, "Bob:\n", "Bob:\n- x\nDone.\n", "Bob:\n- y\nAnn:\n- z\nDone.\n", refused}}.check(t)
+	cases{"a detail, and a like entry": {log, "- x\n  a\n", "- x\n  a\n  ok\n- x\n", "- x\n  a\n- x\n  b\n", refused}}.check(t)
+}
+
 func TestRecordsOfALogStayApart(t *testing.T) {
 	cases{
-		"at the top":       {log, "old\n", "bob\n1\n\nold\n", "ann\n2\n\nold\n", "bob\n1\n\nann\n2\n\nold\n"},
-		"in an empty log":  {log, "", "bob\n1\n\n", "ann\n2\n\n", "ann\n2\n\nbob\n1\n\n"},
-		"ended by a blank": {log, "a\n", "a\nbob\n\n", "a\nann\n\n", "a\nann\n\nbob\n\n"},
-		"only the PUT's":   {log, "a\n", "a\nbob\n\n", "a\nann", "a\nann\nbob\n\n"},
-		"begun by one":     {log, "a\n", "a\n\nbob\n", "a\n\nann\n", "a\n\nann\n\nbob\n"},
+		"at the top":          {log, "old\n", "bob\n1\n\nold\n", "ann\n2\n\nold\n", "bob\n1\n\nann\n2\n\nold\n"},
+		"in an empty log":     {log, "", "bob\n1\n\n", "ann\n2\n\n", "ann\n2\n\nbob\n1\n\n"},
+		"ended by a blank":    {log, "a\n", "a\nbob\n\n", "a\nann\n\n", "a\nann\n\nbob\n\n"},
+		"only the PUT's":      {log, "a\n", "a\nbob\n\n", "a\nann", "a\nann\nbob\n\n"},
+		"rows above a footer": {log, "|1|\n\nend\n", "|1|\n|bob|\n\nend\n", "|1|\n|ann|\n\nend\n", "|1|\n|bob|\n|ann|\n\nend\n"},
+		"rows above a blank":  {log, "|1|\n\n", "|1|\n|bob|\n\n", "|1|\n|ann|\n\n", "|1|\n|ann|\n|bob|\n\n"},
+		"begun by one":        {log, "a\n", "a\n\nbob\n", "a\n\nann\n", "a\n\nann\n\nbob\n"},
 	}.check(t)
 }
 
@@ -225,14 +248,17 @@ func TestALineOfALogKeepsItsParent(t *testing.T) {
 
 func TestASumIsNoTimeAndPassesNoLimit(t *testing.T) {
 	cases{
-		"seconds":        {numbers, `{"at":1799570000}`, `{"at":1799656401}`, `{"at":1799656400}`, refused},
-		"milliseconds":   {numbers, `{"at":1799570000000}`, `{"at":1799570000002}`, `{"at":1799570000001}`, refused},
-		"an earlier one": {numbers, `{"at":1799570000}`, `{"at":1799483600}`, `{"at":1799483600}`, refused},
-		"one side's":     {numbers, `{"at":1799570000,"n":900}`, `{"at":1799483600,"n":900}`, `{"at":1799570000,"n":899}`, `{"at":1799483600,"n":899}`},
-		"a limit":        {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":10000}`, `{"max":10000,"n":10000}`, refused},
-		"up to it":       {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":10000}`},
-		"a lowered one":  {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9990}`, `{"max":9960,"n":9950}`, refused},
-		"a floor":        {numbers, `{"min":9000,"n":9050}`, `{"min":9000,"n":9010}`, `{"min":9000,"n":9010}`, refused},
-		"two accounts":   {numbers, `{"a":9000,"b":9000}`, `{"a":8990,"b":9000}`, `{"a":9000,"b":8950}`, `{"a":8990,"b":8950}`},
+		"seconds":           {numbers, `{"at":1799570000}`, `{"at":1799656401}`, `{"at":1799656400}`, refused},
+		"milliseconds":      {numbers, `{"at":1799570000000}`, `{"at":1799570000002}`, `{"at":1799570000001}`, refused},
+		"an earlier one":    {numbers, `{"at":1799570000}`, `{"at":1799483600}`, `{"at":1799483600}`, refused},
+		"one side's":        {numbers, `{"at":1799570000,"n":900}`, `{"at":1799483600,"n":900}`, `{"at":1799570000,"n":899}`, `{"at":1799483600,"n":899}`},
+		"a large budget":    {numbers, `{"n":2000000000}`, `{"n":1999999990}`, `{"n":1999999999}`, `{"n":1999999989}`},
+		"a large count":     {numbers, `{"tokensUsed":2000000000}`, `{"tokensUsed":2000000001}`, `{"tokensUsed":2000000002}`, `{"tokensUsed":2000000003}`},
+		"a time by no name": {numbers, `{"x":1799570000}`, `{"x":1799656401}`, `{"x":1799656400}`, refused},
+		"a limit":           {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":10000}`, `{"max":10000,"n":10000}`, refused},
+		"up to it":          {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":10000}`},
+		"a lowered one":     {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9990}`, `{"max":9960,"n":9950}`, refused},
+		"a floor":           {numbers, `{"min":9000,"n":9050}`, `{"min":9000,"n":9010}`, `{"min":9000,"n":9010}`, refused},
+		"two accounts":      {numbers, `{"a":9000,"b":9000}`, `{"a":8990,"b":9000}`, `{"a":9000,"b":8950}`, `{"a":8990,"b":8950}`},
 	}.check(t)
 }

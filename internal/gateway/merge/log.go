@@ -21,7 +21,7 @@ func (p *plan) addRun(base, sent *Text, withLayout bool) error {
 		p.insert(at, sent, &s[from+i])
 	}
 	if added > 0 {
-		p.keepApart(at, sent, from+added)
+		p.keepApart(at, breaks(base.blanksBefore(from)), sent.blanksBefore(from+added))
 	}
 	for i, in := 0, 0; withLayout && i < len(b); i, in = i+1, in+1 {
 		is := &s[i]
@@ -37,14 +37,14 @@ func (p *plan) addRun(base, sent *Text, withLayout bool) error {
 	return nil
 }
 
-// keepApart keeps the blank lines that end the PUT's run, and those that end the current text, since they may end a record.
-func (p *plan) keepApart(at int, sent *Text, next int) {
-	after, there := sent.blanksBefore(next), p.current.blanksBefore(at)
-	if first := &p.inserted[at][0]; at == len(p.current.spans) && breaks(there) > breaks(first.lead) {
-		first.lead = there
-	}
-	if breaks(after) > breaks(there) {
+// keepApart keeps the blank lines with which the PUT or another has ended a record. The base had so many where the run is, and the PUT has some after it.
+func (p *plan) keepApart(at, had int, after []byte) {
+	first, there := &p.inserted[at][0], p.current.blanksBefore(at)
+	if breaks(after) > breaks(there) && (breaks(after) > had || len(first.lead) > 0) {
 		p.leads[at] = after
+	}
+	if at == len(p.current.spans) && breaks(there) > max(had, breaks(first.lead)) {
+		first.lead = there
 	}
 }
 

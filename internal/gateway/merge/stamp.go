@@ -13,7 +13,9 @@ import (
 )
 
 type stamp struct {
-	label    string
+	label string
+	// signed is the punctuation before a name that has no "by". It is compared, so a word that is put after a bare time is no stamp.
+	signed   string
 	from, to int // its value
 	depth    int // its indentation, or how many objects it is in
 }
@@ -27,13 +29,16 @@ const (
 	month   = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)\b`
 	weekday = `(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?\b`
 	day     = `\d\d?(?:st|nd|rd|th)?\b`
-	date    = `\d{4}-\d\d-\d\d|\d{1,4}/\d\d?/\d{1,4}|\d\d?\.\d\d?\.\d{4}|(?:` + day + ` ` + month + `|` + month + ` ` + day + `)(?:,? 20\d\d\b)?|` + weekday
-	clock   = `\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m\b)?(?:z| ?[+-]\d\d:?\d\d| (?:utc|gmt|[ecmp][sd]?t|[cew]es?t|[bijk]st|ae[sd]t)\b)?`
-	moment  = `(?:at |on )?(?:` + date + `|` + clock + `)(?:(?:T|,? (?:at |on )?)(?:` + date + `|` + clock + `))*`
-	word    = `[\pL\pN](?:[\pL\pN._@-]*[\pL\pN])?`
-	who     = `(?:by:? @?|@)` + word
+	date    = `\d{1,4}[-/.]\d\d?[-/.]\d{1,4}|20\d{6}|(?:` + day + `[ -]` + month + `|` + month + ` +` + day + `)(?:(?:,? |-)20\d\d\b)?|` + weekday
+	zone    = `(?:utc|gmt|[ecmp][sd]?t|[cew]es?t|[bijk]st|ae[sd]t|msk|sgt|hkt)\b`
+	clock   = `(?:\d\d?[:h]\d\d(?::\d\d(?:[.,]\d+)?)?)(?: ?[ap]m\b)?(?:z|[+-]\d\d(?::?\d\d)?| [+-]\d{4})?(?: ` + zone + `(?: 20\d\d\b)?| \(` + zone + `\)| 20\d\d$)?`
+	count   = `(?:(?:turn|step|round|rev|revision|version) \d+|\d{10,}(?:\.\d+)?)`
+	moment  = `(?:at |on )?\x60?(?:(?:` + date + `|` + clock + `)(?:(?:[T_]|,? (?:at |on )?)(?:` + date + `|` + clock + `)|[T_-]\d{6}z?)*|` + count + `)\x60?`
+	word    = `[\pL\pN](?:[\pL\pN._@/-]*[\pL\pN])?`
+	name    = `[*\x60@]*(?:(?-i:\p{Lu}\p{Ll}+ \p{Lu}\p{Ll}+)|(?:(?:agent|worker|session) )?` + word + `)[*\x60]*`
+	who     = `(?:by:? |@)` + name
 	// whenOrWho has the first group of afterLabel. The others are for a lone count or word, which no word may follow.
-	whenOrWho = `(` + moment + `(?:,? ` + who + `)?|(?:at )?\d+,? ` + who + `|` + who + `(?:,? ` + moment + `| at \d+\b)?)`
+	whenOrWho = `(` + moment + `(?:(?:,| -)? ` + who + `)?|(?:at )?\d+,? ` + who + `|(?:` + who + `|` + word + `(?:,| at))(?:,? ` + moment + `)|` + who + `(?: at \d+\b)?)`
 	colon     = labelEnd + `[*_"']*[ \t]*[:=][*_]*[ \t]*["']?`
 	space     = `[*_]*[ \t]+`
 )
@@ -42,8 +47,11 @@ var (
 	// These match what comes before the declared text in a line or a member's name, and what comes after it.
 	beforeLabel = regexp.MustCompile(`(?i)(?:^|[^\pL\pN\s_-]|\s-\s)[\s_]*(?:(?:last|date)[ _-]?)?$`)
 	beforeLone  = regexp.MustCompile(`(?i)^[^\pL\pN]*(?:(?:last|date)[ _-]?)?$`)
-	afterName   = regexp.MustCompile(`(?i)^` + labelEnd + `$`)
-	afterLabel  = regexp.MustCompile(`(?i)^(?:(?:` + colon + `|` + space + `)` + whenOrWho + `|(?:` + colon + `(` + word + `)|` + space + `((?:at )?\d+))\s*(?:$|[^\pL\pN\s]))`)
+	// signature matches one word after a moment, which is taken for a name unless it is a known state or in capitals.
+	signature  = regexp.MustCompile(`^( \(|, | [-–—] )(` + word + `)\)?(?:$| [|·])`)
+	noName     = regexp.MustCompile(`^\P{Ll}*$|^\d|^(?i:open|closed|frozen|draft|final|done|go|ok|stop(?:ped)?|halt(?:ed)?|blocked|paused|cancell?ed|approved|rejected|pending|active|failed)$`)
+	afterName  = regexp.MustCompile(`(?i)^` + labelEnd + `$`)
+	afterLabel = regexp.MustCompile(`(?i)^(?:(?:` + colon + `|` + space + `)` + whenOrWho + `|(?:` + colon + `(` + word + `)|` + space + `((?:at )?\d+))\s*(?:$|[^\pL\pN\s]))`)
 )
 
 // label returns the declared text without the quotes or the colon that an operator may have given it.
@@ -82,10 +90,17 @@ func (t *Text) addLineStamp(at int, line, label []byte) {
 	if bare := trim(line); !found || markerLength(bare) > 0 || bare[0] == '|' || bare[0] == '{' || !beforeLabel.Match(before) || t.ID != nil && t.ID.Match(before) {
 		return
 	}
-	if m := afterLabel.FindSubmatchIndex(bytes.TrimRight(after, "_* \t\r\n")); m != nil && (m[2] >= 0 || beforeLone.Match(before)) {
-		from, to, start := max(m[2], m[4], m[6]), max(m[3], m[5], m[7]), len(before)+len(label)
-		t.stamps = append(t.stamps, stamp{string(trim(line[:start+from])), at + start + from, at + start + to, len(line) - len(bytes.TrimLeft(line, " \t"))})
+	after = bytes.TrimRight(after, "_* \t\r\n")
+	m := afterLabel.FindSubmatchIndex(after)
+	if m == nil || m[2] < 0 && !beforeLone.Match(before) {
+		return
 	}
+	from, to, start, signed := max(m[2], m[4], m[6]), max(m[3], m[5], m[7]), len(before)+len(label), ""
+	if name := signature.FindSubmatch(after[to:]); name != nil && !bytes.Contains(after[from:to], []byte("by ")) && !noName.Match(name[2]) {
+		to, signed = to+len(name[1])+len(name[2]), string(name[1])
+	}
+	depth := len(line) - len(bytes.TrimLeft(line, " \t"))
+	t.stamps = append(t.stamps, stamp{label: string(trim(line[:start+from])), signed: signed, from: at + start + from, to: at + start + to, depth: depth})
 }
 
 // findJSONStamps looks at the members of a valid object, and of the objects in it. It does not look into arrays.
@@ -105,7 +120,7 @@ func (t *Text) findJSONStamps() {
 			_, _ = decoder.ReadToken()
 		} else if value, _ := decoder.ReadValue(); found && value.Kind() != '[' && beforeLabel.MatchString(before) && afterName.MatchString(after) {
 			end := t.top + int(decoder.InputOffset())
-			t.stamps = append(t.stamps, stamp{before + label + after, end - len(value), end, decoder.StackDepth()})
+			t.stamps = append(t.stamps, stamp{label: before + label + after, from: end - len(value), to: end, depth: decoder.StackDepth()})
 		}
 	}
 	t.keepSingleStamps()

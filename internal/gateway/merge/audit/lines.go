@@ -190,6 +190,8 @@ func keepsParents(base, sent, current *Text) bool {
 		}
 		own[sent.facts[n+i]] = true
 	}
+	// Where every entry begins under the last part of the one before it, that part is no parent.
+	isPattern := func(above uint64) bool { return own[above] && len(current.parents) > n && current.parents[n] == above }
 	for step, t := range map[int]*Text{-1: base, 1: current} {
 		for _, fact := range t.facts {
 			if _, isParent := more[fact]; isParent {
@@ -197,21 +199,34 @@ func keepsParents(base, sent, current *Text) bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(sent.parents[n:], func(above uint64) bool { return more[above] != 0 })
+	return !slices.ContainsFunc(sent.parents[n:], func(above uint64) bool { return more[above] != 0 && !isPattern(above) })
 }
 
 // Commute reports whether two runs of lines at the end of a log mean the same in either order, whatever is above them.
-// That is so if both are only prose, or only items, or only rows, with no blank line.
+// That is so if both are only prose, or only items, or only rows, with no blank line. It is so too if both
+// begin alike, with an item or a quote, and end with prose. That prose closes an entry, as a rule or a signature does, and labels nothing.
 func Commute(first, second []byte) bool {
-	all := blank
-	for _, run := range [][]byte{first, second} {
-		for line := range bytes.Lines(run) {
-			is := sortOf(bare(line))
-			if is == blank || is > row || all != blank && is != all {
-				return false
-			}
-			all = is
+	a, b := shapeOf(first), shapeOf(second)
+	all := a.sorts | b.sorts
+	isClosed := a.first == b.first && (a.first == item || a.first == quote) && a.last == prose && b.last == prose && all&(1<<heading|1<<fence) == 0 && !a.labels
+	return isClosed || all == 1<<prose || all == 1<<item || all == 1<<row
+}
+
+// A shape has a bit for each sort of a run's lines, and the first and the last that are not blank.
+type shape struct {
+	sorts       uint
+	first, last sort
+	labels      bool // some prose ends with a colon
+}
+
+func shapeOf(run []byte) (s shape) {
+	for line := range bytes.Lines(run) {
+		is := sortOf(bare(line))
+		if s.sorts |= 1 << is; is == underline {
+			is = prose
 		}
+		s.labels = s.labels || is == prose && bytes.HasSuffix(bare(line), []byte(":"))
+		s.first, s.last = cmp.Or(s.first, is), cmp.Or(is, s.last)
 	}
-	return true
+	return s
 }
