@@ -14,6 +14,9 @@ Status: fixed.
 
 **Siblings.** An add, a take of a line, a create, a delete, a second write, and an edit of one part.
 
+**The checker** took every write to end all earlier reads of its shard, and failed seed 363 for a rejection that this fix calls for. Rule 5 ends only those that the commit was checked against.
+It now lets a copy be named after the session's write, if that version was stale before the write and no fetch came between. `TestOnlyACopyInReserveOutlastsAWrite` has that case, and five that it still refuses. The simulation's children had only appended, and now create too.
+
 **Cost.** A child that cancels its own fetch after writing is rejected once for the reserve, whatever its parent has done.
 
 **Test.** `TestReserveOutlastsAWriteThatNoFetchHasPermitted` in `internal/node`. Seeds find the plant `own-write-ends-reserve`.

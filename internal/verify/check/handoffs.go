@@ -186,6 +186,22 @@ func (h *heritage) addSure(k *commit, from *memory) {
 	}
 }
 
+// namesReserve reports whether an entry can be a copy in reserve. That was stale before the session wrote its shard, so no write was
+// checked against it. Rule 5 therefore ends it only together with a fetch of the session's own.
+func (m *memory) namesReserve(sub *subject, cm *commit, e staleEntry) bool {
+	isReserve := func(r *read) bool {
+		ends := func(w *read) bool {
+			old := m.shards[e.subject.name()].met(w.write)
+			fetches := func(g *read) bool { return g.sure && g.whole && g.write == nil && g.start >= r.end && g.end <= w.start }
+			return w.sure && (old != nil && old.position <= e.read || sub.reads.has(span{r.end, w.start}, fetches))
+		}
+		since := span{r.start, cm.end}
+		return r.copied && !r.sure && sub.writes.has(since, anything) && !sub.writes.has(since, ends)
+	}
+	unwritten := &subject{id: sub.id, reads: sub.reads}
+	return m.mayCount(unwritten, cm, isReserve) || sub.reads.has(m.unretired(unwritten, cm), isReserve) && m.afterFault(lostSecondReport)
+}
+
 // refusedBefore returns the request which shows that the session was pruned when a commit was sent, and still is; or nil.
 func (m *memory) refusedBefore(cm *commit) *commit {
 	if p, ok := m.pruned.lastBefore(cm.start, anything); ok && !m.resets.has(span{p.start, cm.end}, reset.mends) {

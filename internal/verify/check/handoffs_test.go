@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"readgate"
@@ -90,6 +91,29 @@ func TestOnlyAForgottenSessionIsRejectedForItsOwnCreate(t *testing.T) {
 		"after the copy":          {true, false, []op{list("ann", "d/"), copied, created, refused}},
 	} {
 		report := check.Ops(history.Header{Scope: readgate.ScopeSession}, schedule(c.script), check.Options{Strict: true, Prunes: true, Forgets: c.forgets})
+		if report.OK() != c.fine || !c.fine && report.Found[check.UnjustifiedRejection] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
+
+func TestOnlyACopyInReserveOutlastsAWrite(t *testing.T) {
+	gone := []op{put("bob", 1, "x"), get("ann", "x", 1), put("ann", 2, "z"), remove("bob", 3, "x"), get("ann", "x", 3).fails(history.NoAnswer, "")}
+	absent := get("kid", "x", 3)
+	absent.Status, absent.Content = http.StatusNotFound, history.Digest{}
+	forked, created := copyOf("kid", "ann"), put("kid", 4, "x")
+	for name, c := range map[string]struct {
+		fine   bool
+		script []op
+	}{
+		"a read that was stale at the write":  {true, []op{forked, created, put("kid", 5, "y").stale("x", 1, 4)}},
+		"the version that the write replaced": {false, []op{forked, created, put("kid", 5, "y").stale("x", 3, 4)}},
+		"with no copy":                        {false, []op{created, put("kid", 5, "y").stale("x", 1, 4)}},
+		"after a fetch and the write":         {false, []op{forked, absent, created, put("kid", 5, "y").stale("x", 1, 4)}},
+		"after the write and a fetch":         {false, []op{forked, created, get("kid", "x", 4), put("kid", 5, "y").stale("x", 1, 4)}},
+		"after a reset":                       {false, []op{forked, created, reset("kid"), put("kid", 5, "y").stale("x", 1, 4)}},
+	} {
+		report := check.Ops(history.Header{Scope: readgate.ScopeSession}, schedule(slices.Concat(gone, c.script)), check.Options{Strict: true})
 		if report.OK() != c.fine || !c.fine && report.Found[check.UnjustifiedRejection] == 0 {
 			t.Errorf("%s: %v", name, report)
 		}

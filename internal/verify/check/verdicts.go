@@ -186,6 +186,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		case m.impliesAbsence(cm, e):
 			needed = true
 		case e.read == 0 && sub.writes.has(m.unretired(sub, cm), m.mayHaveLostItsGround):
+		case m.namesReserve(sub, cm, e):
 		case m.excuses(forgiven, m.mayBeForgiven(sub, cm, isNamed)):
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
 			m.checkFirstRecord(sub, cm, e)

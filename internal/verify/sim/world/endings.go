@@ -193,16 +193,22 @@ func (e *ender) fork() *ender {
 	return child
 }
 
-// writeBesideReserve has a child append to a shard, and its parent then cancel the call that had replaced a stale read of that.
+// writeBesideReserve has a child append to a shard or create it, and its parent then cancel the call that had replaced a stale read of that.
 func (e *ender) writeBesideReserve() {
 	shard := e.folder + "budget"
 	e.change("budget", "900\n")
 	e.get(shard)
 	e.conclude(http.StatusOK, echoing{})
-	e.change("budget", "100\n")
+	note := e.appendTo(shard, "a note\n")
+	if chance(0.5) {
+		e.change("budget", "100\n")
+	} else {
+		note = e.write(shard, "a note\n")
+		e.expect(http.StatusOK, e.persist(e.teammate.planOf(step{readgate.Write{Shard: shard, Kind: readgate.Delete}, history.Write{Shard: shard, Delete: true}})))
+	}
 	fetch := e.send(readCall("call", shard))
 	child := e.fork()
-	child.expect(http.StatusOK, child.commit(child.planOf(child.appendTo(shard, "a note\n"))))
+	child.expect(http.StatusOK, child.commit(child.planOf(note)))
 	if fetch.mayBeTakenBack = true; child.astray || !e.cancel("call") {
 		return
 	}
