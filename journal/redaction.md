@@ -30,7 +30,8 @@ Replicas find such sessions by a pass over their own, and post the event. Severa
 
 ## Two rounds
 A fork can copy the text from a session that has yet to be redacted into a partition that is done. So every partition has a first round, and each replica has a second once it has heard that of all.
-The first takes every question about the shard. A rejection, or its offer, may have made the session ask the old line of the new version. The second takes only those about purged versions, or it would never end on a shard that is in use again.
+The first takes every question about the shard. A rejection, or its offer, may have made the session ask the old line of the new version. The second begins no sooner than 6 s after the purge, to outlast [the reads that were under way](bugs/held-fetch-outlives-purge.md), and takes them all once more.
+It is then repeated only for those about purged versions, or it would never end on a shard that is in use again.
 A node wipes its files after that, and its log once the cut has passed all partitions' second rounds.
 
 ## Outcomes and the record
@@ -52,10 +53,10 @@ No verdict depends on these, so each replica rewrites its own.
 ## What it costs
 - Each purge has every replica go twice through its sessions, and once through its outcomes and read sets. Long sessions are written whole, and the record's keys are now compacted too. This was not measured on a large cluster.
 - Three quiet nodes were clean 36 s after the purge of a taken line, in one run. The cut of the log takes nearly all of that, as before.
-- A session that quoted the shard has one more rejection. So may one that reads parts of a new shard with that name, once for each replica that comes late to its first round.
+- A session that quoted the shard has one more rejection. So may one that reads parts of a new shard with that name, once for each round of each replica.
 - A wipe waits while any partition has no replica up.
 
 ## What is left
 - A search's query, and a question that an agent asks anew after the redaction, are the agent's own text and belong to no purged version. They stay like any read.
-- A fork that was judged before its source's redaction, and is placed after its own partition's second round, brings the text back. It would have to be in flight for all of both rounds.
+- A fork that was judged before its source's redaction, and is placed after its own partition's second round, brings the text back. It would have to be in flight for 6 s.
 - The waste report keeps questions in memory.

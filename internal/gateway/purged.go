@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/replica"
 )
@@ -28,6 +30,27 @@ func hidePurged(ctx context.Context, w *witness, o *event.Outcome, decided readg
 		}
 		return known[shard]
 	})
+	return err
+}
+
+var errPurgedMeanwhile = &readgate.Refusal{Code: readgate.Unavailable, Detail: "This shard was purged while the request waited: read the whole of it."}
+
+// checkNotPurgedSince keeps a question that has waited at a node that was paused or cut off from being recorded after its shard's
+// redaction. One that has not is recorded before the redaction's second round, which waits for a request's time.
+func checkNotPurgedSince(ctx context.Context, g *Gateway, r *Reading, request *ReadRequest) error {
+	if time.Since(r.arrived) < timing.LeaderSilence || !g.Directory.LostTouchSince(r.arrived) || g.Directory.Version() < replica.RedactionVersion ||
+		!(readgate.Subject{Question: request.Question}).Quotes() {
+		return nil
+	}
+	r.goAlone()
+	now, err := g.barrier(ctx)
+	if err != nil {
+		return err
+	}
+	purged, err := replica.WiperOf(g.Partitions).PurgeAfter(ctx, r.shard, g.Sequencer.ReachedBy(r.arrived), now)
+	if purged != 0 {
+		return errPurgedMeanwhile
+	}
 	return err
 }
 

@@ -131,6 +131,11 @@ func (r *Reading) enter(ctx context.Context, g *Gateway, request *ReadRequest) e
 	if err := g.open(ctx, request.Session); err != nil {
 		return err
 	}
+	if request.Question != "" {
+		if err := checkNotPurgedSince(ctx, g, r, request); err != nil {
+			return err
+		}
+	}
 	if request.Conditional { // before this read is recorded, or it would count itself
 		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64, request.Call) // in doubt the content is sent
 	}

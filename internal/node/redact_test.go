@@ -1,16 +1,19 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/record"
+	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
@@ -141,6 +144,46 @@ func TestAGatewayJudgesByNoSessionThatItKeptFromBeforeAPurge(t *testing.T) {
 		time.Sleep(time.Second)
 		s.anyWiping(passwords)
 	})
+}
+
+func TestAQuestionThatWaitsAcrossAPurgeIsNotKept(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]time.Duration{"its node is paused": 10 * time.Second, "it is cut off": 3500 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			playLeak(t, nodetest.Options{Nodes: 5}, func(s *stage) {
+				leader, slow, _ := s.roles()
+				s.Do("owner put tasks " + password)
+				time.Sleep(time.Second)
+				s.Net.Pause(nodetest.Address(slow))
+				var asking sync.WaitGroup
+				arrived, g := time.Now(), s.Nodes[slow].Gateway()
+				for i := range 12 {
+					asking.Go(func() {
+						if away > 4*time.Second { // its process looks at the request only now
+							time.Sleep(away)
+						}
+						ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+						defer cancel()
+						request := gateway.ReadRequest{Session: fmt.Sprint("ann", i), Shard: "tasks", Question: readgate.Line.Of(password), Arrived: arrived}
+						if _, receipt, err := g.Read(ctx, request); err == nil {
+							g.Announce(receipt)
+							g.Settle(receipt, true)
+						}
+					})
+				}
+				_, err := s.Nodes[leader].Gateway().Commit(s.t.Context(), gateway.CommitRequest{
+					Session: readgate.SystemSession("rm"), Scope: readgate.ScopeCommit, Forced: true,
+					Writes: []readgate.Write{{Shard: "tasks", Kind: readgate.Delete, Purge: true}, {Shard: readgate.PurgesShard, Kind: readgate.Delete}},
+				})
+				s.must(err)
+				time.Sleep(time.Until(arrived.Add(away)))
+				s.Net.Resume(nodetest.Address(slow))
+				asking.Wait()
+				time.Sleep(2 * time.Second)
+				s.awaitWipes(passwords)
+			})
+		})
+	}
 }
 
 func TestTheEndOfAnUpgradeRedactsForEarlierPurges(t *testing.T) {

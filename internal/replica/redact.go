@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -28,6 +29,9 @@ const RedactionVersion = 10
 
 // applyPatience is how long a redaction waits for the log, before it is left to the next try.
 const applyPatience = 5 * time.Second
+
+// secondRoundAfter outlasts a read or a fork that was under way at the purge.
+const secondRoundAfter = timing.LeaderSilence + timing.RequestTimeout + time.Second
 
 // redaction has the positions of the latest purges for which a replica has ended each round. Only the second is stored.
 type redaction struct{ first, second atomic.Uint64 }
@@ -115,7 +119,12 @@ func (w Wiper) Redacting() readgate.Position {
 
 // PurgeOf returns the position of a shard's latest purge as of another, or 0 if it has had none that is still being redacted.
 func (w Wiper) PurgeOf(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (readgate.Position, error) {
-	report, err := ask[purgeReport](ctx, w.store, rpc.Purges, &purgesQuery{w.store.target(shard, atLeast), readgate.Position(w.store.wipe.redacted.Load())})
+	return w.PurgeAfter(ctx, shard, readgate.Position(w.store.wipe.redacted.Load()), atLeast)
+}
+
+// PurgeAfter is PurgeOf for the purges after a position.
+func (w Wiper) PurgeAfter(ctx context.Context, shard readgate.ID, after, atLeast readgate.Position) (readgate.Position, error) {
+	report, err := ask[purgeReport](ctx, w.store, rpc.Purges, &purgesQuery{w.store.target(shard, atLeast), after})
 	if err != nil {
 		return 0, err
 	}
@@ -197,7 +206,7 @@ func (w Wiper) Redact(ctx context.Context, purged readgate.Position) (readgate.P
 		})
 		if next := (redactor{r, byShard}); readgate.Position(r.redaction.first.Load()) < purged {
 			err = next.firstRound(ctx, purged)
-		} else if all.first >= purged {
+		} else if all.first >= purged && time.Since(w.store.wipe.begun) >= secondRoundAfter {
 			err = next.secondRound(ctx, purged)
 		}
 		if err != nil {
@@ -207,9 +216,13 @@ func (w Wiper) Redact(ctx context.Context, purged readgate.Position) (readgate.P
 	return 0, errOthersUnredacted
 }
 
+// anyQuote also takes those of later versions. A question may be recorded after the purge and yet come from before it.
+func anyQuote(_, _ readgate.Position) bool { return true }
+
+func quoteOfPurged(version, purgedAt readgate.Position) bool { return version < purgedAt }
+
 func (r redactor) firstRound(ctx context.Context, purged readgate.Position) error {
-	// A question may have been asked after the purge, and yet come from it, as when a rejection has named a line.
-	_, err := r.redactSessions(ctx, func(readgate.Position, readgate.Position) bool { return true })
+	_, err := r.redactSessions(ctx, anyQuote)
 	if err == nil {
 		r.redaction.first.Store(uint64(purged))
 	}
@@ -217,8 +230,8 @@ func (r redactor) firstRound(ctx context.Context, purged readgate.Position) erro
 }
 
 func (r redactor) secondRound(ctx context.Context, purged readgate.Position) (err error) {
-	for again := true; again && err == nil; {
-		again, err = r.redactSessions(ctx, func(version, purgedAt readgate.Position) bool { return version < purgedAt })
+	for again, isDue := true, anyQuote; again && err == nil; isDue = quoteOfPurged { // or it would never end on a shard that is in use again
+		again, err = r.redactSessions(ctx, isDue)
 	}
 	if err != nil {
 		return err

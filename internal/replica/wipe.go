@@ -29,6 +29,8 @@ type wipeState struct {
 	erasures atomic.Int64
 	// These are the latest purge that the node has heard of, and the latest for which it knows all partitions to have been redacted.
 	heard, redacted atomic.Uint64
+	// begun is when Begin was last called. No wipe runs meanwhile.
+	begun time.Time
 	// suspectBy is the log time up to which a commit may have begun that still had purged content at hand.
 	suspectBy atomic.Int64
 }
@@ -88,7 +90,10 @@ func (w Wiper) LatestPurge(ctx context.Context, atLeast readgate.Position) readg
 }
 
 // Begin says that the node has just heard of a purge. A gateway may take a little longer to, and stage what it has cached meanwhile.
-func (w Wiper) Begin() { w.suspect(w.store.Directory.Stamp().Time + timing.CommitLifetime) }
+func (w Wiper) Begin() {
+	w.store.wipe.begun = time.Now()
+	w.suspect(w.store.Directory.Stamp().Time + timing.CommitLifetime)
+}
 
 // suspect raises suspectBy. Only one wipe runs at a time.
 func (w Wiper) suspect(born time.Duration) {

@@ -67,13 +67,14 @@ func (w *world) fill(l *leak) {
 	}
 }
 
-// quote has a session put a secret in its question.
+// quote has a session put a further secret in its question. Like those of the writes, it counts if its request is answered.
 func (w *world) quote(l *leak) {
 	h := pick(w.hosts...)
 	if l.secrets == nil || !h.ready() || h.status().Version < replica.RedactionVersion {
 		return
 	}
-	request := gateway.ReadRequest{Session: readgate.SystemSession(w.unique("reader")), Shard: l.shard, Question: readgate.Lines.Of(string(l.secrets[0]))}
+	secret := fmt.Appendf(nil, "%016x%016x", rand.Uint64(), rand.Uint64())
+	request := gateway.ReadRequest{Session: readgate.SystemSession(w.unique("reader")), Shard: l.shard, Question: readgate.Lines.Of(string(secret))}
 	var err error
 	if !h.call(serverDeadline, func(ctx context.Context, n *node.Node) {
 		var receipt gateway.Receipt
@@ -82,10 +83,9 @@ func (w *world) quote(l *leak) {
 			n.Gateway().Settle(receipt, true)
 		}
 	}) || err != nil {
-		l.secrets = l.secrets[1:] // that read may yet be placed, at any time
 		return
 	}
-	l.reader = request.Session
+	l.reader, l.secrets = request.Session, append(l.secrets, secret)
 	w.reach("secret in a question")
 }
 
