@@ -126,6 +126,7 @@ func TestAStampEndsWithItsTimeAndWriter(t *testing.T) {
 }
 
 func TestASignedStampIsMerged(t *testing.T) {
+	cases{"unless that may be a state": {stamped(list), "updated: 9:00 - green\n- a\n", "updated: 9:06 - green\n- A\n", "updated: 9:05 - red\n- a\n", refused}}.check(t)
 	for _, form := range []string{"13:0N (WHO)", "13:0N, WHO", "13:0N - WHO", "WHO at 13:0N"} {
 		text := func(n, who, items string) string {
 			return "Last updated: " + strings.NewReplacer("N", n, "WHO", who).Replace(form) + "\n" + items
@@ -141,6 +142,7 @@ func TestEntriesOfALogMayEndWithOneLine(t *testing.T) {
 		cases{form: {log, base, base + by("bob"), base + by("ann") + by("dan"), base + by("ann") + by("dan") + by("bob")}}.check(t)
 	}
 	cases{"another's label": {log, "Bob:\n", "Bob:\n- x\nDone.\n", "Bob:\n- y\nAnn:\n- z\nDone.\n", refused}}.check(t)
+	cases{"both go on": {log, "E\n  a\n", "E\n  a\n  ok\nE\n  c\n", "E\n  a\n  slow\nE\n  b\n", refused}}.check(t)
 	cases{"a detail, and a like entry": {log, "- x\n  a\n", "- x\n  a\n  ok\n- x\n", "- x\n  a\n- x\n  b\n", refused}}.check(t)
 }
 
@@ -152,6 +154,7 @@ func TestRecordsOfALogStayApart(t *testing.T) {
 		"only the PUT's":      {log, "a\n", "a\nbob\n\n", "a\nann", "a\nann\nbob\n\n"},
 		"rows above a footer": {log, "|1|\n\nend\n", "|1|\n|bob|\n\nend\n", "|1|\n|ann|\n\nend\n", "|1|\n|bob|\n|ann|\n\nend\n"},
 		"rows above a blank":  {log, "|1|\n\n", "|1|\n|bob|\n\n", "|1|\n|ann|\n\n", "|1|\n|ann|\n|bob|\n\n"},
+		"below a title":       {log, "# L\n\n- a\n", "# L\n\n- bob\n- a\n", "# L\n\n- ann\n- a\n", "# L\n\n- bob\n- ann\n- a\n"},
 		"begun by one":        {log, "a\n", "a\n\nbob\n", "a\n\nann\n", "a\n\nann\n\nbob\n"},
 	}.check(t)
 }

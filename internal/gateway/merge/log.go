@@ -40,7 +40,9 @@ func (p *plan) addRun(base, sent *Text, withLayout bool) error {
 // keepApart keeps the blank lines with which the PUT or another has ended a record. The base had so many where the run is, and the PUT has some after it.
 func (p *plan) keepApart(at, had int, after []byte) {
 	first, there := &p.inserted[at][0], p.current.blanksBefore(at)
-	if breaks(after) > breaks(there) && (breaks(after) > had || len(first.lead) > 0) {
+	endsRecord := breaks(after) > breaks(there) && (breaks(after) > had || len(first.lead) > 0)
+	takesOver := at < len(p.current.spans) && breaks(after) < had && breaks(there) == had // the blank lines that were there are now above the run
+	if endsRecord || takesOver {
 		p.leads[at] = after
 	}
 	if at == len(p.current.spans) && breaks(there) > max(had, breaks(first.lead)) {

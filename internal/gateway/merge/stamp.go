@@ -15,9 +15,9 @@ import (
 type stamp struct {
 	label string
 	// signed is the punctuation before a name that has no "by". It is compared, so a word that is put after a bare time is no stamp.
-	signed   string
-	from, to int // its value
-	depth    int // its indentation, or how many objects it is in
+	signed, name string
+	from, to     int // its value
+	depth        int // its indentation, or how many objects it is in
 }
 
 const (
@@ -95,12 +95,13 @@ func (t *Text) addLineStamp(at int, line, label []byte) {
 	if m == nil || m[2] < 0 && !beforeLone.Match(before) {
 		return
 	}
-	from, to, start, signed := max(m[2], m[4], m[6]), max(m[3], m[5], m[7]), len(before)+len(label), ""
+	from, to, start := max(m[2], m[4], m[6]), max(m[3], m[5], m[7]), len(before)+len(label)
+	s := stamp{label: string(trim(line[:start+from])), depth: len(line) - len(bytes.TrimLeft(line, " \t"))}
 	if name := signature.FindSubmatch(after[to:]); name != nil && !bytes.Contains(after[from:to], []byte("by ")) && !noName.Match(name[2]) {
-		to, signed = to+len(name[1])+len(name[2]), string(name[1])
+		to, s.signed, s.name = to+len(name[1])+len(name[2]), string(name[1]), string(name[2])
 	}
-	depth := len(line) - len(bytes.TrimLeft(line, " \t"))
-	t.stamps = append(t.stamps, stamp{label: string(trim(line[:start+from])), signed: signed, from: at + start + from, to: at + start + to, depth: depth})
+	s.from, s.to = at+start+from, at+start+to
+	t.stamps = append(t.stamps, s)
 }
 
 // findJSONStamps looks at the members of a valid object, and of the objects in it. It does not look into arrays.
@@ -162,6 +163,15 @@ func (t *Text) replaceStamps(from, to int, value func(stamp) []byte) (text []byt
 		}
 	}
 	return append(text, t.content[from:to]...)
+}
+
+// revertsAWord reports whether a PUT would put back a word after a stamp's time that another has changed. The PUT has left that as it was, so it may be a state and no name.
+func revertsAWord(base, sent, current *Text) bool {
+	return slices.ContainsFunc(base.parsed().stamps, func(was stamp) bool {
+		keeps := func(s stamp) bool { return s.label == was.label && s.name == was.name }
+		restamps := !bytes.Equal(sent.stampValue(was.label), base.stampValue(was.label))
+		return was.name != "" && restamps && slices.ContainsFunc(sent.stamps, keeps) && !slices.ContainsFunc(current.stamps, keeps)
+	})
 }
 
 // restamped returns a merge's result with the stamps that the PUT has set, and the current text's others.

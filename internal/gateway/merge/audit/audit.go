@@ -32,6 +32,7 @@ type Text struct {
 	// facts stand for its lines or entries, each with what it lies under.
 	facts   []uint64
 	parents []uint64 // of each, in a log
+	sorts   []sort   // likewise
 	breaks  int      // how many of its lines a blank one follows
 	value   any      // in place of those, for Numbers
 	stamps  map[string]string

@@ -152,7 +152,8 @@ func (t *Text) readLines(content []byte) {
 		fact, above := o.add(line, is, level)
 		switch {
 		case t.kind == Log:
-			if t.facts, t.parents = append(t.facts, fact), append(t.parents, above); !inCode && (is == prose || is == item || is == heading) {
+			t.facts, t.parents, t.sorts = append(t.facts, fact), append(t.parents, above), append(t.sorts, is)
+			if !inCode && (is == prose || is == item || is == heading) {
 				o.entry = fact
 			}
 		case len(t.facts) > 0 && (t.kind == List && is == indented || t.kind == Sections && (is != heading || inCode)):
@@ -190,8 +191,10 @@ func keepsParents(base, sent, current *Text) bool {
 		}
 		own[sent.facts[n+i]] = true
 	}
-	// Where every entry begins under the last part of the one before it, that part is no parent.
-	isPattern := func(above uint64) bool { return own[above] && len(current.parents) > n && current.parents[n] == above }
+	// Where every entry begins under the last part of the one before it, that part is no parent. An indented line begins none.
+	isPattern := func(above uint64) bool {
+		return own[above] && sent.sorts[n] != indented && len(current.parents) > n && current.parents[n] == above
+	}
 	for step, t := range map[int]*Text{-1: base, 1: current} {
 		for _, fact := range t.facts {
 			if _, isParent := more[fact]; isParent {
