@@ -37,6 +37,7 @@ None of these was built.
 - **That the index changes only when files do.** With `git status` every 50 ms, as from an IDE, the first `sed -i` of an agent's new line was a conflict. While sync follows, the watcher now tells an editor's rename from git's unlink.
 - **That the safe way to pull is to commit and keep one's own side.** Only if the clone is in step: a lagging clone's merge drops what the other has, and its colleague gets conflicts. The manual says to sync first.
 - **That the random test had found most of it.** An independent tester found twelve more, with commands and files that its histories do not draw. Each has a record in [bugs](bugs), such as [sync-drops-pulled-change](bugs/sync-drops-pulled-change.md).
+- **That those fixes were free.** A second tester found a loss and six needless conflicts or dropped edits among them, such as [sync-like-line-erases](bugs/sync-like-line-erases.md). Between an editor that renames and `git restore`, with no watcher, only the text can tell, and each rule for that errs on one side.
 
 ## The merge
 A merge that picks one diff for each side can [invent a line](bugs/sync-merge-adds-a-line.md). Package `lines` pairs only what every shortest diff pairs, so its result does not depend on the pick.
@@ -47,8 +48,8 @@ Three nodes ran as processes on a busy machine.
 
 | what | release 9 | now |
 |---|---|---|
-| histories of 50 steps that broke the rule | 17 of 60 | 0 of the last 500, after the fixes above |
-| histories of commits and pulls with a conflict or a changed shard | 11 of 60 | 0 of the last 400 |
+| histories of 50 steps that broke the rule | 17 of 60 | 0 of the last 120; earlier builds failed 1 to 3 in 400, as above |
+| histories of commits and pulls with a conflict or a changed shard | 11 of 60 | 1 of the last 120, a needless conflict (seed 6337) |
 | a save, until an agent reads it, in 12 tries | 0.19 to 0.23 s, measured earlier | 0.20 to 0.29 s |
 | the same, with `git status` every 50 ms | not measured | 0.72 to 0.92 s |
 | a first upload of 10,000 fresh files, three times in turn | 1.2, 3.2, 1.2 s | 3.5, 4.2, 5.0 s, for a sync of each |
@@ -58,5 +59,6 @@ Three nodes ran as processes on a busy machine.
 ## What remains
 - **Needless conflicts.** With sync off, an editor that saves by renaming, a git command since the last pass, and a rewording of every line that git lacks: those leave the same bytes as `git restore` and an edit. A pulled removal of a line that was written in the cluster is always one.
 - **What leaves no trace counts as an edit:** [git-clean-deletes-new-shard](bugs/git-clean-deletes-new-shard.md). A deletion that `git restore --source` has made is [sent once it is committed](bugs/sync-restore-source-deletes.md).
+- **One narrow loss each** stays in [a rewording](bugs/sync-second-rewording-conflicts.md) and in [two removals in one folder](bugs/sync-move-and-commit-conflicts.md), after `git restore --source` and with no pass between. The everyday histories that leave the same bytes must be sent.
 - The search of git's texts covers the newest 200 commits, and 32 versions of a file.
 - Sync's record has format 2, which release 9 refuses. After going back, delete it.

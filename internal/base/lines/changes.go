@@ -16,16 +16,17 @@ type Change struct {
 	below string
 }
 
-// Beside reports whether two changes of one text are at the same place.
-func (c Change) Beside(other Change) bool { return c.below == other.below }
-
-// Amends reports whether a change adds a line in another's place, with all its words, as when a box is ticked.
-func (c Change) Amends(other Change) bool {
+// Keeps returns the share of another line's words that a change adds in that one's place.
+func (c Change) Keeps(other Change) float64 {
 	words := func(line string) []string {
 		return strings.FieldsFunc(line, func(r rune) bool { return !isInWords(r) })
 	}
-	mine := words(c.Line)
-	return c.Added && c.Beside(other) && !slices.ContainsFunc(words(other.Line), func(word string) bool { return !slices.Contains(mine, word) })
+	mine, theirs := words(c.Line), words(other.Line)
+	if !c.Added || c.below != other.below || len(theirs) == 0 {
+		return 0
+	}
+	all := len(theirs)
+	return float64(len(slices.DeleteFunc(theirs, func(word string) bool { return !slices.Contains(mine, word) }))) / float64(all)
 }
 
 // HasWords reports whether the line has a letter or a digit.

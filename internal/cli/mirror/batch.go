@@ -40,6 +40,8 @@ type batch struct {
 	writer *writer
 	// inquiries are about the files of the jobs at hand.
 	inquiries inquiries
+	// removals has the answers of lastRemoval for those, by folder.
+	removals map[string]int64
 }
 
 // run does some files, in as many batches as their bytes need.
@@ -102,7 +104,7 @@ func (b *batch) do(ctx context.Context, jobs []*job) error {
 		return err
 	}
 	var sends []*job
-	b.inquiries = inquiries{jobs: jobs}
+	b.inquiries, b.removals = inquiries{jobs: jobs}, map[string]int64{}
 	defer b.inquiries.close()
 	for _, j := range jobs {
 		if err := b.plan(ctx, j); err != nil {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"readgate/internal/cli/transfer"
 	"readgate/internal/verify/knownbug"
@@ -492,7 +493,7 @@ func TestAPulledChangeIsNotTakenForAnOlderOne(t *testing.T) {
 	bob := ann.clone()
 	bob.write("plan", strings.TrimSuffix(moved, "hall\n"))
 	bob.write("board", withTask)
-	bob.commit()
+	bob.git("commit", "-am", "again", "--date", time.Now().Add(time.Minute).Format(time.RFC3339))
 	ann.git("pull", bob.dir, "main")
 	ann.sync("conflict board", "conflict plan")
 	ann.want("plan", bob.file("plan"), moved)
@@ -504,7 +505,7 @@ func TestAnEditOfARestoredLineIsAConflict(t *testing.T) {
 	s.put("plan", strings.Replace(plan, "hall\n", "", 1))
 	s.sync()
 	s.run("restore plan")
-	s.save("plan", strings.Replace(plan, "hall", "a larger room", 1))
+	s.save("plan", strings.Replace(plan, "hall", "hall by Friday", 1))
 	s.sync("conflict plan")
 }
 

@@ -129,17 +129,20 @@ func (h *history) peoplesSteps(ctx context.Context) (steps, error) {
 }
 
 // allSteps returns all that is known to have been done. That is complete if it goes back to the text on which git's commits were made.
-func (h *history) allSteps(ctx context.Context, fork worktree.Text, base text) (steps, error) {
+func (h *history) allSteps(ctx context.Context, origin worktree.Origin, base text) (steps, error) {
 	s := steps{made: lines.Set{}.Add(lines.Changes(base.bytes, h.job.shard.bytes)), written: map[string]bool{}}
 	versions, err := h.list(ctx)
 	if err != nil {
 		return s, err
 	}
 	s.lately = s.made
-	for i := range versions {
+	dated := false
+	for i, v := range versions {
 		found, known, err := h.text(ctx, i)
-		if known && !s.complete && fork.Exists && found.inGit().Like(fork) {
-			s.complete, s.lately = true, maps.Clone(s.made)
+		if known && origin.Fork.Exists && found.inGit().Like(origin.Fork) {
+			if s.complete = true; !dated && v.Time.Before(origin.Made) { // or else the shard has gone back to it since
+				dated, s.lately = true, maps.Clone(s.made)
+			}
 		}
 		if known {
 			known, err = h.step(ctx, i, &s)

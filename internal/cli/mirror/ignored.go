@@ -32,11 +32,13 @@ func (p *pass) findIgnored(ctx context.Context, names []string) (err error) {
 			next[name] = notWithheld
 		}
 	}
-	var lost []string
+	var lost, fresh []string
 	for _, name := range names {
 		before := p.state.withheld[name]
 		if p.ignored[name] {
-			next[name] = ignoredNow
+			if next[name] = ignoredNow; before == notWithheld && p.versions[name] == 0 {
+				fresh = append(fresh, name)
+			}
 			continue
 		} else if before == notWithheld {
 			continue
@@ -55,6 +57,9 @@ func (p *pass) findIgnored(ctx context.Context, names []string) (err error) {
 				lost = append(lost, name)
 			}
 		}
+	}
+	if len(fresh) > 0 && !p.watched { // a build would have it said again and again
+		p.report(Event{Kind: Notice, Why: fmt.Sprintf("New files that git ignores are not sent, such as %q.", fresh[0])})
 	}
 	if len(lost) > 0 {
 		p.report(Event{Kind: Notice, Why: fmt.Sprintf("Since a git command, git no longer ignores some files, such as %q. Each is sent only once you git add it.", lost[0])})

@@ -3,10 +3,15 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"io/fs"
+	"os"
+	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"readgate/internal/base/lines"
+	"readgate/internal/cli/transfer"
 	"readgate/internal/cli/worktree"
 )
 
@@ -38,11 +43,13 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 		return err
 	}
 	locked := f.file.sum == absent && j.checkout != nil && !j.checkout.first.Locked.IsZero()
-	asked := worktree.File{Base: f.base.inGit(), Watched: b.watched, Doubted: again || locked}
-	if f.file.sum == absent {
-		if asked.GoneBy = b.disk.lastChangeAbove(j.name); b.watched {
-			asked.GoneAfter = b.watch.goneAfter(j.name, e.born)
-		}
+	asked := worktree.File{Base: f.base.inGit(), Doubted: again || locked}
+	if b.watched {
+		asked.GoneAfter = b.watch.goneAfter(j.name, e.born)
+		asked.Watched = asked.GoneAfter == 0 // an edit may have come right after git's unlink
+	}
+	if f.file.sum == absent && j.checkout != nil && j.checkout.mark() != b.markOf(j) {
+		asked.GoneAfter = max(asked.GoneAfter, b.lastRemoval(j))
 	}
 	asked.Saved = b.watched && b.watch.renamedOver(j.name, e.born, j.file.born)
 	origin, err := b.inquiries.origin(ctx, j, b.markOf(j), asked)
@@ -64,6 +71,28 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 		f.doubt, err = w.goneBack()
 	}
 	return err
+}
+
+// lastRemoval returns when the folder of a file that has gone last changed. It returns 0 if something else there has changed since git ran, and may be why.
+func (b *batch) lastRemoval(j *job) int64 {
+	folder := path.Dir(j.name)
+	info, err := os.Lstat(b.disk.path(folder))
+	for ; err != nil && folder != "."; info, err = os.Lstat(b.disk.path(folder)) {
+		folder = path.Dir(folder)
+	}
+	if found, known := b.removals[folder]; known || err != nil {
+		return found
+	}
+	entries, err := os.ReadDir(b.disk.path(folder))
+	changed := func(entry fs.DirEntry) bool {
+		info, err := entry.Info()
+		isOurs := isGits(entry.Name()) || entry.Name() == transfer.SyncFolder
+		return !isOurs && (err != nil || changedAt(info.Sys().(*syscall.Stat_t)).UnixNano() >= j.checkout.mark().Stirred)
+	}
+	if b.removals[folder] = 0; err == nil && !slices.ContainsFunc(entries, changed) {
+		b.removals[folder] = info.ModTime().UnixNano()
+	}
+	return b.removals[folder]
 }
 
 func hasMoved(from, to worktree.Mark) bool {
@@ -138,7 +167,7 @@ func (w *weighing) gitsChange(ctx context.Context, origin worktree.Origin) error
 		f.doubt = switched
 		return nil
 	}
-	steps, err := w.history.allSteps(ctx, origin.Fork, f.base)
+	steps, err := w.history.allSteps(ctx, origin, f.base)
 	if origin.Restores { // the cluster may have removed that line long ago
 		steps.complete = steps.whole
 	}

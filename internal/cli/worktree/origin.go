@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"readgate/internal/base/lines"
 )
 
-// Moment is the longest time that is allowed between two steps of one command, or between a change and the news of it.
+// Moment is the longest time that is allowed between a change and the news of it.
 const Moment = 100 * time.Millisecond
 
 // A File has changed since it held Base, which it did at an inquiry's mark or later.
@@ -19,8 +20,8 @@ type File struct {
 	Base, Now Text
 	// Born is when the file was created, in nanoseconds, or 0. Git never writes into a file: it makes a new one.
 	Born int64
-	// If it has been removed, that was between these times.
-	GoneAfter, GoneBy int64
+	// GoneAfter is a time before it was removed, if it has been.
+	GoneAfter int64
 	// Kept is set if it is known to be the very file that held Base.
 	Kept bool
 	// Watched is set if a pass has followed each git command at once, so that none lies hidden beneath an edit.
@@ -53,6 +54,8 @@ type Origin struct {
 	Text Text
 	// Fork is the text on which git's commits were made, and Head what they have made of it.
 	Fork, Head Text
+	// Made is when the newest commit was written that has been Brought.
+	Made time.Time
 	// OnHead is set if the file is Head, with at most a person's edits.
 	OnHead bool
 	// Restores is set if it brings back a line from before Fork, as git revert does.
@@ -79,15 +82,13 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 		return o, nil
 	}
 	c := &comparison{trail: t, File: f, changes: lines.Changes(f.Base.Bytes, f.Now.Bytes)}
-	c.wrote = t.moved || stashed || staged || f.Doubted
+	c.wrote = t.moved || stashed || staged || f.Doubted && (f.Now.Exists || !t.left.Exists)
 	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.
-	ruledOut := f.Saved || f.Watched && v.Like(mark) || same(t.index, f.Base) && f.Born > v.Stirred
+	ruledOut := f.Saved || f.Watched && v.Like(mark)
 	c.near = c.wrote || !ruledOut
-	// The last command was the commit of the file, if that wrote the index too.
-	justCommitted := t.lastHeld && f.GoneBy > v.Stirred && time.Duration(v.Stirred-v.Indexed) < Moment
-	c.wentWithGit = f.GoneAfter <= v.Stirred && !justCommitted
+	c.wentWithGit = f.GoneAfter <= v.Stirred
 	if c.wentWithGit && !f.Now.Exists && !t.left.Exists && !t.index.Exists && v.Indexed != mark.Indexed {
-		if c.wasStaged, err = q.hasBlob(ctx, f.Base.Bytes); err != nil {
+		if c.wasStaged, err = q.hasLooseText(ctx, f.Base.Bytes); err != nil {
 			return o, err
 		}
 	}
@@ -102,14 +103,25 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	case t.brought != nil || stashed || staged || f.Doubted && f.Now.Exists || slices.ContainsFunc(t.others, c.gainsFrom):
 		o.Source = Brought
 	}
-	if restored := withEndsOf(f.Base.Bytes, f.Now.Bytes); !bytes.Equal(restored, f.Now.Bytes) {
+	if restored := withEndsOf(f.Base.Bytes, f.Now.Bytes); !bytes.Equal(restored, f.Now.Bytes) && !f.Saved {
 		converts, err := v.converts(ctx, f.Name)
-		if converts {
+		switch {
+		case err != nil:
+			return o, err
+		case !converts:
+		case len(restored) < len(f.Now.Bytes) || stashed || slices.ContainsFunc(q.moves, func(m move) bool { return !m.own }):
 			o.Text.Bytes = restored
+		case len(q.moves) == 0: // people take out CRs too
+			o.Source = max(o.Source, Replaced)
 		}
-		return o, err
 	}
-	return o, nil
+	if o.Source == Brought && t.start != "" {
+		var out string
+		out, err = v.repo.ask(ctx, "", "--literal-pathspecs", "log", "-1", "--no-merges", "--full-history", "--ignore-missing", "--format=%at", "HEAD", "^"+t.start, "--", f.Name)
+		seconds, _ := strconv.ParseInt(strings.TrimSpace(out), 10, 64)
+		o.Made = time.Unix(seconds, 0)
+	}
+	return o, err
 }
 
 // canName reports whether git cat-file can be asked about a file.
@@ -161,11 +173,11 @@ func (c *comparison) replaced() bool {
 	switch {
 	case isNow(c.left), slices.ContainsFunc(c.older, isNow):
 		return true
-	case c.wrote && c.goesToward(c.fork), c.near && c.mayBeFrom(c.left), c.near && c.left.Exists && !c.Base.Exists:
+	case c.wrote && c.goesToward(c.fork), c.near && c.mayBeFrom(c.left, nearlyAll), c.near && c.left.Exists && !c.Base.Exists:
 		return true
 	case c.Doubted && c.dropsFrom(c.head):
 		return true
-	case c.near && c.brought == nil && slices.ContainsFunc(c.older, c.mayBeFrom):
+	case c.near && c.brought == nil && slices.ContainsFunc(c.older, func(old Text) bool { return c.mayBeFrom(old, most) }):
 		return true
 	}
 	return slices.ContainsFunc(c.others, func(other Text) bool {
@@ -185,13 +197,26 @@ func (c *comparison) goesToward(other Text) bool {
 }
 
 // mayBeFrom reports whether the file can be another text with edits, which would undo some of the base.
-func (c *comparison) mayBeFrom(other Text) bool {
-	// The edit may have been of the very lines that came back.
-	reworded := slices.ContainsFunc(lines.Changes(c.Base.Bytes, other.Bytes), func(back lines.Change) bool {
-		return back.Added && slices.ContainsFunc(c.changes, func(change lines.Change) bool { return change.Added && change.Beside(back) })
-	})
-	return other.Exists && (reworded || c.shares(other, func(lines.Change) bool { return true })) && !c.keepsWhatLacks(other)
+// A line of the base is not undone if the file has more than some share of its words in its place.
+func (c *comparison) mayBeFrom(other Text, share float64) bool {
+	theirs := lines.Changes(c.Base.Bytes, other.Bytes)
+	shared := lines.Set{}.Add(theirs)
+	rewords := func(added, line lines.Change) bool {
+		return !line.Added && added.Keeps(line) > share && !slices.ContainsFunc(theirs, func(back lines.Change) bool { return back.Keeps(line) > added.Keeps(line) || back.Keeps(line) == 1 })
+	}
+	undoes := func(change lines.Change) bool {
+		if !change.Added {
+			return shared.Has(change) && !slices.ContainsFunc(c.changes, func(added lines.Change) bool { return rewords(added, change) })
+		}
+		// The edit may have been of the very line that came back.
+		return shared.Has(change) || slices.ContainsFunc(theirs, func(back lines.Change) bool { return back.Added && change.Keeps(back) >= most }) &&
+			!slices.ContainsFunc(c.changes, func(line lines.Change) bool { return rewords(change, line) })
+	}
+	return other.Exists && slices.ContainsFunc(c.changes, undoes) && !c.keepsWhatLacks(other)
 }
+
+// The shares of a line's words that are asked for. HEAD's text is the one that git puts back most often, so against that a line must keep all.
+const most, nearlyAll = 0.5, 0.99
 
 // keepsWhatLacks reports whether the file has a line of the base that another text lacks. Nobody would have typed that again.
 func (c *comparison) keepsWhatLacks(other Text) bool {
@@ -201,16 +226,8 @@ func (c *comparison) keepsWhatLacks(other Text) bool {
 	if len(theirs) > 0 && !slices.ContainsFunc(base, func(line string) bool { return theirs[line] > 0 }) { // a filter may have changed every line
 		return false
 	}
-	lacked := slices.DeleteFunc(lines.Changes(other.Bytes, c.Base.Bytes), func(change lines.Change) bool { return !change.Added || !change.Unique })
-	return slices.ContainsFunc(lacked, func(change lines.Change) bool { return now[change.Line] > 0 }) || c.amends(lacked, other)
-}
-
-// amends reports whether the file has one of some lines with more in it, and another text has not.
-func (c *comparison) amends(lacked []lines.Change, other Text) bool {
-	theirs := slices.DeleteFunc(lines.Changes(c.Base.Bytes, other.Bytes), func(change lines.Change) bool { return !change.Added })
-	return slices.ContainsFunc(lacked, func(line lines.Change) bool {
-		amends := func(change lines.Change) bool { return change.Amends(line) }
-		return slices.ContainsFunc(c.changes, amends) && !slices.ContainsFunc(theirs, line.Beside)
+	return slices.ContainsFunc(lines.Changes(other.Bytes, c.Base.Bytes), func(change lines.Change) bool {
+		return change.Added && change.Unique && now[change.Line] > 0
 	})
 }
 

@@ -39,8 +39,8 @@ type trail struct {
 	moved bool
 	// added is set if an older commit lacks the file.
 	added bool
-	// lastHeld is set if the file had its base at the last move.
-	lastHeld bool
+	// start is the commit of left.
+	start string
 }
 
 // isEmpty reports whether git has never had the file.
@@ -57,6 +57,7 @@ type Inquiry struct {
 
 	older, others map[string][]string // blobs, by name; an empty one stands for no file
 	forks         map[string]string   // by the commit that was left
+	staged        string              // the index, as ls-files lists it
 
 	objects *exec.Cmd
 	in      io.WriteCloser
@@ -117,15 +118,21 @@ func (q *Inquiry) InHead(ctx context.Context, name string) (Text, error) {
 	return q.text(ctx, "HEAD:"+name)
 }
 
-// hasBlob reports whether git has stored some content, with either kind of line end.
-func (q *Inquiry) hasBlob(ctx context.Context, content []byte) (bool, error) {
+// hasLooseText reports whether git has stored some content, with either kind of line end, that no file in the index has.
+func (q *Inquiry) hasLooseText(ctx context.Context, content []byte) (bool, error) {
 	for _, form := range slices.CompactFunc([][]byte{content, withLF(content)}, bytes.Equal) {
 		id, err := q.view.repo.ask(ctx, string(form), "hash-object", "--stdin")
 		if err != nil {
 			return false, err
 		}
-		if found, err := q.text(ctx, strings.TrimSpace(id)); found.Exists || err != nil {
-			return found.Exists, err
+		id = strings.TrimSpace(id)
+		if found, err := q.text(ctx, id); err != nil {
+			return false, err
+		} else if found.Exists {
+			if q.staged == "" {
+				q.staged, err = q.view.repo.ask(ctx, "", "ls-files", "--stage")
+			}
+			return !strings.Contains(q.staged, id), err
 		}
 	}
 	return false, nil
@@ -158,7 +165,7 @@ func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool)
 			if m.own {
 				t.older = slices.DeleteFunc(slices.Concat(t.older, t.own, []Text{t.left}), func(old Text) bool { return !old.Exists })
 			}
-			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index, older: t.older, lastHeld: i == len(q.moves)-1}
+			start, moves, t = m.commit, q.moves[i+1:], trail{left: next, index: t.index, older: t.older}
 		case m.own && !same(next, t.head):
 			t.own = append(t.own, next)
 		case !m.own:
@@ -168,7 +175,7 @@ func (q *Inquiry) follow(ctx context.Context, name string, held func(Text) bool)
 		}
 		t.head = next
 	}
-	t.added = t.left.Exists && !at(q.mark.Commit).Exists
+	t.start, t.added = start, t.left.Exists && !at(q.mark.Commit).Exists
 	if err == nil {
 		err = q.search(ctx)
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/record"
@@ -23,6 +24,7 @@ type Past struct {
 // A PastVersion is a Change, without the name of its author.
 type PastVersion struct {
 	Version readgate.Position `json:"version"`
+	Time    time.Time         `json:"time"`
 	Bytes   int               `json:"bytes"`
 	Deleted bool              `json:"deleted,omitzero"`
 	// ByPerson is set if a sync or an import has written it.
@@ -52,7 +54,7 @@ func (o syncRoutes) syncHistory(r *http.Request, grant *access.Grant) (any, erro
 	for _, c := range changes {
 		imported := c.Session == readgate.SystemSession("import")
 		byPerson := imported || c.Session == readgate.SystemSession("sync") || strings.HasSuffix(c.Session, "/"+access.SyncSession)
-		past.Versions = append(past.Versions, PastVersion{c.Version, c.Bytes, c.Deleted, byPerson, imported})
+		past.Versions = append(past.Versions, PastVersion{c.Version, c.Time.UTC(), c.Bytes, c.Deleted, byPerson, imported})
 	}
 	if !past.Whole {
 		oldest := changes[len(changes)-1].Version
