@@ -58,7 +58,6 @@ Three nodes ran as processes on a busy machine.
 
 ## What remains
 - **Needless conflicts.** With sync off, an editor that saves by renaming, a git command since the last pass, and a rewording of every line that git lacks: those leave the same bytes as `git restore` and an edit. A pulled removal of a line that was written in the cluster is always one.
-- **What leaves no trace counts as an edit:** [git-clean-deletes-new-shard](bugs/git-clean-deletes-new-shard.md). A deletion that `git restore --source` has made is [sent once it is committed](bugs/sync-restore-source-deletes.md).
-- **One narrow loss each** stays in [a rewording](bugs/sync-second-rewording-conflicts.md) and in [two removals in one folder](bugs/sync-move-and-commit-conflicts.md), after `git restore --source` and with no pass between. The everyday histories that leave the same bytes must be sent.
+- **What leaves no trace counts as an edit:** [git-clean-deletes-new-shard](bugs/git-clean-deletes-new-shard.md). So do [some restores](bugs/sync-restore-source-deletes.md).
 - The search of git's texts covers the newest 200 commits, and 32 versions of a file.
 - Sync's record has format 2, which release 9 refuses. After going back, delete it.

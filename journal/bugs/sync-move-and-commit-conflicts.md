@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** Git had the text under its new name. Without a watcher the time of a removal was unknown. An open conflict counted as a write of git's.
 
-**Fix.** A text that the index has under any name is no sign. The folder's time dates a removal, unless something else in it has changed since git ran. A second removal there still hides one of git's.
+**Fix.** A text that the index has under any name is no sign, and none is looked for after a commit. The wider guard against `git restore --source` was [taken back](sync-restore-source-deletes.md).
 
 **Test.** `TestMovesAndRemovalsAreSent`, in `internal/cli/mirror`.

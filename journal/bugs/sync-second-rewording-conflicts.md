@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The edit removed the only line that an older commit lacks.
 
-**Fix.** Against an older commit, a line that keeps over half of the words, and is no nearer to git's, is a rewording. Against `HEAD` it must keep all. So `git restore --source` of an old commit and an edit of just that line can replace an agent's wording of it.
+**Fix.** Against an older commit, a line that keeps over half of the words, and is no nearer to git's, is a rewording. If `HEAD` lacks the line altogether, it must keep all. So a restore and an edit of just that line [can replace an agent's wording](sync-restore-source-deletes.md).
 
 **Test.** `TestASecondRewordingIsSent`, in `internal/cli/mirror`.

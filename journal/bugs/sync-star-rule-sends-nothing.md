@@ -1,9 +1,13 @@
 # sync-star-rule-sends-nothing
 
-Status: intended.
+Status: fixed.
 
 **Found by** the second independent test of the fixes to sync, by a model.
 
 **How it showed.** With `shared/*` in `.gitignore`, a sync of `shared` sent no new file, and said nothing. With `shared/` it sends them.
 
-**Why it stays.** That rule ignores each file, and not the folder. It also begins a list of exceptions, as in `docs/*` and `!docs/*.md`, where to pass over it would upload secrets. Sync now says at its first pass that it leaves such files out.
+**Cause.** That rule ignores each file, and not the folder.
+
+**Fix.** It counts as ignoring the folder if git tracks nothing there but hidden files. Otherwise it may begin a list of exceptions, such as `!shared/*.md`, and to pass over it would upload secrets. A first pass also says that it leaves ignored files out.
+
+**Test.** `TestADirectoryThatGitIgnoresAsAWholeIsSynced`, in `internal/cli/mirror`.

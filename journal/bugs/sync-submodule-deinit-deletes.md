@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** With its `.git` gone, the files belonged to the outer work tree, which had done nothing to them.
 
-**Fix.** A file that has gone together with its repository is a conflict.
+**Fix.** A file that has gone together with its repository is a conflict, while the outer one still has that as a submodule.
 
 **Test.** `TestFilesThatGoWithTheirRepositoryDeleteNothing`, in `internal/cli/mirror`.

@@ -40,8 +40,6 @@ type batch struct {
 	writer *writer
 	// inquiries are about the files of the jobs at hand.
 	inquiries inquiries
-	// removals has the answers of lastRemoval for those, by folder.
-	removals map[string]int64
 }
 
 // run does some files, in as many batches as their bytes need.
@@ -104,7 +102,7 @@ func (b *batch) do(ctx context.Context, jobs []*job) error {
 		return err
 	}
 	var sends []*job
-	b.inquiries, b.removals = inquiries{jobs: jobs}, map[string]int64{}
+	b.inquiries = inquiries{jobs: jobs}
 	defer b.inquiries.close()
 	for _, j := range jobs {
 		if err := b.plan(ctx, j); err != nil {
@@ -245,7 +243,7 @@ func (b *batch) settle(ctx context.Context, j *job) error {
 	if e.born == 0 { // it had gone before
 		kept = math.MaxInt64
 	}
-	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit(), GoneAfter: kept})
+	origin, err := b.inquiries.origin(ctx, j, decode(e.looked), worktree.File{Base: shown.inGit(), GoneAfter: kept, GoneBefore: math.MaxInt64})
 	switch {
 	case shown.sum == absent && len(j.file.bytes) == 0: // the copy of a deletion is empty
 		shown = j.file.text

@@ -224,6 +224,17 @@ func (d *disk) read(name string) (file, error) {
 	return found, err
 }
 
+// lastChangeAbove returns when a name last came or went in the nearest folder above one.
+func (d *disk) lastChangeAbove(name string) int64 {
+	for name != "." {
+		name = path.Dir(name)
+		if info, err := os.Lstat(d.path(name)); err == nil {
+			return info.ModTime().UnixNano()
+		}
+	}
+	return 0
+}
+
 // open opens a file to ask about it.
 func (d *disk) open(name string) (*os.File, error) {
 	folder, err := d.folder(path.Dir(name), false)

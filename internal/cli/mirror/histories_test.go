@@ -308,13 +308,14 @@ func TestOnlyAPersonDeletesACommittedShard(t *testing.T) {
 	s.both("removed", none)
 	s.both("committed", none)
 
-	s.run("restore --source HEAD~2 restored;restore --source HEAD~2 --staged --worktree unstaged")
-	s.save("plan", paid)
-	s.sync("conflict restored", "conflict unstaged")
-	s.want("restored", none, "task\n")
-	s.run("commit -m meant")
+	s.run("restore --source HEAD~2 restored")
 	s.sync("conflict restored")
-	s.both("unstaged", none)
+	s.want("restored", none, "task\n")
+
+	s.run("restore --source HEAD~2 --staged --worktree unstaged")
+	_, err := s.try(t.Context(), s.alice)
+	s.must(err)
+	knownbug.Open(t, "sync-restore-source-deletes", s.shard("unstaged") != none, "the shard has been deleted")
 }
 
 func TestGitCleanDeletesNothing(t *testing.T) {

@@ -71,16 +71,22 @@ func TestAShardDoesNotGetAnIgnoredFileSent(t *testing.T) {
 }
 
 func TestADirectoryThatGitIgnoresAsAWholeIsSynced(t *testing.T) {
-	s := newSite(t)
-	s.save(".gitignore", "shared/\n")
-	s.initRepo()
-	s.dir = s.path("shared")
-	s.save(".gitignore", ".env\n")
-	s.save(".env", "secret")
-	s.save("notes", "1")
-	s.sync()
-	s.both("notes", "1")
-	s.want(".env", "secret", none)
+	for rules, other := range map[string]string{"shared/\n": "2", "/shared/**\n": "2", "shared/*\n!shared/notes\n": none} {
+		t.Run("", func(t *testing.T) {
+			s := newSite(t)
+			s.save(".gitignore", rules)
+			s.save("shared/notes", "1")
+			s.initRepo()
+			s.dir = s.path("shared")
+			s.save(".gitignore", ".env\n")
+			s.save(".env", "secret")
+			s.save("other", "2")
+			s.sync()
+			s.both("notes", "1")
+			s.want("other", "2", other)
+			s.want(".env", "secret", none)
+		})
+	}
 }
 
 func TestNothingIsWrittenThatGitHeeds(t *testing.T) {

@@ -15,6 +15,7 @@ func TestEverydayEditsAreSentAfterACommit(t *testing.T) {
 	for name, c := range map[string]struct{ first, agents, mine string }{
 		"a task where one has gone": {"Book the hall\nPrint the menu\n", "Book the hall\n", "Book the hall\nOrder the red flowers\n"},
 		"a note on a ticked task":   {"[ ] Book the hall\n", "[x] Book the hall\n", "[x] Book the hall (paid)\n"},
+		"a claimed task, finished":  {"[ ] Book the hall\n", "[ann] Book the hall\n", "[x] Book the hall\n"},
 		"a script without CRs":      {"echo 1\n", "echo 1\r\necho 2\r\n", "echo 1\necho 2\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,8 +68,6 @@ func TestMovesAndRemovalsAreSent(t *testing.T) {
 	s.put("changed", "4\n")
 	s.sync()
 	s.run("rm -f changed")
-	s.sync("conflict changed")
-	s.commit()
 	s.sync()
 	s.both("changed", none)
 

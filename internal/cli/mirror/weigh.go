@@ -3,15 +3,12 @@ package mirror
 import (
 	"bytes"
 	"context"
-	"io/fs"
-	"os"
-	"path"
+	"math"
 	"slices"
 	"strings"
-	"syscall"
+	"time"
 
 	"readgate/internal/base/lines"
-	"readgate/internal/cli/transfer"
 	"readgate/internal/cli/worktree"
 )
 
@@ -45,11 +42,13 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 	locked := f.file.sum == absent && j.checkout != nil && !j.checkout.first.Locked.IsZero()
 	asked := worktree.File{Base: f.base.inGit(), Doubted: again || locked}
 	if b.watched {
-		asked.GoneAfter = b.watch.goneAfter(j.name, e.born)
+		asked.GoneAfter, asked.GoneBefore = b.watch.goneAfter(j.name, e.born), math.MaxInt64
 		asked.Watched = asked.GoneAfter == 0 // an edit may have come right after git's unlink
 	}
-	if f.file.sum == absent && j.checkout != nil && j.checkout.mark() != b.markOf(j) {
-		asked.GoneAfter = max(asked.GoneAfter, b.lastRemoval(j))
+	if f.file.sum == absent && asked.GoneAfter == 0 {
+		const restOfCommand = 400 * time.Millisecond
+		asked.GoneAfter = b.disk.lastChangeAbove(j.name)
+		asked.GoneBefore = asked.GoneAfter + int64(restOfCommand)
 	}
 	asked.Saved = b.watched && b.watch.renamedOver(j.name, e.born, j.file.born)
 	origin, err := b.inquiries.origin(ctx, j, b.markOf(j), asked)
@@ -73,28 +72,6 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 	return err
 }
 
-// lastRemoval returns when the folder of a file that has gone last changed. It returns 0 if something else there has changed since git ran, and may be why.
-func (b *batch) lastRemoval(j *job) int64 {
-	folder := path.Dir(j.name)
-	info, err := os.Lstat(b.disk.path(folder))
-	for ; err != nil && folder != "."; info, err = os.Lstat(b.disk.path(folder)) {
-		folder = path.Dir(folder)
-	}
-	if found, known := b.removals[folder]; known || err != nil {
-		return found
-	}
-	entries, err := os.ReadDir(b.disk.path(folder))
-	changed := func(entry fs.DirEntry) bool {
-		info, err := entry.Info()
-		isOurs := isGits(entry.Name()) || entry.Name() == transfer.SyncFolder
-		return !isOurs && (err != nil || changedAt(info.Sys().(*syscall.Stat_t)).UnixNano() >= j.checkout.mark().Stirred)
-	}
-	if b.removals[folder] = 0; err == nil && !slices.ContainsFunc(entries, changed) {
-		b.removals[folder] = info.ModTime().UnixNano()
-	}
-	return b.removals[folder]
-}
-
 func hasMoved(from, to worktree.Mark) bool {
 	return from.Commit != to.Commit || from.Moves != to.Moves || from.Stash != to.Stash
 }
@@ -111,8 +88,11 @@ type weighing struct {
 func (w *weighing) outOfReach(ctx context.Context) (cause, error) {
 	j := w.job
 	for key := range w.state.Marks {
-		if j.file.sum == absent && strings.HasPrefix(j.name, key) && len(key) > len(j.checkout.name()) { // it has gone with its repository, as by git submodule deinit
-			return switched, nil
+		if j.file.sum == absent && j.checkout != nil && strings.HasPrefix(j.name, key) && len(key) > len(j.checkout.key) { // it has gone with its repository
+			status, err := j.checkout.first.Status(ctx, j.checkout.inGit(strings.TrimSuffix(key, "/")))
+			if err != nil || status != worktree.Untracked { // which is still a submodule, as after git submodule deinit
+				return switched, err
+			}
 		}
 	}
 	if !j.entry.planted {

@@ -21,11 +21,9 @@ func (v *View) Ignored(ctx context.Context, folder string, names []string) (igno
 		return fields(out, "\x00"), err
 	}
 	var found []string
-	if folder != "" {
-		found, err = check(nil, []string{strings.TrimSuffix(folder, "/")})
-	}
 	cut := "./"
-	if len(found) > 0 {
+	whole, err := v.ignoresAsAWhole(ctx, folder)
+	if whole {
 		found, err = check([]string{"--git-dir", v.gitDir, "-C", folder, "--work-tree", "."}, names)
 	} else if err == nil {
 		var full []string
@@ -44,6 +42,24 @@ func (v *View) Ignored(ctx context.Context, folder string, names []string) (igno
 		}
 	}
 	return ignored, err
+}
+
+// ignoresAsAWhole reports whether a rule keeps a folder out of git: by its name, or by its name and a star with no exception but for hidden files.
+func (v *View) ignoresAsAWhole(ctx context.Context, folder string) (bool, error) {
+	if folder == "" {
+		return false, nil
+	}
+	out, _, err := v.repo.askWhether(ctx, "./"+strings.TrimSuffix(folder, "/")+"\x00./"+folder+"any\x00", "check-ignore", "--no-index", "--stdin", "-z", "--verbose", "--non-matching")
+	answers := fields(out, "\x00") // a file, a line, a pattern and the path, twice
+	if len(answers) != 8 || err != nil {
+		return false, err
+	} else if answers[2] != "" && answers[2][0] != '!' {
+		return true, nil
+	} else if strings.HasPrefix(answers[6], "!") || !strings.HasSuffix(strings.TrimRight(answers[6], "*"), path.Base(folder)+"/") {
+		return false, nil
+	}
+	out, err = v.repo.ask(ctx, "", "--literal-pathspecs", "ls-files", "-z", "--", folder)
+	return err == nil && !slices.ContainsFunc(fields(out, "\x00"), func(name string) bool { return path.Base(name)[0] != '.' }), err
 }
 
 // Fold returns one spelling for all the names that some file system would take for the same.

@@ -20,8 +20,8 @@ type File struct {
 	Base, Now Text
 	// Born is when the file was created, in nanoseconds, or 0. Git never writes into a file: it makes a new one.
 	Born int64
-	// GoneAfter is a time before it was removed, if it has been.
-	GoneAfter int64
+	// If it has been removed, a git command that has ended between these times may have done that.
+	GoneAfter, GoneBefore int64
 	// Kept is set if it is known to be the very file that held Base.
 	Kept bool
 	// Watched is set if a pass has followed each git command at once, so that none lies hidden beneath an edit.
@@ -77,7 +77,7 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 		return o, err
 	}
 	stashed := v.Stash != mark.Stash
-	staged := mark.Staged && v.Indexed != mark.Indexed // the text that was staged is no longer known
+	staged := mark.Staged && v.Indexed != mark.Indexed && (f.Now.Exists || len(q.moves) == 0) // the text that was staged is no longer known
 	if !stashed && !staged && !f.Doubted && f.Now.Exists && t.isEmpty() {
 		return o, nil
 	}
@@ -86,8 +86,8 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	// A command that changes neither HEAD nor the index can write a file too, as git restore --source does.
 	ruledOut := f.Saved || f.Watched && v.Like(mark)
 	c.near = c.wrote || !ruledOut
-	c.wentWithGit = f.GoneAfter <= v.Stirred
-	if c.wentWithGit && !f.Now.Exists && !t.left.Exists && !t.index.Exists && v.Indexed != mark.Indexed {
+	c.wentWithGit = f.GoneAfter <= v.Stirred && v.Stirred < f.GoneBefore
+	if c.wentWithGit && !f.Now.Exists && !t.left.Exists && !t.index.Exists && v.Indexed != mark.Indexed && len(q.moves) == 0 {
 		if c.wasStaged, err = q.hasLooseText(ctx, f.Base.Bytes); err != nil {
 			return o, err
 		}
@@ -163,8 +163,8 @@ type comparison struct {
 
 // replaced reports whether the file may have been made from a text that lacks some of the base.
 func (c *comparison) replaced() bool {
-	if !c.Now.Exists { // git restore --source leaves what git rm does, so only a commit tells them apart
-		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists || c.wentWithGit && c.added && c.head.Exists || c.wasStaged
+	if !c.Now.Exists { // only the commands that leave a trace can be told from rm and git rm
+		return c.wrote && !same(c.fork, c.Base) || c.Doubted && c.head.Exists || c.wentWithGit && c.added && c.index.Exists || c.wasStaged
 	}
 	// The index has been given a text by git, or by git add.
 	isNow := func(text Text) bool {
@@ -202,6 +202,10 @@ func (c *comparison) mayBeFrom(other Text, share float64) bool {
 	theirs := lines.Changes(c.Base.Bytes, other.Bytes)
 	shared := lines.Set{}.Add(theirs)
 	rewords := func(added, line lines.Change) bool {
+		share := share
+		if slices.ContainsFunc(theirs, func(back lines.Change) bool { return back.Keeps(line) > most }) { // the line is git's, reworded
+			share = most
+		}
 		return !line.Added && added.Keeps(line) > share && !slices.ContainsFunc(theirs, func(back lines.Change) bool { return back.Keeps(line) > added.Keeps(line) || back.Keeps(line) == 1 })
 	}
 	undoes := func(change lines.Change) bool {
@@ -215,7 +219,7 @@ func (c *comparison) mayBeFrom(other Text, share float64) bool {
 	return other.Exists && slices.ContainsFunc(c.changes, undoes) && !c.keepsWhatLacks(other)
 }
 
-// The shares of a line's words that are asked for. HEAD's text is the one that git puts back most often, so against that a line must keep all.
+// The shares of a line's words that are asked for. HEAD's text is the one that git puts back most often, so a line that it lacks altogether must keep all.
 const most, nearlyAll = 0.5, 0.99
 
 // keepsWhatLacks reports whether the file has a line of the base that another text lacks. Nobody would have typed that again.
