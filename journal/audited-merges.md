@@ -43,6 +43,10 @@ It found four mistakes in the new code, all in lists that the audit cannot judge
 Of edits to different tasks, wherever those lie, it merges 97.6% (JSON Lines) to 100% in nine layouts. Renumbering counts as an edit of each item that gets a new number.
 With three sessions and older copies, it merges 95% or more of the PUTs for which the model has a result. The rota, with its identical entries, has 79%, and indented YAML none.
 
+## What testers found afterwards
+Two independent tests, by models, found eleven more bugs. Seven came from the fixes themselves. Most lay where a text does not say what it means: [a stamp's words](bugs/stamp-forms-starve.md), [a time or an amount](bugs/large-budget-starves.md), and [a log's parents](bugs/log-with-rules-starves.md).
+Refusing in doubt was not always safe there. A declared shard gets no turns, so a form that is always refused starves every agent but the quickest. Those three rules are still guesses by lists and shapes. Giving turns after refused merges would let them be stricter, and was not built.
+
 ## The checker
 The simulation's checker now also judges order, and copies none of the placer's rules. Between two fetched texts it asks three things. What a PUT has added or moved is on the right side of its two neighbours, which are followed by their ids. A log's new lines are in the order of their commits. And nothing else has changed places.
 It stops at a PUT that has moved a line, since that may undo what came before. The agents now put tasks before others, and move them. A planted bug that puts such a task at the end, past the audit, was found within 18 seeds.
@@ -56,6 +60,8 @@ The scripted team of 100 ran on three nodes for 20 minutes at ten times the spee
 | 400 specs, and echoed receipts | 108.9 | 107.2 |
 
 The difference is the budget's: it was named in 385 rejections, against 182. The team's twenty accounts lie within a few spends of each other, so [each is taken for a limit](bugs/sum-passes-a-limit.md). The board's rejections did not rise. With a slip in one rewrite of ten, a fifth of which rewrite every bullet, the team finished 135.9 against 142.4.
+
+After the later fixes, on a quieter host, the team finished 147.6 and 111.5.
 
 A merge from four unparsed texts takes twice the CPU. These are the medians of three alternating runs of `BenchmarkMerge` on idle cores. No busy list was measured on a cluster.
 

@@ -36,6 +36,7 @@ const (
 	forgottenAuthor
 	trimmedRecord
 	repeatedRequest
+	fromSentText
 	spanOfDoubt
 )
 
@@ -62,6 +63,7 @@ var excuseNames = map[excuse]string{
 	trimmedRecord:    "the record no longer reached back to a page of the feed",
 	oldRefusal:       "a refusal's read rejected a commit that it did not bear on",
 	repeatedRequest:  "a repeated request was not held to a later refusal",
+	fromSentText:     "a PUT may have been made from a text that was merged",
 }
 
 // Excuses returns every key that Report.Excused can have.

@@ -263,7 +263,7 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 			needed = true
 		case m.resets.has(span{r.start, cm.end}, anything), r.write != nil && m.straddlesReset(r.write):
 			needed = true // it counts, but may be the earlier agent's
-		case m.mayBeFromSentText(name, cm):
+		case m.excuses(fromSentText, m.mayBeFromSentText(name, cm)):
 			needed = true
 		case partial, m.mayBeDisowned(r, cm), m.excuses(unseenCopy, m.mayHoldUnseenCopy(name, cm)), r.write != nil && m.mayHaveLostItsGround(r):
 		case r.end < cm.earliest && (r.write != nil && !r.advanced || !m.afterFault(lostFirstReport)): // word of a GET can be lost at any time
