@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** It ends with the fetch that follows such a rejection, and never covers a PUT that only adds to the fetched log. The product accepts that PUT without a look at the earlier text.
 
-**Tried, or not built.** For a list the checker does not ask which text the PUT is nearer to. The product rejects once if the earlier text is no longer kept, which no history shows. Like other rejections of declared shards, that one is not counted as an excuse.
+**Tried, or not built.** For a list the checker does not ask which text the PUT is nearer to. The product rejects once if the earlier text is no longer kept, which no history shows. So the checker counts its uses as an excuse.
 
 **Test.** `TestAPutIsUnreadOnlyAfterAMergeAndAFetch` in `internal/verify/check`.
