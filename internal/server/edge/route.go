@@ -60,7 +60,7 @@ func (x *Exchange) beforeRefusal(p *api.Problem) *api.Problem {
 		}
 	}
 	if x.Req.Length == http1.Chunked && asksAgain(x, p) {
-		x.useUpStream()
+		x.useUpStream(p)
 	}
 	x.challenge(p)
 	return p

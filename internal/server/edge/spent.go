@@ -40,6 +40,7 @@ type upload struct {
 	arrival.Sighting // which has no Kind until it is in the table
 	tag              arrival.Tag
 	sharing          *time.Timer
+	unsent           bool // it was told to come again while its client seemed to await a 100
 }
 
 // noteHead leaves out the other commits, whose rest does not parse.
@@ -108,7 +109,7 @@ func (u *upload) end(x *Exchange, p *api.Problem) {
 		u.Stage = max(u.Stage, arrival.Stopped)
 		x.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	} else {
-		if u.Stage == arrival.Pending && (u.Reached > 0 || p != nil && p.Code == readgate.TooLarge) {
+		if u.unsent = p != nil && asksAgain(x, p); u.Stage == arrival.Pending && (u.unsent || u.Reached > 0 || p != nil && p.Code == readgate.TooLarge) {
 			x.conn.refusedMidway = true
 			x.server.spent.Store(x.conn, new(*u))
 		}
@@ -128,13 +129,14 @@ type spentStreams = sync.Map
 
 // noteCut comes as a connection ends. A client that has not closed it by then may still be sending a stream that
 // was refused as too large. It will meet a reset in place of that answer, and the rest may be small enough.
+// One that asked for a 100 may not have waited for it.
 func (c *conn) noteCut() {
 	if !c.refusedMidway {
 		return
 	}
 	c.refusedMidway = false
-	if refused, _ := c.server.spent.LoadAndDelete(c); !c.HungUp() {
-		u := refused.(*upload)
+	refused, _ := c.server.spent.LoadAndDelete(c)
+	if u := refused.(*upload); u.unsent && c.SentAfterRefusal() || !u.unsent && !c.HungUp() {
 		u.Serial, u.Stage = rand.Uint64()|1, arrival.Stopped
 		c.server.arrivals.SightAndShare(time.Now(), u.tag, u.Sighting)
 	}
@@ -283,15 +285,19 @@ func (x *Exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
 
 // useUpStream comes before a chunked upload is told to come again. A client that is answered early stops in the middle of
 // its stream, so the rest is read and dropped. A retry that is not rewound is then empty, and any other is not doubted.
-func (x *Exchange) useUpStream() {
+// Whoever has no valid token is read only as far as the start, by which a rewound stream is known.
+func (x *Exchange) useUpStream(p *api.Problem) {
 	u := &x.change.upload
 	if u.Serial == 0 || !x.Req.Unread() || x.Req.AwaitsContinue() {
 		return
 	}
 	x.BeforeLongWork()
-	came := len(x.body.bytes())
+	came, enough := len(x.body.bytes()), readgate.MaxShardBytes+1
+	if p.Code == api.Unauthorized {
+		enough = startBytes
+	}
 	start, piece := bytes.Clone(x.body.bytes()[:min(came, startBytes)]), make([]byte, 4<<10)
-	for began := time.Now(); came <= readgate.MaxShardBytes && time.Since(began) < useUpWithin; {
+	for began := time.Now(); came < enough && time.Since(began) < useUpWithin; {
 		n, err := x.Req.Read(piece)
 		start, came = append(start, piece[:min(n, startBytes-len(start))]...), came+n
 		if u.noteBody(x, start, came); err != nil {

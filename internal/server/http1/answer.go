@@ -225,5 +225,11 @@ func (c *Conn) linger() {
 	defer c.owner.EndWait()
 	c.closeWrite()
 	c.setReadDeadline(time.Now().Add(LingerTimeout))
+	if came, _ := c.stream.Read(make([]byte, 1)); came > 0 { // the socket has the end of TLS too
+		c.sentAfterRefusal = true
+	}
 	_, _ = io.Copy(io.Discard, c.socket)
 }
+
+// SentAfterRefusal reports, as a connection ends, whether more of a request came after its answer.
+func (c *Conn) SentAfterRefusal() bool { return c.sentAfterRefusal }

@@ -80,6 +80,8 @@ type Conn struct {
 	cut       atomic.Bool         // this side has closed the socket, which HungUp cannot tell from the other
 	dismissed bool                // an answer has said that it is the last
 
+	sentAfterRefusal bool
+
 	pending    []byte   // has been taken from the stream, and not yet used
 	ended      bool     // the stream has nothing after pending
 	searched   bool     // no input has come since Request.Followers

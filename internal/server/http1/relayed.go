@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A client has readWithin for a short answer, and a second more for each leastBytesPerSecond.
+	// A client has readWithin for a short answer, and a second more for each leastBytesPerSecond that may be on their way
+	// when the node's write ends. A balancer's small buffers and the node's own keep those to onTheWayBytes.
 	readWithin          = 750 * time.Millisecond
 	leastBytesPerSecond = 256 << 10
+	onTheWayBytes       = 256 << 10
 	// A close within farRoundTrip is not held up for a retransmission, or a distant agent would lose every contended shard.
 	farRoundTrip = 300 * time.Millisecond
 	// crossedWithin is the longest round trip between a balancer and its client on which a close that crosses the answer is noticed.
@@ -34,7 +36,7 @@ func (c *Conn) Relayed() bool { return c.client != nil }
 func (c *Conn) judgeRelayedEnd(after time.Duration) {
 	defer c.end()
 	switch {
-	case after > readWithin+time.Duration(c.sentBytes)*time.Second/leastBytesPerSecond:
+	case after > readWithin+time.Duration(min(c.sentBytes, onTheWayBytes))*time.Second/leastBytesPerSecond:
 		return
 	case after > farRoundTrip:
 		time.Sleep(min(after, readWithin) + resentWithin)

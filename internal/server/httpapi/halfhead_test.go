@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/verify/knownbug"
 )
 
 // upTo returns a request as far as the end of some text in it.
@@ -95,4 +96,12 @@ func TestAHeadThatComesWholeAfterAllLeavesNoDoubt(t *testing.T) {
 			equal(t, "whether the commit is rejected", nodes[1].overtake(keyedPut), false)
 		})
 	}
+}
+
+func TestAStrangerAtTheSameAddressRejectsNothing(t *testing.T) {
+	withTwoOfThreeNodes(t, func(t *testing.T, nodes [2]*pipedNode) {
+		stranger := nodes[0].dial("PUT /")
+		defer stranger.Close()
+		knownbug.Open(t, "half-head-at-balancer-rejects-fleet", !nodes[1].overtake(keyedPut), "a commit that followed its fetch was rejected")
+	})
 }

@@ -1,8 +1,11 @@
 package httpapi_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
+	"readgate/internal/verify/knownbug"
 )
 
 // withATokenThatEnds leaves bob with a stale budget. His first token expires after a minute, and his second lasts.
@@ -81,6 +85,33 @@ func TestTheRestOfAStreamIsRefusedAfterItsTokenHadExpired(t *testing.T) {
 
 		upload(ending+"\r\nExpect: 100-continue", "").want(http.StatusUnauthorized, api.Unauthorized) // which spends nothing
 		upload(next, "5\r\nwhole\r\n0\r\n\r\n").ok()
+
+		impatient := n.dial(head("PUT "+bobsBudget, ending, "Expect: 100-continue", "Transfer-Encoding: chunked"))
+		refusal, err := http.ReadResponse(bufio.NewReader(impatient), nil)
+		answerOf(t, refusal, err).want(http.StatusUnauthorized, api.Unauthorized)
+		_, err = fmt.Fprint(impatient, "5\r\nfirst\r\n")
+		equal(t, "the error of sending", errors.Join(err, impatient.Close()), nil)
+		synctest.Wait()
+		upload(next, "4\r\nrest\r\n0\r\n\r\n").want(http.StatusBadRequest, api.BadRequest)
+	})
+}
+
+func TestAnUploadWithARevokedTokenDoesNotRefuseTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], 0)
+		revoked, revoke := n.issue(0)
+		next, _ := n.issue(0)
+		n.do("GET "+bobsBudget, "", revoked)
+		revoke()
+		time.Sleep(time.Minute)
+		n.do("GET "+bobsBudget, "", next)
+		broken := n.dial(head("PUT "+bobsBudget, revoked, "Transfer-Encoding: chunked") + "4\r\nevil\r\n")
+		defer broken.Close()
+		answerOn(t, broken).want(http.StatusUnauthorized, api.Unauthorized)
+		whole := n.dial(head("PUT "+bobsBudget, next, "Transfer-Encoding: chunked") + "5\r\nwhole\r\n0\r\n\r\n")
+		defer whole.Close()
+		status := answerOn(t, whole).status
+		knownbug.Open(t, "ended-token-blocks-uploads", status == http.StatusOK, "the whole upload got %d", status)
 	})
 }
 
@@ -178,5 +209,20 @@ func TestAStrangersChunksAreNotReadBeforeItsRefusal(t *testing.T) {
 		defer c.Close()
 		answerOn(t, c).want(http.StatusUnauthorized, api.Unauthorized)
 		equal(t, "how long the node waited for more", time.Since(began), 0)
+	})
+}
+
+func TestOnlyTheStartOfAStreamIsReadIfItsTokenHasEnded(t *testing.T) {
+	withATokenThatEnds(t, func(t *testing.T, n *pipedNode, ending, next string, _, _ func()) {
+		n.do("GET "+bobsBudget, "", next).ok()
+		time.Sleep(2 * time.Minute)
+		start := "5\r\nfirst\r\n" + strings.Repeat("1\r\nx\r\n", 1100)
+		began, c := time.Now(), n.dial(head("PUT "+bobsBudget, ending, "Transfer-Encoding: chunked")+start)
+		defer c.Close()
+		answerOn(t, c).want(http.StatusUnauthorized, api.Unauthorized)
+		equal(t, "how long the node waited for more", time.Since(began), 0)
+		rewound := n.dial(head("PUT "+bobsBudget, next, "Transfer-Encoding: chunked") + start + "0\r\n\r\n")
+		defer rewound.Close()
+		answerOn(t, rewound).ok()
 	})
 }

@@ -2,7 +2,9 @@ package faulttest
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -113,4 +115,21 @@ func TestProxyLeavesTheConnectionOpenForAClientThatAlwaysClosesTooLate(t *testin
 		}
 		return false
 	})
+}
+
+func TestProxyGivesNoTimeForWhatHadPassedItBeforeTheAnswerEnded(t *testing.T) {
+	c := clusterForProxy(t, "--balancers=127.0.0.1")
+	p, bob := c.proxyTo(c.nodes[0].URL), c.staleReader("large")
+	c.expect(http.StatusOK, 0, "PUT", "/s/ann-large/v1/shards/large", "larger", strings.Repeat("x", 2<<20))
+	conn := p.send(get(bob))
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(t, err)
+	_, err = io.Copy(io.Discard, answer.Body)
+	must(t, errors.Join(err, answer.Body.Close()))
+	time.Sleep(2500 * time.Millisecond) // as a client does that waits for the last packets
+	must(t, conn.Close())
+	time.Sleep(3 * time.Second) // for the node to make up its mind
+	if p.ask("PUT", bob, "plan").status == http.StatusOK {
+		t.Error("a close that could have been a timeout was proof")
+	}
 }

@@ -1,0 +1,13 @@
+# ended-token-blocks-uploads
+
+Status: open.
+
+**Found by** the second independent test of the fixes to tokens and proxies, by a model.
+
+**How it shows.** Someone begins an upload under a session's name, and hangs up. He has a lately revoked or expired token of its holder, a JWT for another audience, or a forged JWT. The session's next whole PUT of that shard gets 400, and passes when it is sent again. Release 9 did so only for the forged JWT.
+
+**Cause.** An upload leaves a doubt whatever has become of its token, since its own agent may send the rest with the next one: [jwt-401-lets-rest-pass](jwt-401-lets-rest-pass.md). For an ended token the two look alike, and a cut shard is the worse outcome.
+
+**Left to try.** Withdraw the doubt once a JWT's signature has proved wrong under a key that the node knows.
+
+**Test.** `TestAnUploadWithARevokedTokenDoesNotRefuseTheNext` in `internal/server/httpapi` marks it.

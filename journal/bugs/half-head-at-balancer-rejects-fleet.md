@@ -1,0 +1,13 @@
+# half-head-at-balancer-rejects-fleet
+
+Status: open.
+
+**Found by** the second independent test of the fixes to tokens and proxies, by a model.
+
+**How it shows.** Through the shipped HAProxy file, a stranger sent `PUT /` and closed. Six agents whose shards had changed fetched them again, and all their commits were rejected, in each of two runs. Release 9 rejected none.
+
+**Cause.** Since the fix of [half-a-head-is-no-first-copy](half-a-head-is-no-first-copy.md), a head that shows no session may be a first copy of any commit from its address. Without a PROXY header, all agents have the balancer's. To ignore that address would bring the stale accept back.
+
+**Left to try.** Have the shipped file send the PROXY header. A node that lacks `--balancers` would then refuse all requests, so that needs an upgrade step.
+
+**Test.** `TestAStrangerAtTheSameAddressRejectsNothing` in `internal/server/httpapi` marks it.
