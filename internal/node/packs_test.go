@@ -45,7 +45,9 @@ func TestALongSessionsCommitSendsLittleMoreThanAShortOnes(t *testing.T) {
 		s.study(5, 0, 8)
 		commit()
 		short := commit()
-		s.study(5, 8, 3000)
+		// A pack that is made just before the last reads leaves too few to pay for another. So the last come within one of the packer's waits.
+		s.study(5, 8, 2900)
+		s.study(5, 2900, 3000)
 		for range 3 { // which log the pack, and give the leader its hashes
 			commit()
 		}

@@ -22,9 +22,10 @@ Filing by the key and path alone would date the commits of every session that us
 
 **What is left.** A retry from another address, of a head that showed no session, is like [one whose first copy reached no node](commit-delayed-in-network.md). Half a head is no sighting of an upload.
 
-**Cost.** Two more tags in the question of a keyed commit. Whoever shares an address, or knows a session's name, can make that session's replaced reads count once more. 
+**Cost.** Two more tags in the question of a keyed commit. Whoever shares an address, or knows a session's name, can make that session's replaced reads count once more.
 
-**Two changes to the simulation.** Its agents all shared one address, and now have one each, so no seed pays that cost. And in a run with no faults a request now breaks off only in its body.
-Such runs are checked strictly, and seed 7001609 had the rejection that a broken head now causes. The other choice was a new excuse for the checker.
+**The simulation.** Its agents all shared one address, and now have one each, so no seed pays for a neighbour's head.
+Seed 7001609 then had the rejection that a session's own broken head now causes, in a run that is checked strictly. We first stopped breaking heads in such runs. The independent review of the tests called that looser, and we took it back.
+So about one fresh seed in 2,500 fails for [that open bug](half-head-at-balancer-rejects-fleet.md).
 
 **Tests.** `TestRetryGainsNothingFromACopyWhoseHeadNeverCameWhole` and the others in `halfhead_test.go` and `halfhead_linux_test.go`, in `internal/server/httpapi`.

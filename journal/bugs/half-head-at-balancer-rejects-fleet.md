@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** Since the fix of [half-a-head-is-no-first-copy](half-a-head-is-no-first-copy.md), a head that shows no session may be a first copy of any commit from its address. Without a PROXY header, all agents have the balancer's. To ignore that address would bring the stale accept back.
 
+A session's own broken head does the same to its later commits. The simulation reports that as "a rejection has no grounds" in a run with no faults, as seed 7001609 did at `6a0c62db`.
+
 **Left to try.** Have the shipped file send the PROXY header. A node that lacks `--balancers` would then refuse all requests, so that needs an upgrade step.
 
 **Test.** `TestAStrangerAtTheSameAddressRejectsNothing` in `internal/server/httpapi` marks it.

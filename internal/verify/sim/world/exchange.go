@@ -43,10 +43,7 @@ func (c client) send(r request) *exchange {
 		return &exchange{Op: &r.op}
 	}
 	defer c.release(conn)
-	if !r.breaksOff && chance(c.flakiness/4) {
-		// A head that breaks off makes its node no witness, as a fault does. A run without faults is checked on the footing that all are.
-		r.breaksOff, r.headFirst = true, r.headFirst || c.faults == nil
-	}
+	r.breaksOff = r.breaksOff || chance(c.flakiness/4)
 	x := c.write(conn, r)
 	switch {
 	case r.breaksOff:

@@ -1,0 +1,9 @@
+# pack-test-fails-by-chance
+
+Status: fixed. The fault was the test's.
+
+**Found by** CI. `TestALongSessionsCommitSendsLittleMoreThanAShortOnes` failed in 7 of 48 runs, and in 3 of 36 on release 9.
+
+**Cause.** The packer runs 100 ms after it is wanted, so it can run just before a session's last few dozen reads. Those are too few to pay for a new pack, and stay loose, as designed. The commit then sent 1,600 bytes in place of 415.
+
+**Fix.** The test makes its last 100 reads after a pause, so they are packed together. Its limit and its 3,000 reads are the same.
