@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func (s *stage) study(node, first, end int) {
 	for i := first; i < end; i++ {
 		read(s.t, s.Nodes[node], "agent", fmt.Sprint("doc", i))
 	}
-	s.Run("sleep 600ms")
+	time.Sleep(600 * time.Millisecond)
 }
 
 // onPacked plays a test in which the session agent has 200 packed reads at a node that is no member.
@@ -45,9 +46,13 @@ func TestALongSessionsCommitSendsLittleMoreThanAShortOnes(t *testing.T) {
 		s.study(5, 0, 8)
 		commit()
 		short := commit()
-		// A pack that is made just before the last reads leaves too few to pay for another. So the last come within one of the packer's waits.
+		// A pack that is made just before the last reads leaves too few to pay for another. So the last come all at once.
 		s.study(5, 8, 2900)
-		s.study(5, 2900, 3000)
+		var last sync.WaitGroup
+		for i := 2900; i < 3000; i++ {
+			last.Go(func() { s.study(5, i, i+1) })
+		}
+		last.Wait()
 		for range 3 { // which log the pack, and give the leader its hashes
 			commit()
 		}

@@ -158,7 +158,8 @@ func TestConnectionsThatYieldAreHandedOverTogetherByALaterPoll(t *testing.T) {
 		r.poller.Ready = func(owners []any, _ time.Time) { batches = append(batches, slices.Clone(owners)) }
 		c.Yield("one", r.poller.began)
 		c.Yield("another", r.poller.began)
-		if time.Sleep(2 * turnAfter); len(batches) != 1 || len(batches[0]) != 2 {
+		time.Sleep(2 * turnAfter)
+		if synctest.Wait(); len(batches) != 1 || len(batches[0]) != 2 {
 			t.Errorf("the batches are %v", batches)
 		}
 	})
