@@ -46,10 +46,10 @@ func TestALongSessionsCommitSendsLittleMoreThanAShortOnes(t *testing.T) {
 		s.study(5, 0, 8)
 		commit()
 		short := commit()
-		// A pack that is made just before the last reads leaves too few to pay for another. So the last come all at once.
-		s.study(5, 8, 2900)
+		// The cache applies reads in batches, and packs a moment after one. So that a pack follows the last reads, more than a batch come at once.
+		s.study(5, 8, 2500)
 		var last sync.WaitGroup
-		for i := 2900; i < 3000; i++ {
+		for i := 2500; i < 3000; i++ {
 			last.Go(func() { s.study(5, i, i+1) })
 		}
 		last.Wait()
