@@ -48,8 +48,8 @@ Three nodes ran as processes on a busy machine.
 
 | what | release 9 | now |
 |---|---|---|
-| histories of 50 steps that broke the rule | 17 of 60 | 0 of the last 120; earlier builds failed 1 to 3 in 400, as above |
-| histories of commits and pulls with a conflict or a changed shard | 11 of 60 | 1 of the last 120, a needless conflict (seed 6337) |
+| histories of 50 steps that broke the rule | 17 of 60 | 0 of the last 250; earlier builds failed 1 to 3 in 400, as above |
+| histories of commits and pulls with a conflict or a changed shard | 11 of 60 | 1 of the last 250, a needless conflict (seed 7216; 6337 showed one earlier) |
 | a save, until an agent reads it, in 12 tries | 0.19 to 0.23 s, measured earlier | 0.20 to 0.29 s |
 | the same, with `git status` every 50 ms | not measured | 0.72 to 0.92 s |
 | a first upload of 10,000 fresh files, three times in turn | 1.2, 3.2, 1.2 s | 3.5, 4.2, 5.0 s, for a sync of each |
