@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"readgate/internal/verify/knownbug"
 )
 
 const refused = "refused"
@@ -264,4 +266,11 @@ func TestASumIsNoTimeAndPassesNoLimit(t *testing.T) {
 		"a floor":           {numbers, `{"min":9000,"n":9050}`, `{"min":9000,"n":9010}`, `{"min":9000,"n":9010}`, refused},
 		"two accounts":      {numbers, `{"a":9000,"b":9000}`, `{"a":8990,"b":9000}`, `{"a":9000,"b":8950}`, `{"a":8990,"b":8950}`},
 	}.check(t)
+}
+
+func TestNoMergeRestsOnWhatANameSuggests(t *testing.T) {
+	got := merged(numbers, `{"go_live":1799570000}`, `{"go_live":1799483600}`, `{"go_live":1799483600}`)
+	knownbug.Open(t, "merge-guesses-from-names", strings.HasPrefix(got, refused), "two writers took a day off, and got %s", got)
+	d := stamped(list)
+	knownbug.Open(t, "merge-guesses-from-names", distance(d.text("updated: 9:00 - green\n"), d.text("updated: 9:00 - red\n")) != 0, "the state is taken for a writer's name")
 }

@@ -23,8 +23,13 @@ import (
 const valuesSuffix = ".blob"
 
 // checkValueFiles fails if a file of values is missing, or has the wrong size.
-func checkValueFiles(env Env, db *pebble.DB) error {
-	for file := range db.DebugCurrentVersion().BlobFiles.All() {
+func checkValueFiles(env Env, db *pebble.DB) (err error) {
+	version, pinned, err := pin(db, db.DebugCurrentVersion)
+	if err != nil {
+		return Classify(err)
+	}
+	defer func() { err = errors.Join(err, pinned.Close()) }()
+	for file := range version.BlobFiles.All() {
 		name := file.Physical.FileNum.String() + valuesSuffix
 		info, err := env.FS.Stat(env.FS.PathJoin(env.Dir, name))
 		if err != nil {

@@ -58,7 +58,10 @@ func (w *Wiper) Wipe(ctx context.Context, env Env, db *pebble.DB, keys [][]byte)
 	})
 	// A file that is still being written is neither whole nor gone at first.
 	for err == nil {
-		whole := wholeFiles(db)
+		var whole map[string]bool
+		if whole, err = wholeFiles(db); err != nil {
+			break
+		}
 		files = slices.DeleteFunc(files, func(name string) bool {
 			_, missing := env.FS.Stat(env.FS.PathJoin(env.Dir, name))
 			return whole[name] || errors.Is(missing, fs.ErrNotExist)
@@ -72,25 +75,51 @@ func (w *Wiper) Wipe(ctx context.Context, env Env, db *pebble.DB, keys [][]byte)
 	return err
 }
 
+// pin returns the database's present version, which nothing frees until the iterator is closed.
+// It is generic since the version's type is internal to Pebble.
+func pin[Version comparable](db *pebble.DB, current func() Version) (Version, *pebble.Iterator, error) {
+	for {
+		version := current()
+		iterator, err := db.NewIter(nil)
+		if err != nil || current() == version {
+			return version, iterator, err
+		}
+		if err := iterator.Close(); err != nil {
+			return version, nil, err
+		}
+	}
+}
+
 func checkRoom(env Env, db *pebble.DB, from, to []byte) error {
 	levels, err := db.SSTables(pebble.WithKeyRangeFilter(from, to))
+	if err != nil {
+		return err
+	}
 	disk, unknown := env.FS.GetDiskUsage(env.Dir)
 	var bytes, largest uint64
 	for _, table := range slices.Concat(levels...) {
 		bytes += table.Size
 	}
-	for file := range db.DebugCurrentVersion().BlobFiles.All() {
+	version, pinned, err := pin(db, db.DebugCurrentVersion)
+	if err != nil {
+		return err
+	}
+	for file := range version.BlobFiles.All() {
 		largest = max(largest, file.Physical.Size)
 	}
-	if err == nil && unknown == nil && disk.AvailBytes < 2*(bytes+largest) {
+	if err = pinned.Close(); err == nil && unknown == nil && disk.AvailBytes < 2*(bytes+largest) {
 		return errNoRoom
 	}
 	return err
 }
 
 // wholeFiles returns the names of the tables that are in use, and of the files of values that have no garbage.
-func wholeFiles(db *pebble.DB) map[string]bool {
-	version, whole, used := db.DebugCurrentVersion(), map[string]bool{}, map[uint64]uint64{}
+func wholeFiles(db *pebble.DB) (map[string]bool, error) {
+	version, pinned, err := pin(db, db.DebugCurrentVersion)
+	if err != nil {
+		return nil, err
+	}
+	whole, used := map[string]bool{}, map[uint64]uint64{}
 	for _, level := range &version.Levels {
 		for table := range level.All() {
 			whole[table.TableBacking.DiskFileNum.String()+".sst"] = true
@@ -102,5 +131,5 @@ func wholeFiles(db *pebble.DB) map[string]bool {
 	for file := range version.BlobFiles.All() {
 		whole[file.Physical.FileNum.String()+valuesSuffix] = used[uint64(file.FileID)] >= file.Physical.ValueSize
 	}
-	return whole
+	return whole, pinned.Close()
 }
