@@ -50,3 +50,5 @@ The usual load costs no more. `bench/compare --quick` ran three times by turns o
 - More kinds of forgiven read meant more setbacks, and two of those switch the rule off. We saw that, and thought it could not be helped. A tester [showed a retry that release 9 rejects](bugs/feed-rejections-switch-off-forgiven.md), and it could.
 - The new agents killed a node only in runs that have that fault. Those are one in twelve of all, with so many other faults that 30 seeds finished one story. They now do so in half of the other runs with faults too, and 130 seeds finished 134.
 - The story of a take-back found nothing in 130 seeds. Its teammate had never written the large shard, since it called the wrong `put`.
+
+The independent review of `namesReserve`, in the checker, found that it passes no wrong accept. But it does not ask whether the giver had read the version that is named, so it passes two groundless rejections that were flagged before. That is left to narrow.

@@ -36,30 +36,35 @@ func onPacked(t *testing.T, test func(s *stage, home, other int)) {
 }
 
 func TestALongSessionsCommitSendsLittleMoreThanAShortOnes(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
-		commits := 0
-		commit := func() (bytes int) {
-			commits++
-			sent := s.measure(func() { s.on(5, fmt.Sprintf("agent put plan %d key=k%[1]d => accepted v%[1]d", commits), think) })
-			return sent[rpc.Submission].bytes + sent[rpc.Versions].bytes + sent[rpc.View].bytes + sent[rpc.Pasts].bytes
-		}
-		s.study(5, 0, 8)
-		commit()
-		short := commit()
-		// The cache applies reads in batches, and packs a moment after one. So that a pack follows the last reads, more than a batch come at once.
-		s.study(5, 8, 2500)
-		var last sync.WaitGroup
-		for i := 2500; i < 3000; i++ {
-			last.Go(func() { s.study(5, i, i+1) })
-		}
-		last.Wait()
-		for range 3 { // which log the pack, and give the leader its hashes
+	// The cache applies 128 reads at a time, and packs a moment later. So a pack follows the last reads only if more than that come at once.
+	// Otherwise a batch may stay loose, beside the 16 reads that always may and the 46 that do not pay for a new pack.
+	const looseBytes = (128 + 16 + 46) * 11
+	for atOnce, extraBytes := range map[int]int{500: 0, 0: looseBytes} {
+		test := func(s *stage) {
+			commits := 0
+			commit := func() (bytes int) {
+				commits++
+				sent := s.measure(func() { s.on(5, fmt.Sprintf("agent put plan %d key=k%[1]d => accepted v%[1]d", commits), think) })
+				return sent[rpc.Submission].bytes + sent[rpc.Versions].bytes + sent[rpc.View].bytes + sent[rpc.Pasts].bytes
+			}
+			s.study(5, 0, 8)
 			commit()
+			short := commit()
+			s.study(5, 8, 3000-atOnce)
+			var last sync.WaitGroup
+			for i := 3000 - atOnce; i < 3000; i++ {
+				last.Go(func() { s.study(5, i, i+1) })
+			}
+			last.Wait()
+			for range 3 { // which log the pack, and give the leader its hashes
+				commit()
+			}
+			if long := commit(); long > 2*short+extraBytes {
+				s.t.Errorf("it sent %d bytes with 8 reads, and %d with 3,000, of which %d came at once", short, long, atOnce)
+			}
 		}
-		if long := commit(); long > 2*short {
-			s.t.Errorf("it sent %d bytes with 8 reads, and %d with 3,000", short, long)
-		}
-	})
+		t.Run(fmt.Sprint(atOnce, " at once"), func(t *testing.T) { play(t, nodetest.Options{Nodes: 6}, test) })
+	}
 }
 
 func TestAPackedReadRejectsOnceItIsStale(t *testing.T) {

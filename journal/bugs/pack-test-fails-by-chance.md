@@ -8,3 +8,4 @@ Status: fixed. The fault was the test's.
 
 **Fix.** The test makes its last 500 reads all at once, so that a pack follows them. Its limit and its 3,000 reads are the same.
 We first blamed the packer's timer alone: 100 last reads failed in 10 runs of 150, and in 5 of 560 when made at once.
+The independent review called that looser, so the test also reads one by one, and bounds the loose reads by what the design allows.

@@ -79,11 +79,15 @@ func (m *memory) sameKey(id, attempt opID) bool {
 }
 
 // refusesAgain reports whether an attempt of another commit got a refusal whose read may have ended that of an earlier one.
+// So may an attempt of this commit, if it overtook a copy that got no answer, and that may have been decided afterwards.
 func (m *memory) refusesAgain(id opID, cm *commit) bool {
-	if m.sameKey(id, cm.op) || m.verdictOf(id) == unknown {
+	told, end := m.refusalReads(id), m.spanOf(m.session, id).end
+	overtaken := func(other opID) bool {
+		return other != id && m.sameKey(other, cm.op) && m.verdictOf(other) == unknown && m.spanOf(m.session, other).start <= end
+	}
+	if m.verdictOf(id) == unknown || id == cm.op || m.sameKey(id, cm.op) && !slices.ContainsFunc(m.ops, overtaken) {
 		return false
 	}
-	told, end := m.refusalReads(id), m.spanOf(m.session, id).end
 	toldAgain := func(old read) bool {
 		return slices.ContainsFunc(told, func(r read) bool { return r.subject == old.subject })
 	}

@@ -102,7 +102,13 @@ func TestARefusalJustifiesNoOtherRejection(t *testing.T) {
 		"so did a 422":                                  {options: calm, script: unproved(misfit.sent(5000, 1))},
 		"and one after another shard's":                 {options: calm, script: unproved(unread.sent(2000, 1), misfit.sent(5000, 1))},
 		"a refusal replaced an earlier one":             {options: calm, fine: true, script: unproved(unread.sent(2000, 1), unread.sent(5000, 1))},
-		"the refusal came before that commit":           {options: calm, script: unproved(put("ann", 0, "x").unread("x").sent(2000, 1))},
-		"a 400 is no read":                              {options: calm, script: unproved(put("ann", 0, "x").fails(http.StatusBadRequest, "bad_request").sent(5000, 1))},
+		"its own copy's did, which overtook it": {options: calm, fine: true, script: []op{
+			get("cy", "z", 0).sent(1500, 1), misfit.sent(2000, 1), misfit.key("k").lost().sent(4000, 3000), misfit.key("k").sent(4100, 1), edit("ann", 0, "z").key("k").unread("z").replayed().sent(7100, 1),
+		}},
+		"its own copy overtook none": {options: calm, script: []op{
+			get("cy", "z", 0).sent(1500, 1), misfit.sent(2000, 1), misfit.key("k").sent(4100, 1), edit("ann", 0, "z").key("k").unread("z").sent(7100, 1),
+		}},
+		"the refusal came before that commit": {options: calm, script: unproved(put("ann", 0, "x").unread("x").sent(2000, 1))},
+		"a 400 is no read":                    {options: calm, script: unproved(put("ann", 0, "x").fails(http.StatusBadRequest, "bad_request").sent(5000, 1))},
 	})
 }
