@@ -85,14 +85,15 @@ func (m *memory) refusesAgain(id opID, cm *commit) bool {
 	overtaken := func(other opID) bool {
 		return other != id && m.sameKey(other, cm.op) && m.verdictOf(other) == unknown && m.spanOf(m.session, other).start <= end
 	}
-	if m.verdictOf(id) == unknown || id == cm.op || m.sameKey(id, cm.op) && !slices.ContainsFunc(m.ops, overtaken) {
+	if m.verdictOf(id) == unknown || id == cm.op || m.sameKey(id, cm.op) && (m.verdictOf(id) == cm.verdict || !slices.ContainsFunc(m.ops, overtaken)) {
 		return false
 	}
 	toldAgain := func(old read) bool {
 		return slices.ContainsFunc(told, func(r read) bool { return r.subject == old.subject })
 	}
 	earlier := func(other opID) bool {
-		return other != id && m.row(other).kind == history.Commit && m.spanOf(m.session, other).start <= end &&
+		isOwn := m.sameKey(id, cm.op) && (other == cm.op || overtaken(other))
+		return other != id && !isOwn && m.row(other).kind == history.Commit && m.spanOf(m.session, other).start <= end &&
 			(m.detail(id).takesShard() && m.verdictOf(other) == nothingToTake || slices.ContainsFunc(m.refusalReads(other), toldAgain))
 	}
 	return told != nil && (slices.ContainsFunc(m.ops, earlier) || slices.ContainsFunc(m.copies, func(k *commit) bool { return k.start <= end }))

@@ -105,6 +105,9 @@ func TestARefusalJustifiesNoOtherRejection(t *testing.T) {
 		"its own copy's did, which overtook it": {options: calm, fine: true, script: []op{
 			get("cy", "z", 0).sent(1500, 1), misfit.sent(2000, 1), misfit.key("k").lost().sent(4000, 3000), misfit.key("k").sent(4100, 1), edit("ann", 0, "z").key("k").unread("z").replayed().sent(7100, 1),
 		}},
+		"or had no read to replace": {options: calm, script: []op{
+			get("cy", "z", 0).sent(1500, 1), misfit.key("k").lost().sent(4000, 3000), misfit.key("k").sent(4100, 1), edit("ann", 0, "z").key("k").unread("z").replayed().sent(7100, 1),
+		}},
 		"its own copy overtook none": {options: calm, script: []op{
 			get("cy", "z", 0).sent(1500, 1), misfit.sent(2000, 1), misfit.key("k").sent(4100, 1), edit("ann", 0, "z").key("k").unread("z").sent(7100, 1),
 		}},
