@@ -149,6 +149,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [fleet-target](fleet-target.md) | What does a real fleet look like, and what did it cost on one machine? |
 | | [twelve-servers](twelve-servers.md) | Do twelve servers keep a large fleet's waits for an hour? |
 | | [a-million-sessions](a-million-sessions.md) | What do 120 servers carry for a million sessions, and what ends it? |
+| | [sixty-servers](sixty-servers.md) | What does the roll call cost on sixty servers? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
 | | [spare-code](spare-code.md) | How much of the code could go with no loss to users? |
 | | [compose](compose.md) | How were content, takes and convoys taken out of the commit, and can one queue order all writers? |

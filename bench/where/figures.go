@@ -114,6 +114,8 @@ func busiest(name string, scale float64, series, label string) figure {
 
 var (
 	attempts = rate("attempts/s", 1, "verdicts_total")
+	accepts  = rate("accepts/s", 1, "verdicts_total", "verdict=accepted")
+	term     = level("term", 1, "term")
 	refused  = figure{"429 and 503/s", func(p *period) float64 {
 		codes := p.rates.by("code", "requests_total")
 		return codes["overloaded"] + codes["unavailable"] - p.rates.sum("requests_total", "code=unavailable", "kind=public") // a balancer's checks

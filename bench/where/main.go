@@ -21,7 +21,8 @@ func main() {
 	pflag.StringVar(&s.caFile, "ca", "", "sample: the PEM `file` of the node's authority")
 	every := pflag.Duration("every", 2*time.Second, "sample: the time between samples")
 	duration := pflag.Duration("duration", time.Hour, "sample: stop after so long, or at a signal")
-	from := pflag.Duration("from", 0, "report: begin so long after the first sample")
+	start := pflag.Time("start", time.Time{}, []string{time.RFC3339}, "report: when the load began, in RFC 3339 (default the first sample). The timeline then has the warm-up too")
+	from := pflag.Duration("from", 0, "report: begin so long after the start")
 	to := pflag.Duration("to", 0, "report: end then (default the last sample)")
 	row := pflag.Duration("row", 10*time.Second, "report: the time in each row of the timeline")
 	pflag.Parse()
@@ -32,7 +33,7 @@ func main() {
 			defer cancel()
 			return s.run(ctx, files[0], *every)
 		case verb == "report" && len(files) > 0 && *row > 0:
-			return report(os.Stdout, files, *from, *to, *row)
+			return report(os.Stdout, files, *start, *from, *to, *row)
 		}
 		return errors.New("usage: where sample [flags] FILE, or where report [flags] FILE...; --help lists the flags")
 	})

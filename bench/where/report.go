@@ -18,7 +18,7 @@ import (
 var kinds = []string{"read", "commit", "session"}
 
 // report writes tables in Markdown.
-func report(w io.Writer, paths []string, from, to, row time.Duration) error {
+func report(w io.Writer, paths []string, start time.Time, from, to, row time.Duration) error {
 	var histories []*history
 	var ends []time.Time
 	for _, path := range paths {
@@ -28,7 +28,10 @@ func report(w io.Writer, paths []string, from, to, row time.Duration) error {
 		}
 		histories, ends = append(histories, h), append(ends, h.times[0], h.times[len(h.times)-1])
 	}
-	first := slices.MinFunc(ends, time.Time.Compare)
+	first, firstRow := start, time.Duration(0)
+	if start.IsZero() {
+		first, firstRow = slices.MinFunc(ends, time.Time.Compare), from
+	}
 	to = cmp.Or(to, slices.MaxFunc(ends, time.Time.Compare).Sub(first))
 	between := func(from, to time.Duration) (nodes, agents []*period) {
 		for _, h := range histories {
@@ -54,8 +57,9 @@ func report(w io.Writer, paths []string, from, to, row time.Duration) error {
 	if len(agents) > 0 {
 		writeMachines(w, "agents' machines", agents, machineFigures)
 	}
-	heading(w, "s", "attempts/s", "refused/s", "read p50", "p99", "its longest step", "commit p50", "p99", "its longest step", "leader", "most: cores", "MB/s", "resent %", "behind")
-	for at := from; at < to; at += row {
+	heading(w, "s", "attempts/s", "accepts/s", "attempts an accept", "refused/s", "read p50", "p99", "its longest step", "commit p50", "p99", "its longest step",
+		"leader", "most: term", "cores", "MB/s", "resent %", "behind", "messages an attempt", "chiefly")
+	for at := firstRow; at < to; at += row {
 		if nodes, _ := between(at, min(at+row, to)); len(nodes) > 0 {
 			writeMoment(w, at, nodes)
 		}
@@ -161,20 +165,35 @@ func writeTraffic(w io.Writer, all *period) {
 
 func writeMoment(w io.Writer, at time.Duration, nodes []*period) {
 	all := together(nodes)
-	cells := []any{int(at.Seconds()), attempts.of(all), refused.of(all)}
+	cells := []any{int(at.Seconds()), attempts.of(all), accepts.of(all), attempts.of(all) / accepts.of(all), refused.of(all)}
 	for _, kind := range kinds[:2] {
 		step, _ := largest(all.steps(kind, 0.99, 1))
 		cells = append(cells, all.quantile(kind, 0.5), all.quantile(kind, 0.99), step)
 	}
 	cells = append(cells, atShare(ranked(nodes, figure{of: func(p *period) float64 { return p.levels["is_leader"] * (1 - p.levels["unanswered"]) }}), 1).name)
-	for _, f := range []figure{cores, sent, resent, lag} {
+	for _, f := range []figure{term, cores, sent, resent, lag} {
 		most := 0.0
 		if r := ranked(nodes, f); len(r) > 0 {
 			most = f.of(atShare(r, 1))
 		}
 		cells = append(cells, most)
 	}
-	line(w, cells...)
+	line(w, append(cells, all.rates.sum("peer_messages_total")/attempts.of(all), chiefMessages(all))...)
+}
+
+// chiefMessages names the commonest purposes, and their messages for each attempt, with the replies.
+func chiefMessages(all *period) string {
+	const named = 6
+	messages := values{}
+	for purpose, rate := range all.rates.by("purpose", "peer_messages_total") {
+		messages[strings.TrimSuffix(purpose, "_reply")] += rate
+	}
+	var chief []string
+	for purpose, rate := largest(messages); rate > 0 && len(chief) < named; purpose, rate = largest(messages) {
+		chief = append(chief, purpose+" "+number(rate/attempts.of(all)))
+		delete(messages, purpose)
+	}
+	return strings.Join(chief, ", ")
 }
 
 func heading(w io.Writer, names ...any) {
