@@ -225,6 +225,8 @@ func (p *Peer) tick() {
 	if pulses := p.baton.pulses.Load(); pulses > p.reportAfter || p.meter.Overdue() {
 		p.reportAfter = (pulses + timing.ReportTicks - 1) / timing.ReportTicks * timing.ReportTicks
 		leader, _ := p.Directory.Leader()
+		known := p.Directory.Map()
+		p.board.Weigh(p.Directory.Stamp(), known != nil && known.Large())
 		p.board.Review(leader.Node, p.Logger)
 		p.sendHeartbeats()
 		p.reviewWait()

@@ -36,7 +36,7 @@ func (m *member) tick() {
 	case lead == 0:
 	case time.Since(m.lastLed) > lease:
 		m.standIn += m.forget(lead)
-	case early:
+	case early && !m.board.Laden():
 		//sim:probe punctual leader given up early
 		m.standIn = 1 + timing.TimeoutTicks - timing.LeaseTicks + m.giveUpEarly(lead) // by when the others have given it up too
 	}

@@ -128,7 +128,7 @@ func (p *Peer) onRaft(from string, e *envelope) {
 			return // its consent would leave just as it wins, and depose it
 		}
 		if msg.GetTerm() > m.raft.BasicStatus().GetTerm() {
-			if lead := m.leader(); lead != 0 && lead != m.memberID && m.vigil.agrees(time.Now(), m.lastLed, timing.PunctualGap) {
+			if lead := m.leader(); lead != 0 && lead != m.memberID && !m.board.Laden() && m.vigil.agrees(time.Now(), m.lastLed, timing.PunctualGap) {
 				m.standIn = 1 + m.giveUpEarly(lead)
 			}
 			m.makeWay(msg)

@@ -9,6 +9,7 @@ import (
 
 // A vigil lets a follower give up early on a leader that has always been punctual. An election costs agents about 30 ms, and a
 // silent leader's whole lease ten times that. On a busy or distant cluster gaps are usual, so there it waits for the lease.
+// So it does for a leader that is laden (see package lateness), whose first gap may come after seconds of punctual work.
 //
 // One follower that has kept watch is enough. Another, which may only just have come back, agrees unless it has itself seen the leader late.
 // If the leader turns out only to have stalled, leaders get their whole lease for timing.HastyFor. See journal/elections.md.

@@ -42,6 +42,7 @@ type Board struct {
 	scales [kinds]scale
 	worst  map[cluster.NodeID]Score // of each node's scores, as of the last review
 	burden burden
+	load   load
 }
 
 // The kinds of score.
@@ -102,9 +103,13 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 	now := time.Now()
 	b.worst = map[cluster.NodeID]Score{}
 	for kind, scores := range b.scores() {
-		limit := b.scales[kind].limit(scores, maxUsual[kind])
-		b.scales[kind].noteOver(scores, limit)
+		common := b.scales[kind].limit(scores, maxUsual[kind])
+		b.scales[kind].noteOver(scores, common)
 		for node, score := range scores {
+			limit := common
+			if node == leader && kind != loss && b.Laden() {
+				limit = max(common, ladenLate)
+			}
 			b.worst[node] = max(b.worst[node], score)
 			if s := &b.scales[kind]; score >= Late/2 && b.slow[node].last.IsZero() && now.Sub(s.logged) > logScoresEvery {
 				s.logged = now
@@ -112,7 +117,7 @@ func (b *Board) Review(leader cluster.NodeID, log *slog.Logger) {
 			}
 			if s, slow := b.slow[node]; slow && score >= limit/2 {
 				b.slow[node] = spell{s.first, now}
-			} else if since, over := b.scales[kind].over[node]; over && (node == leader || score.Outweighs(limit) || now.Sub(since) >= lastingFor) {
+			} else if since := b.scales[kind].over[node]; score >= limit && (node == leader || score.Outweighs(limit) || now.Sub(since) >= lastingFor) {
 				//sim:probe node found slow
 				b.slow[node] = spell{now, now}
 				log.Info("a node has turned slow", "peer", node, "kind", kindNames[kind], "score", score, "limit", limit,
