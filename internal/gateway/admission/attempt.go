@@ -91,7 +91,11 @@ func (p *Pass) count() {
 		}
 	case committing:
 		_, p.began = p.standing()
-		c.places.learn(p.stripe, c.change(p.key, newcomer, 0))
+		reads := c.change(p.key, newcomer, 0)
+		c.places.learn(p.stripe, reads)
+		if c.work[light].node.gate.shut() { // or all cores would write its counts for nothing
+			c.gossip.roaming.noteCommit(reads)
+		}
 	case resetting:
 		c.change(p.key, newcomer, 0)
 	case watching:

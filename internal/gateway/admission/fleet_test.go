@@ -68,6 +68,7 @@ type world struct {
 
 	mu    sync.Mutex // the admission's timers call in on goroutines of their own
 	woken []*agent
+	news  int // messages
 }
 
 type modelNode struct {
@@ -96,6 +97,7 @@ func (n *modelNode) Send(to string, news *admission.News) {
 	i, _ := strconv.Atoi(to)
 	n.w.mu.Lock()
 	defer n.w.mu.Unlock()
+	n.w.news++
 	n.outbox = append(n.outbox, func() { n.w.nodes[i].hear(n.address, news) })
 }
 

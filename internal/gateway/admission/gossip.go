@@ -12,11 +12,14 @@ import (
 
 // A balancer may send each request of an attempt to another node, where it would wait as a newcomer again.
 // So a node at which newcomers wait asks all others for their places. Otherwise nothing is sent.
+// Each node that asks costs the cluster 40 bytes an attempt. So among many nodes one asks only if its agents roam.
 // News that is late or lost makes a request wait longer, and does no other harm.
 
 const (
 	// A node is told for as long as it would take to ask so many times.
 	asksToLapse = 4
+	// A node with at most fewPeers always asks. It has served some read of most attempts, and cannot tell that they roam.
+	fewPeers = 10
 	// maxChanges is the most that one message has. Further ones are dropped.
 	maxChanges = 1 << 14
 )
@@ -66,8 +69,9 @@ func (ch *change) Fields(c *wire.Codec) {
 }
 
 type gossip struct {
-	peers  Peers // nil if there are none
-	wanted atomic.Bool
+	peers   Peers // nil if there are none
+	wanted  atomic.Bool
+	roaming roaming
 
 	mu      sync.Mutex
 	askers  map[string]time.Time // when each last asked
@@ -75,7 +79,7 @@ type gossip struct {
 	changes []change
 }
 
-// ask tells all other nodes that newcomers wait here.
+// ask tells all other nodes that newcomers wait here, if those may have places elsewhere.
 func (g *gossip) ask() {
 	if g.peers == nil {
 		return
@@ -87,6 +91,9 @@ func (g *gossip) ask() {
 	}
 	peers := g.peers.Addresses()
 	g.nextAsk = time.Now().Add(askGap(len(peers)))
+	if len(peers) > fewPeers && !g.roaming.found.Load() {
+		return
+	}
 	go func() {
 		for _, to := range peers {
 			g.peers.Send(to, &News{asks: true})

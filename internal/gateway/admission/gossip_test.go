@@ -33,6 +33,7 @@ func TestNewsOfAnOverloadedClusterDoesNotGrowWithItsSize(t *testing.T) {
 				peers.addresses = append(peers.addresses, strconv.Itoa(i))
 			}
 			c := New(Config{Peers: peers})
+			c.gossip.roaming.found.Store(true)
 			asked := int64(0)
 			for key := range uint64(seconds * perSecond) {
 				c.gossip.ask()

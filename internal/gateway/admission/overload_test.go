@@ -16,16 +16,18 @@ const usualLoad = 0.6
 
 // fleets has the changes that make other fleets of the usual one.
 var fleets = map[string]func(*fleet){
-	"usual":         func(*fleet) {},
-	"few":           func(f *fleet) { f.agents = 4_000 },
-	"named":         func(f *fleet) { f.named = true },
-	"roaming":       func(f *fleet) { f.roams = true },
-	"roaming named": func(f *fleet) { f.roams, f.named, f.nodes = true, true, 6 },
-	"readers":       func(f *fleet) { f.readOnly = true },
-	"named readers": func(f *fleet) { f.readOnly, f.named = true, true },
-	"long attempts": func(f *fleet) { f.reads, f.agents, f.shards = 100, 1_700, 200_000 },
-	"slow link":     func(f *fleet) { f.link, f.shards = 100*time.Millisecond, 200_000 },
-	"thinkers":      func(f *fleet) { f.think, f.agents, f.shards = 30*time.Second, 55_000, 10_000_000 },
+	"usual":               func(*fleet) {},
+	"few":                 func(f *fleet) { f.agents = 4_000 },
+	"named":               func(f *fleet) { f.named = true },
+	"roaming":             func(f *fleet) { f.roams = true },
+	"roaming named":       func(f *fleet) { f.roams, f.named, f.nodes = true, true, 6 },
+	"many nodes":          func(f *fleet) { f.nodes = 24 },
+	"many nodes, roaming": func(f *fleet) { f.nodes, f.roams = 24, true },
+	"readers":             func(f *fleet) { f.readOnly = true },
+	"named readers":       func(f *fleet) { f.readOnly, f.named = true, true },
+	"long attempts":       func(f *fleet) { f.reads, f.agents, f.shards = 100, 1_700, 200_000 },
+	"slow link":           func(f *fleet) { f.link, f.shards = 100*time.Millisecond, 200_000 },
+	"thinkers":            func(f *fleet) { f.think, f.agents, f.shards = 30*time.Second, 55_000, 10_000_000 },
 }
 
 func forFleets(t *testing.T, names []string, test func(*testing.T, *world)) {
@@ -87,5 +89,17 @@ func TestAnOutageIsLeftBehind(t *testing.T) {
 		w.start()
 		w.down = false
 		recovers(t, w, outage.busy)
+	})
+}
+
+func TestManyNodesSendNewsOnlyIfAgentsRoam(t *testing.T) {
+	forFleets(t, []string{"many nodes", "many nodes, roaming"}, func(t *testing.T, w *world) {
+		w.run(5, 5*time.Second)
+		t.Logf("flood: %v", w.run(5, 10*time.Second))
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.news > 0 != w.roams {
+			t.Errorf("the nodes have sent %d messages", w.news)
+		}
 	})
 }
