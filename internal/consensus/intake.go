@@ -9,6 +9,7 @@ import (
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 )
@@ -37,6 +38,9 @@ type parcel struct {
 	// admitted says which of its submissions are to be ordered.
 	admitted []bool
 	decoded  []*sequencer.Decoded // there may be more than it has submissions
+	// receipts has one for each submission, which is zero unless its verdicts are to bring a summary.
+	receipts []register.Receipt
+	report   register.Report // is memory that is used again
 
 	answer protocol.Returned
 	dated  []readgate.Position // for each of its verdicts; see protocol.Submission
@@ -50,6 +54,7 @@ func newParcel(from string, message []byte, stored bool) *parcel {
 	*p = parcel{
 		Parcel: protocol.Parcel{Submissions: p.Submissions[:0]}, frame: append(p.frame[:0], message...), stored: stored, from: from, received: time.Now(),
 		admitted: p.admitted[:0], decoded: p.decoded, answer: protocol.Returned{Verdicts: p.answer.Verdicts[:0]}, dated: p.dated[:0],
+		receipts: p.receipts[:0], report: p.report,
 	}
 	return p
 }
@@ -85,7 +90,7 @@ func (p *Peer) onParcel(from string, message []byte) {
 }
 
 func (p *Peer) submit(next *parcel) {
-	if p.intake.add(next) {
+	if hearReports(p.register.Load(), next); p.intake.add(next) {
 		p.drive()
 	}
 }

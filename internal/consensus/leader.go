@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,6 +15,7 @@ import (
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 )
@@ -38,6 +40,9 @@ type leaderState struct {
 	opened    time.Time
 	openedAt  time.Duration // in log time
 	inherited readgate.Position
+
+	register      *register.Register
+	closeRegister func()
 
 	latest       map[uint64]admitted // by client
 	waiting      []*parcel
@@ -79,11 +84,13 @@ func openLeaderState(m *member) *leaderState {
 	m.heard = event.SentSets{}
 	a.timeline.Backdate(time.Since(m.appended)) // log time has stood still since then, at least
 	m.appended = time.Now()
-	return &leaderState{
+	o := &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{}, paces: paces{},
 		gathered: time.AfterFunc(0, m.baton.pass), silentBefore: m.inheritSilences(),
 	}
+	o.openRegister()
+	return o
 }
 
 // admit has a parcel wait for the next batch, if any of its submissions is its client's next.
@@ -177,6 +184,7 @@ func (o *leaderState) propose() {
 		}
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
+	o.register.Follow(o.current)
 	o.sequencer.Open(header, o.current)
 	o.addPiece()
 	first, began := o.sequencer.Position(), time.Now()
@@ -195,6 +203,7 @@ func (o *leaderState) propose() {
 	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
 		// The sequencer has run ahead of a log that will not follow.
 		o.vacate("a batch was dropped: " + err.Error())
+		o.closeRegister()
 		o.leaderState = nil
 	}
 }
@@ -227,6 +236,7 @@ func (o *leaderState) orderParcel(p *parcel, shed bool) (ops int) {
 			continue
 		}
 		v := p.addVerdicts(s)
+		v.Receipt = p.receipts[i]
 		if v.Tick, v.Received = pace.tick, o.logTime(p.received)-s.Held; p.stored {
 			v.Results = o.sequencer.OrderStored(p.decoded[i], shed)
 		} else {
@@ -243,11 +253,15 @@ func (o *leaderState) release() {
 		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
 		parcels, now := o.flying[0].parcels, o.logTime(time.Now())
 		spared := protocol.MaxExactMarks
+		o.register.NoteAnswered(o.applied.stamp.Position)
+		summary := sync.OnceValue(o.register.Summary)
 		for _, p := range parcels {
 			for i := range p.answer.Verdicts {
 				v := &p.answer.Verdicts[i]
 				v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(p.dated[i], spared, v.Timeline)
-				spared = max(0, spared-len(v.Timeline))
+				if spared = max(0, spared-len(v.Timeline)); v.HasReceipt() {
+					v.Summary = summary()
+				}
 			}
 		}
 		o.answerer.answer(parcels)

@@ -382,6 +382,7 @@ func (m *member) reviewLeaderState() {
 			// their timeout too; its standing for election tells them not to.
 			m.standIn = 1
 		}
+		m.leaderState.closeRegister()
 		m.leaderState = nil
 	}
 	if m.leaderState == nil && leads && m.applied.term == status.GetTerm() && !m.owesQuarantine() {

@@ -33,7 +33,8 @@ func (w *witness) consult(ctx context.Context) error {
 			return err
 		}
 	}
-	for w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() || w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
+	for w.isSentBack || w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() ||
+		w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
 		if w.awaitsAcknowledgement() {
 			if w.goAlone(); !wait.For(ctx, timing.MaxDatingError/2) {
 				return ctx.Err()
@@ -62,29 +63,21 @@ func (w *witness) consult(ctx context.Context) error {
 	return w.dateByRenewal(ctx)
 }
 
-// maxShortlists is how often a commit asks again, in a large cluster, before it asks all.
-const maxShortlists = 3
-
 func (w *witness) ask(ctx context.Context) (err error) {
-	if w.shortlistFits = true; w.asked.IsZero() {
-		w.shortlist = w.chooseShortlist(false)
-	} else {
-		w.dropShortlist()
+	if w.asked.IsZero() {
+		w.firstAsked = time.Now()
+	} else if w.keepCopies(); !w.isSentBack {
 		w.beforeWaiting()
 		if err := pause(ctx); err != nil {
 			return err
 		}
-		// A first view from the cache may have been out of date. But a commit with forgiven reads must find out whom it cannot reach.
-		if w.outgrown == 1 && w.view.Forgiven == nil {
-			w.shortlist, w.outgrown = w.chooseShortlist(false), 2
-		} else if w.askedAgain++; w.askedAgain <= maxShortlists && w.g.roll.IsLarge() {
-			w.shortlist = w.chooseShortlist(false)
-		}
 	}
+	w.shortlist, w.shortlistFits, w.isSentBack = w.chooseShortlist(), true, false
 	w.asked = time.Now()
-	if w.g.askCounts.add(&w.shortlist, event.ServerOf(w.g.Self)); w.shortlist.IsEmpty() {
+	if w.g.askCounts.add(&w.shortlist, event.ServerOf(w.g.Self)); w.shortlist.IsEmpty() && !w.hasHeardDoubts() {
 		//sim:probe commit asked nobody
 		w.found = w.g.roll.Skip(&w.shortlist)
+		w.found.Doubts = w.keptCopies
 		return heedFindings(ctx, w)
 	}
 	w.trail.End(trail.Session)
@@ -124,11 +117,7 @@ func (w *witness) hearOut(ctx context.Context) (err error) {
 		if w.found, err = w.g.roll.Finish(ctx, asking, w.goAlone); err != nil {
 			return err
 		}
-		q = asking.Inquiry
-		if w.shortlist = q.Shortlist; w.widenShortlist() {
-			q.Shortlist = w.shortlist
-			continue
-		}
+		q, w.shortlist = asking.Inquiry, asking.Shortlist
 		w.found.Doubts = append(w.found.Doubts, w.keptCopies...)
 		if !w.doubtsForgiven() || !mayYetHaveWitness(ctx, w) {
 			break
@@ -160,7 +149,7 @@ func (w *witness) awaitsLateAnswer() bool {
 
 // isSuspect reports whether there is a sign that the commit may have been planned on a stale read.
 func (w *witness) isSuspect() bool {
-	return w.view.Renewed.Position != 0 || w.mayRestOnForgiven() || w.hasHeardDoubts()
+	return w.view.Renewed.Position != 0 || w.mayRestOnForgiven() || w.hasHeardDoubts() || w.holders != nil
 }
 
 // mayOvertake reports whether some node may know of something that bears on the commit, and that has yet to reach the log or this node.

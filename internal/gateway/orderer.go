@@ -62,7 +62,7 @@ func (o *orderer) Stage(ctx context.Context, j *judge.Judgement) (err error) {
 	}
 	o.attempt, o.heard = commit.Attempt{Judgement: j}, false
 	o.rider.insists = o.facts.Checked && !o.rides()
-	j.Claims.Began, j.Claims.Right, j.Claims.Insists = w.born, w.allowedBy, o.rider.insists
+	j.Claims.Began, j.Claims.Right, j.Claims.Insists, j.Claims.Doubts = w.born, w.allowedBy, o.rider.insists, w.claimOnDoubts()
 	if j.Kind != judge.Reject && maker.MayDiffer(&w.intent, o.facts) {
 		o.stored.Baseline = o.baseline()
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"readgate/internal/consensus/submit"
+	"readgate/internal/core/register"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
@@ -13,6 +14,8 @@ type room struct {
 	scratch wire.Codec
 	// alone has the operation of a commit that is parked outside a round.
 	alone submit.Ops
+	// claim is the commit's latest on the register.
+	claim register.Claim
 }
 
 // spare returns empty memory to append to.

@@ -9,48 +9,102 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
+	"readgate/internal/core/judge"
+	"readgate/internal/core/register"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/rollcall"
 	"readgate/internal/replica"
 )
 
-// A node's mark stands for its answer to a roll call, as far as copies go; see rollcall/marks.go. It cannot for what a client may do
-// just before it commits: cancel a call, or drop an answer. So a commit needs a canvass if a notice could bear on it, and it
-// asks the nodes that may yet take back one of its fetches.
+// A node's mark stands for its answer to a roll call, as far as copies go; see package register. It cannot for what a client may do
+// just before it commits: cancel a call, or drop an answer. So a commit needs marks from after its arrival if a notice could
+// bear on it, and it asks the nodes that may yet take back one of its fetches.
 
-// chooseShortlist returns the nodes that the commit's view calls for. It never waits. missed is set if one has not answered it.
-func (w *witness) chooseShortlist(missed bool) rollcall.Shortlist {
-	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
-	isQuick := w.lastChange() > recent
-	if w.g.Directory.Version() < 9 || w.view.Unsettled || isQuick && fetchedElsewhere(w.view, recent, event.ServerOf(w.g.Self)) || w.hasHeardDoubts() {
-		return rollcall.Shortlist{}
-	}
-	var tags [usualTags]arrival.Tag
-	var room [2][4]event.Server
-	servers, others := w.servers(room[0][:0], room[1][:0])
-	//sim:plant marks-stand-for-take-backs insert servers, others = nil, nil
-	if slices.ContainsFunc(servers, event.Server.MayBeAny) || slices.ContainsFunc(others, event.Server.MayBeAny) {
-		return rollcall.Shortlist{}
-	}
-	//sim:plant marks-stand-for-notices false 1 2
-	notices := w.view.Cancellable || w.intent.Call.ID != 0
-	return w.g.roll.Shortlist(&rollcall.Needs{
-		Session: w.session, Tags: questionTags(w, tags[:0]), Changed: w.lastChange(), Servers: servers, Others: others, Fetched: max(w.lastChange(), w.view.Latest()),
-		Witnesses: w.view.Forgiven != nil, Notices: notices, Renewals: isQuick, Hearsay: missed,
-	})
+// An inquest is a commit's state in its roll calls.
+type inquest struct {
+	// shortlist has the nodes that it has asked, and shortlistFits is set until its next view.
+	shortlist     rollcall.Shortlist
+	shortlistFits bool
+	firstAsked    time.Time
+	keptCopies    []arrival.Doubt // see keepCopies
+	// holders are the nodes that the leader has named, in so many failedClaims. isSentBack is set until it has asked them.
+	holders      []event.Server
+	failedClaims uint8
+	isSentBack   bool
 }
 
-// fetchedElsewhere reports whether another node may only now be writing the answer to a fetch from after some position.
-func fetchedElsewhere(view *replica.View, after readgate.Position, self event.Server) bool {
+// needsRoom is the memory of a rollcall.Needs.
+type needsRoom struct {
+	tags            [usualTags]arrival.Tag
+	servers, others [4]event.Server
+}
+
+// needs returns what the commit's view calls for.
+func (w *witness) needs(room *needsRoom) rollcall.Needs {
+	n := rollcall.Needs{
+		Session: w.session, Tags: questionTags(w, room.tags[:0]), Asked: w.firstAsked, Changed: w.lastChange(),
+		Fetched: max(w.lastChange(), w.view.Latest()), Holders: w.holders, Witnesses: w.view.Forgiven != nil,
+	}
+	//sim:plant marks-stand-for-notices false 1 2
+	n.Notices = w.view.Cancellable || w.intent.Call.ID != 0
+	n.Servers, n.Others = w.servers(room.servers[:0], room.others[:0])
+	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+	if n.Renewals = n.Changed > recent || w.view.Unsettled; n.Renewals {
+		n.Servers = appendWriters(n.Servers, w.view, recent)
+	}
+	//sim:plant marks-stand-for-take-backs insert n.Servers, n.Others = nil, nil
+	return n
+}
+
+// chooseShortlist returns the nodes that the commit's view calls for. It never waits.
+func (w *witness) chooseShortlist() rollcall.Shortlist {
+	var room needsRoom
+	n := w.needs(&room)
+	hasOutlivedFlags := n.Renewals && time.Since(w.g.firstByte(&w.span)) > rollcall.KeepRenewals-timing.AskTimeout
+	if hasOutlivedFlags || w.failedClaims >= rollcall.MaxClaims {
+		return rollcall.Shortlist{}
+	}
+	return w.g.roll.Shortlist(&n)
+}
+
+// claimOnDoubts returns what the leader is to check of the nodes that the commit has not asked. It is good until the next call.
+func (w *witness) claimOnDoubts() register.Claim {
+	if w.intent.Policy == judge.Force {
+		return register.Claim{}
+	}
+	var room needsRoom
+	n, list := w.needs(&room), &w.shortlist
+	if w.asked.IsZero() { // only what has been told of could bear on it
+		n.Witnesses, n.Renewals, list = false, false, nil
+	}
+	w.g.roll.Claim(&w.room.claim, &n, list)
+	return w.room.claim
+}
+
+// heedFlags has a commit whose claim has failed ask again.
+func (w *witness) heedFlags(named []int) {
+	w.holders, w.failedClaims, w.isSentBack = w.g.roll.Heed(&w.room.claim, named, w.holders), w.failedClaims+1, true
+}
+
+// appendWriters adds the nodes that may only now be writing the answer to a fetch: one from after some position, or one that is not settled.
+func appendWriters(servers []event.Server, view *replica.View, after readgate.Position) []event.Server {
 	for r := range view.Sample() {
-		if r.AsOf > after && isAnswer(r) && r.Server != self {
-			return true
+		isLate := slices.ContainsFunc(view.Late, func(f session.LateFetch) bool { return f.First == r.AsOf })
+		if isAnswer(r) && (r.AsOf > after || isLate || view.Unsettled && r.RequestID != 0) {
+			servers = withServer(servers, r.Server)
 		}
 	}
-	isElsewhere := func(f session.LateFetch) bool {
-		return !slices.ContainsFunc(view.Reads, func(r session.Counted) bool { return r.AsOf == f.First && r.Server == self })
+	if view.Renewed.Position > after {
+		servers = withServer(servers, view.Renewed.Server)
 	}
-	return slices.ContainsFunc(view.Late, isElsewhere) || view.Renewed.Position > after && view.Renewed.Server != self
+	return servers
+}
+
+func withServer(servers []event.Server, server event.Server) []event.Server {
+	if slices.Contains(servers, server) {
+		return servers
+	}
+	return append(servers, server)
 }
 
 // isAnswer reports whether a read is no write of its session. A listing's version is its own position, as a write's is, but it names its node.
@@ -68,26 +122,20 @@ func (w *witness) lastChange() readgate.Position {
 // servers appends the nodes of the fetches that the commit rests on, and the others whose take-backs could change its verdict.
 // That of a settled fetch leaves a stale read in its place.
 func (w *witness) servers(servers, others []event.Server) (_, _ []event.Server) {
-	add := func(to []event.Server, server event.Server) []event.Server {
-		if slices.Contains(to, server) {
-			return to
-		}
-		return append(to, server)
-	}
 	for r := range w.view.Sample() {
 		switch {
 		case !isAnswer(r) || r.IsOffered():
 		case w.permits(r):
-			servers = add(servers, r.Server)
+			servers = withServer(servers, r.Server)
 		case r.RequestID == 0 && (r.Fetched || r.Server != event.UnnamedServer):
-			others = add(others, r.Server)
+			others = withServer(others, r.Server)
 		}
 	}
 	for i := range w.view.Grounds {
-		servers = add(servers, w.view.Grounds[i].By)
+		servers = withServer(servers, w.view.Grounds[i].By)
 	}
 	if w.view.Renewed.Position != 0 && (w.view.Cancellable || w.g.Proxies().Any()) { // any other has had proof
-		servers = add(servers, w.view.Renewed.Server)
+		servers = withServer(servers, w.view.Renewed.Server)
 	}
 	return servers, others
 }
@@ -98,44 +146,17 @@ func (w *witness) outgrewShortlist() bool {
 		return false
 	}
 	w.shortlistFits = true
-	next := w.chooseShortlist(false)
+	next := w.chooseShortlist()
 	//sim:plant new-view-keeps-shortlist insert return false
-	if w.shortlist.Covers(&next, w.lastChange(), event.ServerOf(w.g.Self)) {
-		return false
-	}
-	w.outgrown++
-	return true
+	return !w.shortlist.Covers(&next)
 }
 
-// widenShortlist reports whether the commit's findings call for a longer list, and gives it that.
-func (w *witness) widenShortlist() bool {
-	isOverlapped := func(a rollcall.Answer) bool { return a.Written > w.span.FirstByte() }
-	switch list := &w.shortlist; {
-	case list.IsAll():
-		return false
-	case w.found.Flagged,
-		slices.ContainsFunc(w.found.Doubts, isHearsay),                                        // whose witness may know better
-		list.IsCanvass() && w.view.Forgiven != nil && !w.found.Missing && !w.g.roll.IsLarge(), // see rollcall's mayCanvass
-		list.IsCanvass() && slices.ContainsFunc(w.found.Answers, isOverlapped):                // the verdict then depends on the times of all answers
-		w.dropShortlist()
-	case list.MissesHearsay(&w.found):
-		w.dropShortlist()
-		w.shortlist = w.chooseShortlist(true)
-	default:
-		return false
-	}
-	return true
-}
-
-// dropShortlist has the commit ask all nodes. It keeps the copies that it has found, since that call may not wait for their witnesses.
-func (w *witness) dropShortlist() {
+// keepCopies comes before the commit asks again, since that call may not wait for the witnesses of the copies that it has found.
+func (w *witness) keepCopies() {
 	if !w.shortlist.IsAll() {
-		w.shortlist, w.keptCopies = rollcall.Shortlist{}, slices.DeleteFunc(append(w.keptCopies, w.found.Doubts...), isHearsay)
+		w.keptCopies = slices.DeleteFunc(slices.Clone(w.found.Doubts), func(d arrival.Doubt) bool { return !d.Dated || d.Call != 0 })
 	}
 }
-
-// isHearsay reports whether a doubt is anything but a copy of which its own witness has told.
-func isHearsay(d arrival.Doubt) bool { return !d.Dated || d.Call != 0 }
 
 // askCounts counts commits' roll calls by whom they asked.
 type askCounts struct {
@@ -152,7 +173,7 @@ func (c *askCounts) add(list *rollcall.Shortlist, self event.Server) {
 	switch {
 	case list.IsAll():
 		c.all.Add(1)
-	case list.IsCanvass():
+	case list.Waits():
 		c.leader.Add(1)
 	case list.IsEmpty():
 		c.nobody.Add(1)
@@ -165,7 +186,7 @@ func (c *askCounts) add(list *rollcall.Shortlist, self event.Server) {
 
 // RollCalls is what the node's commits have needed of the other nodes.
 type RollCalls struct {
-	// These count the calls that asked every node, the leader for a canvass, some other node, only this one, and none.
+	// These count the calls that asked every node, that waited for marks from the leader, that asked some other node, only this one, and none.
 	All, Leader, Some, Self, Nobody int64
 	// MarkLag is how far in the past the node's latest mark lies, or 0 while no commit wants one.
 	MarkLag time.Duration

@@ -41,12 +41,7 @@ type witness struct {
 	asked  time.Time
 	found  rollcall.Findings
 	asking *rollcall.Asking // is set while the commit is parked for that
-	// shortlist has those that it asked, and shortlistFits is set until its next view; see shortlist.go.
-	shortlist     rollcall.Shortlist
-	shortlistFits bool
-	outgrown      uint8 // 1 when a view has first called for another
-	askedAgain    uint8
-	keptCopies    []arrival.Doubt // see dropShortlist
+	inquest
 	// givers are the sessions whose reads it holds in reserve; see reserves.go.
 	givers givers
 
@@ -141,6 +136,8 @@ func (w *witness) followAnswer(ctx context.Context, answer *submit.Answer, fetch
 	case sequencer.Behind:
 		//sim:probe stale view refreshed
 		return w.look(ctx, answer.Position)
+	case sequencer.Flagged:
+		w.heedFlags(answer.Moved)
 	case sequencer.Unheard:
 		//sim:probe fetch not yet in a sent set
 		return w.awaitSentSets(ctx, fetches, answer.Moved)

@@ -62,5 +62,19 @@ type Returned struct {
 func (r *Returned) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Group)
 	wire.Int(c, &r.Number)
-	wire.Slice(c, &r.Verdicts)
+	var summary []byte
+	for i := range wire.Len(c, &r.Verdicts) {
+		if r.Verdicts[i].ownFields(c); r.Verdicts[i].HasReceipt() {
+			summary = r.Verdicts[i].Summary
+		}
+	}
+	if !c.Added(1, summary != nil) {
+		return
+	}
+	c.Bytes(&summary)
+	for i := range r.Verdicts {
+		if r.Verdicts[i].Receipt.Fields(c); c.Reading() && r.Verdicts[i].HasReceipt() {
+			r.Verdicts[i].Summary = summary
+		}
+	}
 }

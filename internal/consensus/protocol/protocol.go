@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/register"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 )
@@ -37,16 +38,35 @@ type Submission struct {
 	// Held is how long it lay at a relay, at least. Verdicts lie nowhere, so without
 	// this the way out would seem longer than the way back, and the two clocks further apart.
 	Held time.Duration
+	// Report is empty, or a register.Report. It needs version 10.
+	Report []byte
 }
 
 // Fields implements wire.Message.
 func (s *Submission) Fields(c *wire.Codec) {
 	s.Stream.Fields(c)
 	s.Ops.Fields(c)
-	c.Bool(&s.Ticking)
+	var flags uint8
+	if s.Ticking {
+		flags |= isTicking
+	}
+	if len(s.Report) > 0 {
+		flags |= hasReport
+	}
+	if wire.Int(c, &flags); c.Reading() {
+		s.Ticking, s.Report = flags&isTicking != 0, nil
+	}
 	wire.Int(c, &s.Dated)
-	wire.Int(c, &s.Held)
+	if wire.Int(c, &s.Held); flags&hasReport != 0 {
+		c.Bytes(&s.Report)
+	}
 }
+
+// The flags of a submission.
+const (
+	isTicking = 1 << iota
+	hasReport
+)
 
 // Verdicts answers a submission, once the batch that it went into has committed.
 type Verdicts struct {
@@ -66,10 +86,25 @@ type Verdicts struct {
 	Timeline           Timeline
 	// Inherited is the last position of earlier terms. Of those it knows only times by which they had been given out.
 	Inherited readgate.Position
+
+	// These are set if the submission's report has asked for them. Summary is a register.Summary.
+	Receipt register.Receipt
+	Summary []byte
 }
+
+// HasReceipt reports whether the verdicts bring a summary.
+func (v *Verdicts) HasReceipt() bool { return v.Receipt != register.Receipt{} }
 
 // Fields implements wire.Message.
 func (v *Verdicts) Fields(c *wire.Codec) {
+	if v.ownFields(c); c.Added(1, v.HasReceipt()) {
+		v.Receipt.Fields(c)
+		c.Bytes(&v.Summary)
+	}
+}
+
+// ownFields leaves out the summary, which those of one parcel share.
+func (v *Verdicts) ownFields(c *wire.Codec) {
 	v.Stream.Fields(c)
 	wire.Int(c, &v.Tick)
 	v.Stamp.Fields(c)

@@ -72,6 +72,7 @@ type Client struct {
 	stop      context.CancelFunc
 	stopped   chan struct{}
 
+	reporter       atomic.Pointer[Reporter]
 	watcher        Watcher
 	sessionHorizon atomic.Uint64
 
@@ -302,6 +303,10 @@ func (c *Client) send() {
 	c.Greet(leader)
 	if !c.fill(&c.submission, leader, alive) {
 		return
+	}
+	if r := c.reporter.Load(); r != nil {
+		s := &c.submission
+		s.Report = (*r).AppendReport(s.Report[:0], s.Term, s.Ticking)
 	}
 	if c.Accompany(); c.sendToRelay(c.via, &c.submission) || c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
 		return

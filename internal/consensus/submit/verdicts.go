@@ -34,6 +34,9 @@ func (c *Client) onVerdicts(from string, message []byte) {
 	c.answered.Store(uint64(v.Stamp.Position))
 	c.horizon.Store(uint64(v.Horizon))
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
+	if r := c.reporter.Load(); r != nil && v.HasReceipt() {
+		(*r).TakeSummary(v.Receipt, v.Summary)
+	}
 	answered, ok := c.shareOut(from, v)
 	if !ok {
 		return

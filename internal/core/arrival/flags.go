@@ -1,11 +1,9 @@
 package arrival
 
-// A node's mark says that it has flagged every doubt from before some position; see rollcall/marks.go. This file finds those in the table.
-//
-// A table is mostly near empty, but overload can leave it full for good. So flags come in two parts. An archive has all that
-// there were at one time. The rest are found through a list of the tags that have been entered since.
+// A node tells the leader of each doubt by a flag; see package register. This file finds the table's flags, and what has become of them.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -14,8 +12,12 @@ import (
 	"readgate"
 )
 
-// maxListed bounds that list.
-const maxListed = 1 << 12
+const (
+	// maxListed bounds the list of the tags that have changed. Past that the node begins again with all its flags.
+	maxListed = 1 << 16
+	// reviewEvery lies between two looks for the flags of doubts that have expired or been pushed out. Meanwhile each costs a question.
+	reviewEvery = time.Minute
+)
 
 // A Flag says that some node has a doubt with one of the tags that share it.
 type Flag uint32
@@ -37,24 +39,39 @@ func UndecidedFlag(session readgate.ID) Flag { return ^Tag{ID: session}.Flag() }
 // UnreadFlag returns that of a sender for which Table.Unread may have requests, unless they hold back the mark.
 func UnreadFlag(sender uint64) Flag { return Flag(sender) }
 
-// A Flagger is the part of a Table that only marks need. It is safe for concurrent use.
+// A Change raises a flag, or lowers one that has been raised. One flag may be raised several times.
+type Change struct {
+	Flag Flag
+	// Origin is 0 unless the node has only heard of a copy. It then stands for the witness.
+	Origin uint32
+	Ends   bool
+}
+
+// OriginOf returns what stands for a witness in a Change.
+func OriginOf(witness uint64) uint32 { return uint32(witness>>32) | 1 }
+
+// A Flagger is the part of a Table that only reports need. It is safe for concurrent use.
 type Flagger struct {
 	table  *Table
 	filed  atomic.Pointer[func() time.Time]
 	inHand atomic.Pointer[func() []Tag]
-	// These require the table's lock.
-	listed     []Tag // a sender's requests are under NoticesFrom
-	overflowed bool  // some are missing
+
+	// The rest require the table's lock. raised is nil until Begin, and once listed has overflowed.
+	raised map[Tag][]Change
+	listed []Tag // a sender's requests are under NoticesFrom
+	// The last review was at reviewed, and left so many tags.
+	reviewed time.Duration
+	left     int
 }
 
-// list is called after a tag has been entered. now may be too early.
-func (f *Flagger) list(tag Tag, now time.Duration) {
-	if f.overflowed {
-		return
-	}
-	if f.listed = append(f.listed, tag); len(f.listed) == maxListed { // as when no marks are being made
-		f.flagListed(now, Span{})
-		f.overflowed = len(f.listed) > maxListed/2
+// list is called after a tag's doubts have changed.
+func (f *Flagger) list(tag Tag) {
+	switch n := len(f.listed); {
+	case f.raised == nil, n > 0 && f.listed[n-1] == tag:
+	case n == maxListed:
+		f.raised, f.listed = nil, nil
+	default:
+		f.listed = append(f.listed, tag)
 	}
 }
 
@@ -84,7 +101,7 @@ func (f *Flagger) Fleeting() (flags []Flag) {
 		}
 		t.mu.Unlock()
 	}
-	//sim:plant canvass-misses-notice-in-hand false
+	//sim:plant report-misses-notice-in-hand false
 	if tags := f.inHand.Load(); tags != nil {
 		for _, tag := range (*tags)() {
 			flags = append(flags, tag.Flag())
@@ -93,89 +110,116 @@ func (f *Flagger) Fleeting() (flags []Flag) {
 	return flags
 }
 
-// Flags returns those that the last archive may lack, in order. It leaves out the keys of the commits that came after
-// both a time and a position. It fails if there are too many for anything but a new archive.
-func (f *Flagger) Flags(now, before time.Time, upTo readgate.Position) (flags []Flag, ok bool) {
+// Begin returns a change for each of the table's flags. Changes goes on from there.
+func (f *Flagger) Begin(now time.Time) (changes []Change) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if f.overflowed {
-		return nil, false
+	f.raised, f.listed = map[Tag][]Change{}, nil
+	note := func(tag Tag) { changes = f.appendChanges(changes, tag, t.Since(now)) }
+	for key := range t.named.All {
+		note(Tag{ID: key})
 	}
-	return sorted(f.flagListed(t.Since(now), Span{firstByte: t.Since(before), from: upTo})), true
+	for tag := range t.clues.All {
+		note(tag)
+	}
+	for sender := range t.lost.All {
+		note(NoticesFrom(sender))
+	}
+	for sender := range t.busy {
+		note(NoticesFrom(sender))
+	}
+	for _, h := range []*hearsay{&t.ofSessions, &t.ofSenders} {
+		for s := range h.doubts.All {
+			note(s.tag)
+		}
+	}
+	f.reviewed, f.left = t.Since(now), len(f.raised)
+	SortChanges(changes)
+	return changes
 }
 
-// flagListed returns the flags of the listed tags, and leaves in the list one of each that still has an entry.
-func (f *Flagger) flagListed(now time.Duration, mark Span) (flags []Flag) {
-	kept := map[Tag]bool{}
-	f.listed = slices.DeleteFunc(f.listed, func(tag Tag) bool {
-		var has bool
-		if !kept[tag] {
-			flags, has = f.appendFlags(flags, tag, now, mark)
-		}
-		if has {
-			kept[tag] = true
-		}
-		return !has
-	})
-	return flags
+// SortChanges puts some in order of their flags, so that a simulation's seed repeats. Those of one flag stay as they are.
+func SortChanges(changes []Change) {
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Flag, b.Flag) })
 }
 
-// appendFlags adds those of one tag, and reports whether it has an entry.
-func (f *Flagger) appendFlags(flags []Flag, tag Tag, now time.Duration, mark Span) (_ []Flag, has bool) {
+// Changes appends what has become of the flags since the last call, at a cost in proportion to that. It fails if Begin must come first.
+func (f *Flagger) Changes(changes []Change, now time.Time) (_ []Change, ok bool) {
 	t := f.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if f.raised == nil {
+		return changes, false
+	}
+	for _, tag := range f.listed {
+		changes = f.appendChanges(changes, tag, t.Since(now))
+	}
+	if f.listed = f.listed[:0]; t.Since(now)-f.reviewed >= reviewEvery || len(f.raised) > 2*f.left+maxListed/16 {
+		had := len(changes)
+		for tag := range f.raised {
+			changes = f.appendChanges(changes, tag, t.Since(now))
+		}
+		f.reviewed, f.left = t.Since(now), len(f.raised)
+		SortChanges(changes[had:])
+	}
+	return changes, true
+}
+
+// appendChanges brings one tag's flags up to date.
+func (f *Flagger) appendChanges(changes []Change, tag Tag, now time.Duration) []Change {
+	var room [4]Change
+	old, next := f.raised[tag], f.appendFlags(room[:0], tag, now)
+	if slices.Equal(old, next) {
+		return changes
+	}
+	for _, c := range next {
+		if !slices.Contains(old, c) {
+			changes = append(changes, c)
+		}
+	}
+	for _, c := range old {
+		if !slices.Contains(next, c) {
+			changes = append(changes, Change{c.Flag, c.Origin, true})
+		}
+	}
+	if len(next) == 0 {
+		delete(f.raised, tag)
+	} else {
+		f.raised[tag] = slices.Clone(next)
+	}
+	return changes
+}
+
+// appendFlags adds those that a tag has now, each once.
+func (f *Flagger) appendFlags(flags []Change, tag Tag, now time.Duration) []Change {
+	t := f.table
+	raise := func(flag Flag, origin uint32) {
+		if c := (Change{Flag: flag, Origin: origin}); !slices.Contains(flags, c) {
+			flags = append(flags, c)
+		}
+	}
 	if sender, ok := tag.SenderOfNotices(); ok {
 		if _, lost := t.lost.Get(sender); lost || len(t.busy[sender]) > 0 {
-			flags, has = append(flags, UnreadFlag(sender)), true
+			raise(UnreadFlag(sender), 0)
 		}
 	}
 	_, hasClue := t.clues.Get(tag)
 	first, isNamed := t.named.Get(tag.ID)
-	isEarly := isNamed && (first.span.firstByte < mark.firstByte || first.span.from < mark.from)
-	isHeard := slices.ContainsFunc(t.hearsayOf(tag).under(tag, now), heardDoubt.needsFlag)
-	if hasClue || isEarly || isHeard {
-		flags = append(flags, tag.Flag())
+	if hasClue || isNamed {
+		raise(tag.Flag(), 0)
 	}
 	if first.session != (readgate.ID{}) {
-		flags = append(flags, UndecidedFlag(first.session))
+		raise(UndecidedFlag(first.session), 0)
 	}
-	return flags, has || hasClue || isNamed || isHeard
-}
-
-// Archive returns all the table's flags, in order. Flags leaves them out from now on.
-func (f *Flagger) Archive(now time.Time) []Flag { return sorted(f.allFlags(f.table.Since(now))) }
-
-func (f *Flagger) allFlags(now time.Duration) (flags []Flag) {
-	t := f.table
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	f.listed, f.overflowed = nil, false
-	for key := range t.named.All {
-		flags = append(flags, Tag{ID: key}.Flag())
-	}
-	for session := range t.keysOf {
-		flags = append(flags, UndecidedFlag(session))
-	}
-	for tag := range t.clues.All {
-		flags = append(flags, tag.Flag())
-	}
-	for sender := range t.lost.All {
-		flags = append(flags, UnreadFlag(sender))
-	}
-	for sender := range t.busy {
-		flags = append(flags, UnreadFlag(sender))
-	}
-	for _, h := range []*hearsay{&t.ofSessions, &t.ofSenders} {
-		for d := range h.doubts.Values {
-			if d.needsFlag() && now < d.until {
-				flags = append(flags, d.Tag.Flag())
-			}
+	for _, d := range t.hearsayOf(tag).under(tag, now) {
+		switch {
+		case !d.needsFlag():
+		case d.Call == 0:
+			raise(tag.Flag(), OriginOf(d.Witness))
+		default:
+			raise(tag.Flag(), 0)
 		}
 	}
 	return flags
-}
-
-func sorted(flags []Flag) []Flag {
-	slices.Sort(flags)
-	return slices.Compact(flags)
 }

@@ -67,7 +67,7 @@ func (t *Table) putNamed(key readgate.ID, entry firstCopy) {
 		t.dropUndecided(old.session, old.key)
 		return false
 	})
-	t.Flagger.list(Tag{ID: key}, entry.span.firstByte)
+	t.Flagger.list(Tag{ID: key})
 }
 
 func (t *Table) putClue(c Tag, span Span) {
@@ -77,7 +77,7 @@ func (t *Table) putClue(c Tag, span Span) {
 		}
 		return false
 	})
-	t.Flagger.list(c, span.firstByte)
+	t.Flagger.list(c)
 }
 
 func (t *Table) putHeard(h *hearsay, s slot, d heardDoubt, now time.Duration) {

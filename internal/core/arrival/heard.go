@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -85,12 +86,48 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 		t.forgetHeard(&all[0], now)
 		all = all[1:]
 	}
-	for number := range all { // all of them, so that the map drops none before the others
-		t.putHeard(h, slot{d.Tag, number}, all[number], now)
-	}
-	h.doubts.Delete(slot{d.Tag, len(all)})
+	t.replaceHeard(d.Tag, all, now)
 	h.until.Store(max(h.until.Load(), int64(until)))
-	t.Flagger.list(d.Tag, now)
+}
+
+// replaceHeard puts all of a tag's doubts again, so that the map drops none before the others.
+func (t *Table) replaceHeard(tag Tag, all []heardDoubt, now time.Duration) {
+	h := t.hearsayOf(tag)
+	for number := range all {
+		t.putHeard(h, slot{tag, number}, all[number], now)
+	}
+	for number := len(all); ; number++ {
+		if _, found := h.doubts.Get(slot{tag, number}); !found {
+			break
+		}
+		h.doubts.Delete(slot{tag, number})
+	}
+	t.Flagger.list(tag)
+}
+
+// HearEnd takes a witness's word that its copy has had a final answer.
+func (t *Table) HearEnd(now time.Time, tag Tag, witness uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isEnded := func(d heardDoubt) bool { return d.Call == 0 && d.Witness == witness }
+	t.replaceHeard(tag, slices.DeleteFunc(t.hearsayOf(tag).under(tag, t.Since(now)), isEnded), t.Since(now))
+}
+
+// AllHeard returns the notices and the other nodes' copies, in order.
+func (t *Table) AllHeard(now time.Time) (doubts []Doubt) {
+	t.mu.Lock()
+	for _, h := range []*hearsay{&t.ofSessions, &t.ofSenders} {
+		for d := range h.doubts.Values {
+			if t.Since(now) < d.until {
+				doubts = append(doubts, d.Doubt)
+			}
+		}
+	}
+	t.mu.Unlock()
+	slices.SortFunc(doubts, func(a, b Doubt) int {
+		return cmp.Or(cmp.Compare(a.Tag.Flag(), b.Tag.Flag()), cmp.Compare(a.Witness, b.Witness), cmp.Compare(a.Serial, b.Serial))
+	})
+	return doubts
 }
 
 // MayHaveHeard reports whether Heard could find anything by either sort of tag. It takes no lock.

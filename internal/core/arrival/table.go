@@ -65,6 +65,7 @@ type firstCopy struct {
 	span    Span
 	digest  Digest
 	pursued bool
+	told    bool // other nodes have heard of it, and so are to hear of its end
 	// These are set if keysOf has it.
 	session, key readgate.ID
 }
@@ -175,6 +176,7 @@ func (t *Table) addClue(c Tag, span Span) {
 
 func (t *Table) deleteClue(c Tag) {
 	t.clues.Delete(c)
+	t.Flagger.list(c)
 	t.anyClue.Store(t.clues.Len() > 0)
 }
 
@@ -217,7 +219,7 @@ func (t *Table) Decide(key readgate.ID) {
 func (t *Table) addNamed(key readgate.ID, entry firstCopy) firstCopy {
 	var unknown Digest
 	first, found := t.named.Get(key)
-	if entry.session, entry.key = first.session, first.key; found && (first.digest == entry.digest || first.digest == unknown || entry.digest == unknown) {
+	if entry.session, entry.key, entry.told = first.session, first.key, first.told; found && (first.digest == entry.digest || first.digest == unknown || entry.digest == unknown) {
 		first.span = earlier(first.span, entry.span)
 		entry = first
 	}

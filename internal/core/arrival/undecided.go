@@ -24,11 +24,15 @@ func (t *Table) dropUndecided(session, key readgate.ID) {
 }
 
 func (t *Table) deleteNamed(key readgate.ID) {
-	if len(t.keysOf) > 0 {
-		entry, _ := t.named.Get(key)
-		t.dropUndecided(entry.session, key)
+	entry, found := t.named.Get(key)
+	if !found {
+		return
+	}
+	if t.dropUndecided(entry.session, key); entry.told {
+		addNews(t, &t.news.Ended, Tag{ID: key})
 	}
 	t.named.Delete(key)
+	t.Flagger.list(Tag{ID: key})
 }
 
 // Undecided returns the keys of a session's entries that have waited, broken off or been refused.

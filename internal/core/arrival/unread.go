@@ -22,7 +22,7 @@ func (t *Table) AddBusy(b *Busy) {
 	defer t.mu.Unlock()
 	for _, sender := range sendersOf(b.Sender, b.Origin) {
 		t.busy[sender] = append(t.busy[sender], b)
-		t.Flagger.list(NoticesFrom(sender), b.Span.firstByte)
+		t.Flagger.list(NoticesFrom(sender))
 	}
 	t.anyBusy.Store(true)
 }
@@ -34,6 +34,7 @@ func (t *Table) RemoveBusy(b *Busy) {
 	for _, sender := range sendersOf(b.Sender, b.Origin) {
 		if t.busy[sender] = slices.DeleteFunc(t.busy[sender], func(other *Busy) bool { return other == b }); len(t.busy[sender]) == 0 {
 			delete(t.busy, sender)
+			t.Flagger.list(NoticesFrom(sender))
 		}
 	}
 	t.anyBusy.Store(len(t.busy) > 0)
@@ -82,7 +83,7 @@ func (t *Table) addLostOf(sender uint64, e *Entry) {
 		return false
 	})
 	t.anyLost.Store(true)
-	t.Flagger.list(NoticesFrom(sender), e.Span.firstByte)
+	t.Flagger.list(NoticesFrom(sender))
 }
 
 // Unread returns such requests of each sender whose notices some tags ask for. Their tag is UnreadFrom. The

@@ -2,6 +2,7 @@ package arrival
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"readgate"
@@ -15,6 +16,8 @@ type News struct {
 	Notices []Doubt
 	// Refused has the copies whose clients have been told to try again, and Waiting those that the node is still serving.
 	Refused, Waiting []Tag
+	// Ended has those that were told of, and have since had a final answer.
+	Ended []Tag
 }
 
 // addNews requires the table's lock.
@@ -40,7 +43,28 @@ func (t *Table) TakeNews(withWaiting bool) (news News) {
 	if news, t.news = t.news, (News{}); !withWaiting {
 		news.Waiting, t.news.Waiting = nil, news.Waiting
 	}
+	news.Ended = slices.DeleteFunc(news.Ended, t.noteTold) // whose key has been sent again
 	return news
+}
+
+// CopiesToTell is Copies for those that other nodes are about to hear of. The end of each is then news too.
+func (t *Table) CopiesToTell(tags []Tag) []Doubt {
+	t.mu.Lock()
+	for _, tag := range tags {
+		t.noteTold(tag)
+	}
+	t.mu.Unlock()
+	return t.Copies(tags)
+}
+
+// noteTold reports whether a tag has a named entry. A clue is never withdrawn, since it ends by becoming one of those.
+func (t *Table) noteTold(tag Tag) bool {
+	entry, found := t.named.Get(tag.ID)
+	if found && !entry.told {
+		entry.told = true
+		t.putNamed(tag.ID, entry)
+	}
+	return found
 }
 
 // AddNotice enters a cancellation that the node has not been able to log.

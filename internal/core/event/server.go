@@ -20,6 +20,9 @@ const (
 // ServerOf returns a node's name as a server.
 func ServerOf(node cluster.NodeID) Server { return Server(node) + 1 }
 
+// Node undoes ServerOf.
+func (s Server) Node() cluster.NodeID { return cluster.NodeID(s - 1) }
+
 // MayBeAny reports whether the server names no one node, so that all have to be asked in its place.
 func (s Server) MayBeAny() bool { return s == UnnamedServer || s == SeveralServers }
 

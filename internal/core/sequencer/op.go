@@ -6,6 +6,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 	"readgate/internal/net/wire"
 )
 
@@ -75,6 +76,8 @@ type Commit struct {
 	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
 	Right   Right
 	Revokes []Token
+	// Doubts, unless it has no flags, claims that no node which the gateway has not asked knows anything of the commit. It needs version 10.
+	Doubts register.Claim
 }
 
 // Under returns the claim that some rules are in force.

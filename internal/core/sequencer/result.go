@@ -22,6 +22,7 @@ const (
 	Outdated        // the cluster has other rules
 	Lapsed          // the token has expired
 	Doubted         // the token has been revoked, or the window cannot tell
+	Flagged         // the register does not bear out Commit.Doubts
 )
 
 // A Result answers an Op. It is true only once its batch has committed.
@@ -30,7 +31,7 @@ type Result struct {
 	// Position is the Op's own if it placed events, or else the one before it.
 	Position readgate.Position
 	Version  readgate.Position // that a Read found; see also Allows
-	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
+	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard; or the nodes to ask if Flagged
 	// For a read: whether its session may have any read that it could replace, or may have had a take-back; and
 	// a position after which the session has had no decision, take-back or cancelled call.
 	Replaceable bool

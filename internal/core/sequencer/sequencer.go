@@ -25,11 +25,15 @@ import (
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 )
 
 // A Sequencer serves one leader for one term.
 type Sequencer struct {
 	*Windows
+	// Register must be set before a commit comes that has Doubts.
+	Register *register.Register
+
 	keys     *plainWindow
 	revoked  *plainWindow // tokens
 	position readgate.Position
@@ -161,7 +165,14 @@ func (s *Sequencer) check(c *evidence) Result {
 	if r := s.Allows(c.right, s.header.WallMillis); r.Status != Placed {
 		return r
 	}
-	s.moved = s.moved[:0]
+	if s.moved = s.moved[:0]; len(c.doubts.Flags) > 0 {
+		var holds bool
+		//sim:plant unchecked-flags false
+		if s.moved, holds = s.Register.Check(&c.doubts, s.moved); !holds {
+			//sim:probe commit sent back by the register
+			return Result{Status: Flagged, Moved: s.moved}
+		}
+	}
 	for i, check := range c.checks {
 		if !s.writes.proves(check) {
 			s.moved = append(s.moved, i)

@@ -86,7 +86,7 @@ func (e *evidence) take(op *Op, checks []check) {
 		began: c.Began, session: c.Session.tagged(), key: c.Key.tagged(), checks: checks,
 		readSet: c.ReadSet, pack: c.Pack, writesAfter: c.WritesAfter, folders: c.Folders, fetches: c.Fetches, staged: c.Staged,
 		fenced: c.Fenced, retires: c.Retires, divides: c.Divides, insists: c.Insists, exclusive: c.Exclusive,
-		seat: c.Seat, follows: c.Follows, rules: c.Rules, right: c.Right, revokes: c.Revokes,
+		seat: c.Seat, follows: c.Follows, rules: c.Rules, right: c.Right, revokes: c.Revokes, doubts: c.Doubts,
 	}
 	for i := range c.Checks {
 		e.checks[i] = c.Checks[i].tagged()

@@ -143,7 +143,7 @@ func (r *ride) judge(ctx context.Context, lanes map[readgate.ID]*lane, seat int)
 		all.Revisions = append(slices.Clip(all.Revisions), r.encoder.Revision(v))
 	}
 	r.trip.Operation = r.encoder.Operation(r.intent, f, j, &all)
-	j.Claims.Began, j.Claims.Right = r.sender.Began, r.sender.Right
+	j.Claims.Began, j.Claims.Right, j.Claims.Doubts = r.sender.Began, r.sender.Right, r.sender.Doubts
 	return true
 }
 

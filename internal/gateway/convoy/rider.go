@@ -153,10 +153,10 @@ type Trip struct {
 	Ticketed bool
 }
 
-// Ride has a convoy make the writes that ride, judge the commit with them, and submit it. j lacks only that, and has the claims Began and Right.
+// Ride has a convoy make the writes that ride, judge the commit with them, and submit it. j lacks only that, and has the claims Began, Right and Doubts.
 // stored has the commit's other writes. No subject rides once it has returned.
 func (r *Rider) Ride(ctx context.Context, j *judge.Judgement, stored *maker.Stored) (Trip, error) {
-	ride := newRide(r, j.Permits, stored, sequencer.Commit{Began: j.Claims.Began, Right: j.Claims.Right})
+	ride := newRide(r, j.Permits, stored, sequencer.Commit{Began: j.Claims.Began, Right: j.Claims.Right, Doubts: j.Claims.Doubts.Clone()})
 	r.Facts.SetDown()
 	admission.From(ctx).Rest()
 	r.Station.join(ride)

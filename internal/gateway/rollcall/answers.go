@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -83,21 +82,6 @@ func (all *answers) writtenAfter(since time.Duration, sessions map[readgate.ID]b
 		}
 	}
 	return found
-}
-
-// appendRenewals adds the flags of the sessions whose answers from after a time may have replaced a stale read.
-func (all *answers) appendRenewals(flags []arrival.Flag, since time.Duration) []arrival.Flag {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for back := range all.ring {
-		a := &all.ring[(all.count-1-back)%maxAnswers]
-		if a.noted <= since {
-			break
-		} else if a.Renews {
-			flags = append(flags, arrival.RenewalFlag(a.Session))
-		}
-	}
-	return flags
 }
 
 // watched has each answer from before its last write until it has met its fate. Only those can be taken back.

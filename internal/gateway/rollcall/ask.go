@@ -20,14 +20,10 @@ import (
 // a second, in a cluster of any size. The commits that come meanwhile share the next call.
 const callGap = 250 * time.Microsecond
 
-const (
-	// everyNode stands for all, this one included.
-	everyNode = event.UnnamedServer
-	// byCanvass stands for the others' word through the leader, and for this one if they read their sockets. No fetch names it.
-	byCanvass = event.SeveralServers - 1
-)
+// everyNode stands for all, this one included.
+const everyNode = event.UnnamedServer
 
-// A call is one question to one node, to everyNode or byCanvass.
+// A call is one question to one node, or to everyNode.
 type call struct {
 	question
 	to     event.Server
@@ -51,9 +47,12 @@ type call struct {
 	patient   bool
 	heard     chan struct{}
 	forgotten readgate.Position
-	// These are for a call byCanvass.
-	motion    motion
-	canvassed *tally
+}
+
+// A route names a queue.
+type route struct {
+	to      event.Server
+	patient bool
 }
 
 // A queue has the call that has yet to start, or nil. The one before it started at last.
@@ -92,8 +91,6 @@ type Findings struct {
 	Servers []event.Server
 	// Missing is set if some node has not answered. Silent is set too if one cannot be reached at all, and is not only slow.
 	Missing, Silent bool
-	// Flagged is set if a canvass has failed, or has shown that the commit must ask all.
-	Flagged bool
 	// Slow is set if one that has not answered is not silent; see Trace.
 	Slow bool
 	// Since is a position by which all that have answered had started. They know nothing of what their nodes were sent before.
@@ -131,6 +128,13 @@ func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.
 	return found.Doubts, nil
 }
 
+// dropHearsayOf has some witnesses' own word replace what was heard of them. Each has the exact date, or knows that its copy has had a final answer.
+func (f *Findings) dropHearsayOf(witnesses []uint64) {
+	f.Doubts = slices.DeleteFunc(f.Doubts, func(d arrival.Doubt) bool {
+		return d.Call == 0 && !d.Dated && slices.Contains(witnesses, d.Witness)
+	})
+}
+
 // addTo adds what the nodes have said of one inquiry. It requires c.mu.
 func (c *call) addTo(found *Findings, q Inquiry) {
 	for _, tag := range q.Tags {
@@ -139,11 +143,7 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 			found.Unread = append(found.Unread, c.found[arrival.UnreadFrom(sender)]...)
 		}
 	}
-	// A witness's own word replaces what was heard of it. It has the exact date, or knows that the copy has had a final answer.
-	found.Doubts = slices.DeleteFunc(found.Doubts, func(d arrival.Doubt) bool {
-		return d.Call == 0 && !d.Dated && slices.Contains(c.answered, d.Witness)
-	})
-	if c.to == everyNode {
+	if found.dropHearsayOf(c.answered); c.to == everyNode {
 		found.Servers = slices.Clip(c.servers) // which only grows
 	} else {
 		found.Servers = append(found.Servers, c.servers...)
@@ -173,23 +173,18 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	peers := len(r.others())
-	calls, gap := &r.calls, gapOf(to, peers, r.isLarge(1+peers))
-	if patient {
-		calls, gap = &r.traces, gap+traceGap
-	} else if to != everyNode {
-		if r.callsTo[to] == nil {
-			r.callsTo[to] = new(queue)
-		}
-		calls = r.callsTo[to]
+	calls := r.queues[route{to, patient}]
+	if calls == nil {
+		calls = new(queue)
+		r.queues[route{to, patient}] = calls
 	}
 	c := calls.next
 	if c == nil {
 		c = &call{to: to, oldest: q.FirstByte, patient: patient, heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.done.come, c.prompt.come = make(chan struct{}), make(chan struct{})
 		calls.next = c
-		at := calls.last.Add(gap)
-		if to != everyNode && to != byCanvass { // these take turns
+		at := calls.last.Add(r.gapOf(to, patient))
+		if to != everyNode { // these take turns
 			turn := time.Now().Add(max(0, time.Until(r.nextSingle)))
 			if r.nextSingle = turn.Add(callGap); at.Before(turn) {
 				at = turn
@@ -201,11 +196,22 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 	if q.FirstByte.Before(c.oldest) {
 		c.oldest = q.FirstByte
 	}
-	if to == byCanvass {
-		c.motion.add(q.Shortlist.motion)
-		c.motion.flags = append(c.motion.flags, q.Shortlist.motion.flags...)
-	}
 	return c
+}
+
+// gapOf returns the time between two calls of a queue. A node that all others ask gets about 4,000 questions a second too. It requires r.mu.
+func (r *Roll) gapOf(to event.Server, patient bool) (gap time.Duration) {
+	if patient {
+		gap = traceGap
+	}
+	switch peers := len(r.others()); to {
+	case everyNode:
+		return gap + time.Duration(peers)*callGap
+	case event.ServerOf(r.self):
+		return gap
+	default:
+		return gap + time.Duration(max(0, peers-maxSingles))*callGap
+	}
 }
 
 // lateInTick puts the start of a call off until two thirds of a tick have passed. A busy node testifies only after its next
@@ -228,15 +234,12 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	r.mu.Lock()
 	calls.next, calls.last = nil, time.Now()
 	peers := r.others()
-	others := len(peers)
 	if c.to != everyNode {
 		peers = slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return event.ServerOf(p.node) != c.to })
 	}
-	asksSelf := c.to == everyNode || c.motion.needsInput() || c.to == event.ServerOf(r.self)
+	asksSelf := c.to == everyNode || c.to == event.ServerOf(r.self)
 	expected := make([]pace, len(peers))
-	if c.awaited[prompt] = 1; c.to == byCanvass {
-		c.awaited[prompt]++
-	}
+	c.awaited[prompt] = 1
 	for i, p := range peers {
 		if expected[i] = p.pace(); expected[i] == absent && c.patient {
 			expected[i] = slow
@@ -257,13 +260,9 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	})
 	defer brief.Stop()
 	c.age = time.Since(c.oldest) + timing.UnwrittenFor + timing.PromptAnswer // a witness counts it from when the question comes
-	c.wantsMarks = r.isBefore(&r.marking.wantedUntil)
 	heard := c.heard
 	for i, p := range peers {
 		r.put(c, p, expected[i])
-	}
-	if c.to == byCanvass {
-		r.requestCanvass(c, others)
 	}
 	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
 	defer cancel()
@@ -317,7 +316,7 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			broken := errors.Is(err, rpc.ErrUnreachable) && took < timing.RollCallWait // there is no connection
 			r.mu.Lock()
 			p.absent, p.silent = true, p.silent || broken
-			r.startTelling(p)
+			r.tellAll()
 			r.mu.Unlock()
 			if broken {
 				c.mu.Lock()
@@ -372,11 +371,8 @@ func (c *call) take(node cluster.NodeID, answer *testimony, earliest, latest tim
 // answer passes on what the node has heard too, since the asker may be cut off from the witness, or have restarted since that died.
 func (r *Roll) answer(ctx context.Context, q *question) (*testimony, error) {
 	came := time.Now()
-	if q.wantsMarks {
-		r.keepMarking()
-	}
 	t := r.testify(ctx, q, came)
-	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.table.Heard(came, q.tags)...), came).doubts...)
+	t.doubts = append(t.doubts, r.reportOf(append(r.copies(q.tags), r.signNotices(r.table.Heard(came, q.tags))...), came).doubts...)
 	t.since = r.knowsSince()
 	t.term, t.came, _ = r.sequencer.LogTime(came)
 	return t, nil

@@ -12,11 +12,14 @@ import (
 // An Asking is an inquiry whose calls are under way. Its commit needs no goroutine meanwhile.
 type Asking struct {
 	Inquiry
-	calls   []*call
-	canvass *call // nil unless the shortlist has one
+	roll  *Roll
+	calls []*call
+	vigil vigil
 
 	awaited atomic.Int32
 	waker   interface{ Wake() }
+	// isParked is set while the waker waits for the vigil. The lock of waiting guards it.
+	isParked bool
 }
 
 // An end is a point in a call for which inquiries wait. The call's lock guards it.
@@ -57,7 +60,7 @@ func (e *end) await(ctx context.Context, beforeWaiting func()) error {
 	}
 }
 
-// AskFor is Ask for a session's commit. It adds to the shortlist the nodes that a canvass has missed.
+// AskFor is Ask for a session's request. It adds to the shortlist the other nodes that it has come to ask.
 func (r *Roll) AskFor(ctx context.Context, q *Inquiry) (Findings, error) {
 	a := r.Begin(q)
 	found, err := r.Finish(ctx, a, func() {})
@@ -67,19 +70,23 @@ func (r *Roll) AskFor(ctx context.Context, q *Inquiry) (Findings, error) {
 
 // Begin is the first half of AskFor, and never waits.
 func (r *Roll) Begin(q *Inquiry) *Asking {
-	a, nodes := &Asking{Inquiry: *q}, q.Shortlist.Nodes
-	if q.Shortlist.IsAll() {
-		nodes = []event.Server{everyNode}
-	}
-	if r.ask(a, nodes); q.Shortlist.IsCanvass() {
-		//sim:probe commit had the leader canvass
-		a.canvass = r.join(*q, byCanvass, false, nil)
-		a.calls = append(a.calls, a.canvass)
+	a := &Asking{Inquiry: *q, roll: r}
+	if a.Shortlist.Nodes = slices.Clone(a.Shortlist.Nodes); q.Shortlist.IsAll() {
+		r.callEach(a, []event.Server{everyNode})
+	} else {
+		r.goOn(a, 0)
 	}
 	return a
 }
 
-func (r *Roll) ask(a *Asking, nodes []event.Server) {
+// goOn asks the nodes of an inquiry's shortlist, but for the first few, and has it wait for marks if it must.
+func (r *Roll) goOn(a *Asking, asked int) {
+	if r.callEach(a, a.Shortlist.Nodes[asked:]); a.Shortlist.waits {
+		r.awaitMarks(a)
+	}
+}
+
+func (r *Roll) callEach(a *Asking, nodes []event.Server) {
 	for _, to := range nodes {
 		a.calls = append(a.calls, r.join(a.Inquiry, to, false, nil))
 	}
@@ -87,15 +94,42 @@ func (r *Roll) ask(a *Asking, nodes []event.Server) {
 
 // endOf returns how far the inquiry waits for one of its calls.
 func (a *Asking) endOf(c *call) *end {
-	if a.Brief && c != a.canvass {
+	if a.Brief {
 		return &c.prompt
 	}
 	return &c.done
 }
 
-// Then has a waker called once those calls have ended, which takes about timing.RollCallWait at most. It must not block.
+// Then has a waker called once those calls have ended, which takes about twice timing.RollCallWait at most. It must not block.
 func (a *Asking) Then(waker interface{ Wake() }) {
-	a.waker = waker
+	if a.waker = waker; a.vigil.over == nil {
+		a.awaitCalls()
+		return
+	}
+	w := &a.roll.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if a.isParked = true; !a.Shortlist.waits {
+		a.passWaker()
+	}
+}
+
+// passWaker comes at the end of the vigil. Like wakeEarly it requires the lock of waiting.
+func (a *Asking) passWaker() {
+	if a.isParked {
+		a.isParked = false
+		a.awaitCalls()
+	}
+}
+
+func (a *Asking) wakeEarly() {
+	if a.isParked {
+		a.isParked = false
+		a.waker.Wake()
+	}
+}
+
+func (a *Asking) awaitCalls() {
 	a.awaited.Store(1)
 	for _, c := range a.calls {
 		c.mu.Lock()
@@ -114,40 +148,65 @@ func (a *Asking) noteEnd() {
 	}
 }
 
-// Finish is the second half of AskFor. After Then it waits only for the nodes that a canvass has missed.
-func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (found Findings, _ error) {
-	if c := a.canvass; c != nil {
-		if err := c.done.await(ctx, beforeWaiting); err != nil {
-			return found, err
+// Finish is the second half of AskFor. After Then it mostly does not wait.
+func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Findings, error) {
+	for {
+		if err := r.await(ctx, a, beforeWaiting); err != nil {
+			return Findings{}, err
 		}
-		for c.canvassed == nil && r.IsLarge() { // the commit needs a leader anyway
-			//sim:probe canvass tried again
-			c = r.join(a.Inquiry, byCanvass, false, nil)
-			a.calls[slices.Index(a.calls, a.canvass)], a.canvass = c, c
-			if err := c.done.await(ctx, beforeWaiting); err != nil {
-				return found, err
+		found, list := r.collect(a), &a.Shortlist
+		if list.IsAll() {
+			return found, nil
+		}
+		asked := len(list.Nodes)
+		for _, d := range found.Doubts {
+			if server := serverOfWitness(d.Witness); !d.Dated && !d.Logged && r.isPeer(server) {
+				list.add(server) // which may know better
 			}
 		}
-		missed, ok := r.heedCanvass(c.canvassed, &a.Shortlist)
-		r.ask(a, missed)
-		found.Flagged = !ok
+		if found.Missing && r.needHearsay(list) {
+			r.meet(list, r.usableSummary())
+		}
+		if len(list.Nodes) == asked && !list.waits {
+			return found, nil
+		}
+		r.goOn(a, asked)
+	}
+}
+
+func (r *Roll) await(ctx context.Context, a *Asking, beforeWaiting func()) error {
+	if a.vigil.over != nil {
+		if err := (&end{come: a.vigil.over}).await(ctx, beforeWaiting); err != nil {
+			r.waiting.abandon(a)
+			return err
+		}
 	}
 	for _, c := range a.calls {
 		if err := a.endOf(c).await(ctx, beforeWaiting); err != nil {
-			return found, err
+			return err
 		}
 	}
+	return nil
+}
+
+// collect returns what an inquiry's calls have found, and what this node has heard.
+func (r *Roll) collect(a *Asking) (found Findings) {
 	found.Doubts = r.table.Heard(time.Now(), a.Tags)
 	found.Since = max(a.Shortlist.since, r.knowsSince())
-	if self := event.ServerOf(r.self); !a.Shortlist.Asks(self, self) {
+	if self := event.ServerOf(r.self); !a.Shortlist.Asks(self) {
 		found.Servers = append(found.Servers, self) // which has nothing to take back
 	}
+	answered := []uint64{r.witness}
 	for _, c := range a.calls {
 		c.mu.Lock()
 		found.Missing, found.Silent = found.Missing || len(c.answered) < c.nodes, found.Silent || c.silent > 0
 		found.Slow, found.Since = found.Slow || len(c.answered)+c.silent < c.nodes, max(found.Since, c.since)
 		c.addTo(&found, a.Inquiry)
+		if c.to != everyNode {
+			answered = append(answered, c.answered...)
+		}
 		c.mu.Unlock()
 	}
-	return found, nil
+	found.dropHearsayOf(answered)
+	return found
 }

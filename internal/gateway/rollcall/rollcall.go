@@ -1,17 +1,18 @@
 // Package rollcall brings what one node doubts to the commits at all the others; see arrival.Doubt.
 //
-// A node tells every other of each doubt, and goes on trying until they have it. That costs nothing while there is none, but
-// news takes time. So a commit that could overtake such news also asks every node, and waits for all that answer. They tell it of
-// their answers to its session too; see answers.go. Mostly the nodes' marks show that only a few need be asked; see marks.go and canvass.go.
+// A node flags each doubt at the leader, and tells the members of those that last, in case it is lost; see reports.go and tell.go.
+// A commit asks the nodes that have its flags, those that may take back one of its fetches, and those whose marks are behind;
+// see shortlist.go. Mostly that is nobody. They tell it of their answers to its session too; see answers.go.
 //
-// Only those need a leader, since most doubts arise for want of one.
-// journal/roll-call.md has the options that lost.
+// Telling and asking need no leader, since most doubts arise for want of one.
+// journal/roll-call.md and journal/register.md have the options that lost.
 package rollcall
 
 import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,41 +22,40 @@ import (
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
 
 // A Roll is one node's dealings with the others. It is safe for concurrent use.
 type Roll struct {
-	running    context.Context
-	sequencer  *submit.Client
-	endpoint   *rpc.Endpoint
-	directory  *cluster.Directory
-	table      *arrival.Table
-	heard      func(arrival.Doubt)
-	self       cluster.NodeID
-	witness    uint64       // stands for this process
-	since      atomic.Int64 // a position by which it had started, and any removed node had left
-	started    atomic.Pointer[start]
-	stray      atomic.Bool // a removed node may still run, and cannot be asked
-	placing    atomic.Bool // see placeLoss
-	answers    answers
-	takeBacks  bySession[TakeBack]
-	inFlight   bySession[inFlight]
-	watched    *watched
-	undoables  undoables
-	marking    marking
-	counter    *counter
-	canvassing canvassing
-	losses     losses
+	running   context.Context
+	sequencer *submit.Client
+	endpoint  *rpc.Endpoint
+	directory *cluster.Directory
+	table     *arrival.Table
+	heard     func(arrival.Doubt)
+	self      cluster.NodeID
+	witness   uint64       // stands for this process
+	since     atomic.Int64 // a position by which it had started, and any removed node had left
+	started   atomic.Pointer[start]
+	stray     atomic.Bool // a removed node may still run, and cannot be asked
+	placing   atomic.Bool // see placeLoss
+	answers   answers
+	takeBacks bySession[TakeBack]
+	inFlight  bySession[inFlight]
+	watched   *watched
+	undoables undoables
+	reporting reporting
+	waiting   waiting
+	silence   *time.Timer // see expectSummary
 
 	mu    sync.Mutex
 	epoch uint64 // of the map that peers is from
 	peers []*peer
-	outbox
-	calls, traces queue
-	callsTo       map[event.Server]*queue // each to one node, or byCanvass
-	nextSingle    time.Time               // when the next of those may start
+	telling
+	queues     map[route]*queue
+	nextSingle time.Time // when the next call to one node may start
 }
 
 // A peer is one incarnation of another node. The roll's lock guards the fields that change.
@@ -66,10 +66,10 @@ type peer struct {
 
 	gone bool // it is no longer in the map
 	// absent is set from when it fails to answer until it next does so in time. It is still asked, but not waited for.
-	absent  bool
-	silent  bool // it is absent, and has no connection or has let timing.AskTimeout pass
-	told    int  // it has the outbox up to this number
-	telling bool // a goroutine is in tell
+	absent bool
+	silent bool      // it is absent, and has no connection or has let timing.AskTimeout pass
+	lost   time.Time // when its connection last broke
+	listener
 
 	slow atomic.Bool // its last answer took over timing.BriefRollCall
 }
@@ -99,23 +99,26 @@ func (p *peer) pace() pace {
 
 // New registers a roll's handlers, and starts it. It stops with the sequencer's client. heard is given each doubt that another node tells of, and must not block.
 func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, directory *cluster.Directory, table *arrival.Table, heard func(arrival.Doubt)) *Roll {
-	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID, witness: rand.Uint64() | 1}
+	r := &Roll{heard: heard, running: sequencer.Running(), sequencer: sequencer, endpoint: endpoint, directory: directory, table: table, self: self.ID}
 	r.since.Store(math.MaxInt64)
-	r.callsTo, r.counter, r.marking.woken = map[event.Server]*queue{}, newCounter(), make(chan struct{}, 1)
-	r.watched, r.losses.at = new(watched), map[string]time.Time{}
-	r.marking.tally.Store(new(tally))
-	rpc.OnCall(endpoint, rpc.Tally, r.takeMark)
-	r.canvassing.owing = map[cluster.NodeID]bool{}
-	rpc.OnCallAsync(endpoint, rpc.Canvass, r.takeMotion)
-	rpc.OnCall(endpoint, rpc.Declare, func(ctx context.Context, m *motion) (*mark, error) { return r.declare(ctx, m, self.Incarnation), nil })
+	r.witness = uint64(rand.Uint32()|1)<<32 | uint64(event.ServerOf(self.ID))
+	r.queues, r.watched, r.waiting.woken = map[route]*queue{}, new(watched), make(chan struct{}, 1)
+	r.reporting.incarnation, r.silence = self.Incarnation, time.AfterFunc(register.Never, r.probeMembers)
+	r.reporting.summary.Store(new(summary))
+	sequencer.SetReporter(r)
 	endpoint.OnLost(r.noteLoss)
+	rpc.OnNotice(endpoint, rpc.Summary, r.onCall)
+	rpc.OnCallAsync(endpoint, rpc.Canvass, declineCanvass)
 	rpc.OnCallAsync(endpoint, rpc.Doubts, r.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
 	go r.spread()
-	go r.sendMarks(self.Incarnation)
+	go r.keepVigils()
 	go r.followMaps(self.Incarnation)
 	return r
 }
+
+// serverOfWitness returns the node of a process. For one of release 9 that is none of the cluster's.
+func serverOfWitness(witness uint64) event.Server { return event.Server(uint32(witness)) }
 
 // others returns the other nodes. It requires r.mu, and the result is never changed.
 func (r *Roll) others() []*peer {
@@ -135,9 +138,53 @@ func (r *Roll) others() []*peer {
 				p = &peer{node: n.ID, address: n.Address, incarnation: n.Incarnation}
 			}
 			p.gone, r.peers = false, append(r.peers, p)
+			r.seat(p, n.MemberID != 0)
 		}
 	}
 	return r.peers
+}
+
+func (r *Roll) nodes() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return 1 + len(r.others())
+}
+
+// peersThat returns the other nodes that pass a test, which is made under r.mu.
+func (r *Roll) peersThat(passes func(*peer) bool) (servers []event.Server) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.others() {
+		if passes(p) {
+			servers = append(servers, event.ServerOf(p.node))
+		}
+	}
+	return servers
+}
+
+func (r *Roll) isPeer(server event.Server) bool {
+	return r.peersThat(func(p *peer) bool { return event.ServerOf(p.node) == server }) != nil
+}
+
+// peersAt returns those that have some pace or a worse one, whatever the leader has heard from them.
+func (r *Roll) peersAt(least pace) []event.Server {
+	return r.peersThat(func(p *peer) bool { return p.pace() >= least })
+}
+
+// peersAway returns those that are absent, or whose connections have broken too lately for their marks to show it.
+func (r *Roll) peersAway() []event.Server {
+	return r.peersThat(func(p *peer) bool {
+		//sim:plant broken-connection-keeps-mark false 2
+		return p.pace() >= absent || !p.lost.IsZero() && time.Since(p.lost) <= witnessLasts
+	})
+}
+
+func (r *Roll) noteLoss(address string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.others(), func(p *peer) bool { return p.address == address }); i >= 0 {
+		r.peers[i].lost = time.Now()
+	}
 }
 
 // A report is some of the doubts that a process knows of.
@@ -158,8 +205,6 @@ type question struct {
 	sessions []readgate.ID
 	age      time.Duration
 	fetches  []readgate.Position
-	// wantsMarks is set if the asker has use for them, which is never before version 9.
-	wantsMarks bool
 }
 
 func (q *question) Fields(c *wire.Codec) {
@@ -171,8 +216,8 @@ func (q *question) Fields(c *wire.Codec) {
 	for i := range wire.Len(c, &q.fetches) {
 		wire.Int(c, &q.fetches[i])
 	}
-	if c.Added(1, q.wantsMarks) {
-		c.Bool(&q.wantsMarks)
+	if c.Added(1, false) { // release 9's wish for marks
+		c.Bool(new(bool))
 	}
 }
 
@@ -224,6 +269,16 @@ func (r *Roll) place(copies []arrival.Doubt) []arrival.Doubt {
 		d.From = max(d.From, r.sequencer.ReachedBy(came))
 	}
 	return copies
+}
+
+// signNotices names this process as the witness of those of some doubts that it has had from no other.
+func (r *Roll) signNotices(doubts []arrival.Doubt) []arrival.Doubt {
+	for i := range doubts {
+		if d := &doubts[i]; d.Call != 0 && d.Witness == 0 {
+			d.Witness = r.witness
+		}
+	}
+	return doubts
 }
 
 // reportOf makes a message whose times count from a given one.

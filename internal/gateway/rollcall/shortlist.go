@@ -1,9 +1,9 @@
 package rollcall
 
 import (
-	"context"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"readgate"
@@ -11,76 +11,91 @@ import (
 	"readgate/internal/core/event"
 )
 
-// A Shortlist has the nodes that a commit asks. The others' marks, or a canvass, stand for their answers. The zero value is for a call to all.
+const (
+	// maxSingles is the most nodes that a request asks for want of their marks, before it has waited for those. Among three that is all the others.
+	maxSingles = 2
+	// witnessLasts is the age up to which a mark shows that its node is still a witness.
+	witnessLasts = 250 * time.Millisecond
+	// toldWithin is how soon a node that has lost touch with the leader tells others of a copy.
+	toldWithin = 250 * time.Millisecond
+)
+
+// A Shortlist has the nodes that a request asks. The others' marks stand for their answers. The zero value is for a call to all.
 type Shortlist struct {
 	Nodes []event.Server
-	// UpTo is the lowest position that those vouch for.
-	UpTo   readgate.Position
-	since  readgate.Position // as in Findings
-	spared []event.Server    // have served its fetches, which their marks call final
-	motion *motion           // nil unless it needs a canvass
+	need  need
+	// waits is set while too many marks fall short of that.
+	waits bool
+	// These are of the marks that stand for answers. upTo is the lowest position that they vouch for, and since is as in Findings.
+	era         uint64
+	upTo, since readgate.Position
+	spared      []event.Server // have served its fetches, which their marks call final
 }
+
+// A need is what a mark must have passed to stand for its node's answer: both upTo and looked, or else asked. Its times count as the table's do.
+type need struct {
+	upTo          readgate.Position
+	looked, asked time.Duration
+}
+
+const (
+	// anyTime is need.looked for a request that has no use for news from after its session's last change.
+	anyTime = -1
+	// ofNoMark takes its place for one that has none for the nodes that it does not ask.
+	ofNoMark = -2
+)
 
 // IsAll reports whether every node is to be asked.
-func (s *Shortlist) IsAll() bool { return s.UpTo == 0 }
+func (s *Shortlist) IsAll() bool { return s.need.upTo == 0 }
 
-// IsEmpty reports whether none is.
-func (s *Shortlist) IsEmpty() bool { return !s.IsAll() && len(s.Nodes) == 0 && !s.IsCanvass() }
+// IsEmpty reports whether the request need neither ask nor wait.
+func (s *Shortlist) IsEmpty() bool { return !s.IsAll() && len(s.Nodes) == 0 && !s.waits }
 
-// IsCanvass reports whether the others give their word through the leader.
-func (s *Shortlist) IsCanvass() bool { return s.motion != nil }
+// Waits reports whether it has to wait for marks.
+func (s *Shortlist) Waits() bool { return s.waits }
 
-// Asks reports whether a commit at the node self asks some node directly.
-func (s *Shortlist) Asks(server, self event.Server) bool {
-	return s.IsAll() || slices.Contains(s.Nodes, server) || server == self && s.IsCanvass() && s.motion.needsInput()
+// Asks reports whether it asks some node directly.
+func (s *Shortlist) Asks(server event.Server) bool {
+	return s.IsAll() || slices.Contains(s.Nodes, server)
 }
 
-// Covers reports whether a commit that has asked one shortlist need not ask another. That may want marks up to some position.
-func (s *Shortlist) Covers(other *Shortlist, upTo readgate.Position, self event.Server) bool {
-	if other.IsCanvass() && (!s.IsCanvass() || !s.motion.covers(other.motion)) {
-		return false
-	}
-	return !other.IsAll() && upTo <= s.UpTo && !slices.ContainsFunc(other.Nodes, func(server event.Server) bool { return !s.Asks(server, self) })
+// Covers reports whether a request that has asked one shortlist need not ask another.
+func (s *Shortlist) Covers(other *Shortlist) bool {
+	return !other.IsAll() && other.need.upTo <= s.upTo && other.need.looked <= s.need.looked &&
+		!slices.ContainsFunc(other.Nodes, func(server event.Server) bool { return !s.Asks(server) })
 }
 
-// add puts some nodes on the list, unless they are there or are the commit's own.
-func (s *Shortlist) add(servers []event.Server, self event.Server) {
+// add puts some nodes on the list, unless they are there.
+func (s *Shortlist) add(servers ...event.Server) {
 	for _, server := range servers {
-		if server != self && !slices.Contains(s.Nodes, server) {
+		if !slices.Contains(s.Nodes, server) {
 			s.Nodes = append(s.Nodes, server)
 		}
 	}
 }
 
-// isLong reports whether a call to all is cheaper, since many commits share that.
-func (s *Shortlist) isLong(nodes int) bool {
-	return len(s.Nodes) > max(2, nodes/2) || len(s.Nodes) == nodes
-}
-
-// MissesHearsay reports whether a node has not answered. Some other may hear it, even if none did a moment ago, and what it has just told that one is in no mark yet.
-func (s *Shortlist) MissesHearsay(found *Findings) bool {
-	//sim:plant cut-off-node-tells-nobody false
-	return found.Missing && !s.IsCanvass() && slices.ContainsFunc(s.Nodes, func(server event.Server) bool { return !slices.Contains(found.Servers, server) })
-}
-
-// Needs are what a commit must know of each node.
+// Needs are what a request must know of each node.
 type Needs struct {
 	Session readgate.ID
 	// Tags are those of its Inquiry.
 	Tags []arrival.Tag
+	// Asked is a time after its arrival.
+	Asked time.Time
 	// Changed is a position from which no copy would date it.
 	Changed readgate.Position
-	// Servers are the nodes of the fetches that it rests on. Only a take-back matters of the Others, so a canvass can stand for them.
+	// Servers are the nodes of the fetches that it rests on. Only a take-back matters of the Others, so their flags can stand for them.
 	Servers, Others []event.Server
 	// Fetched is a position by which all of those had their last records, or 0 if that is not known.
 	Fetched readgate.Position
+	// Holders are the nodes that the register has named.
+	Holders []event.Server
 	// Witnesses is set if Findings.Undecided and Findings.Unread matter to it.
 	Witnesses bool
-	// No mark can stand for these: its session's notices, the answers that may have replaced a stale read since it came, and news from a node that has not answered it.
-	Notices, Renewals, Hearsay bool
+	// Only a mark from after Asked can stand for these: its session's notices, and the answers that may have replaced a stale read since it came.
+	Notices, Renewals bool
 }
 
-// appendFlags adds those of the doubts that may bear on the commit.
+// appendFlags adds those of the doubts that may bear on the request.
 func (n *Needs) appendFlags(flags []arrival.Flag) []arrival.Flag {
 	for _, tag := range n.Tags {
 		sender, isOfSender := tag.SenderOfNotices()
@@ -101,117 +116,6 @@ func (n *Needs) appendFlags(flags []arrival.Flag) []arrival.Flag {
 	return flags
 }
 
-// maxSingles is the most nodes that a commit asks one by one, if a canvass can stand for them.
-const maxSingles = 2
-
-// Shortlist returns the nodes that a commit must ask. It never waits.
-func (r *Roll) Shortlist(n *Needs) Shortlist {
-	needsInput := n.Notices || n.Renewals
-	if (needsInput || n.Hearsay) && !r.mayCanvass(n) {
-		return Shortlist{}
-	}
-	var room [8]arrival.Flag
-	t, now, flags := r.marking.tally.Load(), time.Now(), n.appendFlags(room[:0])
-	r.wantMarks(now)
-	isUseless := t.isOld(now) || t.epoch != r.directory.Map().Epoch || t.hasAny(flags, r.self)
-	if isUseless && !r.IsLarge() { // an old tally is the first sign of a lost leader
-		return Shortlist{}
-	}
-	if needsInput || isUseless {
-		return r.canvassedInFull(n, flags)
-	}
-	var shared Shortlist
-	list := r.unmarked(t, n, now)
-	switch away := r.awayAmong(list.Nodes); {
-	case len(list.Nodes)-away > maxSingles:
-		shared = r.canvassedInFull(n, flags)
-	case away > 0 || n.Hearsay:
-		shared = r.canvassed(n, list, motion{}, flags)
-	}
-	if shared.IsCanvass() || n.Hearsay || list.isLong(len(t.reaches)) {
-		return shared
-	}
-	return list // also if a node is away, since a call to all would give that no time to answer
-}
-
-// canvassedInFull returns a shortlist that rests on no marks.
-func (r *Roll) canvassedInFull(n *Needs, flags []arrival.Flag) Shortlist {
-	upTo := max(1, n.Changed, r.sequencer.ReachedBy(time.Now().Add(-markBehind))) // as far as a mark would go, for the sake of a later view
-	list, m := Shortlist{UpTo: upTo}, motion{upTo: upTo}
-	if list.add(n.Servers, event.ServerOf(r.self)); n.Renewals {
-		m.age = 1 // until its call knows better
-	}
-	return r.canvassed(n, list, m, flags)
-}
-
-// canvassed gives a shortlist a motion, and the nodes for which no canvass would wait. It returns all if that is cheaper.
-func (r *Roll) canvassed(n *Needs, list Shortlist, m motion, flags []arrival.Flag) Shortlist {
-	if !r.mayCanvass(n) {
-		return Shortlist{}
-	} else if list.add(r.peersAt(slow), event.ServerOf(r.self)); list.isLong(r.nodes()) {
-		return Shortlist{}
-	}
-	list.motion = &motion{m.upTo, m.age, slices.Clone(flags)}
-	return list
-}
-
-// unmarked returns the nodes whose marks do not meet a commit's needs.
-func (r *Roll) unmarked(t *tally, n *Needs, now time.Time) Shortlist {
-	list := Shortlist{UpTo: math.MaxInt64, since: t.since}
-	var away []event.Server
-	if n.Witnesses {
-		away = r.peersAt(absent)
-	}
-	for _, own := range t.reaches {
-		server := event.ServerOf(own.node)
-		mayKnowMore := slices.Contains(n.Servers, server) || slices.Contains(n.Others, server) || slices.Contains(away, server)
-		switch {
-		case own.node == r.self:
-			mayKnowMore = mayKnowMore && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) || n.Witnesses && r.mayDoubtWitness(n, now)
-		case mayKnowMore && 0 < n.Fetched && n.Fetched <= own.final && !n.Witnesses: // or else the question may show that the node is no witness
-			//sim:probe node of a final fetch spared
-			mayKnowMore, list.spared = false, append(list.spared, server)
-		}
-		//sim:plant late-mark-passes false 1
-		if own.upTo < n.Changed || own.upTo == 0 || mayKnowMore {
-			list.Nodes = append(list.Nodes, server)
-		} else {
-			list.UpTo = min(list.UpTo, own.upTo)
-		}
-	}
-	return list
-}
-
-// awayAmong returns how many of some nodes have failed to answer this one, and so are likely to again.
-func (r *Roll) awayAmong(servers []event.Server) int {
-	if len(servers) == 0 {
-		return 0
-	}
-	return len(slices.DeleteFunc(r.peersAt(absent), func(away event.Server) bool { return !slices.Contains(servers, away) }))
-}
-
-// peersAt returns the nodes that have some pace or a worse one, whatever the leader has heard from them.
-func (r *Roll) peersAt(least pace) (servers []event.Server) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, p := range r.others() {
-		if p.pace() >= least {
-			servers = append(servers, event.ServerOf(p.node))
-		}
-	}
-	return servers
-}
-
-// mayDoubtWitness reports whether the node's own table has anything for a commit that needs witnesses.
-func (r *Roll) mayDoubtWitness(n *Needs, now time.Time) bool {
-	return len(r.table.Undecided(n.Session)) > 0 || len(r.table.Unread(now, n.Tags)) > 0
-}
-
-// Skip returns the findings of an empty shortlist. It is AskFor for a commit of which the node has heard no doubt, and never waits.
-func (r *Roll) Skip(list *Shortlist) Findings {
-	return Findings{Since: max(list.since, r.knowsSince())}
-}
-
 // Grow adds the nodes of some fetches to the needs, and notices if they matter. It reports whether any of that is new.
 func (n *Needs) Grow(fetches []event.Served, notices bool) (grew bool) {
 	grew, n.Notices = notices && !n.Notices, n.Notices || notices
@@ -223,22 +127,149 @@ func (n *Needs) Grow(fetches []event.Served, notices bool) (grew bool) {
 	return grew
 }
 
-// AskOfFetches is AskFor for a request that commits nothing, so that only take-backs and notices bear on it. It chooses the shortlist.
-func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
+// Shortlist returns the nodes that a request must ask. It never waits.
+func (r *Roll) Shortlist(n *Needs) Shortlist {
+	if !r.hasRegister() || slices.ContainsFunc(n.Servers, event.Server.MayBeAny) || slices.ContainsFunc(n.Others, event.Server.MayBeAny) {
+		return Shortlist{}
+	}
+	s, self := r.usableSummary(), event.ServerOf(r.self)
+	r.wantMarks(n.Asked)
+	list := Shortlist{need: need{max(1, n.Changed), anyTime, r.table.Since(n.Asked)}}
+	if list.add(n.Holders...); n.Witnesses {
+		list.need.looked = max(0, list.need.asked-witnessLasts)
+		list.add(r.peersAway()...)
+	}
+	list.add(list.withoutFinal(n.Servers, n, s, self)...)
+	if others := list.withoutFinal(n.Others, n, s, self); len(others) <= maxSingles {
+		list.add(others...)
+	} else {
+		list.need.looked = list.need.asked
+	}
+	if n.Notices || n.Renewals {
+		list.need.looked = list.need.asked
+	}
+	if n.Notices || n.Renewals || r.mayKnowMore(n) {
+		list.add(self)
+	}
+	if r.meet(&list, s); len(list.Nodes) >= r.nodes() { // many requests share that call
+		return Shortlist{}
+	}
+	return list
+}
+
+// withoutFinal returns the other nodes that may yet take back a fetch, among some that have served one.
+func (s *Shortlist) withoutFinal(servers []event.Server, n *Needs, marks *summary, self event.Server) (rest []event.Server) {
+	for _, server := range servers {
+		switch {
+		case server == self, slices.Contains(s.Nodes, server):
+		case marks != nil && 0 < n.Fetched && n.Fetched <= marks.finalOf(server) && !n.Renewals && !n.Witnesses: // or else the question may show that the node is no witness
+			//sim:probe node of a final fetch spared
+			s.spared = append(s.spared, server)
+		default:
+			rest = append(rest, server)
+		}
+	}
+	return rest
+}
+
+func (s *summary) finalOf(server event.Server) readgate.Position {
+	for i := range s.Nodes {
+		if event.ServerOf(s.Nodes[i].Node) == server {
+			return s.Nodes[i].Final
+		}
+	}
+	return 0
+}
+
+// mayKnowMore reports whether this node may know something of a request that is not in its table of copies. No claim covers its own flags.
+func (r *Roll) mayKnowMore(n *Needs) bool {
 	self := event.ServerOf(r.self)
-	q.Shortlist = Shortlist{UpTo: math.MaxInt64}
-	if q.Shortlist.add(n.Servers, self); r.MayTakeBack(n.Session) {
-		q.Shortlist.Nodes = append(q.Shortlist.Nodes, self)
+	hasServed := slices.Contains(n.Servers, self) || slices.Contains(n.Others, self)
+	return hasServed && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) ||
+		n.Witnesses && (len(r.table.Undecided(n.Session)) > 0 || len(r.table.Unread(time.Now(), n.Tags)) > 0)
+}
+
+// meet has a request ask the nodes whose marks fall short of its need, if those are few, or else wait. The summary may be nil.
+func (r *Roll) meet(list *Shortlist, s *summary) {
+	if s == nil {
+		if list.waits = r.nodes() > 1+maxSingles; !list.waits {
+			list.add(append(r.peersAt(prompt), event.ServerOf(r.self))...)
+		}
+		return
 	}
-	if r.directory.Version() < 9 || slices.ContainsFunc(n.Servers, event.Server.MayBeAny) || q.Shortlist.isLong(r.nodes()) {
-		q.Shortlist = Shortlist{}
-	} else if n.Notices {
-		q.Shortlist = r.Shortlist(n)
+	m := r.measure(list, s)
+	if list.waits = len(m.late) > maxSingles && !r.areKnownLate(m.late, len(s.Nodes)); !list.waits {
+		list.settle(m)
 	}
-	found, err := r.AskFor(ctx, q)
-	if err != nil || q.Shortlist.IsAll() || !found.Flagged && found.Doubts == nil {
-		return found, err
+}
+
+// A measure is what a summary shows of the nodes that a request does not ask.
+type measure struct {
+	late   []event.Server
+	passed int
+	// These are of those that have passed, as in Shortlist.
+	era         uint64
+	upTo, since readgate.Position
+}
+
+// measure adds to a shortlist the nodes whose marks fall short and are not worth waiting for.
+func (r *Roll) measure(list *Shortlist, s *summary) measure {
+	m := measure{era: s.Era, upTo: math.MaxInt64}
+	asked, looked := s.ceiling.at(list.need.asked), time.Duration(anyTime)
+	if list.need.looked != anyTime {
+		looked = s.ceiling.at(list.need.looked)
 	}
-	q.Shortlist = Shortlist{}
-	return r.AskFor(ctx, q)
+	for i := range s.Nodes {
+		own := &s.Nodes[i]
+		server, isFresh := event.ServerOf(own.Node), own.Looked > asked
+		//sim:plant late-mark-passes true 2
+		switch hasPassed := isFresh || own.Filed >= list.need.upTo && own.Looked > looked; {
+		case slices.Contains(list.Nodes, server):
+		case hasPassed:
+			if m.passed, m.since = m.passed+1, max(m.since, own.Since); !isFresh {
+				m.upTo = min(m.upTo, own.Filed)
+			}
+		case own.Out, own.Node == r.self:
+			list.Nodes = append(list.Nodes, server)
+		default:
+			m.late = append(m.late, server)
+		}
+	}
+	return m
+}
+
+// settle has a request rest on the marks that have passed, and ask the other nodes.
+func (s *Shortlist) settle(m measure) {
+	//sim:plant straggler-is-not-asked insert m.late = nil
+	s.Nodes, s.waits, s.era, s.upTo, s.since = append(s.Nodes, m.late...), false, m.era, m.upTo, m.since
+}
+
+// areKnownLate reports whether some nodes are a few of all, and have each missed their time when this one last asked them.
+func (r *Roll) areKnownLate(servers []event.Server, nodes int) bool {
+	if len(servers) > max(maxSingles, nodes/8) {
+		return false
+	}
+	late := r.peersAt(slow)
+	return !slices.ContainsFunc(servers, func(server event.Server) bool { return !slices.Contains(late, server) })
+}
+
+// needHearsay is for a request that some node has not answered. Another may hear that node, so its mark must be from after
+// any copy would have been told of. It reports whether that is more than the request has needed so far.
+func (r *Roll) needHearsay(list *Shortlist) bool {
+	n := &list.need
+	if n.looked == ofNoMark {
+		return false
+	}
+	before := sort.Search(int(time.Second/time.Millisecond), func(millis int) bool {
+		return r.sequencer.ReachedBy(r.table.Time(n.asked-toldWithin-time.Duration(millis+1)*time.Millisecond)) < n.upTo
+	})
+	last := n.looked
+	n.looked = max(last, 0, n.asked-time.Duration(before)*time.Millisecond)
+	//sim:plant cut-off-node-tells-nobody insert return false
+	return n.looked != last
+}
+
+// Skip returns the findings of an empty shortlist. It is AskFor for a commit of which the node has heard no doubt, and never waits.
+func (r *Roll) Skip(list *Shortlist) Findings {
+	return Findings{Since: max(list.since, r.knowsSince())}
 }

@@ -24,9 +24,28 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 	fetches = slices.DeleteFunc(fetches, func(f event.Served) bool {
 		return isTraced(f, found.Servers, found.Answers) || slices.Contains(q.Shortlist.spared, f.By)
 	})
-	if len(fetches) == 0 {
-		return nil
+	if slices.ContainsFunc(fetches, func(f event.Served) bool { return f.By.MayBeAny() }) {
+		return r.traceAtAll(ctx, q, began, fetches, found)
 	}
+	var calls []*call
+	for _, f := range fetches {
+		if !slices.ContainsFunc(calls, func(c *call) bool { return c.to == f.By }) {
+			calls = append(calls, r.join(q, f.By, true, nil))
+		}
+	}
+	for _, c := range calls {
+		if err := c.done.await(ctx, func() {}); err != nil {
+			return err
+		}
+		c.mu.Lock()
+		c.addTo(found, q)
+		c.mu.Unlock()
+	}
+	return nil
+}
+
+// traceAtAll is Trace for fetches that do not all name their nodes.
+func (r *Roll) traceAtAll(ctx context.Context, q Inquiry, began time.Time, fetches []event.Served, found *Findings) error {
 	var unnamed []readgate.Position
 	for _, f := range fetches {
 		if f.By == event.UnnamedServer {

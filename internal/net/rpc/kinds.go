@@ -91,7 +91,7 @@ const (
 	NodeRecord // the same, of several of a node's partitions
 	Search     // what a search finds in some shards
 
-	Doubts   // first copies and cancellations that are not in the log, to every node
+	Doubts   // first copies and cancellations that are not in the log, to the members
 	RollCall // a question for those that bear on some commits
 
 	Plea // from a node that is out of room, to every node
@@ -103,20 +103,25 @@ const (
 
 	Losers // the sessions that have begun to wait for turns, from the leader
 
-	Tally // a node's mark, to the leader, which answers with those of all
+	Tally // sent only by release 9, which does without an answer
 
 	EmptyPast // whether a session is new
 
 	Places // the attempts that a node has let in, to those that are overloaded
 
-	Canvass // a request that the leader ask every node for its flags
-	Declare // that question
+	Canvass // sent only by release 9; see rollcall/release9.go
+	Declare // likewise, and left unanswered
 
 	Hurry // a request to a feed's source to push without delay
 
 	Latest // many shards' current versions, with their dates and sizes
 
 	Purges // a partition's, and how far it has been redacted; it needs version 10
+
+	// These three need version 10 too.
+	Report  // a node's mark and flags, to the leader
+	Summary // all nodes' marks, from the leader
+	Claim   // a question to the leader for the nodes that have some flags
 
 	kinds
 )
@@ -144,8 +149,7 @@ func (k Kind) lane() transport.Lane {
 // haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
 func (k Kind) haste() transport.Haste {
 	switch k {
-	case Contents, Contents | reply, Search, Search | reply, RollCall, RollCall | reply, Tally, Tally | reply,
-		Canvass, Canvass | reply, Declare, Declare | reply, Doubts, Stage:
+	case Contents, Contents | reply, Search, Search | reply, RollCall, RollCall | reply, Claim, Claim | reply, Canvass | reply, Doubts, Doubts | reply, Stage:
 		return transport.Now
 	}
 	return transport.Gathered

@@ -1,0 +1,56 @@
+package rollcall
+
+import (
+	"math"
+	"time"
+
+	"readgate/internal/base/timing"
+)
+
+// Marks are compared on the leader's clock. A node that submits nothing has no verdicts to measure that by, so it goes by summaries.
+
+// A reading is a time of this node's and one of the leader's, of which one was surely the earlier.
+type reading struct{ own, leaders time.Duration }
+
+// floors are the latest summaries, by when they came and when they were made.
+type floors struct {
+	ring  [16]reading
+	count int
+}
+
+func (f *floors) add(r reading) {
+	f.ring[f.count%len(f.ring)] = r
+	f.count++
+}
+
+// at returns what the leader's clock had reached at some time, or 0. It goes only by earlier readings, since this node's may have stood still.
+func (f *floors) at(own time.Duration) (reached time.Duration) {
+	for _, r := range f.ring[:min(f.count, len(f.ring))] {
+		if since := own - r.own; since >= 0 {
+			reached = max(reached, r.leaders+since-since/timing.DriftShare)
+		}
+	}
+	return reached
+}
+
+// A ceiling is a report, by when it was made and when it came. The zero value bounds nothing.
+type ceiling reading
+
+// at returns what the leader's clock had not passed at some time.
+func (c ceiling) at(own time.Duration) time.Duration {
+	if c.leaders == 0 {
+		return math.MaxInt64
+	}
+	return c.leaders + own - c.own + (own-c.own).Abs()/timing.DriftShare
+}
+
+// lower returns the better of two ceilings. One that a summary contradicts is from before this node's clock stood still.
+func (c ceiling) lower(next ceiling, summary reading) ceiling {
+	if c.at(summary.own) < summary.leaders {
+		c = ceiling{}
+	}
+	if next.at(summary.own) >= summary.leaders && next.at(next.own) < c.at(next.own) {
+		return next
+	}
+	return c
+}

@@ -1,0 +1,159 @@
+package rollcall
+
+// A request that more than a few marks have yet to pass asks nobody: it waits for a summary in which they have.
+// So nodes that run late cost time, and no messages. Only those that lag far behind the rest are then asked, since the
+// fault may lie on their way to the leader.
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/register"
+)
+
+const (
+	// stragglerWait is the least time for which a request goes on waiting once most marks have passed. It may wait as long again as those took.
+	stragglerWait = 20 * time.Millisecond
+	// reviewEvery is how often the requests are looked at while no summary comes.
+	reviewEvery = 10 * time.Millisecond
+)
+
+// waiting has the node's inquiries that wait for marks.
+type waiting struct {
+	woken chan struct{}
+	// until is the latest time that any has been asked at, as the table counts it. It is 0 while there are none.
+	until atomic.Int64
+
+	mu  sync.Mutex
+	all []*Asking
+}
+
+func (w *waiting) any() bool { return w.until.Load() != 0 }
+
+func (w *waiting) latest() time.Duration { return time.Duration(w.until.Load()) }
+
+func (w *waiting) wake() {
+	if w.any() {
+		w.wakeAnyway()
+	}
+}
+
+func (w *waiting) wakeAnyway() {
+	select {
+	case w.woken <- struct{}{}:
+	default:
+	}
+}
+
+// A vigil is one inquiry's wait for marks. The lock of waiting guards it, and the inquiry's shortlist and calls meanwhile.
+type vigil struct {
+	over        chan struct{} // nil unless it has waited
+	began, most time.Time     // most is when most marks had passed
+}
+
+// awaitMarks has an inquiry wait until endVigil.
+func (r *Roll) awaitMarks(a *Asking) {
+	//sim:probe commit waited for marks
+	w := &r.waiting
+	a.vigil = vigil{over: make(chan struct{}), began: time.Now()}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.all = append(w.all, a)
+	w.until.Store(max(1, w.until.Load(), int64(a.Shortlist.need.asked)))
+	w.wakeAnyway()
+}
+
+// abandon is for an inquiry whose request has ended.
+func (w *waiting) abandon(a *Asking) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.all = slices.DeleteFunc(w.all, func(other *Asking) bool { return other == a })
+}
+
+// keepVigils ends those that a summary allows, and sees to it that summaries come.
+func (r *Roll) keepVigils() {
+	review := time.NewTimer(register.Never)
+	defer review.Stop()
+	for {
+		select {
+		case <-r.running.Done():
+			return
+		case <-r.waiting.woken:
+		case <-review.C:
+		}
+		r.reviewVigils()
+		review.Reset(r.reportIfDue())
+	}
+}
+
+func (r *Roll) reviewVigils() {
+	w := &r.waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s, now := r.usableSummary(), time.Now()
+	w.all = slices.DeleteFunc(w.all, func(a *Asking) bool {
+		asked := len(a.Shortlist.Nodes)
+		isOver := s != nil && r.endsVigil(a, s, now)
+		if r.callEach(a, a.Shortlist.Nodes[asked:]); isOver {
+			close(a.vigil.over)
+			a.passWaker()
+		} else if now.Sub(a.vigil.began) > timing.RollCallWait {
+			a.wakeEarly() // so that it notices the end of its time
+		}
+		return isOver
+	})
+	if len(w.all) == 0 {
+		w.until.Store(0)
+	}
+}
+
+// endsVigil reports whether an inquiry has waited long enough. It may add nodes to its shortlist.
+func (r *Roll) endsVigil(a *Asking, s *summary, now time.Time) bool {
+	list, v := &a.Shortlist, &a.vigil
+	m := r.measure(list, s)
+	if v.most.IsZero() && 2*len(m.late) <= len(m.late)+m.passed {
+		v.most = now
+	}
+	isOverdue := !v.most.IsZero() && now.Sub(v.most) >= max(stragglerWait, v.most.Sub(v.began))
+	if len(m.late) > 0 && !isOverdue && !r.areKnownLate(m.late, len(s.Nodes)) {
+		return false
+	}
+	list.settle(m)
+	return true
+}
+
+// reportIfDue sends the leader the node's news, or asks it for marks, unless a submission is about to. It returns when to call it again.
+func (r *Roll) reportIfDue() time.Duration {
+	own, now := &r.reporting, r.table.Since(time.Now())
+	s, gap := own.summary.Load(), max(register.LeastGap(r.nodes()), 2*r.sequencer.Tick())
+	own.mu.Lock()
+	due := register.Never
+	switch {
+	case r.waiting.any() && (own.awaited <= r.waiting.latest() || s.came > own.awaited):
+		due = max(own.sent, own.awaited) + gap
+	case r.waiting.any():
+		due = own.awaited + timing.BriefRollCall
+	}
+	if own.hasNews.Load() {
+		due = min(due, own.sent+gap)
+	} else if own.owed > own.edition.taken {
+		due = min(due, own.asked+timing.RetellEvery)
+	}
+	if r.sequencer.IsTicking() && due != register.Never {
+		due = max(due, min(own.rode, now)+timing.TickingFor)
+	}
+	own.mu.Unlock()
+	if due == register.Never || !r.hasRegister() {
+		return register.Never
+	}
+	if leader, alive := r.directory.Leader(); due <= now && alive {
+		r.sendReport(leader.Address, leader.Term, true)
+	}
+	if due > now {
+		return min(due-now, reviewEvery)
+	}
+	return reviewEvery
+}
