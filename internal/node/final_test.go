@@ -59,7 +59,7 @@ func TestNodeOfAFetchIsAskedOnlyWhileItCanTakeThatBack(t *testing.T) {
 				}
 				s.wantMarks(next)
 				s.lose(rpc.Submission, first, anyNode)
-				s.lose(rpc.Tally, first, anyNode)
+				s.lose(rpc.Report, first, anyNode)
 				watch.EndAt(s.Nodes[first].Gateway(), c.fate, open)
 				var got string
 				sent := s.measure(func() { got = s.Do(fmt.Sprint("agent put plan 2 key=k node=", next)) })
@@ -72,7 +72,7 @@ func TestNodeOfAFetchIsAskedOnlyWhileItCanTakeThatBack(t *testing.T) {
 }
 
 func TestLongSessionThatHasRoamedAsksNobody(t *testing.T) {
-	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 		_, _, next := s.roles()
 		for node := range s.Nodes {
 			s.Do(fmt.Sprintf("owner put doc%d x", node))
@@ -86,9 +86,10 @@ func TestLongSessionThatHasRoamedAsksNobody(t *testing.T) {
 
 func (s *stage) commitAsksNobody(node int, commit string) {
 	var got string
+	waited := s.waits(node)
 	sent := s.measure(func() { got = s.Do(fmt.Sprint(commit, " node=", node)) })
-	if !strings.HasPrefix(got, "accepted") || sent[rpc.RollCall].frames+sent[rpc.Canvass].frames > 0 {
-		s.t.Errorf("the commit got %s. It sent %+v as questions, and %+v to the leader", got, sent[rpc.RollCall], sent[rpc.Canvass])
+	if !strings.HasPrefix(got, "accepted") || sent[rpc.RollCall].frames > 0 || s.waits(node) != waited {
+		s.t.Errorf("the commit got %s. It sent %+v as questions, and had %d waits for marks", got, sent[rpc.RollCall], s.waits(node)-waited)
 	}
 }
 
@@ -105,7 +106,6 @@ func (s *stage) fillWithCommits(ctx context.Context, node, perSecond int, took t
 	}
 }
 
-// They have more flags than fit in their nodes' marks.
 func TestSlowCommitsMakeNoOtherAsk(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 24}, func(s *stage) {
 		_, _, next := s.roles()

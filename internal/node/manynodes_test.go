@@ -18,10 +18,9 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
-// lateness has what makes marks and canvasses late. The last three nodes have no agents.
+// lateness has what makes marks late. The last three nodes have no agents.
 var lateness = map[string]func(s *stage){
 	"long links": func(*stage) {},
 	"a dead node and two slow ones": func(s *stage) {
@@ -30,9 +29,9 @@ var lateness = map[string]func(s *stage){
 		s.delayFrom(last-1, 100*time.Millisecond)
 		s.delayFrom(last-2, 400*time.Millisecond)
 	},
-	"lost marks":    func(s *stage) { s.lose(rpc.Tally, anyNode, anyNode) },
-	"lost motions":  func(s *stage) { time.AfterFunc(time.Second, s.lose(rpc.Canvass, anyNode, anyNode)) },
-	"many refusals": func(s *stage) { s.refuseMany(len(s.Nodes)-1, 3000) },
+	"lost marks":     func(s *stage) { time.AfterFunc(time.Second, s.lose(rpc.Report, anyNode, anyNode)) },
+	"lost summaries": func(s *stage) { time.AfterFunc(time.Second, s.lose(rpc.Summary, anyNode, anyNode)) },
+	"many refusals":  func(s *stage) { s.refuseMany(len(s.Nodes)-1, 3000) },
 }
 
 func (s *stage) delayFrom(node int, delay time.Duration) {
@@ -109,7 +108,7 @@ func testLateness(t *testing.T, nodes int) {
 				questions := float64(sent[rpc.RollCall].frames) / seconds / float64(nodes)
 				t.Logf("%s: %d of %d commits asked all, and a node %.0f questions a second; waits of %v and %v at most; replies of %.1f MB/s",
 					name, all, len(waits), questions, waits[len(waits)/2].Round(time.Millisecond), waits[len(waits)-1].Round(time.Millisecond), float64(sent[replies].bytes)/seconds/1e6)
-				if all > 0 || questions > float64(nodes+20) { // a call to all in 2 s, and the three
+				if all > 0 || questions > 20 {
 					t.Error("that is too many")
 				}
 			})
@@ -117,7 +116,7 @@ func testLateness(t *testing.T, nodes int) {
 	}
 }
 
-func TestCanvassOfManyNodesOutlivesItsLeader(t *testing.T) {
+func TestWaitForMarksOutlivesItsLeader(t *testing.T) {
 	for name, lose := range map[string]func(s *stage, node int){
 		"killed":  func(s *stage, node int) { s.Kill(node) },
 		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
@@ -129,7 +128,7 @@ func TestCanvassOfManyNodesOutlivesItsLeader(t *testing.T) {
 				s.on(next, "agent put first x => accepted v4")
 				lose(s, leader)
 				began := time.Now()
-				if s.on(next, "agent put second x key=k => accepted v5"); time.Since(began) > timing.AskTimeout { // for which the canvass would wait
+				if s.on(next, "agent put second x key=k => accepted v5"); time.Since(began) > timing.AskTimeout {
 					s.t.Errorf("it took %v", time.Since(began))
 				}
 				s.Net.Resume(nodetest.Address(leader))
@@ -138,12 +137,12 @@ func TestCanvassOfManyNodesOutlivesItsLeader(t *testing.T) {
 	}
 }
 
-func TestLeaderOfManyNodesGetsNoMarksOrMotions(t *testing.T) {
+func TestQuickCommitsAmongManyNodesGoOnWithoutAMember(t *testing.T) {
 	for name, lose := range map[string]func(s *stage, node int){
 		"killed":  func(s *stage, node int) { s.Kill(node) },
 		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
 	} {
-		t.Run("until the other member is "+name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 48}, func(s *stage) {
 				leader, a, b := s.roles()
 				next := slices.IndexFunc(s.all(), func(n int) bool { return n != leader && n != a && n != b })
@@ -154,12 +153,9 @@ func TestLeaderOfManyNodesGetsNoMarksOrMotions(t *testing.T) {
 					}
 					return time.Since(began)
 				}
-				mends := []func(){s.lose(rpc.Tally, anyNode, leader), s.lose(rpc.Canvass, anyNode, leader)}
 				for i := range 40 {
 					switch wait := took(i); {
 					case i == 10:
-						mends[0]()
-						mends[1]()
 						lose(s, max(a, b))
 					case wait > time.Second, wait > 250*time.Millisecond && i != 11:
 						s.t.Errorf("commit %d took %v", i, wait)
@@ -198,6 +194,8 @@ func TestSlowUploadsLeaveOtherCommitsTheirMarks(t *testing.T) {
 			s.Do(fmt.Sprintf("agent put doc%d x key=k%[1]d node=%d", i, next))
 		}
 		spared := gateway.RollCallsOf(s.Nodes[next].Gateway()).Nobody - before
-		knownbug.Open(s.t, "large-cluster-collapses", spared == 4, "%d of 4 commits asked nobody", spared)
+		if spared != 4 {
+			s.t.Errorf("%d of 4 commits asked nobody", spared)
+		}
 	})
 }

@@ -27,6 +27,15 @@ func (s *stage) wantMarks(node int) {
 	}
 }
 
+// askAll has every node but one ask all the others.
+func (s *stage) askAll(except int) {
+	for node := range s.Nodes {
+		if node != except {
+			_, _ = s.Nodes[node].Gateway().Sightings(s.t.Context())
+		}
+	}
+}
+
 // questions returns how many a commit at some node sends, once the marks have passed its session's last change.
 func (s *stage) questions(node int, commit string) int {
 	s.wantMarks(node)
@@ -44,7 +53,7 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 		{"at one node", cluster.NewestVersion, false, false, 0},
 		{"after a fetch at another", cluster.NewestVersion, true, false, 1},
 		{"beside a node whose marks are lost", cluster.NewestVersion, false, true, 1},
-		{"before finalize", cluster.OldestVersion, false, false, nodes - 1},
+		{"before finalize", cluster.NewestVersion - 1, false, false, nodes - 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: nodes, Version: c.version}, func(s *stage) {
@@ -55,7 +64,7 @@ func TestMarksLeaveOnlyTheNodeOfTheFetchAndLateNodesToAsk(t *testing.T) {
 					fetchAt = other
 				}
 				if s.on(fetchAt, "agent get plan => v1 1"); c.isLate {
-					s.lose(rpc.Tally, other, anyNode)
+					s.lose(rpc.Report, other, anyNode)
 				}
 				if got := s.questions(next, "agent put plan 2 key=k => accepted v5"); got != c.want {
 					s.t.Errorf("the commit sent %d questions, want %d", got, c.want)
@@ -93,22 +102,23 @@ func TestCommitsOfOneTickAreParkedForOneQuestion(t *testing.T) {
 	})
 }
 
-func TestCommitAsksOnlyTheLeaderAndANodeThatIsAway(t *testing.T) {
+func TestCommitAsksOnlyANodeThatIsAway(t *testing.T) {
 	for name, lose := range map[string]func(s *stage, node int){
 		"killed":  func(s *stage, node int) { s.Kill(node) },
 		"cut off": func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 				_, away, next := s.roles()
 				s.Run("owner put plan 1 => accepted v1")
 				lose(s, away)
 				s.Run("sleep 3s")
 				s.on(next, "agent get plan => v1 1")
 				s.wantMarks(next)
+				waited := s.waits(next)
 				sent := s.measure(func() { s.on(next, "agent put plan 2 key=k => accepted v5") })
-				if sent[rpc.RollCall].frames > 1 || sent[rpc.Canvass].frames != 1 {
-					s.t.Errorf("the commit sent %+v as questions, and %+v to the leader", sent[rpc.RollCall], sent[rpc.Canvass])
+				if sent[rpc.RollCall].frames > 1 || s.waits(next) != waited {
+					s.t.Errorf("the commit sent %+v as questions, and had %d waits for marks", sent[rpc.RollCall], s.waits(next)-waited)
 				}
 				s.Net.Resume(nodetest.Address(away))
 			})
@@ -189,7 +199,7 @@ func (s *stage) retryPastLateNews(first, next int) string {
 	s.on(next, "agent get plan => v1 1")
 	s.wantMarks(next)
 	s.wantMarks(next)
-	s.lose(rpc.Tally, anyNode, anyNode) // so no later mark wins the race by chance
+	s.lose(rpc.Summary, anyNode, anyNode) // so no later call wins the race by chance
 	g.Arrivals().Add(copied, "k")
 	g.Arrivals().TurnAway(copied, "k")
 	time.Sleep(2 * hop)
@@ -199,10 +209,10 @@ func (s *stage) retryPastLateNews(first, next int) string {
 func TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects(t *testing.T) {
 	for name, losesMarks := range map[string]bool{"its node's mark is held back": false, "its node's marks are lost": true} {
 		t.Run(name, func(t *testing.T) {
-			playOn(t, []int{6, canvassed}, nil, func(s *stage) {
+			playOn(t, []int{6, several}, nil, func(s *stage) {
 				_, first, next := s.roles()
 				if losesMarks {
-					s.lose(rpc.Tally, first, anyNode)
+					s.lose(rpc.Report, first, anyNode)
 				}
 				if got := s.retryPastLateNews(first, next); got != "unread_target plan" {
 					s.t.Errorf("the retry got %q", got)
@@ -213,9 +223,9 @@ func TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects(t *testing.T) {
 }
 
 func TestCopyOfANodeThatIsJustBackForOnlySomeRejects(t *testing.T) {
-	playOn(t, []int{6, canvassed}, nil, func(s *stage) {
+	playOn(t, []int{6, several}, nil, func(s *stage) {
 		_, first, next := s.roles()
-		s.lose(rpc.Tally, first, anyNode)
+		s.lose(rpc.Report, first, anyNode)
 		s.lose(rpc.Doubts, anyNode, first)
 		if got := s.retryPastLateNews(first, next); got != "unread_target plan" {
 			s.t.Errorf("the retry got %q", got)
@@ -254,10 +264,10 @@ func TestFlagEndsWithItsCopy(t *testing.T) {
 }
 
 func TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked(t *testing.T) {
-	playOn(t, []int{6, canvassed}, nil, func(s *stage) {
+	playOn(t, []int{6, several}, nil, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
-		s.lose(rpc.Tally, first, anyNode)
+		s.lose(rpc.Report, first, anyNode)
 		s.lose(rpc.Doubts, anyNode, anyNode) // so it still counts as absent afterwards
 		mend := s.lose(rpc.RollCall, anyNode, first)
 		s.turnAway(first)
@@ -271,11 +281,11 @@ func TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked(t *testing.T) {
 
 func TestIdleNodesSendNoMarks(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		if s.measure(func() { s.wantMarks(0) })[rpc.Tally].frames == 0 {
+		if s.measure(func() { s.wantMarks(0) })[rpc.Report].frames == 0 {
 			s.t.Error("no marks were sent beside commits")
 		}
 		s.Run("sleep 5s")
-		if sent := s.measure(func() { s.Run("sleep 5s") })[rpc.Tally]; sent.frames > 0 {
+		if sent := s.measure(func() { s.Run("sleep 5s") }); sent[rpc.Report].frames+sent[rpc.Summary].frames+sent[rpc.Doubts].frames > 0 {
 			s.t.Errorf("idle nodes sent %+v", sent)
 		}
 	})
@@ -292,10 +302,11 @@ func TestMarkDoesNotHideThatItsNodeIsNoWitness(t *testing.T) {
 		"it has failed to answer this node": {beforeFetch: func(s *stage, node int) {
 			s.lose(rpc.RollCall, anyNode, node)
 			s.lose(rpc.Doubts, anyNode, node)
+			s.askAll(node)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playOn(t, []int{6, canvassed}, nil, func(s *stage) {
+			playOn(t, []int{6, several}, nil, func(s *stage) {
 				_, lost, next := s.roles()
 				if s.Run(readAndDecided); c.beforeFetch != nil {
 					c.beforeFetch(s, lost)
@@ -359,7 +370,7 @@ func TestNodeOfAListingIsAskedForItsTakeBack(t *testing.T) {
 		g.Settle(receipt, true)
 		s.wantMarks(next)
 		s.lose(rpc.Submission, first, anyNode)
-		s.lose(rpc.Tally, first, anyNode)
+		s.lose(rpc.Report, first, anyNode)
 		g.TakeBack(receipt)
 		if got := s.Do(fmt.Sprint("agent put locks/agent x node=", next)); !strings.HasPrefix(got, "stale_read") {
 			s.t.Errorf("the commit got %s", got)

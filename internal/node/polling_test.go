@@ -39,7 +39,7 @@ func TestCommitHearsOfADropThoughOneGroundStandsForSeveralNodes(t *testing.T) {
 		s.wantMarks(next)
 		s.wantMarks(next)
 		s.lose(rpc.Submission, first, anyNode)
-		s.lose(rpc.Tally, first, anyNode)
+		s.lose(rpc.Report, first, anyNode)
 		watch.EndAt(s.Nodes[first].Gateway(), delivery.Reset, time.Now())
 		if got := s.Do(fmt.Sprint("agent put plan 2 key=k node=", next)); strings.HasPrefix(got, "accepted") {
 			s.t.Errorf("the commit got %s", got)

@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/delivery"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
@@ -88,13 +89,13 @@ func TestCommitHeedsTheTakeBackOfAnOldDownload(t *testing.T) {
 	playOn(t, []int{3}, nil, func(s *stage) {
 		_, a, b := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
-		g, receipt := s.answerFetch(a, agentsPlan)
+		watch := s.watchedFetch(a, delivery.Route{Download: true})
 		for range 20 {
 			s.on(b, "other get nothing => v0 absent")
 			time.Sleep(time.Second)
 		}
 		s.lose(rpc.Submission, a, anyNode)
-		g.TakeBack(receipt)
+		watch.EndAt(s.Nodes[a].Gateway(), delivery.Reset, time.Now())
 		s.on(b, "agent put plan blind key=k => unread_target plan")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/delivery"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
 )
@@ -25,7 +26,7 @@ func TestRequestWaitsForTheSlowNodeThatServedAGround(t *testing.T) {
 				playOn(t, []int{3}, nil, func(s *stage) {
 					_, a, b := s.roles()
 					s.Run("owner put plan 1 => accepted v1")
-					g, receipt := s.answerFetch(a, agentsPlan)
+					watch := s.watchedFetch(a, delivery.Route{Download: after > timing.DroppedWithin})
 					s.on(b, "agent append plan x key=a => accepted v2")
 					for range 20 {
 						s.on(b, "other get nothing => v0 absent")
@@ -33,7 +34,7 @@ func TestRequestWaitsForTheSlowNodeThatServedAGround(t *testing.T) {
 					}
 					s.Net.SetPath(nodetest.Address(a), nodetest.Address(b), slow(200*hop))
 					s.lose(rpc.Submission, a, anyNode)
-					g.TakeBack(receipt)
+					watch.EndAt(s.Nodes[a].Gateway(), delivery.Reset, time.Now())
 					request(s, b)
 				})
 			})

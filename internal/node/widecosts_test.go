@@ -20,14 +20,15 @@ func TestSlowUploadThatIsNoRetryAsksFewNodes(t *testing.T) {
 		}
 		g := s.Nodes[next].Gateway()
 		g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k") // its head has come
-		slow := s.questions(next, "agent put plan 2 key=k => accepted v8")
-		knownbug.Open(s.t, "late-commit-asks-every-node", slow < nodes/2, "the commit sent %d questions", slow)
+		if slow := s.questions(next, "agent put plan 2 key=k => accepted v8"); slow > 0 {
+			s.t.Errorf("the commit sent %d questions", slow)
+		}
 	})
 }
 
 func TestQuickCommitLeavesOutANodeThatKeepsStalling(t *testing.T) {
 	const stall = 100 * time.Millisecond
-	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 		_, stalling, next := s.roles()
 		var waited time.Duration
 		for range 4 {

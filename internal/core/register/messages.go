@@ -129,7 +129,7 @@ type Summary struct {
 	// Now has a position that had been answered when the summary was made.
 	Now   cluster.Stamp
 	Nodes []Standing
-	// Wanted is set while some node has commits, and Hurried while those wait for marks.
+	// Wanted is set while some node has commits, so that more summaries are to follow. Hurried is set while those wait for marks.
 	Wanted, Hurried bool
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
@@ -214,7 +215,7 @@ func (r *Register) Summary() []byte {
 func (r *Register) summarize(now time.Duration) []byte {
 	s := Summary{
 		Term: r.term, Era: r.era, Now: cluster.Stamp{Position: r.answered[len(r.answered)-1].Position, Time: now},
-		Nodes: make([]Standing, len(r.nodes)), Wanted: now < r.wantedUntil, Hurried: now < r.hurriedUntil,
+		Nodes: make([]Standing, len(r.nodes)), Wanted: now+timing.RollCallWait < r.wantedUntil, Hurried: now < r.hurriedUntil,
 	}
 	for i, n := range r.nodes {
 		s.Nodes[i] = n.Standing

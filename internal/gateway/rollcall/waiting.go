@@ -50,8 +50,11 @@ func (w *waiting) wakeAnyway() {
 
 // A vigil is one inquiry's wait for marks. The lock of waiting guards it, and the inquiry's shortlist and calls meanwhile.
 type vigil struct {
-	over        chan struct{} // nil unless it has waited
-	began, most time.Time     // most is when most marks had passed
+	over  chan struct{} // nil unless it has waited
+	began time.Time
+	// It has waited for the leader of term from since, and most marks had passed at most.
+	term        uint64
+	since, most time.Time
 }
 
 // awaitMarks has an inquiry wait until endVigil.
@@ -113,11 +116,14 @@ func (r *Roll) reviewVigils() {
 // endsVigil reports whether an inquiry has waited long enough. It may add nodes to its shortlist.
 func (r *Roll) endsVigil(a *Asking, s *summary, now time.Time) bool {
 	list, v := &a.Shortlist, &a.vigil
+	if v.term != s.Term {
+		v.term, v.since, v.most = s.Term, now, time.Time{}
+	}
 	m := r.measure(list, s)
 	if v.most.IsZero() && 2*len(m.late) <= len(m.late)+m.passed {
 		v.most = now
 	}
-	isOverdue := !v.most.IsZero() && now.Sub(v.most) >= max(stragglerWait, v.most.Sub(v.began))
+	isOverdue := !v.most.IsZero() && now.Sub(v.most) >= max(stragglerWait, v.most.Sub(v.since))
 	if len(m.late) > 0 && !isOverdue && !r.areKnownLate(m.late, len(s.Nodes)) {
 		return false
 	}

@@ -14,16 +14,19 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-// canvassed is the size of the smallest cluster that has canvasses.
-const canvassed = 8
+// several is a size of cluster in which a commit waits for marks, and does not ask all.
+const several = 8
 
-// byCanvass plays a commit, which must begin with a canvass. It returns how many questions the commit has put to other nodes.
-func (s *stage) byCanvass(node int, commit string) (questions int) {
+// waits returns how many of a node's commits have waited for marks.
+func (s *stage) waits(node int) int64 { return gateway.RollCallsOf(s.Nodes[node].Gateway()).Leader }
+
+// byMarks plays a commit, which must wait for marks. It returns how many questions the commit has put to other nodes.
+func (s *stage) byMarks(node int, commit string) (questions int) {
 	s.t.Helper()
-	_, _ = s.Nodes[node].Gateway().Sightings(s.t.Context()) // a call to all, so that none is due
+	before := s.waits(node)
 	sent := s.measure(func() { s.on(node, commit) })
-	if sent[rpc.Canvass].frames == 0 {
-		s.t.Errorf("%q had no canvass", commit)
+	if s.waits(node) == before {
+		s.t.Errorf("%q did not wait for marks", commit)
 	}
 	return sent[rpc.RollCall].frames
 }
@@ -35,18 +38,18 @@ func (s *stage) fetchByCall(node int) {
 	g.Settle(receipt, true)
 }
 
-func TestCommitThatNoMarkCanServeAsksOnlyTheLeader(t *testing.T) {
+func TestCommitThatNeedsNewMarksAsksNoNode(t *testing.T) {
 	for name, fetch := range map[string]func(s *stage, node int){
 		"its fetch can be cancelled":   func(s *stage, node int) { s.fetchByCall(node); s.Run("sleep 200ms") },
 		"it follows its fetch at once": func(s *stage, node int) { s.on(node, "agent get plan => v1 1") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 				_, _, next := s.roles()
 				s.Run("owner put plan 1 => accepted v1")
 				s.wantMarks(next)
 				fetch(s, next)
-				if got := s.byCanvass(next, "agent put plan 2 key=k => accepted v5"); got != 0 {
+				if got := s.byMarks(next, "agent put plan 2 key=k => accepted v5"); got != 0 {
 					s.t.Errorf("the commit sent %d questions", got)
 				}
 			})
@@ -54,10 +57,9 @@ func TestCommitThatNoMarkCanServeAsksOnlyTheLeader(t *testing.T) {
 	}
 }
 
-func TestCanvassBringsANotice(t *testing.T) {
+func TestNewMarksBringANotice(t *testing.T) {
 	refuse := func(s *stage, node int) {
 		s.lose(rpc.Doubts, node, anyNode)
-		s.lose(rpc.Tally, node, anyNode)
 		s.lose(rpc.Submission, node, anyNode)
 		ctx, cancel := context.WithTimeout(s.t.Context(), hop)
 		defer cancel()
@@ -67,7 +69,8 @@ func TestCanvassBringsANotice(t *testing.T) {
 	}
 	for name, hide := range map[string]func(s *stage, node int){
 		"that was refused":                          refuse,
-		"from a node that the leader does not hear": func(s *stage, node int) { s.lose(rpc.Declare, anyNode, node); refuse(s, node) },
+		"from a node that the leader does not hear": func(s *stage, node int) { s.lose(rpc.Report, node, anyNode); refuse(s, node) },
+		"from one that does not hear the leader":    func(s *stage, node int) { s.lose(rpc.Summary, anyNode, node); refuse(s, node) },
 		"that is being served": func(s *stage, node int) {
 			table, tag := s.Nodes[node].Gateway().Arrivals(), arrival.Tag{ID: readgate.SessionID("agent")}
 			table.Flagger.SetInHand(func() []arrival.Tag { return []arrival.Tag{tag} })
@@ -77,35 +80,42 @@ func TestCanvassBringsANotice(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 				_, first, next := s.roles()
 				s.Run("owner put plan 1 => accepted v1")
 				s.fetchByCall(next)
 				s.wantMarks(next)
 				hide(s, first)
-				s.byCanvass(next, "agent put plan blind => unread_target plan")
+				s.byMarks(next, "agent put plan blind => unread_target plan")
 			})
 		})
 	}
 }
 
-func TestCanvassBringsAFirstCopyThatNoMarkHasYet(t *testing.T) {
-	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
-		_, first, next := s.roles()
-		s.Run("owner put plan 1 => accepted v1")
-		s.wantMarks(next)
-		s.lose(rpc.Doubts, first, anyNode)
-		s.lose(rpc.Tally, first, anyNode)
-		g := s.Nodes[first].Gateway()
-		g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
-		s.on(next, "agent get plan => v1 1")
-		s.byCanvass(next, "agent put plan blind key=k => unread_target plan")
-	})
+func TestNewMarksBringAFirstCopy(t *testing.T) {
+	for name, losesMarks := range map[string]bool{"by its flag": false, "from a node whose marks are lost": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
+				_, first, next := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				s.wantMarks(next)
+				if s.lose(rpc.Doubts, first, anyNode); losesMarks {
+					s.lose(rpc.Report, first, anyNode)
+				}
+				g := s.Nodes[first].Gateway()
+				g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
+				s.on(next, "agent get plan => v1 1")
+				if got := s.byMarks(next, "agent put plan blind key=k => unread_target plan"); got != 1 {
+					s.t.Errorf("the commit sent %d questions", got)
+				}
+			})
+		})
+	}
 }
 
 // A call to all has always rejected this, since it cannot tell that the later fetch replaces all that the earlier one does.
-func TestCanvassBringsARenewalThatTheSessionHasForgotten(t *testing.T) {
-	playOn(t, []int{3, canvassed}, nil, func(s *stage) {
+func TestFlagBringsARenewalThatTheSessionHasForgotten(t *testing.T) {
+	playOn(t, []int{3, several}, nil, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run(rejectedOnce)
 		s.wantMarks(next)
@@ -117,28 +127,28 @@ func TestCanvassBringsARenewalThatTheSessionHasForgotten(t *testing.T) {
 	})
 }
 
-func TestCanvassWaitsOnlyOnceForANodeThatIsAway(t *testing.T) {
-	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+func TestCommitsWaitOnlyOnceForANodeThatIsAway(t *testing.T) {
+	play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 		_, away, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		s.Net.Pause(nodetest.Address(away))
 		s.wantMarks(next)
 		s.on(next, "agent get plan => v1 1", "sleep 100ms")
 		began := time.Now()
-		if s.byCanvass(next, "agent put plan 2 key=k => accepted v5"); time.Since(began) > 19*time.Millisecond {
+		if s.on(next, "agent put plan 2 key=k => accepted v5"); time.Since(began) > 19*time.Millisecond {
 			s.t.Errorf("the commit took %v", time.Since(began))
 		}
 		s.Net.Resume(nodetest.Address(away))
 		s.wantMarks(next)
 		s.on(next, "agent get plan => v5 2")
-		if got := s.byCanvass(next, "agent put plan 3 key=l => accepted v9"); got != 0 {
+		if got := s.byMarks(next, "agent put plan 3 key=l => accepted v9"); got != 0 {
 			s.t.Errorf("once the node is back, a commit sends %d questions", got)
 		}
 	})
 }
 
 func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
-	play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 		_, first, next := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		g, receipt := s.fetch(first, agentsPlan)
@@ -164,10 +174,10 @@ func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
 	})
 }
 
-func TestCanvassStandsForTheNodesOfOldFetches(t *testing.T) {
+func TestNewMarksStandForTheNodesOfOldFetches(t *testing.T) {
 	for want, isTakenBack := range map[string]bool{"accepted": false, "stale_read": true} {
 		t.Run(want, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: canvassed}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
 				_, first, next := s.roles()
 				var takeBack func()
 				for node := range s.Nodes {
@@ -182,15 +192,14 @@ func TestCanvassStandsForTheNodesOfOldFetches(t *testing.T) {
 					}
 				}
 				s.wantMarks(next)
-				_, _ = s.Nodes[next].Gateway().Sightings(s.t.Context())
+				waited := s.waits(next)
 				if s.lose(rpc.Submission, first, anyNode); isTakenBack {
-					s.lose(rpc.Tally, first, anyNode)
 					takeBack()
 				}
 				var got string
 				sent := s.measure(func() { got = s.Do(fmt.Sprint("agent put notes x node=", next)) })
-				if !strings.HasPrefix(got, want) || sent[rpc.Canvass].frames != 1 || !isTakenBack && sent[rpc.RollCall].frames > 2 {
-					s.t.Errorf("the commit got %s, after %+v as questions and %+v to the leader", got, sent[rpc.RollCall], sent[rpc.Canvass])
+				if !strings.HasPrefix(got, want) || s.waits(next) == waited || sent[rpc.RollCall].frames > 2 {
+					s.t.Errorf("the commit got %s, after %+v as questions and %d waits", got, sent[rpc.RollCall], s.waits(next)-waited)
 				}
 			})
 		})
