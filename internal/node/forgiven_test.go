@@ -325,6 +325,7 @@ func TestResetThatKeepsAnotherShardEndsManyForgivenReads(t *testing.T) {
 				}
 				s.Run("sleep 100ms \n agent keep notes => done \n sleep 100ms")
 				s.Kill(lost)
+				time.Sleep(2 * hop) // in which its connections are seen to have broken
 				got := s.begin(next, "agent put out x key=k")()
 				if accepted := strings.HasPrefix(got, "accepted"); c.isFull {
 					knownbug.Open(s.t, "full-list-outlives-reset", accepted, "the commit got %s", got)

@@ -137,7 +137,7 @@ func TestOnlyCommitsThatMayOvertakeNewsAsk(t *testing.T) {
 				}{
 					{"agent put plan 3 key=l => accepted v4", 1},
 					{"agent get plan => v4 3\nagent put plan 4 key=m => accepted v5", 1},
-					{"agent get plan => v5 4\nsleep 5s\nagent put plan 5 key=n => accepted v6", 1},
+					{"agent get plan => v5 4\nsleep 5s\nagent put plan 5 key=n => accepted v6", map[bool]int{true: 1}[version < 10]}, // the last commit's marks have passed that fetch
 					{"agent get plan => v6 5\nsleep 5s\nagent put notes y key=o => accepted v7\nsleep 5s", 0},
 				} {
 					sent := s.measure(func() { s.Run(step.script) })

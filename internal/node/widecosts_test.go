@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,8 @@ func TestQuickCommitLeavesOutANodeThatKeepsStalling(t *testing.T) {
 func TestNewsOfABrokenUploadSpreadsInTimeAmongManyNodes(t *testing.T) {
 	const window = 50 * time.Millisecond
 	play(t, nodetest.Options{Nodes: 32}, func(s *stage) {
-		_, first, next := s.roles()
+		leader, first, other := s.roles()
+		next := slices.IndexFunc(s.all(), func(n int) bool { return n != leader && n != first && n != other })
 		s.Run("sleep 1s")
 		breakOff := func(session uint64, wait time.Duration) (heard bool) {
 			tag := arrival.Upload.Tag(session, 1)

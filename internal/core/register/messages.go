@@ -122,6 +122,17 @@ type Standing struct {
 	Out bool
 }
 
+func (s *Standing) fields(c *wire.Codec, now cluster.Stamp) {
+	both := uint64(s.Node) << 1
+	if s.Out {
+		both++
+	}
+	if wire.Int(c, &both); c.Reading() {
+		s.Node, s.Out = cluster.NodeID(both>>1), both&1 == 1
+	}
+	s.Mark.fields(c, now)
+}
+
 // A Summary has every node's mark, and no flags.
 type Summary struct {
 	// Era changes with the leader, and whenever a node comes, goes or loses its flags.
@@ -139,9 +150,7 @@ func (s *Summary) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Era)
 	s.Now.Fields(c)
 	for i := range wire.Len(c, &s.Nodes) {
-		wire.Int(c, &s.Nodes[i].Node)
 		s.Nodes[i].fields(c, s.Now)
-		c.Bool(&s.Nodes[i].Out)
 	}
 	c.Bool(&s.Wanted)
 	c.Bool(&s.Hurried)

@@ -3,7 +3,6 @@ package rollcall
 import (
 	"context"
 	"slices"
-	"time"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
@@ -25,7 +24,6 @@ func (r *Roll) Claim(k *register.Claim, n *Needs, list *Shortlist) {
 	if !r.hasRegister() || list != nil && list.IsAll() {
 		return
 	}
-	r.wantMarks(time.Now())
 	k.Origin, k.Flags, k.Asked = arrival.OriginOf(r.witness), n.appendFlags(k.Flags), append(k.Asked, r.self)
 	if list != nil {
 		k.Era = list.era

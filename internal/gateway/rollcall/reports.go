@@ -50,7 +50,7 @@ type reporting struct {
 	edition          edition
 	// Submissions have had the changes before ridden. Those before owed may have hearsay, which the leader is to have though no commit wants marks.
 	ridden, owed uint64
-	// These are when a report last rode, asked for a summary, went by itself, and awaited marks.
+	// These are when a report last rode, asked for a summary, went by itself, and did so to await marks.
 	rode, asked, sent, awaited time.Duration
 	looked                     time.Duration // when the node last began to read all its sockets
 	final                      cluster.Stamp // as in register.Mark, and when it was found
@@ -136,7 +136,7 @@ func (r *Roll) ask(p *register.Report) {
 		if s := own.summary.Load(); s.Term == own.term {
 			known = s.ceiling
 		}
-		p.Awaits, own.awaited = max(1, known.at(r.waiting.latest())), p.Made
+		p.Awaits = max(1, known.at(r.waiting.latest()))
 	}
 }
 
@@ -183,8 +183,8 @@ func (r *Roll) look() {
 	}
 }
 
-// sendReport sends one by itself, to the leader of a term.
-func (r *Roll) sendReport(leader string, term uint64, asks bool) {
+// sendReport sends one by itself, to the leader of a term. isUncalled is set unless that has asked for it.
+func (r *Roll) sendReport(leader string, term uint64, isUncalled bool) {
 	own := &r.reporting
 	own.mu.Lock()
 	defer own.mu.Unlock()
@@ -192,9 +192,13 @@ func (r *Roll) sendReport(leader string, term uint64, asks bool) {
 		return
 	}
 	p := r.makeReport(false)
-	if asks {
-		own.sent = p.Made
-		r.ask(p)
+	if isUncalled {
+		if own.sent = p.Made; r.waiting.any() || p.Made-own.asked >= timing.RetellEvery {
+			r.ask(p)
+		}
+		if p.Awaits != 0 {
+			own.awaited = p.Made
+		}
 	}
 	r.endpoint.NotifyWith(transport.Now, leader, rpc.Report, p)
 }

@@ -12,7 +12,6 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
-	"readgate/internal/core/register"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -27,8 +26,6 @@ const (
 	lingering = 250 * time.Millisecond
 	// unheardLingering takes its place at a node that has had no verdicts meanwhile. Its own flags may not be getting through.
 	unheardLingering = 50 * time.Millisecond
-	// A member is overdue once it has taken leastPatience, and twice as long as usual.
-	leastPatience = 20 * time.Millisecond
 )
 
 // telling is what the node has for its peers. The roll's lock guards it.
@@ -48,10 +45,10 @@ type listener struct {
 	// backlog is what this node had heard when the peer became a member. Its witnesses may be dead.
 	backlog   []arrival.Doubt
 	isTelling bool // a goroutine is in tell
-	// isDoubted is set if a member is to be called though there is no news. isOverdue is set until it has answered.
-	isDoubted, isOverdue bool
-	called               time.Time     // when the call began that is under way
-	usual                time.Duration // about the longest that it has lately taken
+	isProbed  bool // one is in probe
+	// isOverdue is set from when a member is late with an answer until it has given one.
+	isOverdue bool
+	usual     time.Duration // about the longest that it has lately taken
 }
 
 // seat notes whether a peer is a member. It requires r.mu.
@@ -140,59 +137,9 @@ func (r *Roll) tellAll() {
 	}
 }
 
-// widenIfCutOff has all nodes told what most members lack, unless most are answering. It requires r.mu.
-func (r *Roll) widenIfCutOff(peers []*peer) {
-	var told []int
-	answering := 0
-	if m := r.directory.Map(); m != nil && m.Node(r.self) != nil && m.Node(r.self).MemberID != 0 {
-		told, answering = append(told, r.forMembers.end()), 1
-	}
-	for _, p := range peers {
-		if !p.isMember {
-			continue
-		}
-		if told = append(told, p.told); !p.isOverdue && !p.silent {
-			answering++
-		}
-	}
-	if slices.Sort(told); len(told) > 0 {
-		r.settled = max(r.settled, told[(len(told)-1)/2])
-	}
-	//sim:plant cut-off-node-tells-only-members true
-	if 2*answering > len(told) {
-		return
-	}
-	for _, w := range r.forMembers.from(r.settled) {
-		if _, isWidened := r.widened.Get(w.Tag); !w.isForAll && (isWidened || !w.isEnd()) {
-			//sim:probe doubt told to every node
-			r.widened.Put(w.Tag, struct{}{})
-			r.forAll.add(w)
-		}
-	}
-	r.settled = r.forMembers.end()
-}
-
-// expectSummary has the node find out whom it can reach, if the leader falls silent while marks are wanted. A doubt then goes to all at once.
-func (r *Roll) expectSummary(isExpected bool) {
-	if isExpected {
-		r.silence.Reset(timing.RollCallWait)
-	} else {
-		r.silence.Stop()
-	}
-}
-
-func (r *Roll) probeMembers() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, p := range r.others() {
-		p.isDoubted = p.isMember && r.hasRegister()
-	}
-	r.tellAll()
-}
-
 // needsCall reports whether a peer has news to hear, or may be away. An empty call shows when it is back. It requires r.mu.
 func (r *Roll) needsCall(p *peer) bool {
-	return !p.gone && (p.absent || p.isDoubted || p.isOverdue || len(p.backlog) > 0 || len(r.outboxOf(p).from(p.told)) > 0)
+	return !p.gone && (p.absent || len(p.backlog) > 0 || len(r.outboxOf(p).from(p.told)) > 0)
 }
 
 func (r *Roll) tell(p *peer) {
@@ -202,9 +149,7 @@ func (r *Roll) tell(p *peer) {
 			return
 		}
 		began := time.Now()
-		overdue := time.AfterFunc(t.patience, func() { r.noteOverdue(p, began) })
-		err := r.endpoint.Call(r.running, timing.AskTimeout, p.address, rpc.Doubts, &t.tidings, &rpc.None{})
-		overdue.Stop()
+		err := r.callWith(p, &t.tidings)
 		if r.noteTold(p, &t, time.Since(began), err); err != nil {
 			t.gap = max(t.gap, timing.RetellEvery)
 		}
@@ -220,7 +165,7 @@ type turn struct {
 	// It ends at upTo in the outbox of a peer that isMember, or has the first few of its backlog.
 	isMember      bool
 	upTo, backlog int
-	patience, gap time.Duration // gap is the pause after it
+	gap           time.Duration // the pause after it
 }
 
 // nextFor returns a peer's next message. It fails once the telling is over.
@@ -232,9 +177,9 @@ func (r *Roll) nextFor(p *peer) (t turn, ok bool) {
 	if p.isTelling = r.needsCall(p); !p.isTelling {
 		return t, false
 	}
-	t.isMember, t.patience, t.gap, p.isDoubted = p.isMember, register.Never, peers*tellGap, false
+	t.isMember, t.gap = p.isMember, peers*tellGap
 	if p.isMember {
-		t.patience, t.gap = max(leastPatience, 2*p.usual), max(peers*memberTellGap, min(t.gap, 2*tellGap))
+		t.gap = max(peers*memberTellGap, min(t.gap, 2*tellGap))
 	}
 	untold := box.from(p.told)
 	untold = untold[:min(len(untold), maxTold)]
@@ -245,29 +190,15 @@ func (r *Roll) nextFor(p *peer) (t turn, ok bool) {
 			t.ended = append(t.ended, len(doubts)-1)
 		}
 	}
-	t.report, p.called = *r.reportOf(doubts, time.Now()), time.Now()
+	t.report = *r.reportOf(doubts, time.Now())
 	return t, true
-}
-
-func (r *Roll) noteOverdue(p *peer, began time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !p.called.IsZero() && !p.called.After(began) { // or else that call has just ended
-		p.isOverdue = true
-		r.tellAll()
-	}
 }
 
 func (r *Roll) noteTold(p *peer, t *turn, took time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p.absent || len(t.doubts) > 0 { // a probe of the members takes no time from any commit's wait
-		p.absent = err != nil || p.absent && took > timing.RollCallWait // or commits would wait for it in vain
-		p.silent = errors.Is(err, rpc.ErrUnreachable)
-	}
-	if p.isOverdue, p.called = err != nil && p.isMember, (time.Time{}); err != nil {
-		r.tellAll()
-	} else if p.usual = max(took, p.usual-p.usual/8); p.isMember == t.isMember {
+	p.absent = err != nil || p.absent && took > timing.RollCallWait // or commits would wait for it in vain
+	if p.silent = errors.Is(err, rpc.ErrUnreachable); err == nil && p.isMember == t.isMember {
 		p.told, p.backlog = t.upTo, p.backlog[min(t.backlog, len(p.backlog)):]
 	}
 }
