@@ -164,7 +164,7 @@ func TestACommitWithoutAKeyThatARelayPassesOnLateIsNotApplied(t *testing.T) {
 				relayed(t, func(s *stage, home, relay int) {
 					s.on(home, "ann get plan => v0 absent", think)
 					answer := s.Go(fmt.Sprintf("ann put plan a node=%d within=%v", home, within))
-					time.Sleep(6 * hop) // its barrier has been stored, and is on its way back
+					time.Sleep(8 * hop) // the marks have come. Its barrier has been stored, and is on its way back
 					stall(s, nodetest.Address(home), nodetest.Address(relay))
 					if sent := s.measure(func() { time.Sleep(20 * hop) }); sent[rpc.Relay].bytes < 100 {
 						t.Fatalf("the commit has not gone to the relay: %v", sent)
