@@ -28,6 +28,9 @@ func (w *witness) consult(ctx context.Context) error {
 	if w.intent.Policy == judge.Force {
 		return nil
 	}
+	if err := w.checkShortBody(); err != nil {
+		return err
+	}
 	if w.asking != nil { // it has been parked
 		if err := w.hearOut(ctx); err != nil {
 			return err

@@ -114,6 +114,8 @@ type CommitRequest struct {
 	Source arrival.Source
 	// MayBeRest is set if its content may have been read from a stream, and nothing proves that it is whole.
 	MayBeRest bool
+	// Short, if not nil, is content that has passed for whole only because this node has heard of no other upload.
+	Short ShortBody
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.

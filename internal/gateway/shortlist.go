@@ -77,6 +77,9 @@ func (w *witness) claimOnDoubts() register.Claim {
 	if w.asked.IsZero() { // only what has been told of could bear on it
 		n.Witnesses, n.Renewals, list = false, false, nil
 	}
+	if w.short != nil {
+		n.Upload = w.short.Tag()
+	}
 	w.g.roll.Claim(&w.room.claim, &n, list)
 	return w.room.claim
 }

@@ -13,12 +13,8 @@ import (
 
 // Sightings holds a roll call, and returns the latest word of each arrival.Sighting that has one of some tags and is not over.
 func (g *Gateway) Sightings(ctx context.Context, tags ...arrival.Tag) ([]arrival.Doubt, error) {
-	ask := g.roll.Ask
 	// A question about uploads has their senders' tags, and no other has. An upload that is missed can cut a shard short.
-	if slices.ContainsFunc(tags, func(t arrival.Tag) bool { return t.BySender }) {
-		ask = g.roll.AskPatiently
-	}
-	doubts, err := ask(ctx, tags)
+	doubts, err := g.roll.Sightings(ctx, tags, slices.ContainsFunc(tags, func(t arrival.Tag) bool { return t.BySender }))
 	return arrival.Latest(doubts), refusal(err)
 }
 
@@ -36,16 +32,19 @@ func (g *Gateway) IsKeyUsed(ctx context.Context, session, key string) (bool, err
 	return view.Outcome != nil || view.Expired, nil
 }
 
-// retellAfterRestarts has a node that has restarted told of the uploads that it broke off. It stops with the sequencer's client.
+// retellAfterRestarts has a node that has restarted told of the uploads that it broke off, and a new member of all. It stops with the sequencer's client.
 func (g *Gateway) retellAfterRestarts() {
-	incarnations := map[cluster.NodeID]uint64{}
+	type process struct {
+		incarnation uint64
+		member      cluster.MemberID
+	}
+	known := map[cluster.NodeID]process{}
 	for {
 		changed, restarted := g.Directory.Changed(), false
 		if m := g.Directory.Map(); m != nil {
 			for i := range m.Nodes {
-				n := &m.Nodes[i]
-				restarted = restarted || incarnations[n.ID] != n.Incarnation
-				incarnations[n.ID] = n.Incarnation
+				n, next := &m.Nodes[i], process{m.Nodes[i].Incarnation, m.Nodes[i].MemberID}
+				restarted, known[n.ID] = restarted || known[n.ID] != next, next
 			}
 		}
 		if restarted {
@@ -57,4 +56,24 @@ func (g *Gateway) retellAfterRestarts() {
 			return
 		}
 	}
+}
+
+// A ShortBody is a commit's content that is seldom from a stream, and so has had no roll call about uploads. The leader knows whether it needs one.
+type ShortBody interface {
+	// Tag returns that of the uploads of which it could be the rest.
+	Tag() arrival.Tag
+	// Check holds that roll call, and refuses the commit if it may be one's.
+	Check() error
+}
+
+// checkShortBody is for a commit that the leader has sent back, perhaps for another node's upload.
+func (w *witness) checkShortBody() error {
+	body := w.short
+	if body == nil || w.holders == nil {
+		return nil
+	}
+	w.short = nil
+	w.beforeWaiting()
+	//sim:probe short body checked after its claim
+	return body.Check()
 }

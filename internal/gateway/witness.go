@@ -27,13 +27,14 @@ type witness struct {
 	room    *room
 	parking *parking
 
-	// These are a CommitRequest's Key, Unread, Source and MayBeRest.
+	// These are a CommitRequest's Key, Unread, Source, MayBeRest and Short.
 	clientKey string
 	proxied   bool // see CommitRequest
 	unparsed  *arrival.Unread
 	source    arrival.Source
 	mayBeRest bool
-	request   string // see requestDigest
+	short     ShortBody // nil once it has been checked
+	request   string    // see requestDigest
 
 	restoreFloor readgate.Position // as in a CommitRequest
 
@@ -68,7 +69,7 @@ func (w *witness) init(g *Gateway, request *CommitRequest, r *room) {
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, &r.view)
 	w.room, w.clientKey, w.unparsed, w.source, w.mayBeRest = r, request.Key, request.Unread, request.Source, request.MayBeRest
-	w.restoreFloor, w.proxied = request.RestoreFloor, request.Proxied
+	w.restoreFloor, w.proxied, w.short = request.RestoreFloor, request.Proxied, request.Short
 	if request.CommandKey != "" {
 		// The copies are one request, so the operator, who ran the command once, is told of no replay.
 		id := readgate.KeyID(w.session, request.CommandKey)

@@ -27,12 +27,12 @@ func (s *stage) wantMarks(node int) {
 	}
 }
 
-// askAll has every node but one ask all the others.
-func (s *stage) askAll(except int) {
+// askFromAll has every other node put a question to one.
+func (s *stage) askFromAll(asked int) {
+	s.answerFetch(asked, gateway.ReadRequest{Session: "asker", Shard: "plan"})
+	version := s.shownVersion(asked, "plan")
 	for node := range s.Nodes {
-		if node != except {
-			_, _ = s.Nodes[node].Gateway().Sightings(s.t.Context())
-		}
+		_, _ = s.Nodes[node].Gateway().Holds(s.t.Context(), "asker", "plan", version, 0)
 	}
 }
 
@@ -302,7 +302,7 @@ func TestMarkDoesNotHideThatItsNodeIsNoWitness(t *testing.T) {
 		"it has failed to answer this node": {beforeFetch: func(s *stage, node int) {
 			s.lose(rpc.RollCall, anyNode, node)
 			s.lose(rpc.Doubts, anyNode, node)
-			s.askAll(node)
+			s.askFromAll(node)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

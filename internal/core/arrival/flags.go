@@ -39,10 +39,18 @@ func UndecidedFlag(session readgate.ID) Flag { return ^Tag{ID: session}.Flag() }
 // UnreadFlag returns that of a sender for which Table.Unread may have requests, unless they hold back the mark.
 func UnreadFlag(sender uint64) Flag { return Flag(sender) }
 
+// SightingFlag returns that of the sightings with the tag. Unlike Flag it depends on all of the tag.
+func (t Tag) SightingFlag() Flag {
+	return Flag(binary.LittleEndian.Uint32(t.ID[:]) ^ binary.LittleEndian.Uint32(t.ID[8:]))
+}
+
+// DroppedFlag is that of a node that has had no room for some sightings, and so may answer a question about any.
+const DroppedFlag Flag = 1
+
 // A Change raises a flag, or lowers one that has been raised. One flag may be raised several times.
 type Change struct {
 	Flag Flag
-	// Origin is 0 unless the node has only heard of a copy. It then stands for the witness.
+	// Origin is 0 unless the node has only heard of a copy or a sighting. It then stands for the witness.
 	Origin uint32
 	Ends   bool
 }
@@ -58,7 +66,7 @@ type Flagger struct {
 
 	// The rest require the table's lock. raised is nil until Begin, and once listed has overflowed.
 	raised map[Tag][]Change
-	listed []Tag // a sender's requests are under NoticesFrom
+	listed []Tag // a sender's requests are under NoticesFrom, and dropped sightings under the zero tag
 	// The last review was at reviewed, and left so many tags.
 	reviewed time.Duration
 	left     int
@@ -134,6 +142,12 @@ func (f *Flagger) Begin(now time.Time) (changes []Change) {
 			note(s.tag)
 		}
 	}
+	for kind := range t.sightings {
+		for tag := range t.sightings[kind].byTag.All {
+			note(tag)
+		}
+	}
+	note(Tag{})
 	f.reviewed, f.left = t.Since(now), len(f.raised)
 	SortChanges(changes)
 	return changes
@@ -219,6 +233,21 @@ func (f *Flagger) appendFlags(flags []Change, tag Tag, now time.Duration) []Chan
 			raise(tag.Flag(), OriginOf(d.Witness))
 		default:
 			raise(tag.Flag(), 0)
+		}
+	}
+	for kind := range t.sightings {
+		all, _ := t.sightings[kind].byTag.Get(tag)
+		for i := range all {
+			switch s := &all[i]; {
+			case s.until <= now, s.Sighting.Stage == Over:
+			case s.Dated:
+				raise(tag.SightingFlag(), 0)
+			default:
+				raise(tag.SightingFlag(), OriginOf(s.Witness))
+			}
+		}
+		if tag == (Tag{}) && t.sightings[kind].dropped.until > max(0, now) {
+			raise(DroppedFlag, 0)
 		}
 	}
 	return flags

@@ -138,7 +138,7 @@ func (t *Table) Share(tag Tag, kind SightingKind, serial uint64) {
 	for i := range all {
 		if s := &all[i]; s.Sighting.Serial == serial && s.Sighting.Stage == Pending {
 			s.shared = true
-			addNews(t, &t.news.Notices, s.Doubt)
+			t.addSighting(s)
 		}
 	}
 }
@@ -163,6 +163,7 @@ func (t *Table) RetellUploads(now time.Time) {
 
 func (t *Table) enterSighting(s sighted) {
 	kind, now, isNews := &t.sightings[s.Sighting.Kind], s.until-KeepSightingsFor, s.shared
+	isToShare := isNews
 	if s.Sighting.Kind == StaleListing {
 		s.until = now + keepStaleListingsFor
 	}
@@ -185,7 +186,7 @@ func (t *Table) enterSighting(s sighted) {
 		kind.dropped.add(all[:surplus], now)
 		all = append(all[surplus:], s)
 	}
-	if len(all) == 0 {
+	if t.Flagger.list(s.Tag); len(all) == 0 {
 		kind.byTag.Delete(s.Tag)
 		return
 	}
@@ -193,8 +194,21 @@ func (t *Table) enterSighting(s sighted) {
 		kind.dropped.add(old, now)
 		return false
 	})
-	kind.until.Store(max(kind.until.Load(), int64(s.until)))
-	if isNews && s.Dated {
+	if kind.until.Store(max(kind.until.Load(), int64(s.until))); kind.dropped.until > max(0, now) {
+		t.Flagger.list(Tag{})
+	}
+	if isNews && s.Dated && isToShare {
+		addNews(t, &t.news.Notices, s.Doubt)
+	} else if isNews && s.Dated {
+		t.addSighting(&s)
+	}
+}
+
+// addSighting is for the word of a request that is merely slow. Only an Upload's flag is part of a commit's claim, so any other is news for all.
+func (t *Table) addSighting(s *sighted) {
+	if s.Sighting.Kind == Upload {
+		addNews(t, &t.news.Slow, s.Doubt)
+	} else {
 		addNews(t, &t.news.Notices, s.Doubt)
 	}
 }

@@ -13,7 +13,8 @@ const maxUntold = 1 << 14
 
 // News is what the node has come to doubt since the last call of TakeNews.
 type News struct {
-	Notices []Doubt
+	// Slow has the words of uploads that take long, and Notices all other doubts but copies.
+	Notices, Slow []Doubt
 	// Refused has the copies whose clients have been told to try again, and Waiting those that the node is still serving.
 	Refused, Waiting []Tag
 	// Ended has those that were told of, and have since had a final answer.

@@ -178,8 +178,14 @@ type Claim struct {
 	// Origin stands for the request's own process. What that has told others is no news to it.
 	Origin uint32
 	Flags  []arrival.Flag
-	Asked  []cluster.NodeID
+	// Asked begins with its own node.
+	Asked []cluster.NodeID
+	// Unasked are flags that it has asked only that one about.
+	Unasked []arrival.Flag
 }
+
+// IsEmpty reports whether nothing is claimed.
+func (k *Claim) IsEmpty() bool { return len(k.Asked) == 0 }
 
 // Fields implements wire.Message.
 func (k *Claim) Fields(c *wire.Codec) {
@@ -189,11 +195,14 @@ func (k *Claim) Fields(c *wire.Codec) {
 		flagField(c, &k.Flags[i])
 	}
 	wire.Ints(c, &k.Asked)
+	for i := range wire.Len(c, &k.Unasked) {
+		flagField(c, &k.Unasked[i])
+	}
 }
 
 // Clone returns a claim with memory of its own.
 func (k *Claim) Clone() Claim {
-	return Claim{k.Era, k.Origin, slices.Clone(k.Flags), slices.Clone(k.Asked)}
+	return Claim{k.Era, k.Origin, slices.Clone(k.Flags), slices.Clone(k.Asked), slices.Clone(k.Unasked)}
 }
 
 // A Finding answers a Claim that goes with no commit.

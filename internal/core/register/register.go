@@ -15,6 +15,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
@@ -177,15 +178,19 @@ func (r *Register) takeChanges(n *node, p *Report) bool {
 func (r *Register) Check(k *Claim, holders []int) (_ []int, holds bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var room [4]holder
 	had := len(holders)
-	for _, flag := range k.Flags {
-		for _, h := range r.flags.appendHolders(room[:0], flag) {
-			if h.origin != k.Origin && !slices.Contains(k.Asked, h.node) && !slices.Contains(holders[had:], int(h.node)) {
-				holders = append(holders, int(h.node))
+	name := func(flags []arrival.Flag, asked []cluster.NodeID) {
+		var room [4]holder
+		for _, flag := range flags {
+			for _, h := range r.flags.appendHolders(room[:0], flag) {
+				if h.origin != k.Origin && !slices.Contains(asked, h.node) && !slices.Contains(holders[had:], int(h.node)) {
+					holders = append(holders, int(h.node))
+				}
 			}
 		}
 	}
+	name(k.Flags, k.Asked)
+	name(k.Unasked, k.Asked[:min(1, len(k.Asked))])
 	return holders, len(holders) == had && (k.Era == r.era || k.Era == 0 && r.knowsHearsay())
 }
 

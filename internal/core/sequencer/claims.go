@@ -130,10 +130,10 @@ func (c *claimCodec) evidence(e *evidence) {
 	w := &c.Codec
 	rare := e.readSet != nil || len(e.staged) > 0 || e.seat != 0 || len(e.revokes) > 0
 	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4) | bit(e.folders != nil, 5) | bit(e.exclusive, 6) |
-		bit(e.pack != nil || e.writesAfter != 0, 7) | bit(len(e.doubts.Flags) > 0, 8)
+		bit(e.pack != nil || e.writesAfter != 0, 7) | bit(!e.doubts.IsEmpty(), 8)
 	if wire.Int(w, &flags); c.Reading() {
 		e.fenced, e.retires, e.divides, e.insists, rare = has(flags, 0), has(flags, 1), has(flags, 2), has(flags, 3), has(flags, 4)
-		e.exclusive, e.pack, e.writesAfter, e.doubts.Flags = has(flags, 6), nil, 0, e.doubts.Flags[:0]
+		e.exclusive, e.pack, e.writesAfter, e.doubts.Asked = has(flags, 6), nil, 0, e.doubts.Asked[:0]
 		e.readSet, e.folders, e.staged, e.seat, e.follows, e.revokes = nil, nil, nil, 0, 0, nil
 	}
 	wire.Int(w, &e.began)

@@ -76,7 +76,7 @@ type Commit struct {
 	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
 	Right   Right
 	Revokes []Token
-	// Doubts, unless it has no flags, claims that no node which the gateway has not asked knows anything of the commit. It needs version 10.
+	// Doubts, unless it is empty, claims that no node which the gateway has not asked knows anything of the commit. It needs version 10.
 	Doubts register.Claim
 }
 

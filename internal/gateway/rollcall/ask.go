@@ -102,32 +102,6 @@ type Findings struct {
 	Unread []arrival.Doubt
 }
 
-// Ask returns the doubts with some tags that any node had when it was called, except this node's own copies.
-// It leaves out a node that takes over timing.RollCallWait, and fails only if ctx ends.
-func (r *Roll) Ask(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
-	found, err := r.AskFor(ctx, &Inquiry{FirstByte: time.Now(), Tags: tags})
-	return found.Doubts, err
-}
-
-// AskPatiently is Ask, but waits for a slow node until that is silent.
-func (r *Roll) AskPatiently(ctx context.Context, tags []arrival.Tag) ([]arrival.Doubt, error) {
-	q := Inquiry{FirstByte: time.Now(), Tags: tags}
-	found, err := r.AskFor(ctx, &q)
-	if err != nil || !found.Slow {
-		return found.Doubts, err
-	}
-	c := r.join(q, everyNode, true, nil)
-	select {
-	case <-c.done.come:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.addTo(&found, q)
-	return found.Doubts, nil
-}
-
 // dropHearsayOf has some witnesses' own word replace what was heard of them. Each has the exact date, or knows that its copy has had a final answer.
 func (f *Findings) dropHearsayOf(witnesses []uint64) {
 	f.Doubts = slices.DeleteFunc(f.Doubts, func(d arrival.Doubt) bool {

@@ -60,7 +60,8 @@ func (e *end) await(ctx context.Context, beforeWaiting func()) error {
 	}
 }
 
-// AskFor is Ask for a session's request. It adds to the shortlist the other nodes that it has come to ask.
+// AskFor returns what the nodes of a request's shortlist knew when it was called, except this node's own copies. It leaves out one
+// that takes over timing.RollCallWait, and fails only if ctx ends. It adds to the shortlist the other nodes that it has come to ask.
 func (r *Roll) AskFor(ctx context.Context, q *Inquiry) (Findings, error) {
 	a := r.Begin(q)
 	found, err := r.Finish(ctx, a, func() {})

@@ -3,6 +3,7 @@ package rollcall
 import (
 	"context"
 	"slices"
+	"time"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
@@ -17,14 +18,20 @@ import (
 // MaxClaims is how many may fail before a request asks all nodes.
 const MaxClaims = 4
 
-// Claim fills in what the leader is to check for a request, in the memory that it has. The shortlist is nil if the request has held
-// no roll call. The claim is left without flags if it has asked all.
+// Claim fills in what the leader is to check for a request, in the memory that it has. The shortlist is nil if the request has held no roll call.
 func (r *Roll) Claim(k *register.Claim, n *Needs, list *Shortlist) {
-	*k = register.Claim{Flags: k.Flags[:0], Asked: k.Asked[:0]}
-	if !r.hasRegister() || list != nil && list.IsAll() {
+	*k = register.Claim{Origin: arrival.OriginOf(r.witness), Flags: k.Flags[:0], Asked: k.Asked[:0], Unasked: k.Unasked[:0]}
+	hasAskedAll := list != nil && list.IsAll()
+	if !r.hasRegister() || hasAskedAll && n.Upload == (arrival.Tag{}) {
 		return
 	}
-	k.Origin, k.Flags, k.Asked = arrival.OriginOf(r.witness), n.appendFlags(k.Flags), append(k.Asked, r.self)
+	//sim:plant short-body-claims-nothing false
+	if k.Asked = append(k.Asked, r.self); n.Upload != (arrival.Tag{}) {
+		k.Unasked = append(k.Unasked, n.Upload.SightingFlag())
+	}
+	if !hasAskedAll {
+		k.Flags = n.appendFlags(k.Flags)
+	}
 	if list != nil {
 		k.Era = list.era
 		for _, server := range list.Nodes {
@@ -61,22 +68,41 @@ func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings
 	return r.AskFor(ctx, q)
 }
 
+// Sightings returns those with some tags that any node had when it was called. It leaves out a node that takes over
+// timing.RollCallWait, or if it is patient one that is silent. It fails only if ctx ends.
+func (r *Roll) Sightings(ctx context.Context, tags []arrival.Tag, isPatient bool) ([]arrival.Doubt, error) {
+	q := Inquiry{FirstByte: time.Now(), Tags: tags}
+	found, err := r.askByRegister(ctx, &q, &Needs{Tags: tags, Sightings: true})
+	if err != nil || !isPatient || !found.Slow {
+		return found.Doubts, err
+	}
+	slow := []event.Server{everyNode}
+	if !q.Shortlist.IsAll() {
+		slow = slices.DeleteFunc(q.Shortlist.Nodes, func(server event.Server) bool { return slices.Contains(found.Servers, server) })
+	}
+	err = r.askPatiently(ctx, q, slow, &found)
+	return found.Doubts, err
+}
+
 // askByRegister holds the roll call of a request that commits nothing, and has the leader check its claim.
+// Such a request needs no leader, so it asks all nodes if none answers.
 func (r *Roll) askByRegister(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
+	withLeader, cancel := context.WithTimeout(ctx, timing.RequestTimeout/2)
+	defer cancel()
 	n.Asked = q.FirstByte
 	for range MaxClaims {
 		leader, alive := r.directory.Leader()
 		if q.Shortlist = r.Shortlist(n); q.Shortlist.IsAll() || !alive {
 			break
 		}
-		found, err := r.AskFor(ctx, q)
+		found, err := r.AskFor(withLeader, q)
 		if err != nil {
-			return found, err
+			break
 		}
 		var claim register.Claim
 		var answer register.Finding
 		r.Claim(&claim, n, &q.Shortlist)
-		if r.endpoint.Call(ctx, timing.AskTimeout, leader.Address, rpc.Claim, &claim, &answer) != nil {
+		if r.endpoint.Call(withLeader, timing.AskTimeout, leader.Address, rpc.Claim, &claim, &answer) != nil {
 			break
 		} else if answer.Holds {
 			return found, nil

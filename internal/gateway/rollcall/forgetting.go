@@ -20,6 +20,7 @@ import (
 func (r *Roll) followMaps(incarnation uint64) {
 	var last *cluster.Map
 	var strayUntil time.Duration
+	membersStarted := map[cluster.NodeID]start{}
 	for {
 		changed := r.directory.Changed()
 		m, now := r.directory.Map(), r.directory.Stamp()
@@ -37,6 +38,9 @@ func (r *Roll) followMaps(incarnation uint64) {
 			}
 			if last == nil || slices.ContainsFunc(last.Nodes, func(n cluster.Node) bool { return m.Node(n.ID) == nil }) {
 				r.since.Store(int64(now.Position) + 1)
+			}
+			if last != nil {
+				r.noteMembers(last, m, start{now.Position + 1, time.Now()}, membersStarted)
 			}
 			last = m
 		}
@@ -62,10 +66,27 @@ type start struct {
 	time     time.Time
 }
 
+// noteMembers keeps r.started. Only the members hear of an upload that is merely slow, so this node knows no more than the oldest of those.
+func (r *Roll) noteMembers(last, m *cluster.Map, now start, started map[cluster.NodeID]start) {
+	oldest := now
+	for i := range m.Nodes {
+		n := &m.Nodes[i]
+		if was := last.Node(n.ID); was == nil || was.Incarnation != n.Incarnation || was.MemberID == 0 {
+			started[n.ID] = now
+		}
+		if n.MemberID != 0 && started[n.ID].position < oldest.position {
+			oldest = started[n.ID]
+		}
+	}
+	if r.hasRegister() && oldest.position > r.started.Load().position {
+		r.started.Store(&oldest)
+	}
+}
+
 // KnowsItsStart reports whether the roll has placed its process's start in the order.
 func (r *Roll) KnowsItsStart() bool { return r.since.Load() != math.MaxInt64 }
 
-// KnowsUploadsSince returns a position from which this node has been told of every broken upload that still casts a doubt.
+// KnowsUploadsSince returns a position from which this node or a member has been told of every broken upload that still casts a doubt.
 func (r *Roll) KnowsUploadsSince() readgate.Position {
 	switch s := r.started.Load(); {
 	case s == nil:

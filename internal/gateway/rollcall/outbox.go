@@ -25,7 +25,7 @@ type word struct {
 	since          time.Time
 }
 
-func (w *word) isEnd() bool { return w.ends || w.Logged }
+func (w *word) isEnd() bool { return w.ends || w.Logged || w.Sighting.Stage >= arrival.Whole }
 
 func (o *outbox) add(w word) {
 	o.kept = append(o.kept, w)

@@ -69,6 +69,12 @@ func (r *Roll) wantMarks(now time.Time) {
 	}
 }
 
+// noteNews has the node report soon, whether or not a commit wants its mark.
+func (r *Roll) noteNews() {
+	r.reporting.hasNews.Store(true)
+	r.waiting.wakeAnyway()
+}
+
 // isWanted reports whether some node has lately had a commit, as far as this one knows.
 func (r *Roll) isWanted(now time.Duration) bool {
 	s := r.reporting.summary.Load()

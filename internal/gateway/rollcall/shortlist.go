@@ -93,10 +93,20 @@ type Needs struct {
 	Witnesses bool
 	// Only a mark from after Asked can stand for these: its session's notices, and the answers that may have replaced a stale read since it came.
 	Notices, Renewals bool
+	// Sightings is like those two, for a request whose Tags are of sightings.
+	Sightings bool
+	// Upload, unless it is zero, is the tag of sightings that only its own node has been asked about.
+	Upload arrival.Tag
 }
 
 // appendFlags adds those of the doubts that may bear on the request.
 func (n *Needs) appendFlags(flags []arrival.Flag) []arrival.Flag {
+	if n.Sightings {
+		for _, tag := range n.Tags {
+			flags = append(flags, tag.SightingFlag())
+		}
+		return append(flags, arrival.DroppedFlag)
+	}
 	for _, tag := range n.Tags {
 		sender, isOfSender := tag.SenderOfNotices()
 		if !isOfSender || n.Notices {
@@ -145,10 +155,10 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	} else {
 		list.need.looked = list.need.asked
 	}
-	if n.Notices || n.Renewals {
+	if n.Notices || n.Renewals || n.Sightings {
 		list.need.looked = list.need.asked
-	}
-	if n.Notices || n.Renewals || r.mayKnowMore(n) {
+		list.add(self)
+	} else if r.mayKnowMore(n) {
 		list.add(self)
 	}
 	if r.meet(&list, s); len(list.Nodes) >= r.nodes() { // many requests share that call

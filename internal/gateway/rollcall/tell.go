@@ -98,11 +98,11 @@ func (r *Roll) spread() {
 		if len(news.Waiting) > 0 {
 			waiting, since, checked, due = news.Waiting, time.Now(), time.Now(), time.After(unheardLingering)
 		}
-		r.post(news.Ended, append(news.Notices, r.place(r.table.CopiesToTell(append(news.Refused, lingered...)))...))
+		r.post(&news, r.place(r.table.CopiesToTell(append(news.Refused, lingered...))))
 	}
 }
 
-func (r *Roll) post(ended []arrival.Tag, doubts []arrival.Doubt) {
+func (r *Roll) post(news *arrival.News, copies []arrival.Doubt) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -113,14 +113,20 @@ func (r *Roll) post(ended []arrival.Tag, doubts []arrival.Doubt) {
 			r.forAll.add(w)
 		}
 	}
-	for _, tag := range ended {
+	for _, tag := range news.Ended {
 		if r.hasRegister() {
 			add(word{Doubt: arrival.Doubt{Tag: tag}, ends: true}, false)
 		}
 	}
-	for _, d := range doubts {
+	for _, d := range append(news.Slow, copies...) {
+		add(word{Doubt: d}, false)
+	}
+	for _, d := range news.Notices {
 		endsAnothers := d.Logged && d.Witness != 0 // whose witness must hear of that
 		add(word{Doubt: d}, d.Sighting.Kind != 0 || endsAnothers)
+		if d.Sighting.Kind == arrival.Upload { // its flag is quicker than word to all
+			r.noteNews()
+		}
 	}
 	r.tellAll()
 }
@@ -229,10 +235,9 @@ func (r *Roll) hear(news *tidings, answer func(wire.Message, error)) {
 			continue
 		}
 		r.table.Hear(now, d)
-		if r.heard(d); !d.Logged && d.Sighting.Kind == 0 {
+		if r.heard(d); !d.Logged && (d.Sighting.Kind == 0 || d.Sighting.Stage == arrival.Pending) { // any other sighting has gone to all
 			//sim:plant hearsay-waits-for-next-mark skip
-			r.reporting.hasNews.Store(true)
-			r.waiting.wakeAnyway()
+			r.noteNews()
 		}
 	}
 	answer(&rpc.None{}, nil)

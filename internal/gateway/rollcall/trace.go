@@ -27,11 +27,20 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 	if slices.ContainsFunc(fetches, func(f event.Served) bool { return f.By.MayBeAny() }) {
 		return r.traceAtAll(ctx, q, began, fetches, found)
 	}
-	var calls []*call
+	var servers []event.Server
 	for _, f := range fetches {
-		if !slices.ContainsFunc(calls, func(c *call) bool { return c.to == f.By }) {
-			calls = append(calls, r.join(q, f.By, true, nil))
+		if !slices.Contains(servers, f.By) {
+			servers = append(servers, f.By)
 		}
+	}
+	return r.askPatiently(ctx, q, servers, found)
+}
+
+// askPatiently adds the word of some nodes to a request's findings, and waits for each until it is silent.
+func (r *Roll) askPatiently(ctx context.Context, q Inquiry, servers []event.Server, found *Findings) error {
+	var calls []*call
+	for _, server := range servers {
+		calls = append(calls, r.join(q, server, true, nil))
 	}
 	for _, c := range calls {
 		if err := c.done.await(ctx, func() {}); err != nil {

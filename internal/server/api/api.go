@@ -100,8 +100,9 @@ type Caller struct {
 	Trail  *trail.Trail
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
-	// AskForVersions and MayBeRest are as in a gateway.CommitRequest.
+	// These are as in a gateway.CommitRequest.
 	AskForVersions, MayBeRest bool
+	Short                     gateway.ShortBody
 	// Receipt is what the next commit echoes, if anything, and Wish what its rejection should show.
 	// ReceiptGoes tells a model where the protocol takes a receipt, if that needs saying.
 	Receipt, ReceiptGoes string

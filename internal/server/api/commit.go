@@ -29,7 +29,7 @@ func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, wr
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, CommandKey: c.ProxyID, Proxied: c.Proxied,
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 		AskForVersions: c.AskForVersions, Take: take, Unread: c.Unread, Source: c.Source, Echo: echo, MayBeRest: c.MayBeRest,
-		Sharer: c.Sharer, Waker: c.Waker, Trail: c.Trail,
+		Short: c.Short, Sharer: c.Sharer, Waker: c.Waker, Trail: c.Trail,
 	}), nil
 }
 

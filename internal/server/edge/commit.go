@@ -33,6 +33,7 @@ type change struct {
 	committing  gateway.Committing
 	mayBeRepeat bool // see warnOfRepeat
 	upload      upload
+	short       shortBody
 	wakes       atomic.Uint32 // see waker
 }
 

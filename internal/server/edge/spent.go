@@ -161,15 +161,39 @@ func mayBeRest(first *arrival.Sighting, body []byte) bool {
 // next body is the program's own doing, and the same uploads cast no doubt on that,
 // unless it is empty: the refused body has used up the stream.
 func (x *Exchange) CheckWhole(body []byte) *api.Problem {
-	chunked := x.Req.Length == http1.Chunked
-	if len(body) == 0 && (chunked || new(meaning.Request{Header: x.Req.Header}).HidesSpentStream()) {
+	if len(body) == 0 && (x.Req.Length == http1.Chunked || new(meaning.Request{Header: x.Req.Header}).HidesSpentStream()) {
 		return meaning.SpentStream()
 	}
 	x.Caller.MayBeRest = x.change.upload.Serial != 0
-	// A short body with a length is seldom from a stream, so it does not pay for a roll call unless there is news.
+	// A short body with a length is seldom from a stream, so it does not pay for a roll call unless this node or the leader has news.
 	if x.change.upload.Serial == 0 && !x.hasHeardOfUploads() && len(body) > 0 {
+		x.change.short = shortBody{x, body}
+		x.Caller.Short = &x.change.short
 		return nil
 	}
+	x.GoAlone()
+	x.Arrive()
+	return x.checkAgainstUploads(body)
+}
+
+// A shortBody implements gateway.ShortBody.
+type shortBody struct {
+	x    *Exchange
+	body []byte
+}
+
+func (s *shortBody) Tag() arrival.Tag { return s.x.uploadTag() }
+
+func (s *shortBody) Check() error {
+	if p := s.x.checkAgainstUploads(s.body); p != nil {
+		return &readgate.Refusal{Code: p.Code, Detail: p.Detail}
+	}
+	return nil
+}
+
+// checkAgainstUploads is CheckWhole's roll call.
+func (x *Exchange) checkAgainstUploads(body []byte) *api.Problem {
+	chunked := x.Req.Length == http1.Chunked
 	others, p := x.askForUploads(body)
 	if overrun := x.checkEnd(); overrun != nil { // more may have come meanwhile
 		return overrun
@@ -264,8 +288,6 @@ func (x *Exchange) hasHeardOfUploads() bool {
 
 // askForUploads returns the other uploads of the request's session and shard that have had no final answer, at any node.
 func (x *Exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
-	x.GoAlone()
-	x.Arrive()
 	if x.change.upload.Serial != 0 { // any other body has waited as long as it should
 		x.server.arrivals.AwaitEntered(x.Ctx)
 	}

@@ -1,0 +1,92 @@
+package httpapi_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate/internal/gateway"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// A wideSite is a cluster, and three of its nodes that are no members.
+type wideSite struct {
+	*nodetest.Cluster
+	others, members []int
+}
+
+func startWide(t *testing.T, nodes int) *wideSite {
+	w := &wideSite{Cluster: nodetest.Start(t, nodetest.Options{Nodes: nodes})}
+	time.Sleep(time.Second)
+	for _, n := range w.Nodes[w.Leader()].Status().Nodes {
+		if n.Sequencer {
+			w.members = append(w.members, int(n.ID))
+		} else {
+			w.others = append(w.others, int(n.ID))
+		}
+	}
+	return w
+}
+
+func (w *wideSite) dial(t *testing.T, other int) func(string) net.Conn {
+	return servePipes(t, httpapi.Config{Gateway: w.Nodes[w.others[other]].Gateway()})
+}
+
+func TestAShortRestIsRefusedAmongManyNodesBeforeNewsOfItsStreamHasSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWide(t, 32)
+		first, next := w.dial(t, 0), w.dial(t, 1)
+		for _, upload := range []string{strings.Replace(streamOf("another's"), "plan", "notes", 1), streamOf("first half, ")} {
+			answerOn(t, start(t, first, upload+"no chunk\r\n"))
+			time.Sleep(10 * time.Millisecond)
+		}
+		answerOn(t, start(t, next, bufferOf("second half"))).want(400, api.BadRequest)
+		answerOn(t, start(t, next, bufferOf("first half, second half"))).ok()
+	})
+}
+
+func TestTheRestOfASlowStreamIsRefusedThoughOnlyTheMembersHadHeardOfIt(t *testing.T) {
+	for name, rest := range map[string]string{"chunked": streamOf("second half") + lastChunk, "measured": bufferOf("second half")} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(name+map[bool]string{true: ", after each has restarted"}[restarts], func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := startWide(t, 8)
+					defer start(t, w.dial(t, 0), streamOf("first half, ")).Close()
+					time.Sleep(time.Second)
+					w.Kill(w.others[0])
+					for _, member := range w.members {
+						if restarts {
+							w.Kill(member)
+							w.Restart(member)
+							time.Sleep(3 * time.Second)
+						}
+					}
+					answerOn(t, start(t, w.dial(t, 1), rest)).want(400, api.BadRequest)
+					answerOn(t, start(t, w.dial(t, 2), streamOf("first half, second half")+lastChunk)).ok()
+				})
+			})
+		}
+	}
+}
+
+func TestAStreamAmongManyNodesAsksNoneOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWide(t, 8)
+		upload := start(t, w.dial(t, 0), streamOf("first half, "))
+		time.Sleep(time.Second)
+		_, err := upload.Write([]byte(lastChunk))
+		equal(t, "Write", err, nil)
+		answerOn(t, upload).ok()
+		time.Sleep(time.Second)
+		answerOn(t, start(t, w.dial(t, 1), bufferOf("a new text"))).ok()
+		for _, other := range w.others[:2] {
+			if calls := gateway.RollCallsOf(w.Nodes[other].Gateway()); calls.All+calls.Some > 0 {
+				t.Errorf("node %d has had the roll calls %+v", other, calls)
+			}
+		}
+	})
+}
