@@ -124,9 +124,10 @@ func (r *Roll) post(news *arrival.News, copies []arrival.Doubt) {
 	for _, d := range news.Notices {
 		endsAnothers := d.Logged && d.Witness != 0 // whose witness must hear of that
 		add(word{Doubt: d}, d.Sighting.Kind != 0 || endsAnothers)
-		if d.Sighting.Kind == arrival.Upload { // its flag is quicker than word to all
-			r.noteNews()
-		}
+	}
+	isUpload := func(d arrival.Doubt) bool { return d.Sighting.Kind == arrival.Upload }
+	if len(news.Slow) > 0 || slices.ContainsFunc(news.Notices, isUpload) { // whose flags are quicker than word to all
+		r.noteNews()
 	}
 	r.tellAll()
 }
@@ -235,7 +236,7 @@ func (r *Roll) hear(news *tidings, answer func(wire.Message, error)) {
 			continue
 		}
 		r.table.Hear(now, d)
-		if r.heard(d); !d.Logged && (d.Sighting.Kind == 0 || d.Sighting.Stage == arrival.Pending) { // any other sighting has gone to all
+		if r.heard(d); !d.Logged && (d.Sighting.Kind == 0 || d.Sighting.Kind == arrival.Upload && d.Sighting.Stage != arrival.Stopped) { // which all hear
 			//sim:plant hearsay-waits-for-next-mark skip
 			r.noteNews()
 		}
