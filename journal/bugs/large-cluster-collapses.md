@@ -21,5 +21,4 @@ Status: open.
 
 **Test.** `TestSlowUploadsLeaveOtherCommitsTheirMarks` shows its first two steps on 24 nodes. `TestLatenessMakesNoCommitAskManyNodes` and `TestLeaderOfManyNodesGetsNoMarksOrMotions` hold the other two loops.
 
-**On one machine** (lateness-outlasts-its-cause; found by the independent test of many nodes, by a model). 48 nodes have round trips of 20 ms, and bodies come 0.6 s after their heads for 10 s. Half a minute later every commit still needs a canvass, and an attempt takes 42 messages in place of 26.
-Nothing withdraws the word of a commit that has waited. Left to try: tell a first copy only to the members, and withdraw it when it ends.
+[lateness-outlasts-its-cause](lateness-outlasts-its-cause.md) is the third loop on one machine.

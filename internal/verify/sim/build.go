@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -25,6 +26,8 @@ var (
 	runtimeFile string
 	//go:embed testdata/hooks.go.txt
 	hooksFile string
+	//go:embed testdata/switches.go.txt
+	switchesFile string
 )
 
 // An edit replaces text that occurs exactly once in a package of Go's own. The compiler
@@ -40,15 +43,12 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 	if err := sources.activate(names); err != nil {
 		return "", err
 	}
-	for _, e := range slices.Concat(runtimeEdits, thresholdEdits) {
+	for _, e := range thresholdEdits {
 		if err := sources.apply(e); err != nil {
 			return "", err
 		}
 	}
-	if err := sources.redirect(socketPackage, socketPackage+"/kernel", modelPackage); err != nil {
-		return "", err
-	}
-	if err := sources.hideFloor(); err != nil {
+	if err := errors.Join(sources.add(worldPackage, "switches", switchesFile), sources.hideFloor()); err != nil {
 		return "", err
 	}
 	if slices.Contains(names, auditSkips) {
@@ -56,17 +56,29 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 			return "", err
 		}
 	}
-	for pkg, text := range map[string]string{"runtime": runtimeFile, worldPackage: hooksFile} {
-		if err := sources.add(pkg, text); err != nil {
+	return sources.compile(dir)
+}
+
+// compile adds the edited runtime and the model of TCP, and returns the path of package world's test.
+func (s *sources) compile(dir string) (string, error) {
+	for _, e := range runtimeEdits {
+		if err := s.apply(e); err != nil {
 			return "", err
 		}
 	}
-	overlay, err := sources.writeOverlay(dir)
+	err := errors.Join(
+		s.redirect(socketPackage, socketPackage+"/kernel", modelPackage),
+		s.add("runtime", "simulated", runtimeFile), s.add(worldPackage, "simulated", hooksFile),
+	)
+	if err != nil {
+		return "", err
+	}
+	overlay, err := s.writeOverlay(dir)
 	if err != nil {
 		return "", err
 	}
 	binary := filepath.Join(dir, "world.test")
-	_, err = goTool(ctx, "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, worldPackage)
+	_, err = goTool(s.ctx, "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, worldPackage)
 	return binary, err
 }
 
@@ -140,10 +152,10 @@ func (s *sources) redirect(pkg, from, to string) error {
 	return err
 }
 
-func (s *sources) add(pkg, text string) error {
+func (s *sources) add(pkg, name, text string) error {
 	paths, err := s.load(pkg)
 	if err == nil {
-		path := filepath.Join(filepath.Dir(paths[0]), "simulated.go")
+		path := filepath.Join(filepath.Dir(paths[0]), name+".go")
 		s.text[path], s.edited[path] = text, true
 	}
 	return err

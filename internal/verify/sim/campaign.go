@@ -75,8 +75,8 @@ func (c *campaign) run(ctx context.Context, names []string) iter.Seq2[result, er
 	}
 }
 
-func (c *campaign) runSeed(ctx context.Context, binary string, seed uint64) result {
-	cmd := exec.CommandContext(ctx, binary, fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", c.trace))
+func (c *campaign) runSeed(ctx context.Context, binary string, seed uint64, flags ...string) result {
+	cmd := exec.CommandContext(ctx, binary, append(flags, fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", c.trace))...)
 	// One goroutine runs at a time, and the run itself says when to collect garbage,
 	// unless it has run away. Killed processes keep their memory, so a sound run may need 2 GB.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB", "GOTRACEBACK=single", "GODEBUG=gcshrinkstackoff=1,memprofilerate=0"}

@@ -9,7 +9,7 @@ func (s *sources) hideFloor() error {
 	const shown = "return readgate.Shown(max(version, floor))"
 	return errors.Join(
 		s.apply(edit{gatewayPackage, shown, "if !ShowsFloor { return readgate.Shown(version) }; " + shown}),
-		s.add(gatewayPackage, "package gateway\n\nvar ShowsFloor bool\n"),
+		s.add(gatewayPackage, "simulated", "package gateway\n\nvar ShowsFloor bool\n"),
 		s.apply(after(worldPackage, "func (w *world) liftQuarantines() {", "showsFloor = &gateway.ShowsFloor;")),
 	)
 }

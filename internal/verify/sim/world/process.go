@@ -74,6 +74,7 @@ func (s *socket) Listen(r transport.Receiver) {
 func (s *socket) Send(to string, lane transport.Lane, frame []byte) bool {
 	defer enter(enter(nil))
 	s.checkLabel(frame)
+	s.host.sent.count(frame)
 	return s.host.drought.loses(to, frame) || s.host.waylays(s.host.name, to, frame, func() { s.net.Send(to, lane, frame) }) || s.net.Send(to, lane, frame)
 }
 

@@ -11,12 +11,14 @@ import (
 	"readgate/internal/verify/sim/kernel"
 )
 
+const maxConnections = 500
+
 // serveAgents starts the HTTP server of a node, in its process, as command readgate does.
 func (h *host) serveAgents(l *incarnation, n *node.Node) {
 	l.server = httpapi.New(httpapi.Config{
 		Gateway: n.Gateway(), Check: n.Check, Spared: n.Spared, Naming: n.Naming, Remove: n.Remove, Status: func() any { return n.Status() },
 		Tokens: edge.TokensOptional, Drain: spread(10*time.Millisecond, edge.DefaultDrain), Logger: h.logger.With("node", h.id),
-		ShardMounts: []httpapi.ShardMount{s3Bucket}, MaxConnections: 500, Admission: admission.Config{Cores: 1, Serving: n.Gateway().Serving, Lagging: node.LagOf(n), Peers: node.PeersOf(n)},
+		ShardMounts: []httpapi.ShardMount{s3Bucket}, MaxConnections: maxConnections, Admission: admission.Config{Cores: 1, Serving: n.Gateway().Serving, Lagging: node.LagOf(n), Peers: node.PeersOf(n)},
 	})
 	l.port = kernel.Listen()
 	l.port.WallClock = func() time.Time { return time.Now().Add(time.Duration(l.WallOffsetNanos).Truncate(time.Second)) }

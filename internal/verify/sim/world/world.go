@@ -60,6 +60,8 @@ type world struct {
 
 	elections elections
 
+	sent *traffic // nil unless a census is counting
+
 	mischief       mischief
 	answersParcels string // the host that last did
 
@@ -92,11 +94,9 @@ type world struct {
 	reached   map[string]int
 }
 
-// run plays out a seed inside a synctest bubble, and ends the program with its verdict.
-func run(seed uint64, trace bool) {
-	seedRuntime(seed)
+func newWorld(s scenario, seed uint64, trace bool) *world {
 	w := &world{
-		scenario: newScenario(), net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
+		scenario: s, net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
 		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{}, stallEnds: map[int64]bool{},
 	}
 	w.logger, w.changes = w.newLogger(), map[string][]history.JSONChange{}
@@ -104,9 +104,16 @@ func run(seed uint64, trace bool) {
 	w.streams = map[[2]string]streams{}
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
+	kernel.Start()
+	return w
+}
+
+// run plays out a seed inside a synctest bubble, and ends the program with its verdict.
+func run(seed uint64, trace bool) {
+	seedRuntime(seed)
+	w := newWorld(newScenario(), seed, trace)
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags
 	*fewKeepers, *room = w.fewKeepers, w.roomBytes
-	kernel.Start()
 	w.sharedPool = w.newPool()
 	w.found()
 	go w.liftQuarantines()

@@ -9,6 +9,8 @@ import (
 
 var (
 	seed  = flag.Uint64("seed", 1, "the seed to run")
+	name  = flag.String("race", "", "the race to play, for which the seed is only a schedule")
+	nodes = flag.Int("census", 0, "count messages among so many nodes")
 	trace = flag.Bool("trace", false, "log everything")
 )
 
@@ -20,6 +22,11 @@ func TestSeed(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, *seed)
 	synctest.Test(t, func(*testing.T) {
 		go watchProgress()
+		if *name != "" {
+			runRace(*name, *seed, *trace)
+		} else if *nodes > 0 {
+			runCensus(*nodes, *seed, *trace)
+		}
 		run(*seed, *trace)
 	})
 }
