@@ -233,7 +233,8 @@ func (r *Roll) measure(list *Shortlist, s *summary) measure {
 		own := &s.Nodes[i]
 		server, isFresh := event.ServerOf(own.Node), own.Looked > asked
 		//sim:plant late-mark-passes true 2
-		switch hasPassed := isFresh || own.Filed >= list.need.upTo && own.Looked > looked; {
+		hasPassed := isFresh || own.Filed >= list.need.upTo && own.Looked > looked
+		switch {
 		case slices.Contains(list.Nodes, server):
 		case hasPassed:
 			if m.passed, m.since = m.passed+1, max(m.since, own.Since); !isFresh {

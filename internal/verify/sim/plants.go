@@ -48,29 +48,32 @@ var plants = map[string]int{
 	"listed-object-unread":          1, // an S3 listing shows a size, and records no read of it
 	"glance-permits":                1, // a read that showed no content lets its session write
 
-	// Marks; see skips.go.
-	"mark-has-no-flags":                     1, // a mark passes its node's first copies, and does not flag them
-	"heard-copy-has-no-flag":                1, // a mark leaves out the copies that its node has been told of
-	"archive-has-no-flags":                  1, // the flags that do not fit in a mark are dropped
-	"mark-passes-unparsed-input":            1, // a mark goes by the clock, though input from before then lies unparsed
-	"mark-hides-restart":                    1, // a mark does not say from when its node is a witness
-	"mark-hides-other-copy":                 1, // an accept ends forgiven reads though a node has flagged another of the session's commits
-	"late-mark-passes":                      1, // a mark stands for its node though it is behind the session's last change
-	"old-mark-stands":                       1, // a mark stands for a node that has long been silent
-	"broken-connection-keeps-mark":          1, // a mark stands for a node that has just been killed
-	"marks-stand-for-notices":               1, // a commit that a notice could bear on asks only some nodes
-	"marks-stand-for-take-backs":            1, // a commit does not ask the nodes that served its fetches
-	"undoable-fetch-is-final":               1, // a mark passes a fetch that its node may yet take back
-	"own-watch-is-not-asked":                1, // nor its own, though that is still watching an answer
-	"new-view-keeps-shortlist":              1, // a commit whose session has changed asks no more nodes
-	"cut-off-node-tells-nobody":             1, // a commit asks only a node that cannot answer, though others hear that one
-	"canvass-has-no-flags":                  1, // a commit ignores the flags that a canvass brings
-	"canvass-misses-archives":               1, // the leader leaves out the flags that nodes have archived
-	"canvass-hides-renewal":                 1, // a node does not flag the answers that it has just written
-	"canvass-misses-notice-in-hand":         1, // nor the cancellations that it is serving
-	"node-that-canvass-missed-is-not-asked": 1, // a commit does without a node that has not answered the leader
-	"holder-asks-only-its-own-node":         1, // a 304 or a diff does not ask the node that served the fetch
-	"lone-absent-node-gets-no-time":         1, // a call to one absent node ends before that can answer
+	// Marks and the register; see skips.go.
+	"register-has-no-flags":           1, // the leader takes a node's mark, and not its flags
+	"unchecked-flags":                 1, // the sequencer places a commit whatever it claims of the flags
+	"report-follows-gap":              1, // a report counts though the one before it was lost
+	"restart-keeps-era":               1, // a claim rests on the mark of a process whose flags have gone
+	"report-does-not-look":            1, // a node says that it has read its sockets, and has not
+	"report-hides-renewal":            1, // a node does not flag the answers that it has just written
+	"report-misses-notice-in-hand":    1, // nor the cancellations that it is serving
+	"straggler-is-not-asked":          1, // a commit does without a node whose mark falls short
+	"hearsay-waits-for-next-mark":     1, // a member tells the leader of another's copy only when it is next asked
+	"new-member-hears-nothing":        1, // a member that has restarted is not told what the others have heard
+	"cut-off-node-tells-only-members": 1, // a node that the members do not answer tells nobody else
+	"heard-copy-has-no-flag":          1, // a mark leaves out the copies that its node has been told of
+	"mark-passes-unparsed-input":      1, // a mark goes by the clock, though input from before then lies unparsed
+	"mark-hides-restart":              1, // a mark does not say from when its node is a witness
+	"mark-hides-other-copy":           1, // an accept ends forgiven reads though a node has flagged another of the session's commits
+	"late-mark-passes":                1, // a mark stands for its node though it is behind the session's last change
+	"broken-connection-keeps-mark":    1, // a mark stands for a node that has just been killed
+	"marks-stand-for-notices":         1, // a commit that a notice could bear on asks only some nodes
+	"marks-stand-for-take-backs":      1, // a commit does not ask the nodes that served its fetches
+	"undoable-fetch-is-final":         1, // a mark passes a fetch that its node may yet take back
+	"own-watch-is-not-asked":          1, // nor its own, though that is still watching an answer
+	"new-view-keeps-shortlist":        1, // a commit whose session has changed asks no more nodes
+	"cut-off-node-tells-nobody":       1, // a commit asks only a node that cannot answer, though others hear that one
+	"holder-asks-only-its-own-node":   1, // a 304 or a diff does not ask the node that served the fetch
+	"lone-absent-node-gets-no-time":   1, // a call to one absent node ends before that can answer
 
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.
 	"pipelined-during-download":                2, // a node looks for a pipelined request before an answer waits, and not after

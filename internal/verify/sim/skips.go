@@ -11,8 +11,8 @@ const auditSkips = "audit of skips"
 
 // auditedPlants are looked for with that audit.
 var auditedPlants = []string{
-	"mark-has-no-flags", "heard-copy-has-no-flag", "archive-has-no-flags", "mark-passes-unparsed-input", "mark-hides-other-copy", "late-mark-passes",
-	"marks-stand-for-notices", "marks-stand-for-take-backs", "own-watch-is-not-asked", "new-view-keeps-shortlist", "canvass-has-no-flags",
+	"register-has-no-flags", "unchecked-flags", "heard-copy-has-no-flag", "mark-passes-unparsed-input", "mark-hides-other-copy", "late-mark-passes",
+	"marks-stand-for-notices", "marks-stand-for-take-backs", "own-watch-is-not-asked", "new-view-keeps-shortlist", "report-follows-gap", "report-does-not-look",
 }
 
 //go:embed testdata/audit.go.txt

@@ -65,13 +65,13 @@ var thresholdEdits = []edit{
 	{"readgate/internal/storage/packed", "minBytes   = 8 << 10", "minBytes = 0"},
 	{"readgate/internal/storage/packed", "blockBytes = 128 << 10", "blockBytes = 2 << 10"},
 
-	// Half of the processes put every flag in an archive, and half set their marks back for any.
-	{rollcallPackage, "len(flags) <= max(minFlags, maxFlags/r.nodes())", "len(flags) <= int(r.witness&2)*maxFlags/r.nodes()"},
-	{rollcallPackage, "few := youngFlags / r.nodes()", "few := int(r.witness&4) * youngFlags / r.nodes()"},
-	// Three nodes have canvasses, and half of them act as in a large cluster.
-	{rollcallPackage, "len(m.Nodes) < minDeputized", "len(m.Nodes) < 6"},
-	{rollcallPackage, "return nodes >= minLarge", "return nodes >= minLarge || r.witness&8 != 0"},
-	{rollcallPackage, "minCanvassed = 8", "minCanvassed = 3"},
+	// A commit among three nodes may wait for marks, a few flags take several reports, and a few changes begin a new edition.
+	{rollcallPackage, "\tmaxSingles = 2\n", "\n"},
+	{rollcallPackage, "\tmaxChanges = 1 << 13\n", "\n"},
+	{rollcallPackage, "func (r *Roll) nodes()", "var maxSingles, maxChanges int; var SimSingles, SimChanges = &maxSingles, &maxChanges; func (r *Roll) nodes()"},
+	{arrivalPackage, "\tmaxListed = 1 << 16\n", "\n"},
+	{arrivalPackage, "func OriginOf(", "var maxListed int; var SimListed = &maxListed; func OriginOf("},
+
 	// A gateway drops a session as soon as another has ended its first task, and lets few events wait. Some have room for all their sessions.
 	{sessionCachePackage, "\t\"encoding/binary\"\n", "\"encoding/binary\"; \"math/rand/v2\"\n"},
 	{sessionCachePackage, "init(shortBytes, longBytes int64) {", "init(shortBytes, longBytes int64) { shortBytes <<= 3 * rand.N(3); longBytes = shortBytes;"},

@@ -23,6 +23,7 @@ var (
 	enter func(*process) (old *process)
 	// These point to the switches of thresholds.go in command sim.
 	soonLarge, alwaysTicks, shortTags, fewKeepers *bool
+	singles, reportChanges, listedTags            *int
 	room                                          *int64
 	// seedRuntime restarts all randomness, that of math/rand/v2 included.
 	seedRuntime func(uint64)

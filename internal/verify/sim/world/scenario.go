@@ -16,19 +16,20 @@ import (
 // A scenario is what a seed chooses before the run starts. Each takes only some
 // of the faults and tight budgets, since one that is always on hides others.
 type scenario struct {
-	nodes, partitions                 int
-	settings                          cluster.Settings
-	config                            node.Config
-	network                           memnet.Conditions
-	hasKeys                           bool     // as in a cluster that spans hosts
-	grown                             bool     // node 0 begins alone, as it does there
-	soonLarge, alwaysTicks, shortTags bool     // see thresholds.go in command sim
-	fewKeepers                        bool     // likewise
-	roomBytes                         int64    // likewise; 0 for the usual
-	zones                             []string // of the nodes, in turn
-	groups                            int      // at first
-	regroups                          bool
-	version                           cluster.Version // at which the cluster is founded; an upgrade leads to the next
+	nodes, partitions                  int
+	settings                           cluster.Settings
+	config                             node.Config
+	network                            memnet.Conditions
+	hasKeys                            bool     // as in a cluster that spans hosts
+	grown                              bool     // node 0 begins alone, as it does there
+	soonLarge, alwaysTicks, shortTags  bool     // see thresholds.go in command sim
+	fewKeepers                         bool     // likewise
+	singles, reportChanges, listedTags int      // likewise
+	roomBytes                          int64    // likewise; 0 for the usual
+	zones                              []string // of the nodes, in turn
+	groups                             int      // at first
+	regroups                           bool
+	version                            cluster.Version // at which the cluster is founded; an upgrade leads to the next
 
 	scope          readgate.Scope
 	agents, shards int
@@ -69,6 +70,7 @@ func newScenario() scenario {
 		network: memnet.Conditions{Delay: spread(50*time.Microsecond, 3*time.Millisecond), Jitter: spread(10*time.Microsecond, 3*time.Millisecond)},
 
 		hasKeys: chance(0.7), grown: chance(0.3), soonLarge: chance(0.6), alwaysTicks: chance(0.3), shortTags: chance(0.2),
+		singles: pick(0, 0, 1, 2), reportChanges: pick(4, 1<<13), listedTags: pick(8, 1<<16, 1<<16),
 		groups: pick(0, 1, 2), regroups: chance(0.3), roomBytes: pick[int64](0, 0, 0, 0, 0, 0, 24<<10, 96<<10),
 
 		scope:  pick(readgate.ScopeSession, readgate.ScopeCommit),
@@ -103,8 +105,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t, version %d, room %d",
+		"memory %d, bodies %d, sessions %d, history %d for %v, record %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t, version %d, room %d, singles %d, changes %d, listed %d",
 		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
 		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.HistoryRetention, c.RecordBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
-		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers, s.version, s.roomBytes)
+		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers, s.version, s.roomBytes, s.singles, s.reportChanges, s.listedTags)
 }

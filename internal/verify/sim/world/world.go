@@ -113,6 +113,7 @@ func run(seed uint64, trace bool) {
 	seedRuntime(seed)
 	w := newWorld(newScenario(), seed, trace)
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags
+	*singles, *reportChanges, *listedTags = w.singles, w.reportChanges, w.listedTags
 	*fewKeepers, *room = w.fewKeepers, w.roomBytes
 	w.sharedPool = w.newPool()
 	w.found()
