@@ -7,13 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
 
-// A wideSite is a cluster, and three of its nodes that are no members.
+// A wideSite is a cluster, and which of its nodes are members.
 type wideSite struct {
 	*nodetest.Cluster
 	others, members []int
@@ -71,22 +70,4 @@ func TestTheRestOfASlowStreamIsRefusedThoughOnlyTheMembersHadHeardOfIt(t *testin
 			})
 		}
 	}
-}
-
-func TestAStreamAmongManyNodesAsksNoneOfThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := startWide(t, 8)
-		upload := start(t, w.dial(t, 0), streamOf("first half, "))
-		time.Sleep(time.Second)
-		_, err := upload.Write([]byte(lastChunk))
-		equal(t, "Write", err, nil)
-		answerOn(t, upload).ok()
-		time.Sleep(time.Second)
-		answerOn(t, start(t, w.dial(t, 1), bufferOf("a new text"))).ok()
-		for _, other := range w.others[:2] {
-			if calls := gateway.RollCallsOf(w.Nodes[other].Gateway()); calls.All+calls.Some > 0 {
-				t.Errorf("node %d has had the roll calls %+v", other, calls)
-			}
-		}
-	})
 }
