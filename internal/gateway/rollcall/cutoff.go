@@ -44,7 +44,7 @@ func (r *Roll) callWith(p *peer, news *tidings) error {
 func (r *Roll) widenIfCutOff(peers []*peer) {
 	var told []int
 	answering := 0
-	if m := r.directory.Map(); m != nil && m.Node(r.self) != nil && m.Node(r.self).MemberID != 0 {
+	if r.isMember() {
 		told, answering = append(told, r.forMembers.end()), 1
 	}
 	for _, p := range peers {

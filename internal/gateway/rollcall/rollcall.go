@@ -12,7 +12,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +102,7 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	r.since.Store(math.MaxInt64)
 	r.witness = uint64(rand.Uint32()|1)<<32 | uint64(event.ServerOf(self.ID))
 	r.queues, r.watched, r.waiting.woken = map[route]*queue{}, new(watched), make(chan struct{}, 1)
+	r.witnessLost = make(chan struct{}, 1)
 	r.reporting.incarnation, r.silence = self.Incarnation, time.AfterFunc(register.Never, r.probeMembers)
 	r.reporting.summary.Store(new(summary))
 	sequencer.SetReporter(r)
@@ -177,14 +177,6 @@ func (r *Roll) peersAway() []event.Server {
 		//sim:plant broken-connection-keeps-mark false 2
 		return p.pace() >= absent || !p.lost.IsZero() && time.Since(p.lost) <= witnessLasts
 	})
-}
-
-func (r *Roll) noteLoss(address string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.others(), func(p *peer) bool { return p.address == address }); i >= 0 {
-		r.peers[i].lost = time.Now()
-	}
 }
 
 // A report is some of the doubts that a process knows of.

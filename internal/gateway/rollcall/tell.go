@@ -12,6 +12,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -36,6 +37,10 @@ type telling struct {
 	settled int
 	// widened has the tags that are in forAll, so that their ends follow them there.
 	widened recent.Map[arrival.Tag, struct{}]
+	// These are for orphans.go. witnessLost gets a token with each of lostWitnesses.
+	lostWitnesses []event.Server
+	witnessLost   chan struct{}
+	passedOn      recent.Map[arrival.Tag, []orphan]
 }
 
 // A listener is a peer's part in that.
@@ -86,6 +91,8 @@ func (r *Roll) spread() {
 				r.probeMembers()
 			}
 		case <-r.table.NewsCame():
+		case <-r.witnessLost:
+			r.widenOrphans()
 		case <-due:
 			if time.Since(since) >= lingering || !r.sequencer.HasVerdictsSince(checked) {
 				lingered, waiting = waiting, nil
@@ -230,12 +237,15 @@ func (r *Roll) hear(news *tidings, answer func(wire.Message, error)) {
 		if len(news.ended) > 0 && news.ended[0] == i {
 			news.ended = news.ended[1:]
 			r.table.HearEnd(now, d.Tag, d.Witness)
+			r.passOnEnd(&d, true)
 			continue
 		}
 		if d.Witness == r.witness { // a member has passed on what this node told it
 			continue
 		}
-		r.table.Hear(now, d)
+		if r.table.Hear(now, d); d.Logged {
+			r.passOnEnd(&d, false)
+		}
 		if r.heard(d); !d.Logged && (d.Sighting.Kind == 0 || d.Sighting.Kind == arrival.Upload && d.Sighting.Stage != arrival.Stopped) { // which all hear
 			//sim:plant hearsay-waits-for-next-mark skip
 			r.noteNews()

@@ -64,6 +64,7 @@ var plants = map[string]int{
 	"mark-passes-unparsed-input":      1, // a mark goes by the clock, though input from before then lies unparsed
 	"mark-hides-restart":              1, // a mark does not say from when its node is a witness
 	"short-body-claims-nothing":       1, // a short PUT passes though another node has flagged an upload of its shard
+	"orphan-stays-with-members":       1, // a lost node's first copy ends with the members' memories
 	"mark-hides-other-copy":           1, // an accept ends forgiven reads though a node has flagged another of the session's commits
 	"late-mark-passes":                1, // a mark stands for its node though it is behind the session's last change
 	"broken-connection-keeps-mark":    1, // a mark stands for a node that has just been killed

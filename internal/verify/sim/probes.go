@@ -57,6 +57,7 @@ var probes = []string{
 	"flags reported in pages",
 	"doubt told to every node",
 	"commit waited for marks",
+	"lost node's doubt told to every node",
 	"short body checked after its claim",
 	"commit sent back by the register",
 	"all flags reported anew",
