@@ -6,6 +6,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -167,55 +168,64 @@ func (x *Exchange) CheckWhole(body []byte) *api.Problem {
 	x.Caller.MayBeRest = x.change.upload.Serial != 0
 	// A short body with a length is seldom from a stream, so it does not pay for a roll call unless this node or the leader has news.
 	if x.change.upload.Serial == 0 && !x.hasHeardOfUploads() && len(body) > 0 {
-		x.change.short = shortBody{x, body}
+		x.change.short = shortBody{x, body, x.uploadTag()}
 		x.Caller.Short = &x.change.short
 		return nil
 	}
 	x.GoAlone()
 	x.Arrive()
-	return x.checkAgainstUploads(body)
+	if x.change.upload.Serial != 0 { // any other body has waited as long as it should
+		x.server.arrivals.AwaitEntered(x.Ctx)
+	}
+	others, p := x.askForUploads(body, x.uploadTags(nil, true))
+	if p = cmp.Or(x.checkEnd(), p); p != nil { // more may have come meanwhile
+		return p
+	}
+	key, _ := x.IdempotencyKey()
+	return x.checkAgainst(others, body, key, x.Req.Length == http1.Chunked)
 }
 
-// A shortBody implements gateway.ShortBody.
+// A shortBody implements gateway.ShortBody. By the time that it is checked, its request may have lost its head.
 type shortBody struct {
 	x    *Exchange
 	body []byte
+	tag  arrival.Tag
 }
 
-func (s *shortBody) Tag() arrival.Tag { return s.x.uploadTag() }
+func (s *shortBody) Tag() arrival.Tag { return s.tag }
 
 func (s *shortBody) Check() error {
-	if p := s.x.checkAgainstUploads(s.body); p != nil {
-		return &readgate.Refusal{Code: p.Code, Detail: p.Detail}
+	others, p := s.x.askForUploads(s.body, []arrival.Tag{s.tag})
+	if p == nil {
+		p = s.x.checkAgainst(others, s.body, s.x.change.key, false)
 	}
-	return nil
+	if p == nil {
+		return nil
+	}
+	return &readgate.Refusal{Code: p.Code, Detail: p.Detail}
 }
 
-// checkAgainstUploads is CheckWhole's roll call.
-func (x *Exchange) checkAgainstUploads(body []byte) *api.Problem {
-	chunked := x.Req.Length == http1.Chunked
-	others, p := x.askForUploads(body)
-	if overrun := x.checkEnd(); overrun != nil { // more may have come meanwhile
-		return overrun
-	}
+// checkAgainst refuses a body that may be the rest of some uploads, and ends the doubt of those that it answers.
+func (x *Exchange) checkAgainst(others []arrival.Doubt, body []byte, key string, chunked bool) (p *api.Problem) {
+	keyHash := xxh3.HashString(key)
 	isRest := func(d *arrival.Doubt) bool {
 		parallel := d.Sighting.Stage == arrival.Pending && d.Dated && !d.Sighting.HungUp
 		return len(body) == 0 || mayBeRest(&d.Sighting, body) && (chunked || !parallel)
 	}
 	others = slices.DeleteFunc(others, func(d arrival.Doubt) bool {
-		return isForOwnKey(&d.Sighting) && d.Sighting.Key != x.keyHash() || !isRest(&d) && !isRewound(&d.Sighting, body)
+		return isForOwnKey(&d.Sighting) && d.Sighting.Key != keyHash || !isRest(&d) && !isRewound(&d.Sighting, body)
 	})
 	if len(others) == 0 {
-		return p
+		return nil
 	}
-	used, err := x.isKeyUsed()
+	used, err := x.isKeyUsed(key)
 	if err != nil {
 		return api.ProblemOf(err) // the doubts stay, since a proxy may send the same rest again
 	}
 	for _, d := range others {
 		first := d.Sighting
 		switch {
-		case used && (isRest(&d) || first.Key != x.keyHash()): // it is not refused, so the rest may be yet to come
+		case used && (isRest(&d) || first.Key != keyHash): // it is not refused, so the rest may be yet to come
 			continue
 		case len(body) == 0:
 			return meaning.SpentStream()
@@ -224,7 +234,7 @@ func (x *Exchange) checkAgainstUploads(body []byte) *api.Problem {
 		default:
 			first.Stage = arrival.Over
 		}
-		if first.Key != x.keyHash() && first.Key != xxh3.HashString("") {
+		if first.Key != keyHash && first.Key != xxh3.HashString("") {
 			x.server.arrivals.SightAndShare(time.Now(), d.Tag, forOwnKey(d.Sighting))
 		}
 		x.server.arrivals.SightAndShare(time.Now(), d.Tag, first)
@@ -242,8 +252,7 @@ func forOwnKey(first arrival.Sighting) arrival.Sighting {
 func isForOwnKey(s *arrival.Sighting) bool { return s.Serial&1 == 0 }
 
 // isKeyUsed reports whether the request can write nothing, and may be owed its first outcome.
-func (x *Exchange) isKeyUsed() (bool, error) {
-	key, _ := x.IdempotencyKey()
+func (x *Exchange) isKeyUsed(key string) (bool, error) {
 	if key == "" {
 		return false, nil
 	}
@@ -287,14 +296,11 @@ func (x *Exchange) hasHeardOfUploads() bool {
 }
 
 // askForUploads returns the other uploads of the request's session and shard that have had no final answer, at any node.
-func (x *Exchange) askForUploads(body []byte) ([]arrival.Doubt, *api.Problem) {
-	if x.change.upload.Serial != 0 { // any other body has waited as long as it should
-		x.server.arrivals.AwaitEntered(x.Ctx)
-	}
+func (x *Exchange) askForUploads(body []byte, tags []arrival.Tag) ([]arrival.Doubt, *api.Problem) {
 	isOpen := func(d arrival.Doubt) bool {
 		return d.Sighting.Stage == arrival.Pending && d.Dated && mayBeRest(&d.Sighting, body)
 	}
-	for tags, began := x.uploadTags(nil, true), time.Now(); ; wait.For(x.Ctx, askAgainAfter) {
+	for began := time.Now(); ; wait.For(x.Ctx, askAgainAfter) {
 		others, err := x.server.cfg.Gateway.Sightings(x.Ctx, tags...)
 		if err != nil {
 			return nil, api.ProblemOf(err)
