@@ -3,67 +3,88 @@ package register
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"readgate/internal/core/arrival"
-	"readgate/internal/core/cluster"
 )
 
-// An index has the holders of each flag. Most flags have one, and a flood leaves millions, so that one takes no pointer.
-type index struct {
+// An index has the holders of each flag. A flood leaves millions, so it is in shards: no commit waits for more than one change.
+type index [1 << 8]shard
+
+// A shard has some of the flags. Most have one holder, so that one takes no pointer.
+type shard struct {
+	mu     sync.Mutex
 	first  map[arrival.Flag]holder
 	others map[arrival.Flag][]holder
 }
 
-// A holder is a node that has raised one flag some times, for doubts of one origin.
+// A holder has raised one flag some times, for doubts of one origin.
 type holder struct {
-	node   cluster.NodeID
+	ledger ledger
 	origin uint32
 	count  int32
 }
 
-func newIndex() index {
-	return index{map[arrival.Flag]holder{}, map[arrival.Flag][]holder{}}
+// A ledger stands for one edition of one process. The flags of one that has ended are ignored until they are swept out.
+type ledger uint32
+
+func (x *index) lock(flag arrival.Flag) *shard {
+	s := &x[uint32(flag)%uint32(len(x))]
+	s.mu.Lock()
+	return s
 }
 
 // appendHolders adds those of a flag.
 func (x *index) appendHolders(holders []holder, flag arrival.Flag) []holder {
-	if h, found := x.first[flag]; found {
-		return append(append(holders, h), x.others[flag]...)
+	s := x.lock(flag)
+	defer s.mu.Unlock()
+	return s.appendHolders(holders, flag)
+}
+
+func (s *shard) appendHolders(holders []holder, flag arrival.Flag) []holder {
+	if h, found := s.first[flag]; found {
+		return append(append(holders, h), s.others[flag]...)
 	}
 	return holders
 }
 
-func (x *index) put(flag arrival.Flag, holders []holder) {
+func (s *shard) put(flag arrival.Flag, holders []holder) {
+	if s.first == nil {
+		s.first, s.others = map[arrival.Flag]holder{}, map[arrival.Flag][]holder{}
+	}
 	switch len(holders) {
 	case 0:
-		delete(x.first, flag)
-		delete(x.others, flag)
+		delete(s.first, flag)
+		delete(s.others, flag)
 	case 1:
-		x.first[flag] = holders[0]
-		delete(x.others, flag)
+		s.first[flag] = holders[0]
+		delete(s.others, flag)
 	default:
-		x.first[flag], x.others[flag] = holders[0], slices.Clone(holders[1:])
+		s.first[flag], s.others[flag] = holders[0], slices.Clone(holders[1:])
 	}
 }
 
-func (x *index) apply(node cluster.NodeID, change arrival.Change) {
+func (x *index) apply(by ledger, change arrival.Change) {
+	s := x.lock(change.Flag)
+	defer s.mu.Unlock()
 	var room [4]holder
-	holders := x.appendHolders(room[:0], change.Flag)
-	i := slices.IndexFunc(holders, func(h holder) bool { return h.node == node && h.origin == change.Origin })
+	holders := s.appendHolders(room[:0], change.Flag)
+	i := slices.IndexFunc(holders, func(h holder) bool { return h.ledger == by && h.origin == change.Origin })
 	if i < 0 {
-		i, holders = len(holders), append(holders, holder{node: node, origin: change.Origin})
+		i, holders = len(holders), append(holders, holder{ledger: by, origin: change.Origin})
 	}
 	if holders[i].count++; change.Ends {
 		holders[i].count -= 2
 	}
-	x.put(change.Flag, slices.DeleteFunc(holders, func(h holder) bool { return h.count <= 0 }))
+	s.put(change.Flag, slices.DeleteFunc(holders, func(h holder) bool { return h.count <= 0 }))
 }
 
-// drop removes all of one node's flags.
-func (x *index) drop(node cluster.NodeID) {
-	isOwn := func(h holder) bool { return h.node == node }
-	for flag := range x.others {
-		x.put(flag, slices.DeleteFunc(x.appendHolders(nil, flag), isOwn))
+// sweep removes the flags of the ledgers that have ended.
+func (s *shard) sweep(hasEnded func(holder) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for flag := range s.others {
+		s.put(flag, slices.DeleteFunc(s.appendHolders(nil, flag), hasEnded))
 	}
-	maps.DeleteFunc(x.first, func(_ arrival.Flag, h holder) bool { return isOwn(h) })
+	maps.DeleteFunc(s.first, func(_ arrival.Flag, h holder) bool { return hasEnded(h) })
 }

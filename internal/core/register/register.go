@@ -8,6 +8,7 @@
 package register
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -35,13 +36,20 @@ type Register struct {
 	Woken chan struct{}
 	now   func() time.Duration // on the leader's clock
 
+	// hearing is held for each report, so that a flood's take one core. mu is not held meanwhile, and flags has locks of its own.
+	hearing sync.Mutex
+	flags   index
+
 	mu        sync.Mutex
 	term, era uint64
 	of        *cluster.Map
 	nodes     []*node // as in that map
 	byID      map[cluster.NodeID]*node
-	flags     index
-	answered  []cluster.Stamp
+	// ledgers has those that count, of so many in all. The shards before unswept may have flags of others.
+	ledgers  map[ledger]cluster.NodeID
+	opened   ledger
+	unswept  int
+	answered []cluster.Stamp
 	// hasHearsay is set once most members have reported, so that it has whatever a node has told them.
 	hasHearsay bool
 
@@ -55,14 +63,14 @@ type node struct {
 	address  string
 	isMember bool
 	serial   uint64
-	raised   int  // its flags
-	isKnown  bool // a whole edition has come
+	ledger   ledger // or 0
+	isKnown  bool   // a whole edition has come
 	contact
 }
 
 // New returns a register with no flags and no marks. The order has been answered up to a position.
 func New(term uint64, m *cluster.Map, answered readgate.Position, now func() time.Duration) *Register {
-	r := &Register{Woken: make(chan struct{}, 1), now: now, term: term, era: term << 20, flags: newIndex()}
+	r := &Register{Woken: make(chan struct{}, 1), now: now, term: term, era: term << 20, ledgers: map[ledger]cluster.NodeID{}}
 	r.Follow(m)
 	r.NoteAnswered(answered)
 	return r
@@ -98,10 +106,10 @@ func (r *Register) Follow(m *cluster.Map) {
 }
 
 func (r *Register) dropFlags(n *node) {
-	if n.raised > 0 {
-		r.flags.drop(n.Node)
+	if n.ledger != 0 {
+		delete(r.ledgers, n.ledger)
+		n.ledger, r.unswept = 0, len(r.flags)
 	}
-	n.raised = 0
 }
 
 func (r *Register) wake() {
@@ -130,13 +138,21 @@ func (r *Register) answeredBefore(at time.Duration) readgate.Position {
 
 // Hear takes a report, or returns nothing if that is not from a process of the map. hasRidden is set if it has come with a submission.
 func (r *Register) Hear(p *Report, hasRidden bool) Receipt {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n, now := r.byID[p.Node], r.now()
-	if p.Term != r.term || n == nil || n.Incarnation != p.Incarnation || p.Edition < n.Edition {
+	r.hearing.Lock()
+	defer r.hearing.Unlock()
+	n, own, changes := r.newChanges(p)
+	if n == nil {
 		return Receipt{}
 	}
-	if n.Lacks = !r.takeChanges(n, p); p.Serial > n.serial {
+	for _, change := range changes {
+		//sim:plant register-has-no-flags skip
+		r.flags.apply(own, change)
+	}
+	r.sweepOneShard()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.now()
+	if n.Has, n.Lacks = n.Has+uint64(len(changes)), p.From > n.Has || p.More; p.Serial > n.serial {
 		n.Made, n.Came = p.Made, now
 	}
 	if !n.Lacks && p.Serial > n.serial {
@@ -149,28 +165,45 @@ func (r *Register) Hear(p *Report, hasRidden bool) Receipt {
 	return n.Receipt
 }
 
-// takeChanges reports whether the register then has all that the node had when it made the report.
-func (r *Register) takeChanges(n *node, p *Report) bool {
+// newChanges returns a report's node and its ledger, or nil, and the changes that follow those which the register has.
+func (r *Register) newChanges(p *Report) (*node, ledger, []arrival.Change) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.byID[p.Node]
+	if p.Term != r.term || n == nil || n.Incarnation != p.Incarnation || p.Edition < max(1, n.Edition) {
+		return nil, 0, nil
+	}
 	if p.Edition > n.Edition {
 		if n.isKnown {
 			r.era++
 		}
 		r.dropFlags(n)
+		r.opened++
+		n.ledger, r.ledgers[r.opened] = r.opened, n.Node
 		n.Edition, n.Has, n.Mark, n.isKnown = p.Edition, 0, Mark{}, false
 	}
 	//sim:plant report-follows-gap insert n.Has = max(n.Has, p.From)
 	if p.From > n.Has {
 		//sim:probe report followed a lost one
-		return false
+		return n, n.ledger, nil
 	}
-	for _, change := range p.Changes[min(uint64(len(p.Changes)), n.Has-p.From):] {
-		if n.Has, n.raised = n.Has+1, n.raised+1; change.Ends {
-			n.raised -= 2
-		}
-		//sim:plant register-has-no-flags skip
-		r.flags.apply(n.Node, change)
+	return n, n.ledger, p.Changes[min(uint64(len(p.Changes)), n.Has-p.From):]
+}
+
+// sweepOneShard requires r.hearing, without which no ledger is opened.
+func (r *Register) sweepOneShard() {
+	r.mu.Lock()
+	if r.unswept == 0 {
+		r.mu.Unlock()
+		return
 	}
-	return !p.More
+	r.unswept--
+	s, open := &r.flags[r.unswept], maps.Clone(r.ledgers)
+	r.mu.Unlock()
+	s.sweep(func(h holder) bool {
+		_, isOpen := open[h.ledger]
+		return !isOpen
+	})
 }
 
 // Check reports whether a claim holds. It appends the IDs of the nodes that the request has yet to ask. If it fails
@@ -183,8 +216,9 @@ func (r *Register) Check(k *Claim, holders []int) (_ []int, holds bool) {
 		var room [4]holder
 		for _, flag := range flags {
 			for _, h := range r.flags.appendHolders(room[:0], flag) {
-				if h.origin != k.Origin && !slices.Contains(asked, h.node) && !slices.Contains(holders[had:], int(h.node)) {
-					holders = append(holders, int(h.node))
+				node, isOpen := r.ledgers[h.ledger]
+				if isOpen && h.origin != k.Origin && !slices.Contains(asked, node) && !slices.Contains(holders[had:], int(node)) {
+					holders = append(holders, int(node))
 				}
 			}
 		}

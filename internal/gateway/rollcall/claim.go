@@ -53,7 +53,7 @@ func (r *Roll) Heed(k *register.Claim, named []int, holders []event.Server) []ev
 
 // AskOfFetches is AskFor for a request that commits nothing, so that only take-backs and notices bear on it. It chooses the shortlist.
 func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
-	if n.Notices {
+	if n.Notices || slices.ContainsFunc(n.Servers, event.Server.MayBeAny) {
 		return r.askByRegister(ctx, q, n)
 	}
 	self := event.ServerOf(r.self)
@@ -62,7 +62,7 @@ func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings
 	if q.Shortlist.Nodes = slices.DeleteFunc(q.Shortlist.Nodes, func(s event.Server) bool { return s == self }); r.MayTakeBack(n.Session) {
 		q.Shortlist.add(self)
 	}
-	if r.directory.Version() < 9 || slices.ContainsFunc(n.Servers, event.Server.MayBeAny) || len(q.Shortlist.Nodes) >= r.nodes() {
+	if r.directory.Version() < 9 || len(q.Shortlist.Nodes) >= r.nodes() {
 		q.Shortlist = Shortlist{}
 	}
 	return r.AskFor(ctx, q)

@@ -48,7 +48,7 @@ func (r *Roll) gatherFlags(now time.Time) {
 	own := &r.reporting
 	e := &own.edition
 	fleeting := r.table.Flagger.Fleeting() // first, since these end up in the table
-	ok := e.number != 0 && len(e.untaken) <= e.limit
+	had, ok := len(e.untaken), e.number != 0 && len(e.untaken) <= e.limit
 	if ok {
 		e.untaken, ok = r.table.Flagger.Changes(e.untaken, now)
 	}
@@ -56,11 +56,23 @@ func (r *Roll) gatherFlags(now time.Time) {
 		//sim:probe all flags reported anew
 		own.editions, own.ridden, own.owed = own.editions+1, 0, 0
 		*e = edition{number: own.editions, untaken: r.table.Flagger.Begin(now)}
-		e.limit = len(e.untaken) + maxUntaken
+		had, e.limit = len(e.untaken), len(e.untaken)+maxUntaken
 	}
 	e.replaceFleeting(r.takeBacks.appendFlags(r.inFlight.appendFlags(fleeting)))
 	//sim:plant report-hides-renewal skip
 	e.noteRenewals(&r.answers, r.table.Since(now)-KeepRenewals)
+	raisesFirst(e.untaken[had:])
+}
+
+// raisesFirst is for a doubt that has moved from one flag to another. The leader may look between any two changes.
+func raisesFirst(changes []arrival.Change) {
+	raises := 0
+	for i := range changes {
+		if !changes[i].Ends {
+			changes[raises], changes[i] = changes[i], changes[raises]
+			raises++
+		}
+	}
 }
 
 func (e *edition) replaceFleeting(next []arrival.Flag) {

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxChanges bounds a report, so that a flood's flags hold up no leader.
-	maxChanges = 1 << 13
+	maxChanges = 1 << 11
 	// hurriedGap lies between two reports that ride, while commits wait for them.
 	hurriedGap = 2 * time.Millisecond
 	// A node whose input has been held back for heldBackAfter reads its sockets for each report that commits wait for.

@@ -139,7 +139,7 @@ func (n *Needs) Grow(fetches []event.Served, notices bool) (grew bool) {
 
 // Shortlist returns the nodes that a request must ask. It never waits.
 func (r *Roll) Shortlist(n *Needs) Shortlist {
-	if !r.hasRegister() || slices.ContainsFunc(n.Servers, event.Server.MayBeAny) || slices.ContainsFunc(n.Others, event.Server.MayBeAny) {
+	if !r.hasRegister() {
 		return Shortlist{}
 	}
 	s, self := r.usableSummary(), event.ServerOf(r.self)
@@ -171,6 +171,8 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 func (s *Shortlist) withoutFinal(servers []event.Server, n *Needs, marks *summary, self event.Server) (rest []event.Server) {
 	for _, server := range servers {
 		switch {
+		case server.MayBeAny(): // whichever it is has flagged what it has to say
+			s.need.looked = s.need.asked
 		case server == self, slices.Contains(s.Nodes, server):
 		case marks != nil && 0 < n.Fetched && n.Fetched <= marks.finalOf(server) && !n.Renewals && !n.Witnesses: // or else the question may show that the node is no witness
 			//sim:probe node of a final fetch spared
@@ -194,7 +196,8 @@ func (s *summary) finalOf(server event.Server) readgate.Position {
 // mayKnowMore reports whether this node may know something of a request that is not in its table of copies. No claim covers its own flags.
 func (r *Roll) mayKnowMore(n *Needs) bool {
 	self := event.ServerOf(r.self)
-	hasServed := slices.Contains(n.Servers, self) || slices.Contains(n.Others, self)
+	mayBeOwn := func(server event.Server) bool { return server == self || server.MayBeAny() }
+	hasServed := slices.ContainsFunc(n.Servers, mayBeOwn) || slices.ContainsFunc(n.Others, mayBeOwn)
 	return hasServed && r.MayTakeBack(n.Session) || r.takeBacks.has(n.Session) ||
 		n.Witnesses && (len(r.table.Undecided(n.Session)) > 0 || len(r.table.Unread(time.Now(), n.Tags)) > 0)
 }

@@ -67,7 +67,7 @@ var thresholdEdits = []edit{
 
 	// A commit among three nodes may wait for marks, a few flags take several reports, and a few changes begin a new edition.
 	{rollcallPackage, "\tmaxSingles = 2\n", "\n"},
-	{rollcallPackage, "\tmaxChanges = 1 << 13\n", "\n"},
+	{rollcallPackage, "\tmaxChanges = 1 << 11\n", "\n"},
 	{rollcallPackage, "func (r *Roll) nodes()", "var maxSingles, maxChanges int; var SimSingles, SimChanges = &maxSingles, &maxChanges; func (r *Roll) nodes()"},
 	{arrivalPackage, "\tmaxListed = 1 << 16\n", "\n"},
 	{arrivalPackage, "func OriginOf(", "var maxListed int; var SimListed = &maxListed; func OriginOf("},

@@ -70,7 +70,7 @@ func newScenario() scenario {
 		network: memnet.Conditions{Delay: spread(50*time.Microsecond, 3*time.Millisecond), Jitter: spread(10*time.Microsecond, 3*time.Millisecond)},
 
 		hasKeys: chance(0.7), grown: chance(0.3), soonLarge: chance(0.6), alwaysTicks: chance(0.3), shortTags: chance(0.2),
-		singles: pick(0, 0, 1, 2), reportChanges: pick(4, 1<<13), listedTags: pick(8, 1<<16, 1<<16),
+		singles: pick(0, 0, 1, 2), reportChanges: pick(4, 1<<11), listedTags: pick(8, 1<<16, 1<<16),
 		groups: pick(0, 1, 2), regroups: chance(0.3), roomBytes: pick[int64](0, 0, 0, 0, 0, 0, 24<<10, 96<<10),
 
 		scope:  pick(readgate.ScopeSession, readgate.ScopeCommit),
