@@ -31,6 +31,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [marks](marks.md) | Which nodes can a commit leave out of its roll call? |
 | | [canvass](canvass.md) | How does a commit get every node's word from after its arrival, without asking each? |
 | | [many nodes ask](many-nodes-ask.md) | Why did 120 servers drown in calls to all, and what does a commit do there when marks are late? |
+| | [register](register.md) | How does a commit cost the same among 3 nodes and 120, however late they run? |
 | | [final fetches](final-fetches.md) | When need the node of a fetch no longer be asked, and how do marks hold among 100 busy nodes? |
 | | [forgetting](forgetting.md) | What happens when a node has lost a first copy or a broken upload, in a flood or at a restart? |
 | | [endings](endings.md) | Where does a read end, and what is left of it for a retry whose first copy is lost? |

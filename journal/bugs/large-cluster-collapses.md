@@ -1,6 +1,6 @@
 # large-cluster-collapses
 
-Status: open.
+Status: fixed.
 
 **Found by** [four runs](../a-million-sessions.md) of the workload `million` on 120 servers. Release 7, which had no roll call, carried 59,000 attempts a second there.
 
@@ -19,6 +19,8 @@ Status: open.
 | Withdraw a told copy once it has its outcome. | It needs a message, and proof that no withdrawal ends a later copy. |
 | A mark leaves out a heard copy while its witness's own mark stands. | A restart of the witness must bring the flag back before its new mark counts. The model has no heard copies yet. |
 
-**Test.** `TestSlowUploadsLeaveOtherCommitsTheirMarks` shows its first two steps on 24 nodes. `TestLatenessMakesNoCommitAskManyNodes` and `TestLeaderOfManyNodesGetsNoMarksOrMotions` hold the other two loops.
+**Fix.** [The register](../register.md) withdraws a told copy, and keeps all flags at the leader. Archives and canvasses have gone.
+
+**Tests.** `TestSlowUploadsLeaveOtherCommitsTheirMarks` and `TestLatenessMakesNoCommitAskManyNodes` in `internal/node`.
 
 [lateness-outlasts-its-cause](lateness-outlasts-its-cause.md) is the third loop on one machine.

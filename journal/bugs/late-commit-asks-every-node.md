@@ -1,6 +1,6 @@
 # late-commit-asks-every-node
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent review of large clusters, by a model.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** A node tells all others of a commit that has waited 250 ms, and each flags it. The commit then finds its own flag at other nodes, and asks them all. The metric counts only its first choice. This feeds [large-cluster-collapses](large-cluster-collapses.md).
 
-**Attempts.** The review's prototype kept the flags at the leader, as one more claim of each commit. That took 16 and 21 messages. It is a new design of the roll call, and has not been built in the product.
+**Fix.** [The register](../register.md). A copy is told to the members only, and withdrawn. Their flags name its witness, so they are no news to the commit itself.
 
-**Test.** `TestSlowUploadThatIsNoRetryAsksFewNodes` in `internal/node`, which is marked as expected to fail.
+**Tests.** `TestSlowUploadThatIsNoRetryAsksFewNodes` and `TestCopyIsToldToTheMembersOnlyAndWithdrawn` in `internal/node`, and `TestACommitCostsTheSameAmongManyNodes` in `internal/verify/sim`.

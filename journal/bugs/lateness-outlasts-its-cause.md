@@ -1,6 +1,6 @@
 # lateness-outlasts-its-cause
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of many nodes, by a model. It is [large-cluster-collapses](large-cluster-collapses.md) on one machine.
 
@@ -30,4 +30,6 @@ In one run of two, a pause of the leader for 2 s was enough: canvasses then rose
 
 The last accepted 7 of 627 stale retries that 4921c91d rejects beside cut links, so it could not ship as it was. [The races](../races.md) now hold any new design to that.
 
-**Test.** `TestACommitCostsTheSameAmongManyNodes` in `internal/verify/sim`, which is marked as expected to fail. After 400 late commits have been accepted, the same load takes 2.9 times the bytes among 24 nodes.
+**Fix.** [The register](../register.md), which has cures for those seven.
+
+**Test.** `TestACommitCostsTheSameAmongManyNodes` in `internal/verify/sim`. After 400 late commits had been accepted, the same load took 2.9 times the bytes among 24 nodes.

@@ -1,6 +1,6 @@
 # many-nodes-widen-rest-of-stream
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of many nodes, by a model.
 
@@ -8,6 +8,9 @@ Status: open.
 
 **Cause.** A short body asks no other node unless its own has heard of an upload. After each message of such news a node waits 2 ms for each of its peers, and a message holds 512 doubts. So the 50 ms of [rest-of-stream-passes](rest-of-stream-passes.md) become 126 among 64 nodes, and more behind a backlog.
 
-**Attempts.** None was built. Word of a broken upload could go at once, or ahead of first copies, but then any client could have each node send to all others without limit. Or marks could flag sightings, and a short PUT ask if its tally is older than the request. That belongs with a new design of the roll call.
+**Fix.** A node flags each upload at [the register](../register.md), and reports at once when one breaks off. The commit of a short body claims that no other node has flagged one of its session and shard. If one has, the leader sends it back, and it has the check that a chunked body has.
+Word of a broken upload could instead have gone to all at once. But any client could then have had each node send to all others without limit.
 
-**Test.** `TestNewsOfABrokenUploadSpreadsInTimeAmongManyNodes` in `internal/node`, which is marked as expected to fail.
+**Cost.** Five bytes in each plain PUT's claims. It waits for `finalize`.
+
+**Test.** `TestAShortRestIsRefusedAmongManyNodesBeforeNewsOfItsStreamHasSpread` in `internal/server/httpapi`.

@@ -77,6 +77,8 @@ type Inquiry struct {
 	// Brief leaves out a node that takes over timing.BriefRollCall, or did so the last time.
 	Brief     bool
 	Shortlist Shortlist
+
+	needsNoLeader bool // so it asks all nodes if no marks come
 }
 
 // Findings are what the nodes know of one commit.

@@ -87,22 +87,20 @@ func (r *Roll) Sightings(ctx context.Context, tags []arrival.Tag, isPatient bool
 // askByRegister holds the roll call of a request that commits nothing, and has the leader check its claim.
 // Such a request needs no leader, so it asks all nodes if none answers.
 func (r *Roll) askByRegister(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
-	withLeader, cancel := context.WithTimeout(ctx, timing.RequestTimeout/2)
-	defer cancel()
-	n.Asked = q.FirstByte
+	n.Asked, q.needsNoLeader = q.FirstByte, true
 	for range MaxClaims {
 		leader, alive := r.directory.Leader()
 		if q.Shortlist = r.Shortlist(n); q.Shortlist.IsAll() || !alive {
 			break
 		}
-		found, err := r.AskFor(withLeader, q)
-		if err != nil {
-			break
+		found, err := r.AskFor(ctx, q)
+		if err != nil || q.Shortlist.IsAll() {
+			return found, err
 		}
 		var claim register.Claim
 		var answer register.Finding
 		r.Claim(&claim, n, &q.Shortlist)
-		if r.endpoint.Call(withLeader, timing.AskTimeout, leader.Address, rpc.Claim, &claim, &answer) != nil {
+		if r.endpoint.Call(ctx, timing.AskTimeout, leader.Address, rpc.Claim, &claim, &answer) != nil {
 			break
 		} else if answer.Holds {
 			return found, nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/event"
 	"readgate/internal/core/register"
 )
 
@@ -97,10 +98,15 @@ func (r *Roll) reviewVigils() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s, now := r.usableSummary(), time.Now()
+	_, hasLeader := r.directory.Leader()
 	w.all = slices.DeleteFunc(w.all, func(a *Asking) bool {
 		asked := len(a.Shortlist.Nodes)
 		isOver := s != nil && r.endsVigil(a, s, now)
-		if r.callEach(a, a.Shortlist.Nodes[asked:]); isOver {
+		if r.callEach(a, a.Shortlist.Nodes[asked:]); !isOver && a.needsNoLeader && (!hasLeader || now.Sub(a.vigil.began) > 2*timing.AskTimeout) {
+			a.Shortlist, a.calls, isOver = Shortlist{}, nil, true
+			r.callEach(a, []event.Server{everyNode})
+		}
+		if isOver {
 			close(a.vigil.over)
 			a.passWaker()
 		} else if now.Sub(a.vigil.began) > timing.RollCallWait {
