@@ -38,7 +38,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
-	"readgate/internal/core/register"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -91,7 +90,7 @@ type Peer struct {
 	Config
 	// Any goroutine may use these. The fields further down belong to the one that has the baton.
 	baton       baton
-	register    atomic.Pointer[register.Register] // nil unless it leads
+	register    registrar
 	inbox       chan func()
 	durable     durableQueue
 	intake      intake
@@ -182,8 +181,8 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })
 	p.RPC.OnFrame(rpc.Submission, p.onSubmission)
 	p.RPC.OnFrame(rpc.Parcel, p.onParcel)
-	rpc.OnNotice(p.RPC, rpc.Report, p.onReport)
-	rpc.OnCallAsync(p.RPC, rpc.Claim, p.onClaim)
+	rpc.OnNotice(p.RPC, rpc.Report, p.register.onReport)
+	rpc.OnCallAsync(p.RPC, rpc.Claim, p.register.onClaim)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	onChange(p, rpc.Command, (*leaderState).onCommand)
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)

@@ -5,6 +5,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"readgate/internal/core/register"
@@ -58,15 +59,20 @@ func hearReports(r *register.Register, p *parcel) {
 	}
 }
 
-func (p *Peer) onReport(_ string, report *register.Report) {
-	if r := p.register.Load(); r != nil {
+// A registrar has the register of the node's term, or nil unless it leads.
+type registrar struct {
+	atomic.Pointer[register.Register]
+}
+
+func (p *registrar) onReport(_ string, report *register.Report) {
+	if r := p.Load(); r != nil {
 		r.Hear(report, false)
 	}
 }
 
 // onClaim checks the claim of a request that commits nothing.
-func (p *Peer) onClaim(claim *register.Claim, answer func(wire.Message, error)) {
-	r := p.register.Load()
+func (p *registrar) onClaim(claim *register.Claim, answer func(wire.Message, error)) {
+	r := p.Load()
 	if r == nil {
 		answer(nil, errors.New("the node does not lead"))
 		return

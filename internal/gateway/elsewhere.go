@@ -28,7 +28,7 @@ func (w *witness) consult(ctx context.Context) error {
 	if w.intent.Policy == judge.Force {
 		return nil
 	}
-	if err := w.checkShortBody(); err != nil {
+	if err := checkShortBody(w); err != nil {
 		return err
 	}
 	if w.asking != nil { // it has been parked
@@ -69,7 +69,7 @@ func (w *witness) consult(ctx context.Context) error {
 func (w *witness) ask(ctx context.Context) (err error) {
 	if w.asked.IsZero() {
 		w.firstAsked = time.Now()
-	} else if w.keepCopies(); !w.isSentBack {
+	} else if keepCopies(w); !w.isSentBack {
 		w.beforeWaiting()
 		if err := pause(ctx); err != nil {
 			return err

@@ -85,7 +85,7 @@ func (w *witness) claimOnDoubts() register.Claim {
 }
 
 // heedFlags has a commit whose claim has failed ask again.
-func (w *witness) heedFlags(named []int) {
+func heedFlags(w *witness, named []int) {
 	w.holders, w.failedClaims, w.isSentBack = w.g.roll.Heed(&w.room.claim, named, w.holders), w.failedClaims+1, true
 }
 
@@ -155,7 +155,7 @@ func (w *witness) outgrewShortlist() bool {
 }
 
 // keepCopies comes before the commit asks again, since that call may not wait for the witnesses of the copies that it has found.
-func (w *witness) keepCopies() {
+func keepCopies(w *witness) {
 	if !w.shortlist.IsAll() {
 		w.keptCopies = slices.DeleteFunc(slices.Clone(w.found.Doubts), func(d arrival.Doubt) bool { return !d.Dated || d.Call != 0 })
 	}

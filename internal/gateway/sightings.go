@@ -67,7 +67,7 @@ type ShortBody interface {
 }
 
 // checkShortBody is for a commit that the leader has sent back, perhaps for another node's upload.
-func (w *witness) checkShortBody() error {
+func checkShortBody(w *witness) error {
 	body := w.short
 	if body == nil || w.holders == nil {
 		return nil

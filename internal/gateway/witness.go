@@ -138,7 +138,7 @@ func (w *witness) followAnswer(ctx context.Context, answer *submit.Answer, fetch
 		//sim:probe stale view refreshed
 		return w.look(ctx, answer.Position)
 	case sequencer.Flagged:
-		w.heedFlags(answer.Moved)
+		heedFlags(w, answer.Moved)
 	case sequencer.Unheard:
 		//sim:probe fetch not yet in a sent set
 		return w.awaitSentSets(ctx, fetches, answer.Moved)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/core/arrival"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
 )
@@ -30,7 +31,7 @@ func TestCopyIsToldToTheMembersOnlyAndWithdrawn(t *testing.T) {
 			s.t.Errorf("the copy and its end took %d messages", got)
 		}
 		for _, member := range members {
-			if heard := s.Nodes[member].Gateway().Arrivals().AllHeard(time.Now()); len(heard) > 0 {
+			if heard := arrival.AllHeard(s.Nodes[member].Gateway().Arrivals(), time.Now()); len(heard) > 0 {
 				s.t.Errorf("node %d still has %+v", member, heard)
 			}
 		}

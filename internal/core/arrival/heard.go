@@ -86,12 +86,12 @@ func (t *Table) hear(d Doubt, now time.Duration) {
 		t.forgetHeard(&all[0], now)
 		all = all[1:]
 	}
-	t.replaceHeard(d.Tag, all, now)
+	replaceHeard(t, d.Tag, all, now)
 	h.until.Store(max(h.until.Load(), int64(until)))
 }
 
 // replaceHeard puts all of a tag's doubts again, so that the map drops none before the others.
-func (t *Table) replaceHeard(tag Tag, all []heardDoubt, now time.Duration) {
+func replaceHeard(t *Table, tag Tag, all []heardDoubt, now time.Duration) {
 	h := t.hearsayOf(tag)
 	for number := range all {
 		t.putHeard(h, slot{tag, number}, all[number], now)
@@ -110,11 +110,11 @@ func (t *Table) HearEnd(now time.Time, tag Tag, witness uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	isEnded := func(d heardDoubt) bool { return d.Call == 0 && d.Witness == witness }
-	t.replaceHeard(tag, slices.DeleteFunc(t.hearsayOf(tag).under(tag, t.Since(now)), isEnded), t.Since(now))
+	replaceHeard(t, tag, slices.DeleteFunc(t.hearsayOf(tag).under(tag, t.Since(now)), isEnded), t.Since(now))
 }
 
 // AllHeard returns the notices and the other nodes' copies, in order.
-func (t *Table) AllHeard(now time.Time) (doubts []Doubt) {
+func AllHeard(t *Table, now time.Time) (doubts []Doubt) {
 	t.mu.Lock()
 	for _, h := range []*hearsay{&t.ofSessions, &t.ofSenders} {
 		for d := range h.doubts.Values {

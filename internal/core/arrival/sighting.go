@@ -138,7 +138,7 @@ func (t *Table) Share(tag Tag, kind SightingKind, serial uint64) {
 	for i := range all {
 		if s := &all[i]; s.Sighting.Serial == serial && s.Sighting.Stage == Pending {
 			s.shared = true
-			t.addSighting(s)
+			addSighting(t, s)
 		}
 	}
 }
@@ -200,12 +200,12 @@ func (t *Table) enterSighting(s sighted) {
 	if isNews && s.Dated && isToShare {
 		addNews(t, &t.news.Notices, s.Doubt)
 	} else if isNews && s.Dated {
-		t.addSighting(&s)
+		addSighting(t, &s)
 	}
 }
 
 // addSighting is for the word of a request that is merely slow. Only an Upload's flag is part of a commit's claim, so any other is news for all.
-func (t *Table) addSighting(s *sighted) {
+func addSighting(t *Table, s *sighted) {
 	if s.Sighting.Kind == Upload {
 		addNews(t, &t.news.Slow, s.Doubt)
 	} else {

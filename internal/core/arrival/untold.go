@@ -44,7 +44,7 @@ func (t *Table) TakeNews(withWaiting bool) (news News) {
 	if news, t.news = t.news, (News{}); !withWaiting {
 		news.Waiting, t.news.Waiting = nil, news.Waiting
 	}
-	news.Ended = slices.DeleteFunc(news.Ended, t.noteTold) // whose key has been sent again
+	news.Ended = slices.DeleteFunc(news.Ended, func(tag Tag) bool { return noteTold(t, tag) }) // whose key has been sent again
 	return news
 }
 
@@ -52,14 +52,14 @@ func (t *Table) TakeNews(withWaiting bool) (news News) {
 func (t *Table) CopiesToTell(tags []Tag) []Doubt {
 	t.mu.Lock()
 	for _, tag := range tags {
-		t.noteTold(tag)
+		noteTold(t, tag)
 	}
 	t.mu.Unlock()
 	return t.Copies(tags)
 }
 
 // noteTold reports whether a tag has a named entry. A clue is never withdrawn, since it ends by becoming one of those.
-func (t *Table) noteTold(tag Tag) bool {
+func noteTold(t *Table, tag Tag) bool {
 	entry, found := t.named.Get(tag.ID)
 	if found && !entry.told {
 		entry.told = true

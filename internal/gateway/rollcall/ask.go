@@ -292,7 +292,7 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			broken := errors.Is(err, rpc.ErrUnreachable) && took < timing.RollCallWait // there is no connection
 			r.mu.Lock()
 			p.absent, p.silent = true, p.silent || broken
-			r.tellAll()
+			r.teller.tellAll()
 			r.mu.Unlock()
 			if broken {
 				c.mu.Lock()

@@ -166,7 +166,7 @@ func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Fin
 			}
 		}
 		if found.Missing && r.needHearsay(list) {
-			r.meet(list, r.usableSummary())
+			r.meet(list, r.reporter.usableSummary())
 		}
 		if len(list.Nodes) == asked && !list.waits {
 			return found, nil

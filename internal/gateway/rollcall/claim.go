@@ -43,7 +43,7 @@ func (r *Roll) Claim(k *register.Claim, n *Needs, list *Shortlist) {
 // Heed takes the leader's answer to a claim that has failed. It returns the nodes that the request must ask from now on.
 func (r *Roll) Heed(k *register.Claim, named []int, holders []event.Server) []event.Server {
 	if len(named) == 0 {
-		r.EndEra(k.Era)
+		r.reporter.endEra(k.Era)
 	}
 	for _, node := range named {
 		holders = append(holders, event.ServerOf(cluster.NodeID(node)))

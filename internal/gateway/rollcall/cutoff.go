@@ -15,7 +15,7 @@ import (
 const leastPatience = 20 * time.Millisecond
 
 // callWith tells a peer something, and notes whether a member answers in time.
-func (r *Roll) callWith(p *peer, news *tidings) error {
+func (r *teller) callWith(p *peer, news *tidings) error {
 	began, isOver := time.Now(), false
 	r.mu.Lock()
 	patience := max(leastPatience, 2*p.usual)
@@ -41,7 +41,7 @@ func (r *Roll) callWith(p *peer, news *tidings) error {
 }
 
 // widenIfCutOff has all nodes told what most members lack, unless most are answering. It requires r.mu.
-func (r *Roll) widenIfCutOff(peers []*peer) {
+func (r *teller) widenIfCutOff(peers []*peer) {
 	var told []int
 	answering := 0
 	if r.isMember() {
@@ -73,7 +73,7 @@ func (r *Roll) widenIfCutOff(peers []*peer) {
 }
 
 // expectSummary has the node find out whom it can reach, if the leader falls silent while marks are wanted. A doubt then goes to all at once.
-func (r *Roll) expectSummary(isExpected bool) {
+func (r *teller) expectSummary(isExpected bool) {
 	if isExpected {
 		r.silence.Reset(timing.RollCallWait)
 	} else {
@@ -81,7 +81,7 @@ func (r *Roll) expectSummary(isExpected bool) {
 	}
 }
 
-func (r *Roll) probeMembers() {
+func (r *teller) probeMembers() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.others() {
@@ -93,7 +93,7 @@ func (r *Roll) probeMembers() {
 }
 
 // probe calls a member until it answers. It is apart from the telling, which it would hold up.
-func (r *Roll) probe(p *peer) {
+func (r *teller) probe(p *peer) {
 	for {
 		err := r.callWith(p, &tidings{report: report{witness: r.witness}})
 		r.mu.Lock()

@@ -15,7 +15,7 @@ const (
 	KeepRenewals = timing.KeepReplaced
 )
 
-// An edition numbers the changes of a node's flags for one leader; see register.Report. The lock of reporting guards it.
+// An edition numbers the changes of a node's flags for one leader; see register.Report. The lock of its reporter guards it.
 type edition struct {
 	number uint64 // or 0 if a new one is due
 	// untaken has the changes from number taken on.
@@ -44,9 +44,8 @@ func (e *edition) drop(before uint64) {
 }
 
 // gatherFlags brings the node's edition up to date. Call it after the mark that is to vouch for them has been made.
-func (r *Roll) gatherFlags(now time.Time) {
-	own := &r.reporting
-	e := &own.edition
+func (r *reporter) gatherFlags(now time.Time) {
+	e := &r.edition
 	fleeting := r.table.Flagger.Fleeting() // first, since these end up in the table
 	had, ok := len(e.untaken), e.number != 0 && len(e.untaken) <= e.limit
 	if ok {
@@ -54,8 +53,8 @@ func (r *Roll) gatherFlags(now time.Time) {
 	}
 	if !ok {
 		//sim:probe all flags reported anew
-		own.editions, own.ridden, own.owed = own.editions+1, 0, 0
-		*e = edition{number: own.editions, untaken: r.table.Flagger.Begin(now)}
+		r.editions, r.ridden, r.owed = r.editions+1, 0, 0
+		*e = edition{number: r.editions, untaken: r.table.Flagger.Begin(now)}
 		had, e.limit = len(e.untaken), len(e.untaken)+maxUntaken
 	}
 	e.replaceFleeting(r.takeBacks.appendFlags(r.inFlight.appendFlags(fleeting)))

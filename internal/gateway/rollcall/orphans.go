@@ -11,7 +11,7 @@ import (
 )
 
 // noteLoss is told of each connection that breaks.
-func (r *Roll) noteLoss(address string) {
+func (r *teller) noteLoss(address string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.IndexFunc(r.others(), func(p *peer) bool { return p.address == address })
@@ -28,16 +28,16 @@ func (r *Roll) noteLoss(address string) {
 	}
 }
 
-func (r *Roll) isMember() bool {
+func (r *teller) isMember() bool {
 	m := r.directory.Map()
 	return m != nil && m.Node(r.self) != nil && m.Node(r.self).MemberID != 0
 }
 
 // widenOrphans has all nodes told what this one has heard from those that it has just lost.
-func (r *Roll) widenOrphans() {
+func (r *teller) widenOrphans() {
 	now := time.Now()
 	r.table.RetellUploads(now)
-	heard := r.table.AllHeard(now)
+	heard := arrival.AllHeard(r.table, now)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, d := range heard {
@@ -56,7 +56,7 @@ func (r *Roll) widenOrphans() {
 type orphan struct{ witness, serial uint64 }
 
 // passOnEnd is for the end of a doubt whose witness was not lost after all.
-func (r *Roll) passOnEnd(d *arrival.Doubt, ends bool) {
+func (r *teller) passOnEnd(d *arrival.Doubt, ends bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	told, _ := r.passedOn.Get(d.Tag)

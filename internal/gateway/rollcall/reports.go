@@ -34,8 +34,9 @@ type summary struct {
 	ceiling ceiling
 }
 
-// reporting is the state of a node's reports. Its times count as the table's do.
-type reporting struct {
+// A reporter makes a node's reports. Its times count as the table's do.
+type reporter struct {
+	*Roll
 	incarnation uint64
 	summary     atomic.Pointer[summary] // never nil
 	wantedUntil atomic.Int64
@@ -44,7 +45,7 @@ type reporting struct {
 	// hasNews is set from when the node hears of a doubt until that is in a report.
 	hasNews atomic.Bool
 
-	mu               sync.Mutex
+	making           sync.Mutex // guards the rest
 	term             uint64
 	serial, editions uint64
 	edition          edition
@@ -59,65 +60,62 @@ type reporting struct {
 	known protocol.Timeline
 }
 
-// hasRegister reports whether the cluster's version has one.
-func (r *Roll) hasRegister() bool { return r.directory.Version() >= 10 }
-
 // wantMarks says that a commit has use for them.
-func (r *Roll) wantMarks(now time.Time) {
-	if until := r.table.Since(now) + register.WantedFor/2; until-time.Duration(r.reporting.wantedUntil.Load()) > register.MarkEvery {
-		r.reporting.wantedUntil.Store(int64(until))
+func (r *reporter) wantMarks(now time.Time) {
+	if until := r.table.Since(now) + register.WantedFor/2; until-time.Duration(r.wantedUntil.Load()) > register.MarkEvery {
+		r.wantedUntil.Store(int64(until))
 	}
 }
 
 // noteNews has the node report soon, whether or not a commit wants its mark.
-func (r *Roll) noteNews() {
-	r.reporting.hasNews.Store(true)
+func (r *reporter) noteNews() {
+	r.hasNews.Store(true)
 	r.waiting.wakeAnyway()
 }
 
 // isWanted reports whether some node has lately had a commit, as far as this one knows.
-func (r *Roll) isWanted(now time.Duration) bool {
-	s := r.reporting.summary.Load()
-	return now < time.Duration(r.reporting.wantedUntil.Load()) || s.Wanted && now-s.came < register.WantedFor/2
+func (r *reporter) isWanted(now time.Duration) bool {
+	s := r.summary.Load()
+	return now < time.Duration(r.wantedUntil.Load()) || s.Wanted && now-s.came < register.WantedFor/2
 }
 
 // MarkLag returns how far in the past the node's latest mark lies, or 0 while no commit wants one.
 func (r *Roll) MarkLag() time.Duration {
-	if now, filed := r.table.Since(time.Now()), r.reporting.filed.Load(); filed != 0 && r.isWanted(now) {
+	if now, filed := r.table.Since(time.Now()), r.reporter.filed.Load(); filed != 0 && r.reporter.isWanted(now) {
 		return now - time.Duration(filed)
 	}
 	return 0
 }
 
 // follow reports whether a term is the latest. It requires the lock.
-func (own *reporting) follow(term uint64) bool {
-	if term > own.term {
-		own.term, own.edition.number, own.floors = term, 0, floors{}
-		if own.owed > own.edition.taken {
-			own.hasNews.Store(true)
+func (r *reporter) follow(term uint64) bool {
+	if term > r.term {
+		r.term, r.edition.number, r.floors = term, 0, floors{}
+		if r.owed > r.edition.taken {
+			r.hasNews.Store(true)
 		}
 	}
-	return term == own.term
+	return term == r.term
 }
 
 // makeReport requires the lock. It begins with the changes that no submission has had, if it is to ride, or else with those that the leader may lack.
-func (r *Roll) makeReport(rides bool) *register.Report {
-	own, now := &r.reporting, time.Now()
-	own.serial++
-	p := &register.Report{Node: r.self, Incarnation: own.incarnation, Term: own.term, Serial: own.serial, Made: r.table.Since(now)}
+func (r *reporter) makeReport(rides bool) *register.Report {
+	now := time.Now()
+	r.serial++
+	p := &register.Report{Node: r.self, Incarnation: r.incarnation, Term: r.term, Serial: r.serial, Made: r.table.Since(now)}
 	if at := r.table.Flagger.FiledThrough(now); !at.IsZero() {
-		own.filed.Store(int64(r.table.Since(at)))
-		p.Filed, p.FiledAt = max(r.sequencer.ReachedBy(at), own.known.ReachedBy(r.table.Since(at))), own.floors.at(r.table.Since(at))
-		if own.final.Time == 0 || p.Made-own.final.Time >= register.MarkEvery/2 {
-			own.final = cluster.Stamp{Position: r.undoables.final(now, p.Filed), Time: p.Made}
+		r.filed.Store(int64(r.table.Since(at)))
+		p.Filed, p.FiledAt = max(r.sequencer.ReachedBy(at), r.known.ReachedBy(r.table.Since(at))), r.floors.at(r.table.Since(at))
+		if r.final.Time == 0 || p.Made-r.final.Time >= register.MarkEvery/2 {
+			r.final = cluster.Stamp{Position: r.undoables.final(now, p.Filed), Time: p.Made}
 		}
 	}
-	p.Final, p.Looked = min(own.final.Position, p.Filed), max(p.FiledAt, own.floors.at(own.looked))
-	hasNews := own.hasNews.Swap(false)
+	p.Final, p.Looked = min(r.final.Position, p.Filed), max(p.FiledAt, r.floors.at(r.looked))
+	hasNews := r.hasNews.Swap(false)
 	r.gatherFlags(now)
-	e := &own.edition
+	e := &r.edition
 	if p.Edition, p.From = e.number, e.taken; rides {
-		p.From = max(p.From, own.ridden)
+		p.From = max(p.From, r.ridden)
 	}
 	p.Changes = e.untaken[p.From-e.taken:]
 	if p.More = len(p.Changes) > maxChanges; p.More {
@@ -125,21 +123,20 @@ func (r *Roll) makeReport(rides bool) *register.Report {
 		p.Changes = p.Changes[:maxChanges]
 	}
 	if rides {
-		own.ridden = p.From + uint64(len(p.Changes))
+		r.ridden = p.From + uint64(len(p.Changes))
 	}
 	if hasNews {
-		own.owed = e.end()
+		r.owed = e.end()
 	}
-	p.Since, p.Wanted = r.knowsSince(), p.Made < time.Duration(own.wantedUntil.Load())
+	p.Since, p.Wanted = r.knowsSince(), p.Made < time.Duration(r.wantedUntil.Load())
 	return p
 }
 
 // ask has a report ask for a summary, and say what the node's requests await. It requires the lock.
-func (r *Roll) ask(p *register.Report) {
-	own := &r.reporting
-	if p.Asks, own.asked = true, p.Made; r.waiting.any() {
+func (r *reporter) ask(p *register.Report) {
+	if p.Asks, r.asked = true, p.Made; r.waiting.any() {
 		var known ceiling
-		if s := own.summary.Load(); s.Term == own.term {
+		if s := r.summary.Load(); s.Term == r.term {
 			known = s.ceiling
 		}
 		p.Awaits = max(1, known.at(r.waiting.latest()))
@@ -147,28 +144,28 @@ func (r *Roll) ask(p *register.Report) {
 }
 
 // AppendReport implements submit.Reporter.
-func (r *Roll) AppendReport(buf []byte, term uint64, isTicking bool) []byte {
-	own, now := &r.reporting, r.table.Since(time.Now())
-	isAwaited, hasNews := r.waiting.any(), own.hasNews.Load()
+func (r *reporter) AppendReport(buf []byte, term uint64, isTicking bool) []byte {
+	now := r.table.Since(time.Now())
+	isAwaited, hasNews := r.waiting.any(), r.hasNews.Load()
 	if !r.hasRegister() || !r.isWanted(now) && !hasNews {
 		return buf
 	}
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	isHurried, gap := isAwaited || own.summary.Load().Hurried, register.MarkEvery
+	r.making.Lock()
+	defer r.making.Unlock()
+	isHurried, gap := isAwaited || r.summary.Load().Hurried, register.MarkEvery
 	if isHurried || hasNews {
 		gap = hurriedGap
 	}
-	if !own.follow(term) || now-own.rode < gap && own.edition.number != 0 {
+	if !r.follow(term) || now-r.rode < gap && r.edition.number != 0 {
 		return buf
 	}
 	p := r.makeReport(true)
-	if own.rode, p.Rides = p.Made, isTicking && isHurried; isAwaited || hasNews || p.Made-own.asked >= register.MarkEvery {
+	if r.rode, p.Rides = p.Made, isTicking && isHurried; isAwaited || hasNews || p.Made-r.asked >= register.MarkEvery {
 		r.ask(p)
 	}
-	if isHurried && p.Made-time.Duration(own.filed.Load()) > heldBackAfter && own.isLooking.CompareAndSwap(false, true) {
+	if isHurried && p.Made-time.Duration(r.filed.Load()) > heldBackAfter && r.isLooking.CompareAndSwap(false, true) {
 		go func() {
-			defer own.isLooking.Store(false)
+			defer r.isLooking.Store(false)
 			r.look()
 		}()
 	}
@@ -176,41 +173,40 @@ func (r *Roll) AppendReport(buf []byte, term uint64, isTicking bool) []byte {
 }
 
 // look has the node read its sockets.
-func (r *Roll) look() {
+func (r *reporter) look() {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
 	defer cancel()
 	//sim:plant report-does-not-look skip
 	r.table.AwaitEntered(ctx)
-	if own := &r.reporting; ctx.Err() == nil {
-		own.mu.Lock()
-		defer own.mu.Unlock()
-		own.looked = max(own.looked, r.table.Since(began))
+	if ctx.Err() == nil {
+		r.making.Lock()
+		defer r.making.Unlock()
+		r.looked = max(r.looked, r.table.Since(began))
 	}
 }
 
 // sendReport sends one by itself, to the leader of a term. isUncalled is set unless that has asked for it.
-func (r *Roll) sendReport(leader string, term uint64, isUncalled bool) {
-	own := &r.reporting
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	if !own.follow(term) {
+func (r *reporter) sendReport(leader string, term uint64, isUncalled bool) {
+	r.making.Lock()
+	defer r.making.Unlock()
+	if !r.follow(term) {
 		return
 	}
 	p := r.makeReport(false)
 	if isUncalled {
-		if own.sent = p.Made; r.waiting.any() || p.Made-own.asked >= timing.RetellEvery {
+		if r.sent = p.Made; r.waiting.any() || p.Made-r.asked >= timing.RetellEvery {
 			r.ask(p)
 		}
 		if p.Awaits != 0 {
-			own.awaited = p.Made
+			r.awaited = p.Made
 		}
 	}
 	r.endpoint.NotifyWith(transport.Now, leader, rpc.Report, p)
 }
 
 // onCall does not wait for a goroutine, unless the node has to read its sockets.
-func (r *Roll) onCall(from string, k *register.Call) {
+func (r *reporter) onCall(from string, k *register.Call) {
 	switch s := r.takeSummary(k.Receipt, k.Summary); {
 	case s == nil, !k.Asks:
 	case s.Hurried:
@@ -224,43 +220,45 @@ func (r *Roll) onCall(from string, k *register.Call) {
 }
 
 // TakeSummary implements submit.Reporter.
-func (r *Roll) TakeSummary(receipt register.Receipt, encoded []byte) { r.takeSummary(receipt, encoded) }
+func (r *reporter) TakeSummary(receipt register.Receipt, encoded []byte) {
+	r.takeSummary(receipt, encoded)
+}
 
 // takeSummary returns nil unless it is for this process, and from the latest leader.
-func (r *Roll) takeSummary(receipt register.Receipt, encoded []byte) *summary {
-	own, s := &r.reporting, &summary{came: r.table.Since(time.Now())}
-	if receipt.Incarnation != own.incarnation || wire.Unmarshal(encoded, &s.Summary) != nil {
+func (r *reporter) takeSummary(receipt register.Receipt, encoded []byte) *summary {
+	s := &summary{came: r.table.Since(time.Now())}
+	if receipt.Incarnation != r.incarnation || wire.Unmarshal(encoded, &s.Summary) != nil {
 		return nil
 	}
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	if !own.follow(s.Term) {
+	r.making.Lock()
+	defer r.making.Unlock()
+	if !r.follow(s.Term) {
 		return nil
 	}
-	if e := &own.edition; receipt.Edition == e.number && receipt.Lacks && receipt.Has == 0 && e.taken > 0 { // it has dropped them
+	if e := &r.edition; receipt.Edition == e.number && receipt.Lacks && receipt.Has == 0 && e.taken > 0 { // it has dropped them
 		e.number = 0
 	} else if receipt.Edition == e.number {
 		e.drop(receipt.Has)
 	}
-	heard, last := reading{s.came, s.Now.Time}, own.summary.Load()
-	own.floors.add(heard)
-	own.known.Add(cluster.Stamp{Position: s.Now.Position, Time: s.came})
-	own.known = own.known[max(0, len(own.known)-len(own.floors.ring)):]
+	heard, last := reading{s.came, s.Now.Time}, r.summary.Load()
+	r.floors.add(heard)
+	r.known.Add(cluster.Stamp{Position: s.Now.Position, Time: s.came})
+	r.known = r.known[max(0, len(r.known)-len(r.floors.ring)):]
 	if last.Term == s.Term {
 		s.ceiling = last.ceiling
 	}
 	s.ceiling = s.ceiling.lower(ceiling{receipt.Made, receipt.Came}, heard)
 	if last.Term < s.Term || last.Now.Time <= s.Now.Time {
-		own.summary.Store(s)
+		r.summary.Store(s)
 		r.waiting.wake()
-		r.expectSummary(s.Wanted)
+		r.teller.expectSummary(s.Wanted)
 	}
 	return s
 }
 
 // usableSummary returns the latest, or nil if that is not of the present leader. Its age does not matter, since marks stay true.
-func (r *Roll) usableSummary() *summary {
-	if s := r.reporting.summary.Load(); s.Era != 0 {
+func (r *reporter) usableSummary() *summary {
+	if s := r.summary.Load(); s.Era != 0 {
 		if leader, _ := r.directory.Leader(); s.Term >= leader.Term {
 			return s
 		}
@@ -268,13 +266,12 @@ func (r *Roll) usableSummary() *summary {
 	return nil
 }
 
-// EndEra says that the leader no longer stands by the summaries of one.
-func (r *Roll) EndEra(era uint64) {
-	own := &r.reporting
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	if s := *own.summary.Load(); s.Era == era {
+// endEra says that the leader no longer stands by the summaries of one.
+func (r *reporter) endEra(era uint64) {
+	r.making.Lock()
+	defer r.making.Unlock()
+	if s := *r.summary.Load(); s.Era == era {
 		s.Era = 0
-		own.summary.Store(&s)
+		r.summary.Store(&s)
 	}
 }

@@ -45,14 +45,13 @@ type Roll struct {
 	inFlight  bySession[inFlight]
 	watched   *watched
 	undoables undoables
-	reporting reporting
+	reporter  reporter
+	teller    teller
 	waiting   waiting
-	silence   *time.Timer // see expectSummary
 
-	mu    sync.Mutex
-	epoch uint64 // of the map that peers is from
-	peers []*peer
-	telling
+	mu         sync.Mutex
+	epoch      uint64 // of the map that peers is from
+	peers      []*peer
 	queues     map[route]*queue
 	nextSingle time.Time // when the next call to one node may start
 }
@@ -102,16 +101,16 @@ func New(self *cluster.Node, sequencer *submit.Client, endpoint *rpc.Endpoint, d
 	r.since.Store(math.MaxInt64)
 	r.witness = uint64(rand.Uint32()|1)<<32 | uint64(event.ServerOf(self.ID))
 	r.queues, r.watched, r.waiting.woken = map[route]*queue{}, new(watched), make(chan struct{}, 1)
-	r.witnessLost = make(chan struct{}, 1)
-	r.reporting.incarnation, r.silence = self.Incarnation, time.AfterFunc(register.Never, r.probeMembers)
-	r.reporting.summary.Store(new(summary))
-	sequencer.SetReporter(r)
-	endpoint.OnLost(r.noteLoss)
-	rpc.OnNotice(endpoint, rpc.Summary, r.onCall)
+	r.teller = teller{Roll: r, witnessLost: make(chan struct{}, 1), silence: time.AfterFunc(register.Never, r.teller.probeMembers)}
+	r.reporter.Roll, r.reporter.incarnation = r, self.Incarnation
+	r.reporter.summary.Store(new(summary))
+	sequencer.SetReporter(&r.reporter)
+	endpoint.OnLost(r.teller.noteLoss)
+	rpc.OnNotice(endpoint, rpc.Summary, r.reporter.onCall)
 	rpc.OnCallAsync(endpoint, rpc.Canvass, declineCanvass)
-	rpc.OnCallAsync(endpoint, rpc.Doubts, r.hear)
+	rpc.OnCallAsync(endpoint, rpc.Doubts, r.teller.hear)
 	rpc.OnCall(endpoint, rpc.RollCall, r.answer)
-	go r.spread()
+	go r.teller.spread()
 	go r.keepVigils()
 	go r.followMaps(self.Incarnation)
 	return r
@@ -138,7 +137,7 @@ func (r *Roll) others() []*peer {
 				p = &peer{node: n.ID, address: n.Address, incarnation: n.Incarnation}
 			}
 			p.gone, r.peers = false, append(r.peers, p)
-			r.seat(p, n.MemberID != 0)
+			r.teller.seat(p, n.MemberID != 0)
 		}
 	}
 	return r.peers
@@ -280,3 +279,6 @@ func (r *Roll) reportOf(doubts []arrival.Doubt, made time.Time) *report {
 	}
 	return &report{r.witness, doubts}
 }
+
+// hasRegister reports whether the cluster's version has one.
+func (r *Roll) hasRegister() bool { return r.directory.Version() >= 10 }

@@ -142,8 +142,8 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	if !r.hasRegister() {
 		return Shortlist{}
 	}
-	s, self := r.usableSummary(), event.ServerOf(r.self)
-	r.wantMarks(n.Asked)
+	s, self := r.reporter.usableSummary(), event.ServerOf(r.self)
+	r.reporter.wantMarks(n.Asked)
 	list := Shortlist{need: need{max(1, n.Changed), anyTime, r.table.Since(n.Asked)}}
 	if list.add(n.Holders...); n.Witnesses {
 		list.need.looked = max(0, list.need.asked-witnessLasts)

@@ -29,8 +29,11 @@ const (
 	unheardLingering = 50 * time.Millisecond
 )
 
-// telling is what the node has for its peers. The roll's lock guards it.
-type telling struct {
+// A teller has what the node has for its peers. The roll's lock guards it.
+type teller struct {
+	*Roll
+	silence *time.Timer // see expectSummary
+
 	// forMembers has all its doubts, and forAll those that the other nodes are to hear too.
 	forMembers, forAll outbox
 	// Those of forMembers before settled have reached most members, or are in forAll.
@@ -57,17 +60,17 @@ type listener struct {
 }
 
 // seat notes whether a peer is a member. It requires r.mu.
-func (r *Roll) seat(p *peer, isMember bool) {
+func (r *teller) seat(p *peer, isMember bool) {
 	if p.isMember == isMember {
 		return
 	}
 	if p.isMember, p.told, p.backlog, p.isOverdue = isMember, 0, nil, false; isMember && r.hasRegister() {
 		//sim:plant new-member-hears-nothing skip
-		p.backlog = r.signNotices(r.table.AllHeard(time.Now()))
+		p.backlog = r.signNotices(arrival.AllHeard(r.table, time.Now()))
 	}
 }
 
-func (r *Roll) outboxOf(p *peer) *outbox {
+func (r *teller) outboxOf(p *peer) *outbox {
 	if p.isMember {
 		return &r.forMembers
 	}
@@ -75,7 +78,7 @@ func (r *Roll) outboxOf(p *peer) *outbox {
 }
 
 // spread moves the table's news to the outboxes, and has the peers told.
-func (r *Roll) spread() {
+func (r *teller) spread() {
 	var waiting []arrival.Tag
 	var since, checked time.Time
 	var due <-chan time.Time
@@ -109,7 +112,7 @@ func (r *Roll) spread() {
 	}
 }
 
-func (r *Roll) post(news *arrival.News, copies []arrival.Doubt) {
+func (r *teller) post(news *arrival.News, copies []arrival.Doubt) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -134,13 +137,13 @@ func (r *Roll) post(news *arrival.News, copies []arrival.Doubt) {
 	}
 	isUpload := func(d arrival.Doubt) bool { return d.Sighting.Kind == arrival.Upload }
 	if len(news.Slow) > 0 || slices.ContainsFunc(news.Notices, isUpload) { // whose flags are quicker than word to all
-		r.noteNews()
+		r.reporter.noteNews()
 	}
 	r.tellAll()
 }
 
 // tellAll has each peer told its news. It requires r.mu.
-func (r *Roll) tellAll() {
+func (r *teller) tellAll() {
 	peers := r.others()
 	r.widenIfCutOff(peers)
 	for _, p := range peers {
@@ -152,11 +155,11 @@ func (r *Roll) tellAll() {
 }
 
 // needsCall reports whether a peer has news to hear, or may be away. An empty call shows when it is back. It requires r.mu.
-func (r *Roll) needsCall(p *peer) bool {
+func (r *teller) needsCall(p *peer) bool {
 	return !p.gone && (p.absent || len(p.backlog) > 0 || len(r.outboxOf(p).from(p.told)) > 0)
 }
 
-func (r *Roll) tell(p *peer) {
+func (r *teller) tell(p *peer) {
 	for {
 		t, ok := r.nextFor(p)
 		if !ok {
@@ -183,7 +186,7 @@ type turn struct {
 }
 
 // nextFor returns a peer's next message. It fails once the telling is over.
-func (r *Roll) nextFor(p *peer) (t turn, ok bool) {
+func (r *teller) nextFor(p *peer) (t turn, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	peers, box := time.Duration(len(r.others())), r.outboxOf(p)
@@ -208,7 +211,7 @@ func (r *Roll) nextFor(p *peer) (t turn, ok bool) {
 	return t, true
 }
 
-func (r *Roll) noteTold(p *peer, t *turn, took time.Duration, err error) {
+func (r *teller) noteTold(p *peer, t *turn, took time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.absent = err != nil || p.absent && took > timing.RollCallWait // or commits would wait for it in vain
@@ -231,7 +234,7 @@ func (t *tidings) Fields(c *wire.Codec) {
 }
 
 // hear does not wait for a goroutine, so that no question which comes after the news overtakes it.
-func (r *Roll) hear(news *tidings, answer func(wire.Message, error)) {
+func (r *teller) hear(news *tidings, answer func(wire.Message, error)) {
 	now := time.Now()
 	for i, d := range news.doubts {
 		if len(news.ended) > 0 && news.ended[0] == i {
@@ -248,7 +251,7 @@ func (r *Roll) hear(news *tidings, answer func(wire.Message, error)) {
 		}
 		if r.heard(d); !d.Logged && (d.Sighting.Kind == 0 || d.Sighting.Kind == arrival.Upload && d.Sighting.Stage != arrival.Stopped) { // which all hear
 			//sim:plant hearsay-waits-for-next-mark skip
-			r.noteNews()
+			r.reporter.noteNews()
 		}
 	}
 	answer(&rpc.None{}, nil)

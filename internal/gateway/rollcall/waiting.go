@@ -97,7 +97,7 @@ func (r *Roll) reviewVigils() {
 	w := &r.waiting
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s, now := r.usableSummary(), time.Now()
+	s, now := r.reporter.usableSummary(), time.Now()
 	_, hasLeader := r.directory.Leader()
 	w.all = slices.DeleteFunc(w.all, func(a *Asking) bool {
 		asked := len(a.Shortlist.Nodes)
@@ -139,9 +139,9 @@ func (r *Roll) endsVigil(a *Asking, s *summary, now time.Time) bool {
 
 // reportIfDue sends the leader the node's news, or asks it for marks, unless a submission is about to. It returns when to call it again.
 func (r *Roll) reportIfDue() time.Duration {
-	own, now := &r.reporting, r.table.Since(time.Now())
+	own, now := &r.reporter, r.table.Since(time.Now())
 	s, gap := own.summary.Load(), max(register.LeastGap(r.nodes()), 2*r.sequencer.Tick())
-	own.mu.Lock()
+	own.making.Lock()
 	due := register.Never
 	switch {
 	case r.waiting.any() && (own.awaited <= r.waiting.latest() || s.came > own.awaited):
@@ -157,12 +157,12 @@ func (r *Roll) reportIfDue() time.Duration {
 	if r.sequencer.IsTicking() && due != register.Never {
 		due = max(due, min(own.rode, now)+timing.TickingFor)
 	}
-	own.mu.Unlock()
+	own.making.Unlock()
 	if due == register.Never || !r.hasRegister() {
 		return register.Never
 	}
 	if leader, alive := r.directory.Leader(); due <= now && alive {
-		r.sendReport(leader.Address, leader.Term, true)
+		r.reporter.sendReport(leader.Address, leader.Term, true)
 	}
 	if due > now {
 		return min(due-now, reviewEvery)
