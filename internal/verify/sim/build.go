@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -48,13 +47,8 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 			return "", err
 		}
 	}
-	if err := errors.Join(sources.add(worldPackage, "switches", switchesFile), sources.hideFloor()); err != nil {
+	if err := errors.Join(sources.add(worldPackage, "switches", switchesFile), sources.hideFloor(), sources.auditSkips()); err != nil {
 		return "", err
-	}
-	if slices.Contains(names, auditSkips) {
-		if err := sources.auditSkips(); err != nil {
-			return "", err
-		}
 	}
 	return sources.compile(dir)
 }

@@ -43,9 +43,7 @@ func (c *campaign) run(ctx context.Context, names []string) iter.Seq2[result, er
 			return
 		}
 		defer os.RemoveAll(dir)
-		if c.audit || slices.Contains(auditedPlants, names[0]) {
-			names = append(slices.Clip(names), auditSkips)
-		}
+		audit := fmt.Sprint("-audit=", c.audit || slices.Contains(auditedPlants, names[0]))
 		binary, err := build(ctx, dir, names)
 		if err != nil {
 			yield(result{}, err)
@@ -59,7 +57,7 @@ func (c *campaign) run(ctx context.Context, names []string) iter.Seq2[result, er
 		for range c.parallel {
 			workers.Go(func() {
 				for i := taken.Add(1); i <= uint64(c.seeds) && ctx.Err() == nil; i = taken.Add(1) {
-					results <- c.runSeed(ctx, binary, c.from+i-1)
+					results <- c.runSeed(ctx, binary, c.from+i-1, audit)
 				}
 			})
 		}

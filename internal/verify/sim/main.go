@@ -26,7 +26,7 @@ func main() {
 	flag.IntVar(&c.parallel, "parallel", runtime.GOMAXPROCS(0), "how many to run at a time")
 	flag.StringVar(&c.keepDir, "keep", "sim-failures", "the `directory` for the logs of failing seeds")
 	flag.BoolVar(&c.trace, "trace", false, "log every request and Raft's commentary, and keep all logs")
-	flag.BoolVar(&c.audit, "audit-skips", false, "also hold each roll call that marks have spared, and fail if it finds anything")
+	flag.BoolVar(&c.audit, "audit-skips", false, "in every seed, and not only in every fourth, ask the nodes that a commit has left out, and fail if they knew better")
 	plant := flag.String("plant", "", "plant a `bug`, or each in turn if \"all\", and fail unless its scripted test or a seed finds it")
 	test := flag.String("test", "", "look for the plant with these `tests` in place of seeds: a package under internal/, a space and a pattern")
 	flag.Parse()

@@ -3,20 +3,20 @@ package main
 import (
 	_ "embed"
 	"errors"
-	"path/filepath"
 )
 
-// auditSkips, among the names of a build's markers, has it hold every roll call that marks have spared; see README.md.
-const auditSkips = "audit of skips"
-
-// auditedPlants are looked for with that audit.
+// auditedPlants are looked for with the audit of skips in every seed; see README.md.
 var auditedPlants = []string{
 	"register-has-no-flags", "unchecked-flags", "heard-copy-has-no-flag", "mark-passes-unparsed-input", "mark-hides-other-copy", "late-mark-passes",
 	"marks-stand-for-notices", "marks-stand-for-take-backs", "own-watch-is-not-asked", "new-view-keeps-shortlist", "report-follows-gap", "report-does-not-look",
 }
 
-//go:embed testdata/audit.go.txt
-var auditFile string
+var (
+	//go:embed testdata/audit.go.txt
+	auditFile string
+	//go:embed testdata/audited.go.txt
+	auditedFile string
+)
 
 const (
 	arrivalPackage  = "readgate/internal/core/arrival"
@@ -25,7 +25,11 @@ const (
 
 // auditEdits call the audit, and note for it when any node came to know of a copy or a notice, and whose a witness is.
 var auditEdits = []edit{
-	{gatewayPackage, "for i := range w.found.Doubts {", "w.auditSkip(ctx); for i := range w.found.Doubts {"},
+	{gatewayPackage, "for i := range w.found.Doubts {", "w.beginAudit(); for i := range w.found.Doubts {"},
+	{gatewayPackage, "if w.bill.pass.Logged(", "w.finishAudit(ctx); if w.bill.pass.Logged("},
+	after(gatewayPackage, "type inquest struct {", "audit *rollcall.Asking"),
+	after(rollcallPackage, "type Shortlist struct {", "SimOutrunsFiling bool"),
+	after(rollcallPackage, "\t\tcase hasPassed:\n", "list.SimOutrunsFiling = list.SimOutrunsFiling || own.Filed < list.need.upTo;"),
 	{arrivalPackage, "all := h.under(d.Tag, now)", "SimLastHeard[d.Tag], SimLastNotice[d.Call] = t.Time(now), t.Time(now); all := h.under(d.Tag, now)"},
 	{arrivalPackage, "t.keysOf[session][key] = struct{}{}", "t.keysOf[session][key], SimLastUndecided[key] = struct{}{}, time.Now()"},
 	{arrivalPackage, "import \"readgate\"\n\n// noteUndecided", "import (\"readgate\"; \"time\")\n\n// noteUndecided"},
@@ -44,10 +48,5 @@ func (s *sources) auditSkips() error {
 	for _, e := range auditEdits {
 		err = errors.Join(err, s.apply(e))
 	}
-	paths, loadErr := s.load(gatewayPackage)
-	if loadErr == nil {
-		path := filepath.Join(filepath.Dir(paths[0]), "audit_simulated.go")
-		s.text[path], s.edited[path] = auditFile, true
-	}
-	return errors.Join(err, loadErr)
+	return errors.Join(err, s.add(gatewayPackage, "audit_simulated", auditFile), s.add(rollcallPackage, "audit_simulated", auditedFile))
 }

@@ -25,6 +25,8 @@ var (
 	soonLarge, alwaysTicks, shortTags, fewKeepers *bool
 	singles, reportChanges, listedTags            *int
 	room                                          *int64
+	// auditsSkips points to the switch of skips.go there.
+	auditsSkips *bool
 	// seedRuntime restarts all randomness, that of math/rand/v2 included.
 	seedRuntime func(uint64)
 	// wakeups points to the number of times that a goroutine has gone on after a wait.

@@ -32,6 +32,9 @@ import (
 // recoveryLimit is how long a cluster may take over anything, once faults have stopped.
 const recoveryLimit = 3 * time.Minute
 
+// auditEvery is how far apart the seeds are that audit their skips. The audit can hide other bugs.
+const auditEvery = 4
+
 type world struct {
 	scenario
 	net    *memnet.Net
@@ -109,7 +112,8 @@ func newWorld(s scenario, seed uint64, trace bool) *world {
 }
 
 // run plays out a seed inside a synctest bubble, and ends the program with its verdict.
-func run(seed uint64, trace bool) {
+func run(seed uint64, audit, trace bool) {
+	*auditsSkips = audit || seed%auditEvery == 0
 	seedRuntime(seed)
 	w := newWorld(newScenario(), seed, trace)
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags

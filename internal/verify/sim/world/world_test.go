@@ -11,6 +11,7 @@ var (
 	seed  = flag.Uint64("seed", 1, "the seed to run")
 	name  = flag.String("race", "", "the race to play, for which the seed is only a schedule")
 	nodes = flag.Int("census", 0, "count messages among so many nodes")
+	audit = flag.Bool("audit", false, "audit the skips, whatever the seed")
 	trace = flag.Bool("trace", false, "log everything")
 )
 
@@ -27,6 +28,6 @@ func TestSeed(t *testing.T) {
 		} else if *nodes > 0 {
 			runCensus(*nodes, *seed, *trace)
 		}
-		run(*seed, *trace)
+		run(*seed, *audit, *trace)
 	})
 }
