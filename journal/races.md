@@ -10,6 +10,6 @@
 | Real requests on pipes, in `httpapi` | Built for the counts of messages. Every plain commit needed a canvass there, unlike on sockets, and six counts took 110 core-seconds. Dropped. |
 | The simulation's hosts and model of TCP, with the product's own thresholds | Chosen. Pollers, pauses and losses of power are as in the seeds, and a race takes 0.6 core-seconds. |
 
-**Chance.** Each build has other schedules, so a verdict that depends on the schedule would fail builds at random. A race draws its history from its name, and only its schedule from the seed. CI plays the races that had no varying verdict in 24 schedules. The others have fewer schedules behind them: if one fails, first play it more often on the recorded build.
+**Chance.** Each build has other schedules, so a verdict that depends on the schedule would fail builds at random. A race draws its history from its name, and only its schedule from the seed. CI plays the races that had no varying verdict in 16 schedules or more. Of the first 67, one varied, and only after its eighth. The others have fewer schedules behind them: if one fails, first play it more often on the recorded build.
 
 **A wrong guess.** The first counts of messages showed a plain commit's submissions growing with the cluster. The readers in the background had kept their sessions, whose later reads took a second submission. Each read now has a new session.

@@ -31,10 +31,10 @@ type record struct {
 }
 
 // usualSchedules is how often a race must have had the same verdicts to be played by default. Each build has other schedules.
-const usualSchedules = 24
+const usualSchedules = 16
 
 func (r *record) isUsual() bool {
-	return r.schedules >= usualSchedules && !strings.Contains(strings.Join(r.racers, ""), "?")
+	return r.schedules >= usualSchedules && !strings.ContainsAny(strings.Join(r.racers, ""), "?456") // so many attempts come by chance too
 }
 
 func (r *record) String() string {
