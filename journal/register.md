@@ -61,5 +61,3 @@ The first two are the review's prototypes, with its figures: one run each on six
 ## What still asks or tells every node
 
 The givers of a fork or a join with reads in reserve, word of an upload that has broken off, and S3 tools' rejections. Each is rare, and batched.
-
-The figures are in [sixty servers again](sixty-servers-register.md).

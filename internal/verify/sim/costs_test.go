@@ -41,20 +41,20 @@ func TestACommitCostsTheSameAmongManyNodes(t *testing.T) {
 		}
 		return many[name].value-few[name].value < slack, "\n" + few[name].line + "\n" + many[name].line
 	}
-	if isAlike, details := compare("plain"); !isAlike {
-		t.Error(details)
-	} else {
-		t.Log(details)
+	for _, name := range []string{"plain", "late"} {
+		if isAlike, details := compare(name); !isAlike {
+			t.Error(details)
+		} else {
+			t.Log(details)
+		}
 	}
-	for _, name := range []string{"quick", "MCP"} {
+	// These need a new mark from every node, and one that is idle has to be called for that.
+	for _, name := range []string{"quick", "MCP", "chunked", "refused"} {
 		isAlike, details := compare(name)
 		knownbug.Open(t, "quick-commits-wait-for-slowest", isAlike, "%s", details)
 	}
-	for _, name := range []string{"chunked", "late", "refused"} {
-		isAlike, details := compare(name)
-		knownbug.Open(t, "late-commit-asks-every-node", isAlike, "%s", details)
-	}
 	const mostGrowth = 1.25
-	aftermath := many["aftermath"]
-	knownbug.Open(t, "lateness-outlasts-its-cause", aftermath.value > 0 && aftermath.value < mostGrowth, "%s", aftermath.line)
+	if aftermath := many["aftermath"]; aftermath.value <= 0 || aftermath.value >= mostGrowth {
+		t.Error(aftermath.line)
+	}
 }
