@@ -50,7 +50,9 @@ func (w *witness) needs(room *needsRoom) rollcall.Needs {
 	n.Servers, n.Others = w.servers(room.servers[:0], room.others[:0])
 	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
 	if n.Renewals = n.Changed > recent || w.view.Unsettled; n.Renewals {
-		n.Servers = appendWriters(n.Servers, w.view, recent)
+		v := w.view // which has lost a fetch if a later one has replaced it, or an accept has ended it
+		n.Servers = appendWriters(n.Servers, v, recent)
+		n.OtherRenewals = v.Renewed.Position != 0 || v.Unsettled || len(v.Late) > 0 || v.Progress > recent
 	}
 	//sim:plant marks-stand-for-take-backs insert n.Servers, n.Others = nil, nil
 	return n

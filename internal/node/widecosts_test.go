@@ -35,9 +35,9 @@ func TestQuickCommitLeavesOutANodeThatKeepsStalling(t *testing.T) {
 		for range 4 {
 			s.wantMarks(next)
 			s.askFromAll(stalling) // which it answers promptly
-			s.begin(next, "agent get plan")()
 			s.Net.Pause(nodetest.Address(stalling))
 			time.AfterFunc(stall, func() { s.Net.Resume(nodetest.Address(stalling)) })
+			s.begin(next, "agent get plan")()
 			began := time.Now()
 			s.begin(next, "agent put plan x")()
 			waited = time.Since(began)

@@ -34,9 +34,9 @@ type contact struct {
 	// isCalled is set from the first call, at calledFirst, until the node reports. The latest was at called.
 	isCalled            bool
 	calledFirst, called time.Duration
-	// isOwed is set while it waits for a summary. It gets one once all marks have passed awaits, or else at owedBy.
-	isOwed         bool
-	awaits, owedBy time.Duration
+	// awaits has the times that its requests wait for, in order. It gets a summary once all marks have passed the first, or else at owedBy.
+	awaits []time.Duration
+	owedBy time.Duration
 }
 
 func (n *node) isOut(now time.Duration) bool {
@@ -53,8 +53,11 @@ func (r *Register) noteContact(n *node, p *Report, hasRidden bool, now time.Dura
 	if p.Awaits != 0 {
 		r.hurriedUntil = now + hurriedFor
 	}
-	if p.Asks && !hasRidden && !n.isOwed {
-		n.isOwed, n.awaits, n.owedBy = true, awaits, now+answerWithin+LeastGap(len(r.nodes))
+	if p.Asks && !hasRidden {
+		if len(n.awaits) == 0 {
+			n.owedBy = now + answerWithin + LeastGap(len(r.nodes))
+		}
+		n.awaits = append(n.awaits, awaits)
 	}
 	if isNews {
 		r.wake()
@@ -67,6 +70,8 @@ func (r *Register) reportDue(n *node, now time.Duration) time.Duration {
 	switch isAwaited := r.awaited != 0 && n.Looked <= r.awaited && now < r.hurriedUntil; {
 	case r.of.Version < 10, n.isCalled && !isWanted:
 		return Never
+	case n.isCalled && isAwaited && n.called <= r.awaited && now-n.calledFirst < timing.BriefRollCall: // that call will not do
+		return max(n.called+LeastGap(len(r.nodes)), r.awaited+1)
 	case n.isCalled:
 		return n.called + timing.RetellEvery
 	case n.Lacks:
@@ -74,7 +79,7 @@ func (r *Register) reportDue(n *node, now time.Duration) time.Duration {
 	case !n.isKnown:
 		return now
 	case isAwaited && !n.rides:
-		return max(n.heard+LeastGap(len(r.nodes)), r.awaited+1)
+		return max(n.called+LeastGap(len(r.nodes)), r.awaited+1)
 	case isAwaited, isWanted && !n.rides:
 		return n.heard + gap
 	case isWanted:
@@ -95,28 +100,47 @@ func (r *Register) Due() (calls []Outgoing, next time.Duration) {
 	defer r.mu.Unlock()
 	now, next := r.now(), Never
 	var summary []byte
+	passed := r.leastLooked(now)
 	for _, n := range r.nodes {
-		isBehind := func(other *node) bool { return other != n && other.Looked <= n.awaits && !other.isOut(now) }
-		isAnswered := n.isOwed && (n.awaits == 0 || now >= n.owedBy || !slices.ContainsFunc(r.nodes, isBehind))
-		if asks := r.reportDue(n, now) <= now; asks || isAnswered {
+		if asks, isOwed := r.reportDue(n, now) <= now, n.endWaits(passed, now); asks || isOwed {
 			if summary == nil {
 				summary = r.summarize(now)
 			}
 			calls = append(calls, Outgoing{n.address, Call{n.Receipt, summary, asks}})
-			n.noteCall(asks, isAnswered, now)
+			n.noteCall(asks, now, now+answerWithin+LeastGap(len(r.nodes)))
 		}
 		if due := r.reportDue(n, now); due != Never {
 			next = min(next, due-now)
 		}
-		if n.isOwed {
+		if len(n.awaits) > 0 {
 			next = min(next, n.owedBy-now)
 		}
 	}
 	return calls, next
 }
 
-func (n *node) noteCall(asks, isAnswered bool, now time.Duration) {
-	if n.isOwed = n.isOwed && !isAnswered; !asks {
+// leastLooked returns a time that all marks are later than, or have reached, but for those of the nodes that are out.
+func (r *Register) leastLooked(now time.Duration) time.Duration {
+	least := Never
+	for _, n := range r.nodes {
+		if !n.isOut(now) {
+			least = min(least, n.Looked)
+		}
+	}
+	return least
+}
+
+// endWaits reports whether the node is owed a summary now. One that has waited for long has asked the stragglers itself, or will ask again.
+func (n *node) endWaits(passed, now time.Duration) bool {
+	had := len(n.awaits)
+	n.awaits = slices.DeleteFunc(n.awaits, func(at time.Duration) bool {
+		return at == 0 || at < passed || now-at > timing.BriefRollCall && now >= n.owedBy
+	})
+	return len(n.awaits) < had || had > 0 && now >= n.owedBy
+}
+
+func (n *node) noteCall(asks bool, now, nextOwed time.Duration) {
+	if n.owedBy = nextOwed; !asks {
 		return
 	}
 	if !n.isCalled {

@@ -30,7 +30,7 @@ type View struct {
 	// Notices are the latest, whatever the position of the view.
 	Notices []Notice
 	// Progress is the position of the latest accepted commit or reset, whatever the
-	// view's own position. Operators are shown it, and no verdict depends on it.
+	// view's own position. Operators are shown it.
 	Progress readgate.Position
 	// These do not depend on the view's position either. Changed is the position of the latest change
 	// (see State.Changed) or held refusal, and Reset that of the latest reset. Up to Inherited, writes under the

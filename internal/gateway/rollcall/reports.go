@@ -195,6 +195,7 @@ func (r *reporter) sendReport(leader string, term uint64, isUncalled bool) {
 	}
 	p := r.makeReport(false)
 	if isUncalled {
+		r.waiting.hasGrown.Store(false)
 		if r.sent = p.Made; r.waiting.any() || p.Made-r.asked >= timing.RetellEvery {
 			r.ask(p)
 		}

@@ -24,6 +24,9 @@ const (
 type Shortlist struct {
 	Nodes []event.Server
 	need  need
+	// The clock of the leader of askedIn had not passed askedBy at need.asked.
+	askedIn uint64
+	askedBy time.Duration
 	// waits is set while too many marks fall short of that.
 	waits bool
 	// These are of the marks that stand for answers. upTo is the lowest position that they vouch for, and since is as in Findings.
@@ -91,10 +94,11 @@ type Needs struct {
 	Holders []event.Server
 	// Witnesses is set if Findings.Undecided and Findings.Unread matter to it.
 	Witnesses bool
-	// Only a mark from after Asked can stand for these: its session's notices, and the answers that may have replaced a stale read since it came.
-	Notices, Renewals bool
-	// Sightings is like those two, for a request whose Tags are of sightings.
-	Sightings bool
+	// Renewals is set if an answer may have replaced a stale read since it came.
+	Renewals bool
+	// Only a mark from after Asked can stand for these: its session's notices; such an answer at a node that is not among
+	// its Servers; and the sightings that its Tags are of.
+	Notices, OtherRenewals, Sightings bool
 	// Upload, unless it is zero, is the tag of sightings that only its own node has been asked about.
 	Upload arrival.Tag
 }
@@ -155,10 +159,10 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	} else {
 		list.need.looked = list.need.asked
 	}
-	if n.Notices || n.Renewals || n.Sightings {
+	if n.Notices || n.OtherRenewals || n.Sightings {
 		list.need.looked = list.need.asked
-		list.add(self)
-	} else if r.mayKnowMore(n) {
+	}
+	if n.Notices || n.Renewals || n.Sightings || r.mayKnowMore(n) {
 		list.add(self)
 	}
 	if r.meet(&list, s); len(list.Nodes) >= r.nodes() { // many requests share that call
@@ -229,7 +233,10 @@ type measure struct {
 func (r *Roll) measure(list *Shortlist, s *summary) measure {
 	m := measure{era: s.Era, upTo: math.MaxInt64}
 	asked, looked := s.ceiling.at(list.need.asked), time.Duration(anyTime)
-	if list.need.looked != anyTime {
+	if list.askedIn == s.Term {
+		asked = min(asked, list.askedBy) // which the leader may have been told to await
+	}
+	if list.askedIn, list.askedBy = s.Term, asked; list.need.looked != anyTime {
 		looked = s.ceiling.at(list.need.looked)
 	}
 	for i := range s.Nodes {

@@ -27,6 +27,8 @@ type waiting struct {
 	woken chan struct{}
 	// until is the latest time that any has been asked at, as the table counts it. It is 0 while there are none.
 	until atomic.Int64
+	// hasGrown is set from when one is added until a report goes by itself to say so.
+	hasGrown atomic.Bool
 
 	mu  sync.Mutex
 	all []*Asking
@@ -67,6 +69,7 @@ func (r *Roll) awaitMarks(a *Asking) {
 	defer w.mu.Unlock()
 	w.all = append(w.all, a)
 	w.until.Store(max(1, w.until.Load(), int64(a.Shortlist.need.asked)))
+	w.hasGrown.Store(true)
 	w.wakeAnyway()
 }
 
@@ -140,12 +143,12 @@ func (r *Roll) endsVigil(a *Asking, s *summary, now time.Time) bool {
 // reportIfDue sends the leader the node's news, or asks it for marks, unless a submission is about to. It returns when to call it again.
 func (r *Roll) reportIfDue() time.Duration {
 	own, now := &r.reporter, r.table.Since(time.Now())
-	s, gap := own.summary.Load(), max(register.LeastGap(r.nodes()), 2*r.sequencer.Tick())
+	gap := max(register.LeastGap(r.nodes()), 2*r.sequencer.Tick())
 	own.making.Lock()
 	due := register.Never
 	switch {
-	case r.waiting.any() && (own.awaited <= r.waiting.latest() || s.came > own.awaited):
-		due = max(own.sent, own.awaited) + gap
+	case r.waiting.any() && r.waiting.hasGrown.Load():
+		due = own.sent + gap
 	case r.waiting.any():
 		due = own.awaited + timing.BriefRollCall
 	}
