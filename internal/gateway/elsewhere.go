@@ -144,7 +144,7 @@ func (w *witness) awaitsLateAnswer() bool {
 	if len(w.view.Late) == 0 || w.asked.IsZero() || w.hasOutcome() || w.asked.Sub(firstByte) > timing.UnwrittenFor {
 		return false
 	}
-	recent := w.g.Sequencer.ReachedBy(firstByte.Add(-timing.UnwrittenFor))
+	recent := recentOf(w)
 	return slices.ContainsFunc(w.view.Late, func(f session.LateFetch) bool {
 		return f.Last > recent && !w.found.Names(f.First) && hasFetch(w.restsOn(), f.First)
 	})

@@ -75,7 +75,7 @@ func (w *witness) awaitsAnswer() bool {
 	if w.asked.IsZero() || w.hasOutcome() || w.asked.Sub(w.g.firstByte(&w.span)) > timing.UnwrittenFor {
 		return false
 	}
-	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+	recent := recentOf(w)
 	unwritten := func(at readgate.Position) bool {
 		return at > recent && !slices.ContainsFunc(w.found.Answers, func(a rollcall.Answer) bool { return a.First == at || a.Last == at })
 	}

@@ -28,9 +28,10 @@ type inquest struct {
 	firstAsked    time.Time
 	keptCopies    []arrival.Doubt // see keepCopies
 	// holders are the nodes that the leader has named, in so many failedClaims. isSentBack is set until it has asked them.
-	holders      []event.Server
-	failedClaims uint8
-	isSentBack   bool
+	holders        []event.Server
+	failedClaims   uint8
+	isSentBack     bool
+	mayBeUploading bool // the leader has a flag for its short body
 }
 
 // needsRoom is the memory of a rollcall.Needs.
@@ -48,7 +49,7 @@ func (w *witness) needs(room *needsRoom) rollcall.Needs {
 	//sim:plant marks-stand-for-notices false 1 2
 	n.Notices = w.view.Cancellable || w.intent.Call.ID != 0
 	n.Servers, n.Others = w.servers(room.servers[:0], room.others[:0])
-	recent := w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+	recent := recentOf(w)
 	if n.Renewals = n.Changed > recent || w.view.Unsettled; n.Renewals {
 		v := w.view // which has lost a fetch if a later one has replaced it, or an accept has ended it
 		n.Servers = appendWriters(n.Servers, v, recent)
@@ -58,12 +59,17 @@ func (w *witness) needs(room *needsRoom) rollcall.Needs {
 	return n
 }
 
+// recentOf returns a position after which a fetch may have been answered after a commit's first byte.
+func recentOf(w *witness) readgate.Position {
+	return w.g.Sequencer.ReachedBy(w.g.firstByte(&w.span).Add(-timing.UnwrittenFor))
+}
+
 // chooseShortlist returns the nodes that the commit's view calls for. It never waits.
 func (w *witness) chooseShortlist() rollcall.Shortlist {
 	var room needsRoom
 	n := w.needs(&room)
-	hasOutlivedFlags := n.Renewals && time.Since(w.g.firstByte(&w.span)) > rollcall.KeepRenewals-timing.AskTimeout
-	if hasOutlivedFlags || w.failedClaims >= rollcall.MaxClaims {
+	hasOutlivedFlags := n.OtherRenewals && time.Since(w.g.firstByte(&w.span)) > rollcall.KeepRenewals-timing.AskTimeout
+	if hasOutlivedFlags && w.view.Progress > recentOf(w) || w.failedClaims >= rollcall.MaxClaims {
 		return rollcall.Shortlist{}
 	}
 	return w.g.roll.Shortlist(&n)
@@ -89,6 +95,7 @@ func (w *witness) claimOnDoubts() register.Claim {
 // heedFlags has a commit whose claim has failed ask again.
 func heedFlags(w *witness, named []int) {
 	w.holders, w.failedClaims, w.isSentBack = w.g.roll.Heed(&w.room.claim, named, w.holders), w.failedClaims+1, true
+	w.mayBeUploading = slices.Contains(named, register.UnaskedIsHeld)
 }
 
 // appendWriters adds the nodes that may only now be writing the answer to a fetch: one from after some position, or one that is not settled.

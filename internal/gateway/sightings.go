@@ -66,10 +66,10 @@ type ShortBody interface {
 	Check() error
 }
 
-// checkShortBody is for a commit that the leader has sent back, perhaps for another node's upload.
+// checkShortBody is for a commit that the leader has sent back for another node's upload.
 func checkShortBody(w *witness) error {
 	body := w.short
-	if body == nil || w.holders == nil {
+	if body == nil || !w.mayBeUploading {
 		return nil
 	}
 	w.short = nil

@@ -9,6 +9,7 @@ package register
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -206,26 +207,34 @@ func (r *Register) sweepOneShard() {
 	})
 }
 
-// Check reports whether a claim holds. It appends the IDs of the nodes that the request has yet to ask. If it fails
+// UnaskedIsHeld stands among the holders for any that has one of Claim.Unasked.
+const UnaskedIsHeld = math.MaxInt32
+
+// Check reports whether a claim holds. It returns the IDs of the nodes that the request has yet to ask. If it fails
 // without naming any, the request needs another summary.
-func (r *Register) Check(k *Claim, holders []int) (_ []int, holds bool) {
+func (r *Register) Check(k *Claim, room []int) (holders []int, holds bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	had := len(holders)
-	name := func(flags []arrival.Flag, asked []cluster.NodeID) {
-		var room [4]holder
-		for _, flag := range flags {
-			for _, h := range r.flags.appendHolders(room[:0], flag) {
-				node, isOpen := r.ledgers[h.ledger]
-				if isOpen && h.origin != k.Origin && !slices.Contains(asked, node) && !slices.Contains(holders[had:], int(node)) {
-					holders = append(holders, int(node))
-				}
+	if holders = r.appendHolders(room[:0], k.Origin, k.Flags, k.Asked); len(k.Unasked) > 0 && len(k.Asked) > 0 {
+		if r.appendHolders(nil, k.Origin, k.Unasked, k.Asked[:1]) != nil {
+			holders = append(holders, UnaskedIsHeld)
+		}
+	}
+	return holders, len(holders) == 0 && (k.Era == r.era || k.Era == 0 && r.knowsHearsay())
+}
+
+// appendHolders adds the nodes that have any of some flags, but for some nodes and one origin.
+func (r *Register) appendHolders(holders []int, origin uint32, flags []arrival.Flag, except []cluster.NodeID) []int {
+	var room [4]holder
+	for _, flag := range flags {
+		for _, h := range r.flags.appendHolders(room[:0], flag) {
+			node, isOpen := r.ledgers[h.ledger]
+			if isOpen && h.origin != origin && !slices.Contains(except, node) && !slices.Contains(holders, int(node)) {
+				holders = append(holders, int(node))
 			}
 		}
 	}
-	name(k.Flags, k.Asked)
-	name(k.Unasked, k.Asked[:min(1, len(k.Asked))])
-	return holders, len(holders) == had && (k.Era == r.era || k.Era == 0 && r.knowsHearsay())
+	return holders
 }
 
 func (r *Register) knowsHearsay() bool {

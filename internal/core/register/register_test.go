@@ -77,7 +77,7 @@ func TestClaimNamesEachOtherNodeThatHasItsFlag(t *testing.T) {
 		t.Error("a holder that has been asked is named")
 	}
 	k.Unasked = k.Flags
-	if got, _ := b.Check(&k, nil); !slices.Equal(got, []int{2}) {
+	if got, _ := b.Check(&k, nil); !slices.Equal(got, []int{register.UnaskedIsHeld}) {
 		t.Errorf("a flag that it was not asked about names %v", got)
 	}
 }

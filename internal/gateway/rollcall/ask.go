@@ -181,8 +181,8 @@ func (r *Roll) gapOf(to event.Server, patient bool) (gap time.Duration) {
 		gap = traceGap
 	}
 	switch peers := len(r.others()); to {
-	case everyNode:
-		return gap + time.Duration(peers)*callGap
+	case everyNode: // each node answers as many as it asks, so many nodes ask fewer
+		return gap + time.Duration(peers*min(max(1, peers/8), 8))*callGap
 	case event.ServerOf(r.self):
 		return gap
 	default:

@@ -46,7 +46,9 @@ func (r *Roll) Heed(k *register.Claim, named []int, holders []event.Server) []ev
 		r.reporter.endEra(k.Era)
 	}
 	for _, node := range named {
-		holders = append(holders, event.ServerOf(cluster.NodeID(node)))
+		if node != register.UnaskedIsHeld {
+			holders = append(holders, event.ServerOf(cluster.NodeID(node)))
+		}
 	}
 	return holders
 }
