@@ -21,6 +21,7 @@ import (
 // It knows nothing of how nodes share their news.
 type race struct {
 	*world
+	family
 	random *rand.Rand
 	story  []string // all that was drawn
 
@@ -32,42 +33,55 @@ type race struct {
 	racers               []*racer
 }
 
-// raceFaults are what happens before each step.
-type raceFaults struct{ beforeFetch, beforeNews, beforeChange, beforeCommit func() }
+// A family is a kind of race. To add to what one draws would change its recorded races, so new draws need a new family.
+type family struct {
+	// These are what happens before each step.
+	beforeFetch, beforeNews, beforeChange, beforeCommit func()
 
-func (r *race) faultsOf(family string) raceFaults {
-	return map[string]raceFaults{
-		"losses":  {r.sometimes(r.losses), r.blink, r.losses, r.losses},
-		"cuts":    {r.blink, r.sometimes(r.cut), r.cutsAndLosses, r.cutsAndLosses},
-		"apart":   {r.blink, r.setApart, r.sometimes(r.loseFirst), r.sometimes(r.loseFirst)},
-		"late":    {r.makeLate, r.delayAgain, r.blink, r.blink},
-		"members": {r.sometimes(r.changeMembers), r.blink, r.changeMembers, r.sometimes(r.changeMembers)},
-	}[family]
+	flaws      []flaw
+	leastNodes int
+	// avoidsMembers is set if the race mostly takes place at the other nodes.
+	avoidsMembers bool
+}
+
+func (r *race) familyOf(name string) family {
+	loseFirst, changeMembers := r.sometimes(r.loseFirst), r.sometimes(r.changeMembers)
+	return map[string]family{
+		"losses":  {r.sometimes(r.losses), r.blink, r.losses, r.losses, usualFlaws, 0, false},
+		"cuts":    {r.blink, r.sometimes(r.cut), r.cutsAndLosses, r.cutsAndLosses, usualFlaws, 0, false},
+		"apart":   {r.blink, r.setApart, loseFirst, loseFirst, usualFlaws, 6, true},
+		"late":    {r.makeLate, r.delayAgain, r.blink, r.blink, usualFlaws, 6, true},
+		"members": {changeMembers, r.blink, r.changeMembers, changeMembers, usualFlaws, 0, true},
+		"orphans": {r.blink, r.blink, r.orphan, r.sometimes(r.think), allFlaws, 5, true},
+		"tangles": {r.blink, r.tangle, r.sometimes(r.tangle), loseFirst, allFlaws, 5, true},
+		"stalls":  {r.blink, r.stall, r.blink, r.blink, allFlaws, 0, false},
+		"idle":    {r.blink, r.sometimes(r.cut), r.sometimes(r.loseAny), r.thinkAmidFaults, rareFlaws, 0, true},
+	}[name]
 }
 
 // runRace plays the race with a name such as "cuts/7", and ends the program with its verdicts.
 func runRace(name string, schedule uint64, trace bool) {
 	seedRuntime(schedule)
 	r := &race{random: rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 1))}
-	family, _, _ := strings.Cut(name, "/")
-	r.world = newWorld(r.drawScenario(family), schedule, trace)
+	name, _, _ = strings.Cut(name, "/")
+	r.family = r.familyOf(name)
+	r.world = newWorld(r.drawScenario(), schedule, trace)
 	r.found()
 	time.Sleep(time.Second + rand.N(2*time.Second))
-	r.cast(family)
-	faults := r.faultsOf(family)
+	r.cast()
 
 	r.step("prepare", (*racer).prepare)
 	r.keepBusy()
-	faults.beforeFetch()
+	r.beforeFetch()
 	if r.lost == r.first {
 		r.bringBack()
 	}
 	r.step("fetch", (*racer).fetchUnread)
-	faults.beforeNews()
+	r.beforeNews()
 	r.bringNews()
-	faults.beforeChange()
+	r.beforeChange()
 	r.step("change", (*racer).change)
-	faults.beforeCommit()
+	r.beforeCommit()
 	r.step("commit", (*racer).commit)
 	r.step("read again", (*racer).readAgain)
 
@@ -92,11 +106,9 @@ func (r *race) say(format string, args ...any) {
 	}
 }
 
-func (r *race) drawScenario(family string) scenario {
+func (r *race) drawScenario() scenario {
 	s := plainScenario(draw(r, 3, 3, 5, 6, 6, 9, 9, 9, 9, 12, 24), draw[time.Duration](r, 1, 5, 5, 25)*time.Millisecond/5)
-	if family == "apart" || family == "late" {
-		s.nodes = max(s.nodes, 6)
-	}
+	s.nodes = max(s.nodes, r.leastNodes)
 	r.say("%d nodes, links of %v", s.nodes, s.network.Delay)
 	if r.oneIn(10) {
 		r.say("before finalize")
@@ -122,10 +134,10 @@ func (w *world) byRole() []*host {
 }
 
 // cast gives the hosts their roles, and draws the agents.
-func (r *race) cast(family string) {
+func (r *race) cast() {
 	r.roles = r.byRole()
 	places := r.roles
-	if (family == "apart" || family == "late" || family == "members") && len(places) >= 6 && !r.oneIn(4) {
+	if r.avoidsMembers && len(places) >= 6 && !r.oneIn(4) {
 		places = places[3:]
 	}
 	order := r.random.Perm(len(places))

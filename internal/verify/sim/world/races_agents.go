@@ -3,6 +3,7 @@ package world
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -41,6 +42,17 @@ const (
 	rejectedBefore flaw = "its read is stale, and it has been rejected"
 	neverRejected  flaw = "its read is stale"
 	noFlaw         flaw = "its read is current"
+
+	created    flaw = "a sibling creates the shard"
+	outdated   flaw = "its read is stale, and it creates another shard"
+	succeeded  flaw = "its read is stale, and it has another commit accepted"
+	superseded flaw = "its read is stale, and its session is reset"
+)
+
+var (
+	usualFlaws = []flaw{blind, overtaken, rejectedBefore, neverRejected}
+	rareFlaws  = []flaw{created, outdated, succeeded, superseded}
+	allFlaws   = slices.Concat(usualFlaws, rareFlaws)
 )
 
 // The verdicts of a race. The attempts that follow are a digit, or undecided.
@@ -71,7 +83,7 @@ type racer struct {
 func (r *race) drawRacer(number int, news news) *racer {
 	a := &racer{
 		sender: r.newSender(fmt.Sprint("racer", number), r.oneIn(2)), race: r, news: news,
-		flaw: draw(r, blind, overtaken, rejectedBefore, neverRejected), form: draw(r, "PUT", "PUT", "PUT", "chunked PUT", "MCP"),
+		flaw: draw(r, r.flaws...), form: draw(r, "PUT", "PUT", "PUT", "chunked PUT", "MCP"),
 		plan: fmt.Sprint("plan", number), notes: fmt.Sprint("notes", number),
 	}
 	switch {
@@ -79,7 +91,7 @@ func (r *race) drawRacer(number int, news news) *racer {
 		a.flaw, a.form = noFlaw, "MCP"
 	case news == brokenChunk:
 		a.flaw, a.form = noFlaw, draw(r, "PUT", "chunked PUT")
-	case a.flaw == overtaken && (news == cancelledFetch || news == droppedFetch):
+	case (a.flaw == overtaken || a.flaw == created || a.flaw == superseded) && (news == cancelledFetch || news == droppedFetch):
 		a.flaw = blind
 	}
 	a.write = map[string]func(_, _, _ string) string{"PUT": a.put, "chunked PUT": a.putChunked, "MCP": a.putByMCP}[a.form]
@@ -99,16 +111,19 @@ func (a *racer) prepare() {
 			a.failf("before any fault, %q got %d", text, got.status)
 		}
 	}
+	if a.flaw == created {
+		return
+	}
 	if expect(owner, owner.put(a.plan, "1", ""), http.StatusOK); a.flaw != blind {
 		expect(a.sender, a.get(a.plan), http.StatusOK)
 	}
-	if a.flaw == rejectedBefore || a.flaw == neverRejected {
+	if a.flaw != blind && a.flaw != overtaken && a.flaw != noFlaw {
 		expect(a.sender, a.put(a.notes, "x", ""), http.StatusOK)
 		expect(a.sender, a.get(a.plan), http.StatusOK) // for scope commit
 		expect(owner, owner.get(a.plan), http.StatusOK)
 		expect(owner, owner.put(a.plan, "2", ""), http.StatusOK)
 	}
-	if a.flaw == rejectedBefore {
+	if a.flaw == rejectedBefore || a.flaw == succeeded {
 		expect(a.sender, a.put(a.plan, "old", "j"), http.StatusConflict)
 	}
 	if a.news == cancelledFetch {
@@ -132,6 +147,8 @@ func (a *racer) fetchUnread() {
 func (a *racer) request() string {
 	if a.news == brokenChunk {
 		return a.write(a.plan, "second half", "")
+	} else if a.flaw == outdated || a.flaw == succeeded {
+		return a.write(a.plan+"-summary", "the old plan", "k")
 	}
 	return a.write(a.plan, "the old plan", "k")
 }
@@ -175,8 +192,11 @@ func (a *racer) bringNews() {
 
 // change does what would make the commit sound, if it were a new one.
 func (a *racer) change() {
+	if a.flaw == superseded {
+		a.call(a.race.between, a.text(http.MethodDelete, "/v1/session", "", ""))
+	}
 	switch {
-	case a.flaw == overtaken:
+	case a.flaw == overtaken || a.flaw == created:
 		a.sibling = a.call(a.race.between, a.put(a.plan, "a sibling's", "s"))
 		a.void = a.void || !a.sibling.isAccept()
 	case a.flaw == noFlaw || a.news == cancelledFetch || a.news == droppedFetch:
@@ -184,6 +204,9 @@ func (a *racer) change() {
 		a.call(a.race.between, a.post(readCall("again", a.plan)))
 	default:
 		a.call(a.race.between, a.get(a.plan))
+	}
+	if a.flaw == succeeded {
+		a.call(a.race.between, a.put(a.notes+"-more", "y", "n"))
 	}
 }
 

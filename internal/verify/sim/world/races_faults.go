@@ -243,3 +243,56 @@ func (r *race) delayAgain() {
 		r.pauseLate(d)
 	}
 }
+
+// think lasts until a session counts as idle.
+func (r *race) think() { r.wait(4500, 6000) }
+
+func (r *race) thinkAmidFaults() {
+	r.think()
+	draw(r, r.blink, r.blink, r.loseLeader, r.changeMembers, r.restartNext, r.cut)()
+}
+
+// orphan leaves time for the news to be told, takes the first node away, and then has members restart.
+func (r *race) orphan() {
+	r.wait(30, 300, 700)
+	if r.oneIn(4) {
+		r.sever(r.first, r.roles)
+	} else {
+		r.lose(r.first)
+	}
+	r.wait(1, 30, 200, 1000, 3000)
+	r.restartMembers()
+}
+
+// tangle cuts the first node and the next from some others, perhaps only one way.
+func (r *race) tangle() {
+	members := r.roles[:3]
+	from := draw(r, members[:1], members[:2], members[1:], members, []*host{r.next}, []*host{members[0], r.next})
+	if r.oneIn(3) {
+		isOutward := r.oneIn(2)
+		for _, other := range from {
+			if r.say("%s is cut from %s, outward only: %t", r.role(r.first), r.role(other), isOutward); other == r.first {
+				continue
+			} else if isOutward {
+				r.net.Cut(r.first.name, other.name)
+			} else {
+				r.net.Cut(other.name, r.first.name)
+			}
+		}
+	} else {
+		r.sever(r.first, from)
+	}
+	r.sever(r.next, draw(r, nil, []*host{r.first}, members[1:2], members[1:], []*host{r.first, members[1], members[2]}))
+	r.wait(1, 30, 100, 400, 1500)
+}
+
+// stall pauses the first node once, and perhaps many others or the leader with it.
+func (r *race) stall() {
+	r.late = append(r.bystanders(draw(r, 0, 0, 1, 3, 24)), r.first)
+	if leader := r.roles[0]; r.oneIn(5) && leader != r.next {
+		r.late = append(r.late, leader)
+	}
+	d := draw[time.Duration](r, 30, 50, 60, 80, 100, 130, 170, 220, 300) * time.Millisecond
+	r.say("%d nodes pause for %v", len(r.late), d)
+	r.pauseLate(d)
+}
