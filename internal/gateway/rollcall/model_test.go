@@ -55,35 +55,26 @@ const (
 	unsent uint8 = iota
 	unparsed
 	listed
-	archived
 	lost // in a crash, or by a node that took no connections
 	decided
 )
 
-// A modelArchive has the flag or not. Its content is left out of a message that only names it.
-type modelArchive struct {
-	id             uint8
-	flagged, named bool
+// A modelMark has passed the fetch or not.
+type modelMark struct{ passed, noWitness bool }
+
+// A modelReport is of an edition that has one change at most, which raises the copy's flag.
+type modelReport struct {
+	modelMark
+	restarted, elected bool // its process and its term
+	edition, from      uint8
+	raises, more       bool
 }
 
-func (a modelArchive) sentTo(has modelArchive) modelArchive {
-	if a.id == has.id {
-		return modelArchive{id: a.id, named: true}
-	}
-	return a
-}
-
-func (a modelArchive) filledFrom(has modelArchive) (_ modelArchive, ok bool) {
-	if a.id == has.id {
-		return has, true
-	}
-	return modelArchive{id: a.id, flagged: a.flagged}, !a.named
-}
-
-// A modelMark is a mark or a tally. It has passed the fetch or not.
-type modelMark struct {
-	passed, flagged, noWitness bool
-	archive                    modelArchive
+// A modelRegister is what the leader has of B.
+type modelRegister struct {
+	modelMark
+	restarted, flagged bool
+	edition, has       uint8
 }
 
 // In a marksModel an agent sends a first copy to B, has a fetch replace a stale read, and retries at A. No mark ever grows
@@ -93,17 +84,23 @@ type marksModel struct {
 	copy           uint8
 
 	down, stopping, restarted bool
-	archive                   modelArchive
-	step                      uint8 // of the mark in the making
+	edition, changes          uint8
+	isFlagged                 bool  // in some edition
+	step                      uint8 // of the report in the making
 	making                    modelMark
 
-	// The network may repeat or lose its latest message in each direction, at any time.
-	mark, taken, tally modelMark
-	merged, held       modelArchive // by the leader, and by A
-	elected            bool
+	// The network may repeat or lose each of these, at any time. The older report may come after the newer.
+	report, older modelReport
+	register      modelRegister
+	elected       bool
+	// summary is A's. It is current while its era is the leader's.
+	summary   modelMark
+	isCurrent bool
 }
 
-func (s marksModel) next(lacks string, try func(string, bool, func(*marksModel))) {
+type marksStep = func(string, bool, func(*marksModel))
+
+func (s marksModel) next(lacks string, try marksStep) {
 	try("the fetch is ordered", true, func(t *marksModel) { t.fetched = true })
 	try("the copy is sent", s.copy == unsent, func(t *marksModel) {
 		if t.copy, t.early = unparsed, !s.fetched; s.down || s.stopping {
@@ -111,75 +108,91 @@ func (s marksModel) next(lacks string, try func(string, bool, func(*marksModel))
 		}
 	})
 	try("B parses it", s.copy == unparsed, func(t *marksModel) { t.copy = listed })
-	try("it gets a final answer", s.copy == listed || s.copy == archived, func(t *marksModel) { t.copy = decided })
+	try("it gets a final answer", s.copy == listed, func(t *marksModel) { t.copy = decided })
 	try("B begins to stop", !s.down && !s.restarted, func(t *marksModel) { t.stopping = true })
 	try("B ends", !s.down && !s.restarted, func(t *marksModel) {
-		if t.down, t.stopping, t.archive, t.step, t.making = true, false, (modelArchive{}), 0, (modelMark{}); s.copy != unsent && s.copy != decided {
+		t.down, t.stopping, t.edition, t.changes, t.isFlagged, t.step, t.making = true, false, 0, 0, false, 0, modelMark{}
+		if s.copy != unsent && s.copy != decided {
 			t.copy = lost
 		}
 	})
 	try("B starts", s.down, func(t *marksModel) { t.down, t.restarted = false, true })
+	s.nextReport(lacks, try)
+	s.nextAtLeader(lacks, try)
+}
 
+func (s marksModel) nextReport(lacks string, try marksStep) {
 	try("B sees how far it has filed", !s.down && s.step == 0, func(t *marksModel) {
 		isHeld := s.copy == unparsed && s.early && lacks != "unparsed input holds the mark"
 		t.step, t.making = 1, modelMark{passed: s.fetched && !isHeld}
 	})
-	try("B lists its flags", s.step == 1, func(t *marksModel) {
-		t.step, t.making.flagged, t.making.archive = 2, s.copy == listed, s.archive
-		if lacks == "the time is taken before the flags" {
-			t.making.passed = false
+	try("B notes its flags' changes", s.step == 1, func(t *marksModel) {
+		if t.step = 2; s.copy == listed && !s.isFlagged {
+			t.changes, t.isFlagged = 1, true
 		}
 	})
-	try("B archives them", s.step == 1 && s.archive.id < 2, func(t *marksModel) {
-		t.archive = modelArchive{id: s.archive.id + 1, flagged: s.copy == listed || s.copy == archived && lacks != "an archive has all the flags"}
-		if t.step, t.making.archive = 2, t.archive; s.copy == listed {
-			t.copy = archived
-		}
-		if s.restarted { // an ID is a hash of the content
-			t.archive.id += 2
-			t.making.archive = t.archive
+	try("B begins an edition", s.step == 1 && s.edition == 0, func(t *marksModel) {
+		if t.step, t.edition, t.changes = 2, 1, 0; s.copy == listed && (!s.isFlagged || lacks != "an edition begins with all the flags") {
+			t.changes, t.isFlagged = 1, true
 		}
 	})
-	for _, has := range []modelArchive{{}, s.archive} { // whatever B believes of the leader
-		try("B sends the mark", s.step == 2, func(t *marksModel) {
-			t.mark, t.step, t.making = s.making, 0, modelMark{}
-			t.mark.noWitness = s.restarted && lacks != "a mark tells of a restart" || s.stopping && lacks != "a mark tells of a stop"
-			if t.mark.archive = s.making.archive.sentTo(has); lacks == "the time is taken before the flags" {
-				t.mark.passed = s.fetched && s.copy != unparsed
+	// B may believe that the leader has the change, or have no room for it.
+	for _, form := range []modelReport{{raises: s.changes > 0}, {from: s.changes}, {more: s.changes > 0}} {
+		try("B sends a report", s.step == 2, func(t *marksModel) {
+			form.modelMark, form.restarted, form.elected, form.edition = s.making, s.restarted, s.elected, s.edition
+			form.noWitness = s.restarted && lacks != "a mark tells of a restart" || s.stopping && lacks != "a mark tells of a stop"
+			if lacks == "the time is taken before the flags" {
+				form.passed = s.fetched && s.copy != unparsed
 			}
+			t.report, t.step, t.making = form, 0, modelMark{}
 		})
 	}
-
-	try("the leader takes it", true, func(t *marksModel) {
-		var ok bool
-		t.taken = s.mark
-		if t.taken.archive, ok = s.mark.archive.filledFrom(s.taken.archive); !ok && s.mark.archive.id != 0 && lacks != "a mark needs its archive" {
-			t.taken = modelMark{}
-		}
-		t.taken.passed = t.taken.passed || s.taken.passed && lacks == "a mark is replaced whole"
-	})
-	try("the leader changes", !s.elected, func(t *marksModel) { t.elected, t.taken, t.merged = true, modelMark{}, modelArchive{} })
-	try("the leader merges archives", true, func(t *marksModel) { t.merged = s.taken.archive })
-	for _, has := range []modelArchive{{}, s.merged} {
-		try("the leader sends a tally", true, func(t *marksModel) {
-			t.tally, t.tally.archive = s.taken, s.merged.sentTo(has)
-			if id := s.taken.archive.id; id != 0 && id != s.merged.id && lacks != "a mark waits for the merge" {
-				t.tally.passed = false
-			}
-		})
-	}
-	try("A keeps its archive", true, func(t *marksModel) {
-		if archive, ok := s.tally.archive.filledFrom(s.held); ok || archive.id == 0 {
-			t.held = archive
-		}
-	})
+	try("it is held up", s.older == modelReport{}, func(t *marksModel) { t.older = s.report })
 }
 
-// passesStalePlan reports whether the tally would let the retry pass without a question to B, though its first copy came before the fetch.
+func (s marksModel) nextAtLeader(lacks string, try marksStep) {
+	for i, p := range []modelReport{s.report, s.older} {
+		isOwn := p.restarted == s.register.restarted
+		isLatest := p.edition >= s.register.edition
+		try("the leader takes a report", p.elected == s.elected && isOwn && isLatest, func(t *marksModel) {
+			t.take(lacks, p, i == 0)
+		})
+	}
+	try("the leader learns of B's restart", s.restarted && !s.register.restarted, func(t *marksModel) {
+		t.register, t.isCurrent = modelRegister{restarted: true}, s.isCurrent && lacks == "a restart ends the era"
+	})
+	try("the leader changes", !s.elected, func(t *marksModel) {
+		t.elected, t.register = true, modelRegister{restarted: s.register.restarted}
+		t.isCurrent = s.isCurrent && lacks == "a new leader has a new era"
+	})
+	try("A gets a summary", true, func(t *marksModel) { t.summary, t.isCurrent = s.register.modelMark, true })
+}
+
+func (s *marksModel) take(lacks string, p modelReport, isNewest bool) {
+	r := &s.register
+	if p.edition > r.edition {
+		s.isCurrent = s.isCurrent && lacks == "a new edition ends the era"
+		if r.edition, r.has, r.flagged = p.edition, 0, false; lacks != "a new edition has no mark" {
+			r.modelMark = modelMark{}
+		}
+	}
+	if p.from > r.has && lacks != "a report follows no gap" {
+		return
+	}
+	if p.raises && r.has == 0 {
+		r.has, r.flagged = 1, true
+	}
+	// An older report may have been taken before the newest, but never replaces its mark.
+	if (!p.more || lacks == "a mark waits for the last page") && (isNewest || r.modelMark == modelMark{} || lacks == "an older mark is ignored") {
+		r.passed, r.noWitness = r.passed || p.passed, p.noWitness
+	}
+}
+
+// passesStalePlan reports whether the leader would place the retry without a question to B, though its first copy came before the fetch.
 func (s marksModel) passesStalePlan(lacks string) bool {
-	archive, ok := s.tally.archive.filledFrom(s.held)
-	isLate := !s.tally.passed && lacks != "a late node is asked" || !ok && archive.id != 0 && lacks != "a tally needs its archive"
-	return s.fetched && s.early && s.copy != decided && !isLate && !s.tally.flagged && !archive.flagged && !s.tally.noWitness
+	isLate := !s.summary.passed && lacks != "a late node is asked"
+	isFlagged := s.register.flagged && lacks != "the leader checks the flags"
+	return s.fetched && s.early && s.copy != decided && !isLate && !s.summary.noWitness && s.isCurrent && !isFlagged
 }
 
 func TestNoStalePlanPassesOnMarksInTheModel(t *testing.T) {
@@ -188,11 +201,13 @@ func TestNoStalePlanPassesOnMarksInTheModel(t *testing.T) {
 	}
 	checkModel(t, func(lacks string) ([]string, int) {
 		return search(marksModel{},
-			func(s marksModel, try func(string, bool, func(*marksModel))) { s.next(lacks, try) },
+			func(s marksModel, try marksStep) { s.next(lacks, try) },
 			func(s marksModel) bool { return s.passesStalePlan(lacks) })
 	},
-		"unparsed input holds the mark", "the time is taken before the flags", "a mark tells of a restart", "a mark tells of a stop", "a mark is replaced whole",
-		"an archive has all the flags", "a mark needs its archive", "a mark waits for the merge", "a tally needs its archive", "a late node is asked")
+		"unparsed input holds the mark", "the time is taken before the flags", "a mark tells of a restart", "a mark tells of a stop",
+		"an edition begins with all the flags", "a report follows no gap", "a mark waits for the last page", "an older mark is ignored",
+		"a new edition has no mark",
+		"a restart ends the era", "a new edition ends the era", "a new leader has a new era", "a late node is asked", "the leader checks the flags")
 }
 
 // In a watchModel a client drops an answer and then commits at the same node. The steps of each side come in the order of their numbers.
@@ -233,86 +248,73 @@ const (
 	inSocket
 	inHand
 	inTable
-	inArchive
 	inLog
 )
 
-// In a canvassModel the node X does not answer A. It may reach C alone, at any time, with the news of a first copy; or a client sends C
-// a notice. A call to all finds either if it reached C before the commit reached A. Any message may be lost, and C may miss its time.
-type canvassModel struct {
-	doubt             uint8
-	came, isEarly     bool // the commit has come, and the doubt had reached C by then
-	passedOn, indexed bool // to a fixed few by C, and its archive by the leader
-	forgot            bool // C has restarted. The commit has forgiven reads, and is rejected if it learns of that
+// In a looksModel a client sends C a notice, and then a commit to A, which waits for a mark from after its arrival. A call to all
+// finds the notice if it reached C before the commit reached A. Any report may be lost, and C may miss its time.
+type looksModel struct {
+	doubt         uint8
+	came, isEarly bool // the commit has come, and the doubt had reached C by then
+	passedOn      bool // to a fixed few, by C
+	forgot        bool // C has restarted. The commit has forgiven reads, and is rejected if it learns of that
 
-	canvasses uint8
-	step      uint8 // of the canvass under way, or 0
-	joined    bool  // A waits for it
-	moved     bool  // A waits for the next
-
-	flagged, namesArchive, declared bool
+	step             uint8 // of the report in the making
+	making, reported modelLook
 	// passes is set once the commit has gone on without knowing of the doubt.
 	passes bool
 }
 
-func (s canvassModel) next(lacks string, try func(string, bool, func(*canvassModel))) {
-	try("the doubt reaches C", s.doubt == nowhere && !s.forgot, func(t *canvassModel) { t.doubt, t.isEarly = inSocket, !s.came })
-	try("C takes it further", s.doubt != nowhere && s.doubt < inArchive, func(t *canvassModel) { t.doubt++ })
-	try("it is logged", s.doubt > inSocket, func(t *canvassModel) { t.doubt = inLog })
-	try("the leader gets C's archive", s.doubt == inArchive, func(t *canvassModel) { t.indexed = true })
-	try("C restarts", s.doubt != nowhere && s.doubt != inLog, func(t *canvassModel) { t.doubt, t.forgot, t.step, t.joined = nowhere, true, 0, false })
-	try("the commit comes", !s.came, func(t *canvassModel) { t.came = true })
+// A modelLook is a report. It is fresh if its time is after the commit's arrival.
+type modelLook struct{ isFresh, flagged, noWitness bool }
+
+func (s looksModel) next(lacks string, try func(string, bool, func(*looksModel))) {
+	try("the doubt reaches C", s.doubt == nowhere && !s.forgot, func(t *looksModel) { t.doubt, t.isEarly = inSocket, !s.came })
+	try("C takes it further", s.doubt != nowhere && s.doubt < inTable, func(t *looksModel) { t.doubt++ })
+	try("it is logged", s.doubt > inSocket, func(t *looksModel) { t.doubt = inLog })
+	try("C restarts", s.doubt != nowhere && s.doubt != inLog, func(t *looksModel) { t.doubt, t.forgot, t.step, t.making = nowhere, true, 0, modelLook{} })
+	try("the commit comes", !s.came, func(t *looksModel) { t.came = true })
 	if lacks == "a question to a fixed few will not do" {
-		try("C passes it on to them", s.doubt >= inTable, func(t *canvassModel) { t.passedOn = true })
-		try("A asks them", s.came, func(t *canvassModel) { t.passes = !s.passedOn && s.doubt != inLog })
+		try("C passes it on to them", s.doubt >= inTable, func(t *looksModel) { t.passedOn = true })
+		try("A asks them", s.came, func(t *looksModel) { t.passes = !s.passedOn && s.doubt != inLog })
 		return
 	}
 
-	try("A moves a canvass", s.came && !s.moved && !s.joined, func(t *canvassModel) {
-		if t.moved = true; s.step != 0 && lacks == "a commit waits for the next canvass" {
-			t.moved, t.joined = false, true
-		}
-	})
-	try("the leader begins one", s.step == 0 && s.canvasses < 2, func(t *canvassModel) {
-		t.step, t.joined, t.moved, t.canvasses = 1, s.moved, false, s.canvasses+1
-		t.flagged, t.namesArchive, t.declared = false, false, false
-	})
-	looks := []func(*canvassModel){
-		func(t *canvassModel) {
+	steps := []func(*looksModel){
+		func(t *looksModel) { t.making.isFresh = t.came },
+		func(t *looksModel) {
 			if t.doubt == inSocket && lacks != "a node reads its sockets" {
 				t.doubt = inHand
 			}
 		},
-		func(t *canvassModel) { t.flagged = t.flagged || t.doubt == inHand },
-		func(t *canvassModel) {
-			t.flagged, t.namesArchive = t.flagged || t.doubt == inTable, t.doubt == inArchive
-		},
+		func(t *looksModel) { t.making.flagged = t.making.flagged || t.doubt == inHand },
+		func(t *looksModel) { t.making.flagged = t.making.flagged || t.doubt == inTable },
 	}
 	switch lacks {
+	case "it takes the time before it reads them":
+		slices.Reverse(steps[:2])
 	case "it looks at its hand before its table":
-		slices.Reverse(looks[1:])
-	case "it takes its flags and its archive together":
-		looks = append(looks[:2],
-			func(t *canvassModel) { t.namesArchive = t.doubt == inArchive },
-			func(t *canvassModel) { t.flagged = t.flagged || t.doubt == inTable })
+		slices.Reverse(steps[2:])
 	}
-	try("C takes a look", s.step > 0 && int(s.step) <= len(looks), func(t *canvassModel) { looks[s.step-1](t); t.step++ })
-	try("its word reaches the leader", int(s.step) > len(looks), func(t *canvassModel) {
-		t.declared, t.flagged = true, t.flagged || s.forgot && lacks != "a word tells of a restart"
+	try("C takes a step", int(s.step) < len(steps), func(t *looksModel) { steps[s.step](t); t.step++ })
+	try("its report is lost", int(s.step) == len(steps), func(t *looksModel) { t.step, t.making = 0, modelLook{} })
+	try("its report reaches the leader", int(s.step) == len(steps), func(t *looksModel) {
+		t.step, t.making, t.reported = 0, modelLook{}, s.making
+		t.reported.noWitness = s.forgot && lacks != "a mark tells of a restart"
 	})
-	try("the canvass ends", s.step != 0, func(t *canvassModel) {
-		vouches := s.declared && (!s.namesArchive || s.indexed || lacks == "a word waits for its archive")
-		asksC := !vouches && lacks != "a node that it misses is asked" || vouches && (s.flagged || s.namesArchive && s.indexed)
-		t.step, t.joined, t.passes = 0, false, s.joined && !asksC && s.doubt != inLog
+	try("the commit ends its wait", s.came, func(t *looksModel) {
+		stands := s.reported.isFresh || lacks == "a mark must be from after the commit came"
+		asksC := !stands && lacks != "a straggler is asked" || s.reported.flagged
+		t.passes = !asksC && !s.reported.noWitness && s.doubt != inLog
 	})
 }
 
-func TestCanvassMissesNothingThatACallToAllFindsInTheModel(t *testing.T) {
+func TestNewMarksMissNothingThatACallToAllFindsInTheModel(t *testing.T) {
 	checkModel(t, func(lacks string) ([]string, int) {
-		return search(canvassModel{},
-			func(s canvassModel, try func(string, bool, func(*canvassModel))) { s.next(lacks, try) },
-			func(s canvassModel) bool { return s.passes && s.isEarly })
+		return search(looksModel{},
+			func(s looksModel, try func(string, bool, func(*looksModel))) { s.next(lacks, try) },
+			func(s looksModel) bool { return s.passes && s.isEarly })
 	},
-		"a commit waits for the next canvass", "a node reads its sockets", "it looks at its hand before its table", "it takes its flags and its archive together",
-		"a word waits for its archive", "a node that it misses is asked", "a word tells of a restart", "a question to a fixed few will not do")
+		"a mark must be from after the commit came", "a node reads its sockets", "it takes the time before it reads them", "it looks at its hand before its table",
+		"a straggler is asked", "a mark tells of a restart", "a question to a fixed few will not do")
 }
