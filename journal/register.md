@@ -15,7 +15,7 @@ A commit needs only the least of all marks, and to know who has its own few flag
 | Flags | A node reports their changes, numbered, with its submissions. They go no further than the leader. | `register.Hear`, `rollcall/flags.go` |
 | Claim | The sequencer checks that no unasked node has one of the commit's flags, and else names those. Echoes of the commit's own process do not count. | `register.Check` |
 | Marks | A summary has every node's mark, about 9 bytes each, and no flag. A commit asks at most two nodes for want of marks, and else waits. | `rollcall/shortlist.go`, `waiting.go` |
-| Telling | A doubt goes to the members, and a copy is withdrawn when it ends. | `rollcall/tell.go` |
+| Telling | A doubt goes to the members and two standbys, and a copy is withdrawn when it ends. | `rollcall/tell.go` |
 | Uploads | A chunked PUT waits for marks, and asks the leader who has flagged its shard. A short PUT's commit claims that nobody has. | `rollcall/claim.go` |
 
 Among three nodes "at most two" is all the others, so they ask each other as before. That is the only number that depends on the size.
@@ -23,15 +23,16 @@ Before `finalize` there is no register, and every roll call asks all.
 
 ## Nothing that was rejected may pass
 
-[The races](races.md) were recorded on the old design first, by somebody who wrote none of this. Three holes were closed:
+[The races](races.md) were recorded on the old design first, by somebody who wrote none of this. Four holes were closed:
 
 | hole | cure | cost |
 |---|---|---|
 | The copy's node is cut off from all members, but not from some other node. The prototype let seven such histories pass. | A member is overdue after 20 ms, or twice its usual time. While most are, the node tells everybody. It also probes the members when the leader falls silent, and a node that hears of a doubt reports at once. | N messages for each batch, while that lasts |
 | The copy's node dies, and then all members restart together. The races found this one; the review had not. | A member that loses its connection to a witness tells everybody what it has heard from that. A new member is told all that the others have heard. | N messages for each batch, once |
+| The copy's node loses power, hangs or is cut off, which breaks no connection, and the members restart. Or it is a member, and all three restart. Or the retry's node reaches none of the members that have heard. Thirteen races showed these. | Two standbys hear what the members do: the next other nodes after the witness. They flag it, and tell a new member. Telling all once a witness is silent was not tried, since the members may restart sooner. | Five hearers in place of three |
 | The nodes that are behind may be cut off from the leader alone. | Stragglers are asked directly, however many there are. | Up to 4,000 questions a second to each |
 
-Two windows are wider than they were, and both need several faults within milliseconds. A node that has just been cut off from all members, and dies within 20 ms of a refusal, used to reach its one remaining peer. And a copy is lost if its node and all members die in the same instant.
+Two windows are wider than they were, and both need several faults within milliseconds. A node that has just been cut off from all members, and dies within 20 ms of a refusal, used to reach its one remaining peer. And a copy is lost if its node, all members and both standbys restart or die before any is back.
 To hold each refusal until a member had acknowledged it would close the first. It was not built: a broken upload has no refusal to hold, and under overload each 429 would take a goroutine and a round trip.
 
 One rejection without a cause has gone. A commit with replaced reads used to be rejected if its own node could not reach some other, which it found out by asking all every 2 s. Now that node's mark counts, unless this node has had cause to ask it.

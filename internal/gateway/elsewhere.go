@@ -106,8 +106,10 @@ func heedFindings(ctx context.Context, w *witness) error {
 }
 
 func (w *witness) inquiry() rollcall.Inquiry {
+	// Before version 10 no wait for marks comes first, as one did in release 9. So a slow node gets its whole time.
+	isBrief := !w.isSuspect() && !w.view.Cancellable && w.g.Directory.Version() >= 10
 	return rollcall.Inquiry{
-		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: questionTags(w, make([]arrival.Tag, 0, usualTags)), Brief: !w.isSuspect() && !w.view.Cancellable, Shortlist: w.shortlist,
+		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: questionTags(w, make([]arrival.Tag, 0, usualTags)), Brief: isBrief, Shortlist: w.shortlist,
 	}
 }
 

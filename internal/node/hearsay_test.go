@@ -17,8 +17,9 @@ func (s *stage) outsiders() (members, others []int) {
 	return members, slices.DeleteFunc(s.all(), func(node int) bool { return slices.Contains(members, node) })
 }
 
-func TestCopyIsToldToTheMembersOnlyAndWithdrawn(t *testing.T) {
+func TestCopyIsToldToAFewAndWithdrawn(t *testing.T) {
 	play(t, nodetest.Options{Nodes: several}, func(s *stage) {
+		const standbys = 2
 		members, others := s.outsiders()
 		s.Run("owner put plan 1 => accepted v1 \n sleep 3s")
 		told := s.measure(func() {
@@ -27,12 +28,12 @@ func TestCopyIsToldToTheMembersOnlyAndWithdrawn(t *testing.T) {
 			s.Nodes[others[0]].Gateway().Arrivals().Withdraw(copied, "k")
 			time.Sleep(time.Second)
 		})
-		if got := told[rpc.Doubts].frames; got == 0 || got > 3*len(members) { // as refused, as lingering, and as ended
+		if got := told[rpc.Doubts].frames; got == 0 || got > 3*(len(members)+standbys) { // as refused, as lingering, and as ended
 			s.t.Errorf("the copy and its end took %d messages", got)
 		}
-		for _, member := range members {
-			if heard := arrival.AllHeard(s.Nodes[member].Gateway().Arrivals(), time.Now()); len(heard) > 0 {
-				s.t.Errorf("node %d still has %+v", member, heard)
+		for _, node := range s.all() {
+			if heard := arrival.AllHeard(s.Nodes[node].Gateway().Arrivals(), time.Now()); len(heard) > 0 {
+				s.t.Errorf("node %d still has %+v", node, heard)
 			}
 		}
 	})
@@ -67,6 +68,22 @@ func TestCopyOutlivesItsNodeAndAllMembers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCopyOutlivesItsNodesSilenceAndARestartOfAllMembers(t *testing.T) {
+	play(t, nodetest.Options{Nodes: several}, func(s *stage) {
+		members, others := s.outsiders()
+		first, next := others[0], others[len(others)-1]
+		s.Run("owner put plan 1 => accepted v1")
+		s.turnAway(first)
+		s.Run("sleep 100ms")
+		s.Net.PowerOff(nodetest.Address(first)) // which breaks no connection
+		s.Kill(members...)
+		for _, node := range members {
+			s.Restart(node)
+		}
+		s.on(next, "sleep 3s", "agent get plan => v1 1", "agent put plan blind key=k => unread_target plan")
+	})
 }
 
 func TestCopyOfANodeThatOnlyOneOutsiderHearsRejects(t *testing.T) {

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** [The register](../register.md). A copy is told to the members only, and withdrawn. Their flags name its witness, so they are no news to the commit itself.
 
-**Tests.** `TestSlowUploadThatIsNoRetryAsksFewNodes` and `TestCopyIsToldToTheMembersOnlyAndWithdrawn` in `internal/node`, and `TestACommitCostsTheSameAmongManyNodes` in `internal/verify/sim`.
+**Tests.** `TestSlowUploadThatIsNoRetryAsksFewNodes` and `TestCopyIsToldToAFewAndWithdrawn` in `internal/node`, and `TestACommitCostsTheSameAmongManyNodes` in `internal/verify/sim`.

@@ -137,9 +137,9 @@ func (r *Roll) others() []*peer {
 				p = &peer{node: n.ID, address: n.Address, incarnation: n.Incarnation}
 			}
 			p.gone, r.peers = false, append(r.peers, p)
-			r.teller.seat(p, n.MemberID != 0)
 		}
 	}
+	r.teller.seatAll(m)
 	return r.peers
 }
 

@@ -1,6 +1,6 @@
 package rollcall
 
-// A flag is of no use once its node is lost. So a node tells the members of each doubt that lasts, and they flag it too.
+// A flag is of no use once its node is lost. So a node tells the members and its standbys of each doubt that lasts, and they flag it too.
 // It withdraws a copy that has had its answer. While most members do not answer it, it tells every node, since any may be the one that hears it.
 
 import (
@@ -12,16 +12,19 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
 
 const (
+	// standbys is how many other nodes hear what the members do. The members may all restart together, or be out of one commit's reach.
+	standbys = 2
 	// maxTold bounds a message.
 	maxTold = 1 << 9
 	// tellGap, times the number of peers, lies between two messages to one. So a node sends at most 500 a second, in a cluster of any size.
-	// A member may be told four times as often.
+	// A member or a standby may be told four times as often.
 	tellGap, memberTellGap = 2 * time.Millisecond, tellGap / 4
 	// lingering is how long a copy may wait in a node before the others are told. It may take twice as long.
 	lingering = 250 * time.Millisecond
@@ -48,8 +51,8 @@ type teller struct {
 
 // A listener is a peer's part in that.
 type listener struct {
-	isMember bool
-	told     int // it has its outbox up to this number
+	isMember, isStandby bool
+	told                int // it has its outbox up to this number
 	// backlog is what this node had heard when the peer became a member. Its witnesses may be dead.
 	backlog   []arrival.Doubt
 	isTelling bool // a goroutine is in tell
@@ -59,19 +62,33 @@ type listener struct {
 	usual     time.Duration // about the longest that it has lately taken
 }
 
-// seat notes whether a peer is a member. It requires r.mu.
-func (r *teller) seat(p *peer, isMember bool) {
-	if p.isMember == isMember {
+// hearsAll reports whether the peer is told of every doubt.
+func (p *listener) hearsAll() bool { return p.isMember || p.isStandby }
+
+// seatAll notes which peers are members, and takes the next few of the others after this node for its standbys. It requires r.mu.
+func (r *teller) seatAll(m *cluster.Map) {
+	next, wanted := max(0, slices.IndexFunc(r.peers, func(p *peer) bool { return p.node > r.self })), standbys
+	//sim:plant only-members-hear insert wanted = 0
+	for _, p := range slices.Concat(r.peers[next:], r.peers[:next]) {
+		isMember := m.Node(p.node).MemberID != 0
+		if r.seat(p, isMember, !isMember && wanted > 0); p.isStandby {
+			wanted--
+		}
+	}
+}
+
+func (r *teller) seat(p *peer, isMember, isStandby bool) {
+	if p.isMember == isMember && p.isStandby == isStandby {
 		return
 	}
-	if p.isMember, p.told, p.backlog, p.isOverdue = isMember, 0, nil, false; isMember && r.hasRegister() {
+	if p.isMember, p.isStandby, p.told, p.backlog, p.isOverdue = isMember, isStandby, 0, nil, false; isMember && r.hasRegister() {
 		//sim:plant new-member-hears-nothing skip
 		p.backlog = r.signNotices(arrival.AllHeard(r.table, time.Now()))
 	}
 }
 
 func (r *teller) outboxOf(p *peer) *outbox {
-	if p.isMember {
+	if p.hearsAll() {
 		return &r.forMembers
 	}
 	return &r.forAll
@@ -179,8 +196,8 @@ func (r *teller) tell(p *peer) {
 // A turn is one message to a peer.
 type turn struct {
 	tidings
-	// It ends at upTo in the outbox of a peer that isMember, or has the first few of its backlog.
-	isMember      bool
+	// It ends at upTo in the outbox of a peer that hearsAll or not, or has the first few of its backlog.
+	hearsAll      bool
 	upTo, backlog int
 	gap           time.Duration // the pause after it
 }
@@ -194,8 +211,8 @@ func (r *teller) nextFor(p *peer) (t turn, ok bool) {
 	if p.isTelling = r.needsCall(p); !p.isTelling {
 		return t, false
 	}
-	t.isMember, t.gap = p.isMember, peers*tellGap
-	if p.isMember {
+	t.hearsAll, t.gap = p.hearsAll(), peers*tellGap
+	if t.hearsAll {
 		t.gap = max(peers*memberTellGap, min(t.gap, 2*tellGap))
 	}
 	untold := box.from(p.told)
@@ -215,7 +232,7 @@ func (r *teller) noteTold(p *peer, t *turn, took time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.absent = err != nil || p.absent && took > timing.RollCallWait // or commits would wait for it in vain
-	if p.silent = errors.Is(err, rpc.ErrUnreachable); err == nil && p.isMember == t.isMember {
+	if p.silent = errors.Is(err, rpc.ErrUnreachable); err == nil && p.hearsAll() == t.hearsAll {
 		p.told, p.backlog = t.upTo, p.backlog[min(t.backlog, len(p.backlog)):]
 	}
 }

@@ -58,6 +58,7 @@ var plants = map[string]int{
 	"report-misses-notice-in-hand":    1, // nor the cancellations that it is serving
 	"straggler-is-not-asked":          1, // a commit does without a node whose mark falls short
 	"hearsay-waits-for-next-mark":     1, // a member tells the leader of another's copy only when it is next asked
+	"only-members-hear":               1, // a copy is forgotten once its node is lost and the members restart
 	"new-member-hears-nothing":        1, // a member that has restarted is not told what the others have heard
 	"cut-off-node-tells-only-members": 1, // a node that the members do not answer tells nobody else
 	"heard-copy-has-no-flag":          1, // a mark leaves out the copies that its node has been told of

@@ -16,6 +16,7 @@ var scripted = map[string]string{
 	"mark-hides-restart":                  "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"undoable-fetch-is-final":             "node TestNodeOfAFetchIsAskedOnlyWhileItCanTakeThatBack",
 	"broken-connection-keeps-mark":        "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
+	"only-members-hear":                   "node TestCopyOutlivesItsNodesSilenceAndARestartOfAllMembers",
 	"cut-off-node-tells-nobody":           "node TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects",
 	"report-hides-renewal":                "node TestFlagBringsARenewalThatTheSessionHasForgotten",
 	"report-misses-notice-in-hand":        "node TestNewMarksBringANotice",

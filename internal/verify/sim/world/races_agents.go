@@ -240,7 +240,7 @@ func (a *racer) readAgain() {
 	a.attempts = undecided
 	for began, attempt := time.Now(), byte(1); attempt <= mostAttempts && time.Since(began) < patience; {
 		fetched := a.call(a.race.next, a.get(a.plan))
-		if fetched.status != http.StatusOK {
+		if fetched.status != http.StatusOK && fetched.status != http.StatusNotFound {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
