@@ -36,23 +36,22 @@ func TestACommitCostsTheSameAmongManyNodes(t *testing.T) {
 	binary := buildAsShipped(t)
 	few, many := costsAmong(t, binary, fewNodes), costsAmong(t, binary, manyNodes)
 	compare := func(name string) (isAlike bool, details string) {
-		if few[name].value <= 0 || many[name].value <= 0 {
+		if few[name].line == "" || many[name].line == "" {
 			t.Fatalf("nothing was counted for %s", name)
 		}
-		return many[name].value-few[name].value < slack, "\n" + few[name].line + "\n" + many[name].line
+		return many[name].value-max(0, few[name].value) < slack, "\n" + few[name].line + "\n" + many[name].line
 	}
-	for _, name := range []string{"plain", "late"} {
+	for _, name := range []string{"plain", "quick", "MCP", "chunked", "late", "refused", "plain+crowd", "quick+crowd", "MCP+crowd", "chunked+crowd"} {
 		if isAlike, details := compare(name); !isAlike {
 			t.Error(details)
 		} else {
 			t.Log(details)
 		}
 	}
-	// These need a new mark from every node, and one that is idle has to be called for that.
-	for _, name := range []string{"quick", "MCP", "chunked", "refused"} {
-		isAlike, details := compare(name)
-		knownbug.Open(t, "quick-commits-wait-for-slowest", isAlike, "%s", details)
-	}
+	// It needs a new mark from every node, and one that is idle has to be called for that.
+	isAlike, details := compare("quick+marks")
+	knownbug.Open(t, "quick-commits-wait-for-slowest", isAlike, "%s", details)
+
 	const mostGrowth = 1.25
 	if aftermath := many["aftermath"]; aftermath.value <= 0 || aftermath.value >= mostGrowth {
 		t.Error(aftermath.line)

@@ -41,41 +41,82 @@ func (t *traffic) count(frame []byte) {
 }
 
 const (
-	countedAttempts = 16
-	attemptsApart   = 53 * time.Millisecond
-	countedFor      = 2 * time.Second
-	thought         = 300 * time.Millisecond
-	lateBy          = 600 * time.Millisecond
-	lateSpell       = 400 // commits
+	thought = 300 * time.Millisecond
+	lateBy  = 600 * time.Millisecond
+	// crowdGap lies between the quick attempts of a crowd, which keep the leader calling every node as often as it will.
+	crowdGap = 1500 * time.Microsecond
 )
 
-// runCensus ends the program with a line for each kind of attempt: its name, the messages that one adds, and their purposes.
-// The last line has the bytes that the usual load takes after a spell of late commits, over those before.
+// A sample is some attempts, and how long the count lasts.
+type sample struct {
+	attempts     int
+	apart, lasts time.Duration
+}
+
+var (
+	sparse    = sample{16, 53 * time.Millisecond, 2 * time.Second}
+	dense     = sample{200, 2 * time.Millisecond, 800 * time.Millisecond}
+	lateSpell = sample{400, 2 * time.Millisecond, 2 * time.Second}
+)
+
+// runCensus ends the program with a line for each count: its name, its figure, and the details.
+//
+//	KIND          the messages that one attempt of a kind adds while nodes are nearly idle, but for reports and summaries
+//	KIND+marks    with those
+//	KIND+crowd    with those, amid a crowd of quick attempts
+//	aftermath     the bytes that the usual load takes after a spell of late commits, over those before
 func runCensus(nodes int, schedule uint64, trace bool) {
 	seedRuntime(schedule)
 	c := &census{world: newWorld(plainScenario(nodes, time.Millisecond), schedule, trace)}
 	c.found()
 	roles := c.byRole()
 	c.home, c.full = roles[nodes-1], roles[nodes-2]
+	kinds := map[string]func(*sender){"plain": c.plain, "quick": c.quick, "MCP": c.byMCP, "chunked": c.chunked, "late": c.late, "refused": c.refused}
+
 	c.keepBusy()
-	time.Sleep(countedFor)
-	usual := c.during(nil, 0, 0)
-	for _, kind := range []struct {
-		name string
-		try  func(*sender)
-	}{{"plain", c.plain}, {"quick", c.quick}, {"MCP", c.byMCP}, {"chunked", c.chunked}, {"late", c.late}, {"refused", c.refused}} {
-		added, sum := c.during(kind.try, countedAttempts, attemptsApart).frames, 0
-		for purpose, frames := range usual.frames {
-			added[purpose] -= frames
-		}
-		maps.DeleteFunc(added, func(_ string, frames int) bool { sum += frames; return frames == 0 })
-		print(fmt.Sprintf("cost: %s %.1f %v\n", kind.name, float64(sum)/countedAttempts, added))
+	time.Sleep(time.Second)
+	usual := c.during(nil, sample{lasts: sparse.lasts})
+	for _, kind := range []string{"plain", "quick", "MCP", "chunked", "late", "refused"} {
+		added := c.during(kinds[kind], sparse).over(usual)
+		printCost(kind+"+marks", added, sparse)
+		delete(added, "report")
+		delete(added, "summary")
+		printCost(kind, added, sparse)
 	}
-	c.during(c.late, lateSpell, 2*time.Millisecond)
-	time.Sleep(countedFor)
-	after := c.during(nil, 0, 0)
+	c.during(c.late, lateSpell)
+	time.Sleep(time.Second)
+	after := c.during(nil, sample{lasts: sparse.lasts})
 	print(fmt.Sprintf("cost: aftermath %.2f %v, and before %v\n", float64(after.bytes)/float64(usual.bytes), *after, *usual))
+
+	go func() {
+		for range time.Tick(crowdGap) {
+			go c.quick(c.newSender(c.unique("crowd"), false))
+		}
+	}()
+	time.Sleep(time.Second) // in which their node begins to keep a tick
+	usual = c.during(nil, sample{lasts: dense.lasts})
+	for _, kind := range []string{"plain", "quick", "MCP", "chunked"} {
+		printCost(kind+"+crowd", c.during(kinds[kind], dense).over(usual), dense)
+	}
 	os.Exit(0)
+}
+
+// over returns the frames that it has more than another.
+func (t *traffic) over(usual *traffic) map[string]int {
+	added := maps.Clone(t.frames)
+	for purpose, frames := range usual.frames {
+		added[purpose] -= frames
+	}
+	maps.DeleteFunc(added, func(_ string, frames int) bool { return frames == 0 })
+	return added
+}
+
+func printCost(name string, added map[string]int, s sample) {
+	sum := 0
+	for _, frames := range added {
+		sum += frames
+	}
+	print(fmt.Sprintf("cost: %s %.1f %v\n", name, float64(sum)/float64(s.attempts), added))
 }
 
 // plainScenario is a cluster with the product's defaults, and no faults.
@@ -110,17 +151,17 @@ func (c *census) keepBusy() {
 	c.crowd(c.full)
 }
 
-func (c *census) during(try func(*sender), attempts int, apart time.Duration) *traffic {
+func (c *census) during(try func(*sender), s sample) *traffic {
 	var all sync.WaitGroup
 	sent := &traffic{frames: map[string]int{}}
-	for i := range attempts {
+	for i := range s.attempts {
 		all.Go(func() {
-			time.Sleep(time.Duration(i) * apart)
+			time.Sleep(time.Duration(i) * s.apart)
 			try(c.newSender(c.unique("agent"), false))
 		})
 	}
 	c.sent = sent
-	time.Sleep(countedFor)
+	time.Sleep(s.lasts)
 	c.sent = nil
 	all.Wait()
 	return sent
