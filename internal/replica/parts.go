@@ -18,7 +18,7 @@ import (
 // and each later one has the events that one checkpoint found. Its record in the table of
 // sessions is then only a summary, and a replica that nobody asks never reads more than that.
 //
-// Once the later parts are as large as the first, the state is written whole again. That bounds
+// Once the later parts have outgrown the first, the state is written whole again. That bounds
 // the time that loading takes, and spreads the cost of the rewrite over many events.
 //
 // The events in parts change nothing but the state. Whatever depends on more of the replica,
@@ -30,7 +30,8 @@ const (
 	largeSessionBytes, largeSessionShare = 6 << 10, 1 << 14
 	// Events up to minLaterBytes are quick to apply, however small the first part is.
 	minLaterBytes = 2 << 10
-	maxParts      = 32
+	// A session is written whole at maxParts, or once its later parts are laterPerFirst times the first. Each session staggers both.
+	maxParts, laterPerFirst = 32, 1.5
 	// partsGroup is the group of added fields that follows a summary. It is far above the state's own.
 	partsGroup                = 128
 	floorGroup, squeezedGroup = keysGroup + 1, keysGroup + 2
@@ -125,7 +126,8 @@ func (s *cachedSession) appendToParts(events []deferred) bool {
 		}
 		d.Fields(&c)
 	}
-	if p.count >= maxParts || p.laterBytes+int64(len(c.Buffer())) > max(p.firstBytes, minLaterBytes) {
+	stagger, laterBytes := session.Stagger(events[0].Owner), p.laterBytes+int64(len(c.Buffer()))
+	if float64(p.count) >= stagger*maxParts || float64(laterBytes) > stagger*max(laterPerFirst*float64(p.firstBytes), minLaterBytes) {
 		p.rewrite = true
 		return false
 	}

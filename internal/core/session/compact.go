@@ -292,10 +292,11 @@ func (c *Compact) excess() int { return max(0, c.state.subjects-c.left-looseRead
 
 // WantsRepack reports whether the reads outside the pack have cost commits as much as a new pack would.
 // That is far dearer if the present one has been logged in the record of commits, since the next must be too.
-func (c *Compact) WantsRepack(logged bool) bool {
+// stagger is the session's Stagger.
+func (c *Compact) WantsRepack(logged bool, stagger float64) bool {
 	price := c.packed.Len() / 64
 	if logged {
-		price = c.packed.Len() / 2
+		price = int(stagger * stagger * float64(c.packed.Len()) / 2) // what they cost grows with the square of the commits
 	}
 	return c.excess() > 0 && c.spent+c.excess() >= max(minRepacked, price) && !c.state.pruned
 }

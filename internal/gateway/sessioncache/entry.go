@@ -173,7 +173,7 @@ func (e *entry) measure() {
 
 func (e *entry) wantsNewPack() bool {
 	p := e.state.Packed()
-	return e.state.WantsRepack(p != nil && e.baseline != nil && e.baseline.Pack == p.ID)
+	return e.state.WantsRepack(p != nil && e.baseline != nil && e.baseline.Pack == p.ID, session.Stagger(e.id))
 }
 
 // wantsRepack reports whether it is time to tell the packer.
