@@ -74,12 +74,12 @@ type Config struct {
 
 // New returns an empty cache.
 func New(cfg Config) *Cache {
-	const writesShare, forksShare = 64, 16 // of LongBytes
+	const writesShare = 64 // of LongBytes
 	c := &Cache{atHand: cfg.AtHand, floor: cfg.Floor}
 	c.table.init(cfg.ShortBytes, cfg.LongBytes)
 	c.follower.ask, c.follower.maxBuckets = cfg.Writes, int(max(1, cfg.LongBytes/writesShare/bytesPerWriteBucket))
 	c.follower.asking, c.follower.term = make(chan struct{}, 1), cfg.Term
-	c.forks.maxBytes = cfg.LongBytes / forksShare
+	c.forks.byHash, c.forks.charge = map[uint64]*fork{}, &c.table.budgets[long].bytes
 	c.packer = packer{replicas: cfg.Replicas, table: &c.table, follower: &c.follower}
 	c.fetcher = fetcher{replicas: cfg.Replicas, table: &c.table, packer: &c.packer}
 	return c

@@ -39,8 +39,9 @@ type entry struct {
 	pastCame time.Time
 	state    session.Compact
 	baseline *record.Baseline // or nil
-	// fork is the one that the session is about to begin with, or nil.
-	fork *fork
+	// fork, unless it is nil, is the one that the session is about to begin with. Once it has forked, it keeps that for as long as its pack.
+	fork   *fork
+	forked bool
 	// keptPack is the ID of the pack whose hashes the sequencer of the term keptIn keeps, or 0.
 	keptPack, keptIn uint64
 	// unchecked is set if the pack was last checked before the writes that the gateway has heard of, or never.
@@ -96,7 +97,8 @@ func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done
 		e.catchUp()
 		e.pending.drop()
 		e.wantPastIfBehind()
-	} else if ev.Kind == event.KindDecision && e.memory != nil { // its commit has just brought the state into the processor's cache
+	} else if ev.Kind == event.KindDecision && (e.memory != nil || e.fork != nil) {
+		// A commit has just brought the state into the processor's cache. A fork takes less memory once it has been applied.
 		wasFirst := e.isFirstTask
 		e.catchUp()
 		return wasFirst && !e.isFirstTask
@@ -151,7 +153,9 @@ func (e *entry) endFetch(request *replica.PastRequest, past *replica.Past) {
 }
 
 func (e *entry) takePast(past *replica.Past) {
-	e.giveBack()
+	if e.giveBack(); e.forked {
+		e.setFork(nil)
+	}
 	e.state, e.isNew = session.Compact{}, past.Empty()
 	if e.isFirstTask, e.hasPast = e.isNew, e.isNew || e.state.Decode(past.State) == nil; !e.hasPast {
 		return
@@ -167,6 +171,11 @@ func (e *entry) takePast(past *replica.Past) {
 func (e *entry) measure() {
 	if e.stateBytes, e.length = e.state.MemoryBytes(), short; e.state.Subjects() > maxShortReads {
 		e.length = long
+	}
+	if p := e.state.Packed(); e.forked && p != nil && p.Pack == e.fork.pack {
+		e.stateBytes -= p.MemoryBytes()
+	} else if e.forked {
+		e.setFork(nil)
 	}
 	e.due = e.unchecked || e.wantsNewPack()
 }
@@ -233,7 +242,7 @@ func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
 		e.memory = spareMemories.Get().(*session.Memory)
 		e.memory.LendTo(&e.state)
 	}
-	if p.kind == event.KindDecision {
+	if p.kind == event.KindDecision && !e.forked {
 		decoded.Pack = e.fork.packFor(decoded.Decision.Handoff)
 	}
 	e.state.Apply(&header, decoded)
@@ -244,7 +253,7 @@ func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
 		}
 		if pack := e.state.Packed(); pack != nil && pack.Pack == decoded.Pack {
 			e.unchecked, e.baselineBytes = !e.fork.checked.Load().apply(&e.state), 0
-			e.baseline, e.fork = &record.Baseline{At: p.position, Born: p.time, Pack: pack.ID, PackBytes: len(d.Handoff.Plain)}, nil
+			e.baseline, e.forked = &record.Baseline{At: p.position, Born: p.time, Pack: pack.ID, PackBytes: len(d.Handoff.Plain)}, true
 		}
 	}
 }
@@ -258,9 +267,9 @@ func (e *entry) giveBack() {
 	}
 }
 
-// bytes returns about the memory that the entry takes.
+// bytes returns about the memory that the entry takes, without its fork.
 func (e *entry) bytes() int {
-	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.baselineBytes + e.pending.bytes() + e.fork.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
+	return int(unsafe.Sizeof(*e)) + e.stateBytes + e.baselineBytes + e.pending.bytes() + cap(e.keys.hashes)*int(unsafe.Sizeof(event.KeyHash(0)))
 }
 
 // keys has a sorted hash of each key that a session has used, unless some are unknown.

@@ -18,14 +18,10 @@ type fork struct {
 	copies  event.PlainCopies
 	pack    *session.Pack
 	checked atomic.Pointer[check] // or nil
-}
 
-// bytes returns about its memory. It may be called on nil.
-func (f *fork) bytes() int {
-	if f == nil {
-		return 0
-	}
-	return len(f.copies) + f.pack.MemoryBytes()
+	all   *forks
+	hash  uint64 // of the copies
+	users int    // the entries that have it, guarded by all
 }
 
 // A check says which of a pack's reads may have been written between their AsOf and a position.
@@ -34,39 +30,52 @@ type check struct {
 	through  readgate.Position
 }
 
-// forks keeps those that have been used lately, by a hash of their copies.
+// forks has those that entries use, by a hash of their copies. Each is charged once, for as long as any entry has it.
 type forks struct {
-	mu           sync.Mutex
-	newer, older map[uint64]*fork
-	// newerBytes may come to half of maxBytes.
-	newerBytes, maxBytes int64
+	mu     sync.Mutex
+	byHash map[uint64]*fork
+	charge *atomic.Int64
 }
 
 // of returns the fork with some copies, or nil if they cannot be packed.
 func (all *forks) of(copies event.PlainCopies) *fork {
 	hash := xxh3.Hash(copies)
 	all.mu.Lock()
-	f, isNewer := all.newer[hash]
-	if !isNewer {
-		f = all.older[hash]
-	}
-	all.mu.Unlock()
-	if f == nil || !bytes.Equal(f.copies, copies) {
-		if f = (&fork{copies: bytes.Clone(copies), pack: session.PackOf(copies)}); f.pack == nil {
-			return nil
-		}
-	} else if isNewer {
+	f := all.byHash[hash]
+	if all.mu.Unlock(); f != nil && bytes.Equal(f.copies, copies) {
 		//sim:probe forks shared a pack
 		return f
 	}
+	if pack := session.PackOf(copies); pack != nil {
+		return &fork{copies: bytes.Clone(copies), pack: pack, all: all, hash: hash}
+	}
+	return nil
+}
+
+// addUser counts one more, or with -1 one less. It may be called on nil.
+func (f *fork) addUser(change int) {
+	if f == nil {
+		return
+	}
+	all, size := f.all, int64(len(f.copies)+f.pack.MemoryBytes())
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	size := int64(f.bytes())
-	if all.newerBytes += size; all.newer == nil || all.newerBytes > all.maxBytes/2 {
-		all.newer, all.older, all.newerBytes = map[uint64]*fork{}, all.newer, size
+	if f.users == 0 {
+		all.byHash[f.hash] = f
+		all.charge.Add(size)
 	}
-	all.newer[hash] = f
-	return f
+	if f.users += change; f.users == 0 {
+		if all.charge.Add(-size); all.byHash[f.hash] == f {
+			delete(all.byHash, f.hash)
+		}
+	}
+}
+
+// setFork takes the fork that the session is about to begin with, or nil.
+func (e *entry) setFork(f *fork) {
+	f.addUser(1)
+	e.fork.addUser(-1)
+	e.fork, e.forked = f, false
 }
 
 // ExpectFork is told of the copies with which a session is about to begin. It packs and checks them, unless it has for another.
@@ -81,7 +90,7 @@ func (c *Cache) ExpectFork(id readgate.ID, copies event.PlainCopies) {
 		f.checked.CompareAndSwap(nil, w.checkOlder(&session.Packed{Pack: f.pack}, func(readgate.ID) {}))
 		w.RUnlock()
 	}
-	c.table.with(id, false, func(e *entry) { e.fork = f })
+	c.table.with(id, false, func(e *entry) { e.setFork(f) })
 }
 
 // packFor returns the fork's pack, if that has some copies. It may be called on nil.

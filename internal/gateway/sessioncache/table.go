@@ -16,6 +16,8 @@ const (
 	ways = 5
 	// bytesPerBucket is the budget for short sessions over the number of buckets. It is that of two small entries, so few buckets are ever full.
 	bytesPerBucket = 2 << 10
+	// The long ones add a bucket for each longBytesPerBucket, which is what two of them take if they share their packs.
+	longBytesPerBucket = 16 << 10
 	// A long session is dropped once it has been idle for between idleFor and twice that. The hand goes round in sweepSteps.
 	idleFor, sweepSteps = 3 * time.Minute, 1024
 	// keptWhenDone is how many entries stay after their first task, for the case that their sessions go on.
@@ -67,7 +69,7 @@ type doneTask struct {
 var spareEntries = sync.Pool{New: func() any { return new(entry) }}
 
 func (t *table) init(shortBytes, longBytes int64) {
-	t.buckets = make([]bucket, max(1, shortBytes/bytesPerBucket))
+	t.buckets = make([]bucket, max(1, shortBytes/bytesPerBucket+longBytes/longBytesPerBucket))
 	t.budgets[short].maxBytes, t.budgets[long].maxBytes = shortBytes, longBytes
 }
 
@@ -153,6 +155,7 @@ func (t *table) drop(b *bucket, way int) {
 	t.budgets[e.countedLength].bytes.Add(-int64(e.countedBytes))
 	e.giveBack()
 	e.pending.drop()
+	e.setFork(nil)
 	*e, b.entries[way] = entry{}, nil
 	spareEntries.Put(e)
 }
