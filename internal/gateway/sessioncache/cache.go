@@ -95,10 +95,10 @@ func (c *Cache) Foresee(sessions []readgate.ID) {
 			continue
 		}
 		c.table.with(id, true, func(*entry) {})
-		c.atHand.AskIfEmpty(id, func(past *replica.Past) {
+		c.atHand.AskIfEmpty(id, func(empty *replica.Past) {
 			c.table.with(id, false, func(e *entry) {
 				if !e.hasPast && e.at == 0 {
-					e.takePast(past)
+					e.takePast(&past{Past: empty})
 				}
 			})
 		})
@@ -123,10 +123,11 @@ func (c *Cache) Expect(sessions []readgate.ID) {
 // Placed implements submit.Watcher.
 func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
 	var done, wanted, repack bool
+	c.table.sweep(h.Time)
 	c.table.with(ev.Owner, true, func(e *entry) {
 		if e.last == 0 && !link.Recent {
-			if past, ok := c.atHand.EmptyPast(replica.PastRequest{Session: e.id, AtLeast: link.Previous}); ok {
-				e.takePast(&past)
+			if empty, ok := c.atHand.EmptyPast(replica.PastRequest{Session: e.id, AtLeast: link.Previous}); ok {
+				e.takePast(&past{Past: &empty})
 			}
 		}
 		if e.memory != nil { // a read of this session has something at stake
@@ -134,7 +135,7 @@ func (c *Cache) Placed(h *event.Header, ev *event.Event, link sequencer.Link) {
 		}
 		done, wanted, repack = e.add(h, ev, link), e.wantsPast(), e.wantsRepack()
 	})
-	if c.table.sweep(h.Time); wanted {
+	if wanted {
 		c.fetcher.want(ev.Owner)
 	}
 	if repack {
@@ -251,7 +252,11 @@ func (c *Cache) Baseline(session readgate.ID) (b *record.Baseline) {
 	return b
 }
 
-// KeepBaseline keeps one for as long as its session has an entry.
+// KeepBaseline keeps one for as long as its session has an entry, if there is room for it.
 func (c *Cache) KeepBaseline(session readgate.ID, b *record.Baseline) {
-	c.table.with(session, false, func(e *entry) { e.baseline, e.baselineBytes = b, cap(b.Encoded) })
+	c.table.with(session, false, func(e *entry) {
+		if bytes := cap(b.Encoded); bytes <= maxShortBaselineBytes || e.countedLength == long || c.table.hasRoom(e, bytes) {
+			e.baseline, e.baselineBytes = b, bytes
+		}
+	})
 }

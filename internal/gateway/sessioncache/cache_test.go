@@ -167,11 +167,11 @@ func TestSessionsThatAreTooLargeAreNotFetchedAgainAndAgain(t *testing.T) {
 		}
 		r := &replicas{past: &replica.Past{At: 2000, State: wire.Marshal(&large)}}
 		c := r.cache(int64(4 * large.MemoryBytes()))
-		for i := range readgate.Position(refillEvery / fetchEvery / 2) {
+		for i := range readgate.Position(500) {
 			placeRead(c, readgate.SessionID(fmt.Sprint(i%20)), 3000+i, 0)
 			awaitFetch()
 		}
-		if r.calls > 8 {
+		if r.calls > 20 {
 			t.Errorf("it fetched %d times", r.calls)
 		}
 	})

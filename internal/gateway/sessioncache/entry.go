@@ -24,6 +24,8 @@ const (
 	maxPending = 128
 	// maxShortReads is the most that a session may have in the budget for short ones.
 	maxShortReads = 12
+	// A larger baseline counts as a long session, also if the entry has no state.
+	maxShortBaselineBytes = 2 << 10
 )
 
 // An entry is what a gateway knows of one session.
@@ -60,6 +62,9 @@ type head struct {
 	untriedBefore readgate.Position
 
 	stateBytes, baselineBytes, countedBytes int
+	// neededBytes, unless it is 0, is the room that the session needs, since it has been left out; see room.go.
+	neededBytes int
+	usedAt      time.Duration
 	// untilFetch is the number of events that must still come before the past is wanted, or 0 if none is missing.
 	untilFetch       int16
 	setbacks         uint8 // fetches since the last view
@@ -93,7 +98,9 @@ func (e *entry) add(h *event.Header, ev *event.Event, link sequencer.Link) (done
 		e.untilFetch--
 		e.wanted = e.untilFetch == 0
 	}
-	if len(e.pending.events) > maxPending {
+	if e.neededBytes > 0 && !e.wanted && !e.fetching {
+		e.pending.drop() // any past will be later
+	} else if len(e.pending.events) > maxPending {
 		e.catchUp()
 		e.pending.drop()
 		e.wantPastIfBehind()
@@ -142,27 +149,24 @@ func (e *entry) pastRequest() (_ replica.PastRequest, ok bool) {
 }
 
 // endFetch takes a past, which is nil if the fetch has failed. The request may be that of an entry which has since been dropped.
-func (e *entry) endFetch(request *replica.PastRequest, past *replica.Past) {
+func (e *entry) endFetch(request *replica.PastRequest, p *past) {
 	e.fetching, e.setbacks = false, min(e.setbacks+1, maxSetbacks)
-	if past != nil && request.KeysAfter <= e.at && (!e.hasPast || past.At > e.at) {
-		e.takePast(past)
+	if p != nil && request.KeysAfter <= e.at && (!e.hasPast || p.At > e.at) {
+		e.takePast(p)
 	}
 	if !e.hasPast || e.pending.lastGap(e.last) > e.at {
 		e.wantPastIfBehind()
 	}
 }
 
-func (e *entry) takePast(past *replica.Past) {
+func (e *entry) takePast(p *past) {
 	if e.giveBack(); e.forked {
 		e.setFork(nil)
 	}
-	e.state, e.isNew = session.Compact{}, past.Empty()
-	if e.isFirstTask, e.hasPast = e.isNew, e.isNew || e.state.Decode(past.State) == nil; !e.hasPast {
-		return
-	}
-	e.at, e.pastAt, e.last = past.At, past.At, max(e.last, past.At)
-	if e.keys.add(past); !e.isNew {
-		e.endedBy, e.pastCame = past.At, time.Now()
+	e.state, e.isNew, e.hasPast, e.neededBytes = p.state, p.Empty(), true, 0
+	e.at, e.pastAt, e.last, e.isFirstTask = p.At, p.At, max(e.last, p.At), e.isNew
+	if e.keys.add(p.Past); !e.isNew {
+		e.endedBy, e.pastCame = p.At, time.Now()
 		e.measure()
 	}
 }

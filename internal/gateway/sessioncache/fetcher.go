@@ -2,19 +2,15 @@ package sessioncache
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"readgate"
+	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
-const (
-	// fetchEvery is how long sessions gather to share the calls for their pasts. An agent thinks for longer.
-	fetchEvery = 100 * time.Millisecond
-	// Pasts may fill the cache once in refillEvery. If its sessions are too large for it, each would otherwise be fetched only to drop another.
-	refillEvery = 10 * time.Second
-)
+// fetchEvery is how long sessions gather to share the calls for their pasts. An agent thinks for longer.
+const fetchEvery = 100 * time.Millisecond
 
 // A fetcher brings entries their pasts.
 type fetcher struct {
@@ -24,9 +20,6 @@ type fetcher struct {
 
 	mu     sync.Mutex
 	wanted []readgate.ID
-	// fetchedBytes is the memory that pasts have taken since a time.
-	since        time.Time
-	fetchedBytes atomic.Int64
 }
 
 func (f *fetcher) want(session readgate.ID) {
@@ -41,35 +34,54 @@ func (f *fetcher) want(session readgate.ID) {
 func (f *fetcher) fetch() {
 	f.mu.Lock()
 	wanted := f.wanted
-	if f.wanted = nil; time.Since(f.since) > refillEvery {
-		f.since = time.Now()
-		f.fetchedBytes.Store(0)
-	}
+	f.wanted = nil
 	f.mu.Unlock()
 
 	var requests []replica.PastRequest
 	for _, session := range wanted {
 		f.table.with(session, false, func(e *entry) {
-			if request, ok := e.pastRequest(); ok && f.fetchedBytes.Load() <= f.table.budgets[long].maxBytes {
+			if request, ok := e.pastRequest(); ok && (e.neededBytes == 0 || f.table.hasRoom(e, e.neededBytes)) {
 				requests = append(requests, request)
 			} else if ok {
 				e.endFetch(&request, nil)
 			}
 		})
 	}
-	if requests == nil {
-		return
+	if requests != nil {
+		f.replicas.Pasts(requests, func(i int, answer *replica.Past) { f.take(&requests[i], f.open(answer)) })
 	}
-	f.replicas.Pasts(requests, func(i int, past *replica.Past) {
-		repack := false
-		f.table.with(requests[i].Session, false, func(e *entry) {
-			if e.endFetch(&requests[i], past); past != nil && !past.Empty() {
-				f.fetchedBytes.Add(int64(e.bytes()))
-			}
-			repack = e.wantsRepack()
-		})
-		if repack {
-			f.packer.want(requests[i].Session)
+}
+
+// A past is a replica's, with its state decoded.
+type past struct {
+	*replica.Past
+	state session.Compact
+}
+
+// open returns nil if there is no answer, or it cannot be decoded.
+func (f *fetcher) open(answer *replica.Past) *past {
+	if answer == nil {
+		return nil
+	}
+	p := &past{Past: answer}
+	if !answer.Empty() && p.state.Decode(answer.State) != nil {
+		return nil
+	}
+	return p
+}
+
+// take ends a fetch. p is nil if that has failed.
+func (f *fetcher) take(request *replica.PastRequest, p *past) {
+	repack := false
+	f.table.with(request.Session, false, func(e *entry) {
+		if p != nil && p.state.Subjects() > maxShortReads && !f.table.hasRoom(e, p.state.MemoryBytes()) {
+			f.table.leaveOut(e)
+			e.neededBytes, p = p.state.MemoryBytes(), nil
 		}
+		e.endFetch(request, p)
+		repack = e.wantsRepack()
 	})
+	if repack {
+		f.packer.want(request.Session)
+	}
 }

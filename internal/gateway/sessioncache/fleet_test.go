@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/record"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
@@ -61,6 +62,7 @@ func (f *fleet) Pasts(requests []replica.PastRequest, done func(int, *replica.Pa
 func (f *fleet) place(id readgate.ID, kind event.Kind, body wire.Message, here bool) {
 	e, h := event.New(kind, id, body), event.Header{Stamp: cluster.Stamp{Time: time.Since(f.began)}, MaxReads: 10_000}
 	e.Position = f.write("elsewhere")
+	h.Barrier = e.Position - 1
 	var decoded session.Event
 	if err := decoded.Decode(&e); err != nil {
 		f.t.Fatal(err)
@@ -92,10 +94,12 @@ func (f *fleet) fork(sessions int, here bool) (ids []readgate.ID) {
 func (f *fleet) work(ids []readgate.ID, think time.Duration) (hits int) {
 	for _, id := range ids {
 		view, _, _ := f.cache.View(&replica.ViewRequest{Session: id, FirstByte: time.Now(), Packed: true})
-		if view != nil && view.Len() == briefing {
+		if view != nil && view.Len() != briefing {
+			f.t.Fatalf("a view has %d reads", view.Len())
+		} else if view != nil {
 			hits++
 		}
-		f.place(id, event.KindDecision, &event.Decision{Effect: event.Rejected, View: f.states[id].Active().Position}, true)
+		f.place(id, event.KindDecision, &event.Decision{Effect: event.Accepted, View: f.states[id].Active().Position}, true)
 		for shard := range slices.Values([]string{"library/0001", "library/0002", "library/0003"}) {
 			receipt := event.Receipt{Subject: readgate.Subject{Name: shard}, RequestID: event.RequestID(f.states[id].Active().Position)}
 			f.place(id, event.KindRead, &event.Read{Receipt: receipt, Fetch: true}, true)
@@ -123,6 +127,51 @@ func TestAPackThatForksShareIsChargedOnce(t *testing.T) {
 		}
 		if f.longBytes() != 0 || len(f.cache.forks.byHash) != 0 {
 			t.Errorf("once they have ended, %d bytes are left", f.longBytes())
+		}
+	})
+}
+
+// This is fleet-stays-collapsed: the agents of a lost gateway come to one whose cache is nearly full.
+func TestAFullCacheCostsOnlyTheSessionsThatDoNotFit(t *testing.T) {
+	const budgetBytes, rounds = 1 << 20, 10
+	for _, think := range []time.Duration{10 * time.Second, time.Minute} {
+		runFleet(t, budgetBytes, func(f *fleet) {
+			own := f.fork(100, true)
+			f.work(own, think)
+			if hits := f.work(own, think); hits != len(own) {
+				t.Fatalf("only %d fit to begin with", hits)
+			}
+			moved, lost := f.fork(200, false), 0
+			for range rounds {
+				lost += len(own) - f.work(own, think/2)
+				if f.work(moved, think/2); f.longBytes() > budgetBytes {
+					t.Fatalf("they take %d bytes", f.longBytes())
+				}
+			}
+			if lost > rounds*len(own)/10 || f.loads > len(moved)*5/4 {
+				t.Errorf("with thinks of %v, %d commits of its own sessions missed the cache, and it fetched %d pasts", think, lost, f.loads)
+			}
+
+			// Once its own sessions have ended, others get their room.
+			for range rounds {
+				f.work(moved[:50], think)
+			}
+			if hits := f.work(moved[:50], think); hits < 50 {
+				t.Errorf("with thinks of %v, only %d of those that are left have found room", think, hits)
+			}
+		})
+	}
+}
+
+func TestTheBaselinesOfSessionsThatAreLeftOutDropNoOthers(t *testing.T) {
+	runFleet(t, 1<<20, func(f *fleet) {
+		placeRead(f.cache, agent, 1, 0)
+		for _, id := range f.fork(300, false) {
+			f.place(id, event.KindDecision, &event.Decision{Effect: event.Rejected}, true)
+			f.cache.KeepBaseline(id, &record.Baseline{Encoded: make([]byte, 10<<10)})
+		}
+		if viewOf(f.cache, agent, readgate.ID{}) == nil {
+			t.Error("a short session was dropped")
 		}
 	})
 }

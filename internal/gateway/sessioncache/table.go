@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"readgate"
 	"readgate/internal/base/prefetch"
@@ -18,8 +17,6 @@ const (
 	bytesPerBucket = 2 << 10
 	// The long ones add a bucket for each longBytesPerBucket, which is what two of them take if they share their packs.
 	longBytesPerBucket = 16 << 10
-	// A long session is dropped once it has been idle for between idleFor and twice that. The hand goes round in sweepSteps.
-	idleFor, sweepSteps = 3 * time.Minute, 1024
 	// keptWhenDone is how many entries stay after their first task, for the case that their sessions go on.
 	keptWhenDone = 512
 )
@@ -28,8 +25,7 @@ const (
 type table struct {
 	buckets []bucket
 	budgets [lengths]budget
-	// nextSweep is the log time at which long sessions are next looked at in any case. Those that have ended would otherwise fill their budget.
-	nextSweep atomic.Int64
+	sweeper sweeper
 
 	mu       sync.Mutex
 	done     [keptWhenDone]doneTask // a ring
@@ -71,6 +67,7 @@ var spareEntries = sync.Pool{New: func() any { return new(entry) }}
 func (t *table) init(shortBytes, longBytes int64) {
 	t.buckets = make([]bucket, max(1, shortBytes/bytesPerBucket+longBytes/longBytesPerBucket))
 	t.budgets[short].maxBytes, t.budgets[long].maxBytes = shortBytes, longBytes
+	t.sweeper.longThink.Store(int64(usualThink))
 }
 
 // bucketOf returns a session's bucket, and its tag there.
@@ -120,19 +117,31 @@ func (t *table) with(id readgate.ID, create bool, f func(*entry)) {
 		b.entries[way], b.tags[way] = spareEntries.Get().(*entry), tag
 		b.entries[way].id = id
 	}
-	grown, of := 0, short
+	over, of := false, short
 	if way >= 0 {
 		e := b.entries[way]
-		if f(e); e.length != e.countedLength {
-			t.budgets[e.countedLength].bytes.Add(-int64(e.countedBytes))
-			e.countedBytes, e.countedLength = 0, e.length
-		}
-		grown, of = e.bytes()-e.countedBytes, e.length
-		e.countedBytes, b.used[way] = e.countedBytes+grown, true
+		t.sweeper.noteUse(e)
+		f(e)
+		over, of, b.used[way] = t.count(e), e.countedLength, true
 	}
-	if b.Unlock(); grown != 0 && t.budgets[of].bytes.Add(int64(grown)) > t.budgets[of].maxBytes {
+	if b.Unlock(); over {
 		t.shrink(of)
 	}
+}
+
+// count charges an entry to its budget, and reports whether it has grown past that.
+func (t *table) count(e *entry) (over bool) {
+	of := e.length
+	if e.baselineBytes > maxShortBaselineBytes {
+		of = long
+	}
+	if of != e.countedLength {
+		t.budgets[e.countedLength].bytes.Add(-int64(e.countedBytes))
+		e.countedBytes, e.countedLength = 0, of
+	}
+	grown := e.bytes() - e.countedBytes
+	e.countedBytes += grown
+	return grown != 0 && t.budgets[of].bytes.Add(int64(grown)) > t.budgets[of].maxBytes
 }
 
 // makeRoom returns an empty way.
@@ -166,28 +175,18 @@ func (t *table) shrink(of length) {
 	}
 }
 
-// sweep moves the hand of the long sessions by one step, if that is due at a log time.
-func (t *table) sweep(now time.Duration) {
-	due := t.nextSweep.Load()
-	if int64(now) < due {
-		return
-	}
-	buckets := 1 + len(t.buckets)/sweepSteps
-	if t.nextSweep.CompareAndSwap(due, int64(now+idleFor*time.Duration(buckets)/time.Duration(len(t.buckets)))) {
-		for range buckets {
-			t.moveHand(long)
-		}
-	}
-}
-
 func (t *table) moveHand(of length) {
 	b := &t.buckets[t.budgets[of].hand.Add(1)%uint64(len(t.buckets))]
 	b.Lock()
 	defer b.Unlock()
 	for way, e := range b.entries {
-		if e == nil || e.countedLength != of {
+		switch {
+		case e == nil || e.countedLength != of:
 			continue
-		} else if !b.used[way] {
+		case b.used[way]:
+		case of == long:
+			t.leaveOut(e)
+		default:
 			//sim:probe kept views evicted
 			t.drop(b, way)
 		}

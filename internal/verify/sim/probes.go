@@ -13,6 +13,7 @@ var probes = []string{
 	"kept view missed an event",
 	"kept view outlasted a cutoff",
 	"kept views evicted",
+	"long session left out",
 	"read set logged as a difference",
 	"read set made from a difference",
 	"finished session dropped from the cache",

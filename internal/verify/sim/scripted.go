@@ -163,6 +163,7 @@ var scripted = map[string]string{
 	"stale-draft-confirmed":               "node TestADraftedViewIsNotConfirmedIfItLacksARead",
 	"confirmation-outlives-its-entry":     "gateway/sessioncache TestAConfirmationDoesNotRenewAnEntryThatHasChanged",
 	"cutoff-spares-every-session":         "node TestKeptViewLearnsThatItsSessionWasPruned",
+	"left-out-looks-empty":                "gateway/sessioncache TestAFullCacheCostsOnlyTheSessionsThatDoNotFit",
 	"shared-tag-spares-a-session":         "gateway/sessioncache TestAnEntryOutlastsACutoffOnlyIfItsOwnEventWasSpared",
 	"old-read-taken-for-current":          "node TestAMissAsksAboutTheReadsFromBeforeTheWritesThatItsGatewayHasHeardOf",
 	"batch-overlooks-a-write":             "node TestManyChecksThatAreSentBackTakeFewCalls",
