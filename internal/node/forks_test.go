@@ -142,6 +142,6 @@ func TestWhatAForkedSessionSends(t *testing.T) {
 		step("a later commit", 1000, commitAt(home))
 		step("a commit at another node", 1000, commitAt(away))
 		step("reads at a third", 1000, readAt(third))
-		step("a commit there", 1000, commitAt(third))
+		step("a commit there", 16, commitAt(third))
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
@@ -92,6 +93,7 @@ func TestAThinkingForkIsNeitherLoadedNorReadAgain(t *testing.T) {
 
 // compare holds the replica's stored form of a session to the plain state's, which is stricter than comparing views.
 func (f *follower) compare(id readgate.ID) {
+	f.comparePast(id)
 	got, want := wire.Marshal(&f.replica().session(id, false).State), wire.Marshal(f.states[id])
 	if !reflect.DeepEqual(got, want) {
 		f.t.Fatalf("the replica has\n%+v, not\n%+v", f.replica().session(id, false).State, *f.states[id])
@@ -104,8 +106,8 @@ func TestPostponedEventsGiveTheSameState(t *testing.T) {
 		f := newFollower(t, rapid.SampledFrom([]int64{4 << 10, 1 << 20, 256 << 20}).Draw(t, "memory"), rapid.SampledFrom([]int{4, 100}).Draw(t, "limit"))
 		defer func() { f.must(f.Close()) }()
 		ids := []readgate.ID{{2: 1}, {2: 2}} // they share a bucket
-		if rapid.Bool().Draw(t, "version 9") {
-			f.Directory.Speak(9)
+		if rapid.Bool().Draw(t, "forks") {
+			f.Directory.Speak(rapid.SampledFrom([]cluster.Version{9, 10}).Draw(t, "version"))
 			f.fork(ids[0], rapid.IntRange(1, 50).Draw(t, "copies"))
 		}
 		var keys [][2]readgate.ID

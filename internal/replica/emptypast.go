@@ -15,7 +15,7 @@ import (
 var emptyState = wire.Marshal(new(session.State))
 
 // Empty reports whether the session is as if it had had no event.
-func (p *Past) Empty() bool { return bytes.Equal(p.State, emptyState) }
+func (p *Past) Empty() bool { return bytes.Equal(p.State, emptyState) && len(p.Events) == 0 }
 
 // EmptyPast returns a session's past if that is empty, or reports false.
 func (a AtHand) EmptyPast(request PastRequest) (past Past, ok bool) {

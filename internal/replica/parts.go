@@ -160,25 +160,33 @@ func (r *replica) loadParts(id readgate.ID, s *cachedSession) {
 	}
 	//sim:probe session loaded from parts
 	s.parts.summary = false
-	first, loaded := r.partKey(id, 0), uint8(0)
-	if r.fresh.hasAny(first[:len(first)-1]) {
-		r.reader()
-	}
-	r.scan(r.batch, first, r.partKey(id, s.parts.count), func(key, part []byte) bool {
-		if key[len(key)-1] != loaded {
-			return false
-		} else if part = bytes.Clone(part); loaded == 0 { // the state may point into it
+	eachPart(r, id, s.parts, func(number uint8, part []byte) {
+		if part = bytes.Clone(part); number == 0 { // the state may point into it
 			loadFirstPart(r, s, part)
 		} else {
 			r.applyPart(s, part)
 		}
-		loaded++
+	})
+	r.applyPart(s, s.parts.unsaved)
+}
+
+// eachPart visits a session's saved parts in order. Each is good until the next.
+func eachPart(r *replica, id readgate.ID, p *parts, visit func(number uint8, part []byte)) {
+	first, visited := r.partKey(id, 0), uint8(0)
+	if r.fresh.hasAny(first[:len(first)-1]) {
+		r.reader()
+	}
+	r.scan(r.batch, first, r.partKey(id, p.count), func(key, part []byte) bool {
+		if key[len(key)-1] != visited {
+			return false
+		}
+		visit(visited, part)
+		visited++
 		return r.err == nil
 	})
-	if loaded < s.parts.count && r.err == nil {
+	if visited < p.count && r.err == nil {
 		r.check(pebbledb.Damaged(errPartLost))
 	}
-	r.applyPart(s, s.parts.unsaved)
 }
 
 func loadFirstPart(r *replica, s *cachedSession, part []byte) {

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
 )
 
 func TestSessionsThatBeganTogetherAreNotWrittenWholeTogether(t *testing.T) {
@@ -41,5 +45,49 @@ func TestSessionsThatBeganTogetherAreNotWrittenWholeTogether(t *testing.T) {
 		if f.must(f.Close()); most > sessions/4 || len(all) < sessions {
 			t.Errorf("with %d reads in a round, %d of %d sessions were first written whole by one checkpoint", reads, most, len(all))
 		}
+	}
+}
+
+// comparePast holds what a gateway makes of a session's past to the plain state, and returns the bytes that were sent.
+func (f *follower) comparePast(id readgate.ID) int {
+	var received pasts
+	sent := wire.Marshal(&pasts{nil, f.replica().past(PastRequest{Session: id, AtLeast: f.header.Position})})
+	f.must(wire.Unmarshal(sent, &received))
+	past := received[1].expanded(&f.squeezer)
+	if past == nil {
+		return 0
+	}
+	var got session.State
+	var decoded session.Event
+	f.must(wire.Unmarshal(past.State, &got))
+	f.must(past.Replay(func(h *event.Header, e *event.Event) error {
+		f.must(decoded.Decode(e))
+		got.Apply(h, &decoded)
+		return nil
+	}))
+	if !bytes.Equal(wire.Marshal(&got), wire.Marshal(f.states[id])) {
+		f.t.Fatalf("the past has\n%+v, not\n%+v", got, *f.states[id])
+	}
+	return len(sent)
+}
+
+func TestAPastIsSentAsItIsStored(t *testing.T) {
+	for _, version := range []cluster.Version{9, 10} {
+		f, id := newFollower(t, 256<<20, 10_000), readgate.SessionID("agent")
+		f.Directory.Speak(version)
+		f.fork(id, 1000)
+		for i := range 2 * maxParts { // in which it is written whole
+			f.fetch(id, fmt.Sprint("new", i))
+			f.header.Time += 30 * time.Second
+			f.fetch(readgate.SessionID("clock"), "time")
+			f.checkpoint(f.replica())
+			f.fetch(id, fmt.Sprint("unsaved", i))
+			f.replica().catchUp(id)
+			wasLoaded, sent, plain := f.replica().cachedSession(id).loaded(), f.comparePast(id), len(wire.Marshal(f.states[id]))
+			if asStored := !f.replica().cachedSession(id).loaded() && sent < plain*2/3; sent == 0 || !wasLoaded && asStored != (version == 10) {
+				t.Fatalf("in version %d it sends %d bytes of %d, after %d rounds", version, sent, plain, i)
+			}
+		}
+		f.must(f.Close())
 	}
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"readgate"
@@ -14,9 +16,13 @@ import (
 
 // A Past is all that a gateway needs to go on applying a session's events by itself.
 type Past struct {
-	// State is the encoded session.State, with every event up to At and none after.
+	// State is an encoded session.State. With the events that Replay gives, it has every event up to At and none after.
 	At    readgate.Position
 	State []byte
+	// From version 10 on, a session that is stored in parts is sent as it is stored. Events then has its later parts.
+	// That spares the replica a load, and lets a fork share its pack again.
+	Events     []byte
+	isSqueezed bool // only on its way
 	// If KeysListed, Keys has those that the session used between the request's KeysAfter and At.
 	KeysListed bool
 	Keys       []event.KeyHash
@@ -28,6 +34,33 @@ func (p *Past) Fields(c *wire.Codec) {
 	c.Bytes(&p.State)
 	c.Bool(&p.KeysListed)
 	wire.Ints(c, &p.Keys)
+}
+
+// Replay calls apply with each of the events that follow the State.
+func (p *Past) Replay(apply func(*event.Header, *event.Event) error) error {
+	var d deferred
+	c := wire.Reader(p.Events)
+	for len(c.Buffer()) > 0 {
+		if d.Fields(&c); len(c.Buffer()) == 0 && c.Finish() != nil {
+			break
+		} else if err := apply(new(d.header()), &d.Event); err != nil {
+			return err
+		}
+	}
+	return c.Finish()
+}
+
+// expanded returns the past with a plain State, or nil. It may be called on nil.
+func (p *Past) expanded(z *squeezer) *Past {
+	if p == nil || !p.isSqueezed {
+		return p
+	}
+	var err error
+	if p.State, err = z.expand(p.State); err != nil {
+		return nil
+	}
+	p.isSqueezed = false
+	return p
 }
 
 // A PastRequest asks for a session's past, as of AtLeast or later.
@@ -56,7 +89,7 @@ func (s *Store) Pasts(requests []PastRequest, done func(i int, past *Past)) {
 	for _, sh := range s.router.ShareOut(len(requests), func(i int) readgate.ID { return requests[i].Session }) {
 		go func() {
 			for i, past := range s.pastsFrom(sh.Source, route.Pick(sh, requests)) {
-				done(sh.Indexes[i], past)
+				done(sh.Indexes[i], past.expanded(&s.squeezer))
 			}
 		}()
 	}
@@ -97,7 +130,7 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 			answer[i] = r.past(request)
 		}
 		if past := answer[i]; past != nil {
-			room -= len(past.State) + keyHashBytes*len(past.Keys)
+			room -= len(past.State) + len(past.Events) + keyHashBytes*len(past.Keys)
 		}
 	}
 	return answer
@@ -115,14 +148,25 @@ func (r *replica) past(request PastRequest) (past *Past) {
 			return
 		}
 		at := r.position()
-		s := r.session(request.Session, false)
+		r.catchUp(request.Session)
+		s := r.findSession(request.Session, false, nil)
 		defer r.keepOrUnload(request.Session, s)
+		// A cutoff is in no part.
+		asStored := s.inParts() && s.Active().Position > r.cutoff.Position && r.store.Directory.Version() >= 10
+		if !asStored {
+			r.loadParts(request.Session, s)
+		}
 		if s.Active().Position == 0 && mayYetBeQuarantined(r) {
 			return
 		}
 		name = r.probeName(request.Session, s)
 		// In the middle of a batch the state is ahead of the replica's position.
-		past = &Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
+		past = &Past{At: max(at, s.Active().Position)}
+		if asStored {
+			copyParts(r, request.Session, s, past)
+		} else {
+			past.State = wire.Marshal(&s.State)
+		}
 		past.Keys, past.KeysListed = r.keysSince(request.Session, &s.keys, request.KeysAfter)
 	})
 	if err != nil || past == nil {
@@ -137,6 +181,20 @@ func (r *replica) past(request PastRequest) (past *Past) {
 		past.Keys, past.KeysListed = nil, false
 	}
 	return past
+}
+
+func copyParts(r *replica, id readgate.ID, s *cachedSession, into *Past) {
+	//sim:probe past sent in parts
+	into.Events, into.isSqueezed = make([]byte, 0, s.parts.bytes()), s.parts.isSqueezed
+	eachPart(r, id, s.parts, func(number uint8, part []byte) {
+		if number == 0 {
+			into.State = bytes.Clone(part)
+		} else {
+			into.Events = append(into.Events, part...)
+		}
+	})
+	//sim:plant past-lacks-unsaved-part skip
+	into.Events = append(into.Events, s.parts.unsaved...)
 }
 
 func givesPasts(r *replica) bool {
@@ -157,5 +215,14 @@ type pasts []*Past
 func (p *pasts) Fields(c *wire.Codec) {
 	for i := range wire.Len(c, (*[]*Past)(p)) {
 		wire.Optional(c, &(*p)[i])
+	}
+	if !c.Added(1, slices.ContainsFunc(*p, func(past *Past) bool { return past != nil && (past.isSqueezed || len(past.Events) > 0) })) {
+		return
+	}
+	for _, past := range *p {
+		if past != nil {
+			c.Bytes(&past.Events)
+			c.Bool(&past.isSqueezed)
+		}
 	}
 }

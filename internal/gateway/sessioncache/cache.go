@@ -81,7 +81,7 @@ func New(cfg Config) *Cache {
 	c.follower.asking, c.follower.term = make(chan struct{}, 1), cfg.Term
 	c.forks.byHash, c.forks.charge = map[uint64]*fork{}, &c.table.budgets[long].bytes
 	c.packer = packer{replicas: cfg.Replicas, table: &c.table, follower: &c.follower}
-	c.fetcher = fetcher{replicas: cfg.Replicas, table: &c.table, packer: &c.packer}
+	c.fetcher = fetcher{replicas: cfg.Replicas, table: &c.table, packer: &c.packer, forkOf: c.forkOf}
 	return c
 }
 

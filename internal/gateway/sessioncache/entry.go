@@ -160,8 +160,11 @@ func (e *entry) endFetch(request *replica.PastRequest, p *past) {
 }
 
 func (e *entry) takePast(p *past) {
-	if e.giveBack(); e.forked {
-		e.setFork(nil)
+	if e.giveBack(); e.forked || p.fork != nil {
+		e.setFork(p.fork)
+	}
+	if e.forked, e.unchecked, e.keptPack = p.fork != nil, p.unchecked, 0; e.forked {
+		e.baseline, e.baselineBytes = p.baseline, 0
 	}
 	e.state, e.isNew, e.hasPast, e.neededBytes = p.state, p.Empty(), true, 0
 	e.at, e.pastAt, e.last, e.isFirstTask = p.At, p.At, max(e.last, p.At), e.isNew
@@ -176,8 +179,8 @@ func (e *entry) measure() {
 	if e.stateBytes, e.length = e.state.MemoryBytes(), short; e.state.Subjects() > maxShortReads {
 		e.length = long
 	}
-	if p := e.state.Packed(); e.forked && p != nil && p.Pack == e.fork.pack {
-		e.stateBytes -= p.MemoryBytes()
+	if e.forked && e.fork.isPackOf(&e.state) {
+		e.stateBytes -= e.fork.pack.MemoryBytes()
 	} else if e.forked {
 		e.setFork(nil)
 	}
@@ -255,9 +258,9 @@ func (e *entry) apply(p *pendingEvent, decoded *session.Event) {
 		if e.isFirstTask = e.isFirstTask && d.Effect == event.Rejected; d.Keyed() {
 			e.keys.use(d.Key)
 		}
-		if pack := e.state.Packed(); pack != nil && pack.Pack == decoded.Pack {
-			e.unchecked, e.baselineBytes = !e.fork.checked.Load().apply(&e.state), 0
-			e.baseline, e.forked = &record.Baseline{At: p.position, Born: p.time, Pack: pack.ID, PackBytes: len(d.Handoff.Plain)}, true
+		if decoded.Pack != nil && e.fork.isPackOf(&e.state) {
+			e.unchecked, e.forked = !e.fork.checked.Load().apply(&e.state), true
+			e.baseline, e.baselineBytes = e.fork.baseline(&header, p.position), 0
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/session"
+	"readgate/internal/core/event"
 	"readgate/internal/replica"
 )
 
@@ -17,6 +17,7 @@ type fetcher struct {
 	replicas Replicas
 	table    *table
 	packer   *packer
+	forkOf   func(event.PlainCopies) *fork
 
 	mu     sync.Mutex
 	wanted []readgate.ID
@@ -48,26 +49,8 @@ func (f *fetcher) fetch() {
 		})
 	}
 	if requests != nil {
-		f.replicas.Pasts(requests, func(i int, answer *replica.Past) { f.take(&requests[i], f.open(answer)) })
+		f.replicas.Pasts(requests, func(i int, answer *replica.Past) { f.take(&requests[i], openPast(answer, f.forkOf)) })
 	}
-}
-
-// A past is a replica's, with its state decoded.
-type past struct {
-	*replica.Past
-	state session.Compact
-}
-
-// open returns nil if there is no answer, or it cannot be decoded.
-func (f *fetcher) open(answer *replica.Past) *past {
-	if answer == nil {
-		return nil
-	}
-	p := &past{Past: answer}
-	if !answer.Empty() && p.state.Decode(answer.State) != nil {
-		return nil
-	}
-	return p
 }
 
 // take ends a fetch. p is nil if that has failed.

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/core/record"
 	"readgate/internal/core/session"
 )
 
@@ -80,9 +81,16 @@ func (e *entry) setFork(f *fork) {
 
 // ExpectFork is told of the copies with which a session is about to begin. It packs and checks them, unless it has for another.
 func (c *Cache) ExpectFork(id readgate.ID, copies event.PlainCopies) {
+	if f := c.forkOf(copies); f != nil {
+		c.table.with(id, false, func(e *entry) { e.setFork(f) })
+	}
+}
+
+// forkOf is forks.of, and checks the pack if it can.
+func (c *Cache) forkOf(copies event.PlainCopies) *fork {
 	f := c.forks.of(copies)
 	if f == nil {
-		return
+		return nil
 	}
 	w := &c.follower
 	if w.need(); f.checked.Load() == nil {
@@ -90,7 +98,17 @@ func (c *Cache) ExpectFork(id readgate.ID, copies event.PlainCopies) {
 		f.checked.CompareAndSwap(nil, w.checkOlder(&session.Packed{Pack: f.pack}, func(readgate.ID) {}))
 		w.RUnlock()
 	}
-	c.table.with(id, false, func(e *entry) { e.setFork(f) })
+	return f
+}
+
+// isPackOf reports whether a session has the fork's pack. It may be called on nil.
+func (f *fork) isPackOf(state *session.Compact) bool {
+	return f != nil && state.Packed() != nil && state.Packed().Pack == f.pack
+}
+
+// baseline returns the one that the record of commits has made of the fork's event.
+func (f *fork) baseline(h *event.Header, at readgate.Position) *record.Baseline {
+	return &record.Baseline{At: at, Born: h.Time, Pack: f.pack.ID, PackBytes: len(f.copies)}
 }
 
 // packFor returns the fork's pack, if that has some copies. It may be called on nil.

@@ -225,6 +225,7 @@ var plants = map[string]int{
 	"kept-view-outlives-prune":    1, // the sequencer does not tell it of a cutoff
 	"cutoff-spares-every-session": 1, // the sequencer says that a cutoff has spared an idle session
 	"left-out-looks-empty":        1, // an entry that has given up its state goes on without it
+	"past-lacks-unsaved-part":     1, // a gateway is not sent the events since the last checkpoint
 	"shared-tag-spares-a-session": 1, // the gateway takes another session's event for its own
 	"kept-view-ignores-tombstone": 1, // it starts from a pruned session as from a new one
 	"stale-kept-view-believed":    1, // a commit claims that a copy which has missed events is current

@@ -14,6 +14,8 @@ var probes = []string{
 	"kept view outlasted a cutoff",
 	"kept views evicted",
 	"long session left out",
+	"past sent in parts",
+	"moved fork kept its pack",
 	"read set logged as a difference",
 	"read set made from a difference",
 	"finished session dropped from the cache",

@@ -164,6 +164,7 @@ var scripted = map[string]string{
 	"confirmation-outlives-its-entry":     "gateway/sessioncache TestAConfirmationDoesNotRenewAnEntryThatHasChanged",
 	"cutoff-spares-every-session":         "node TestKeptViewLearnsThatItsSessionWasPruned",
 	"left-out-looks-empty":                "gateway/sessioncache TestAFullCacheCostsOnlyTheSessionsThatDoNotFit",
+	"past-lacks-unsaved-part":             "replica TestAPastIsSentAsItIsStored",
 	"shared-tag-spares-a-session":         "gateway/sessioncache TestAnEntryOutlastsACutoffOnlyIfItsOwnEventWasSpared",
 	"old-read-taken-for-current":          "node TestAMissAsksAboutTheReadsFromBeforeTheWritesThatItsGatewayHasHeardOf",
 	"batch-overlooks-a-write":             "node TestManyChecksThatAreSentBackTakeFewCalls",
