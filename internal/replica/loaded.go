@@ -12,21 +12,21 @@ import (
 // a cycle of checkpoints ends before those take too much. A session that is read from the disk is
 // the exception: one small event or question can load megabytes. So such sessions share a budget
 // for the whole node. One that fits stays until its replica's next checkpoint. One that does not
-// is reduced to its summary as soon as it has been used, and is loaded again for its next use.
+// is soon reduced to its summary, and is loaded again for its next use; see passing.go.
 //
-// Evicting the least recently used instead would need other replicas' mutexes. It would also keep
-// none of a thousand sessions that commit in turn, where this keeps as many as fit.
+// Evicting the least recently used instead would keep none of a thousand sessions that commit in turn, where this keeps as many as fit.
 
 // tinySessionBytes is the memory of a session that is not worth unloading.
 const tinySessionBytes = 4 << 10
 
 // keepOrUnload is called when a session that may have been loaded for an event or a question has been used.
 func (r *replica) keepOrUnload(id readgate.ID, s *cachedSession) {
-	if s.charged || s.storedBytes == 0 || !s.loaded() || r.cachedSession(id) != s {
+	if s.charged || s.passing && s.inParts() || s.storedBytes == 0 || !s.loaded() || r.cachedSession(id) != s {
 		return
 	}
 	bytes, all := int64(s.MemoryBytes()), &r.store.loadedBytes
-	if all.Add(bytes) <= r.store.MemoryBytes/loadedShare || bytes <= tinySessionBytes {
+	budget := r.store.MemoryBytes / loadedShare
+	if all.Add(bytes) <= budget-budget/passingShare || bytes <= tinySessionBytes {
 		s.charged, r.loadedBytes = true, r.loadedBytes+bytes
 		return
 	}
@@ -37,13 +37,15 @@ func (r *replica) keepOrUnload(id readgate.ID, s *cachedSession) {
 		s.unloading = false
 		r.store.appliedBytes.Add(s.storedBytes / memoryPerEventByte) // it is in memory until the checkpoint
 	}
-	s.unload()
+	if !s.inParts() || !r.store.passers.admit(passer{r, s, bytes}, budget/passingShare) {
+		s.unload()
+	}
 }
 
 // unload reduces a session to its summary if its parts have the rest, and reports whether they do.
 func (s *cachedSession) unload() bool {
 	if s.inParts() {
-		s.State, s.parts.summary, s.charged = session.Summary(s.Active()), true, false
+		s.State, s.parts.summary, s.charged, s.passing = session.Summary(s.Active()), true, false, false
 	}
 	return s.inParts()
 }

@@ -167,3 +167,34 @@ func TestAnActiveSessionMayTakeMoreThanItsReplicasShare(t *testing.T) {
 		t.Errorf("sessions take %d bytes of %d, and %d are charged", bytes, budget, f.keptBytes.Load())
 	}
 }
+
+func TestASessionThatDoesNotFitIsLoadedOnceForABurstOfQuestions(t *testing.T) {
+	const sessions, atOnce = 60, 3
+	f := newFollower(t, 16<<20, 10_000)
+	defer func() { f.must(f.Close()) }()
+	f.Directory.Speak(9)
+	var ids []readgate.ID
+	for i := range sessions {
+		ids = append(ids, readgate.SessionID(fmt.Sprint(i)))
+		f.fork(ids[i], 1000)
+	}
+	f.must(f.Close())
+	f.open()
+	round := func() (loads int) {
+		for some := range slices.Chunk(ids, atOnce) {
+			for i := range 7 * atOnce {
+				id := some[i%atOnce]
+				read := f.fetch(id, fmt.Sprint(i))
+				if s := f.replica().cachedSession(id); s == nil || !s.loaded() {
+					loads++
+				}
+				_, err := f.replica().stake(&StakeRequest{Session: id, Subject: read.Subject, RequestID: read.RequestID, At: f.header.Position})
+				f.must(err)
+			}
+		}
+		return loads
+	}
+	if first, second := round(), round(); first != sessions || second == 0 || second > sessions*3/4 {
+		t.Errorf("%d sessions took %d loads, and then %d", sessions, first, second)
+	}
+}

@@ -15,6 +15,7 @@ type cachedSession struct {
 	standing standing
 	// charged is set once its memory is part of a budget, and unloading while there is no room for it: see loaded.go.
 	charged, unloading bool
+	passing            bool // see passing.go
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
 	storedBytes int64
 	place       place

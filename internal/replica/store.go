@@ -105,6 +105,7 @@ type Store struct {
 	applied      appliedMark
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
+	passers      passers
 	loadedBytes  atomic.Int64         // the sum of the replicas'
 	keptBytes    atomic.Int64         // likewise
 	freeBytes    atomic.Int64         // of the disk

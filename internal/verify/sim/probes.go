@@ -129,6 +129,7 @@ var probes = []string{
 	"indexes of pages merged",
 	"retired reads skipped",
 	"session loaded from parts",
+	"passing session unloaded",
 	"session pruned",
 	"annex compacted",
 	"records merged",
