@@ -226,3 +226,7 @@ func (n *Node) Spared() bool {
 	leader, _ := n.directory.Leader()
 	return m != nil && m.Spares(n.self.ID, leader.Node, n.peer.Silent(), n.directory.Slow)
 }
+
+// Refilling reports whether the node has started without its partitions, as after a loss of its disk, and is still copying them.
+// That takes its cores and its link, so agents are better off on other nodes.
+func Refilling(n *Node) bool { return replica.Refilling(n.store) }

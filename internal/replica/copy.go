@@ -100,6 +100,9 @@ func (s *Store) place(ctx context.Context) {
 		}
 		if lacking != nil {
 			s.bells.place.ring() // so that it looks again
+			s.firstStageAdvanced.CompareAndSwap(nil, new(time.Now()))
+		} else {
+			s.hasFilled.Store(true)
 		}
 		if s.held.Load() > 0 && s.lagging() {
 			continue // its present replicas must catch up first, or the log may be cut past them too

@@ -139,6 +139,8 @@ type Store struct {
 	searches [cluster.MaxPartitions]searches
 	// firstStageAdvanced is when the node last fetched something for a copy's first stage; see stages.go.
 	firstStageAdvanced atomic.Pointer[time.Time]
+	// hasFilled is set once the node has had a copy of each of its partitions.
+	hasFilled atomic.Bool
 	// droppedSheetBytes have been dropped since reclaimSheets was last told. Store.collectAll owns it.
 	droppedSheetBytes int64
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
@@ -237,7 +239,8 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
-	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Arrived: s.takeInBlob, Stored: s.bells.sweep.ring, Staged: WiperOf(s).noteStaged})
+	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Arrived: s.takeInBlob, Stored: s.bells.sweep.ring, Staged: WiperOf(s).noteStaged,
+		GiveWay: s.giveWay})
 	s.live.Store(new(replicaSet))
 	if err := s.loadReplicas(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -249,7 +252,7 @@ func Open(cfg Config) (*Store, error) {
 	s.stager.Orphans.SuspectAll()
 	s.bells.sweep.ring()
 	s.serveQueries()
-	s.copies.Serve(s.RPC, s.tombstones, s.pinForCopy)
+	s.copies.Serve(s.RPC, s.tombstones, s.pinForCopy, s.giveWay)
 	return s, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/base/cores"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/transport/memnet"
@@ -112,7 +113,7 @@ func newPair(t *testing.T) *pair {
 		p.pinned++
 		pin.Files, pin.Release = slices.Clone(p.files), func() { p.pinned-- }
 		return pin, err
-	})
+	}, cores.Yield)
 	source.Start()
 	p.endpoint.Start()
 	t.Cleanup(func() {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"readgate/internal/base/cores"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -37,6 +36,8 @@ func (p *Pin) Close() {
 type Sender struct {
 	files Files
 	pin   func(ctx context.Context, partition int, records bool) (Pin, error)
+	// giveWay begins each page, and returns the function that ends it.
+	giveWay func(context.Context) (done func())
 
 	mu   sync.Mutex
 	open map[uint64]*openCopy // without those that are being read
@@ -52,14 +53,15 @@ type openCopy struct {
 }
 
 // Serve registers the sender's handlers.
-func (s *Sender) Serve(endpoint *rpc.Endpoint, files Files, pin func(ctx context.Context, partition int, records bool) (Pin, error)) {
-	s.files, s.pin, s.open = files, pin, map[uint64]*openCopy{}
+func (s *Sender) Serve(endpoint *rpc.Endpoint, files Files, pin func(ctx context.Context, partition int, records bool) (Pin, error),
+	giveWay func(context.Context) (done func())) {
+	s.files, s.pin, s.giveWay, s.open = files, pin, giveWay, map[uint64]*openCopy{}
 	rpc.OnCall(endpoint, rpc.Pin, s.servePin)
 	rpc.OnCall(endpoint, rpc.Copy, s.serveCopy)
 }
 
 func (s *Sender) serveCopy(ctx context.Context, request *copyRequest) (page *copyPage, err error) {
-	defer cores.Yield(ctx)()
+	defer s.giveWay(ctx)()
 	c := s.take(request.id)
 	switch {
 	case c == nil:

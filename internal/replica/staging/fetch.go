@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"readgate/internal/base/cores"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/blob"
@@ -31,7 +30,7 @@ func (f *fetched) Fields(c *wire.Codec) { wire.Slice(c, &f.blobs) }
 const maxPresizedBytes = 1 << 20
 
 func (s *Stager) serveFetch(ctx context.Context, request *fetchRequest) (*fetched, error) {
-	defer cores.Yield(ctx)()
+	defer s.GiveWay(ctx)()
 	answer, all := &fetched{make([]Blob, 0, len(request.ids))}, make([]byte, 0, max(0, min(request.bytes, maxPresizedBytes)))
 	err := s.Blobs.GetEach(request.ids, func(id blob.ID, data []byte) {
 		all = append(all, data...)

@@ -28,6 +28,7 @@
 package staging
 
 import (
+	"context"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -56,6 +57,8 @@ type Config struct {
 	Stored func()
 	// Staged is called first, for a blob that has come from a commit.
 	Staged func(blob.ID)
+	// GiveWay begins each answer to a node that lacks blobs, and returns the function that ends it.
+	GiveWay func(context.Context) (done func())
 }
 
 // A Stager sends blobs to other nodes, and stores those that are sent to its own.

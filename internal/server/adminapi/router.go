@@ -43,8 +43,8 @@ type Router struct {
 	bases        map[string]Basis
 	caughtUp     atomic.Bool // since the node started
 
-	// MostAreTroubled, if it is set before Serve, is that of the node's monitor.
-	MostAreTroubled func() bool
+	// MostAreTroubled and Refilling, if they are set before Serve, are those of the node's monitor.
+	MostAreTroubled, Refilling func() bool
 
 	// LostTouchSince may be set before Serve, to that of the node's directory.
 	LostTouchSince func(time.Time) bool

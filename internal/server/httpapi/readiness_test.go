@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
@@ -28,7 +29,8 @@ func probesOf(t *testing.T, n *node.Node) func(path string) answer {
 func probedServer(t *testing.T, n *node.Node) (probe func(path string) answer, fill func()) {
 	const connections = 4
 	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: monitor.Check(n), MaxConnections: connections})
-	server.Admin.MostAreTroubled = monitor.New(n, slog.New(slog.DiscardHandler)).MostAreTroubled
+	m := monitor.New(n, slog.New(slog.DiscardHandler))
+	server.Admin.MostAreTroubled, server.Admin.Refilling = m.MostAreTroubled, m.Refilling
 	dial := listenOnPipes(t, server)
 	return func(path string) answer { return answerOn(t, dial(head("GET "+path, "Connection: close"))) }, func() {
 		for range connections {
@@ -72,6 +74,28 @@ func TestAgentsAreSentAwayOnlyIfOtherNodesAreBetterOff(t *testing.T) {
 			fill()
 		}
 		expect("with all full", 200, 200, 200, 200)
+	})
+}
+
+func TestAgentsStayOffAWipedNodeUntilItHasItsPartitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 4})
+		c.Net.SetConditions(memnet.Conditions{Delay: 20 * time.Millisecond})
+		c.Crash(3)
+		c.Disks[3] = vfs.NewCrashableMem()
+		c.Restart(3)
+		wiped, other, looks := probesOf(t, c.Nodes[3]), probesOf(t, c.Nodes[0]), 0
+		for ; wiped("/routez").status != 200; time.Sleep(20 * time.Millisecond) {
+			if other("/routez").ok(); !c.Nodes[3].Reasons().Has(node.NotJoined, node.NoLeader) {
+				looks++
+			}
+			if looks > 1000 {
+				t.Fatal("it takes no agents")
+			}
+		}
+		if looks == 0 || node.Refilling(c.Nodes[3]) {
+			t.Errorf("it takes agents while it lacks %d partitions", len(c.Nodes[3].Lacking()))
+		}
 	})
 }
 

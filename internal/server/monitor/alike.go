@@ -24,7 +24,7 @@ const (
 // A route is what a node's /routez rests on.
 type route struct {
 	Spared bool `json:"spared"`
-	// Troubled is set if it lacks a working sequencer, or room for a connection.
+	// Troubled is set if it lacks a working sequencer, its partitions, or room for a connection.
 	Troubled bool `json:"troubled"`
 }
 
@@ -39,8 +39,12 @@ type alike struct {
 
 func (m *Monitor) route() *route {
 	found := m.alike.found.Load()
-	return &route{m.node.Spared(), m.node.Reasons().Has(node.SharedReasons...) || found != nil && time.Since(*found) < troubleLasts}
+	unwell := m.node.Reasons().Has(node.SharedReasons...) || m.Refilling()
+	return &route{m.node.Spared(), unwell || found != nil && time.Since(*found) < troubleLasts}
 }
+
+// Refilling is node.Refilling.
+func (m *Monitor) Refilling() bool { return node.Refilling(m.node) }
 
 // MostAreTroubled is for a node that is troubled itself. It reports whether over half of the nodes that take agents are, and
 // not this one alone. A node that does not answer counts as well, since this one may be cut off.
