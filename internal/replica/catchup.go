@@ -120,7 +120,7 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 			r.stored.add(decisionOf(id))
 		}
 	}
-	if !s.appendToParts(events) {
+	if !s.appendToParts(events, r.store.coresAreScarce()) {
 		r.loadParts(id, s)
 	}
 	if s.loaded() {

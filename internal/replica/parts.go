@@ -30,8 +30,9 @@ const (
 	largeSessionBytes, largeSessionShare = 6 << 10, 1 << 14
 	// Events up to minLaterBytes are quick to apply, however small the first part is.
 	minLaterBytes = 2 << 10
-	// A session is written whole at maxParts, or once its later parts are laterPerFirst times the first. Each session staggers both.
-	maxParts, laterPerFirst = 32, 1.5
+	// A session is written whole at maxParts, or once its later parts are as large as the first. Each session staggers both
+	// limits. They are putOff times as high while cores are scarce, since a rewrite takes about as much of those as two attempts.
+	maxParts, putOff = 32, 3
 	// partsGroup is the group of added fields that follows a summary. It is far above the state's own.
 	partsGroup                = 128
 	floorGroup, squeezedGroup = keysGroup + 1, keysGroup + 2
@@ -113,7 +114,7 @@ func (d *deferred) Fields(c *wire.Codec) {
 
 // appendToParts keeps some events for the session's next part. It reports false
 // if the session is to be written whole instead, and must be loaded for that.
-func (s *cachedSession) appendToParts(events []deferred) bool {
+func (s *cachedSession) appendToParts(events []deferred, coresAreScarce bool) bool {
 	p := s.parts
 	if p == nil || p.rewrite {
 		return false
@@ -126,8 +127,11 @@ func (s *cachedSession) appendToParts(events []deferred) bool {
 		}
 		d.Fields(&c)
 	}
-	stagger, laterBytes := session.Stagger(events[0].Owner), p.laterBytes+int64(len(c.Buffer()))
-	if float64(p.count) >= stagger*maxParts || float64(laterBytes) > stagger*max(laterPerFirst*float64(p.firstBytes), minLaterBytes) {
+	factor, laterBytes := session.Stagger(events[0].Owner), p.laterBytes+int64(len(c.Buffer()))
+	if coresAreScarce {
+		factor *= putOff
+	}
+	if float64(p.count) >= factor*maxParts || float64(laterBytes) > factor*float64(max(p.firstBytes, minLaterBytes)) {
 		p.rewrite = true
 		return false
 	}

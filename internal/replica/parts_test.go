@@ -48,6 +48,27 @@ func TestSessionsThatBeganTogetherAreNotWrittenWholeTogether(t *testing.T) {
 	}
 }
 
+func TestRewritesArePutOffWhileCoresAreScarce(t *testing.T) {
+	rewrites := func(scarce bool) (n int) {
+		f, id := newFollower(t, 256<<20, 10_000), readgate.SessionID("agent")
+		defer func() { f.must(f.Close()) }()
+		f.Directory.Speak(10)
+		f.coresAreScarce = func() bool { return scarce }
+		f.fork(id, 1000)
+		for i := range 10 * maxParts {
+			f.fetch(id, fmt.Sprint(i%10))
+			if f.checkpoint(f.replica()); f.replica().findSession(id, false, nil).parts.count == 1 {
+				n++
+			}
+		}
+		f.compare(id)
+		return n
+	}
+	if usual, fewer := rewrites(false), rewrites(true); fewer == 0 || 2*fewer > usual {
+		t.Errorf("it is written whole %d times, and %d with scarce cores", usual, fewer)
+	}
+}
+
 // comparePast holds what a gateway makes of a session's past to the plain state, and returns the bytes that were sent.
 func (f *follower) comparePast(id readgate.ID) int {
 	var received pasts

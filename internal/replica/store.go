@@ -38,6 +38,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"readgate"
+	"readgate/internal/base/cores"
 	"readgate/internal/base/timing"
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/submit"
@@ -141,6 +142,8 @@ type Store struct {
 	firstStageAdvanced atomic.Pointer[time.Time]
 	// hasFilled is set once the node has had a copy of each of its partitions.
 	hasFilled atomic.Bool
+	// coresAreScarce is cores.Scarce, but in a test.
+	coresAreScarce func() bool
 	// droppedSheetBytes have been dropped since reclaimSheets was last told. Store.collectAll owns it.
 	droppedSheetBytes int64
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
@@ -219,6 +222,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells(), fullBacklogs: newFullBacklogs()}
 	s.applied.peer = cfg.Peer
 	s.running, s.stop = context.WithCancel(context.Background())
+	s.coresAreScarce = cores.Scarce
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.scanCores = semaphore.NewWeighted(allScanCores)
 	s.recordTurns = semaphore.NewWeighted(recordTurns)

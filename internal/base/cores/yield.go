@@ -21,6 +21,9 @@ var (
 	yielding sync.Mutex
 )
 
+// Scarce reports whether little of the process's cores has lately been idle. It is false unless Govern is running.
+func Scarce() bool { return scarce.Load() }
+
 // Yield begins work that requests should go before, and returns the function that ends it. While cores are scarce,
 // all such work takes turns on a quarter of one. So it is slowed, but never stopped. That needs Govern to be running.
 func Yield(ctx context.Context) (done func()) {
