@@ -228,5 +228,4 @@ func (n *Node) Spared() bool {
 }
 
 // Refilling reports whether the node has started without its partitions, as after a loss of its disk, and is still copying them.
-// That takes its cores and its link, so agents are better off on other nodes.
 func Refilling(n *Node) bool { return replica.Refilling(n.store) }

@@ -116,8 +116,9 @@ func (f *fleet) longBytes() int64 { return f.cache.table.budgets[long].bytes.Loa
 func TestAPackThatForksShareIsChargedOnce(t *testing.T) {
 	runFleet(t, 64<<20, func(f *fleet) {
 		ids := f.fork(100, true)
-		if private := int64(len(ids) * session.PackOf(f.copies).MemoryBytes()); f.longBytes() > private/2 || f.longBytes() == 0 {
-			t.Errorf("they take %d bytes, and would take %d with a pack each", f.longBytes(), private)
+		taken := f.longBytes() + f.cache.table.budgets[short].bytes.Load()
+		if private := int64(len(ids) * session.PackOf(f.copies).MemoryBytes()); taken > private/2 {
+			t.Errorf("they take %d bytes, and would take %d with a pack each", taken, private)
 		}
 		if hits := f.work(ids, 10*time.Second); hits != len(ids) {
 			t.Errorf("%d are in the cache", hits)

@@ -61,7 +61,7 @@ func (s *Router) Routable(x *edge.Exchange) *api.Problem {
 	if (x.Req.Conn().Surplus() || s.server.Full()) && !s.mostAreTroubled() {
 		return s.unroutable(x, "This node has all the connections that it may have")
 	}
-	if s.Refilling != nil && s.Refilling() && !s.mostAreTroubled() {
+	if s.KeepsAgentsOff != nil && s.KeepsAgentsOff() {
 		return s.unroutable(x, "This node has started without its partitions, and is copying them")
 	}
 	return s.freeOf(x, node.Unserving)

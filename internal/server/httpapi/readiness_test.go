@@ -30,7 +30,7 @@ func probedServer(t *testing.T, n *node.Node) (probe func(path string) answer, f
 	const connections = 4
 	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: monitor.Check(n), MaxConnections: connections})
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
-	server.Admin.MostAreTroubled, server.Admin.Refilling = m.MostAreTroubled, m.Refilling
+	server.Admin.MostAreTroubled, server.Admin.KeepsAgentsOff = m.MostAreTroubled, m.KeepsAgentsOff
 	dial := listenOnPipes(t, server)
 	return func(path string) answer { return answerOn(t, dial(head("GET "+path, "Connection: close"))) }, func() {
 		for range connections {
@@ -77,26 +77,28 @@ func TestAgentsAreSentAwayOnlyIfOtherNodesAreBetterOff(t *testing.T) {
 	})
 }
 
-func TestAgentsStayOffAWipedNodeUntilItHasItsPartitions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := nodetest.Start(t, nodetest.Options{Nodes: 4})
-		c.Net.SetConditions(memnet.Conditions{Delay: 20 * time.Millisecond})
-		c.Crash(3)
-		c.Disks[3] = vfs.NewCrashableMem()
-		c.Restart(3)
-		wiped, other, looks := probesOf(t, c.Nodes[3]), probesOf(t, c.Nodes[0]), 0
-		for ; wiped("/routez").status != 200; time.Sleep(20 * time.Millisecond) {
-			if other("/routez").ok(); !c.Nodes[3].Reasons().Has(node.NotJoined, node.NoLeader) {
-				looks++
+func TestAgentsStayOffAWipedNodeOnlyWhileTheOthersCanTakeThem(t *testing.T) {
+	for _, othersAreBusy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := nodetest.Start(t, nodetest.Options{Nodes: 4})
+			for _, n := range c.Nodes[:3] {
+				monitor.New(n, slog.New(slog.DiscardHandler)).CoresAreScarce = func() bool { return othersAreBusy }
 			}
-			if looks > 1000 {
-				t.Fatal("it takes no agents")
+			c.Net.SetConditions(memnet.Conditions{Delay: 20 * time.Millisecond})
+			c.Crash(3)
+			c.Disks[3] = vfs.NewCrashableMem()
+			c.Restart(3)
+			probe := probesOf(t, c.Nodes[3])
+			for began := time.Now(); probe("/routez").status != 200; time.Sleep(20 * time.Millisecond) {
+				if time.Since(began) > 25*time.Second {
+					t.Fatal("it takes no agents")
+				}
 			}
-		}
-		if looks == 0 || node.Refilling(c.Nodes[3]) {
-			t.Errorf("it takes agents while it lacks %d partitions", len(c.Nodes[3].Lacking()))
-		}
-	})
+			if refilling := node.Refilling(c.Nodes[3]); refilling != othersAreBusy {
+				t.Errorf("with busy others (%t), it first takes agents while it refills (%t)", othersAreBusy, refilling)
+			}
+		})
+	}
 }
 
 func TestANodeIsReadyOnlyIfTheNextMayBeTakenDown(t *testing.T) {

@@ -24,8 +24,10 @@ const (
 // A route is what a node's /routez rests on.
 type route struct {
 	Spared bool `json:"spared"`
-	// Troubled is set if it lacks a working sequencer, its partitions, or room for a connection.
+	// Troubled is set if it lacks a working sequencer, or room for a connection.
 	Troubled bool `json:"troubled"`
+	// Busy is set if it has no cores to spare for more agents. It needs version 10.
+	Busy bool `json:"busy,omitzero"`
 }
 
 // alike is the last result of MostAreTroubled.
@@ -39,12 +41,9 @@ type alike struct {
 
 func (m *Monitor) route() *route {
 	found := m.alike.found.Load()
-	unwell := m.node.Reasons().Has(node.SharedReasons...) || m.Refilling()
-	return &route{m.node.Spared(), unwell || found != nil && time.Since(*found) < troubleLasts}
+	busy := (m.CoresAreScarce() || node.Refilling(m.node)) && m.node.Gateway().Directory.Version() >= 10
+	return &route{m.node.Spared(), m.node.Reasons().Has(node.SharedReasons...) || found != nil && time.Since(*found) < troubleLasts, busy}
 }
-
-// Refilling is node.Refilling.
-func (m *Monitor) Refilling() bool { return node.Refilling(m.node) }
 
 // MostAreTroubled is for a node that is troubled itself. It reports whether over half of the nodes that take agents are, and
 // not this one alone. A node that does not answer counts as well, since this one may be cut off.
@@ -59,14 +58,19 @@ func (m *Monitor) MostAreTroubled() bool {
 	return a.are
 }
 
-func (m *Monitor) askIfTroubled() bool {
+// askForRoutes returns some other nodes' reports. Each is nil if its node has not answered.
+func (m *Monitor) askForRoutes() []*report {
 	status := m.node.Status()
 	others := slices.DeleteFunc(status.Nodes, func(s node.Summary) bool { return s.ID == status.Node })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	ctx, cancel := context.WithTimeout(context.Background(), alikeTimeout)
 	defer cancel()
+	return askEach(ctx, m.node, others[:min(len(others), alikeSample)], question{Route: true})
+}
+
+func (m *Monitor) askIfTroubled() bool {
 	troubled, well := 1, 0
-	for _, r := range askEach(ctx, m.node, others[:min(len(others), alikeSample)], question{Route: true}) {
+	for _, r := range m.askForRoutes() {
 		switch {
 		case r == nil || r.Route == nil || !r.Route.Spared && !r.Route.Troubled:
 			well++

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/cores"
 	"readgate/internal/base/wait"
 	"readgate/internal/node"
 	"readgate/internal/server/edge"
@@ -31,6 +32,9 @@ const (
 
 // A Monitor is one node's.
 type Monitor struct {
+	// CoresAreScarce is cores.Scarce, unless a test has replaced that.
+	CoresAreScarce func() bool
+
 	node        *node.Node
 	started     time.Time
 	counters    counters
@@ -42,12 +46,13 @@ type Monitor struct {
 	readers     readers
 	waste       *waste.Ledger
 	alike       alike
+	refill      refill
 	stillMillis int64 // see Rates; only Run has it
 }
 
 // New returns a monitor, which answers other nodes' surveys from now on.
 func New(n *node.Node, logger *slog.Logger) *Monitor {
-	m := &Monitor{node: n, started: time.Now(), waste: waste.New(n.Gateway())}
+	m := &Monitor{CoresAreScarce: cores.Scarce, node: n, started: time.Now(), waste: waste.New(n.Gateway())}
 	m.rejections.since, m.uses.since, m.refusals.table = m.started, m.started, refusalTable{}
 	m.counters.init()
 	m.troubles.init(logger)
