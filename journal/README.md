@@ -13,6 +13,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [the hot record](hot-record.md) | How does a commit need no replica and no goroutine, on clusters of every size? |
 | | [packs](packs.md) | How does a commit with thousands of reads cost what one with eight does? |
 | | [forks](forks.md) | What does a long session cost to begin, to keep and to move? |
+| | [full caches](full-caches.md) | What does a cache of sessions cost when they do not all fit? |
 | | [views](views.md) | How does a commit take one round, without asking a replica? |
 | | [leader](leader.md) | How little can the leader do? |
 | | [claims](claims.md) | How does it order operations without reading their events, and pass on what it knows? |

@@ -12,5 +12,5 @@ The earlier triggers are mended: [a busy leader that was taken for a stopped one
 
 **Test.** [The loops that kept it collapsed](../coming-back.md) in the servers have tests, such as `TestAFleetComesBackAfterMostHaveGivenUp`, and `bench/compare --fleet --outage` times the return. The clients' storm of handshakes has none.
 
-**On one machine** (fleet-stays-collapsed; found by the independent test at the limits, by a model). 15,000 agents use three gateways with one core and 896 MiB each, and one is wiped. A minute later they make 205 to 451 accepts a second, against 1,365 with no fault. With 2 GiB it is over in 20 s.
-The cache of long sessions overflows, and each session is then dropped while its agent thinks, and fetched, decoded and packed again. Left to try: keep what is in the cache, move sessions packed, charge a shared pack once, and spread the sizes at which sessions are written whole.
+**On one machine** it was [fleet-stays-collapsed](fleet-stays-collapsed.md), whose causes are mended. Twelve servers have not been tried since.
+Gateways that have too little CPU for the agents that move still end in the storm of handshakes; see [what stands in the way](../full-caches.md#what-stands-in-the-way).
