@@ -43,8 +43,9 @@ func (f *fetcher) fetch() {
 		f.table.with(session, false, func(e *entry) {
 			if request, ok := e.pastRequest(); ok && (e.neededBytes == 0 || f.table.hasRoom(e, e.neededBytes)) {
 				requests = append(requests, request)
-			} else if ok {
-				e.endFetch(&request, nil)
+			} else if ok { // which is no setback, since it has cost nothing
+				e.fetching = false
+				e.wantPastIfBehind()
 			}
 		})
 	}
