@@ -17,8 +17,6 @@ import (
 	"readgate/internal/replica"
 )
 
-const briefing = 300 // reads
-
 // A fleet is forks of one parent, with one gateway's cache and the replicas of their sessions.
 type fleet struct {
 	*replicas
@@ -31,7 +29,7 @@ type fleet struct {
 	loads int
 }
 
-func runFleet(t *testing.T, longBytes int64, test func(*fleet)) {
+func runFleet(t *testing.T, briefing int, longBytes int64, test func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{replicas: emptyAt(0), t: t, began: time.Now(), states: map[readgate.ID]*session.State{}}
 		f.atHand = true
@@ -94,7 +92,7 @@ func (f *fleet) fork(sessions int, here bool) (ids []readgate.ID) {
 func (f *fleet) work(ids []readgate.ID, think time.Duration) (hits int) {
 	for _, id := range ids {
 		view, _, _ := f.cache.View(&replica.ViewRequest{Session: id, FirstByte: time.Now(), Packed: true})
-		if view != nil && view.Len() != briefing {
+		if view != nil && view.Len() != f.copies.Len() {
 			f.t.Fatalf("a view has %d reads", view.Len())
 		} else if view != nil {
 			hits++
@@ -114,7 +112,7 @@ func (f *fleet) work(ids []readgate.ID, think time.Duration) (hits int) {
 func (f *fleet) longBytes() int64 { return f.cache.table.budgets[long].bytes.Load() }
 
 func TestAPackThatForksShareIsChargedOnce(t *testing.T) {
-	runFleet(t, 64<<20, func(f *fleet) {
+	runFleet(t, 4000, 64<<20, func(f *fleet) {
 		ids := f.fork(100, true)
 		taken := f.longBytes() + f.cache.table.budgets[short].bytes.Load()
 		if private := int64(len(ids) * session.PackOf(f.copies).MemoryBytes()); taken > private/2 {
@@ -136,7 +134,7 @@ func TestAPackThatForksShareIsChargedOnce(t *testing.T) {
 func TestAFullCacheCostsOnlyTheSessionsThatDoNotFit(t *testing.T) {
 	const budgetBytes, rounds = 1 << 20, 10
 	for _, think := range []time.Duration{10 * time.Second, time.Minute} {
-		runFleet(t, budgetBytes, func(f *fleet) {
+		runFleet(t, 300, budgetBytes, func(f *fleet) {
 			own := f.fork(100, true)
 			f.work(own, think)
 			if hits := f.work(own, think); hits != len(own) {
@@ -165,7 +163,7 @@ func TestAFullCacheCostsOnlyTheSessionsThatDoNotFit(t *testing.T) {
 }
 
 func TestTheBaselinesOfSessionsThatAreLeftOutDropNoOthers(t *testing.T) {
-	runFleet(t, 1<<20, func(f *fleet) {
+	runFleet(t, 300, 1<<20, func(f *fleet) {
 		placeRead(f.cache, agent, 1, 0)
 		for _, id := range f.fork(300, false) {
 			f.place(id, event.KindDecision, &event.Decision{Effect: event.Rejected}, true)
