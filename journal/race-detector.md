@@ -16,4 +16,4 @@ A test of eight lines with nothing but tickers crashed in 5 runs of 12 with eigh
 
 ## The cost
 With one CPU, goroutines interleave in fewer ways. The detector goes by what synchronizes them, not by what ran at once, so it still finds most races. It no longer sees a race between two tests. The same tests run on all CPUs without it.
-The command's own tests keep all CPUs, and run one for every ten cores at a time. One after another they took over seven minutes, the longest step of the checks.
+The command's own tests keep all CPUs, and run one for every four cores at a time. One after another they took over seven minutes, the longest step of the checks.

@@ -29,12 +29,15 @@ var pathParameter = regexp.MustCompile(`\{\w+\}`)
 // conformTo returns a check that an answer is as the document describes it.
 // Every test on a real node applies it to every answer.
 func conformTo(doc *openapi3.T) func(answer) {
+	patterns := map[string]*regexp.Regexp{}
+	for path := range doc.Paths.Map() {
+		patterns[path] = regexp.MustCompile(`^(/[st]/[^/]+)*` + pathParameter.ReplaceAllString(path, ".+") + "$")
+	}
 	return func(a answer) {
 		a.t.Helper()
 		for path, item := range doc.Paths.Map() {
 			operation := item.GetOperation(a.request.Method)
-			pattern := regexp.MustCompile(`^(/[st]/[^/]+)*` + pathParameter.ReplaceAllString(path, ".+") + "$")
-			if operation == nil || !pattern.MatchString(a.request.URL.EscapedPath()) {
+			if operation == nil || !patterns[path].MatchString(a.request.URL.EscapedPath()) {
 				continue
 			}
 			route := &routers.Route{Spec: doc, Path: path, PathItem: item, Method: a.request.Method, Operation: operation}

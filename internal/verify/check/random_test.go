@@ -11,7 +11,15 @@ import (
 	"readgate/internal/verify/history"
 )
 
-var seeds = flag.Uint64("seeds", 1500, "random histories of each sort")
+var seedsFlag = flag.Uint64("seeds", 1500, "random histories of each sort")
+
+// seeds gives the race detector a tenth, since all histories take the same steps in parallel.
+func seeds() uint64 {
+	if testing.Short() {
+		return *seedsFlag / 10
+	}
+	return *seedsFlag
+}
 
 func smallWorld(seed uint64) *world {
 	return &world{
@@ -46,7 +54,7 @@ func (w *world) files(t *testing.T, offsets []int64, pick func(*history.Op) int)
 }
 
 func TestFaultlessModelPassesStrictly(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range seeds() {
 		if r := smallWorld(seed).check(check.Options{Strict: true}); !r.OK() || r.Needless > 0 || r.Accepted == 0 {
 			t.Fatalf("seed %d:\n%v", seed, r)
 		}
@@ -54,7 +62,7 @@ func TestFaultlessModelPassesStrictly(t *testing.T) {
 }
 
 func TestModelPassesUnderFaults(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range seeds() {
 		w := smallWorld(seed)
 		w.faultPercent = []int{1, 3, 10, 20, 30}[seed%5]
 		if r := w.check(check.Options{}); !r.OK() {
@@ -64,7 +72,7 @@ func TestModelPassesUnderFaults(t *testing.T) {
 }
 
 func TestModelPassesOnSkewedClocks(t *testing.T) {
-	for seed := range *seeds / 5 {
+	for seed := range seeds() / 5 {
 		w := smallWorld(seed)
 		w.faultPercent = int(seed % 5)
 		paths := w.files(t, []int64{-500, 0, 900}, func(op *history.Op) int {
@@ -82,11 +90,10 @@ func TestModelPassesOnSkewedClocks(t *testing.T) {
 // findEach plants each bug in copies of a world, and wants the checker to report its kind in at least one.
 func findEach(t *testing.T, template world, options check.Options, bugs map[bug]check.Kind) {
 	for planted, want := range bugs {
-		const runs = 40
-		found := 0
-		for seed := range uint64(runs) {
+		found, runs := 0, uint64(0)
+		for ; runs < 40 && (found == 0 || !testing.Short()); runs++ {
 			w := template
-			w.seed, w.scope, w.bug = seed, readgate.Scope(seed%2), planted
+			w.seed, w.scope, w.bug = runs, readgate.Scope(runs%2), planted
 			found += min(w.check(options).Found[want], 1)
 		}
 		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
@@ -144,7 +151,7 @@ func TestListingAtTwoPositionsIsFoundThoughEachNameIsRight(t *testing.T) {
 }
 
 func TestCrowdedModelPasses(t *testing.T) {
-	for seed := range *seeds / 50 {
+	for seed := range seeds() / 50 {
 		w := &world{seed: seed, scope: readgate.ScopeCommit, sessions: 40, names: 8, threads: 1, requests: 10_000, faultPercent: int(seed % 2)}
 		if r := w.check(check.Options{}); !r.OK() {
 			t.Fatalf("seed %d:\n%v", seed, r)

@@ -11,7 +11,7 @@ func textWorld(seed uint64) *world {
 }
 
 func TestFaultlessTextModelPassesStrictly(t *testing.T) {
-	for seed := range *seeds / 5 {
+	for seed := range seeds() / 5 {
 		if r := textWorld(seed).check(check.Options{Strict: true}); !r.OK() || r.Accepted == 0 {
 			t.Fatalf("seed %d:\n%v", seed, r)
 		}
@@ -19,7 +19,7 @@ func TestFaultlessTextModelPassesStrictly(t *testing.T) {
 }
 
 func TestTextModelPassesUnderFaults(t *testing.T) {
-	for seed := range *seeds / 5 {
+	for seed := range seeds() / 5 {
 		w := textWorld(seed)
 		w.faultPercent = []int{1, 3, 10, 20, 30}[seed%5]
 		if r := w.check(check.Options{}); !r.OK() {
