@@ -161,6 +161,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [team](team.md) | How much work does a planning team get done, and what does each operation gain it? |
 | | [checker](checker.md) | How is a history checked without a search? |
 | | [race-detector](race-detector.md) | Why do most tests run with one CPU under the race detector? |
+| | [ci-on-eight-cores](ci-on-eight-cores.md) | Where does the CPU of the checks go, and what could be cut? |
 | | [earlier-forms](earlier-forms.md) | Do the loosened tests pass in their earlier forms, and how often are the checker's excuses needed? |
 | | [checks-that-fail](checks-that-fail.md) | How does a test of an open bug stop depending on chance, and how are the checker's excuses counted? |
 | | [strictness](strictness.md) | Are the tests that were changed with the fixes as strict as they were? |

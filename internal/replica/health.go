@@ -34,9 +34,13 @@ type searches struct{ copy, tombstones search }
 
 // Lacking returns the partitions that the map gives this node, and of which it does not have
 // a saved copy with all its tombstones, and every event and blob up to a position. It takes no lock.
+//
+// A checkpoint that the cut has passed is no saved copy. Its replica may be up to date, but could not start again from it.
 func (s *Store) Lacking(at readgate.Position) []int {
+	cut, _ := s.Directory.Cut()
 	return s.heldWhere(func(_ *cluster.Partition, r *replica) bool {
-		return r == nil || r.saved.Load() == 0 || !r.whole(at) || !r.tombstones.Whole()
+		//sim:plant passed-checkpoint-counts false 3
+		return r == nil || r.saved.Load() == 0 || r.saved.Load() < cut || !r.whole(at) || !r.tombstones.Whole()
 	})
 }
 

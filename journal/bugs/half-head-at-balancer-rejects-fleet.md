@@ -10,6 +10,8 @@ Status: open.
 
 A session's own broken head does the same to its later commits. The simulation reports that as "a rejection has no grounds" in a run with no faults, as seed 7001609 did at `6a0c62db`.
 
+No node can mend that case. Take a head that breaks off before its key, then a fetch, then a keyed commit. The node gets the same bytes whether the commit is that head's retry, which must be rejected, or a new plan, which a strict run wants accepted.
+
 **Left to try.** Have the shipped file send the PROXY header. A node that lacks `--balancers` would then refuse all requests, so that needs an upgrade step.
 
 **Test.** `TestAStrangerAtTheSameAddressRejectsNothing` in `internal/server/httpapi` marks it.

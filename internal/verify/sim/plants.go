@@ -345,6 +345,8 @@ var plants = map[string]int{
 	"spool-drops-events":      1, // a copy misses the events that came while it was on its way
 	"unlisted-blob-forgotten": 1, // a missing blob is never fetched if the list of them is full
 	"copy-keeps-old-records":  1, // a copy leaves in place the records that its source has deleted
+	// Readiness.
+	"passed-checkpoint-counts": 1, // a node is ready though the cut has passed its checkpoints
 	// Pages of records.
 	"loaded-head-unfiltered":     1, // after a start, a shard whose head is not in memory passes for absent
 	"revision-dropped-with-page": 1, // a version that is kept goes with its page

@@ -23,6 +23,7 @@ var scripted = map[string]string{
 	"straggler-is-not-asked":              "node TestNewMarksBringANotice",
 	"holder-asks-only-its-own-node":       "node TestHolderAsksOnlyTheNodeOfItsFetch",
 	"lone-absent-node-gets-no-time":       "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
+	"passed-checkpoint-counts":            "node TestANodeIsReadyOnlyOnceTheLogReachesItsCheckpoints",
 	"earlier-arrears-dropped":             "node TestAPartitionWithNoReplicaUpStopsNoOther",
 	"arrears-released-early":              "node TestAPartitionWithNoReplicaUpStopsNoOther",
 	"holder-whole-at-once":                "consensus/holder TestAHolderThatIsWholeAgainCanFeedTheLogAlone",
