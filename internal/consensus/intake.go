@@ -90,19 +90,22 @@ func (p *Peer) onParcel(from string, message []byte) {
 }
 
 func (p *Peer) submit(next *parcel) {
-	if hearReports(p.register.Load(), next); p.intake.add(next) {
+	r := p.register.Load()
+	if hearReports(r, next); p.intake.add(next, r) {
 		p.drive()
 	}
 }
 
 // add reports whether the parcel could be ordered now. It runs on the goroutine
-// of the sender's connection, so decoding uses every core.
-func (in *intake) add(p *parcel) bool {
+// of the sender's connection, so decoding uses every core. The register may be nil.
+func (in *intake) add(p *parcel, r *register.Register) bool {
 	for i := range p.Submissions {
 		if i == len(p.decoded) {
 			p.decoded = append(p.decoded, new(sequencer.Decoded))
 		}
-		p.decoded[i].Decode(&p.Submissions[i].Ops)
+		if p.decoded[i].Decode(&p.Submissions[i].Ops); r != nil {
+			p.decoded[i].CheckDoubts(r)
+		}
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -34,11 +34,14 @@ func (x *index) lock(flag arrival.Flag) *shard {
 	return s
 }
 
-// appendHolders adds those of a flag.
-func (x *index) appendHolders(holders []holder, flag arrival.Flag) []holder {
-	s := x.lock(flag)
-	defer s.mu.Unlock()
-	return s.appendHolders(holders, flag)
+// appendOthers adds the holders of some flags, but for those of one origin.
+func (x *index) appendOthers(holders []holder, flags []arrival.Flag, origin uint32) []holder {
+	for _, flag := range flags {
+		s := x.lock(flag)
+		holders = s.appendHolders(holders, flag)
+		s.mu.Unlock()
+	}
+	return slices.DeleteFunc(holders, func(h holder) bool { return h.origin == origin })
 }
 
 func (s *shard) appendHolders(holders []holder, flag arrival.Flag) []holder {

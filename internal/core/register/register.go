@@ -213,28 +213,25 @@ const UnaskedIsHeld = math.MaxInt32
 // Check reports whether a claim holds. It returns the IDs of the nodes that the request has yet to ask. If it fails
 // without naming any, the request needs another summary.
 func (r *Register) Check(k *Claim, room []int) (holders []int, holds bool) {
-	r.mu.Lock()
+	var rooms [2][8]holder
+	asked, unasked := r.flags.appendOthers(rooms[0][:0], k.Flags, k.Origin), r.flags.appendOthers(rooms[1][:0], k.Unasked, k.Origin)
+	r.mu.Lock() // afterwards, since the flags of an era are swept out only once that has ended
 	defer r.mu.Unlock()
-	if holders = r.appendHolders(room[:0], k.Origin, k.Flags, k.Asked); len(k.Unasked) > 0 && len(k.Asked) > 0 {
-		if r.appendHolders(nil, k.Origin, k.Unasked, k.Asked[:1]) != nil {
-			holders = append(holders, UnaskedIsHeld)
-		}
+	holders = r.appendNodes(room[:0], asked, k.Asked)
+	if len(r.appendNodes(nil, unasked, k.Asked[:min(1, len(k.Asked))])) > 0 {
+		holders = append(holders, UnaskedIsHeld)
 	}
 	return holders, len(holders) == 0 && (k.Era == r.era || k.Era == 0 && r.knowsHearsay())
 }
 
-// appendHolders adds the nodes that have any of some flags, but for some nodes and one origin.
-func (r *Register) appendHolders(holders []int, origin uint32, flags []arrival.Flag, except []cluster.NodeID) []int {
-	var room [4]holder
-	for _, flag := range flags {
-		for _, h := range r.flags.appendHolders(room[:0], flag) {
-			node, isOpen := r.ledgers[h.ledger]
-			if isOpen && h.origin != origin && !slices.Contains(except, node) && !slices.Contains(holders, int(node)) {
-				holders = append(holders, int(node))
-			}
+// appendNodes adds those of some holders, each once, but for some.
+func (r *Register) appendNodes(nodes []int, holders []holder, except []cluster.NodeID) []int {
+	for _, h := range holders {
+		if node, isOpen := r.ledgers[h.ledger]; isOpen && !slices.Contains(except, node) && !slices.Contains(nodes, int(node)) {
+			nodes = append(nodes, int(node))
 		}
 	}
-	return holders
+	return nodes
 }
 
 func (r *Register) knowsHearsay() bool {

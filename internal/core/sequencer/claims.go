@@ -46,6 +46,7 @@ type evidence struct {
 	right         Right
 	revokes       []Token
 	doubts        register.Claim
+	clearedBy     *register.Register // has borne those out, unless it is nil
 }
 
 // A mark is the little that the sequencer needs to know of an event.
@@ -134,6 +135,7 @@ func (c *claimCodec) evidence(e *evidence) {
 	if wire.Int(w, &flags); c.Reading() {
 		e.fenced, e.retires, e.divides, e.insists, rare = has(flags, 0), has(flags, 1), has(flags, 2), has(flags, 3), has(flags, 4)
 		e.exclusive, e.pack, e.writesAfter, e.doubts.Asked = has(flags, 6), nil, 0, e.doubts.Asked[:0]
+		e.clearedBy = nil
 		e.readSet, e.folders, e.staged, e.seat, e.follows, e.revokes = nil, nil, nil, 0, 0, nil
 	}
 	wire.Int(w, &e.began)

@@ -6,6 +6,7 @@ import (
 	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/bundle"
+	"readgate/internal/core/register"
 	"readgate/internal/net/wire"
 )
 
@@ -29,6 +30,17 @@ func (d *Decoded) Decode(ops *Split) *Decoded {
 		}
 	}
 	return d
+}
+
+// CheckDoubts spares the sequencer the claims that a register bears out now. Its flags are seldom in the processor's cache.
+func (d *Decoded) CheckDoubts(r *register.Register) {
+	for i := range d.claims {
+		if c := d.claims[i].commit; c != nil && !c.doubts.IsEmpty() {
+			if _, holds := r.Check(&c.doubts, nil); holds {
+				c.clearedBy = r
+			}
+		}
+	}
 }
 
 // prefetch begins to load them into the processor's cache, since they were decoded on any core.

@@ -165,7 +165,7 @@ func (s *Sequencer) check(c *evidence) Result {
 	if r := s.Allows(c.right, s.header.WallMillis); r.Status != Placed {
 		return r
 	}
-	if s.moved = s.moved[:0]; !c.doubts.IsEmpty() {
+	if s.moved = s.moved[:0]; !c.doubts.IsEmpty() && c.clearedBy != s.Register {
 		var holds bool
 		//sim:plant unchecked-flags false
 		if s.moved, holds = s.Register.Check(&c.doubts, s.moved); !holds {

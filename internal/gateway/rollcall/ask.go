@@ -175,6 +175,20 @@ func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate
 	return c
 }
 
+// paceWhileBusy returns a peer's pace, or prompt if a call to it could start now. No request waits for its turn to ask a node that is late.
+func (r *Roll) paceWhileBusy(to event.Server) pace {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	calls := r.queues[route{to, false}]
+	if to == everyNode || calls == nil || time.Until(calls.last.Add(r.gapOf(to, false))) <= 0 {
+		return prompt
+	}
+	if i := slices.IndexFunc(r.others(), func(p *peer) bool { return event.ServerOf(p.node) == to }); i >= 0 {
+		return r.peers[i].pace()
+	}
+	return prompt
+}
+
 // gapOf returns the time between two calls of a queue. A node that all others ask gets about 4,000 questions a second too. It requires r.mu.
 func (r *Roll) gapOf(to event.Server, patient bool) (gap time.Duration) {
 	if patient {

@@ -15,6 +15,9 @@ type Asking struct {
 	roll  *Roll
 	calls []*call
 	vigil vigil
+	// leftOut are the nodes of its shortlist that it has not called; see paceWhileBusy. The flags are as in Findings.
+	leftOut          []event.Server
+	isSilent, isSlow bool
 
 	awaited atomic.Int32
 	waker   interface{ Wake() }
@@ -89,7 +92,13 @@ func (r *Roll) goOn(a *Asking, asked int) {
 
 func (r *Roll) callEach(a *Asking, nodes []event.Server) {
 	for _, to := range nodes {
-		a.calls = append(a.calls, r.join(a.Inquiry, to, false, nil))
+		if p := r.paceWhileBusy(to); p >= absent || p == slow && a.Brief {
+			//sim:probe late node left out until its next call
+			a.leftOut, a.isSilent = append(a.leftOut, to), a.isSilent || p == silent
+			a.isSlow = a.isSlow || p != silent
+		} else {
+			a.calls = append(a.calls, r.join(a.Inquiry, to, false, nil))
+		}
 	}
 }
 
@@ -165,7 +174,7 @@ func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Fin
 				list.add(server) // which may know better
 			}
 		}
-		if found.Missing && r.needHearsay(list) {
+		if found.Missing && r.mayBeCutOff(a, &found) && r.needHearsay(list) {
 			r.meet(list, r.reporter.usableSummary())
 		}
 		if len(list.Nodes) == asked && !list.waits {
@@ -173,6 +182,16 @@ func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Fin
 		}
 		r.goOn(a, asked)
 	}
+}
+
+// mayBeCutOff reports whether a node that has not answered an inquiry may not be heard by the leader either.
+// One that this node knew to be late, and that still reports, has its doubts flagged there.
+func (r *Roll) mayBeCutOff(a *Asking, found *Findings) bool {
+	s := r.reporter.usableSummary()
+	return s == nil || slices.ContainsFunc(a.Shortlist.Nodes, func(server event.Server) bool {
+		own := s.standingOf(server)
+		return !slices.Contains(found.Servers, server) && (own == nil || own.Out || !slices.Contains(a.Shortlist.knownLate, server))
+	})
 }
 
 func (r *Roll) await(ctx context.Context, a *Asking, beforeWaiting func()) error {
@@ -197,6 +216,7 @@ func (r *Roll) collect(a *Asking) (found Findings) {
 	if self := event.ServerOf(r.self); !a.Shortlist.Asks(self) {
 		found.Servers = append(found.Servers, self) // which has nothing to take back
 	}
+	found.Missing, found.Silent, found.Slow = a.leftOut != nil, a.isSilent, a.isSlow
 	answered := []uint64{r.witness}
 	for _, c := range a.calls {
 		c.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"readgate"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 )
 
 const (
@@ -33,6 +34,7 @@ type Shortlist struct {
 	era         uint64
 	upTo, since readgate.Position
 	spared      []event.Server // have served its fetches, which their marks call final
+	knownLate   []event.Server // are among Nodes; see withoutKnownLate
 }
 
 // A need is what a mark must have passed to stand for its node's answer: both upTo and looked, or else asked. Its times count as the table's do.
@@ -188,11 +190,19 @@ func (s *Shortlist) withoutFinal(servers []event.Server, n *Needs, marks *summar
 	return rest
 }
 
-func (s *summary) finalOf(server event.Server) readgate.Position {
+// standingOf returns nil for a node that the summary lacks.
+func (s *summary) standingOf(server event.Server) *register.Standing {
 	for i := range s.Nodes {
 		if event.ServerOf(s.Nodes[i].Node) == server {
-			return s.Nodes[i].Final
+			return &s.Nodes[i]
 		}
+	}
+	return nil
+}
+
+func (s *summary) finalOf(server event.Server) readgate.Position {
+	if own := s.standingOf(server); own != nil {
+		return own.Final
 	}
 	return 0
 }
@@ -215,7 +225,7 @@ func (r *Roll) meet(list *Shortlist, s *summary) {
 		return
 	}
 	m := r.measure(list, s)
-	if list.waits = len(m.late) > maxSingles && !r.areKnownLate(m.late, len(s.Nodes)); !list.waits {
+	if list.waits = len(m.late) > maxSingles; !list.waits {
 		list.settle(m)
 	}
 }
@@ -256,6 +266,9 @@ func (r *Roll) measure(list *Shortlist, s *summary) measure {
 			m.late = append(m.late, server)
 		}
 	}
+	if len(m.late) > 0 {
+		m.late = r.withoutKnownLate(list, m.late, len(s.Nodes))
+	}
 	return m
 }
 
@@ -265,13 +278,20 @@ func (s *Shortlist) settle(m measure) {
 	s.Nodes, s.waits, s.era, s.upTo, s.since = append(s.Nodes, m.late...), false, m.era, m.upTo, m.since
 }
 
-// areKnownLate reports whether some nodes are a few of all, and have each missed their time when this one last asked them.
-func (r *Roll) areKnownLate(servers []event.Server, nodes int) bool {
-	if len(servers) > max(maxSingles, nodes/8) {
-		return false
+// withoutKnownLate moves to a shortlist those of some nodes that have missed their time when this one last asked them.
+// If over a quarter of all have, the fault may be this node's, and their marks are still waited for.
+func (r *Roll) withoutKnownLate(list *Shortlist, late []event.Server, nodes int) []event.Server {
+	known := r.peersAt(slow)
+	if len(known) > max(maxSingles, nodes/4) {
+		return late
 	}
-	late := r.peersAt(slow)
-	return !slices.ContainsFunc(servers, func(server event.Server) bool { return !slices.Contains(late, server) })
+	return slices.DeleteFunc(late, func(server event.Server) bool {
+		isKnown := slices.Contains(known, server)
+		if isKnown {
+			list.Nodes, list.knownLate = append(list.Nodes, server), append(slices.Clip(list.knownLate), server)
+		}
+		return isKnown
+	})
 }
 
 // needHearsay is for a request that some node has not answered. Another may hear that node, so its mark must be from after

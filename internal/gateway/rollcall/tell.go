@@ -57,6 +57,7 @@ type listener struct {
 	backlog   []arrival.Doubt
 	isTelling bool // a goroutine is in tell
 	isProbed  bool // one is in probe
+	isTried   bool // one is in try
 	// isOverdue is set from when a member is late with an answer until it has given one.
 	isOverdue bool
 	usual     time.Duration // about the longest that it has lately taken
@@ -231,10 +232,26 @@ func (r *teller) nextFor(p *peer) (t turn, ok bool) {
 func (r *teller) noteTold(p *peer, t *turn, took time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p.absent = err != nil || p.absent && took > timing.RollCallWait // or commits would wait for it in vain
+	if p.absent = p.absent || err != nil; p.absent && err == nil && took <= timing.RollCallWait && !p.isTried {
+		p.isTried = true
+		go r.try(p)
+	}
 	if p.silent = errors.Is(err, rpc.ErrUnreachable); err == nil && p.hearsAll() == t.hearsAll {
 		p.told, p.backlog = t.upTo, p.backlog[min(t.backlog, len(p.backlog)):]
 	}
+}
+
+// try puts an empty question to a peer that is absent. One that is starved of CPU answers a call long before it has read its sockets.
+func (r *teller) try(p *peer) {
+	began := time.Now()
+	err := r.endpoint.Call(r.running, timing.RollCallWait, p.address, rpc.RollCall, &question{}, &testimony{})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p.isTried = false; err != nil {
+		return
+	}
+	p.absent, p.silent = false, false
+	p.slow.Store(time.Since(began) > timing.BriefRollCall)
 }
 
 // tidings are what a node tells another.

@@ -106,7 +106,7 @@ func (r *Roll) reviewVigils() {
 		asked := len(a.Shortlist.Nodes)
 		isOver := s != nil && r.endsVigil(a, s, now)
 		if r.callEach(a, a.Shortlist.Nodes[asked:]); !isOver && a.needsNoLeader && (!hasLeader || now.Sub(a.vigil.began) > 2*timing.AskTimeout) {
-			a.Shortlist, a.calls, isOver = Shortlist{}, nil, true
+			a.Shortlist, a.calls, a.leftOut, a.isSilent, a.isSlow, isOver = Shortlist{}, nil, nil, false, false, true
 			r.callEach(a, []event.Server{everyNode})
 		}
 		if isOver {
@@ -133,7 +133,7 @@ func (r *Roll) endsVigil(a *Asking, s *summary, now time.Time) bool {
 		v.most = now
 	}
 	isOverdue := !v.most.IsZero() && now.Sub(v.most) >= max(stragglerWait, v.most.Sub(v.since))
-	if len(m.late) > 0 && !isOverdue && !r.areKnownLate(m.late, len(s.Nodes)) {
+	if len(m.late) > 0 && !isOverdue {
 		return false
 	}
 	list.settle(m)
