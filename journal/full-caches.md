@@ -59,6 +59,8 @@ A collapsed run varies by a factor of two from one ten seconds to the next, so t
 **The wrong guess was that keeping agents off a wiped node must help.** It came back within ten seconds, but agents that have moved stay where they are. So two gateways carried all, beside a third that was nearly idle, and on the slower machine they could not.
 Hence the rule that the others must have cores to spare. The third machine's members were also full from the first rewrites on, and so those are now put off.
 
+**The script has not been run on the build with those two changes.**
+
 ## Other caches
 
 | cache | when it is full | |
