@@ -87,8 +87,13 @@ func (t *Table) putHeard(h *hearsay, s slot, d heardDoubt, now time.Duration) {
 	})
 }
 
+// forgetHeard leaves the node a witness if the doubt is another's copy. That one still has it, or is no witness itself.
 func (t *Table) forgetHeard(d *heardDoubt, now time.Duration) {
-	if now < d.until && !d.Logged {
+	switch {
+	case now >= d.until, d.Logged:
+	case d.Call == 0:
+		t.forgetting.ever.Store(true)
+	default:
 		t.forgetting.note()
 	}
 }

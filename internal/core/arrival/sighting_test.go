@@ -11,7 +11,7 @@ func TestTheLatestWordOfASightingHoldsInWhateverOrderItIsHeard(t *testing.T) {
 	now, tag := time.Now(), Upload.Tag(1, 2)
 	witness, other := NewTable(now), NewTable(now)
 	news := func() (sent []Doubt) {
-		for _, d := range witness.TakeNews(false).Notices {
+		for _, d := range wordsOf(witness.TakeNews(false)) {
 			var got Doubt
 			if err := wire.Unmarshal(wire.Marshal(&d), &got); err != nil {
 				t.Fatal(err)
@@ -41,3 +41,5 @@ func TestTheLatestWordOfASightingHoldsInWhateverOrderItIsHeard(t *testing.T) {
 	other.Hear(now, append(news(), begun...)...)
 	want("once it is over", now, 0)
 }
+
+func wordsOf(news News) []Doubt { return append(news.Slow, news.Notices...) }

@@ -118,6 +118,8 @@ func (r *Receipt) Fields(c *wire.Codec) {
 type Standing struct {
 	Node cluster.NodeID
 	Mark
+	// Silence is how long it had not reported for, in whole milliseconds rounded up.
+	Silence time.Duration
 	// Out is set if no new mark is to be expected soon: the node does not answer the leader, or is still sending its flags.
 	Out bool
 }
@@ -129,6 +131,10 @@ func (s *Standing) fields(c *wire.Codec, now cluster.Stamp) {
 	}
 	if wire.Int(c, &both); c.Reading() {
 		s.Node, s.Out = cluster.NodeID(both>>1), both&1 == 1
+	}
+	millis := s.Silence.Milliseconds()
+	if wire.Int(c, &millis); c.Reading() {
+		s.Silence = time.Duration(millis) * time.Millisecond
 	}
 	s.Mark.fields(c, now)
 }

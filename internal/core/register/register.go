@@ -264,7 +264,7 @@ func (r *Register) summarize(now time.Duration) []byte {
 	}
 	for i, n := range r.nodes {
 		s.Nodes[i] = n.Standing
-		s.Nodes[i].Out = n.isOut(now)
+		s.Nodes[i].Out, s.Nodes[i].Silence = n.isOut(now), (now - n.heard + time.Millisecond - 1).Truncate(time.Millisecond)
 	}
 	return wire.Marshal(&s)
 }

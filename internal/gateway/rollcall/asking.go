@@ -168,10 +168,14 @@ func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Fin
 		if list.IsAll() {
 			return found, nil
 		}
+		if r.outwait(a, &found) {
+			continue
+		}
 		asked := len(list.Nodes)
 		for _, d := range found.Doubts {
 			if server := serverOfWitness(d.Witness); !d.Dated && !d.Logged && r.isPeer(server) {
 				list.add(server) // which may know better
+				list.named = len(list.Nodes)
 			}
 		}
 		if found.Missing && r.mayBeCutOff(a, &found) && r.needHearsay(list) {
@@ -182,6 +186,29 @@ func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Fin
 		}
 		r.goOn(a, asked)
 	}
+}
+
+// outwait has a commit that needs witnesses wait for the marks of the nodes that have not answered, if those are only late.
+// A rejection would cost its agent more, and would add to the load that has made them so. It reports whether the commit waits.
+func (r *Roll) outwait(a *Asking, found *Findings) bool {
+	list, s := &a.Shortlist, r.reporter.usableSummary()
+	if !found.Missing || found.Silent || a.Brief || !list.need.witnesses || list.isPatient || s == nil {
+		return false
+	}
+	isMissing := func(server event.Server) bool { return !slices.Contains(found.Servers, server) }
+	isOut := func(server event.Server) bool {
+		own := s.standingOf(server)
+		return isMissing(server) && (own == nil || own.Out)
+	}
+	if slices.ContainsFunc(list.Nodes[:list.named], isMissing) || slices.ContainsFunc(list.Nodes, isOut) {
+		return false
+	}
+	//sim:probe commit waited for a late witness
+	a.calls = slices.DeleteFunc(a.calls, func(c *call) bool { return isMissing(c.to) })
+	a.leftOut, a.isSlow = nil, false
+	list.Nodes, list.isPatient, list.waits = slices.DeleteFunc(list.Nodes, isMissing), true, true
+	r.awaitMarks(a)
+	return true
 }
 
 // mayBeCutOff reports whether a node that has not answered an inquiry may not be heard by the leader either.

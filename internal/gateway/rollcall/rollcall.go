@@ -170,11 +170,11 @@ func (r *Roll) peersAt(least pace) []event.Server {
 	return r.peersThat(func(p *peer) bool { return p.pace() >= least })
 }
 
-// peersAway returns those that are absent, or whose connections have broken too lately for their marks to show it.
+// peersAway returns those that are silent, or whose connections have broken too lately for their marks to show it.
 func (r *Roll) peersAway() []event.Server {
 	return r.peersThat(func(p *peer) bool {
 		//sim:plant broken-connection-keeps-mark false 2
-		return p.pace() >= absent || !p.lost.IsZero() && time.Since(p.lost) <= witnessLasts
+		return p.pace() == silent || !p.lost.IsZero() && time.Since(p.lost) <= witnessLasts
 	})
 }
 

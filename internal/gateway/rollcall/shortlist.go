@@ -15,7 +15,7 @@ import (
 const (
 	// maxSingles is the most nodes that a request asks for want of their marks, before it has waited for those. Among three that is all the others.
 	maxSingles = 2
-	// witnessLasts is the age up to which a mark shows that its node is still a witness.
+	// witnessLasts is how long a report shows that its node is still a witness.
 	witnessLasts = 250 * time.Millisecond
 	// toldWithin is how soon a node that has lost touch with the leader tells others of a copy.
 	toldWithin = 250 * time.Millisecond
@@ -24,7 +24,10 @@ const (
 // A Shortlist has the nodes that a request asks. The others' marks stand for their answers. The zero value is for a call to all.
 type Shortlist struct {
 	Nodes []event.Server
-	need  need
+	named int // the first so many are asked whatever their marks say
+	// isPatient is set once it waits for the marks of nodes that are late; see outwait.
+	isPatient bool
+	need      need
 	// The clock of the leader of askedIn had not passed askedBy at need.asked.
 	askedIn uint64
 	askedBy time.Duration
@@ -41,6 +44,8 @@ type Shortlist struct {
 type need struct {
 	upTo          readgate.Position
 	looked, asked time.Duration
+	// witnesses is set if its node must also have reported within witnessLasts.
+	witnesses bool
 }
 
 const (
@@ -66,7 +71,7 @@ func (s *Shortlist) Asks(server event.Server) bool {
 
 // Covers reports whether a request that has asked one shortlist need not ask another.
 func (s *Shortlist) Covers(other *Shortlist) bool {
-	return !other.IsAll() && other.need.upTo <= s.upTo && other.need.looked <= s.need.looked &&
+	return !other.IsAll() && other.need.upTo <= s.upTo && other.need.looked <= s.need.looked && (s.need.witnesses || !other.need.witnesses) &&
 		!slices.ContainsFunc(other.Nodes, func(server event.Server) bool { return !s.Asks(server) })
 }
 
@@ -150,9 +155,8 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	}
 	s, self := r.reporter.usableSummary(), event.ServerOf(r.self)
 	r.reporter.wantMarks(n.Asked)
-	list := Shortlist{need: need{max(1, n.Changed), anyTime, r.table.Since(n.Asked)}}
+	list := Shortlist{need: need{max(1, n.Changed), anyTime, r.table.Since(n.Asked), n.Witnesses}}
 	if list.add(n.Holders...); n.Witnesses {
-		list.need.looked = max(0, list.need.asked-witnessLasts)
 		list.add(r.peersAway()...)
 	}
 	list.add(list.withoutFinal(n.Servers, n, s, self)...)
@@ -167,6 +171,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	if n.Notices || n.Renewals || n.Sightings || r.mayKnowMore(n) {
 		list.add(self)
 	}
+	list.named = len(list.Nodes)
 	if r.meet(&list, s); len(list.Nodes) >= r.nodes() { // many requests share that call
 		return Shortlist{}
 	}
@@ -249,11 +254,15 @@ func (r *Roll) measure(list *Shortlist, s *summary) measure {
 	if list.askedIn, list.askedBy = s.Term, asked; list.need.looked != anyTime {
 		looked = s.ceiling.at(list.need.looked)
 	}
+	mostSilence := register.Never
+	if list.need.witnesses {
+		mostSilence = witnessLasts - (min(asked, s.Now.Time+witnessLasts+1) - s.Now.Time)
+	}
 	for i := range s.Nodes {
 		own := &s.Nodes[i]
 		server, isFresh := event.ServerOf(own.Node), own.Looked > asked
 		//sim:plant late-mark-passes true 2
-		hasPassed := isFresh || own.Filed >= list.need.upTo && own.Looked > looked
+		hasPassed := isFresh || own.Filed >= list.need.upTo && own.Looked > looked && own.Silence <= mostSilence
 		switch {
 		case slices.Contains(list.Nodes, server):
 		case hasPassed:
@@ -266,7 +275,7 @@ func (r *Roll) measure(list *Shortlist, s *summary) measure {
 			m.late = append(m.late, server)
 		}
 	}
-	if len(m.late) > 0 {
+	if len(m.late) > 0 && !list.isPatient {
 		m.late = r.withoutKnownLate(list, m.late, len(s.Nodes))
 	}
 	return m

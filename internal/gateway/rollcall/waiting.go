@@ -18,6 +18,8 @@ import (
 const (
 	// stragglerWait is the least time for which a request goes on waiting once most marks have passed. It may wait as long again as those took.
 	stragglerWait = 20 * time.Millisecond
+	// witnessPatience takes its place for a commit that is rejected unless every node has given its word.
+	witnessPatience = 2 * timing.AskTimeout
 	// reviewEvery is how often the requests are looked at while no summary comes.
 	reviewEvery = 10 * time.Millisecond
 )
@@ -133,6 +135,9 @@ func (r *Roll) endsVigil(a *Asking, s *summary, now time.Time) bool {
 		v.most = now
 	}
 	isOverdue := !v.most.IsZero() && now.Sub(v.most) >= max(stragglerWait, v.most.Sub(v.since))
+	if list.isPatient {
+		isOverdue = now.Sub(v.began) >= witnessPatience
+	}
 	if len(m.late) > 0 && !isOverdue {
 		return false
 	}
