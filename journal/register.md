@@ -19,6 +19,7 @@ A commit needs only the least of all marks, and to know who has its own few flag
 | Uploads | A chunked PUT waits for marks, and asks the leader who has flagged its shard. A short PUT's commit claims that nobody has. | `rollcall/claim.go` |
 
 Among three nodes "at most two" is all the others, so they ask each other as before. That is the only number that depends on the size.
+The leader keeps a refused copy's flag until its own node drops that, also if a retry has had an outcome elsewhere.
 Before `finalize` there is no register, and every roll call asks all.
 
 ## Nothing that was rejected may pass
@@ -58,6 +59,36 @@ The first two are the review's prototypes, with its figures: one run each on six
 - **A report that rides can ask for marks.** On an idle node the answer came too soon, and by way of a relay. Such a node now also asks directly, and the leader holds that answer.
 - **One lock will do for the register.** A page of 8,192 flags took 5 ms on a busy machine, and after a flood 120 nodes would send theirs at once. The index now has 256 shards, pages have 2,048, and a lost process's flags are swept out later.
 - **A commit can check its upload again with the request's head.** A parked commit has none. Half of the first 16 seeds crashed.
+
+## The first run on sixty servers
+
+It missed: 15,459 accepts a second cold and 17,263 warm, against 31,458 and 29,333 with no roll call. At 22,000 offered the median commit took as long as the median read. Three to five hosts had lost 15 to 65% of their cores.
+The design had assumed that a late node is late to the leader too. A starved one is not: it answers a call at once, and takes 600 ms to get through its sockets.
+
+| what the run showed | cause | change |
+|---|---|---|
+| 30% of all rejections were needless | A commit with replaced reads gave a node 150 ms, and was then rejected. Its agent read again, which added load. | It waits up to a second for the mark of a node that still reports. |
+| | A member that dropped hearsay for want of room counted as no witness. | It stays one. The copy's own node has it, or is no witness itself. |
+| Two commits in three waited 143 to 187 ms | An empty call made a starved node count as back, so it was waited for again and again. | Only an answered question does. |
+| | A commit waited for its turn to ask a node for which it would not wait, and then wanted newer marks from all. | It does neither, unless the leader misses that node too. |
+| The leader's order took 32 ms, and not 5.5 | A claim took 5 µs on the sequencer's goroutine, nearly all in misses of the cache. | Claims are checked on the connections' goroutines. The sequencer repeats only those that fail. |
+
+These were made together, so what each gains at that size is not known.
+
+## On one machine
+
+Three alternating runs on 32 quiet cores, release 9 against `40be2343`. The quick commits are on 24 nodes with round trips of 10 ms.
+
+| | release 9 | the register |
+|---|---|---|
+| three nodes at load 4: accepts a second | 12,596, 15,555, 14,708 | 13,803, 14,413, 13,570 |
+| µs for each | 892, 733, 775 | 823, 779, 829 |
+| the same at load 1 | 1,022, 931, 884 | 1,096, 964, 1,016 |
+| a commit right after its fetch, less a read: median ms | 34, 34, 33 | 24, 24, 24 |
+| the same while three nodes keep pausing | 99, 98, 97 | 64, 68, 69 |
+
+Three nodes may be up to 7% slower. The ranges overlap, and in a profile no function of the roll call had 1%.
+The first build took 52 ms in the fourth row. It wanted marks from after the commit's arrival where marks past the fetch will do, and the leader answered a node's waits one at a time.
 
 ## What still asks or tells every node
 
