@@ -20,16 +20,19 @@ var (
 
 const (
 	arrivalPackage  = "readgate/internal/core/arrival"
+	registerPackage = "readgate/internal/core/register"
 	rollcallPackage = "readgate/internal/gateway/rollcall"
 )
 
-// auditEdits call the audit, and note for it when any node came to know of a copy or a notice, and whose a witness is.
+// auditEdits call the audit, and note for it when any node came to know of a copy or a notice, whose a witness is, and when each position was first answered.
 var auditEdits = []edit{
 	{gatewayPackage, "for i := range w.found.Doubts {", "w.beginAudit(); for i := range w.found.Doubts {"},
 	{gatewayPackage, "if w.bill.pass.Logged(", "w.finishAudit(ctx); if w.bill.pass.Logged("},
 	after(gatewayPackage, "type inquest struct {", "audit *rollcall.Asking"),
 	after(rollcallPackage, "type Shortlist struct {", "SimOutrunsFiling bool"),
 	after(rollcallPackage, "\t\tcase hasPassed:\n", "list.SimOutrunsFiling = list.SimOutrunsFiling || own.Filed < list.need.upTo;"),
+	after(registerPackage, "NoteAnswered(position readgate.Position) {", "for readgate.Position(len(SimAnswered)) <= min(position, 1<<20) { SimAnswered = append(SimAnswered, time.Now()) };"),
+	{registerPackage, "func (r *Register) wake()", "var SimAnswered []time.Time; func (r *Register) wake()"},
 	{arrivalPackage, "all := h.under(d.Tag, now)", "SimLastHeard[d.Tag], SimLastNotice[d.Call] = t.Time(now), t.Time(now); all := h.under(d.Tag, now)"},
 	{arrivalPackage, "t.keysOf[session][key] = struct{}{}", "t.keysOf[session][key], SimLastUndecided[key] = struct{}{}, time.Now()"},
 	{arrivalPackage, "import \"readgate\"\n\n// noteUndecided", "import (\"readgate\"; \"time\")\n\n// noteUndecided"},
