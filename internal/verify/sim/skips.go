@@ -24,7 +24,7 @@ const (
 	rollcallPackage = "readgate/internal/gateway/rollcall"
 )
 
-// auditEdits call the audit, and note for it when any node came to know of a copy or a notice, whose a witness is, and when each position was first answered.
+// auditEdits call the audit, and note for it when any node came to know of a copy or a notice, and when each position was first answered.
 var auditEdits = []edit{
 	{gatewayPackage, "for i := range w.found.Doubts {", "w.beginAudit(); for i := range w.found.Doubts {"},
 	{gatewayPackage, "if w.bill.pass.Logged(", "w.finishAudit(ctx); if w.bill.pass.Logged("},
@@ -41,9 +41,8 @@ var auditEdits = []edit{
 	{arrivalPackage, "t.putClue(c, span)", "if _, has := t.clues.Get(c); !has { SimLastEntered[c] = time.Now() }; t.putClue(c, span)"},
 	{arrivalPackage, "func (d *Doubt) IsShared(", "var SimLastNotice, SimLastEntered = map[event.CallID]time.Time{}, map[Tag]time.Time{}; func (d *Doubt) IsShared("},
 	{"readgate/internal/server/edge", "notices = append(notices, arrival.Doubt{", "arrival.SimLastNotice[call] = time.Now(); notices = append(notices, arrival.Doubt{"},
-	{rollcallPackage, "r.since.Store(math.MaxInt64)", "r.since.Store(math.MaxInt64); SimServers[r.witness] = event.ServerOf(r.self)"},
 	{rollcallPackage, "b.all[session] = append(b.all[session], &item)", "b.all[session], SimLastAdded[session] = append(b.all[session], &item), time.Now()"},
-	{rollcallPackage, "func (r *Roll) others()", "var SimLastAdded = map[readgate.ID]time.Time{}; var SimServers = map[uint64]event.Server{}; func (r *Roll) others()"},
+	{rollcallPackage, "func (r *Roll) others()", "var SimLastAdded = map[readgate.ID]time.Time{}; func (r *Roll) others()"},
 }
 
 func (s *sources) auditSkips() error {
