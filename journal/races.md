@@ -19,11 +19,11 @@
 | `members/20`, `members/25` | The copy's node stopped, and the members then restarted together. | A member tells all nodes of a lost witness's doubts. |
 | `members/99`, nine of `orphans` and three of `tangles` | The same after a loss of power, a pause or a cut; or no member that had heard was in reach. | Two standbys hear what the members do. |
 | `cuts/91`, `stalls/32` | Before `finalize`, a commit gave a slow node 50 ms. Release 9's canvass had given it more. | It waits 150 ms until then. |
-| `late/1`, `late/5`, `late/55`, `stalls/78` | A sibling's commit had become about 45 ms quicker. So its agent sent the retry sooner, and the same wait of 50 ms ended while the first node was still paused. | Nothing. The test lists these four and does not compare their verdicts. `late/5` varied on the old build too. |
+| `late/1`, `late/55`, `stalls/48`, `stalls/78` | A sibling's commit had become about 45 ms quicker. So its agent sent the retry sooner, and the same wait of 50 ms ended while the first node was still paused. In `stalls/48` the sibling is now accepted 8 ms after a slow upload's first byte, and so within [the window of 20 ms](../docs/design/delivery.md#what-stays-uncertain). | Nothing. The test lists these four and does not compare their verdicts. |
 
 The last row is a limit of the method: a race's steps follow each other's answers, so a quicker build plays a shorter history.
 
-**The audit of skips** now fails a run only once the leader has placed the commit, and asks beside the commit, so that no flag gains time. Its first form failed seed 1005 wrongly: the copy that it had found got a final 422 before the leader's check. It now asks again before it fails.
+**The audit of skips** now fails a run only once the leader has placed the commit, and asks beside the commit, so that no flag gains time. Its first form failed seed 1005 wrongly: the copy that it had found got a final 422 before the leader's check. It now asks again before it fails. Seed 1074 was the audit's own slip too: it had noted the witnesses before they had their numbers.
 
 **Wrong guesses.** A count that included the leader's calls for marks varied by up to 5 messages an attempt between schedules, which is more than the test allows. Those calls are now counted apart, and amid a crowd, where they are at their limit.
 The first counts of messages showed a plain commit's submissions growing with the cluster. The readers in the background had kept their sessions, whose later reads took a second submission. Each read now has a new session.

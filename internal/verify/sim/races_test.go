@@ -22,9 +22,9 @@ var (
 
 const recordedRaces = "testdata/races.txt"
 
-// sentSooner has the races that no longer compare. A sibling's commit has become quicker, so the retry is sent sooner,
-// and its wait of 50 ms ends while the first node is still paused; see journal/races.md.
-var sentSooner = []string{"late/1", "late/5", "late/55", "stalls/78"}
+// sentSooner has the races that no longer compare. A sibling's commit has become quicker, so all that follows it
+// happens sooner, while the first node is still paused; see journal/races.md.
+var sentSooner = []string{"late/1", "late/55", "stalls/48", "stalls/78"}
 
 // A record is what came of a race in some schedules. See world/races.go, and README.md for its form.
 type record struct {
