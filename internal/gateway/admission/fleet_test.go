@@ -20,11 +20,13 @@ import (
 // This file is a model of a small cluster and its agents, on a fake clock. Only the admission is real.
 //
 // The nodes share one core. Each has it for a round at a time, which takes all its admitted requests and answers them together.
+// In a large cluster that core stands for the leader or a link: it is quicker, refusals do not need it, and no node sees that it is full.
 // A task reads some shards, thinks and rewrites the first. After a rejection it reads the stale ones again, and after a 429 it obeys Retry-After.
 const (
 	readTime, commitTime     = 55 * time.Microsecond, 280 * time.Microsecond
 	refusalTime, roundTime   = 30 * time.Microsecond, 200 * time.Microsecond
 	modelStep, requestBudget = time.Millisecond, 3800 * time.Millisecond
+	largeSpeed               = 2
 )
 
 // A fleet says what its agents are like.
@@ -34,6 +36,7 @@ type fleet struct {
 	pause    time.Duration // before each read, on average
 	link     time.Duration // which each round takes besides the core's time
 	nodes    int
+	large    bool
 	roams    bool // each request goes to a random node
 	named    bool // an agent keeps its session from task to task
 	readOnly bool
@@ -47,7 +50,14 @@ func (f fleet) capacity() float64 {
 	if !f.readOnly {
 		task += commitTime
 	}
-	return float64(time.Second) / float64(task)
+	return float64(time.Second) / float64(f.onCore(task))
+}
+
+func (f fleet) onCore(work time.Duration) time.Duration {
+	if f.large {
+		return work / largeSpeed
+	}
+	return work
 }
 
 type world struct {
@@ -167,7 +177,8 @@ func newWorld(f fleet) *world {
 // start gives each node an admission that knows nothing.
 func (w *world) start() {
 	for _, n := range w.nodes {
-		n.Controller = admission.New(admission.Config{Cores: 1, MemoryBytes: 2 << 30, Peers: n, Saturated: func() bool { return w.saturated }})
+		n.Controller = admission.New(admission.Config{Cores: 1, MemoryBytes: 2 << 30, Peers: n,
+			Apart: func() bool { return w.large }, Saturated: func() bool { return w.saturated && !w.large }})
 	}
 }
 
@@ -300,11 +311,15 @@ func (w *world) beginRounds() {
 			continue
 		}
 		round, takes := n.admitted, roundTime+time.Duration(n.refusals)*refusalTime
+		if w.large {
+			takes = 0
+		}
 		for _, a := range round {
 			if takes += readTime; len(a.unread) == 0 {
 				takes += commitTime - readTime
 			}
 		}
+		takes = w.onCore(takes)
 		n.admitted, n.refusals, w.coreUsed = nil, 0, w.coreUsed+takes
 		w.coreFree = time.Now().Add(max(0, time.Until(w.coreFree)) + takes)
 		w.after(time.Until(w.coreFree)+w.link, func() {

@@ -95,13 +95,18 @@ func (p *pool) release(pass *Pass, c charge, used bool) {
 	nodeWasOver, g := p.node.mayHaveWaiters(p.demandMore(pass, -c.node)+c.node), p.node.gate
 	finished := used && g != nil
 	look := finished && g.window.finish(pass.stripe, c.node)
-	if !sessionWasOver && !nodeWasOver && !look {
+	timed := finished && !pass.working.IsZero()
+	if !sessionWasOver && !nodeWasOver && !look && !timed {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if finished {
 		g.finished++
+	}
+	if timed {
+		g.window.follow(pass.working, pass.role, p.node.queued > 0)
+		pass.working = time.Time{}
 	}
 	if look {
 		p.demand.gather()

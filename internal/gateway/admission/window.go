@@ -13,14 +13,11 @@ const (
 	// While no newcomer waits, a saturated node's window shrinks only if requests take slowFactor times as long as that,
 	// and slowerFactor times as long as they have lately taken at best. That best goes up by leastDrift with each sample.
 	slowFactor, slowerFactor, leastDrift = 8, 3, 1.002
-	// While newcomers wait, that best is never seen, and may have been a queue's. So it comes down by leastDoubt, until it is tried again.
-	leastDoubt = 0.9
 	// lateAfter is how long requests may take in any case, while cores are idle. Stolen time and collections often make requests
 	// take a quarter of that, and to hold them back then would only add the cost of refusals.
 	lateAfter = 400 * time.Millisecond
-	// Late requests cut the window by a factor of at least minCut. If they are not quicker by a factor of minGain once
-	// the work in progress is down by one of trialCut, it is not what makes them slow.
-	minCut, trialCut, minGain = 1.4, 2.5, 1.25
+	// lateCut is the least factor by which the window is cut while requests come near their deadlines.
+	lateCut = 1.4
 	// minWindow has room for the largest of the usual requests, and for 64 reads.
 	minWindow = 256 << 10
 	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
@@ -38,9 +35,9 @@ const (
 // While the cores are saturated it aims at a short time, and if they fall idle with newcomers waiting, at a longer one.
 //
 // What is full may also be a link, a replica or the leader. Then only late requests show it, and left alone they would all miss their
-// deadlines. So they shrink the window too. If that makes them no quicker, as with a slow disk, their time becomes the usual one.
+// deadlines. So a [sway] then takes the window over.
 //
-// Its pool's lock guards it, except for size and done.
+// Its pool's lock guards it, except for what is atomic, and done.
 type window struct {
 	saturated  func() bool
 	lookAfter  int64
@@ -49,8 +46,8 @@ type window struct {
 	aim, least float64 // seconds: of work in the window, and that requests have lately taken at best
 	longest    float64 // seconds that requests may take, whatever that best
 	takes      float64 // seconds that they took in the last sample
-	// trial has the work in progress and its seconds, from when requests became late. It is zero while they are not.
-	trial struct{ held, takes float64 }
+	swaying    atomic.Bool
+	sway       sway
 
 	// The sample.
 	began                   time.Time
@@ -83,10 +80,7 @@ func (w *window) look(held int64, shut, behind bool) {
 	done, saturated := w.done.total(), w.saturated()
 	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
 	takes := mean / rate // by Little's law
-	if w.least *= leastDrift; shut && !saturated && w.allowed() > lateAfter.Seconds() {
-		w.least *= leastDoubt
-	}
-	w.least = max(min(takes, w.least), time.Millisecond.Seconds())
+	w.least = max(min(takes, w.least*leastDrift), time.Millisecond.Seconds())
 	switch {
 	case !shut: // it rises by steps, since a node that has just started is slow for a moment
 		w.aim = max(quickWork.Seconds(), min(w.least/2, w.aim*growth))
@@ -98,18 +92,23 @@ func (w *window) look(held int64, shut, behind bool) {
 	size, lateness := float64(w.size.Load()), min(takes, w.takes)/w.allowed() // one sample may be a stall
 	// The constant part evens out the windows of nodes that share their cores.
 	switch aimed := rate*w.aim + minWindow/4; {
+	case w.swaying.Load():
+		if min(takes, w.takes) > w.longest {
+			w.sway.middle = max(min(w.sway.middle, mean)/lateCut, minWindow)
+		}
+		size = w.sway.size()
 	case lateness > 1 && (!saturated || behind || aimed > mean/lateness):
-		size = w.cut(min(size, mean)/max(minCut, math.Sqrt(lateness)), mean, takes)
+		//sim:probe window began to sway
+		w.sway = sway{middle: min(size, mean) / lateness / firstCut, half: halfAt(time.Now())}
+		w.swaying.Store(true)
+		size = w.sway.size()
 	case saturated && !behind && (shut || takes > max(slowFactor*quickWork.Seconds(), slowerFactor*w.least)):
 		size = max(aimed, min(size, mean))
 		size *= math.Pow(aimed/size, shrinkPower)
 	default:
 		size *= min(math.Pow(growth, float64(sample)/float64(windowSample)), max(1, math.Sqrt(w.allowed()/takes)))
 	}
-	if lateness <= 1 {
-		w.trial.held = 0
-	}
-	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
+	w.resize(size)
 	w.began, w.doneBefore, w.held, w.looks, w.takes = time.Now(), done, 0, 0, takes
 }
 
@@ -118,17 +117,18 @@ func (w *window) allowed() float64 {
 	return min(max(lateAfter.Seconds(), slowerFactor*w.least), w.longest)
 }
 
-// cut returns the size for late requests, which is a smaller one unless that has been found not to help.
-func (w *window) cut(smaller, held, takes float64) float64 {
-	t := &w.trial
-	switch over := held < t.held/trialCut || w.size.Load() == minWindow; {
-	case takes > w.longest: // an outage teaches nothing
-		t.held = 0
-	case t.held == 0, over && takes < t.takes/minGain:
-		t.held, t.takes = held, takes
-	case over:
-		w.least = takes
-		return t.held
+func (w *window) resize(size float64) {
+	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
+}
+
+// follow is told of a request that began while the window swayed, and has ended; and of whether others wait.
+func (w *window) follow(began time.Time, r role, waiters bool) {
+	if !w.swaying.Load() {
+		return
 	}
-	return smaller
+	if !w.sway.note(began, r, waiters) { // there is room for all, so their time is the usual one
+		w.least = w.takes
+		w.swaying.Store(false)
+	}
+	w.resize(w.sway.size())
 }
