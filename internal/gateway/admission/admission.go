@@ -203,6 +203,8 @@ func New(cfg Config) *Controller {
 	return c
 }
 
+func (c *Controller) age() time.Duration { return time.Since(c.places.epoch) }
+
 // extraRoom returns how far a pool's limit is raised just now.
 //
 // A gateway of a large cluster waits several times as long for other nodes, so the usual limits on work

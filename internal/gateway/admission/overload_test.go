@@ -3,6 +3,7 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,4 +103,49 @@ func TestManyNodesSendNewsOnlyIfAgentsRoam(t *testing.T) {
 			t.Errorf("the nodes have sent %d messages", w.news)
 		}
 	})
+}
+
+// largeFleet shares a bottleneck that no node sees. At its capacity, with no queue, 12% of its attempts would be rejected.
+var largeFleet = fleet{reads: 7, think: 500 * time.Millisecond, link: 30 * time.Millisecond, nodes: 6, large: true, named: true, agents: 30_000, shards: 100_000}
+
+func TestNodesThatShareABottleneckKeepTheirAttemptsQuick(t *testing.T) {
+	for _, load := range []float64{2, 5} {
+		t.Run(fmt.Sprint(load, " times"), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(largeFleet)
+				w.run(usualLoad/10, 2*time.Second)
+				if before := w.run(usualLoad, 5*time.Second); before.refused > 0 {
+					t.Errorf("below capacity: %v", before)
+				}
+				w.run(load, 15*time.Second)
+				flood := w.run(load, 10*time.Second)
+				if t.Logf("flood: %v", flood); flood.share() < 0.85 || flood.rejected*3 > flood.done || p99(flood.commits) > 400*time.Millisecond {
+					t.Error("too much work is in progress")
+				}
+			})
+		})
+	}
+}
+
+// Its slow requests look like a queue's, until holding work back has made them no quicker.
+func TestLinksThatTurnSlowAreNotTakenForOverloadForLong(t *testing.T) {
+	for _, link := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(link.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := largeFleet
+				f.shards *= 10
+				w := newWorld(f)
+				w.run(usualLoad/10, 2*time.Second)
+				w.run(usualLoad, 5*time.Second)
+				w.link = link
+				t.Logf("at first: %v", w.run(usualLoad, 5*time.Second))
+				t.Logf("then: %v", w.run(usualLoad, 15*time.Second))
+				if last := w.run(usualLoad, 5*time.Second); last.queued+last.refused > 0 {
+					t.Errorf("%d requests are held back: %v", last.queued, last)
+				}
+			})
+		})
+	}
 }

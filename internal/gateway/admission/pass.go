@@ -23,9 +23,9 @@ type Pass struct {
 	ownsSlot   bool
 	stripe     stripe
 	role       role
-	counted    bool      // see count
-	began      time.Time // of the attempt that it has ended
-	working    time.Time // since when it has had usual work, if the window swayed then
+	counted    bool          // see count
+	began      time.Time     // of the attempt that it has ended
+	working    time.Duration // the controller's age when it was given usual work
 	waited     time.Duration
 	recall     time.Duration // see recalls; it outlasts Leave
 	waiter     *waiter       // while it is in a queue
@@ -137,7 +137,7 @@ func (p *Pass) skipsGate(cost int) bool {
 // queuedWork returns the charge for work that has to wait.
 func (p *Pass) queuedWork(cost int) charge {
 	pool := &p.controller.work[sizeOf(cost)]
-	if sizeOf(cost) == light && p.starts() && !pool.node.gate.window.swaying.Load() {
+	if sizeOf(cost) == light && p.starts() {
 		// A newcomer brings a commit in its wake. Charged for itself alone, it would be let in with too many others.
 		cost += CommitWork
 	}
@@ -192,10 +192,10 @@ func (p *Pass) endWork() {
 
 // admitted notes that the request has its work.
 func (p *Pass) admitted(cost int, c charge) {
-	p.cost, p.work = cost, c
-	if sizeOf(cost) == light && p.controller.work[light].node.gate.window.swaying.Load() && p.working.IsZero() {
-		p.working = time.Now()
+	if p.cost == 0 && sizeOf(cost) == light {
+		p.working = p.controller.age()
 	}
+	p.cost, p.work = cost, c
 	p.count()
 }
 

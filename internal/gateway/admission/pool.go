@@ -94,9 +94,8 @@ func (p *pool) release(pass *Pass, c charge, used bool) {
 	sessionWasOver := p.ofSession(pass.slot).Add(-c.session)+c.session > p.share
 	nodeWasOver, g := p.node.mayHaveWaiters(p.demandMore(pass, -c.node)+c.node), p.node.gate
 	finished := used && g != nil
-	look := finished && g.window.finish(pass.stripe, c.node)
-	timed := finished && !pass.working.IsZero()
-	if !sessionWasOver && !nodeWasOver && !look && !timed {
+	look := finished && g.window.finish(pass.stripe, c.node, p.controller.age()-pass.working)
+	if !sessionWasOver && !nodeWasOver && !look {
 		return
 	}
 	p.mu.Lock()
@@ -104,14 +103,10 @@ func (p *pool) release(pass *Pass, c charge, used bool) {
 	if finished {
 		g.finished++
 	}
-	if timed {
-		g.window.follow(pass.working, pass.role, p.node.queued > 0)
-		pass.working = time.Time{}
-	}
 	if look {
 		p.demand.gather()
 		g.lookAtLag()
-		g.window.look(p.node.held(), g.shut(), p.node.queued > g.waiting.Load()+pileUp*p.node.room())
+		g.window.look(p.node.held(), p.node.queued > 0, g.shut(), p.node.queued > g.waiting.Load()+pileUp*p.node.room())
 	}
 	p.node.dispatch()
 	p.dispatchSession(pass.slot)

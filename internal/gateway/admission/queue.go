@@ -103,7 +103,7 @@ func (q *queue) room() int64 {
 
 // begunRoom is the room at a gate for attempts that have begun.
 func (q *queue) begunRoom() int64 {
-	if q.gate.window.swaying.Load() { // it must bind all work, to show what less would do
+	if q.gate.window.ration.on.Load() { // it is better that they wait here, where the oldest goes first
 		return q.room()
 	}
 	return min(overdraft*q.room(), maxOverdraft*(q.limit+q.extra.Load()))

@@ -52,11 +52,11 @@ func (p *Pass) Woken() error { return p.settle(p.endWait(p.waiter)) }
 
 // settle keeps the work that Queue asked for, or gives it back if it was refused.
 func (p *Pass) settle(refused error) error {
-	if refused != nil {
-		p.controller.work[light].withdraw(p, p.work)
-		p.work, p.cost = charge{}, 0
+	cost, c := p.cost, p.work
+	if p.work, p.cost = (charge{}), 0; refused != nil {
+		p.controller.work[light].withdraw(p, c)
 		return p.controller.refusal()
 	}
-	p.admitted(p.cost, p.work)
+	p.admitted(cost, c)
 	return nil
 }

@@ -16,12 +16,15 @@ const (
 	// lateAfter is how long requests may take in any case, while cores are idle. Stolen time and collections often make requests
 	// take a quarter of that, and to hold them back then would only add the cost of refusals.
 	lateAfter = 400 * time.Millisecond
-	// lateCut is the least factor by which the window is cut while requests come near their deadlines.
-	lateCut = 1.4
+	// apartLateAfter takes its place on a large cluster's gateway that has over firstWindow in progress. What is full there is seldom
+	// its own cores, and the leader does less the more it is given.
+	apartLateAfter = 100 * time.Millisecond
 	// minWindow has room for the largest of the usual requests, and for 64 reads.
 	minWindow = 256 << 10
 	// firstWindow keeps the agents that have waited through an outage from all beginning at once.
 	firstWindow = 1 << 20
+	// The window grows beyond freeWindow only as far as its work could be done in time. A flood then finds the gate within reach.
+	freeWindow = 4 << 20
 
 	// The work in progress is looked at whenever lookEvery has been done for each core, and the window is set anew after windowSample.
 	lookEvery, windowSample = 256 << 10, 200 * time.Millisecond
@@ -35,29 +38,29 @@ const (
 // While the cores are saturated it aims at a short time, and if they fall idle with newcomers waiting, at a longer one.
 //
 // What is full may also be a link, a replica or the leader. Then only late requests show it, and left alone they would all miss their
-// deadlines. So a [sway] then takes the window over.
+// deadlines. So a [ration] then takes the window over.
 //
-// Its pool's lock guards it, except for what is atomic, and done.
+// Its pool's lock guards it, except for size, done and spent.
 type window struct {
-	saturated  func() bool
-	lookAfter  int64
-	size       atomic.Int64
-	done       striped
-	aim, least float64 // seconds: of work in the window, and that requests have lately taken at best
-	longest    float64 // seconds that requests may take, whatever that best
-	takes      float64 // seconds that they took in the last sample
-	swaying    atomic.Bool
-	sway       sway
+	saturated, apart func() bool // either may be nil
+	lookAfter        int64
+	size             atomic.Int64
+	done             striped
+	spent            striped // each cost that has been done, times the microseconds for which it was held
+	aim, least       float64 // seconds: of work in the window, and that requests have lately taken at best
+	longest          float64 // seconds that requests may take, whatever is usual
+	timed            float64 // seconds that they took in the last sample
+	ration           ration
 
 	// The sample.
-	began                   time.Time
-	doneBefore, held, looks int64
+	began                                time.Time
+	doneBefore, spentBefore, held, looks int64
 }
 
 // Without Config.Saturated the window never binds.
 func (w *window) init(cfg *Config) {
 	w.lookAfter = lookEvery * int64(min(cfg.Cores, stripes))
-	w.longest = cfg.MaxWait.Seconds()
+	w.apart, w.longest, w.ration.usual = cfg.Apart, cfg.MaxWait.Seconds(), math.Inf(1)
 	w.saturated, w.aim, w.least, w.began = cfg.Saturated, quickWork.Seconds(), math.Inf(1), time.Now()
 	if w.size.Store(firstWindow); w.saturated == nil {
 		w.size.Store(maxLightWorkInAll)
@@ -65,21 +68,24 @@ func (w *window) init(cfg *Config) {
 }
 
 // finish counts work that has been done, and reports whether it is time to look.
-func (w *window) finish(s stripe, cost int64) bool {
-	return w.saturated != nil && w.done.parts[s].Add(cost)%min(w.lookAfter, w.size.Load()) < cost
+func (w *window) finish(s stripe, cost int64, took time.Duration) bool {
+	if w.saturated == nil {
+		return false
+	}
+	w.spent.parts[s].Add(cost * took.Microseconds())
+	return w.done.parts[s].Add(cost)%min(w.lookAfter, w.size.Load()) < cost
 }
 
-// look notes the work in progress, whether newcomers wait, and whether attempts that have begun are piling up.
+// look notes the work in progress, whether any requests wait, whether newcomers do, and whether attempts that have begun are piling up.
 // Those may have come from other nodes, which would let in more if this one only held them back.
-func (w *window) look(held int64, shut, behind bool) {
+func (w *window) look(held int64, waiters, shut, behind bool) {
 	w.held, w.looks = w.held+held, w.looks+1
-	sample := time.Since(w.began)
-	if sample < windowSample || sample.Seconds() < min(w.takes, w.longest) { // or the last change would not show yet
+	lasted := time.Since(w.began)
+	if lasted < windowSample || lasted.Seconds() < min(w.timed, w.longest) { // or the last change would not show yet
 		return
 	}
-	done, saturated := w.done.total(), w.saturated()
-	rate, mean := float64(max(1, done-w.doneBefore))/sample.Seconds(), float64(w.held/w.looks)
-	takes := mean / rate // by Little's law
+	s, saturated := w.endSample(waiters), w.saturated()
+	takes := s.held / s.rate // by Little's law
 	w.least = max(min(takes, w.least*leastDrift), time.Millisecond.Seconds())
 	switch {
 	case !shut: // it rises by steps, since a node that has just started is slow for a moment
@@ -89,46 +95,45 @@ func (w *window) look(held int64, shut, behind bool) {
 	default:
 		w.aim = max(quickWork.Seconds(), w.aim*aimDecay)
 	}
-	size, lateness := float64(w.size.Load()), min(takes, w.takes)/w.allowed() // one sample may be a stall
 	// The constant part evens out the windows of nodes that share their cores.
-	switch aimed := rate*w.aim + minWindow/4; {
-	case w.swaying.Load():
-		if min(takes, w.takes) > w.longest {
-			w.sway.middle = max(min(w.sway.middle, mean)/lateCut, minWindow)
+	size, aimed := float64(w.size.Load()), s.rate*w.aim+minWindow/4
+	if !w.ration.on.Load() {
+		w.ration.note(s)
+		if lateness := s.quicker / w.allowed(); w.lateApart(s) || lateness > 1 && (!saturated || behind || aimed > s.held/lateness) {
+			w.ration.begin(size, s)
 		}
-		size = w.sway.size()
-	case lateness > 1 && (!saturated || behind || aimed > mean/lateness):
-		//sim:probe window began to sway
-		w.sway = sway{middle: min(size, mean) / lateness / firstCut, half: halfAt(time.Now())}
-		w.swaying.Store(true)
-		size = w.sway.size()
+	}
+	switch {
+	case w.ration.on.Load():
+		size = w.ration.next(s)
 	case saturated && !behind && (shut || takes > max(slowFactor*quickWork.Seconds(), slowerFactor*w.least)):
-		size = max(aimed, min(size, mean))
+		size = max(aimed, min(size, s.held))
 		size *= math.Pow(aimed/size, shrinkPower)
 	default:
-		size *= min(math.Pow(growth, float64(sample)/float64(windowSample)), max(1, math.Sqrt(w.allowed()/takes)))
+		grown := size * min(math.Pow(growth, float64(lasted)/float64(windowSample)), max(1, math.Sqrt(w.allowed()/takes)))
+		size = min(grown, max(size, freeWindow, s.rate*w.allowed()))
 	}
-	w.resize(size)
-	w.began, w.doneBefore, w.held, w.looks, w.takes = time.Now(), done, 0, 0, takes
+	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
+}
+
+// endSample begins the next one.
+func (w *window) endSample(waiters bool) sample {
+	done, spent := w.done.total(), w.spent.total()
+	work := float64(max(1, done-w.doneBefore))
+	timed := float64(spent-w.spentBefore) / work * time.Microsecond.Seconds()
+	s := sample{
+		began: w.began, held: float64(w.held / w.looks), rate: work / time.Since(w.began).Seconds(),
+		quicker: min(timed, w.timed), slower: max(timed, w.timed), waiters: waiters, outage: timed > w.longest,
+	}
+	w.began, w.doneBefore, w.spentBefore, w.held, w.looks, w.timed = time.Now(), done, spent, 0, 0, timed
+	return s
 }
 
 // allowed returns the seconds after which requests are late.
 func (w *window) allowed() float64 {
-	return min(max(lateAfter.Seconds(), slowerFactor*w.least), w.longest)
+	return min(max(lateAfter.Seconds(), slowerFactor*w.ration.usual), w.longest)
 }
 
-func (w *window) resize(size float64) {
-	w.size.Store(max(int64(min(size, maxLightWorkInAll)), minWindow))
-}
-
-// follow is told of a request that began while the window swayed, and has ended; and of whether others wait.
-func (w *window) follow(began time.Time, r role, waiters bool) {
-	if !w.swaying.Load() {
-		return
-	}
-	if !w.sway.note(began, r, waiters) { // there is room for all, so their time is the usual one
-		w.least = w.takes
-		w.swaying.Store(false)
-	}
-	w.resize(w.sway.size())
+func (w *window) lateApart(s sample) bool {
+	return s.held > firstWindow && s.quicker > max(apartLateAfter.Seconds(), slowerFactor*w.ration.usual) && w.apart != nil && w.apart()
 }
