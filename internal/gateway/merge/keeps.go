@@ -10,7 +10,7 @@ import (
 const minLost = 3
 
 // CheckKeepsMost fails with a Refusal if a PUT that would replace its base leaves out most of that, as one does that says "rest unchanged",
-// or that was made after a failed fetch. A list may be replaced by a text that has nothing of it, since that is no copy with parts left out.
+// or that was made after a failed fetch. A list may be replaced by a text that has not one word of it, since that is no copy with parts left out.
 func CheckKeepsMost(base, sent *Text) error {
 	if base.Kind == Log && bytes.HasPrefix(sent.content, base.content) {
 		return nil
@@ -36,5 +36,5 @@ func (t *Text) countEntries() (n int) {
 }
 
 func sharesNothing(base, sent *Text) bool {
-	return !slices.ContainsFunc(base.spans, func(s span) bool { return sent.times(s.key) > 0 })
+	return sharedWords(wordsOf(base.content), wordsOf(sent.content)) == 0 && !slices.ContainsFunc(base.spans, func(s span) bool { return sent.times(s.key) > 0 })
 }

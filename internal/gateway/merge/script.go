@@ -155,7 +155,11 @@ func sharedWords(words, others [][]byte) (n int) {
 
 func (t *Text) words(s *span) [][]byte {
 	text := t.textOf(s)
-	return bytes.FieldsFunc(text[markerLength(text):], func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) })
+	return wordsOf(text[markerLength(text):])
+}
+
+func wordsOf(text []byte) [][]byte {
+	return bytes.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) })
 }
 
 // wording stands for a span's words, in their order.

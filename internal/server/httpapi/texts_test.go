@@ -119,6 +119,8 @@ func TestAPutThatLeavesOutMostOfAnUnmovedShardNeedsAnotherFetch(t *testing.T) {
 		slip         bool
 	}{
 		{"list/", "# All\n- a\n- (rest unchanged)\n", true},
+		{"list/", "- [x] a\n- (rest unchanged)\n", true},
+		{"list/", "- check a and b\n", true},
 		{"list/", "# All\n", true},
 		{"list/", "\n", true},
 		{"log/", "- g\n", true},
