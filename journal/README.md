@@ -52,6 +52,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [three texts](three-texts.md) | What keeps apart the text that is shown, the one that is sent and the one that is stored? |
 | | [tested advice](tested-advice.md) | When is a declaration advised, and what is its gain? |
 | | [audited-merges](audited-merges.md) | How is a merge known to have stored the change, and to have lost no other? |
+| | [declared-turns](declared-turns.md) | How does a writer get through whose merges are always refused? |
 | | [search](search.md) | How can a grep be one read, which only a changed answer makes stale? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
 | | [no-witness](no-witness.md) | Should a service outside the cluster keep the members' notes? |

@@ -45,7 +45,7 @@ With three sessions and older copies, it merges 95% or more of the PUTs for whic
 
 ## What testers found afterwards
 Two independent tests, by models, found eleven more bugs. Seven came from the fixes themselves. Most lay where a text does not say what it means: [a stamp's words](bugs/stamp-forms-starve.md), [a time or an amount](bugs/large-budget-starves.md), and [a log's parents](bugs/log-with-rules-starves.md).
-Refusing in doubt was not always safe there. A declared shard gets no turns, so a form that is always refused starves every agent but the quickest. Those three rules are still guesses by lists and shapes. Giving turns after refused merges would let them be stricter, and was not built.
+Refusing in doubt was not always safe there. A declared shard gets no turns, so a form that is always refused starves every agent but the quickest. The first two rules stayed guesses by lists and shapes until [such writers got turns](declared-turns.md).
 
 ## The checker
 The simulation's checker now also judges order, and copies none of the placer's rules. Between two fetched texts it asks three things. What a PUT has added or moved is on the right side of its two neighbours, which are followed by their ids. A log's new lines are in the order of their commits. And nothing else has changed places.

@@ -99,6 +99,9 @@ That run kept no trace, so the team was run again with five times the slips, and
 | the removal of an entry that the same session had reworded by an earlier slip | The entry had become its own, as a claim does. One seed repeats this. |
 | a rewording of a log's line that left every line in place | Nothing was lost. The line seems to have been reworded already. |
 
+The second kind loses no change that its session has not read. The merge is refused if another has since changed, moved or added to that entry, as `TestRemovingARewordedEntryLosesNoChangeThatWasNotRead` shows.
+It stays, since its requests are those of an agent that claims a task and then takes it off the board.
+
 ## The checker
 It takes a declared shard for a bag: how often it has each line, or the value of each integer. A merge of any kind is then a sum, and a commit in doubt is a range for the items that it touches.
 Replaying the bytes would have needed a copy of the product's rules for order and layout, so a merged text's order went unchecked [at first](audited-merges.md#the-checker).

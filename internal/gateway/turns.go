@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sort"
 	"time"
 
@@ -100,22 +99,8 @@ func (t *turnTaker) report(ctx context.Context, outcome *readgate.Outcome, err e
 	case !w.takesTurns() || outcome.Replayed:
 	case err != nil, outcome.Verdict == readgate.OutOfBounds, outcome.Verdict == readgate.NothingToTake:
 		t.turns.Failed(w.name, w.intent.Writes)
-	case w.judgedBy.Merges.Any():
-		t.reportUndeclared(ctx, *outcome)
 	default:
 		t.turns.Decided(ctx, w.session, w.name, w.intent.Writes, outcome, t)
-	}
-}
-
-// reportUndeclared leaves out declared shards, which have no turns: one slip could otherwise hold up all their writers.
-func (t *turnTaker) reportUndeclared(ctx context.Context, outcome readgate.Outcome) {
-	w, declared := t.request, t.request.judgedBy.Merges.Declare
-	writes := slices.DeleteFunc(slices.Clone(w.intent.Writes), func(w readgate.Write) bool { return declared(w.Shard) })
-	outcome.Stale = slices.DeleteFunc(slices.Clone(outcome.Stale), func(s readgate.ShownRead) bool { return s.Whole() && declared(s.Name) })
-	if outcome.Verdict == readgate.StaleRead && len(outcome.Stale) == 0 {
-		t.turns.Failed(w.name, writes)
-	} else {
-		t.turns.Decided(ctx, w.session, w.name, writes, &outcome, t)
 	}
 }
 

@@ -14,7 +14,7 @@ The merge is mended too, for an operator who declares this unadvised. An integer
 
 **Tried, or not built.** Going by the member's name would miss `t` and `when`.
 
-**Cost.** A count that rises between 1.5 and 2.5 thousand million, or a thousand or a million times that, is merged only if [its name](large-budget-starves.md) says that it is one.
+**Cost.** A count that rises between 1.5 and 2.5 thousand million, or a thousand or a million times that, is [not merged](merge-guesses-from-names.md).
 
 **Siblings.** With the time as a string, `list` was advised, under which all spends conflict. A log of lines such as "ann takes T1" was advised no id. A declaration is now unsafe if it merges two new mentions of one id.
 

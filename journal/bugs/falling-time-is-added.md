@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** [The first fix](advised-numbers-adds-times.md) knew a time only by its rising, to spare a large budget. That was a wrong guess.
 
-**Fix.** An integer that reads as a Unix time, and [is named like one](large-budget-starves.md), is near only to itself.
+**Fix.** An integer that reads as a Unix time, [whatever its name](merge-guesses-from-names.md), is near only to itself.
 
 **Test.** `TestASumIsNoTimeAndPassesNoLimit` in `internal/gateway/merge`.

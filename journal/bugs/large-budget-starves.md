@@ -12,4 +12,6 @@ Status: fixed. No release had it.
 
 **Cost.** A deadline whose name says nothing of time is added up if two writers bring it forward. The requests are then those of two spends.
 
-**Test.** `TestASumIsNoTimeAndPassesNoLimit` in `internal/gateway/merge`.
+**Replaced.** [Turns](merge-guesses-from-names.md) now end the starvation, and no name is looked at.
+
+**Test.** `TestNoWriterStarvesOnADeclaredShardWhoseMergesAreRefused` in `internal/gateway/turns`.

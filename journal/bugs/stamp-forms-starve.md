@@ -12,4 +12,6 @@ Status: fixed. No release had it.
 
 **Cost.** A state that the list lacks, written where the name was, is taken for a name. A form that is not known still makes all writers conflict.
 
-**Test.** `TestASignedStampIsMerged` and `TestAStampEndsWithItsTimeAndWriter` in `internal/gateway/merge`.
+**Replaced.** A word with no "by" is compared again, and [turns](merge-guesses-from-names.md) end the starvation.
+
+**Test.** `TestAStampEndsWithItsTimeAndWriter` in `internal/gateway/merge`, and `TestNoWriterStarvesOnADeclaredShardWhoseMergesAreRefused` in `internal/gateway/turns`.

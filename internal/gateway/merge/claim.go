@@ -133,9 +133,6 @@ func (c *Claim) merge(current *Text) (*Text, error) {
 
 func (c *Claim) plan(current *Text) (*plan, error) {
 	p := newPlan(current)
-	if revertsAWord(c.Base, c.Sent, current) {
-		return nil, ErrMoved
-	}
 	switch c.Base.Kind {
 	case Log:
 		return p, p.addRun(c.Base, c.Sent, !c.relays)

@@ -21,7 +21,7 @@ func (t *Text) digestLines() {
 			seed = s.key
 		}
 		if s.stamp {
-			text = t.replaceStamps(s.start, s.end, func(s stamp) []byte { return []byte(s.signed) })
+			text = t.replaceStamps(s.start, s.end, func(stamp) []byte { return nil })
 		}
 		if t.isVerbatim(s) {
 			seed += uint64(bytes.Count(t.leadOf(s), []byte("\n")))

@@ -100,7 +100,6 @@ func (p *jsonParser) numbers(under uint64) {
 				s.key = mix(name, stampSeed)
 			} else if value, err := strconv.ParseInt(string(digits), 10, maxIntegerBits); err == nil {
 				s = span{key: name, member: name, value: value, digits: p.top + int(p.decoder.InputOffset()) - len(digits)}
-				s.sense = senseOf(value, func() string { return string(p.decoder.StackPointer()) })
 			}
 			p.add(s)
 		default:

@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"readgate/internal/verify/knownbug"
 )
 
 const refused = "refused"
@@ -127,16 +125,6 @@ func TestAStampEndsWithItsTimeAndWriter(t *testing.T) {
 	}
 }
 
-func TestASignedStampIsMerged(t *testing.T) {
-	cases{"unless that may be a state": {stamped(list), "updated: 9:00 - green\n- a\n", "updated: 9:06 - green\n- A\n", "updated: 9:05 - red\n- a\n", refused}}.check(t)
-	for _, form := range []string{"13:0N (WHO)", "13:0N, WHO", "13:0N - WHO", "WHO at 13:0N"} {
-		text := func(n, who, items string) string {
-			return "Last updated: " + strings.NewReplacer("N", n, "WHO", who).Replace(form) + "\n" + items
-		}
-		cases{form: {stamped(list), text("0", "cat", "- a\n"), text("2", "bob", "- a\n- b\n"), text("1", "ann", "- A\n"), text("2", "bob", "- A\n- b\n")}}.check(t)
-	}
-}
-
 func TestEntriesOfALogMayEndWithOneLine(t *testing.T) {
 	for _, form := range []string{"- WHO\n\n---\n\n", "- WHO\nDone.\n", "- ran\n~ WHO\n", "{\n  \"by\": \"WHO\"\n}\n", "> WHO\n***\n", "WHO\n\nResult\n------\nok\n"} {
 		by := func(who string) string { return strings.ReplaceAll(form, "WHO", who) }
@@ -183,6 +171,25 @@ func TestAnEntryThatIsOnlyRewrittenAlongIsNotTheSessionsToRemove(t *testing.T) {
 			own := d.Recall(Own{}.Wrote(d.text(board), d.text(wrote)), false)
 			if got := merged(d, wrote, wrote[:len(wrote)-5], wrote+"- T3\n", own.entries...); !strings.HasPrefix(got, "refused: it leaves out 1") {
 				t.Errorf("after %q it gave %q", wrote, got)
+			}
+		}
+	}
+}
+
+func TestRemovingARewordedEntryLosesNoChangeThatWasNotRead(t *testing.T) {
+	const board, reworded, removed = "- T1 hall\n- T2 band\n", "- T1 hall\n- T2 band, soon\n", "- T1 hall\n"
+	for _, d := range []*Declaration{list, ids} {
+		own := d.Recall(Own{}.Wrote(d.text(board), d.text(reworded)), false)
+		for current, want := range map[string]string{
+			"- ann T1 hall\n- T2 band, soon\n":     "- ann T1 hall\n",
+			reworded + "- T3 cake\n":               removed + "- T3 cake\n",
+			"- T1 hall\n- ann T2 band, soon\n":     refused,
+			reworded + "  ann has paid\n":          refused,
+			board:                                  refused,
+			"- T1 hall\n# Done\n- T2 band, soon\n": refused,
+		} {
+			if got := merged(d, reworded, removed, current, own.entries...); got != want && (want != refused || !strings.HasPrefix(got, want)) {
+				t.Errorf("at %q it gave %q", current, got)
 			}
 		}
 	}
@@ -257,8 +264,7 @@ func TestASumIsNoTimeAndPassesNoLimit(t *testing.T) {
 		"milliseconds":      {numbers, `{"at":1799570000000}`, `{"at":1799570000002}`, `{"at":1799570000001}`, refused},
 		"an earlier one":    {numbers, `{"at":1799570000}`, `{"at":1799483600}`, `{"at":1799483600}`, refused},
 		"one side's":        {numbers, `{"at":1799570000,"n":900}`, `{"at":1799483600,"n":900}`, `{"at":1799570000,"n":899}`, `{"at":1799483600,"n":899}`},
-		"a large budget":    {numbers, `{"n":2000000000}`, `{"n":1999999990}`, `{"n":1999999999}`, `{"n":1999999989}`},
-		"a large count":     {numbers, `{"tokensUsed":2000000000}`, `{"tokensUsed":2000000001}`, `{"tokensUsed":2000000002}`, `{"tokensUsed":2000000003}`},
+		"a large budget":    {numbers, `{"n":3000000000}`, `{"n":2999999990}`, `{"n":2999999999}`, `{"n":2999999989}`},
 		"a time by no name": {numbers, `{"x":1799570000}`, `{"x":1799656401}`, `{"x":1799656400}`, refused},
 		"a limit":           {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":10000}`, `{"max":10000,"n":10000}`, refused},
 		"up to it":          {numbers, `{"max":10000,"n":9950}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":9975}`, `{"max":10000,"n":10000}`},
@@ -269,8 +275,23 @@ func TestASumIsNoTimeAndPassesNoLimit(t *testing.T) {
 }
 
 func TestNoMergeRestsOnWhatANameSuggests(t *testing.T) {
-	got := merged(numbers, `{"go_live":1799570000}`, `{"go_live":1799483600}`, `{"go_live":1799483600}`)
-	knownbug.Open(t, "merge-guesses-from-names", strings.HasPrefix(got, refused), "two writers took a day off, and got %s", got)
-	d := stamped(list)
-	knownbug.Open(t, "merge-guesses-from-names", distance(d.text("updated: 9:00 - green\n"), d.text("updated: 9:00 - red\n")) != 0, "the state is taken for a writer's name")
+	for _, name := range []string{"go_live", "n", "budget_reset", "tokensRefresh"} {
+		for _, moved := range []int{1799570000 - 86400, 1799570000 + 86400} {
+			at := func(n int) string { return fmt.Sprintf(`{%q:%d}`, name, n) }
+			cases{name: {numbers, at(1799570000), at(moved), at(moved), refused}}.check(t)
+			staleAt(t, numbers, at(1799570000), at(1799570000), map[string]bool{at(moved): true})
+		}
+	}
+	for _, form := range []string{"9:00 - WORD", "9:00 (WORD)", "9:00, WORD", "WORD at 9:00", "9:00 by Ann WORD"} {
+		for _, words := range [][3]string{{"green", "amber", "red"}, {"Green", "Amber", "Red"}} {
+			text := func(word int, items string) string {
+				return "updated: " + strings.Replace(form, "WORD", words[word], 1) + "\n" + items
+			}
+			cases{
+				form + " is left":        {stamped(list), text(0, "- a\n"), text(0, "- A\n"), text(2, "- a\n"), refused},
+				form + " is overwritten": {stamped(list), text(0, "- a\n"), text(1, "- A\n"), text(2, "- a\n"), refused},
+			}.check(t)
+			staleAt(t, stamped(list), text(0, "- a\n"), text(0, "- A\n"), map[string]bool{text(2, "- A\n"): true, text(0, "- A\n- b\n"): false})
+		}
+	}
 }

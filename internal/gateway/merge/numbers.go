@@ -2,7 +2,6 @@ package merge
 
 import (
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 )
@@ -18,38 +17,15 @@ func (t *Text) integers() map[uint64]int64 {
 	return values
 }
 
-// A sense is what an integer may stand for. A time is no amount: a hundredth of it is half a year, and two writers' differences must not be added.
-type sense uint8
-
-const (
-	amount sense = iota
-	timeIfItRises
-	unixTime
-)
-
-var (
-	camelHump  = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
-	timeName   = regexp.MustCompile(`(?i)(^|\PL)(at|on|t|ts|when|due|until|since|(start|end|begin|date|deadline|lease)s?|\pL*time(s|stamp)?|epoch|unix|expir\pL*|updated|modified|created|seen|heartbeat)($|\PL)`)
-	amountName = regexp.MustCompile(`(?i)(^|\PL)(used|usage|spent|count|total|amount|balance|budget|cost|bytes|tokens|cents|credits)($|\PL)`)
-)
-
-// senseOf goes by an integer's path if it reads as a Unix time from 2017 to 2049, in seconds, milliseconds or microseconds.
-func senseOf(n int64, path func() string) sense {
-	if !slices.ContainsFunc([]int64{n, n / 1e3, n / 1e6}, func(seconds int64) bool { return 15e8 <= seconds && seconds < 25e8 }) {
-		return amount
-	}
-	switch words := camelHump.ReplaceAllString(path(), "$1 $2"); {
-	case timeName.MatchString(words):
-		return unixTime
-	case amountName.MatchString(words):
-		return amount
-	}
-	return timeIfItRises
+// mayBeTime reports whether an integer reads as a Unix time from 2017 to 2049, in seconds, milliseconds or microseconds.
+// A time is no amount: a hundredth of it is half a year, and two writers' differences must not be added. No name can show that it is none.
+func mayBeTime(n int64) bool {
+	return slices.ContainsFunc([]int64{n, n / 1e3, n / 1e6}, func(seconds int64) bool { return 15e8 <= seconds && seconds < 25e8 })
 }
 
 // near reports whether an integer is within the slack of what a session takes it to be.
-func (d *Declaration) near(is sense, believed, actual int64) bool {
-	if is == unixTime || is == timeIfItRises && actual > believed {
+func (d *Declaration) near(believed, actual int64) bool {
+	if mayBeTime(believed) || mayBeTime(actual) {
 		return actual == believed
 	}
 	return math.Abs(float64(actual-believed)) <= d.Slack*math.Abs(float64(believed))
@@ -58,7 +34,7 @@ func (d *Declaration) near(is sense, believed, actual int64) bool {
 // allNear reports whether each integer of the current text, which has the same members, is near the one that was read.
 func (t *Text) allNear(current *Text) bool {
 	actual := current.integers()
-	return !slices.ContainsFunc(t.spans, func(s span) bool { return s.digits > 0 && !t.near(s.sense, s.value, actual[s.key]) })
+	return !slices.ContainsFunc(t.spans, func(s span) bool { return s.digits > 0 && !t.near(s.value, actual[s.key]) })
 }
 
 // addDifferences adds to each integer what the PUT has added. The sum must be near what the PUT says, so no merge overdraws.
@@ -74,7 +50,7 @@ func (p *plan) addDifferences(base, sent *Text, change Change) error {
 			continue
 		} else if len(p.rewritten)*len(was) > maxComparedIntegers {
 			return errTooMany
-		} else if !base.near(s.sense, wanted[s.key], s.value+step) || sumCrosses(s.key, was, wanted, now) {
+		} else if !base.near(wanted[s.key], s.value+step) || sumCrosses(s.key, was, wanted, now) {
 			return errOverdrawn
 		}
 		p.rewritten[i] = strconv.AppendInt(slices.Clip(p.current.content[s.start:s.digits]), s.value+step, 10)

@@ -13,11 +13,9 @@ import (
 )
 
 type stamp struct {
-	label string
-	// signed is the punctuation before a name that has no "by". It is compared, so a word that is put after a bare time is no stamp.
-	signed, name string
-	from, to     int // its value
-	depth        int // its indentation, or how many objects it is in
+	label    string
+	from, to int // its value
+	depth    int // its indentation, or how many objects it is in
 }
 
 const (
@@ -25,7 +23,7 @@ const (
 	// labelEnd may follow the declared text in a label, as in updated_at.
 	labelEnd = `(?:[ _-]?(?:at|on|by|time|timestamp|date|ts)\b)?`
 
-	// A line's stamp is a moment, a writer's name, or both. It ends before any other word.
+	// A line's stamp is a moment, a writer's name after "by" or "@", or both. It ends before any other word, since that may be a state.
 	month   = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)\b`
 	weekday = `(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?\b`
 	day     = `\d\d?(?:st|nd|rd|th)?\b`
@@ -35,10 +33,10 @@ const (
 	count   = `(?:(?:turn|step|round|rev|revision|version) \d+|\d{10,}(?:\.\d+)?)`
 	moment  = `(?:at |on )?\x60?(?:(?:` + date + `|` + clock + `)(?:(?:[T_]|,? (?:at |on )?)(?:` + date + `|` + clock + `)|[T_-]\d{6}z?)*|` + count + `)\x60?`
 	word    = `[\pL\pN](?:[\pL\pN._@/-]*[\pL\pN])?`
-	name    = `[*\x60@]*(?:(?-i:\p{Lu}\p{Ll}+ \p{Lu}\p{Ll}+)|(?:(?:agent|worker|session) )?` + word + `)[*\x60]*`
+	name    = `[*\x60@]*(?:(?:agent|worker|session) )?` + word + `[*\x60]*`
 	who     = `(?:by:? |@)` + name
 	// whenOrWho has the first group of afterLabel. The others are for a lone count or word, which no word may follow.
-	whenOrWho = `(` + moment + `(?:(?:,| -)? ` + who + `)?|(?:at )?\d+,? ` + who + `|(?:` + who + `|` + word + `(?:,| at))(?:,? ` + moment + `)|` + who + `(?: at \d+\b)?)`
+	whenOrWho = `(` + moment + `(?:(?:,| -)? ` + who + `)?|(?:at )?\d+,? ` + who + `|` + who + `,? ` + moment + `|` + who + `(?: at \d+\b)?)`
 	colon     = labelEnd + `[*_"']*[ \t]*[:=][*_]*[ \t]*["']?`
 	space     = `[*_]*[ \t]+`
 )
@@ -47,11 +45,8 @@ var (
 	// These match what comes before the declared text in a line or a member's name, and what comes after it.
 	beforeLabel = regexp.MustCompile(`(?i)(?:^|[^\pL\pN\s_-]|\s-\s)[\s_]*(?:(?:last|date)[ _-]?)?$`)
 	beforeLone  = regexp.MustCompile(`(?i)^[^\pL\pN]*(?:(?:last|date)[ _-]?)?$`)
-	// signature matches one word after a moment, which is taken for a name unless it is a known state or in capitals.
-	signature  = regexp.MustCompile(`^( \(|, | [-–—] )(` + word + `)\)?(?:$| [|·])`)
-	noName     = regexp.MustCompile(`^\P{Ll}*$|^\d|^(?i:open|closed|frozen|draft|final|done|go|ok|stop(?:ped)?|halt(?:ed)?|blocked|paused|cancell?ed|approved|rejected|pending|active|failed)$`)
-	afterName  = regexp.MustCompile(`(?i)^` + labelEnd + `$`)
-	afterLabel = regexp.MustCompile(`(?i)^(?:(?:` + colon + `|` + space + `)` + whenOrWho + `|(?:` + colon + `(` + word + `)|` + space + `((?:at )?\d+))\s*(?:$|[^\pL\pN\s]))`)
+	afterName   = regexp.MustCompile(`(?i)^` + labelEnd + `$`)
+	afterLabel  = regexp.MustCompile(`(?i)^(?:(?:` + colon + `|` + space + `)` + whenOrWho + `|(?:` + colon + `(` + word + `)|` + space + `((?:at )?\d+))\s*(?:$|[^\pL\pN\s]))`)
 )
 
 // label returns the declared text without the quotes or the colon that an operator may have given it.
@@ -96,12 +91,8 @@ func (t *Text) addLineStamp(at int, line, label []byte) {
 		return
 	}
 	from, to, start := max(m[2], m[4], m[6]), max(m[3], m[5], m[7]), len(before)+len(label)
-	s := stamp{label: string(trim(line[:start+from])), depth: len(line) - len(bytes.TrimLeft(line, " \t"))}
-	if name := signature.FindSubmatch(after[to:]); name != nil && !bytes.Contains(after[from:to], []byte("by ")) && !noName.Match(name[2]) {
-		to, s.signed, s.name = to+len(name[1])+len(name[2]), string(name[1]), string(name[2])
-	}
-	s.from, s.to = at+start+from, at+start+to
-	t.stamps = append(t.stamps, s)
+	depth := len(line) - len(bytes.TrimLeft(line, " \t"))
+	t.stamps = append(t.stamps, stamp{label: string(trim(line[:start+from])), from: at + start + from, to: at + start + to, depth: depth})
 }
 
 // findJSONStamps looks at the members of a valid object, and of the objects in it. It does not look into arrays.
@@ -163,15 +154,6 @@ func (t *Text) replaceStamps(from, to int, value func(stamp) []byte) (text []byt
 		}
 	}
 	return append(text, t.content[from:to]...)
-}
-
-// revertsAWord reports whether a PUT would put back a word after a stamp's time that another has changed. The PUT has left that as it was, so it may be a state and no name.
-func revertsAWord(base, sent, current *Text) bool {
-	return slices.ContainsFunc(base.parsed().stamps, func(was stamp) bool {
-		keeps := func(s stamp) bool { return s.label == was.label && s.name == was.name }
-		restamps := !bytes.Equal(sent.stampValue(was.label), base.stampValue(was.label))
-		return was.name != "" && restamps && slices.ContainsFunc(sent.stamps, keeps) && !slices.ContainsFunc(current.stamps, keeps)
-	})
 }
 
 // restamped returns a merge's result with the stamps that the PUT has set, and the current text's others.

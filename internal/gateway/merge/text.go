@@ -57,7 +57,6 @@ type span struct {
 
 	// The rest is for JSON.
 	opens, closes bool   // it ends with an opening bracket, or is a closing one
-	sense         sense  // of an integer
 	member        uint64 // stands for a member's name, which is its id
 	digits        int    // where an integer begins, under Numbers
 	value         int64

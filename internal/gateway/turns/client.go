@@ -170,6 +170,9 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 	}
 	r.Writes = slices.DeleteFunc(r.Writes[:min(len(r.Writes), maxClaims)], func(shard string) bool { return !attempt.RestsOn(shard) })
 	r.Reads = staleInputs(outcome.Stale, r.Writes)
+	if !c.claimsDeclared(r.Writes, outcome, streak) {
+		r.Writes = slices.DeleteFunc(r.Writes, declaredIn(c.directory))
+	}
 	queues := slices.ContainsFunc(hot, attempt.RestsOn)
 	if !queues && !contested {
 		if r.Reads != nil && streak.losses >= readerStreak {

@@ -36,8 +36,10 @@ type world struct {
 	began, lastAccept time.Time
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{T: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3}), timeout: timeout}
+func newWorld(t *testing.T) *world { return newWorldOf(t, nodetest.Options{Nodes: 3}) }
+
+func newWorldOf(t *testing.T, options nodetest.Options) *world {
+	w := &world{T: t, Cluster: nodetest.Start(t, options), timeout: timeout}
 	for i, n := range w.Nodes {
 		if i != w.Leader() { // so that the leader can be crashed
 			w.gateways = append(w.gateways, n.Gateway())

@@ -82,7 +82,7 @@ func (q *Queues) consider(now time.Time, h *hold) {
 func (h *hold) obstacles() (a Answer) {
 	for _, s := range h.writes {
 		if a.Guarded = a.Guarded || s.guards > 0; s.reserved() {
-			a.Reserved, s.disturbed = append(a.Reserved, s.name), s.disturbed || h.Light
+			a.Reserved, s.disturbed = append(a.Reserved, s.name), s.disturbed || h.Light || s.declared
 			a.Firm = a.Firm || s.writers[0].firm
 		}
 	}
@@ -103,7 +103,7 @@ func (q *Queues) admit(now time.Time, h *hold) bool {
 		wants = w.claims()
 	}
 	guards := wants[len(w.writes):]
-	if slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.keptFrom(h) }) ||
+	if slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.keptFrom(h) || s.leftToMerges(now) }) ||
 		slices.ContainsFunc(guards, func(s *shard) bool { return len(s.writers) > 0 || s.guards == 0 && s.sparedFrom(h) }) {
 		h.want(wants)
 		return false

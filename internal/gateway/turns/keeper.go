@@ -36,6 +36,7 @@ type Keeper struct {
 // NewKeeper registers a keeper's handlers.
 func NewKeeper(endpoint *rpc.Endpoint, directory *cluster.Directory, self cluster.NodeID) *Keeper {
 	k := &Keeper{rpc: endpoint, directory: directory, self: self, queues: NewQueues()}
+	k.queues.declared = declaredIn(directory)
 	rpc.OnNotice(endpoint, rpc.TurnNews, func(_ string, r *Request) { k.handle(*r, func(Answer) {}) })
 	rpc.OnCallAsync(endpoint, rpc.Turn, func(r *Request, answer func(wire.Message, error)) {
 		k.handle(*r, func(a Answer) { answer(&a, nil) })

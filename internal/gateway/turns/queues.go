@@ -32,6 +32,7 @@ type Queues struct {
 	commits   line // that are held
 	held      int  // the holds of all kinds
 	shortened map[impatient]shortening
+	declared  func(shard string) bool // see declared.go
 
 	places, serials, dispatches uint64
 
@@ -52,7 +53,7 @@ type Queues struct {
 
 // NewQueues returns queues in which nobody waits.
 func NewQueues() *Queues {
-	return &Queues{waiters: map[string]*waiter{}, shards: map[string]*shard{}, shortened: map[impatient]shortening{}}
+	return &Queues{waiters: map[string]*waiter{}, shards: map[string]*shard{}, shortened: map[impatient]shortening{}, declared: func(string) bool { return false }}
 }
 
 // Handle takes one step of a session. It calls answer once, when the session may
@@ -74,6 +75,7 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 		waits, h.waiter = q.committing(now, h.waiter), nil
 	case Lost:
 		if !r.Resumed {
+			r.Writes = q.claimable(h.waiter, r.Writes)
 			h.waiter = q.lost(now, h.waiter, r)
 		}
 		waits = h.waiter != nil
@@ -262,7 +264,7 @@ func (q *Queues) claim(names []string, except []*shard, limit int) (claimed []*s
 			q.shards[name] = s
 		}
 		if !slices.Contains(claimed, s) && !slices.Contains(except, s) {
-			s.claims++
+			s.claims, s.declared = s.claims+1, q.declared(name)
 			claimed = append(claimed, s)
 		}
 	}

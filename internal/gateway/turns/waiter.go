@@ -105,8 +105,10 @@ type shard struct {
 	due       int  // the waiters that have had their rejections, and are yet to read
 	announced bool // the gateways have had time to hear that it is hot
 
+	declared bool // see declared.go
+
 	// What the present turn alone has cost others. See recoveryFactor.
-	disturbed   bool // it has held up a light write
+	disturbed   bool // it has held up a light write, or what may be a merge
 	outlasted   bool // it has outlasted another session's hold
 	recoversTil time.Time
 	yieldsTil   time.Time // it has no firm turn until then

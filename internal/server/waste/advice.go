@@ -138,7 +138,7 @@ func advise(s *Shard, rules *cluster.Rules, allWasted int) []Advice {
 		a.setParts(found)
 	}
 	unsaved := a.considerDeclaring()
-	if !rules.Merges.Declare(s.Name) { // which gets no turns
+	if !rules.Merges.Declare(s.Name) { // which has turns only for those who starve
 		a.consider(Patience, s.NoTurn, s.Wasted, "losers could not be held until their turn")
 	}
 	if a.consider(Split, unsaved, s.Puts.Count, "sampled PUTs would be saved by no declaration that is safe to advise") == nil && !rules.Merges.Declare(s.Name) && !a.declares {

@@ -102,7 +102,7 @@ func (a *adviser) considerDeclaring() (unsaved int) {
 		of, what = &a.Reads, "sampled reads would have stayed current"
 	}
 	c := a.best(of, has)
-	// A declared shard gets no turns, so one that saves little would do harm.
+	// A declared shard has turns only for those who starve, so one that saves little would do harm.
 	if saved := c.saved + c.dealt; saved < minEvidence || 2*saved < of.Count {
 		return a.Puts.Count
 	}
