@@ -59,7 +59,15 @@ A collapsed run varies by a factor of two from one ten seconds to the next, so t
 **The wrong guess was that keeping agents off a wiped node must help.** It came back within ten seconds, but agents that have moved stay where they are. So two gateways carried all, beside a third that was nearly idle, and on the slower machine they could not.
 Hence the rule that the others must have cores to spare. The third machine's members were also full from the first rewrites on, and so those are now put off.
 
-**The script has not been run on the build with those two changes.**
+## The result
+Three rounds each ran the script on `3b4cf95b` once and on `3a2b89e1` three times, side by side on 32 cores. Both have the leader's register of flags. The two last changes were not measured apart.
+
+| accepts a second, 50 to 70 s after the wipe | before | after |
+|---|---|---|
+| two rounds on a quiet host | 193, 589 | **1,388 to 1,393 in all six,** and never under 1,379 in any ten seconds |
+| a round in which the cores waited 700 s in all for their host, and a gateway used 0.7 of its own before the wipe | 205 | 1,564, **327 and 694** |
+
+So the cache no longer holds the fleet down. Gateways that have too little CPU for the move still collapse.
 
 ## Other caches
 
@@ -76,7 +84,7 @@ Hence the rule that the others must have cores to spare. The third machine's mem
 Those that are left were read, and not measured.
 
 ## What stands in the way
-- **A session's first commit at a new node** still has a replica load it, is judged read by read, and logs all its reads: 76 KB between nodes, against 5. With a handshake that is more than a gateway has to spare, so requests are refused for about 20 s. To judge it by the fetched parts would need the past before the commit, and its late fetches.
-- **The script's machines are too small for older sessions.** In runs of 220 s on the third machine, the fleet with no fault fell from 1,400 to 771 after two minutes, when forks get packs of their own. After a wipe it made 794, and 195 and 66 with a cure left out. The members' core was full, a quarter of it with the roll call's marks of that time, and a gateway's collector took a third of its own.
+- **A session's first commit at a new node** still has a replica load it, is judged read by read, and logs all its reads: 76 KB between nodes, against 5. With a handshake that is more than a busy gateway has to spare. To judge it by the fetched parts would need the past before the commit, and its late fetches.
+- **The script's machines are too small for older sessions.** In runs of 220 s on the third machine, the fleet with no fault fell from 1,400 to 771 after two minutes, when forks get packs of their own. After a wipe it made 794, and 195 and 66 with a cure left out. The members' core was full, a quarter of it with the roll call's marks of that time, and a gateway's collector took a third of its own. The final build has had no such run.
 - A commit whose body is read late still fetches all its session's reads, in `Arrival.Hold`. That took 4% of a full gateway.
 - The log never filled in these runs, before or after. So nothing but its test shows that the pace helps.

@@ -12,7 +12,7 @@ The cache was full too soon, since each fork was charged for the pack that it sh
 **Fix.** A full cache keeps the sessions that are in it. A shared pack is charged once, and a session moves as it is stored. Rewrites are staggered, and put off while cores are scarce.
 A wiped node keeps agents off while the others can take them, and its sources put their own replicas first. [The entry on full caches](../full-caches.md) has what each gains, the failed attempts, and what is left.
 
-**The script** passed on one machine, and failed on a slower one. Two of the cures were changed for that, and it has not been run since.
+**The script** passed in six runs of six on a quiet host, with no dip at all. While the host took much of the CPU it failed in two of three, which is what is left of fleet-collapses.
 
 **Cost.** On a node whose cores are scarce, a long session takes about two thirds more disk on average, by arithmetic. A session that has ended keeps a newcomer out of a full cache for about two thinks.
 A rebuild slows to a few MB a second while its sources lag. Agents that were kept off a wiped node do not return by themselves.
