@@ -115,10 +115,10 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 		round.addLocal(r)
 		return nil
 	}
-	r.takeRequestID()
-	guess, ok := r.firstGuess()
-	r.beginRemote(round, &guess, ok)
-	round.addRead(r, &guess)
+	if r.beginRemote(round); r.LacksGuess() && !request.Joins {
+		r.goAlone()
+		r.Join(round)
+	}
 	return nil
 }
 

@@ -2,8 +2,9 @@ package gateway
 
 import (
 	"readgate"
+	"readgate/internal/base/trail"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/content"
-	"readgate/internal/replica"
 )
 
 // This file has the steps of a read whose shard has no replica on this node. The gateway asks
@@ -13,9 +14,10 @@ import (
 //   - After that round, if the cached version was expected to be current and was not.
 //   - Before it, if the leader will need a guess at the version and this node has none.
 
-// beginRemote decides when to ask for the read's content, and may improve its guess.
-func (r *Reading) beginRemote(round *Round, guess *replica.Head, guessed bool) {
+// beginRemote decides when to ask for the read's content, and adds the read to the round unless it LacksGuess.
+func (r *Reading) beginRemote(round *Round) {
 	g := r.g
+	guess, guessed := r.firstGuess()
 	r.remote, r.unguessed = true, !guessed
 	switch {
 	case guessed:
@@ -26,12 +28,38 @@ func (r *Reading) beginRemote(round *Round, guess *replica.Head, guessed bool) {
 	case g.forecast.NeedsGuess():
 		// Waiting for the call is quicker than a round of Raft that comes to nothing.
 		g.cache.Prefetch([]*content.Prefetch{r.wanted()}, nil)
-		r.goAlone()
-		g.cache.Take(&r.prefetch, &r.doc)
-		*guess = r.doc.Head()
+		if r.LacksGuess() {
+			return
+		}
 	default:
 		round.lacking = append(round.lacking, r.wanted())
 	}
+	r.takeRequestID()
+	round.addRead(r, &guess)
+}
+
+// LacksGuess reports whether the read needs a round with the version that is being prefetched. It has had none, or has been sent back.
+// After a restart a third of all reads do. Each that took such a round by itself would also be announced by itself.
+func (r *Reading) LacksGuess() bool {
+	return r.prefetch.Asked() && r.err == nil && !r.doubtful && !r.placed()
+}
+
+// WhenGuessed calls a function once Join would not wait, on any goroutine. That must not block.
+func (r *Reading) WhenGuessed(then func()) { r.prefetch.Then(then) }
+
+// Join adds a read that LacksGuess to a round. It reports false if that would only send it back again. FinishRead then sees to it.
+func (r *Reading) Join(round *Round) bool {
+	r.g.cache.Take(&r.prefetch, &r.doc)
+	r.trail.End(trail.Fetch)
+	r.result = readResult{Status: sequencer.Moved}
+	if !r.tried {
+		r.takeRequestID()
+	} else if r.doc.AsOf < max(1, r.g.Sequencer.Horizon()) {
+		return false
+	}
+	//sim:probe read joined a later round
+	round.addRead(r, new(r.doc.Head()))
+	return true
 }
 
 // takeCached gives a read that has been placed the best version that the cache has for it.

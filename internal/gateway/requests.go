@@ -42,6 +42,8 @@ type ReadRequest struct {
 	Arrived time.Time
 	// Sharer is set if the goroutines that call BeginRead and FinishRead have other requests.
 	Sharer Sharer
+	// Joins is set if the caller of BeginRead asks whether the read LacksGuess, and if so has it Join a later round.
+	Joins bool
 	// Trail, if set, is told where the time goes.
 	Trail *trail.Trail
 }

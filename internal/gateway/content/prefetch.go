@@ -43,6 +43,21 @@ type call struct {
 	answers []brought
 	done    chan struct{}
 	rounds  []chan<- struct{} // each gets a token when it is done, unless it has one
+
+	mu      sync.Mutex
+	waiters []func() // are called then too
+}
+
+// then calls f once the call has ended, which it may have.
+func (p *call) then(f func()) {
+	p.mu.Lock()
+	ended := isClosed(p.done)
+	if !ended {
+		p.waiters = append(p.waiters, f)
+	}
+	if p.mu.Unlock(); ended {
+		f()
+	}
 }
 
 // brought is the answer to one request. It pins nothing, so a read that goes away leaves nothing to release.
@@ -76,6 +91,9 @@ func (p *Prefetch) Asked() bool { return p.call != nil }
 
 // Pending reports whether the call has yet to end.
 func (p *Prefetch) Pending() bool { return p.call != nil && !isClosed(p.call.done) }
+
+// Then calls a function once a prefetch that has been asked for is no longer pending. That must not block.
+func (p *Prefetch) Then(f func()) { p.call.then(f) }
 
 // Take waits for a prefetch, and empties it. If that brought a version, it replaces doc, which is the one that was asked with.
 func (c *Cache) Take(p *Prefetch, doc *Document) {
@@ -203,7 +221,12 @@ func (p *call) end(c *Cache, answers []*replica.Content) {
 	for i, parts := range answers {
 		p.answers[i] = c.bring(p.requests[i].Shard, parts)
 	}
+	p.mu.Lock()
 	close(p.done)
+	p.mu.Unlock()
+	for _, f := range p.waiters {
+		f()
+	}
 	for _, round := range p.rounds {
 		select {
 		case round <- struct{}{}:

@@ -115,7 +115,7 @@ func sendOverloaded(x *Exchange) *api.Problem {
 
 // serveLobby starts batches in which the requests from a lobby take their next step.
 func (s *Server) serveLobby(waiting []*Exchange) {
-	s.serveTogether(waiting, true, func(b *batch) { s.workers.Run(b) })
+	s.serveTogether(waiting, true, (*batch).start)
 }
 
 // serveTogether starts batches for requests that are in none, and gives the last to a function.

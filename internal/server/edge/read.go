@@ -40,15 +40,37 @@ func (x *Exchange) Read(r Read) *api.Problem {
 func beginRead(x *Exchange) *api.Problem {
 	f := &x.fetch
 	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Encoded: f.Encoded, Conditional: f.Wanted.NoneMatch != nil, Trail: &x.Event.Trail}
-	request.Bare = f.Glance && x.Req.IsHead
+	request.Bare, request.Joins = f.Glance && x.Req.IsHead, true
 	p := x.Caller.BeginRead(x.Ctx, &x.batch.making, &f.reading, request)
-	if p == nil {
+	if p == nil && !x.awaitsGuess() {
 		x.next.await(joined, answerRead)
 	}
 	return p
 }
 
+// awaitsGuess has a read that lacks a guess leave its batch. All whose guesses come within a tick then share the next.
+func (x *Exchange) awaitsGuess() bool {
+	if !x.fetch.reading.LacksGuess() {
+		return false
+	}
+	s, tick := x.server, max(gatherDelay, x.server.ticker.Last())
+	x.next.await(sleeping, joinRound)
+	x.next.asleep = func() { x.fetch.reading.WhenGuessed(func() { s.guessed.EnterFor(x, tick) }) }
+	return true
+}
+
+func joinRound(x *Exchange) *api.Problem {
+	if !x.fetch.reading.Join(&x.batch.making) {
+		return answerRead(x)
+	}
+	x.next.await(joined, answerRead)
+	return nil
+}
+
 func answerRead(x *Exchange) *api.Problem {
+	if x.awaitsGuess() {
+		return nil
+	}
 	doc, p := x.Caller.FinishRead(x.Ctx, &x.fetch.reading)
 	if p != nil {
 		return p

@@ -106,6 +106,7 @@ type Server struct {
 	batches   sync.Pool
 	workers   schedule.Workers
 	woken     schedule.Lobby[*Exchange]
+	guessed   schedule.Lobby[*Exchange]
 	refused   schedule.Lobby[*Exchange]
 	resumed   resumed
 	sleepers  sleepers
@@ -142,6 +143,7 @@ func New(cfg Config) *Server {
 	s.batches.New = s.newBatch
 	s.sleepers.server, s.resumed.server = s, s
 	s.woken = schedule.Lobby[*Exchange]{Delay: gatherDelay, Open: s.serveLobby}
+	s.guessed = schedule.Lobby[*Exchange]{Open: func(waiting []*Exchange) { s.serveTogether(waiting, false, (*batch).start) }}
 	s.refused = schedule.Lobby[*Exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
 	s.ticker.Idle, s.ticker.Spare = cores.Idle, cores.Spare
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one

@@ -22,7 +22,7 @@ const (
 // In these it is in none, and comes back through a lobby.
 const (
 	queued   = batchStates + iota // the admission of its work
-	sleeping                      // a change of its session; see waiting.go
+	sleeping                      // a change of its session (waiting.go), or a guess at its shard's version
 	refused                       // the end of admission.RefusalDelay
 )
 

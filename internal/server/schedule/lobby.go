@@ -16,11 +16,14 @@ type Lobby[T any] struct {
 }
 
 // Enter does not wait. The caller may not touch the request again.
-func (l *Lobby[T]) Enter(request T) {
+func (l *Lobby[T]) Enter(request T) { l.EnterFor(request, l.Delay) }
+
+// EnterFor is Enter with another delay, which counts if the request is the first.
+func (l *Lobby[T]) EnterFor(request T, delay time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
-		time.AfterFunc(l.Delay, l.open)
+		time.AfterFunc(delay, l.open)
 	}
 	l.waiting = append(l.waiting, request)
 }

@@ -89,6 +89,13 @@ func (t *Ticker) Tick() time.Duration {
 	return t.tick
 }
 
+// Last returns what Tick last did.
+func (t *Ticker) Last() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.tick
+}
+
 // Long reports whether the tick is so long that no request should be made to wait for the next.
 func (t *Ticker) Long() bool { return t.long.Load() }
 
