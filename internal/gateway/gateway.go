@@ -97,13 +97,19 @@ func New(cfg Config) *Gateway {
 	g.holding, g.seed, g.atHand = newHolding(cfg.ViewBytes), newSeed(), replica.AtHandIn(cfg.Partitions)
 	g.largeSearches, g.largeChecks = newLargeSearches(maxLargeSearches), newLargeSearches(maxLargeChecks)
 	g.sessions = sessioncache.New(sessioncache.Config{
-		Replicas: cfg.Partitions, AtHand: g.atHand, Floor: cfg.floor, Writes: cfg.writesAfter, ShortBytes: cfg.ViewBytes, LongBytes: cfg.LongViewBytes,
+		Replicas: cfg.Partitions, AtHand: emptyPasts{g.atHand, g.cache}, Floor: cfg.floor, Writes: cfg.writesAfter, ShortBytes: cfg.ViewBytes, LongBytes: cfg.LongViewBytes,
 		Term: func() uint64 { leader, _ := cfg.Directory.Leader(); return leader.Term },
 	})
 	cfg.Sequencer.Watch(g.sessions)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	go g.retellAfterRestarts()
 	return g
+}
+
+// emptyPasts is where the cache of sessions learns that one is new.
+type emptyPasts struct {
+	replica.AtHand
+	*content.Cache
 }
 
 // Serving reports whether the node knows its cluster, and a leader.

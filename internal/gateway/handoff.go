@@ -36,6 +36,7 @@ func (g *Gateway) Copy(ctx context.Context, request CopyRequest) (readgate.Outco
 	h := &handoff{from: readgate.SessionID(request.From), only: namesOf(request.Only)}
 	b := g.newObeying(&request.ResetRequest, h)
 	g.sessions.Foresee([]readgate.ID{b.session}) // or the copies would come back as its past
+	g.cache.Prefetch(nil, nil)
 	outcome, err := b.run(ctx)
 	return outcome, refusal(err)
 }

@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
 
@@ -27,8 +28,18 @@ func (r *Reading) weigh(differs func(session.Stake) bool) {
 	r.needsProof = provable && (r.renews || stake.TakenBack)
 }
 
+// needsStake reports whether the read has been placed, and weigh will have to know what it would replace.
+func (r *Reading) needsStake() bool {
+	return r.placed() && r.result.Replaceable && r.replaces && !r.proxied
+}
+
 // stake returns what the read would replace. It asks other nodes only if that is needed and this node cannot tell.
 func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
+	if r.inquiry.Pending() {
+		r.goAlone()
+		r.inquiry.Await()
+	}
+	r.inquiry = content.Inquiry{}
 	request := replica.StakeRequest{Session: r.session, Subject: r.read.Subject, RequestID: r.read.RequestID, At: r.again.First, Decided: r.decided}
 	if stake, known = r.g.sessions.Stake(&request); !known {
 		stake, known = r.g.atHand.Stake(&request)

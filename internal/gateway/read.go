@@ -50,6 +50,8 @@ type Reading struct {
 	unguessed bool  // the node knew no version that the sequencer would take as a guess
 	age       uint8 // of the guess otherwise
 	prefetch  content.Prefetch
+	// inquiry is whether its session is new, if that was still being asked when its round ended.
+	inquiry content.Inquiry
 
 	// These are from its last round of Raft, if it has had one.
 	tried  bool

@@ -82,9 +82,9 @@ func (r *Reading) takeCached() (lacking bool) {
 	return !r.hasVersion() && !r.prefetch.Asked()
 }
 
-// Fetching reports whether the read lacks its content, and the call for that has yet to end.
+// Fetching reports whether the read lacks its content or its stake, and the call for that has yet to end.
 func (r *Reading) Fetching() bool {
-	return r.prefetch.Pending() && r.err == nil && !r.atHand()
+	return r.prefetch.Pending() && r.err == nil && !r.atHand() || r.inquiry.Pending()
 }
 
 // wanted says what to prefetch for the read: its own version once it has been placed, and until then the current one.

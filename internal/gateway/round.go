@@ -27,6 +27,7 @@ type Round struct {
 	submitted time.Time
 	Trip      trail.Trip // once it has been heard
 
+	foresaw bool                // it may have asked whether its sessions are new
 	asked   time.Time           // when it asked for content, or zero
 	lacking []*content.Prefetch // what its reads lack, and has yet to be asked for
 	fetched chan struct{}       // gets a token when a call for that ends
@@ -111,10 +112,13 @@ func (r *Round) seal() bool {
 	if r.lookUp(); len(r.participants) == 0 {
 		return false
 	}
-	if !r.g.Partitions.HoldsAll() {
+	if r.foresaw = !r.g.Partitions.HoldsAll(); r.foresaw {
 		r.g.sessions.Foresee(r.sessions)
 	}
-	r.asked, r.submitted = r.prefetch(), time.Now()
+	if r.asked = r.prefetch(); r.foresaw && r.asked.IsZero() {
+		r.g.cache.Prefetch(nil, nil)
+	}
+	r.submitted = time.Now()
 	return true
 }
 
@@ -140,7 +144,10 @@ func (r *Round) Hear() {
 			m.commit.hear(answer, err, r.submitted)
 			continue
 		}
-		switch reading.take(&answer, err, r.submitted, took); {
+		if reading.take(&answer, err, r.submitted, took); r.foresaw && reading.needsStake() {
+			reading.inquiry = r.g.cache.InquiryAbout(reading.session, r.tokens())
+		}
+		switch {
 		case !reading.placed():
 		case reading.remote:
 			if reading.takeCached() {
@@ -161,13 +168,17 @@ func (r *Round) prefetch() time.Time {
 	if len(r.lacking) == 0 {
 		return time.Time{}
 	}
-	if r.fetched == nil {
-		r.fetched = make(chan struct{}, 1)
-	}
-	r.g.cache.Prefetch(r.lacking, r.fetched)
+	r.g.cache.Prefetch(r.lacking, r.tokens())
 	clear(r.lacking)
 	r.lacking = r.lacking[:0]
 	return time.Now()
+}
+
+func (r *Round) tokens() chan<- struct{} {
+	if r.fetched == nil {
+		r.fetched = make(chan struct{}, 1)
+	}
+	return r.fetched
 }
 
 // AwaitFetch returns when one more of the round's calls for content has ended, or sooner.

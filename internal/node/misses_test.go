@@ -66,6 +66,16 @@ func TestReadsOfManyRoundsShareTheirCalls(t *testing.T) {
 	})
 }
 
+func TestNewSessionsShareTheCallsForContent(t *testing.T) {
+	playOn(t, []int{12}, nil, func(s *stage) {
+		s.writeNotes()
+		sent := s.measure(func() { s.readNotesInSessionsOf(1, s.Nodes[11], 0, notes, hop/5) })
+		if answers := sent[replies].frames - sent[rpc.Subscribe].frames - sent[rpc.Feed].frames; answers > notes/3 {
+			s.t.Errorf("the first reads of %d sessions took %d answers: %v", notes, answers, sent)
+		}
+	})
+}
+
 func TestAnIdleGatewayAsksForContentAtOnce(t *testing.T) {
 	playOn(t, []int{12}, nil, func(s *stage) {
 		s.writeNotes()

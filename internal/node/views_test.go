@@ -149,14 +149,13 @@ func TestKeptViewDoesNotTakeAPrunedNameForNew(t *testing.T) {
 	})
 }
 
-// The first read asks for its stake too if its round is quicker than the answer, which on an idle cluster it may be.
 func TestNewSessionCostsNoFetchOfItsPast(t *testing.T) {
 	onEachOfSix(t, nil, func(s *stage, home, _ int) {
 		s.on(home, "owner put plan 1 => accepted v1", think)
 		sent := s.measure(func() {
 			s.on(home, "agent get plan => v1 1", "agent get spec => v0 absent", think, "agent put plan 2 key=k => accepted v2")
 		})
-		if sent[rpc.Pasts].frames+sent[rpc.View].frames > 0 || sent[rpc.EmptyPast].frames > 1 || sent[rpc.Stake].frames > 1 {
+		if sent[rpc.Pasts].frames+sent[rpc.View].frames+sent[rpc.EmptyPast].frames+sent[rpc.Stake].frames > 0 {
 			s.t.Errorf("it has sent %v", sent)
 		}
 	})

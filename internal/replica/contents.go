@@ -32,15 +32,32 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 	return s.router.Source(s.Directory.Map().PartitionOf(shard))
 }
 
-// Contents is Content for several shards, in one call to one node. It tries only once, and calls then as rpc.Ask
-// does. An answer is nil where the node could not give it at once. Detach one that is to outlast that call.
-func (s *Store) Contents(source string, requests []ContentRequest, then func([]*Content)) {
+// A Lack is what a gateway asks one node for in one call. Sessions need version 10.
+type Lack struct {
+	Shards []ContentRequest
+	// Sessions may be new. The question is for each one's EmptyPast.
+	Sessions []readgate.ID
+}
+
+// A Supply answers each question of a Lack, or has nil where the node could not at once.
+type Supply struct {
+	Contents []*Content
+	Pasts    []*Past
+}
+
+func noSupply(lack *Lack) Supply {
+	return Supply{make([]*Content, len(lack.Shards)), make([]*Past, len(lack.Sessions))}
+}
+
+// Contents is Content for several shards, and EmptyPast for several sessions, in one call to one node.
+// It tries only once, and calls then as rpc.Ask does. Detach a content that is to outlast that call.
+func (s *Store) Contents(source string, lack *Lack, then func(Supply)) {
 	began, timeout := time.Now(), 2*s.router.HedgeAfter() // the longest that a stalled node can hold up the reads
-	s.RPC.Ask(timeout, source, rpc.Contents, (*contentRequests)(&requests), func(reply rpc.Reply) {
-		var answer contents
-		if reply.Into(&answer) != nil || len(answer) != len(requests) {
+	s.RPC.Ask(timeout, source, rpc.Contents, lack, func(reply rpc.Reply) {
+		var answer Supply
+		if reply.Into(&answer) != nil || len(answer.Contents) != len(lack.Shards) || len(answer.Pasts) != len(lack.Sessions) {
 			s.router.Failed(source)
-			answer = make(contents, len(requests))
+			answer = noSupply(lack)
 		} else {
 			s.router.Took(source, time.Since(began))
 		}
@@ -58,17 +75,18 @@ func (t *Content) Detach() {
 
 // serveContents answers calls for several shards. Nearly all are answered from memory, and so need no goroutine.
 func (s *Store) serveContents() {
-	atOnce := func(requests *contentRequests) *lentContents {
-		answer, _ := findContents(s, *requests, false) // the patient search meets any error again
+	atOnce := func(lack *Lack) *lentContents {
+		answer, _ := findContents(s, lack, false) // the patient search meets any error again
 		return answer
 	}
-	rpc.OnCallAtOnce(s.RPC, rpc.Contents, atOnce, func(_ context.Context, requests *contentRequests) (*lentContents, error) {
-		return findContents(s, *requests, true)
+	rpc.OnCallAtOnce(s.RPC, rpc.Contents, atOnce, func(_ context.Context, lack *Lack) (*lentContents, error) {
+		return findContents(s, lack, true)
 	})
 }
 
 // findContents fails with blob.ErrWouldWait if it is not patient, and would have to wait for the disk or for a replica.
-func findContents(s *Store, requests contentRequests, patient bool) (*lentContents, error) {
+func findContents(s *Store, lack *Lack, patient bool) (*lentContents, error) {
+	requests := lack.Shards
 	if s.Directory.Map() == nil || s.lagging() {
 		return nil, route.ErrBehind
 	}
@@ -83,14 +101,19 @@ func findContents(s *Store, requests contentRequests, patient bool) (*lentConten
 			}
 		}
 	}
-	answer, room := &lentContents{contents: make(contents, len(requests)), bodies: make([]arena.Body, 0, len(requests))}, maxContentsBytes
+	answer, room := &lentContents{Supply: noSupply(lack), bodies: make([]arena.Body, 0, len(requests))}, maxContentsBytes
 	for i := 0; i < len(requests) && room >= 0; i++ {
 		switch t, err := answer.find(s, requests[i], patient); {
 		case err == nil:
-			answer.contents[i], room = t, room-t.bytes()
+			answer.Contents[i], room = t, room-t.bytes()
 		case errors.Is(err, blob.ErrWouldWait):
 			answer.Release()
 			return nil, err
+		}
+	}
+	for i, id := range lack.Sessions {
+		if past, ok := AtHandIn(s).EmptyPast(PastRequest{Session: id}); ok {
+			answer.Pasts[i] = &past
 		}
 	}
 	return answer, nil
@@ -98,7 +121,7 @@ func findContents(s *Store, requests contentRequests, patient bool) (*lentConten
 
 // lentContents is an answer whose whole bodies are still in the arena.
 type lentContents struct {
-	contents
+	Supply
 	bodies []arena.Body
 }
 
@@ -172,23 +195,31 @@ func (t *Content) bytes() int {
 	return n
 }
 
-type contentRequests []ContentRequest
-
-func (r *contentRequests) Fields(c *wire.Codec) {
-	for i := range wire.Len(c, (*[]ContentRequest)(r)) {
-		request := &(*r)[i]
+// Fields implements wire.Message.
+func (l *Lack) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, &l.Shards) {
+		request := &l.Shards[i]
 		c.Array(request.Shard[:])
 		wire.Int(c, &request.Have)
 		wire.Int(c, &request.Want)
 		wire.Int(c, &request.AtLeast)
 		wire.Int(c, &request.MaxBytes)
 	}
+	if c.Added(1, len(l.Sessions) > 0) {
+		for i := range wire.Len(c, &l.Sessions) {
+			c.Array(l.Sessions[i][:])
+		}
+	}
 }
 
-type contents []*Content
-
-func (t *contents) Fields(c *wire.Codec) {
-	for i := range wire.Len(c, (*[]*Content)(t)) {
-		wire.Optional(c, &(*t)[i])
+// Fields implements wire.Message.
+func (s *Supply) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, &s.Contents) {
+		wire.Optional(c, &s.Contents[i])
+	}
+	if c.Added(1, len(s.Pasts) > 0) {
+		for i := range wire.Len(c, &s.Pasts) {
+			wire.Optional(c, &s.Pasts[i])
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/session"
-	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
 
@@ -28,21 +27,7 @@ func (a AtHand) EmptyPast(request PastRequest) (past Past, ok bool) {
 	return past, false
 }
 
-// AskIfEmpty asks another node's replica for a session's EmptyPast, unless this node has one. It does not
-// wait, and tries only once. If there is such a past it calls then, on another goroutine. That must not block.
-func (a AtHand) AskIfEmpty(session readgate.ID, then func(*Past)) {
-	source, ok := a.store.Source(session)
-	if !ok || a.store.Directory.Version() < 9 {
-		return
-	}
-	a.store.RPC.Ask(pastsTimeout, source, rpc.EmptyPast, &PastRequest{Session: session}, func(reply rpc.Reply) {
-		var past Past
-		if reply.Into(&past) == nil && past.Empty() {
-			then(&past)
-		}
-	})
-}
-
+// serveEmptyPast answers a node of the last release. Later ones ask with their calls for Contents.
 func (a AtHand) serveEmptyPast(request *PastRequest, answer func(wire.Message, error)) {
 	past, ok := a.EmptyPast(*request)
 	if !ok {

@@ -12,6 +12,6 @@ func FuzzMessages(f *testing.F) {
 		new(Revision), new(oldChain), new(folder), new(heldOutcome), new(namesQuery), new(namesPage), new(View),
 		new(viewQuery), new(Head), new(headQuery), new(Content), new(contentQuery), new(historyQuery), new(history),
 		new(hold), new(trimmed), new(SnapshotPage), new(snapshotQuery), new(SpentPage), new(spentQuery),
-		new(cachedSession), new(deferred), new(chain), new(nodeNamesQuery), new(nodeNames), new(contentRequests), new(contents),
+		new(cachedSession), new(deferred), new(chain), new(nodeNamesQuery), new(nodeNames), new(Lack), new(Supply),
 	)
 }

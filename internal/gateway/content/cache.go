@@ -23,6 +23,7 @@ type Cache struct {
 	bodies     *arena.Arena
 	loads      loads
 	prefetcher prefetcher
+	inquiries  sync.Map // the open call that asks about each session
 }
 
 // New returns a cache in a store's arena.

@@ -35,10 +35,11 @@ const (
 	maxPrefetchShards = 64
 )
 
-// A call asks one node for the content of several shards.
+// A call asks one node for the content of several shards, and whether some sessions are new.
 type call struct {
-	source   string
-	requests []replica.ContentRequest
+	source string
+	lack   replica.Lack
+	takers []func(*replica.Past) // for each of its sessions
 	// answers has, once done is closed, what the call brought for each request.
 	answers []brought
 	done    chan struct{}
@@ -119,7 +120,7 @@ func (c *Cache) Take(p *Prefetch, doc *Document) {
 	*p = Prefetch{}
 }
 
-// Prefetch has some shards fetched, and sends a token to fetched as each call ends.
+// Prefetch has some shards fetched, with whatever has been given to AskIfEmpty. It sends a token to fetched as each call for those shards ends.
 func (c *Cache) Prefetch(wanted []*Prefetch, fetched chan<- struct{}) {
 	f := &c.prefetcher
 	f.mu.Lock()
@@ -156,7 +157,7 @@ func (c *Cache) Prefetch(wanted []*Prefetch, fetched chan<- struct{}) {
 // callTo returns a call to a source that has room for another shard. It requires f.mu.
 func (f *prefetcher) callTo(source string) *call {
 	for _, p := range f.gathering {
-		if p.source == source && len(p.requests) < maxPrefetchShards {
+		if p.source == source && len(p.lack.Shards)+len(p.lack.Sessions) < maxPrefetchShards {
 			return p
 		}
 	}
@@ -168,7 +169,7 @@ func (f *prefetcher) callTo(source string) *call {
 // send makes the calls that have been gathered. It requires f.mu.
 func (f *prefetcher) send(c *Cache) {
 	for _, p := range f.gathering {
-		c.partitions.Contents(p.source, p.requests, func(answers []*replica.Content) { p.end(c, answers) })
+		c.partitions.Contents(p.source, &p.lack, func(supply replica.Supply) { p.end(c, supply) })
 	}
 	f.due = time.Now().Add(min(time.Duration(len(f.gathering))*callSpacing, f.roundTime, maxGathering))
 	if clear(f.gathering); f.timer != nil {
@@ -187,9 +188,9 @@ func (c *Cache) NoteRound(took time.Duration) {
 
 // add returns the index of a request, which it adds unless it is there.
 func (p *call) add(request replica.ContentRequest) int {
-	i := slices.Index(p.requests, request)
+	i := slices.Index(p.lack.Shards, request)
 	if i < 0 {
-		i, p.requests = len(p.requests), append(p.requests, request)
+		i, p.lack.Shards = len(p.lack.Shards), append(p.lack.Shards, request)
 	}
 	return i
 }
@@ -213,13 +214,15 @@ func (c *Cache) bring(shard readgate.ID, parts *replica.Content) brought {
 	return brought{parts: parts}
 }
 
-func (p *call) end(c *Cache, answers []*replica.Content) {
+func (p *call) end(c *Cache, supply replica.Supply) {
+	p.givePasts(c, supply.Pasts)
+	answers := supply.Contents
 	p.answers = make([]brought, len(answers))
 	for i := range answers {
-		c.bodies.Expect(p.requests[i].Shard)
+		c.bodies.Expect(p.lack.Shards[i].Shard)
 	}
 	for i, parts := range answers {
-		p.answers[i] = c.bring(p.requests[i].Shard, parts)
+		p.answers[i] = c.bring(p.lack.Shards[i].Shard, parts)
 	}
 	p.mu.Lock()
 	close(p.done)
@@ -228,9 +231,13 @@ func (p *call) end(c *Cache, answers []*replica.Content) {
 		f()
 	}
 	for _, round := range p.rounds {
-		select {
-		case round <- struct{}{}:
-		default:
-		}
+		signal(round)
+	}
+}
+
+func signal(round chan<- struct{}) {
+	select {
+	case round <- struct{}{}:
+	default:
 	}
 }

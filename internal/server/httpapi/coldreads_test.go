@@ -42,14 +42,21 @@ func (l *loners) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 
 // The first reads are sent back for want of a guess. The gateway learns from that, and has the last ones wait for theirs.
 func TestReadsOfWhatTheWindowHasForgottenStayInBatches(t *testing.T) {
+	readInBatches(t, http.MethodHead, func(cfg *node.Config) { cfg.WindowSize = 1 })
+}
+
+// Each has to know that it replaces nothing.
+func TestFirstFetchesOfSessionsStayInBatches(t *testing.T) { readInBatches(t, http.MethodGet, nil) }
+
+func readInBatches(t *testing.T, method string, configure func(*node.Config)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const waves, reads = 4, 50
-		c := nodetest.Start(t, nodetest.Options{Nodes: 12, Configure: func(cfg *node.Config) { cfg.WindowSize = 1 }})
+		c := nodetest.Start(t, nodetest.Options{Nodes: 12, Configure: configure})
 		c.Net.SetConditions(memnet.Conditions{Delay: time.Millisecond})
 		notes := gateway.CommitRequest{Session: "writer"}
 		for i := range waves * reads {
-			notes.Writes = append(notes.Writes, readgate.Write{Shard: fmt.Sprint("note", i), Content: fmt.Append(nil, i)})
+			notes.Writes = append(notes.Writes, readgate.Write{Shard: fmt.Sprint("note", i), Content: make([]byte, i+1)})
 		}
 		later := gateway.CommitRequest{Session: "later", Writes: []readgate.Write{{Shard: "a", Content: []byte("a")}, {Shard: "b", Content: []byte("b")}}}
 		for _, request := range []gateway.CommitRequest{notes, later} {
@@ -65,14 +72,11 @@ func TestReadsOfWhatTheWindowHasForgottenStayInBatches(t *testing.T) {
 			g.count.Store(0)
 			conns := make([]net.Conn, reads)
 			for i := range conns {
-				conns[i] = start(t, dial, head(fmt.Sprintf("HEAD /s/reader%d/v1/shards/note%d", i, wave*reads+i)))
+				conns[i] = start(t, dial, head(fmt.Sprintf("%s /s/reader%[2]d/v1/shards/note%[2]d", method, wave*reads+i)))
 			}
 			for i, conn := range conns {
-				resp, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
-				if err != nil || resp.StatusCode != http.StatusOK || resp.ContentLength != int64(len(fmt.Sprint(wave*reads+i))) {
-					t.Fatalf("got %+v, %v", resp, err)
-				}
-				resp.Body.Close()
+				resp, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method})
+				equal(t, "length", answerOf(t, resp, err).ok().header.Get("Content-Length"), fmt.Sprint(wave*reads+i+1))
 			}
 			if synctest.Wait(); g.count.Load() > 0 {
 				t.Errorf("wave %d: %d reads left their batches %d times", wave, reads, g.count.Load())
