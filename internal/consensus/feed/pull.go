@@ -65,13 +65,13 @@ func (s *stream) pull(ctx context.Context) error {
 		return errNoSource
 	}
 	calls.ask(p.RPC, sources[0], &s.request)
-	review := time.NewTicker(timing.FeedHedgeAfter)
+	review := s.beginReview()
 	defer review.Stop()
-	unasked, asked, owed := sources[1:], time.Now(), s.current
+	unasked, asked := sources[1:], time.Now()
 	for err := error(nil); ; {
 		select {
 		case reply := <-calls.replies:
-			if err = s.takeReply(reply); err != nil || reply.From != sources[0] {
+			if err = s.takeReply(reply, review.owedSince); err != nil || reply.From != sources[0] {
 				s.passOver(sources[0])
 			}
 			// A holder speaks of the cut that the leader has ordered, and a member only of its own log.
@@ -83,8 +83,7 @@ func (s *stream) pull(ctx context.Context) error {
 			if len(unasked) == 0 && time.Since(asked) > answerWithin {
 				return cmp.Or[error](err, rpc.ErrUnreachable)
 			}
-			overdue := s.overdue(asked, owed)
-			if owed = s.owed(); !overdue {
+			if !review.overdue(s, asked) {
 				continue
 			}
 		case <-ctx.Done():
@@ -98,7 +97,7 @@ func (s *stream) pull(ctx context.Context) error {
 }
 
 // takeReply makes the stream ready, if the reply is a stretch.
-func (s *stream) takeReply(reply rpc.Reply) error {
+func (s *stream) takeReply(reply rpc.Reply, owedSince time.Time) error {
 	stretch, took := new(Stretch), time.Since(s.asked.open[reply.From].at)
 	delete(s.asked.open, reply.From)
 	switch err := reply.Into(stretch); {
@@ -109,16 +108,14 @@ func (s *stream) takeReply(reply rpc.Reply) error {
 		return cmp.Or[error](err, ErrNothingNew)
 	}
 	s.asked.forget(s.local.RPC)
-	s.learnPace(stretch, took)
+	if s.learnPace(stretch, took); !owedSince.IsZero() {
+		s.learnTrip(min(took, time.Since(owedSince)))
+	} else if took < s.trip {
+		s.learnTrip(took) // which may include a wait for the entry
+	}
 	s.subscribe(reply.From, stretch)
 	s.receive(stretch)
 	return nil
-}
-
-// overdue reports whether a source should have sent a stretch by now. owed is what stream.owed said at the last review.
-func (s *stream) overdue(asked time.Time, owed bool) bool {
-	waited := time.Since(asked)
-	return waited >= s.patience && (owed || waited > answerWithin)
 }
 
 func (s *stream) learnPace(stretch *Stretch, took time.Duration) {

@@ -118,9 +118,9 @@ func (s *stream) awaitPush(ctx context.Context) *Stretch {
 	if !p.leadsTo(s.request) {
 		return nil
 	}
-	review := time.NewTicker(timing.FeedHedgeAfter)
+	review := s.beginReview()
 	defer review.Stop()
-	for began, owed := time.Now(), s.current; ; {
+	for began := time.Now(); ; {
 		ended := p.ended
 		if len(p.pushes) > 0 {
 			ended = nil // those were sent before the end
@@ -134,11 +134,10 @@ func (s *stream) awaitPush(ctx context.Context) *Stretch {
 			}
 			return nil
 		case <-review.C:
-			if s.overdue(began, owed) {
+			if len(p.pushes) == 0 && review.overdue(s, began) {
 				s.passOver(p.source)
 				return nil
 			}
-			owed = s.owed()
 		case <-ctx.Done():
 			return nil
 		}

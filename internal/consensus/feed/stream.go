@@ -30,6 +30,8 @@ type stream struct {
 	// patience is the least that a source has before the next is asked too. It is 0 unless stretches
 	// have been slow to arrive. Asking twice would then only take the link from the first answer.
 	patience time.Duration
+	// trip is how long a stretch that was owed has lately taken to come, from the quickest source that was asked.
+	trip time.Duration
 	asked    pulls
 	lacking  []string // the holders that have answered request with ErrLacking
 
