@@ -85,8 +85,9 @@ const (
 	ReassureEvery = 25 * time.Millisecond
 	// SlowStore is how long a bundle may take to be stored before its relay stops doing so.
 	SlowStore = 50 * time.Millisecond
-	// RelaySilence is the silence after which a gateway leaves its relay.
-	RelaySilence = 80 * time.Millisecond
+	// RelaySilence is the silence after which a gateway leaves its relay. It grows to MaxRelaySilence where the link to the leader is late too.
+	RelaySilence    = 80 * time.Millisecond
+	MaxRelaySilence = 320 * time.Millisecond
 	// StoreWithin is how long a relay waits for a bundle to be stored, before it drops all that it holds.
 	StoreWithin = 200 * time.Millisecond
 	// ShunRelay is how long a gateway does not try a relay that has failed it.

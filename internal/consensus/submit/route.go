@@ -44,9 +44,9 @@ func (w *watched) hear(from string, verdicts bool) {
 
 // overdue counts one review at which verdicts were owed, and reports whether the relay has failed.
 // One that speaks and yet brings no verdicts may be cut off from the leader.
-func (w *watched) overdue() bool {
+func (w *watched) overdue(patience time.Duration) bool {
 	w.silent, w.fruitless = w.silent+timing.SubmitReview, w.fruitless+timing.SubmitReview
-	return w.relayed() && (w.silent >= timing.RelaySilence || w.fruitless >= timing.ResendAfter)
+	return w.relayed() && (w.silent >= patience || w.fruitless >= timing.ResendAfter)
 }
 
 // A route chooses the way that submissions take. It counts time in reviews,
@@ -59,6 +59,7 @@ type route struct {
 	failures     map[way]int // in a row
 	clock        time.Duration
 	term         uint64
+	links        links
 }
 
 // offer says which relays there are.
@@ -81,10 +82,10 @@ func (r *route) review(owed bool) (try bool) {
 	maps.DeleteFunc(r.shunned, func(_ way, until time.Duration) bool { return until <= r.clock })
 	if !owed {
 		r.taken = watched{way: r.taken.way}
-	} else if r.taken.overdue() {
+	} else if r.taken.overdue(r.links.patience()) {
 		r.shun(r.taken.way)
 	}
-	if r.trial.overdue() {
+	if r.trial.overdue(r.links.patience()) {
 		r.shun(r.trial.way)
 	}
 	best := slices.IndexFunc(r.ways, func(w way) bool { return r.shunned[w] == 0 })
@@ -98,7 +99,7 @@ func (r *route) review(owed bool) (try bool) {
 // pass takes the verdict on a trial.
 func (r *route) pass(number uint64) {
 	if number == r.trials && r.trial.relayed() {
-		r.taken, r.trial = watched{way: r.trial.way}, watched{}
+		r.taken, r.trial, r.links.relayed = watched{way: r.trial.way}, watched{}, 0
 		delete(r.failures, r.taken.way)
 	}
 }

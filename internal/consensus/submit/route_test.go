@@ -88,3 +88,21 @@ func TestARelayIsLeftAtOnceIfItIsLostOrItsGroupCloses(t *testing.T) {
 	r.review(true)
 	r.expect(t, straight, straight)
 }
+
+func TestARelayHasLongerOnlyWhileTheWayToTheLeaderIsLateToo(t *testing.T) {
+	var l links
+	expect := func(took time.Duration, relayed bool, least, most time.Duration) {
+		t.Helper()
+		for range 50 {
+			l.note(took, relayed)
+		}
+		if got := l.patience(); got < least || got > most {
+			t.Errorf("after rounds of %v, relayed: %t, it waits for %v", took, relayed, got)
+		}
+	}
+	expect(time.Second, true, timing.RelaySilence, timing.RelaySilence)
+	expect(50*time.Millisecond, false, 150*time.Millisecond, 200*time.Millisecond)
+	expect(150*time.Millisecond, true, 150*time.Millisecond, 200*time.Millisecond)
+	expect(5*time.Millisecond, true, timing.RelaySilence, timing.RelaySilence)
+	expect(time.Minute, false, timing.MaxRelaySilence, timing.MaxRelaySilence)
+}

@@ -43,6 +43,7 @@ func (c *Client) onVerdicts(from string, message []byte) {
 	}
 	placed := c.dating.hear(v, answered.at)
 	trip := trail.Trip{Sent: answered.at, Link: time.Since(answered.at) - (v.Released - v.Received), Gather: v.Stamp.Time - v.Received, Order: v.Released - v.Stamp.Time}
+	c.noteLink(from, trip.Link)
 	for _, part := range answered.shares {
 		w := part.waiter
 		if w == nil {
