@@ -90,6 +90,7 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 		for _, c := range chunk {
 			b.ready.push(readyConn{c.(*conn), unread})
 		}
+		s.guessed.Take(b.takeGuessed)
 		s.workers.Run(b)
 	}
 	s.ticker.CountRequests(len(owners))

@@ -3,6 +3,7 @@ package edge
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/gateway"
@@ -48,7 +49,7 @@ func beginRead(x *Exchange) *api.Problem {
 	return p
 }
 
-// awaitsGuess has a read that lacks a guess leave its batch. All whose guesses come within a tick then share the next.
+// awaitsGuess has a read that lacks a guess leave its batch. It joins that of the next poll, or else all whose guesses come within a tick share one.
 func (x *Exchange) awaitsGuess() bool {
 	if !x.fetch.reading.LacksGuess() {
 		return false
@@ -59,7 +60,19 @@ func (x *Exchange) awaitsGuess() bool {
 	return true
 }
 
+// takeGuessed adds such a read to a poll's batch, unless it is too old to share the deadline of new requests.
+func (b *batch) takeGuessed(x *Exchange) bool {
+	young := time.Since(x.budget.began) < maxDeadlineSpread/4
+	if young {
+		b.in[returning].push(x)
+	}
+	return young
+}
+
 func joinRound(x *Exchange) *api.Problem {
+	if x.batch.polled && !x.suitsRound() {
+		x.GoAlone()
+	}
 	if !x.fetch.reading.Join(&x.batch.making) {
 		return answerRead(x)
 	}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -28,10 +29,18 @@ func (l *Lobby[T]) EnterFor(request T, delay time.Duration) {
 	l.waiting = append(l.waiting, request)
 }
 
+// Take removes the requests that a caller will serve at once, and so spares them the rest of the delay.
+func (l *Lobby[T]) Take(takes func(T) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = slices.DeleteFunc(l.waiting, takes)
+}
+
 func (l *Lobby[T]) open() {
 	l.mu.Lock()
 	waiting := l.waiting
 	l.waiting = nil
-	l.mu.Unlock()
-	l.Open(waiting)
+	if l.mu.Unlock(); len(waiting) > 0 {
+		l.Open(waiting)
+	}
 }
