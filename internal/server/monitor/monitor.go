@@ -47,6 +47,7 @@ type Monitor struct {
 	waste       *waste.Ledger
 	alike       alike
 	refill      refill
+	outpacing   outpacing
 	stillMillis int64 // see Rates; only Run has it
 }
 
