@@ -16,6 +16,7 @@ var probes = []string{
 	"long session left out",
 	"past sent in parts",
 	"moved fork kept its pack",
+	"read joined a later round",
 	"read set logged as a difference",
 	"read set made from a difference",
 	"finished session dropped from the cache",
