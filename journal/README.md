@@ -144,7 +144,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [asking](asking.md) | What does a commit cost that has to ask other nodes? |
 | | [cpu-limit](cpu-limit.md) | What stands between an accept and the least CPU that it could take? |
 | | [flat](flat.md) | How does a commit allocate nothing, and what do sessions without pointers gain? |
-| | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
+| | [transport](transport.md), [packets](packets.md), [misses](misses.md), [messages](messages.md) | What do nodes send each other? |
 | | [mirror](mirror.md) | Why do twelve nodes cost more than three, and should a gateway take every write? |
 | | [routes](routes.md) | What do listings, S3, searches, large shards and backups cost, and which gap was worst? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
