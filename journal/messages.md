@@ -34,13 +34,14 @@ With two million shards more reads miss than here. That, and the tunnel that car
 | change | by itself |
 |---|---|
 | **A read that lacks a guess stays in a batch.** After a restart the leader's window is short. Each read of an uncached shard then left its batch to wait for its version, or for a second round, and was announced alone. It now sleeps with no goroutine, and shares a later batch. | Cold, `witness` fell from 2.18 to 1.47. The read p99 rose from 21 to 27 ms, since such reads waited for a timer and then for the tick. |
-| **Those reads join the next poll's batch.** | POLLRESULT |
+| **Those reads join the next poll's batch.** | Meant to take that wait away. **Not shown:** the runs that had it restarted so soon after seeding that few reads lacked a guess. |
 | **The question whether a session is new goes with the calls for content,** from version 10. A first read waits for it in its batch, where it used to ask for its stake as well. Before `finalize` nothing is asked in advance. | `empty_past` and `contents` together fell from 4.4 to 3.6 messages, and from 3.8 to 3.5 writes. With agents that changed nodes all the time they fell from 18.4 to 5.0 messages, and from 6.4 to 4.1 writes. |
 | **A feed's source has three times as long as the quickest has lately taken,** up to 240 ms. A node's own pause no longer counts against it. | With round trips of 40, 70 and 100 ms, pushes took 656, 195 and 141 KB, and now take 172, 90 and 95. Pulls fell from 414, 305 and 154 to 71, 69 and 62, where quick links take 66. |
 | **A relay has four times as long as the link to the leader has lately taken,** from 80 to 320 ms. | With round trips of 70 and 100 ms, all 600 submissions went to the leader with their payloads. Now none does. The onset of lateness still sends a gateway there for a second, which is how it learns. |
 
 The last two were counted on seven nodes in simulated time, for 600 reads in 3 s; see `TestLateLinksAddNoWork`.
-**None of this saved CPU on loopback:** an attempt took 2,290 to 2,390 µs before, and 2,270 to 2,350 after. Whether fewer packets help on separate machines was not measured here.
+At 550 attempts a second for each gateway, all changes together took 6.8 messages to 5.7, and 5.5 writes to 5.1, in one run.
+**None of this saved CPU on loopback:** an attempt took 2,290 to 2,530 µs before, and 2,260 to 2,350 after. Whether fewer packets help on separate machines was not measured here.
 
 We expected `empty_past` to become free, and it saved only a third of its writes. Its calls had been sharing packets with `contents`, and a gateway with six sources gathers too briefly to call each of them anyway.
 The run with wandering agents was an accident. One process had more agents than it could open files, and each failure moved an agent to the next node.
@@ -54,13 +55,15 @@ One gateway, which also held partitions, was starved while the others had their 
 | stops for 3 s in 4 | 22 | 2,876, 3,052 | fails |
 | shares one core with three busy loops | 22 | 319, 1,090 | passes |
 | with eight | 19 | 8,378, 8,546 | fails after 5 s |
-TAILROWS
+| with two, at 550 attempts a second | 74 | **11,276, 11,276** | **passes throughout** |
+| the same, with the change below | 55 | 14,020, 14,300 | fails after 6 s |
 
 So a starved node does not hold up the others: its partitions are asked for elsewhere. The seconds are those of its own agents. Once they offer more than it can serve, each waits 3.3 s in its queue,
 gets a 429, pauses for up to 10 s and comes back to the same node. Three such gateways among 51 have 6% of the agents.
 A node that loses its cores in small slices misses few ticks, so [it is not found slow](slow-nodes.md), and balancers kept sending it agents. That this is what happened on sixty servers is inferred.
 
 **A node now fails `/routez` for a minute if it is overloaded while most others serve a third more with ease.** It asks 16 of them, and only while it is overloaded.
+Its agents still wait for those first seconds, and a balancer that keeps its connections moves nobody. No run had agents that could leave.
 
 | option | why it lost |
 |---|---|
