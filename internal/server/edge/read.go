@@ -43,14 +43,14 @@ func beginRead(x *Exchange) *api.Problem {
 	request := gateway.ReadRequest{Shard: f.Shard, Question: f.Question, Head: f.Glance, Encoded: f.Encoded, Conditional: f.Wanted.NoneMatch != nil, Trail: &x.Event.Trail}
 	request.Bare, request.Joins = f.Glance && x.Req.IsHead, true
 	p := x.Caller.BeginRead(x.Ctx, &x.batch.making, &f.reading, request)
-	if p == nil && !x.awaitsGuess() {
+	if p == nil && !awaitsGuess(x) {
 		x.next.await(joined, answerRead)
 	}
 	return p
 }
 
 // awaitsGuess has a read that lacks a guess leave its batch. It joins that of the next poll, or else all whose guesses come within a tick share one.
-func (x *Exchange) awaitsGuess() bool {
+func awaitsGuess(x *Exchange) bool {
 	if !x.fetch.reading.LacksGuess() {
 		return false
 	}
@@ -81,7 +81,7 @@ func joinRound(x *Exchange) *api.Problem {
 }
 
 func answerRead(x *Exchange) *api.Problem {
-	if x.awaitsGuess() {
+	if awaitsGuess(x) {
 		return nil
 	}
 	doc, p := x.Caller.FinishRead(x.Ctx, &x.fetch.reading)
