@@ -75,3 +75,4 @@ On the old roll call, with one core and 12,000 offered, release 9's window made 
 - Rejections stay some 5 to 7 points above those with no queue.
 - Where the nodes' smallest windows together fill the bottleneck, as with 24 nodes for 3,000 attempts a second, the model still rejected 30%, with a late form of the ration.
 - The simulation's nodes have no window, so it covers none of this.
+- Three real nodes, and `bench/overload`, were not run again with the ration.
