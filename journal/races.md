@@ -23,7 +23,9 @@
 
 The last row is a limit of the method: a race's steps follow each other's answers, so a quicker build plays a shorter history.
 
-**The audit of skips** now fails a run only once the leader has placed the commit, and asks beside the commit, so that no flag gains time. Its first form failed seed 1005 wrongly: the copy that it had found got a final 422 before the leader's check. It now asks again before it fails. Seed 1074 was the audit's own slip too: it had noted the witnesses before they had their numbers.
+With those cures, one schedule of all 820 kept 3,463 rejections, and rejected 103 commits that the old build had accepted. Beside the last row, one agent of `late/20` passed in 1 schedule of 8, against 0 of 15 before. Its retry races a node that wakes from a pause of 400 ms, and two like agents of that race varied on the old build too. That was not traced further, and `-races '.*'` may fail on it.
+
+**The audit of skips** now fails a run only once the leader has placed the commit, and asks beside the commit, so that no flag gains time. Its first form failed seed 1005 wrongly: the copy that it had found got a final 422 before the leader's check. It now asks again before it fails. Seed 1074 was the audit's own slip too: it had noted the witnesses before they had their numbers. In four seeds, of which two had the register, it found the plant `register-has-no-flags`, and not `late-mark-passes`.
 
 **Wrong guesses.** A count that included the leader's calls for marks varied by up to 5 messages an attempt between schedules, which is more than the test allows. Those calls are now counted apart, and amid a crowd, where they are at their limit.
 The first counts of messages showed a plain commit's submissions growing with the cluster. The readers in the background had kept their sessions, whose later reads took a second submission. Each read now has a new session.
