@@ -102,6 +102,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [purge](purge.md) | How is a leaked secret erased from every file of every node, at no cost to other requests? |
 | | [redaction](redaction.md) | How does a purged text leave sessions, outcomes and the record, with no verdict changed? |
 | | [late-operators](late-operators.md) | What becomes of an operator's change that comes late, or whose command has been stopped? |
+| | [overtaken-commands](overtaken-commands.md) | How does a slow command know that another has come after it? |
 | | [sync](sync.md) | How do people go on working in an editor and in git, beside agents? |
 | | [sync-origins](sync-origins.md) | How does sync know that a change is a person's own, and has not come before? |
 | | [backup-health](backup-health.md) | Who may say that a backup can be restored? |

@@ -17,6 +17,8 @@ Held up means that it lay unread for 500 ms, or is that old and its node has bee
 The answer to such a request has its date, which the command sends with each later one. So [the whole command is dated](bugs/hung-command-goes-on.md).
 A table says what that is for each route: a shard, the table of tokens, or the settings and the nodes' standing. A route that is left out rests on everything, so to forget the table costs only a refusal.
 
+A command that is merely slow is [refused if another operator's has overtaken it](overtaken-commands.md).
+
 ## Options
 | option | result |
 |---|---|

@@ -36,7 +36,7 @@ func withClient(cmd *cobra.Command, run func(ctx context.Context, client *admin.
 		if err != nil {
 			return err
 		}
-		return run(cmd.Context(), client, args)
+		return run(cmd.Context(), client.ForCommand(), args)
 	}
 	return cmd
 }

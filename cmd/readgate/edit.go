@@ -56,7 +56,8 @@ in a file, and the message says how to see what has changed.`,
 		case bytes.Equal(after, before):
 			cmd.PrintErrln("Nothing was changed.")
 		default:
-			err = put(ctx, client, shard, "&if-version="+version, "", after, cmd.OutOrStdout())
+			// The text has been seen, so it does not matter how late it was fetched.
+			err = put(ctx, client.ForCommand(), shard, "&if-version="+version, "", after, cmd.OutOrStdout())
 		}
 		if hasCode(err, readgate.PreconditionFailed) {
 			err = fmt.Errorf("%s was changed while you edited it, so nothing was saved. To see the change: readgate diff -- %s %s", plain(shard), shellQuoted(plain(shard)), version)

@@ -17,6 +17,9 @@ import (
 // maxPinnedTries is how often a command names a version, before it takes the shard for too busy.
 const maxPinnedTries = 8
 
+// maxPinnedUploads is the same for put --force, which sends its content each time.
+const maxPinnedUploads = 2
+
 // currentChange returns a shard's current version. One that was never written is deleted at version 0.
 func currentChange(ctx context.Context, client *admin.Client, shard string) (operator.Change, error) {
 	var history operator.History
@@ -68,7 +71,7 @@ func writeIf(ctx context.Context, client *admin.Client, shard string, exists boo
 	if exists {
 		bare = ""
 	}
-	return writePinned(ctx, client, shard, bare, send, func(last operator.Change) error {
+	return writePinned(ctx, client, shard, bare, maxPinnedTries, send, func(last operator.Change) error {
 		switch {
 		case exists && last.Deleted:
 			return errNoShard(shard)
@@ -84,7 +87,7 @@ func purgeIf(ctx context.Context, client *admin.Client, shard, given string, sen
 	if given != "" && given != ifAbsent {
 		return send(given)
 	}
-	return writePinned(ctx, client, shard, given, send, func(last operator.Change) error {
+	return writePinned(ctx, client, shard, given, maxPinnedTries, send, func(last operator.Change) error {
 		switch {
 		case last.Version == 0:
 			return errNoShard(shard)
@@ -96,11 +99,11 @@ func purgeIf(ctx context.Context, client *admin.Client, shard, given string, sen
 }
 
 // writePinned has send make a write at the shard's current version, unless object refuses that. The bare condition is its last resort.
-func writePinned(ctx context.Context, client *admin.Client, shard, bare string, send func(condition string) error, object func(operator.Change) error) error {
+func writePinned(ctx context.Context, client *admin.Client, shard, bare string, tries int, send func(condition string) error, object func(operator.Change) error) error {
 	isUnmet := func(err error) bool { return hasCode(err, readgate.PreconditionFailed) || hasCode(err, api.NotFound) }
 	var tried readgate.Position
 	var refusal error
-	for range maxPinnedTries {
+	for range tries {
 		last, err := currentChange(ctx, client, shard)
 		if err == nil {
 			err = object(last)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"readgate/internal/server/adminapi"
 )
@@ -209,4 +210,44 @@ func TestACommandThatHasHungOnceChangesNothingThatCameLater(t *testing.T) {
 			typeIn(t, "", "^clean$", "get", c.shard)
 		}
 	}
+}
+
+// The proxy is slow with one request, of which no node can know. The operator goes on without it.
+func TestASlowCommandUndoesNoLaterOne(t *testing.T) {
+	node := upAlone(t)
+	target, err := url.Parse(node)
+	must(t, err)
+	const refused = "(?s)error: .*held up"
+	for _, c := range []struct {
+		command, shard, later, says string
+		slow                        int32 // the request's number
+	}{
+		{"rm --purge looked", "looked", "rm --purge", refused, 1},
+		{"rm --purge sent", "sent", "rm --purge", refused, 2},
+		{"rm --purge first second", "second", "rm --purge", refused, 1},
+		{"rm deleted", "deleted", "rm", refused, 2},
+		{"revert reverted", "reverted", "rm", refused, 1},
+		{"put --force forced", "forced", "rm", refused, 2},
+		{"trash purge --yes trashed", "trashed", "rm", "left 1 that came after", 1},
+		{"revert --session ann --since 1h --yes", "undone", "", "undone .*LEAVE: changed by ann", 1},
+	} {
+		annSends(node, "first", "PUT", "old")
+		annSends(node, c.shard, "PUT PUT", "old")
+		var requests atomic.Int32
+		forward := httputil.NewSingleHostReverseProxy(target)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if requests.Add(1) == c.slow {
+				time.Sleep(600 * time.Millisecond)
+				if c.later != "" {
+					typeIn(t, "", "", append(strings.Fields(c.later), c.shard)...)
+				}
+				annSends(node, c.shard, "PUT", "clean")
+			}
+			forward.ServeHTTP(w, r)
+		}))
+		typeIn(t, "late", c.says, append(strings.Fields(c.command), "--url", proxy.URL)...)
+		proxy.Close()
+		typeIn(t, "", "^clean$", "get", c.shard)
+	}
+	typeIn(t, "", "trashed", "trash", "list", "trashed")
 }

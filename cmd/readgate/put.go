@@ -57,7 +57,7 @@ it again before they can commit.`,
 			condition = cmp.Or(ifVersion(), ifAbsent)
 		}
 		err = put(ctx, client, args[0], condition, *contentType, content, cmd.OutOrStdout())
-		if hasCode(err, readgate.PreconditionFailed) && ifVersion() == "" {
+		if hasCode(err, readgate.PreconditionFailed) && ifVersion() == "" && !*force {
 			return fmt.Errorf("%s exists, and may hold work that you have not seen, so nothing was written: use readgate edit, "+
 				"give --if-version with the version that you read (readgate get --show-version), or give --force", plain(args[0]))
 		}
@@ -70,8 +70,11 @@ func put(ctx context.Context, client *admin.Client, shard, condition, contentTyp
 	send := func(condition string) error {
 		return putOnce(ctx, client, named(operator.ShardPath, shard)+condition, contentType, content, out)
 	}
-	if condition == ifAbsent {
+	switch condition {
+	case ifAbsent:
 		return writeIf(ctx, client, shard, false, send)
+	case "":
+		return writePinned(ctx, client, shard, "", maxPinnedUploads, send, func(operator.Change) error { return nil })
 	}
 	return send(condition)
 }

@@ -92,16 +92,21 @@ versions gives way, and backups keep what they have.`,
 		case !*yes && !confirmed(cmd, "Purge "+amountOf(entries)+"?"):
 			return errors.New("nothing was purged")
 		}
-		purged := 0
+		purged, spared := 0, 0
 		for batch := range slices.Chunk(entries, readgate.MaxCommitWrites) {
 			var ids []trash.ID
 			for _, e := range batch {
 				ids = append(ids, e.ID)
 			}
-			if err := client.Once().Call(ctx, http.MethodPost, operator.PurgePath, ids, nil); err != nil {
+			var answer operator.Purged
+			if err := client.Once().Call(ctx, http.MethodPost, operator.PurgePath, ids, &answer); err != nil {
 				return fmt.Errorf("it stopped after purging %s; run it again for the rest: %w", count(purged, "version"), err)
 			}
-			purged += len(ids)
+			purged, spared = purged+len(ids)-answer.Spared, spared+answer.Spared
+		}
+		if spared > 0 {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Purged %s, and left %d that came after the command had begun.\n", count(purged, "version"), spared)
+			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Purged %s.\n", amountOf(entries))
 		return err

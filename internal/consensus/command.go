@@ -40,14 +40,17 @@ const (
 	drain
 	lead
 	giveUpVersions
+	affirm // the settings, and so no node
 )
 
 // A command names the state that it is for, so that one which is delayed or repeated cannot undo a later one.
 type command struct {
 	nodeRequest
-	verb   verb
-	drains uint64 // what the node's Drains is to become
-	term   uint64 // whose leader is to hand over
+	verb     verb
+	drains   uint64        // what the node's Drains is to become
+	term     uint64        // whose leader is to hand over
+	affirmed time.Duration // what the map's Affirmed is to become
+	repeats  bool          // it is a drain that asks for what was so, and is void once that has changed
 }
 
 func (r *command) Fields(c *wire.Codec) {
@@ -55,12 +58,27 @@ func (r *command) Fields(c *wire.Codec) {
 	wire.Int(c, &r.verb)
 	wire.Int(c, &r.drains)
 	wire.Int(c, &r.term)
+	if c.Added(1, r.affirmed != 0) {
+		wire.Int(c, &r.affirmed)
+	}
+	if c.Added(2, r.repeats) {
+		c.Bool(&r.repeats)
+	}
+}
+
+// canDrain reports whether a node is still as a drain has found it.
+func (r *command) canDrain(n *cluster.Node) bool {
+	return r.drains > n.Drains && (!r.repeats || r.drains == n.Drains+2)
 }
 
 func (o *leaderState) onCommand(r *command) error {
 	m := cmp.Or(o.next, o.current)
 	n := m.Node(r.node)
 	switch {
+	case r.verb == affirm:
+		if r.affirmed > m.Affirmed {
+			o.amend().Affirmed = r.affirmed
+		}
 	case n == nil:
 		return ErrNoSuchNode
 	case r.verb == remove:
@@ -74,7 +92,7 @@ func (o *leaderState) onCommand(r *command) error {
 			return ErrNodeIsUp
 		}
 		o.amend().Node(r.node).VersionsGivenUp = true
-	case r.verb == drain && r.drains > n.Drains:
+	case r.verb == drain && r.canDrain(n):
 		o.amend().Node(r.node).Drains = r.drains
 	case r.verb == lead && r.term == o.term && n.MemberID != 0 && o.well(n.MemberID):
 		o.passLead(n.MemberID, "an operator has asked")
@@ -148,11 +166,11 @@ func (p *Peer) SetDrained(ctx context.Context, id cluster.NodeID, drained bool) 
 			return nil, ErrNoSuchNode
 		}
 		switch {
-		case n.Drains < c.drains: // it is on its way
+		case c.canDrain(n): // it is on its way
 		case n.Drained() != drained:
-			c.drains = n.Drains + 1
+			c.drains, c.repeats = n.Drains+1, false
 		case c.drains == 0:
-			c.drains = n.Drains + 2
+			c.drains, c.repeats = n.Drains+2, p.Directory.Version() >= affirmVersion
 		default:
 			return nil, nil
 		}

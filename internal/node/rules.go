@@ -9,6 +9,8 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/base/wanted"
+	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
@@ -25,8 +27,27 @@ const (
 // commit that any node decides from then on is judged by them.
 //
 // It proposes them again only if its last proposal is known to have lost to another. Otherwise it might undo a later change.
+// Choices that are in force already are affirmed, since they may be meant to overrule a change that hangs.
 func (n *Node) Choose(ctx context.Context, choices cluster.Choices) (cluster.Settings, error) {
-	return n.ChooseAtFloor(ctx, choices, math.MaxInt64)
+	settings, err := n.gateway.Settings(ctx)
+	if err != nil {
+		return settings, err
+	}
+	if !inForce(choices, settings) {
+		return n.ChooseAtFloor(ctx, choices, math.MaxInt64)
+	}
+	if err := consensus.Affirm(wanted.While(ctx, nil), n.peer); err != nil { // which undoes nothing, however late it comes
+		return settings, err
+	}
+	if settings, err = n.gateway.Settings(ctx); err == nil && !inForce(choices, settings) {
+		err = errOvertaken
+	}
+	return settings, err
+}
+
+func inForce(choices cluster.Choices, s cluster.Settings) bool {
+	next, err := s.With(choices)
+	return err == nil && next == s
 }
 
 // ChooseAtFloor is Choose for a run of a restore. It changes nothing once another run has raised the floor.
@@ -37,8 +58,7 @@ func (n *Node) ChooseAtFloor(ctx context.Context, choices cluster.Choices, floor
 			return nil
 		}
 		if s.Rules.Version > proposedAt+1 {
-			next, _ := s.With(choices) // they were valid when they were proposed
-			overtaken = next != s
+			overtaken = !inForce(choices, s)
 			return nil
 		}
 		proposedAt = s.Rules.Version
@@ -84,7 +104,8 @@ func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster
 		if name := next.FirstOfVersion9(); name != "" && n.directory.Version() < 9 {
 			return current, errRuleWaits(name)
 		}
-		if err := n.peer.ProposeRules(ctx, current.Rules.Version, choices); err != nil {
+		err = n.peer.ProposeRules(ctx, current.Rules.Version, choices)
+		if err != nil && !inForce(choices, n.directory.Map().Settings) { // the change that has made it unwanted may be its own
 			return current, err
 		}
 		wait.For(ctx, proposeEvery)
@@ -144,11 +165,11 @@ func (n *Node) agreeOnRules(ctx context.Context) error {
 		if settings, err = n.chooseUnstored(ctx, rest); err != nil {
 			return err
 		}
-		wanted, err := settings.With(rest)
+		flagged, err := settings.With(rest)
 		if err != nil {
 			return err
 		}
-		for name, value := range wanted.Stored() {
+		for name, value := range flagged.Stored() {
 			if stored := settings.Stored()[name]; stored != value {
 				ours[name], theirs[name] = value, stored
 			}

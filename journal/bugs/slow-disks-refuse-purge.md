@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Age alone no longer counts, below 4 s. The request must have lain unread, or its node must have been without a leader. Only then could its operator have got through elsewhere.
 
-**Cost.** A cut of under a second is no longer noticed, nor is [a node that lags](lagging-node-purge-erases.md). `rm --purge` of a busy shard took 64 s with syncs of 450 ms, against 6.4 s on release 9, in one run each.
+**Cost.** A cut of under a second is no longer noticed, nor is a node that lags, which [needed another fix](lagging-node-purge-erases.md). `rm --purge` of a busy shard took 64 s with syncs of 450 ms, against 6.4 s on release 9, in one run each.
 
 **Test.** `TestARequestIsNotHeldUpByTheRoundsOfASlowCluster` in `internal/cli/transfer`.

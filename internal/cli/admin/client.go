@@ -14,22 +14,19 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 
 	"readgate/internal/base/textfile"
-	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
 
 // A Client talks to one node. A refusal comes back as an *api.Problem.
 type Client struct {
-	base  string
-	token string
-	key   string // see Once
-	http  *http.Client
-	// heldSince is the date of the first request that a node has held up; see adminapi.HeldSinceHeader. Copies of a client share it.
-	heldSince *atomic.Pointer[string]
+	base    string
+	token   string
+	key     string // see Once
+	http    *http.Client
+	command *command // see ForCommand
 }
 
 // New returns a client for the node at baseURL. The token may be empty, and so
@@ -52,7 +49,7 @@ func New(baseURL, token, caFile string) (*Client, error) {
 		}
 	}
 	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
-	return &Client{base: strings.TrimRight(baseURL, "/"), token: token, http: &http.Client{Transport: transport, CheckRedirect: followIfSame}, heldSince: new(atomic.Pointer[string])}, nil
+	return &Client{base: strings.TrimRight(baseURL, "/"), token: token, http: &http.Client{Transport: transport, CheckRedirect: followIfSame}}, nil
 }
 
 // followIfSame follows a redirect only if the same request is to be made of another host or scheme. After a 301 or 302 a
@@ -131,16 +128,12 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	if c.key != "" {
 		req.Header.Set(operator.CommandKeyHeader, c.key)
 	}
-	if since := c.heldSince.Load(); since != nil {
-		req.Header.Set(adminapi.HeldSinceHeader, *since)
-	}
+	c.command.date(req.Header)
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", req.URL.Host, withoutURL(err))
 	}
-	if since := resp.Header.Get(adminapi.HeldSinceHeader); since != "" {
-		c.heldSince.CompareAndSwap(nil, &since)
-	}
+	c.command.hear(resp.Header)
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return resp, nil
 	}

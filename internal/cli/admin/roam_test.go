@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,7 +44,7 @@ func TestRoamingStaysWithTheFirstNodeThatServes(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := new(playedCluster)
-			r := NewRoaming(2*time.Second, &Client{base: c.given, http: &http.Client{Transport: cluster}, heldSince: new(atomic.Pointer[string])})
+			r := NewRoaming(2*time.Second, &Client{base: c.given, http: &http.Client{Transport: cluster}})
 			r.Learn(strings.Fields(c.learned))
 			for range 2 {
 				err := r.Call(t.Context(), http.MethodGet, "/", nil, nil)

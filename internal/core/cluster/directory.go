@@ -167,7 +167,7 @@ func (d *Directory) Learn(stamp Stamp, m *Map) {
 	}
 	d.logTime.Store(max(d.logTime.Load(), int64(stamp.Time)))
 	if old := d.Map(); m != nil && m.Formed && (old == nil || m.Epoch > old.Epoch) {
-		if old == nil || old.Settings != m.Settings || !slices.EqualFunc(old.Nodes, m.Nodes, standAlike) {
+		if old == nil || old.Settings != m.Settings || old.Affirmed != m.Affirmed || !slices.EqualFunc(old.Nodes, m.Nodes, standAlike) {
 			d.ordered = d.now()
 		}
 		d.current.Store(m)

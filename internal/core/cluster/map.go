@@ -153,6 +153,8 @@ type Map struct {
 	StrayUntil time.Duration
 	// Arrears is nil unless some partitions are in arrears, which none is before version 9.
 	Arrears *Arrears
+	// Affirmed is the log time at which an operator last asked for settings that were in force already. It is 0 before version 10.
+	Affirmed time.Duration
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -386,6 +388,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(95, m.Arrears != nil) {
 		wire.Optional(c, &m.Arrears)
+	}
+	if c.Added(110, m.Affirmed != 0) {
+		wire.Int(c, &m.Affirmed)
 	}
 }
 

@@ -32,10 +32,10 @@ const HeldSinceHeader = "Held-Since"
 // maxPrompt is less than anyone waits for an answer before trying another node.
 const maxPrompt = 500 * time.Millisecond
 
-// A Date is a request's first byte.
+// A Date is the first byte of a command.
 type Date struct {
 	Time time.Time
-	// Position had been reached by then, or by the first byte of an earlier request of its command.
+	// Position had been reached by then. For Basis.Changed it is that of the first request that was held up.
 	Position readgate.Position
 }
 
@@ -45,6 +45,10 @@ type Basis struct {
 	Changed func(*http.Request, Date) (bool, error)
 	// ChangedSince, if set, is asked for such a request before each message too. It must not wait.
 	ChangedSince func(time.Time) bool
+	// Overtaken, if set, reports whether another operator has changed it since a date. It is asked for any command that is slow.
+	Overtaken func(*http.Request, Date) (bool, error)
+	// OvertakenSince, if set, is asked for such a command before each message. It must not wait.
+	OvertakenSince func(time.Time) bool
 	// WithoutBarrier is set if the route does not wait for the leader first, as one that mends a cluster which has none.
 	WithoutBarrier bool
 	// alwaysWanted is set if the change is the safe side, however late it comes.
@@ -75,6 +79,8 @@ type arrival struct {
 	inSocket, upload time.Duration
 	// heldSince is set once it is known to be held up, or if it has come with that header.
 	heldSince *readgate.Position
+	// reached is set once the leader has been. The time that its handler takes is no wait.
+	reached bool
 }
 
 type arrivalKey struct{}
@@ -102,9 +108,10 @@ func (a *arrival) awaitLeader(ctx context.Context) error {
 	if err := a.caller.Arrival.Await(ctx); err != nil {
 		return err
 	}
-	if a.caller.Arrival != nil && a.age() > timing.RequestTimeout {
+	if a.caller.Arrival != nil && !a.reached && a.age() > timing.RequestTimeout {
 		a.hold()
 	}
+	a.reached = true
 	return nil
 }
 
@@ -152,16 +159,21 @@ func (s *Router) admit(r *http.Request) (*http.Request, error) {
 			return nil, err
 		}
 	}
+	if err := CheckNotOvertaken(r, basis.Overtaken); err != nil {
+		return nil, err
+	}
 	if a.caller.HungUp() {
 		return nil, errHungUp
 	}
-	hungUp, firstByte := a.hungUp, a.caller.Arrived
+	hungUp, firstByte := a.hungUp, commandBegan(r)
 	ctx := wanted.While(r.Context(), func() error {
 		switch {
 		case hungUp():
 			return errHungUp
 		case heldUp && basis.ChangedSince != nil && basis.ChangedSince(firstByte):
 			return errLate
+		case basis.OvertakenSince != nil && time.Since(firstByte) > maxPrompt && basis.OvertakenSince(firstByte):
+			return errOvertaken(r)
 		}
 		return nil
 	})
@@ -172,7 +184,7 @@ func (a *arrival) checkUnchanged(r *http.Request, changed func(*http.Request, Da
 	if changed == nil {
 		return errLate
 	}
-	has, err := changed(r, Date{a.caller.Arrived, *a.heldSince})
+	has, err := changed(r, Date{commandBegan(r), *a.heldSince})
 	switch {
 	case err != nil || !has:
 		return err

@@ -84,6 +84,7 @@ func (o *routes) undoTogether(r *http.Request, steps []UndoStep, dryRun bool) ([
 	}); err != nil {
 		return nil, err
 	}
+	since, slow := adminapi.SlowSince(r)
 	settle := func(result Undo) ([]Undo, error) {
 		for i := range undos {
 			if undos[i].State == UndoPossible {
@@ -99,6 +100,11 @@ func (o *routes) undoTogether(r *http.Request, steps []UndoStep, dryRun bool) ([
 			undo, write, err := o.planUndo(ctx, step)
 			if err != nil {
 				return nil, err
+			}
+			if slow && step.From > since.Position && undo.State == UndoPossible { // the command has found that change too late
+				if undo, err = overtakenUndo(ctx, o, step.Shard); err != nil {
+					return nil, err
+				}
 			}
 			if undos[i] = undo; undo.State != UndoPossible {
 				blocked = blocked || undo.State != UndoNeedless
@@ -121,6 +127,16 @@ func (o *routes) undoTogether(r *http.Request, steps []UndoStep, dryRun bool) ([
 			return nil, err
 		} // a shard or a rule has changed since the plan
 	}
+}
+
+// overtakenUndo returns the undo of a shard whose last change stands.
+func overtakenUndo(ctx context.Context, o *routes, shard string) (Undo, error) {
+	undo := Undo{State: UndoOvertaken}
+	latest, err := o.changesAfter(ctx, shard, 0, 1)
+	if len(latest) > 0 {
+		undo.Version, undo.By = latest[0].Version, latest[0].By
+	}
+	return undo, err
 }
 
 func (o *routes) planUndo(ctx context.Context, step UndoStep) (undo Undo, _ readgate.Write, _ error) {

@@ -180,7 +180,7 @@ func (o *routes) history(r *http.Request) (any, error) {
 		err = errNoShard(name)
 	}
 	if err == nil && limit == 1 { // a command that has hung here must not go on to change what its operator has never seen
-		err = adminapi.CheckDate(r, bases{o}.shardChanged)
+		err = cmp.Or(adminapi.CheckDate(r, bases{o}.shardChanged), adminapi.CheckNotOvertaken(r, bases{o}.shardOvertaken))
 	}
 	if err != nil {
 		return nil, err

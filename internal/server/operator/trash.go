@@ -1,16 +1,17 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"readgate"
 	"readgate/internal/gateway/trashcan"
+	"readgate/internal/server/adminapi"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/trash"
 )
@@ -76,11 +77,37 @@ func (o *routes) purge(r *http.Request) (any, error) {
 		seen[id], names = true, append(names, id.Name())
 	}
 	by := authorOf(r, "purge")
-	if err := cmp.Or(o.checkOpen(r.Context()), checkDateOf(o, r, by.session, names)); err != nil {
+	if err := o.checkOpen(r.Context()); err != nil {
 		return nil, err
 	}
-	position, err := o.overwrite(r.Context(), by, trashcan.Purges(ids))
-	return Written{position}, err
+	later, err := bases{o}.trashedSince(r, names, by.session)
+	if err != nil {
+		return nil, err
+	}
+	purged := Purged{Spared: len(later)}
+	if ids = slices.DeleteFunc(ids, func(id trash.ID) bool { return slices.Contains(later, id.Name()) }); len(ids) > 0 {
+		purged.Position, err = o.overwrite(r.Context(), by, trashcan.Purges(ids))
+	}
+	return purged, err
+}
+
+// Purged is the answer to a purge of the trash.
+type Purged struct {
+	Written
+	// Spared counts the entries that stay, because they came after the command had begun.
+	Spared int `json:"spared,omitzero"`
+}
+
+// trashedSince returns the entries that a slow command has found too late. It refuses one that has been held up meanwhile.
+func (o bases) trashedSince(r *http.Request, entries []string, purger string) ([]string, error) {
+	err := adminapi.CheckDate(r, func(_ *http.Request, since adminapi.Date) (bool, error) {
+		later, err := o.writtenAfter(r.Context(), entries, since.Position, purger)
+		return len(later) > 0, err
+	})
+	if since, slow := adminapi.SlowSince(r); slow && err == nil {
+		return o.writtenAfter(r.Context(), entries, since.Position, purger)
+	}
+	return nil, err
 }
 
 // version is Peek, but takes a version from the trash if the history no longer has it.

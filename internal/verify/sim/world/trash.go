@@ -100,7 +100,9 @@ func (w *world) expireTrash() {
 	allowed := false
 	w.withTrash(func(ctx context.Context, n *node.Node, _ trashcan.Can) (err error) {
 		if allowed = n.Gateway().Directory.Version() >= 9; allowed {
-			_, err = n.Choose(ctx, cluster.Choices{cluster.TrashRetention: "2s"})
+			for i := 0; i < 2 && err == nil; i++ { // the second affirms it
+				_, err = n.Choose(ctx, cluster.Choices{cluster.TrashRetention: "2s"})
+			}
 		}
 		return err
 	})
