@@ -31,9 +31,9 @@ type stream struct {
 	// have been slow to arrive. Asking twice would then only take the link from the first answer.
 	patience time.Duration
 	// trip is how long a stretch that was owed has lately taken to come, from the quickest source that was asked.
-	trip time.Duration
-	asked    pulls
-	lacking  []string // the holders that have answered request with ErrLacking
+	trip    time.Duration
+	asked   pulls
+	lacking []string // the holders that have answered request with ErrLacking
 
 	pace   pace    // set if it subscribes
 	pushed *pushed // set while it is subscribed
