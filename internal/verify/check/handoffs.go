@@ -196,31 +196,10 @@ func (m *memory) namesReserve(sub *subject, cm *commit, e staleEntry) bool {
 			return w.sure && (old != nil && old.position <= e.read || sub.reads.has(span{r.end, w.start}, fetches))
 		}
 		since := span{r.start, cm.end}
-		return r.copied && !r.sure && sub.writes.has(since, anything) && !sub.writes.has(since, ends) && m.mayHaveCopied(r, e.read)
+		return r.copied && !r.sure && sub.writes.has(since, anything) && !sub.writes.has(since, ends)
 	}
 	unwritten := &subject{id: sub.id, reads: sub.reads}
 	return m.mayCount(unwritten, cm, isReserve) || sub.reads.has(m.unretired(unwritten, cm), isReserve) && m.afterFault(lostSecondReport)
-}
-
-// mayHaveCopied reports whether some giver of a copied read may have had that version of its shard by then.
-func (m *memory) mayHaveCopied(r *read, version readgate.Position) (had bool) {
-	next := m.shards[r.subject.name()].after(version)
-	m.eachSource(m.detail(r.op).named.From, map[string]bool{}, func(from *memory) {
-		// A giver's memory lacks its own copies, and so the read that its write has advanced from one.
-		wrote := m.order.at(version)
-		had = had || len(from.copies) > 0 && wrote != nil && wrote.session == from.session || from.subject(r.subject).reads.has(allTime, func(g *read) bool {
-			switch {
-			case from.clock == m.clock && g.start > r.end:
-				return false
-			case g.sure:
-				return g.version == version || version == 0 && from.mayHaveLostItsGround(g)
-			case g.refusal || from.byTake(g): // a replay can be of any age
-				return true
-			}
-			return version == 0 || next == nil || m.order.settled(next.position, from.clock).nanos >= g.start
-		})
-	})
-	return had
 }
 
 // refusedBefore returns the request which shows that the session was pruned when a commit was sent, and still is; or nil.

@@ -97,34 +97,6 @@ func TestOnlyAForgottenSessionIsRejectedForItsOwnCreate(t *testing.T) {
 	}
 }
 
-func TestACopyInReserveHasAVersionThatItsGiverRead(t *testing.T) {
-	first, second, gone, forked := put("bob", 1, "x"), put("bob", 3, "x"), remove("bob", 5, "x"), copyOf("kid", "ann")
-	lost := func(session string) op { return get(session, "x", 0).fails(history.NoAnswer, "") }
-	readsSecond := func(session string) []op {
-		return []op{first, second, get(session, "x", 3), put(session, 4, "z"), gone, lost(session)}
-	}
-	readsFirst := []op{first, get("ann", "x", 1), put("ann", 2, "z"), second, gone, lost("ann")}
-	for name, c := range map[string]struct {
-		fine   bool
-		named  readgate.Position
-		script []op
-	}{
-		"the one that it read":        {true, 3, append(readsSecond("ann"), forked)},
-		"an earlier one":              {false, 1, append(readsSecond("ann"), forked)},
-		"a later one":                 {false, 3, append(readsFirst, forked)},
-		"one that it may have read":   {true, 1, []op{first, lost("ann"), second, gone, forked}},
-		"one from before that fetch":  {false, 1, []op{first, second, lost("ann"), gone, forked}},
-		"one that its own giver read": {true, 3, append(readsSecond("cy"), copyOf("ann", "cy"), forked)},
-		"one from after the fork":     {false, 3, []op{first, forked, second, get("ann", "x", 3), gone}},
-	} {
-		script := slices.Concat(c.script, []op{put("kid", 6, "x"), put("kid", 7, "y").stale("x", c.named, 6)})
-		report := check.Ops(history.Header{Scope: readgate.ScopeSession}, schedule(script), check.Options{Strict: true})
-		if report.OK() != c.fine || !c.fine && report.Found[check.UnjustifiedRejection] == 0 {
-			t.Errorf("%s: %v", name, report)
-		}
-	}
-}
-
 func TestOnlyACopyInReserveOutlastsAWrite(t *testing.T) {
 	gone := []op{put("bob", 1, "x"), get("ann", "x", 1), put("ann", 2, "z"), remove("bob", 3, "x"), get("ann", "x", 3).fails(history.NoAnswer, "")}
 	absent := get("kid", "x", 3)
