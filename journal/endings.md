@@ -51,4 +51,4 @@ The usual load costs no more. `bench/compare --quick` ran three times by turns o
 - The new agents killed a node only in runs that have that fault. Those are one in twelve of all, with so many other faults that 30 seeds finished one story. They now do so in half of the other runs with faults too, and 130 seeds finished 134.
 - The story of a take-back found nothing in 130 seeds. Its teammate had never written the large shard, since it called the wrong `put`.
 
-The independent review of `namesReserve`, in the checker, found that it passes no wrong accept. But it does not ask whether the giver had read the version that is named, so it passes two groundless rejections that were flagged before. That is left to narrow.
+The independent review of `namesReserve`, in the checker, found that it passes no wrong accept. But it does not ask whether the giver had read the version that is named, so it passes two groundless rejections that were flagged before. Commit `00f5f7ff` narrows it, and flags four such rejections. No seed has run with that, so it was taken back.
