@@ -20,7 +20,7 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	m := monitor.New(n, logger)
 	go m.Run(ctx)
 	server.Observe(m.Observe)
-	server.Admin.MostAreTroubled, server.Admin.KeepsAgentsOff, server.Admin.Outpaced = m.MostAreTroubled, m.KeepsAgentsOff, m.Outpaced
+	server.Admin.MostAreTroubled, server.Admin.KeepsAgentsOff = m.MostAreTroubled, m.KeepsAgentsOff
 	steps := new(metrics.Steps)
 	server.Observe(steps.Observe)
 	server.Admin.Mount("GET /metrics", metrics.Handler(metrics.Config{

@@ -64,9 +64,6 @@ func (s *Router) Routable(x *edge.Exchange) *api.Problem {
 	if s.KeepsAgentsOff != nil && s.KeepsAgentsOff() {
 		return s.unroutable(x, "This node has started without its partitions, and is copying them")
 	}
-	if s.Outpaced != nil && s.Outpaced() {
-		return s.unroutable(x, "This node has been overloaded while most others served more with ease")
-	}
 	return s.freeOf(x, node.Unserving)
 }
 

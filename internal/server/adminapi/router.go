@@ -43,8 +43,8 @@ type Router struct {
 	bases        map[string]Basis
 	caughtUp     atomic.Bool // since the node started
 
-	// MostAreTroubled, KeepsAgentsOff and Outpaced, if they are set before Serve, are those of the node's monitor.
-	MostAreTroubled, KeepsAgentsOff, Outpaced func() bool
+	// MostAreTroubled and KeepsAgentsOff, if they are set before Serve, are those of the node's monitor.
+	MostAreTroubled, KeepsAgentsOff func() bool
 
 	// LostTouchSince may be set before Serve, to that of the node's directory.
 	LostTouchSince func(time.Time) bool

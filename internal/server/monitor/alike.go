@@ -28,8 +28,6 @@ type route struct {
 	Troubled bool `json:"troubled"`
 	// Busy is set if it has no cores to spare for more agents. It needs version 10.
 	Busy bool `json:"busy,omitzero"`
-	// Pace is nil before that version.
-	Pace *pace `json:"pace,omitzero"`
 }
 
 // alike is the last result of MostAreTroubled.
@@ -44,7 +42,7 @@ type alike struct {
 func (m *Monitor) route() *route {
 	found := m.alike.found.Load()
 	busy := (m.CoresAreScarce() || node.Refilling(m.node)) && m.node.Gateway().Directory.Version() >= 10
-	return &route{m.node.Spared(), m.node.Reasons().Has(node.SharedReasons...) || found != nil && time.Since(*found) < troubleLasts, busy, m.pace()}
+	return &route{m.node.Spared(), m.node.Reasons().Has(node.SharedReasons...) || found != nil && time.Since(*found) < troubleLasts, busy}
 }
 
 // MostAreTroubled is for a node that is troubled itself. It reports whether over half of the nodes that take agents are, and

@@ -47,7 +47,6 @@ type Monitor struct {
 	waste       *waste.Ledger
 	alike       alike
 	refill      refill
-	outpacing   outpacing
 	stillMillis int64 // see Rates; only Run has it
 }
 
