@@ -56,14 +56,15 @@ One gateway, which also held partitions, was starved while the others had their 
 | shares one core with three busy loops | 22 | 319, 1,090 | passes |
 | with eight | 19 | 8,378, 8,546 | fails after 5 s |
 | with two, at 550 attempts a second | 74 | **11,276, 11,276** | **passes throughout** |
-| the same, with the change below | 55 | 14,020, 14,300 | fails after 6 s |
+| the same, with `648e9fd9` | 55 | 14,020, 14,300 | fails after 6 s |
 
 So a starved node does not hold up the others: its partitions are asked for elsewhere. The seconds are those of its own agents. Once they offer more than it can serve, each waits 3.3 s in its queue,
 gets a 429, pauses for up to 10 s and comes back to the same node. Three such gateways among 51 have 6% of the agents.
 A node that loses its cores in small slices misses few ticks, so [it is not found slow](slow-nodes.md), and balancers kept sending it agents. That this is what happened on sixty servers is inferred.
 
-**A node now fails `/routez` for a minute if it is overloaded while most others serve a third more with ease.** It asks 16 of them, and only while it is overloaded.
-Its agents still wait for those first seconds, and a balancer that keeps its connections moves nobody. No run had agents that could leave.
+Commit `648e9fd9` had a node fail `/routez` for a minute if it was overloaded while most others served a third more with ease. **It was taken back.**
+On sixty servers at their capacity the nodes that did so went from 1 to 20 in 30 s. Their agents filled up to 17 of the others, and the rate fell from about 27,000 accepts a second to 16,000.
+Each node that is emptied makes the next one overloaded, and no node knows how many have gone. A starved node's own agents therefore still wait.
 
 | option | why it lost |
 |---|---|
