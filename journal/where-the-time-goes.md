@@ -160,6 +160,8 @@ These are 11 s of the ramp, at about 17,000 attempts a second, before the cluste
 
 The build had none of [the changes for many nodes](many-nodes-ask.md). The machines spent twice as long in the kernel as computing: an attempt sent 73 messages, of which 44 were [calls to all](many-nodes-ask.md). Of its 98 KB, 67 were content for cold caches.
 
+[Sixty servers](sixty-servers.md#where-the-time-goes) has the table for the roll call that replaced this one.
+
 ## What stands in the way
 | wait | why it stays | the measurement |
 |---|---|---|

@@ -10,7 +10,7 @@ Status: open.
 | 50.424 | 770 ms | GET of another shard | 200 |
 | 51.825 | 81 ms | the commit | `stale_read`: the first shard, read 0, current 294972000 |
 
-The agent read again, and its next commit was accepted. [Twelve servers](../twelve-servers.md#the-ninth-run) have since shown the same form once in overload, and in 26 of 26 printed cases in a collapse.
+The agent read again, and its next commit was accepted. [Twelve servers](../twelve-servers.md#the-ninth-run) have since shown the same form once in overload, and in 26 of 26 printed cases in a collapse. [Sixty](../sixty-servers.md#what-was-checked) showed it in all 64 that were printed, of 190.
 
 **Likely cause.** A take-back leaves a read of version 0 in place of what the fetch had replaced. A node takes an answer back if the network still seems to be losing it after half a second.
 The next request took 770 ms, so the acknowledgement was probably held up as long. The node's side was not recorded, so this is inferred.
