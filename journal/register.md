@@ -73,7 +73,10 @@ The design had assumed that a late node is late to the leader too. A starved one
 | | A commit waited for its turn to ask a node for which it would not wait, and then wanted newer marks from all. | It does neither, unless the leader misses that node too. |
 | The leader's order took 32 ms, and not 5.5 | A claim took 5 µs on the sequencer's goroutine, nearly all in misses of the cache. | Claims are checked on the connections' goroutines. The sequencer repeats only those that fail. |
 
-These were made together, so what each gains at that size is not known.
+These were made together, so what each gains at that size is not known. With them and a sound leader the same load made 27,263 and 30,877 accepts a second.
+With a starved leader it made 12,850 and 13,939, and later builds made 57 to 81% of what no roll call does. [Sixty servers](sixty-servers.md) has all the runs.
+
+Two tests are looser than they were. A loss of all reports now lasts a second, since without any the nodes do ask each other; a lost tally used to leave the canvass. And a node that has failed to answer must first have been asked.
 
 ## On one machine
 

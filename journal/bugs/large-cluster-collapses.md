@@ -20,6 +20,7 @@ Status: fixed.
 | A mark leaves out a heard copy while its witness's own mark stands. | A restart of the witness must bring the flag back before its new mark counts. The model has no heard copies yet. |
 
 **Fix.** [The register](../register.md) withdraws a told copy, and keeps all flags at the leader. Archives and canvasses have gone.
+That ends this loop. [Sixty servers](../sixty-servers.md) still give way past their capacity, for other causes, and 120 have not run again.
 
 **Tests.** `TestSlowUploadsLeaveOtherCommitsTheirMarks` and `TestLatenessMakesNoCommitAskManyNodes` in `internal/node`.
 
