@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,4 +56,26 @@ func TestCommitsWaitOnlyOnceForANodeThatIsStarved(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestStarvedNodeThatStillReportsRejectsNobodyAtAnyMoment(t *testing.T) {
+	for _, after := range []time.Duration{0, 140 * time.Millisecond, 2 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
+				_, others := s.outsiders()
+				starved, next := others[0], others[1]
+				s.Run(readAndDecided)
+				s.wantMarks(next)
+				s.starve(starved, 600*time.Millisecond)
+				for began := time.Now(); time.Since(began) < after; { // each commit has the leader send summaries
+					s.Do(fmt.Sprint("busy get scratch node=", next))
+					s.Do(fmt.Sprint("busy put scratch x node=", next))
+				}
+				s.on(next, "agent get plan => v3 2")
+				if got := s.Do(fmt.Sprint("agent put plan old key=k node=", next)); !strings.HasPrefix(got, "accepted") {
+					s.t.Errorf("the commit got %s", got)
+				}
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"math"
+	"sort"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -12,23 +13,30 @@ import (
 // A reading is a time of this node's and one of the leader's, of which one was surely the earlier.
 type reading struct{ own, leaders time.Duration }
 
-// floors are the latest summaries, by when they came and when they were made.
-type floors struct {
-	ring  [16]reading
-	count int
-}
+// floors are the summaries of the last timing.AnswerWithin, by when they came and when they were made.
+// A node that runs late needs those from before the time of its mark, however many have come since.
+type floors []reading
+
+// floorsUsed is how many make one bound. An older one may be from before the leader's clock stood still.
+const floorsUsed = 16
 
 func (f *floors) add(r reading) {
-	f.ring[f.count%len(f.ring)] = r
-	f.count++
+	if n := len(*f); n > 0 {
+		r.own = max(r.own, (*f)[n-1].own)
+	}
+	*f = append((*f)[max(0, len(f.until(r.own-timing.AnswerWithin))-floorsUsed):], r)
+}
+
+func (f floors) until(own time.Duration) floors {
+	return f[:sort.Search(len(f), func(i int) bool { return f[i].own > own })]
 }
 
 // at returns what the leader's clock had reached at some time, or 0. It goes only by earlier readings, since this node's may have stood still.
-func (f *floors) at(own time.Duration) (reached time.Duration) {
-	for _, r := range f.ring[:min(f.count, len(f.ring))] {
-		if since := own - r.own; since >= 0 {
-			reached = max(reached, r.leaders+since-since/timing.DriftShare)
-		}
+func (f floors) at(own time.Duration) (reached time.Duration) {
+	earlier := f.until(own)
+	for _, r := range earlier[max(0, len(earlier)-floorsUsed):] {
+		since := own - r.own
+		reached = max(reached, r.leaders+since-since/timing.DriftShare)
 	}
 	return reached
 }

@@ -90,7 +90,7 @@ func (r *Roll) MarkLag() time.Duration {
 // follow reports whether a term is the latest. It requires the lock.
 func (r *reporter) follow(term uint64) bool {
 	if term > r.term {
-		r.term, r.edition.number, r.floors = term, 0, floors{}
+		r.term, r.edition.number, r.floors = term, 0, nil
 		if r.owed > r.edition.taken {
 			r.hasNews.Store(true)
 		}
@@ -166,16 +166,16 @@ func (r *reporter) AppendReport(buf []byte, term uint64, isTicking bool) []byte 
 	if isHurried && p.Made-time.Duration(r.filed.Load()) > heldBackAfter && r.isLooking.CompareAndSwap(false, true) {
 		go func() {
 			defer r.isLooking.Store(false)
-			r.look()
+			r.look(timing.RollCallWait)
 		}()
 	}
 	return wire.Append(buf, p)
 }
 
-// look has the node read its sockets.
-func (r *reporter) look() {
+// look has the node read its sockets, for some time at most.
+func (r *reporter) look(limit time.Duration) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(r.running, timing.RollCallWait)
+	ctx, cancel := context.WithTimeout(r.running, limit)
 	defer cancel()
 	//sim:plant report-does-not-look skip
 	r.table.AwaitEntered(ctx)
@@ -212,7 +212,7 @@ func (r *reporter) onCall(from string, k *register.Call) {
 	case s == nil, !k.Asks:
 	case s.Hurried:
 		go func() {
-			r.look()
+			r.look(timing.RollCallWait / 2) // after all of that the leader would count the node as out
 			r.sendReport(from, s.Term, false)
 		}()
 	default:
@@ -244,7 +244,6 @@ func (r *reporter) takeSummary(receipt register.Receipt, encoded []byte) *summar
 	heard, last := reading{s.came, s.Now.Time}, r.summary.Load()
 	r.floors.add(heard)
 	r.known.Add(cluster.Stamp{Position: s.Now.Position, Time: s.came})
-	r.known = r.known[max(0, len(r.known)-len(r.floors.ring)):]
 	if last.Term == s.Term {
 		s.ceiling = last.ceiling
 	}
