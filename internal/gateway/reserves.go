@@ -71,9 +71,12 @@ func askGivers(ctx context.Context, g *Gateway, all []*giver) error {
 	if err := look((*giver).lastFetch); err != nil {
 		return err
 	}
-	now := time.Now()
-	for _, v := range all {
-		v.asking = g.roll.Begin(&rollcall.Inquiry{Session: v.id, FirstByte: now, Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)})
+	now, inquiries := time.Now(), make([]rollcall.Inquiry, len(all))
+	for i, v := range all {
+		inquiries[i] = rollcall.Inquiry{Session: v.id, FirstByte: now, Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)}
+	}
+	for i, asking := range g.roll.BeginAll(inquiries) {
+		all[i].asking = asking
 	}
 	if err := parallel.Each(all, func(v *giver) error { return v.hearOut(ctx, g.roll) }); err != nil {
 		return err

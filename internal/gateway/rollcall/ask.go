@@ -149,6 +149,10 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.joinLocked(q, to, patient, fetches)
+}
+
+func (r *Roll) joinLocked(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
 	calls := r.queues[route{to, patient}]
 	if calls == nil {
 		calls = new(queue)

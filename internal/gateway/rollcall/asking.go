@@ -83,6 +83,17 @@ func (r *Roll) Begin(q *Inquiry) *Asking {
 	return a
 }
 
+// BeginAll is Begin for some inquiries without shortlists. They share one call, which cannot start in between.
+func (r *Roll) BeginAll(inquiries []Inquiry) []*Asking {
+	all := make([]*Asking, len(inquiries))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, q := range inquiries {
+		all[i] = &Asking{Inquiry: q, roll: r, calls: []*call{r.joinLocked(q, everyNode, false, nil)}}
+	}
+	return all
+}
+
 // goOn asks the nodes of an inquiry's shortlist, but for the first few, and has it wait for marks if it must.
 func (r *Roll) goOn(a *Asking, asked int) {
 	if r.callEach(a, a.Shortlist.Nodes[asked:]); a.Shortlist.waits {
