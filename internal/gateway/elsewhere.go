@@ -110,6 +110,7 @@ func (w *witness) inquiry() rollcall.Inquiry {
 	isBrief := !w.isSuspect() && !w.view.Cancellable && w.g.Directory.Version() >= 10
 	return rollcall.Inquiry{
 		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: questionTags(w, make([]arrival.Tag, 0, usualTags)), Brief: isBrief, Shortlist: w.shortlist,
+		Insists: w.holders != nil,
 	}
 }
 

@@ -73,7 +73,7 @@ func askGivers(ctx context.Context, g *Gateway, all []*giver) error {
 	}
 	now, inquiries := time.Now(), make([]rollcall.Inquiry, len(all))
 	for i, v := range all {
-		inquiries[i] = rollcall.Inquiry{Session: v.id, FirstByte: now, Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders)}
+		inquiries[i] = rollcall.Inquiry{Session: v.id, FirstByte: now, Tags: appendSenders([]arrival.Tag{{ID: v.id}}, v.view.Senders), Insists: true}
 	}
 	for i, asking := range g.roll.BeginAll(inquiries) {
 		all[i].asking = asking

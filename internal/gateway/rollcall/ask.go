@@ -44,15 +44,15 @@ type call struct {
 	unacknowledged []Answer
 	undecided      []sessionKey
 	// These are for a call that waits for slow nodes, or asks one. heard is closed and replaced whenever a node has answered, or failed to.
-	patient   bool
+	patience  patience
 	heard     chan struct{}
 	forgotten readgate.Position
 }
 
 // A route names a queue.
 type route struct {
-	to      event.Server
-	patient bool
+	to       event.Server
+	patience patience
 }
 
 // A queue has the call that has yet to start, or nil. The one before it started at last.
@@ -61,13 +61,14 @@ type queue struct {
 	last time.Time
 }
 
-// patience is how long the call waits for a node.
-func (c *call) patience() time.Duration {
-	if c.patient {
-		return timing.AskTimeout
-	}
-	return timing.RollCallWait
-}
+// A patience is how long a call waits for a node.
+type patience time.Duration
+
+const (
+	usual     = patience(timing.RollCallWait)
+	patient   = patience(timing.AskTimeout)     // also for one that is absent
+	insistent = patience(2 * timing.AskTimeout) // and for one that is silent, which may only be far away
+)
 
 // An Inquiry is one commit's part of a call.
 type Inquiry struct {
@@ -77,6 +78,8 @@ type Inquiry struct {
 	// Brief leaves out a node that takes over timing.BriefRollCall, or did so the last time.
 	Brief     bool
 	Shortlist Shortlist
+	// Insists is set if there is cause to think that some node has a doubt for it; see members.go.
+	Insists bool
 
 	needsNoLeader bool // so it asks all nodes if no marks come
 }
@@ -146,24 +149,24 @@ func (c *call) addTo(found *Findings, q Inquiry) {
 	}
 }
 
-func (r *Roll) join(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
+func (r *Roll) join(q Inquiry, to event.Server, waits patience, fetches []readgate.Position) *call {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.joinLocked(q, to, patient, fetches)
+	return r.joinLocked(q, to, waits, fetches)
 }
 
-func (r *Roll) joinLocked(q Inquiry, to event.Server, patient bool, fetches []readgate.Position) *call {
-	calls := r.queues[route{to, patient}]
+func (r *Roll) joinLocked(q Inquiry, to event.Server, waits patience, fetches []readgate.Position) *call {
+	calls := r.queues[route{to, waits}]
 	if calls == nil {
 		calls = new(queue)
-		r.queues[route{to, patient}] = calls
+		r.queues[route{to, waits}] = calls
 	}
 	c := calls.next
 	if c == nil {
-		c = &call{to: to, oldest: q.FirstByte, patient: patient, heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
+		c = &call{to: to, oldest: q.FirstByte, patience: waits, heard: make(chan struct{}), found: map[arrival.Tag][]arrival.Doubt{}}
 		c.done.come, c.prompt.come = make(chan struct{}), make(chan struct{})
 		calls.next = c
-		at := calls.last.Add(r.gapOf(to, patient))
+		at := calls.last.Add(r.gapOf(to, waits))
 		if to != everyNode { // these take turns
 			turn := time.Now().Add(max(0, time.Until(r.nextSingle)))
 			if r.nextSingle = turn.Add(callGap); at.Before(turn) {
@@ -183,8 +186,8 @@ func (r *Roll) joinLocked(q Inquiry, to event.Server, patient bool, fetches []re
 func (r *Roll) paceWhileBusy(to event.Server) pace {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	calls := r.queues[route{to, false}]
-	if to == everyNode || calls == nil || time.Until(calls.last.Add(r.gapOf(to, false))) <= 0 {
+	calls := r.queues[route{to, usual}]
+	if to == everyNode || calls == nil || time.Until(calls.last.Add(r.gapOf(to, usual))) <= 0 {
 		return prompt
 	}
 	if i := slices.IndexFunc(r.others(), func(p *peer) bool { return event.ServerOf(p.node) == to }); i >= 0 {
@@ -194,8 +197,8 @@ func (r *Roll) paceWhileBusy(to event.Server) pace {
 }
 
 // gapOf returns the time between two calls of a queue. A node that all others ask gets about 4,000 questions a second too. It requires r.mu.
-func (r *Roll) gapOf(to event.Server, patient bool) (gap time.Duration) {
-	if patient {
+func (r *Roll) gapOf(to event.Server, waits patience) (gap time.Duration) {
+	if waits != usual {
 		gap = traceGap
 	}
 	switch peers := len(r.others()); to {
@@ -235,7 +238,7 @@ func (r *Roll) start(calls *queue, c *call, at time.Time) {
 	expected := make([]pace, len(peers))
 	c.awaited[prompt] = 1
 	for i, p := range peers {
-		if expected[i] = p.pace(); expected[i] == absent && c.patient {
+		if expected[i] = p.pace(); expected[i] == absent && c.patience == patient || expected[i] > slow && c.patience == insistent {
 			expected[i] = slow
 		}
 		c.awaited[expected[i]]++
@@ -286,7 +289,7 @@ func awaitGrace(heard <-chan struct{}) {
 // put asks one peer.
 func (r *Roll) put(c *call, p *peer, expected pace) {
 	asked := time.Now()
-	r.endpoint.Ask(c.patience(), p.address, rpc.RollCall, &c.question, func(reply rpc.Reply) {
+	r.endpoint.Ask(time.Duration(c.patience), p.address, rpc.RollCall, &c.question, func(reply rpc.Reply) {
 		var answer testimony
 		took := time.Since(asked)
 		switch err := reply.Into(&answer); {
@@ -304,7 +307,7 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 			c.mu.Lock()
 			c.noteHeard()
 			c.mu.Unlock()
-		case took > c.patience()+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
+		case took > time.Duration(c.patience)+timing.MaxBlindSpell: // this node has stalled itself, and the answer may lie in its socket
 			go r.put(c, p, expected)
 		default:
 			broken := errors.Is(err, rpc.ErrUnreachable) && took < timing.RollCallWait // there is no connection
@@ -324,7 +327,7 @@ func (r *Roll) put(c *call, p *peer, expected pace) {
 
 // noteHeard requires c.mu.
 func (c *call) noteHeard() {
-	if c.patient || c.to != everyNode {
+	if c.patience != usual || c.to != everyNode {
 		close(c.heard)
 		c.heard = make(chan struct{})
 	}

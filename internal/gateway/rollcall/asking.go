@@ -89,7 +89,7 @@ func (r *Roll) BeginAll(inquiries []Inquiry) []*Asking {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, q := range inquiries {
-		all[i] = &Asking{Inquiry: q, roll: r, calls: []*call{r.joinLocked(q, everyNode, false, nil)}}
+		all[i] = &Asking{Inquiry: q, roll: r, calls: []*call{r.joinLocked(q, everyNode, usual, nil)}}
 	}
 	return all
 }
@@ -108,7 +108,7 @@ func (r *Roll) callEach(a *Asking, nodes []event.Server) {
 			a.leftOut, a.isSilent = append(a.leftOut, to), a.isSilent || p == silent
 			a.isSlow = a.isSlow || p != silent
 		} else {
-			a.calls = append(a.calls, r.join(a.Inquiry, to, false, nil))
+			a.calls = append(a.calls, r.join(a.Inquiry, to, usual, nil))
 		}
 	}
 }
@@ -171,6 +171,15 @@ func (a *Asking) noteEnd() {
 
 // Finish is the second half of AskFor. After Then it mostly does not wait.
 func (r *Roll) Finish(ctx context.Context, a *Asking, beforeWaiting func()) (Findings, error) {
+	found, err := r.hearShortlist(ctx, a, beforeWaiting)
+	if a.Shortlist.unheard = nil; err != nil || !found.Missing || !r.hasRegister() {
+		return found, err
+	}
+	err = r.hearMembers(ctx, &a.Inquiry, &found, beforeWaiting)
+	return found, err
+}
+
+func (r *Roll) hearShortlist(ctx context.Context, a *Asking, beforeWaiting func()) (Findings, error) {
 	for {
 		if err := r.await(ctx, a, beforeWaiting); err != nil {
 			return Findings{}, err

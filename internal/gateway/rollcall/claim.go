@@ -21,7 +21,7 @@ const MaxClaims = 4
 // Claim fills in what the leader is to check for a request, in the memory that it has. The shortlist is nil if the request has held no roll call.
 func (r *Roll) Claim(k *register.Claim, n *Needs, list *Shortlist) {
 	*k = register.Claim{Origin: arrival.OriginOf(r.witness), Flags: k.Flags[:0], Asked: k.Asked[:0], Unasked: k.Unasked[:0]}
-	hasAskedAll := list != nil && list.IsAll()
+	hasAskedAll := list != nil && list.IsAll() && list.unheard == nil
 	if !r.hasRegister() || hasAskedAll && n.Upload == (arrival.Tag{}) {
 		return
 	}
@@ -33,9 +33,15 @@ func (r *Roll) Claim(k *register.Claim, n *Needs, list *Shortlist) {
 		k.Flags = n.appendFlags(k.Flags)
 	}
 	if list != nil {
-		k.Era = list.era
-		for _, server := range list.Nodes {
-			k.Asked = append(k.Asked, server.Node())
+		asked := list.Nodes
+		if k.Era = list.era; list.IsAll() && !hasAskedAll {
+			asked = r.peersAt(prompt)
+		}
+		for _, server := range asked {
+			//sim:plant silence-counts-as-answer true
+			if !slices.Contains(list.unheard, server) {
+				k.Asked = append(k.Asked, server.Node())
+			}
 		}
 	}
 }
@@ -108,6 +114,7 @@ func (r *Roll) askByRegister(ctx context.Context, q *Inquiry, n *Needs) (Finding
 			return found, nil
 		}
 		n.Holders = r.Heed(&claim, answer.Holders, n.Holders)
+		q.Insists = n.Holders != nil
 	}
 	q.Shortlist = Shortlist{}
 	return r.AskFor(ctx, q)

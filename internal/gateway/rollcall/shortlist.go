@@ -38,6 +38,8 @@ type Shortlist struct {
 	upTo, since readgate.Position
 	spared      []event.Server // have served its fetches, which their marks call final
 	knownLate   []event.Server // are among Nodes; see withoutKnownLate
+	// unheard has the members that have not answered, if those are half or more; see members.go.
+	unheard []event.Server
 }
 
 // A need is what a mark must have passed to stand for its node's answer: both upTo and looked, or else asked. Its times count as the table's do.

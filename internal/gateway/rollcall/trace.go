@@ -40,7 +40,7 @@ func (r *Roll) Trace(ctx context.Context, q Inquiry, began time.Time, fetches []
 func (r *Roll) askPatiently(ctx context.Context, q Inquiry, servers []event.Server, found *Findings) error {
 	var calls []*call
 	for _, server := range servers {
-		calls = append(calls, r.join(q, server, true, nil))
+		calls = append(calls, r.join(q, server, patient, nil))
 	}
 	for _, c := range calls {
 		if err := c.done.await(ctx, func() {}); err != nil {
@@ -61,7 +61,7 @@ func (r *Roll) traceAtAll(ctx context.Context, q Inquiry, began time.Time, fetch
 			unnamed = append(unnamed, f.At)
 		}
 	}
-	c := r.join(q, everyNode, true, unnamed)
+	c := r.join(q, everyNode, patient, unnamed)
 	usual := time.NewTimer(time.Until(began.Add(timing.RollCallWait)))
 	defer usual.Stop()
 	for overdue, over := false, false; !over; {

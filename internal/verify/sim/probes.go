@@ -61,6 +61,7 @@ var probes = []string{
 	"flags reported in pages",
 	"doubt told to every node",
 	"commit waited for marks",
+	"commit insisted on the members' word",
 	"commit waited for a late witness",
 	"late node left out until its next call",
 	"lost node's doubt told to every node",

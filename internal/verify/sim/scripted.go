@@ -20,6 +20,7 @@ var scripted = map[string]string{
 	"cut-off-node-tells-nobody":           "node TestCopyThatOnlyAThirdNodeHasJustHeardOfRejects",
 	"report-hides-renewal":                "node TestFlagBringsARenewalThatTheSessionHasForgotten",
 	"report-misses-notice-in-hand":        "node TestNewMarksBringANotice",
+	"silence-counts-as-answer":            "node TestRetryAtAFarNodeIsDatedByItsFirstCopy",
 	"straggler-is-not-asked":              "node TestNewMarksBringANotice",
 	"holder-asks-only-its-own-node":       "node TestHolderAsksOnlyTheNodeOfItsFetch",
 	"lone-absent-node-gets-no-time":       "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
